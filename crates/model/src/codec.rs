@@ -1,0 +1,91 @@
+//! The one binary encoding, used between nodes and on disk. Checksums are added where bytes leave
+//! a process: by the transport and by the stores.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::Blob;
+
+/// The version of every format and of the engine's behaviour. Nodes and folders of another
+/// version are refused.
+pub const FORMAT_VERSION: u32 = 1;
+
+#[derive(Debug, thiserror::Error)]
+#[error("malformed data: {0}")]
+pub struct Malformed(#[from] postcard::Error);
+
+/// Appends the encoding of `value` to `out`.
+#[inline]
+pub fn append<T: Serialize + ?Sized>(out: &mut Vec<u8>, value: &T) {
+    postcard::serialize_with_flavor(value, Append(out)).expect("our types always encode");
+}
+
+pub fn encode<T: Serialize + ?Sized>(value: &T) -> Bytes {
+    let mut out = Vec::with_capacity(128);
+    append(&mut out, value);
+    out.into()
+}
+
+/// Like [`encode`], but with no allocation for a short value.
+#[inline]
+pub fn encode_blob<T: Serialize + ?Sized>(value: &T) -> Blob {
+    match postcard::to_slice(value, &mut [0; 32]) {
+        Ok(short) => Blob::from(&*short),
+        Err(_) => Blob::from(&*encode(value)),
+    }
+}
+
+pub fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, Malformed> {
+    Ok(postcard::from_bytes(bytes)?)
+}
+
+/// Decodes one value from the front of `bytes`, and moves `bytes` past it.
+#[inline]
+pub fn take<'a, T: Deserialize<'a>>(bytes: &mut &'a [u8]) -> Result<T, Malformed> {
+    let (value, rest) = postcard::take_from_bytes(bytes)?;
+    *bytes = rest;
+    Ok(value)
+}
+
+/// The values in a run of [`append`]s.
+///
+/// # Panics
+/// If the bytes are not such a run. They were written by a member of the cluster and checksummed
+/// on the way, so that is a bug and not bad input.
+pub fn each<'a, T: Deserialize<'a>>(mut bytes: &'a [u8]) -> impl Iterator<Item = T> {
+    std::iter::from_fn(move || {
+        (!bytes.is_empty()).then(|| take(&mut bytes).expect("a peer wrote these bytes"))
+    })
+}
+
+/// Bytes that encode as one length-prefixed string, and decode as `&[u8]`.
+pub struct Raw<'a>(pub &'a [u8]);
+
+impl Serialize for Raw<'_> {
+    #[inline]
+    fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_bytes(self.0)
+    }
+}
+
+struct Append<'a>(&'a mut Vec<u8>);
+
+impl postcard::ser_flavors::Flavor for Append<'_> {
+    type Output = ();
+
+    #[inline]
+    fn try_push(&mut self, byte: u8) -> postcard::Result<()> {
+        self.0.push(byte);
+        Ok(())
+    }
+
+    #[inline]
+    fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
+        self.0.extend_from_slice(bytes);
+        Ok(())
+    }
+
+    fn finalize(self) -> postcard::Result<()> {
+        Ok(())
+    }
+}

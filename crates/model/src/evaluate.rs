@@ -1,0 +1,130 @@
+//! What one transaction does, given its rows. Replicas and the serial oracle both call this.
+
+use crate::{
+    Abort, AbortCode, Blob, Halt, Outcome, Output, Position, Verdict, Workspace,
+    catalog::{Catalog, Module},
+    codec,
+    txn::{Check, Condition, Mutation, Op, Record, Txn},
+};
+
+/// Runs users' procedures.
+///
+/// The result and the workspace's contents must be a pure function of the module, the procedure,
+/// the arguments and the workspace: never of earlier calls, the machine or the time.
+pub trait Runtime: Send {
+    fn call(
+        &mut self,
+        module: &Module,
+        procedure: &Blob,
+        args: &[Blob],
+        workspace: &mut Workspace,
+    ) -> Result<Blob, Halt>;
+}
+
+/// Runs a transaction, other than a deploy, at `position`.
+///
+/// `prior` is the live record of its request id, if any, and `expired` says whether this copy
+/// missed its deadline. Afterwards the workspace holds the changes to apply, and the record to
+/// store is returned beside the verdict.
+pub fn evaluate(
+    txn: &Txn,
+    position: Position,
+    expired: bool,
+    prior: Option<Record>,
+    workspace: &mut Workspace,
+    catalog: &Catalog,
+    runtime: &mut dyn Runtime,
+) -> (Verdict, Option<Record>) {
+    let request = txn.footprint.request;
+    if txn.op == Op::LookUp {
+        let found = prior.map(|record| (record.position, record.outcome));
+        return (Verdict::Decided(position, Ok(Output::Record(found))), None);
+    }
+    if let (Some(request), Some(prior)) = (request, prior) {
+        if request.fingerprint != prior.fingerprint {
+            return (Verdict::IdReused, None);
+        }
+        let outcome = codec::decode(&prior.outcome).expect("records hold encoded outcomes");
+        return (Verdict::Decided(prior.position, outcome), None);
+    }
+    if expired {
+        return (Verdict::Expired, None);
+    }
+
+    let result = run(&txn.op, position, workspace, catalog, runtime);
+    if result.is_err() {
+        workspace.discard_changes();
+    }
+    let outcome: Outcome = match result {
+        Ok(output) => Ok(output),
+        Err(Halt::Abort(abort)) => Err(abort),
+        Err(Halt::Undeclared(access)) if txn.op.discovers() => {
+            return (Verdict::Stale(access), None);
+        }
+        Err(Halt::Undeclared(access)) => {
+            let verb = if access.write { "wrote" } else { "read" };
+            let noun = if access.prefix { "prefix" } else { "key" };
+            let message = format!(
+                "the procedure {verb} the {noun} `{}`: declare it, or set `discover`",
+                access.key
+            );
+            Err(Abort::new(AbortCode::UndeclaredKey, message))
+        }
+    };
+    let record = request.map(|request| {
+        let outcome = codec::encode_blob(&outcome);
+        Record { id: request.id, fingerprint: request.fingerprint, position, outcome }
+    });
+    (Verdict::Decided(position, outcome), record)
+}
+
+fn run(
+    op: &Op,
+    position: Position,
+    workspace: &mut Workspace,
+    catalog: &Catalog,
+    runtime: &mut dyn Runtime,
+) -> Result<Output, Halt> {
+    workspace.check_size()?;
+    match op {
+        Op::Read => Ok(Output::Rows(workspace.rows())),
+        Op::Update { checks, mutations } => {
+            checks.iter().try_for_each(|check| apply_check(check, workspace))?;
+            for mutation in mutations {
+                match mutation {
+                    Mutation::Put(key, value) => workspace.set(key, Some(value.clone()))?,
+                    Mutation::Delete(key) => workspace.set(key, None)?,
+                    Mutation::Add(key, amount) => _ = workspace.add(key, *amount)?,
+                }
+            }
+            Ok(Output::Value(Blob::default()))
+        }
+        Op::Call { module: name, procedure, args, .. } => {
+            let Some(module) = catalog.find(name, position) else {
+                let message = format!("no module `{name}` is deployed");
+                return Err(Halt::abort(AbortCode::UnknownProcedure, message));
+            };
+            runtime.call(module, procedure, args, workspace).map(Output::Value)
+        }
+        Op::ListModules => Ok(Output::Modules(catalog.list(position))),
+        Op::Deploy { .. } | Op::LookUp => unreachable!("these touch no rows"),
+    }
+}
+
+fn apply_check(Check { key, condition }: &Check, workspace: &mut Workspace) -> Result<(), Halt> {
+    let failure = match condition {
+        Condition::Exists => workspace.get(key)?.is_none().then(|| "does not exist".into()),
+        Condition::Absent => workspace.get(key)?.is_some().then(|| "exists".into()),
+        Condition::Equals(value) => {
+            (workspace.get(key)? != Some(value)).then(|| format!("is not `{value}`"))
+        }
+        Condition::AtLeast(least) => (workspace.get_number(key)?.unwrap_or(0) < *least)
+            .then(|| format!("is less than {least}")),
+        Condition::AtMost(most) => (workspace.get_number(key)?.unwrap_or(0) > *most)
+            .then(|| format!("is more than {most}")),
+    };
+    match failure {
+        Some(failure) => Err(Halt::abort(AbortCode::CheckFailed, format!("`{key}` {failure}"))),
+        None => Ok(()),
+    }
+}

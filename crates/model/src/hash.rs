@@ -1,0 +1,108 @@
+//! Hashes: digests that identify content, and the set hash that summarises a partition.
+
+use std::{
+    fmt,
+    ops::{Add, AddAssign, SubAssign},
+};
+
+use serde::{Deserialize, Serialize};
+
+/// The first 128 bits of a BLAKE3 hash.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Digest(pub [u8; 16]);
+
+impl Digest {
+    /// The digest of the parts laid end to end.
+    #[inline]
+    pub fn of(parts: &[&[u8]]) -> Digest {
+        // Most inputs are short, and hashing those in one call is twice as fast.
+        let mut short = [0; 128];
+        let length: usize = parts.iter().map(|part| part.len()).sum();
+        let hash = if length <= short.len() {
+            let mut at = 0;
+            for part in parts {
+                short[at..at + part.len()].copy_from_slice(part);
+                at += part.len();
+            }
+            blake3::hash(&short[..length])
+        } else {
+            let mut hasher = blake3::Hasher::new();
+            for part in parts {
+                hasher.update(part);
+            }
+            hasher.finalize()
+        };
+        Digest(*hash.as_bytes().first_chunk().expect("32 bytes"))
+    }
+
+    /// The first 64 bits.
+    #[inline]
+    pub fn short(self) -> u64 {
+        u64::from_le_bytes(*self.0.first_chunk().expect("16 bytes"))
+    }
+}
+
+impl fmt::Display for Digest {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        write!(f, "{:032x}", u128::from_be_bytes(self.0))
+    }
+}
+
+impl fmt::Debug for Digest {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        write!(f, "#{:08x}", u128::from_be_bytes(self.0) >> 96)
+    }
+}
+
+/// The sum of the digests of everything in a partition: its rows, every request record it has
+/// made, and every module version. A sum can be updated one row at a time, in any order.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct StateHash(pub u128);
+
+impl StateHash {
+    #[inline]
+    pub fn of_row(key: &[u8], value: &[u8]) -> StateHash {
+        Digest::of(&[b"k", &(key.len() as u16).to_le_bytes(), key, value]).into()
+    }
+
+    /// `record` is an encoded [`Record`](crate::txn::Record).
+    #[inline]
+    pub fn of_record(record: &[u8]) -> StateHash {
+        Digest::of(&[b"r", record]).into()
+    }
+
+    pub fn of_module(name: &[u8], version: u32, code: Digest) -> StateHash {
+        Digest::of(&[b"m", &version.to_le_bytes(), &code.0, name]).into()
+    }
+}
+
+impl From<Digest> for StateHash {
+    fn from(digest: Digest) -> StateHash {
+        StateHash(u128::from_le_bytes(digest.0))
+    }
+}
+
+impl Add for StateHash {
+    type Output = StateHash;
+    fn add(self, other: StateHash) -> StateHash {
+        StateHash(self.0.wrapping_add(other.0))
+    }
+}
+
+impl AddAssign for StateHash {
+    fn add_assign(&mut self, other: StateHash) {
+        *self = *self + other;
+    }
+}
+
+impl SubAssign for StateHash {
+    fn sub_assign(&mut self, other: StateHash) {
+        self.0 = self.0.wrapping_sub(other.0);
+    }
+}
+
+impl fmt::Display for StateHash {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        write!(f, "{:032x}", self.0)
+    }
+}

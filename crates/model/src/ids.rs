@@ -1,0 +1,134 @@
+//! Names for the parts of a cluster and for places in the order.
+
+use std::{fmt, str::FromStr};
+
+use serde::{Deserialize, Serialize};
+
+macro_rules! number {
+    ($(#[$doc:meta])* $name:ident($inner:ty)) => {
+        $(#[$doc])*
+        #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+        #[derive(Serialize, Deserialize)]
+        pub struct $name(pub $inner);
+
+        impl fmt::Display for $name {
+            fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+                self.0.fmt(f)
+            }
+        }
+    };
+}
+
+number! {
+    /// A group of three sequencers that makes inputs durable.
+    LaneId(u16)
+}
+number! {
+    /// A share of the keys, held by three replicas.
+    PartitionId(u16)
+}
+number! {
+    /// Which of a group's three copies a node is. Each zone holds one copy of everything.
+    Zone(u8)
+}
+number! {
+    /// A step of the order. Epoch 0 is the empty database.
+    Epoch(u64)
+}
+
+impl LaneId {
+    pub fn index(self) -> usize {
+        self.0.into()
+    }
+}
+
+impl PartitionId {
+    pub fn index(self) -> usize {
+        self.0.into()
+    }
+}
+
+impl Zone {
+    pub const ALL: [Zone; 3] = [Zone(0), Zone(1), Zone(2)];
+
+    pub fn index(self) -> usize {
+        self.0.into()
+    }
+
+    /// The zone `steps` further round the circle, for trying each in turn.
+    pub fn plus(self, steps: u32) -> Zone {
+        Zone((self.0 + (steps % 3) as u8) % 3)
+    }
+}
+
+impl Epoch {
+    pub fn next(self) -> Epoch {
+        Epoch(self.0 + 1)
+    }
+
+    /// The epoch `count` earlier, or epoch 0.
+    pub fn back(self, count: u64) -> Epoch {
+        Epoch(self.0.saturating_sub(count))
+    }
+}
+
+/// A transaction's place in the one total order.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub struct Position {
+    pub epoch: Epoch,
+    pub index: u32,
+}
+
+impl fmt::Display for Position {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        write!(f, "{}.{}", self.epoch, self.index)
+    }
+}
+
+/// A process of the cluster. Its name is `seq-LANE-ZONE` or `rep-PARTITION-ZONE`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum NodeId {
+    Sequencer(LaneId, Zone),
+    Replica(PartitionId, Zone),
+}
+
+impl NodeId {
+    pub fn zone(self) -> Zone {
+        match self {
+            NodeId::Sequencer(_, zone) | NodeId::Replica(_, zone) => zone,
+        }
+    }
+}
+
+impl fmt::Display for NodeId {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        match self {
+            NodeId::Sequencer(lane, zone) => write!(f, "seq-{lane}-{zone}"),
+            NodeId::Replica(partition, zone) => write!(f, "rep-{partition}-{zone}"),
+        }
+    }
+}
+
+impl FromStr for NodeId {
+    type Err = String;
+
+    fn from_str(name: &str) -> Result<Self, String> {
+        let parse = || {
+            let (role, rest) = name.split_once('-')?;
+            let (group, zone) = rest.split_once('-')?;
+            let (group, zone) = (group.parse().ok()?, *Zone::ALL.get(zone.parse::<usize>().ok()?)?);
+            match role {
+                "seq" => Some(NodeId::Sequencer(LaneId(group), zone)),
+                "rep" => Some(NodeId::Replica(PartitionId(group), zone)),
+                _ => None,
+            }
+        };
+        parse().ok_or_else(|| {
+            format!(
+                "`{name}` is not a node name: use seq-LANE-ZONE or rep-PARTITION-ZONE, zone 0-2"
+            )
+        })
+    }
+}

@@ -1,0 +1,38 @@
+//! Lockstep's vocabulary, shared by every other crate.
+//!
+//! The one rule of the system is that state and outcomes are a pure function of the log. This
+//! crate defines both sides of it: what is in the log ([`txn`], [`log`]) and what one transaction
+//! does ([`evaluate()`]). It also holds what the nodes say to each other ([`message`]).
+
+mod blob;
+pub mod catalog;
+pub mod codec;
+mod counters;
+mod evaluate;
+mod hash;
+mod ids;
+pub mod limits;
+pub mod log;
+pub mod message;
+mod outcome;
+mod placement;
+mod settings;
+pub mod slice;
+pub mod store;
+mod time;
+pub mod txn;
+mod workspace;
+
+pub use blob::{Blob, Row};
+pub use counters::{Counters, Event};
+pub use evaluate::{Runtime, evaluate};
+pub use hash::{Digest, StateHash};
+pub use ids::{Epoch, LaneId, NodeId, PartitionId, Position, Zone};
+pub use outcome::{Abort, AbortCode, Outcome, Output, Verdict};
+pub use placement::{Slot, Topology, tag_of};
+pub use settings::Settings;
+pub use time::{LogTime, Time};
+pub use workspace::{Change, Halt, Workspace};
+
+/// A hash map for look-ups only. Clippy forbids iterating over it in the protocol crates.
+pub type HashMap<K, V> = std::collections::HashMap<K, V, foldhash::fast::RandomState>;

@@ -1,0 +1,67 @@
+//! How a transaction ends. Everything here is deterministic: all replicas get the same value.
+//! What goes wrong on one node only is a [`Fault`](crate::store::Fault), never an abort.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Blob, Position, Row, catalog::ModuleInfo, limits, txn::Access};
+
+/// What running one copy of a request at its place in the order came to.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Verdict {
+    /// The final answer. For a repeated request it is that of the first copy, position included.
+    Decided(Position, Outcome),
+    /// Reconnaissance was out of date: the call wanted this too. Nothing was written or recorded.
+    Stale(Access),
+    /// The copy reached the order after its deadline. Nothing was written or recorded.
+    Expired,
+    /// The id belongs to a different request. Nothing was written or recorded.
+    IdReused,
+}
+
+pub type Outcome = Result<Output, Abort>;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Output {
+    /// What a procedure returned. Empty for an update.
+    Value(Blob),
+    /// The rows that exist among those asked for, in key order.
+    Rows(Vec<Row>),
+    /// The current version of each module, or the one just deployed.
+    Modules(Vec<ModuleInfo>),
+    /// What became of a request id, if it is on record. The outcome is encoded.
+    Record(Option<(Position, Blob)>),
+}
+
+/// Why a transaction changed nothing.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Abort {
+    pub code: AbortCode,
+    pub message: String,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, strum::IntoStaticStr)]
+#[strum(serialize_all = "snake_case")]
+pub enum AbortCode {
+    /// The procedure chose to abort; the message is its own.
+    Rejected,
+    CheckFailed,
+    NotANumber,
+    Overflow,
+    UndeclaredKey,
+    UnknownProcedure,
+    InvalidModule,
+    VersionConflict,
+    OutOfFuel,
+    OutOfMemory,
+    Trap,
+    TooLarge,
+}
+
+impl Abort {
+    pub fn new(code: AbortCode, message: impl Into<String>) -> Abort {
+        let mut message = message.into();
+        let fits = (0..=limits::MESSAGE_BYTES).rfind(|&end| message.is_char_boundary(end));
+        message.truncate(fits.unwrap_or(0));
+        Abort { code, message }
+    }
+}

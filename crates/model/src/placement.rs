@@ -1,0 +1,133 @@
+//! Where things live: key → tag → slot → partition, and which lane feeds which partition.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{LaneId, NodeId, PartitionId, Zone};
+
+/// The part of a key that decides its place: what stands between the first `{` and the next `}`,
+/// or the whole key if there is nothing there. Keys with one tag share a partition.
+#[inline]
+pub fn tag_of(key: &[u8]) -> &[u8] {
+    explicit_tag(key).unwrap_or(key)
+}
+
+#[inline]
+pub(crate) fn explicit_tag(key: &[u8]) -> Option<&[u8]> {
+    let rest = &key[key.iter().position(|&byte| byte == b'{')? + 1..];
+    let tag = &rest[..rest.iter().position(|&byte| byte == b'}')?];
+    (!tag.is_empty()).then_some(tag)
+}
+
+/// One of a fixed number of buckets of tags.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Slot(pub u16);
+
+impl Slot {
+    pub const COUNT: u16 = 16_384;
+
+    #[inline]
+    pub fn of_tag(tag: &[u8]) -> Slot {
+        Slot((xxhash_rust::xxh3::xxh3_64(tag) % u64::from(Slot::COUNT)) as u16)
+    }
+
+    #[inline]
+    pub fn of_key(key: &[u8]) -> Slot {
+        Slot::of_tag(tag_of(key))
+    }
+}
+
+/// The shape of a cluster, fixed when it is created.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Topology {
+    pub partitions: u16,
+    pub lanes: u16,
+}
+
+impl Topology {
+    #[inline]
+    pub fn partition_of_slot(self, slot: Slot) -> PartitionId {
+        PartitionId(slot.0 % self.partitions)
+    }
+
+    #[inline]
+    pub fn partition_of(self, key: &[u8]) -> PartitionId {
+        self.partition_of_slot(Slot::of_key(key))
+    }
+
+    /// The lane whose sequencers feed this partition's replicas.
+    pub fn feeder_of(self, partition: PartitionId) -> LaneId {
+        LaneId(partition.0 % self.lanes)
+    }
+
+    pub fn fed_by(self, lane: LaneId) -> impl Iterator<Item = PartitionId> {
+        (lane.0..self.partitions).step_by(self.lanes.into()).map(PartitionId)
+    }
+
+    pub fn all_partitions(self) -> impl Iterator<Item = PartitionId> {
+        (0..self.partitions).map(PartitionId)
+    }
+
+    pub fn all_lanes(self) -> impl Iterator<Item = LaneId> {
+        (0..self.lanes).map(LaneId)
+    }
+
+    pub fn sequencers(self) -> impl Iterator<Item = NodeId> {
+        self.all_lanes().flat_map(|lane| Zone::ALL.map(|zone| NodeId::Sequencer(lane, zone)))
+    }
+
+    pub fn replicas(self) -> impl Iterator<Item = NodeId> {
+        self.all_partitions().flat_map(|id| Zone::ALL.map(|zone| NodeId::Replica(id, zone)))
+    }
+
+    /// Every node, sequencers first.
+    pub fn nodes(self) -> impl Iterator<Item = NodeId> {
+        self.sequencers().chain(self.replicas())
+    }
+
+    pub fn contains(self, node: NodeId) -> bool {
+        node.zone().index() < Zone::ALL.len()
+            && match node {
+                NodeId::Sequencer(lane, _) => lane.0 < self.lanes,
+                NodeId::Replica(partition, _) => partition.0 < self.partitions,
+            }
+    }
+
+    /// The sequencers that also hold the epoch log: five if there are enough, spread so that no
+    /// zone has a majority of them and, given three lanes, no lane either.
+    pub fn epoch_members(self) -> Vec<NodeId> {
+        let seats: &[(u16, u8)] = match self.lanes {
+            1 => &[(0, 0), (0, 1), (0, 2)],
+            2 => &[(1, 2), (0, 1), (1, 0), (0, 2), (1, 1)],
+            3 | 4 => &[(0, 1), (1, 2), (2, 0), (0, 2), (2, 1)],
+            _ => &[(0, 1), (1, 2), (2, 0), (3, 2), (4, 0)],
+        };
+        seats.iter().map(|&(lane, zone)| NodeId::Sequencer(LaneId(lane), Zone(zone))).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_tag_is_the_first_braced_part_or_the_whole_key() {
+        assert_eq!(tag_of(b"{alice}/coins"), b"alice");
+        assert_eq!(tag_of(b"wallet:{alice}:{bob}"), b"alice");
+        assert_eq!(tag_of(b"alice"), b"alice");
+        assert_eq!(tag_of(b"{}{alice}"), b"{}{alice}");
+        assert_eq!(tag_of(b"{alice"), b"{alice");
+    }
+
+    #[test]
+    fn the_epoch_log_survives_the_loss_of_any_zone() {
+        for lanes in 1..12 {
+            let topology = Topology { partitions: 1, lanes };
+            let members = topology.epoch_members();
+            assert!(members.iter().all(|&member| topology.contains(member)));
+            for zone in Zone::ALL {
+                let left = members.iter().filter(|member| member.zone() != zone).count();
+                assert!(left > members.len() / 2);
+            }
+        }
+    }
+}

@@ -1,0 +1,57 @@
+//! The protocol's timings and bounds. The defaults are meant for production; the simulator shrinks
+//! them so that rare paths are taken all the time.
+
+use std::time::Duration;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Settings {
+    /// The least time between two epochs. An epoch follows at once if that much has passed.
+    pub epoch_interval: Duration,
+    /// How long a request id is remembered. Outcomes depend on it, so it is fixed with the cluster.
+    pub request_ttl: Duration,
+    /// How long after its submission a copy of a request may still run. Fixed like `request_ttl`.
+    pub copy_lifetime: Duration,
+    /// How long the first follower in rank waits for a silent leader, on a healthy machine.
+    pub election_timeout: Duration,
+
+    /// Memory for a replica's cached rows.
+    pub cache_bytes: usize,
+    /// Memory for a replica's request records. Beyond it, the partition refuses new requests.
+    pub record_bytes: usize,
+    /// The longest time between two checkpoints.
+    pub checkpoint_interval: Duration,
+    /// A checkpoint is taken early once this much has been written since the last.
+    pub checkpoint_bytes: usize,
+    /// How far a partition's slowest replica may fall behind the others' checkpoints and still
+    /// catch up by replay.
+    pub replay_epochs: u64,
+    /// Rows sent in one message of a state fetch.
+    pub fetch_chunk_bytes: usize,
+    /// Untrimmed log in one lane. Beyond it, the lane refuses new requests.
+    pub log_bytes: usize,
+}
+
+impl Default for Settings {
+    fn default() -> Settings {
+        Settings {
+            epoch_interval: Duration::from_millis(5),
+            request_ttl: Duration::from_secs(600),
+            copy_lifetime: Duration::from_secs(20),
+            election_timeout: Duration::from_millis(40),
+            cache_bytes: 512 << 20,
+            record_bytes: 2 << 30,
+            checkpoint_interval: Duration::from_secs(10),
+            checkpoint_bytes: 64 << 20,
+            replay_epochs: 4000,
+            fetch_chunk_bytes: 4 << 20,
+            log_bytes: 3 << 30,
+        }
+    }
+}
+
+impl Settings {
+    /// Records outlive every copy that was submitted within `request_ttl` of the first.
+    pub fn record_lifetime(&self) -> Duration {
+        self.request_ttl + self.copy_lifetime
+    }
+}

@@ -1,0 +1,110 @@
+//! What the protocol needs from a disk. The server supplies real stores, the simulator faulty ones.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::{Blob, Digest};
+
+/// A failure of this node alone. It stops or repairs the node, and never becomes an abort.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Fault {
+    /// Stored data fails its checksum. The cure is to discard it and catch up from peers.
+    #[error("stored data is corrupt: {0}")]
+    Corrupt(String),
+    /// The disk is full or failing. The node must stop.
+    #[error("the disk failed: {0}")]
+    Disk(String),
+    /// Two nodes hold different histories, so a majority of some group has lost data. The node
+    /// must stop.
+    #[error("the log has forked: {0}")]
+    Fork(String),
+}
+
+/// A readable, ordered map of bytes.
+pub trait View: Send + Sync {
+    fn get(&self, key: &[u8]) -> Result<Option<Blob>, Fault>;
+
+    /// Calls `visit` with the rows in `from..to`, in order, until it returns false.
+    fn scan(
+        &self,
+        from: &[u8],
+        to: &[u8],
+        visit: &mut dyn FnMut(&[u8], &[u8]) -> bool,
+    ) -> Result<(), Fault>;
+}
+
+/// Where a replica keeps its checkpoint.
+pub trait StateStore: View {
+    /// Applies all of the writes or none, and returns only once they would survive a power cut.
+    /// The keys are strictly ascending, and `None` deletes.
+    fn commit(&self, writes: &mut dyn Iterator<Item = (Blob, Option<Blob>)>) -> Result<(), Fault>;
+
+    /// A view that later commits leave unchanged, for long scans.
+    fn snapshot(self: Arc<Self>) -> Arc<dyn View>;
+}
+
+/// The two Raft logs that a sequencer may hold.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum LogId {
+    Lane,
+    Epochs,
+}
+
+/// An entry of a Raft log, and through its hash every entry before it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct EntryId {
+    pub index: u64,
+    pub term: u64,
+    pub hash: Digest,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Entry {
+    pub index: u64,
+    pub term: u64,
+    pub data: Bytes,
+}
+
+/// Raft's term, and the member voted for in it, or 0.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Vote {
+    pub term: u64,
+    pub member: u64,
+}
+
+/// A Raft log as read at start-up. It is not read again: what is retained stays in memory.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct StoredLog {
+    pub vote: Vote,
+    /// The last entry that was trimmed.
+    pub base: EntryId,
+    /// Consecutive, from `base.index + 1`.
+    pub entries: Vec<Entry>,
+}
+
+/// One atomic change to a Raft log. Its parts apply in the order of the fields.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct LogWrite {
+    pub log: LogId,
+    pub vote: Option<Vote>,
+    /// Whether to drop every entry. If set, so is `base`.
+    pub clear: bool,
+    /// A new base. Entries up to it are dropped.
+    pub base: Option<EntryId>,
+    /// Consecutive entries. They replace every stored entry from the first one's index on.
+    pub entries: Vec<Entry>,
+}
+
+impl StoredLog {
+    /// The meaning of a write, for stores to be tested against.
+    pub fn apply(&mut self, write: &LogWrite) {
+        self.vote = write.vote.unwrap_or(self.vote);
+        self.base = write.base.unwrap_or(self.base);
+        let end = write.entries.first().map_or(u64::MAX, |entry| entry.index);
+        let kept = self.base.index + 1..end;
+        self.entries.retain(|entry| !write.clear && kept.contains(&entry.index));
+        self.entries.extend_from_slice(&write.entries);
+    }
+}

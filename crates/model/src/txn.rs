@@ -1,0 +1,276 @@
+//! Transactions, as they stand in the log.
+//!
+//! A transaction declares everything that it may touch (its [`Footprint`]) before it is ordered.
+//! That is what lets replicas lock in log order and never deadlock. A caller's [`Draft`] becomes a
+//! [`Txn`] only by passing every limit, so nothing downstream checks them again.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+use crate::{Blob, Digest, PartitionId, Position, Slot, Topology, codec, limits, placement};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Txn {
+    /// First, so that sequencers can decode it and skip the rest.
+    pub footprint: Footprint,
+    pub op: Op,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Footprint {
+    /// The request record, which is locked and lent like a written key.
+    pub request: Option<Request>,
+    /// Sorted, and with no key or prefix twice.
+    pub accesses: Vec<Access>,
+    /// Whether every partition runs it, as for a deploy.
+    pub everywhere: bool,
+}
+
+/// A key, or all the keys with a prefix, that a transaction may touch.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Access {
+    pub key: Blob,
+    /// A prefix contains a whole `{tag}`, so all its keys are in one partition.
+    pub prefix: bool,
+    pub write: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Op {
+    /// Returns the rows of all the accesses.
+    Read,
+    /// Applies the mutations in order, if every check holds.
+    Update {
+        checks: Vec<Check>,
+        mutations: Vec<Mutation>,
+    },
+    /// Runs a procedure. With `discover`, reconnaissance adds to the accesses, and touching an
+    /// undeclared key makes the run stale instead of aborting it.
+    Call {
+        module: Blob,
+        procedure: Blob,
+        args: Vec<Blob>,
+        discover: bool,
+    },
+    Deploy {
+        name: Blob,
+        version: u32,
+        code: Bytes,
+    },
+    ListModules,
+    /// Returns what is on record for the request id.
+    LookUp,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Check {
+    pub key: Blob,
+    pub condition: Condition,
+}
+
+/// Numbers are signed 64-bit integers written in decimal. A missing key counts as 0.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Condition {
+    Exists,
+    Absent,
+    Equals(Blob),
+    AtLeast(i64),
+    AtMost(i64),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Mutation {
+    Put(Blob, Blob),
+    Delete(Blob),
+    /// Aborts on overflow.
+    Add(Blob, i64),
+}
+
+/// A request id, reduced to a fixed size.
+///
+/// An id is placed like a key, by its own `{tag}`, and not by the keys that come with it. So the
+/// same id always finds the same record, whatever else the caller changed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Request {
+    pub slot: Slot,
+    pub id: Digest,
+    /// Of what the caller supplied, without anything that reconnaissance added.
+    pub fingerprint: [u8; 8],
+}
+
+/// What a partition remembers of a request, so that a repeat gets the first answer.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Record {
+    pub id: Digest,
+    pub fingerprint: [u8; 8],
+    pub position: Position,
+    /// An encoded [`Outcome`](crate::Outcome).
+    pub outcome: Blob,
+}
+
+/// A transaction as a caller gives it.
+#[derive(Clone, Debug)]
+pub struct Draft {
+    pub id: Option<Blob>,
+    /// In any order. Those of an update follow from it, and can be left out.
+    pub accesses: Vec<Access>,
+    pub op: Op,
+}
+
+/// Why a draft cannot be a transaction, and what to do about it.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("{0}")]
+pub struct Invalid(pub String);
+
+impl Access {
+    pub fn read(key: impl Into<Blob>) -> Access {
+        Access { key: key.into(), prefix: false, write: false }
+    }
+
+    pub fn write(key: impl Into<Blob>) -> Access {
+        Access { key: key.into(), prefix: false, write: true }
+    }
+
+    /// The same access, to every key that starts with this one.
+    pub fn as_prefix(self) -> Access {
+        Access { prefix: true, ..self }
+    }
+
+    #[inline]
+    pub fn covers(&self, key: &[u8]) -> bool {
+        if self.prefix { key.starts_with(&self.key) } else { *self.key == *key }
+    }
+
+    pub fn validate(&self) -> Result<(), Invalid> {
+        within("a key", self.key.len(), limits::KEY_BYTES, "bytes")?;
+        if self.key.is_empty() {
+            return Err(Invalid("a key cannot be empty".into()));
+        }
+        if self.prefix && placement::explicit_tag(&self.key).is_none() {
+            let prefix = &self.key;
+            return Err(Invalid(format!(
+                "the prefix `{prefix}` must contain a whole tag, as in `{{alice}}/item/`"
+            )));
+        }
+        Ok(())
+    }
+
+    /// Sorts accesses and merges those to the same key or prefix.
+    pub fn normalize(accesses: &mut Vec<Access>) {
+        accesses.sort_unstable();
+        accesses.dedup_by(|next, kept| {
+            let same = (&next.key, next.prefix) == (&kept.key, kept.prefix);
+            kept.write |= same && next.write;
+            same
+        });
+    }
+}
+
+impl Footprint {
+    /// The partitions touched, in order. A transaction that touches nothing runs on partition 0.
+    pub fn partitions(&self, topology: Topology) -> SmallVec<[PartitionId; 4]> {
+        let keys = self.accesses.iter().map(|access| Slot::of_key(&access.key));
+        let slots = keys.chain(self.request.map(|request| request.slot));
+        let mut partitions = SmallVec::new();
+        for partition in slots.map(|slot| topology.partition_of_slot(slot)) {
+            if let Err(at) = partitions.binary_search(&partition) {
+                partitions.insert(at, partition);
+            }
+        }
+        if partitions.is_empty() {
+            partitions.push(PartitionId(0));
+        }
+        partitions
+    }
+}
+
+impl Op {
+    pub fn discovers(&self) -> bool {
+        matches!(self, Op::Call { discover: true, .. })
+    }
+
+    /// Checks the operation's own limits and adds the accesses that follow from it.
+    fn validate(&self, accesses: &mut Vec<Access>) -> Result<(), Invalid> {
+        match self {
+            Op::Read | Op::ListModules | Op::LookUp => {}
+            Op::Update { checks, mutations } => {
+                accesses.extend(checks.iter().map(|check| Access::read(check.key.clone())));
+                for mutation in mutations {
+                    let (Mutation::Put(key, _) | Mutation::Delete(key) | Mutation::Add(key, _)) =
+                        mutation;
+                    accesses.push(Access::write(key.clone()));
+                    if let Mutation::Put(_, value) = mutation {
+                        within("a value", value.len(), limits::VALUE_BYTES, "bytes")?;
+                    }
+                }
+            }
+            Op::Call { module, procedure, args, .. } => {
+                validate_name(module)?;
+                validate_name(procedure)?;
+                within("a call", args.len(), limits::KEYS * 4, "arguments")?;
+            }
+            Op::Deploy { name, code, .. } => {
+                validate_name(name)?;
+                within("a module", code.len(), limits::MODULE_BYTES, "bytes")?;
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Draft {
+    /// Checks every limit and fixes the footprint.
+    ///
+    /// A write without an id gets one made from `nonce`, which must be random, because sequencers
+    /// retry on their own and rely on the record to make that safe.
+    pub fn seal(self, nonce: u128) -> Result<Txn, Invalid> {
+        let Draft { id, mut accesses, op } = self;
+        op.validate(&mut accesses)?;
+        accesses.iter().try_for_each(Access::validate)?;
+        let first_slot = accesses.first().map(|access| Slot::of_key(&access.key));
+        Access::normalize(&mut accesses);
+        within("a transaction", accesses.len(), limits::KEYS, "keys")?;
+
+        let mut supplied = Vec::with_capacity(256);
+        codec::append(&mut supplied, &(&accesses, &op));
+        within("a transaction", supplied.len(), limits::TXN_BYTES, "bytes")?;
+        let fingerprint = Digest::of(&[&supplied]).short().to_le_bytes();
+
+        let everywhere = matches!(op, Op::Deploy { .. });
+        let request = match id {
+            _ if everywhere => {
+                accesses.clear();
+                None
+            }
+            Some(id) => {
+                within("a request id", id.len(), limits::ID_BYTES, "bytes")?;
+                Some(Request { slot: Slot::of_key(&id), id: Digest::of(&[&id]), fingerprint })
+            }
+            None if op == Op::LookUp => return Err(Invalid("give the id to look up".into())),
+            None if op.discovers() || accesses.iter().any(|access| access.write) => {
+                let id = nonce.to_le_bytes();
+                let slot = first_slot.unwrap_or_else(|| Slot::of_tag(&id));
+                Some(Request { slot, id: Digest(id), fingerprint })
+            }
+            None => None,
+        };
+        Ok(Txn { footprint: Footprint { request, accesses, everywhere }, op })
+    }
+}
+
+fn validate_name(name: &Blob) -> Result<(), Invalid> {
+    let plain = |byte: &u8| byte.is_ascii_alphanumeric() || b"_-".contains(byte);
+    if (1..=limits::NAME_BYTES).contains(&name.len()) && name.iter().all(plain) {
+        return Ok(());
+    }
+    let most = limits::NAME_BYTES;
+    Err(Invalid(format!("`{name}` is not a name: use 1 to {most} letters, digits, `_` and `-`")))
+}
+
+fn within(what: &str, size: usize, limit: usize, unit: &str) -> Result<(), Invalid> {
+    if size <= limit {
+        return Ok(());
+    }
+    Err(Invalid(format!("{what} can have at most {limit} {unit}, and this one has {size}")))
+}

@@ -1,0 +1,215 @@
+//! All that a running transaction can see: the rows of its declared accesses, and its own writes.
+//!
+//! The rows are gathered before it starts, so it never waits. Its writes stay here until it
+//! commits, so an abort has nothing to undo.
+
+use crate::{
+    Abort, AbortCode, Blob, Row,
+    limits::{self, Size},
+    txn::Access,
+};
+
+/// Why a transaction stopped early.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Halt {
+    Abort(Abort),
+    Undeclared(Access),
+}
+
+impl Halt {
+    pub fn abort(code: AbortCode, message: impl Into<String>) -> Halt {
+        Halt::Abort(Abort::new(code, message))
+    }
+}
+
+/// A key's new value, or `None` to delete it.
+pub type Change = (Blob, Option<Blob>);
+
+#[derive(Debug, Default)]
+pub struct Workspace {
+    /// Sorted by key. Every declared key has one, whether it exists or not.
+    cells: Vec<Cell>,
+    prefixes: Vec<Access>,
+    written: Size,
+    /// Set during reconnaissance, where an undeclared key is noted here and reads as absent.
+    touched: Option<Vec<Access>>,
+}
+
+#[derive(Debug)]
+struct Cell {
+    key: Blob,
+    value: Option<Blob>,
+    /// Declared as a written key. A prefix may allow the write too.
+    writable: bool,
+    changed: bool,
+}
+
+impl Workspace {
+    /// Empties the workspace for the next transaction, keeping its buffers.
+    pub fn reset(&mut self) {
+        self.cells.clear();
+        self.prefixes.clear();
+        self.written = Size::default();
+        self.touched = None;
+    }
+
+    /// A workspace for reconnaissance, in which nothing is undeclared.
+    pub fn scouting() -> Workspace {
+        Workspace { touched: Some(Vec::new()), ..Workspace::default() }
+    }
+
+    /// Declares one key and gives its value.
+    #[inline]
+    pub fn declare_key(&mut self, access: &Access, value: Option<Blob>) {
+        let cell = Cell { key: access.key.clone(), value, writable: access.write, changed: false };
+        match self.cells.last() {
+            Some(last) if last.key >= cell.key => match self.find(&cell.key) {
+                Ok(at) => self.cells[at].writable |= cell.writable,
+                Err(at) => self.cells.insert(at, cell),
+            },
+            _ => self.cells.push(cell),
+        }
+    }
+
+    /// Declares a prefix and gives its rows.
+    pub fn declare_prefix(&mut self, access: &Access, rows: impl IntoIterator<Item = Row>) {
+        self.prefixes.push(access.clone());
+        for (key, value) in rows {
+            self.declare_key(&Access::read(key), Some(value));
+        }
+    }
+
+    #[inline]
+    pub fn get(&mut self, key: &[u8]) -> Result<Option<&Blob>, Halt> {
+        let found = self.find(key).ok();
+        let allowed = found.is_some() || self.prefixes.iter().any(|prefix| prefix.covers(key));
+        self.touch(allowed, || Access::read(key))?;
+        Ok(found.and_then(|at| self.cells[at].value.as_ref()))
+    }
+
+    /// The number under `key`, if the key exists.
+    #[inline]
+    pub fn get_number(&mut self, key: &[u8]) -> Result<Option<i64>, Halt> {
+        let Some(value) = self.get(key)? else { return Ok(None) };
+        match str::from_utf8(value).ok().and_then(|text| text.parse().ok()) {
+            Some(number) => Ok(Some(number)),
+            None => {
+                let message = format!("`{}` holds `{value}`, not a number", Blob::from(key));
+                Err(Halt::abort(AbortCode::NotANumber, message))
+            }
+        }
+    }
+
+    /// Adds to the number under `key`, which counts as 0 if absent, and returns the sum.
+    #[inline]
+    pub fn add(&mut self, key: &[u8], amount: i64) -> Result<i64, Halt> {
+        let Some(sum) = self.get_number(key)?.unwrap_or(0).checked_add(amount) else {
+            let message = format!("adding {amount} to `{}` overflows", Blob::from(key));
+            return Err(Halt::abort(AbortCode::Overflow, message));
+        };
+        self.set(key, Some(itoa::Buffer::new().format(sum).into()))?;
+        Ok(sum)
+    }
+
+    /// Puts a value, or with `None` deletes the key.
+    #[inline]
+    pub fn set(&mut self, key: &[u8], value: Option<Blob>) -> Result<(), Halt> {
+        let found = self.find(key);
+        let allowed = found.is_ok_and(|at| self.cells[at].writable)
+            || self.prefixes.iter().any(|prefix| prefix.write && prefix.covers(key));
+        self.touch(allowed, || Access::write(key))?;
+
+        let bytes = value.as_deref().unwrap_or_default();
+        self.written.add(key, bytes);
+        if key.len() > limits::KEY_BYTES || bytes.len() > limits::VALUE_BYTES {
+            let message = format!("the key or value of `{}` is over the limit", Blob::from(key));
+            return Err(Halt::abort(AbortCode::TooLarge, message));
+        }
+        if self.written.too_large() {
+            return Err(too_large("writes"));
+        }
+        match found {
+            Ok(at) => (self.cells[at].value, self.cells[at].changed) = (value, true),
+            Err(at) => {
+                let cell = Cell { key: key.into(), value, writable: false, changed: true };
+                self.cells.insert(at, cell);
+            }
+        }
+        Ok(())
+    }
+
+    /// The rows that start with `prefix`, in key order.
+    pub fn scan(&mut self, prefix: &[u8]) -> Result<Vec<Row>, Halt> {
+        let allowed = self.prefixes.iter().any(|declared| declared.covers(prefix));
+        self.touch(allowed, || Access::read(prefix).as_prefix())?;
+        let start = self.cells.partition_point(|cell| *cell.key < *prefix);
+        let cells = self.cells[start..].iter().take_while(|cell| cell.key.starts_with(prefix));
+        Ok(cells.filter_map(Cell::row).collect())
+    }
+
+    /// Every row, in key order.
+    pub fn rows(&self) -> Vec<Row> {
+        self.cells.iter().filter_map(Cell::row).collect()
+    }
+
+    /// Takes the writes of a transaction that committed, in key order.
+    #[inline]
+    pub fn take_changes(&mut self) -> impl Iterator<Item = Change> {
+        self.cells.drain(..).filter(|cell| cell.changed).map(|cell| (cell.key, cell.value))
+    }
+
+    /// What a reconnaissance run touched.
+    pub fn take_touched(&mut self) -> Vec<Access> {
+        let mut touched = self.touched.take().unwrap_or_default();
+        Access::normalize(&mut touched);
+        touched
+    }
+
+    pub(crate) fn discard_changes(&mut self) {
+        self.cells.clear();
+    }
+
+    /// Aborts if the declared rows are more than a transaction may read. Whoever gathers rows may
+    /// therefore stop as soon as they are too many.
+    pub(crate) fn check_size(&self) -> Result<(), Halt> {
+        let mut size = Size::default();
+        for cell in &self.cells {
+            if let Some(value) = &cell.value {
+                size.add(&cell.key, value);
+            }
+        }
+        if size.too_large() { Err(too_large("reads")) } else { Ok(()) }
+    }
+
+    #[inline]
+    fn find(&self, key: &[u8]) -> Result<usize, usize> {
+        self.cells.binary_search_by(|cell| cell.key[..].cmp(key))
+    }
+
+    #[inline]
+    fn touch(&mut self, allowed: bool, access: impl FnOnce() -> Access) -> Result<(), Halt> {
+        if allowed && self.touched.is_none() {
+            return Ok(());
+        }
+        let access = access();
+        // No retry could declare an invalid access, so it is an abort and not a stale run.
+        access.validate().map_err(|invalid| Halt::abort(AbortCode::UndeclaredKey, invalid.0))?;
+        match &mut self.touched {
+            Some(touched) if touched.len() < limits::TXN_ROWS => touched.push(access),
+            _ => return Err(Halt::Undeclared(access)),
+        }
+        Ok(())
+    }
+}
+
+impl Cell {
+    fn row(&self) -> Option<Row> {
+        Some((self.key.clone(), self.value.clone()?))
+    }
+}
+
+fn too_large(verb: &str) -> Halt {
+    let (rows, bytes) = (limits::TXN_ROWS, limits::TXN_BYTES);
+    let message = format!("the transaction {verb} more than {rows} rows or {bytes} bytes");
+    Halt::abort(AbortCode::TooLarge, message)
+}
