@@ -6,10 +6,67 @@ use enum_map::{Enum, EnumMap};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Enum, strum::IntoStaticStr)]
 #[strum(serialize_all = "snake_case")]
 pub enum Event {
+    // Answers given by a sequencer.
     Committed,
     Aborted,
+    Saved,
     Refused,
     Unknown,
+
+    // A request's way through a sequencer.
+    Parked,
+    Resubmitted,
+    ScoutLeg,
+    StaleRun,
+    ExpiredCopy,
+    /// Two replicas gave different verdicts or parcels. Never expected.
+    CopiesDiffered,
+
+    // The logs.
+    Campaigned,
+    Elected,
+    Resigned,
+    /// A restarted member found that its log lacked something that its witnesses had.
+    WoundBack,
+    Fenced,
+    EntriesOverwritten,
+    LogReset,
+    LogTrimmed,
+    EpochCut,
+    EpochsPulled,
+    EpochsSkipped,
+    PartsPulled,
+    Stashed,
+    StashRestored,
+
+    // Execution.
+    Executed,
+    Queued,
+    Lent,
+    Hosted,
+    Loaded,
+    Evicted,
+    Shed,
+    RecordsExpired,
+    ParcelsWanted,
+    ParcelsResent,
+    ParcelsGone,
+
+    // A replica's upkeep.
+    Checkpointed,
+    CheckpointedMidEpoch,
+    RestoredMidEpoch,
+    FeederChanged,
+    SlicesGone,
+    FetchStarted,
+    FetchAbandoned,
+    FetchFinished,
+    FetchedRows,
+    FetchKeptRows,
+    Donated,
+    HashesAgreed,
+    /// A sibling's state hash is not this replica's. Never expected.
+    HashesDiffered,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -19,6 +76,10 @@ impl Counters {
     #[inline]
     pub fn count(&mut self, event: Event) {
         self.0[event] += 1;
+    }
+
+    pub fn add(&mut self, event: Event, count: usize) {
+        self.0[event] += count as u64;
     }
 
     pub fn get(&self, event: Event) -> u64 {

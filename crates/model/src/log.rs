@@ -1,1 +1,190 @@
-//! The log.
+//! The log: lanes hold the transactions, and the epoch log says in what order they count.
+//!
+//! Each epoch moves every lane's [`Cut`] forward, or leaves it. The batches between two cuts of a
+//! lane belong to that epoch, and [`order`] gives each of their transactions its index.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Digest, Epoch, LaneId, LogTime, NodeId, PartitionId, Topology, Zone, codec,
+    slice::Slice,
+    store::{Entry, EntryId},
+};
+
+/// An entry of a lane's log. A new leader's first entry is empty, and holds neither.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum LaneEntry {
+    Batch(Batch),
+    Stash(Stash),
+}
+
+/// Transactions that one sequencer accepted together. Their *ordinals* count from 0 through the
+/// crossing ones and on through the local ones.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Batch {
+    pub id: BatchId,
+    /// In an epoch later than this, the transactions run as no-ops.
+    pub deadline: LogTime,
+    /// Those that touch several partitions.
+    pub crossing: Section,
+    /// Those that touch one, by partition. A [`Part`] has only some of the sections.
+    pub locals: Vec<(PartitionId, Section)>,
+    /// How many local ones the whole batch has.
+    pub local_count: u32,
+}
+
+/// Names a batch, and the sequencer that awaits its verdicts. No batch is in the log twice.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BatchId {
+    pub origin: NodeId,
+    /// Drawn at random when the origin starts.
+    pub boot: u64,
+    pub number: u64,
+}
+
+/// Transactions with consecutive ordinals, encoded so that sequencers need not look inside.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Section {
+    pub first_ordinal: u32,
+    pub count: u32,
+    /// A run of [`codec::Raw`], each an encoded [`Txn`](crate::txn::Txn).
+    pub txns: Bytes,
+}
+
+/// Slices written into the log again, so that a partition that is down does not stop trimming.
+/// One pass copies all that the partition still needs, in consecutive entries of one term.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stash {
+    pub partition: PartitionId,
+    /// The whole pass holds the slices after this epoch, up to `through`.
+    pub after: Epoch,
+    pub through: Epoch,
+    pub first: bool,
+    pub last: bool,
+    pub slices: Vec<Slice>,
+}
+
+/// What one lane needs of an entry of another: every crossing transaction, and the local ones of
+/// the partitions it feeds. Parts travel before they are committed; a cut's hash tells which count.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Part {
+    pub id: EntryId,
+    /// The hash of the entry before.
+    pub previous: Digest,
+    pub content: Option<LaneEntry>,
+}
+
+/// How far a lane has committed, and who said so.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Cut {
+    pub entry: EntryId,
+    /// The leader in `entry.term`.
+    pub leader: Zone,
+}
+
+/// An entry of the epoch log.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct EpochRecord {
+    pub epoch: Epoch,
+    pub time: LogTime,
+    /// The hash of the record before.
+    pub previous: Digest,
+    /// By lane. A cut never moves back.
+    pub cuts: Vec<Cut>,
+    /// By lane. Cuts from terms of an earlier generation no longer count.
+    pub generations: Vec<u32>,
+    /// The nonces of the requests for a new generation that this epoch grants.
+    pub fences: Vec<u64>,
+    /// Nobody needs the log up to this epoch any more.
+    pub horizon: Epoch,
+}
+
+/// An epoch, and through its hash the whole order up to it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stamp {
+    pub epoch: Epoch,
+    pub hash: Digest,
+}
+
+/// The indexes of a batch's first crossing and first local transaction within its epoch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Offsets {
+    crossing_count: u32,
+    crossing: u32,
+    local: u32,
+}
+
+impl Section {
+    pub fn encoded_txns(&self) -> impl Iterator<Item = &[u8]> {
+        codec::each(&self.txns)
+    }
+}
+
+impl LaneEntry {
+    pub fn of(entry: &Entry) -> Option<LaneEntry> {
+        codec::each(&entry.data).next()
+    }
+}
+
+impl EntryId {
+    /// The id of `entry`, which follows this one.
+    pub fn extend(self, entry: &Entry) -> EntryId {
+        let hash = Digest::of(&[&self.hash.0, &entry.term.to_le_bytes(), &entry.data]);
+        EntryId { index: entry.index, term: entry.term, hash }
+    }
+}
+
+impl EpochRecord {
+    /// Epoch 0, which is in no log.
+    pub fn genesis(topology: Topology) -> EpochRecord {
+        EpochRecord {
+            epoch: Epoch(0),
+            time: LogTime::default(),
+            previous: Digest::default(),
+            cuts: vec![Cut::default(); topology.lanes.into()],
+            generations: vec![0; topology.lanes.into()],
+            fences: Vec::new(),
+            horizon: Epoch(0),
+        }
+    }
+
+    /// The record in an entry of the epoch log. A new leader's first entry holds none.
+    pub fn of(entry: &Entry) -> Option<EpochRecord> {
+        codec::each(&entry.data).next()
+    }
+
+    pub fn stamp(&self) -> Stamp {
+        match self.epoch {
+            Epoch(0) => Stamp::default(),
+            epoch => Stamp { epoch, hash: Digest::of(&[&codec::encode(self)]) },
+        }
+    }
+
+    /// The order in which lanes contribute to this epoch. It rotates, so none is always last.
+    pub fn lane_order(&self) -> impl Iterator<Item = LaneId> + use<> {
+        let (lanes, first) = (self.cuts.len() as u64, self.epoch.0);
+        (0..lanes).map(move |step| LaneId(((first + step) % lanes) as u16))
+    }
+}
+
+/// Places an epoch's batches, given lane by lane: all crossing transactions, then all local ones.
+pub fn order(batches: &[Batch]) -> impl Iterator<Item = (&Batch, Offsets)> {
+    let mut crossing = 0;
+    let mut local = batches.iter().map(|batch| batch.crossing.count).sum();
+    batches.iter().map(move |batch| {
+        let offsets = Offsets { crossing_count: batch.crossing.count, crossing, local };
+        crossing += batch.crossing.count;
+        local += batch.local_count;
+        (batch, offsets)
+    })
+}
+
+impl Offsets {
+    pub fn index_of(self, ordinal: u32) -> u32 {
+        match ordinal.checked_sub(self.crossing_count) {
+            None => self.crossing + ordinal,
+            Some(local) => self.local + local,
+        }
+    }
+}

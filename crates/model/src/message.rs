@@ -1,9 +1,277 @@
-//! What nodes say to each other.
+//! What nodes say to each other. Any message may be lost, repeated or delayed.
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-/// Any message may be lost, repeated or delayed.
+use crate::{
+    Blob, Digest, Epoch, LaneId, NodeId, PartitionId, Row, StateHash, Zone,
+    log::{Batch, Cut, EpochRecord, Part, Stamp},
+    slice::{ParcelId, Slice},
+    store::{Entry, EntryId, LogId},
+    txn::Access,
+};
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Message {
-    Placeholder(bytes::Bytes),
+    /// Between the members of a Raft group.
+    Consensus(LogId, Consensus),
+    /// Between any two sequencers.
+    Order(Order),
+    /// From a sequencer to a replica that it feeds.
+    Down(Down),
+    /// From a replica to a sequencer of the lane that feeds it.
+    Up(Up),
+    /// Between the replicas of a partition.
+    Sibling(Sibling),
+    /// Loans and returns by receiver: from a replica to its feeder, on to all three feeders of the
+    /// receiver, and from those to the receiver.
+    Parcels(Vec<(PartitionId, Bytes)>),
+    /// From a replica through its feeder to the sequencer that has the caller: a run of (boot,
+    /// batch number, ordinal, raw [`Verdict`](crate::Verdict)).
+    Verdicts { origin: NodeId, verdicts: Bytes },
+    /// Between nodes that have no connection, through the sequencers in zone `via`.
+    Relay { from: NodeId, to: NodeId, via: Zone, body: Box<Relayed> },
 }
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Consensus {
+    Raft(RaftMessage),
+    /// A restarted member asks what it may have forgotten. With a `fence`, the witness first moves
+    /// to that term.
+    Probe {
+        boot: u64,
+        round: u64,
+        fence: Option<u64>,
+    },
+    Testimony {
+        boot: u64,
+        round: u64,
+        testimony: Testimony,
+    },
+    /// The leader of this term has stepped down, so there is no need to wait for it.
+    Resign {
+        term: u64,
+    },
+}
+
+/// The fields of Raft's messages that we use. Raft's own decoder never sees the network.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RaftMessage {
+    pub kind: RaftKind,
+    pub term: u64,
+    pub log_term: u64,
+    pub index: u64,
+    pub commit: u64,
+    /// Set in a refusal, to the index at which to try next.
+    pub reject: Option<u64>,
+    pub entries: Vec<Entry>,
+    /// Whether the leader has no work, and will be heard from less often.
+    pub idle: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum RaftKind {
+    Append,
+    AppendResponse,
+    Heartbeat,
+    HeartbeatResponse,
+    PreVote,
+    PreVoteResponse,
+    Vote,
+    VoteResponse,
+    /// Start your log after this entry.
+    Snapshot(EntryId),
+}
+
+/// What a witness knows.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Testimony {
+    /// The witness's own boot number.
+    pub boot: u64,
+    pub term: u64,
+    /// The term and index of its last entry.
+    pub last: (u64, u64),
+    /// Whether it has itself been checked since it started.
+    pub sound: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Order {
+    /// To the lane's leader in `term`. Any other drops it.
+    Propose {
+        term: u64,
+        batch: Batch,
+    },
+    /// Parts of the sender's lane, for the receiver's.
+    Parts(Vec<Part>),
+    WantParts {
+        first: u64,
+        last: u64,
+    },
+    /// To the epoch leader, or with `forward` to any member of the epoch log.
+    Cut {
+        lane: LaneId,
+        cut: Cut,
+        forward: bool,
+    },
+    /// Asks the epoch leader to start a new generation of the sender's lane.
+    Fence {
+        nonce: u64,
+    },
+    /// Consecutive committed epochs. `oldest` says that the sender has none before the first.
+    Epochs {
+        records: Vec<EpochRecord>,
+        oldest: bool,
+        from_leader: bool,
+    },
+    WantEpochs {
+        after: Epoch,
+    },
+    Pulse(Pulse),
+}
+
+/// What a sequencer tells all the others, ten times a second and whenever trouble changes.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Pulse {
+    pub head: Epoch,
+    /// The partitions that the sender's lane feeds do not need the log up to here.
+    pub releasable: Epoch,
+    /// Sent only now and then.
+    pub marks: Vec<(PartitionId, Mark)>,
+    pub troubles: Vec<(PartitionId, Trouble)>,
+}
+
+/// What a checkpoint needs no parcels or slices for: the epochs up to `through`, except parcels of
+/// the `open` ones.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Mark {
+    pub through: Epoch,
+    /// Ascending.
+    pub open: Vec<Epoch>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Trouble {
+    /// The replica is silent, far behind or full.
+    Unavailable,
+    /// Transactions that write these tags, given by [`fingerprint`], have waited a long time.
+    Stuck(Vec<u64>),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Down {
+    Feed(Feed),
+    /// The slices that the replica asked for have been trimmed.
+    Gone,
+    /// The replica's history is not the feeder's.
+    Forked,
+    /// By partition: which of the parcels sent to it can be dropped.
+    Marks(Vec<Mark>),
+}
+
+/// All the slices that are not empty, after one epoch and up to another.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Feed {
+    pub after: Epoch,
+    pub slices: Vec<Slice>,
+    pub through: Stamp,
+    /// The newest epoch, or `None` if the feeder is out of touch.
+    pub head: Option<Epoch>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Up {
+    /// Subscribes to slices, or keeps the subscription alive and makes room for more.
+    Pull { received: Stamp, admitted: Epoch, rewind: bool, trouble: Option<Trouble> },
+    /// The replica's checkpoint, or with `durable` unset the one that it is fetching.
+    Checkpoint { mark: Mark, durable: bool },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Relayed {
+    WantParcels(Vec<ParcelId>),
+    /// `gone` says that some of those wanted have been dropped.
+    Parcels {
+        parcels: Bytes,
+        gone: bool,
+    },
+    Scout(Scout),
+}
+
+/// A reconnaissance in progress. It goes from partition to partition, by way of the sequencer that
+/// has the caller, until one can run the procedure without missing anything.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Scout {
+    /// Names this leg of the trip.
+    pub leg: u64,
+    pub module: Blob,
+    pub procedure: Blob,
+    pub args: Vec<Blob>,
+    /// What has been read so far.
+    pub known: Vec<(Access, Vec<Row>)>,
+    /// What the latest run touched. The trip is over when all of it is known.
+    pub touched: Vec<Access>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Sibling {
+    /// The sender's state hash at an epoch.
+    Hash(Epoch, StateHash),
+    WantHash(Epoch),
+    WantState {
+        session: u64,
+    },
+    /// A checkpoint is on offer. `summary` is its description, as stored.
+    Offer {
+        session: u64,
+        summary: Bytes,
+    },
+    /// Asks for the stored rows in `from..to`, except those whose digests are in `have`.
+    WantRows {
+        session: u64,
+        from: Blob,
+        to: Blob,
+        have: Vec<Digest>,
+    },
+    /// Those of `from..until`. `kept` says for each digest in `have` whether the donor has it too.
+    Rows {
+        session: u64,
+        from: Blob,
+        until: Blob,
+        rows: Vec<Row>,
+        kept: Vec<bool>,
+    },
+}
+
+impl Mark {
+    pub fn covers(&self, epoch: Epoch) -> bool {
+        epoch <= self.through && self.open.binary_search(&epoch).is_err()
+    }
+}
+
+impl Scout {
+    /// What the latest run touched that has not been read yet.
+    pub fn missing(&self) -> impl Iterator<Item = &Access> {
+        self.touched.iter().filter(|access| {
+            let holds = |known: &Access| known.covers(&access.key) && known.prefix >= access.prefix;
+            !self.known.iter().any(|(known, _)| holds(known))
+        })
+    }
+}
+
+/// A quick hash that is the same on every node, for telling keys, tags and copies apart.
+#[inline]
+pub fn fingerprint(bytes: &[u8]) -> u64 {
+    xxhash_rust::xxh3::xxh3_64(bytes)
+}
+
+macro_rules! wrap {
+    ($($kind:ident),*) => {$(
+        impl From<$kind> for Message {
+            fn from(message: $kind) -> Message {
+                Message::$kind(message)
+            }
+        }
+    )*};
+}
+wrap!(Order, Down, Up, Sibling);

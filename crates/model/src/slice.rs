@@ -1,1 +1,129 @@
-//! Slices.
+//! A slice: one partition's work in one epoch, and the parcels that partitions trade to do it.
+//!
+//! A crossing transaction runs on one partition, its *host*. The others *lend* it their keys when
+//! their turn comes, and get back what it wrote. Nobody votes, and every wait points backwards in
+//! the order, so there is no deadlock.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+use crate::{
+    Change, Digest, Epoch, LogTime, PartitionId,
+    log::{BatchId, Section},
+    txn::{Access, Record},
+};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Slice {
+    pub epoch: Epoch,
+    pub time: LogTime,
+    /// A run of [`Lend`]. They take their locks first.
+    pub lends: Bytes,
+    /// A run of ([`Seat`], [`Borrowing`], [`Raw`](crate::codec::Raw) transaction): the crossing
+    /// transactions hosted here.
+    pub hosted: Bytes,
+    /// The local transactions, with the seat of each section's first.
+    pub locals: Vec<(Seat, Section)>,
+}
+
+/// A transaction's place in its epoch, and where its verdict goes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Seat {
+    pub index: u32,
+    pub batch: BatchId,
+    pub ordinal: u32,
+    /// Whether it missed its deadline.
+    pub expired: bool,
+}
+
+/// Names a loan within its epoch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct LoanNumber(pub u32);
+
+/// An order to send rows to a host when their turn comes.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Lend {
+    pub loan: LoanNumber,
+    pub host: PartitionId,
+    /// Sorted, and with no key or prefix twice.
+    pub accesses: Vec<Access>,
+    /// The id of a request whose record goes along.
+    pub request: Option<Digest>,
+    /// Whether only one transaction uses the loan.
+    pub sole: bool,
+}
+
+/// Where a hosted transaction finds each of its rows.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Borrowing {
+    pub loans: SmallVec<[LoanUse; 2]>,
+    /// For each access and then the request: an index into `loans`, or `None` if it is the host's
+    /// own. Empty if all are.
+    pub sources: SmallVec<[Option<u16>; 8]>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LoanUse {
+    pub loan: LoanNumber,
+    pub home: PartitionId,
+    /// Whether this transaction may change the loan.
+    pub write: bool,
+    /// Whether any may, so that its home awaits a return.
+    pub returns: bool,
+    /// How many transactions use it. It goes back after the last.
+    pub users: u32,
+}
+
+/// Names a parcel at its receiver: the loan at the host, the return at home.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct ParcelId {
+    pub epoch: Epoch,
+    pub loan: LoanNumber,
+}
+
+/// The content of a loan (the rows and the record that exist) or of a return (those that changed).
+/// It is the same from every replica. Parcels travel as runs of ([`ParcelId`], raw `Parcel`).
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Parcel {
+    /// In key order.
+    pub rows: Vec<Change>,
+    pub record: Option<Record>,
+}
+
+impl Slice {
+    pub fn empty(epoch: Epoch, time: LogTime) -> Slice {
+        Slice { epoch, time, lends: Bytes::new(), hosted: Bytes::new(), locals: Vec::new() }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.lends.is_empty() && self.hosted.is_empty() && self.locals.is_empty()
+    }
+
+    pub fn bytes(&self) -> usize {
+        let locals: usize = self.locals.iter().map(|(_, section)| section.txns.len() + 64).sum();
+        self.lends.len() + self.hosted.len() + locals + 64
+    }
+}
+
+impl Seat {
+    /// The seat `count` places further along in the same section.
+    pub fn plus(self, count: u32) -> Seat {
+        Seat { index: self.index + count, ordinal: self.ordinal + count, ..self }
+    }
+}
+
+impl Lend {
+    /// Whether the keys stay locked until the host returns them. Otherwise they are only copied.
+    pub fn returns(&self) -> bool {
+        self.request.is_some() || self.accesses.iter().any(|access| access.write)
+    }
+}
+
+impl Borrowing {
+    /// The loan that holds the access with this index, if any does.
+    #[inline]
+    pub fn source(&self, access: usize) -> Option<usize> {
+        self.sources.get(access).copied().flatten().map(usize::from)
+    }
+}
