@@ -1,0 +1,370 @@
+//! The task that sees every request through: batching, retries, failover and hedging.
+//!
+//! A request may have several *copies* out, each on a different sequencer and all under one id.
+//! The first outcome wins. Only this task knows of all the copies, so only it may conclude
+//! "refused", and it does so only when every copy was refused. Once any copy is known to be saved,
+//! the answer is never less than that.
+//!
+//! There are two reasons to hedge. When a sequencer goes quiet, all that waits on it is copied at
+//! once. When a request is merely slow, it is copied only within a budget, because the likely cause
+//! is load. Nothing here has a task or a timer per request.
+
+use std::{cmp::Reverse, collections::BinaryHeap, sync::Arc, time::Duration};
+
+use lockstep_api::{self as api, Reason, node::Group};
+use lockstep_model::{HashMap, Position};
+use smallvec::SmallVec;
+use tokio::{
+    sync::{Semaphore, mpsc},
+    task::JoinSet,
+    time::{Instant, MissedTickBehavior},
+};
+
+use crate::{
+    Answer, Request,
+    answer::reason,
+    link::{self, Event},
+    nodes::Nodes,
+    routes::{self, Route},
+};
+
+const TICK: Duration = Duration::from_millis(4);
+/// A sequencer is quiet after twice the usual wait, within these bounds.
+const QUIET_MIN: Duration = Duration::from_millis(30);
+const QUIET_MAX: Duration = Duration::from_secs(1);
+/// A request is slow after this many times the silence that makes a sequencer quiet.
+const SLOW_FACTOR: u32 = 2;
+/// One slow request is hedged for this many submitted, with this many saved up at most.
+const REQUESTS_PER_HEDGE: u32 = 20;
+const HEDGES_SAVED: u32 = 100;
+const MAX_COPIES: usize = 3;
+const BACK_OFF_MIN: Duration = Duration::from_millis(5);
+const BACK_OFF_MAX: Duration = Duration::from_millis(500);
+/// Sequencers answer at the deadline, and what they say then is better than a guess.
+const GRACE: Duration = Duration::from_millis(100);
+/// Retries must end well before the record of a first attempt can expire.
+const TIMEOUT_MAX: Duration = Duration::from_secs(300);
+const SERVER_TIMEOUT_MAX_MS: u128 = 60_000;
+/// New requests share a route in runs of this many, since messages cost more than bytes.
+const RUN: usize = 128;
+/// The cluster is protecting itself, and a retry would only add to the load.
+const OVERLOAD_CODES: [&str; 3] = ["overloaded", "hot_key", "partition_unavailable"];
+
+pub(crate) struct Submission {
+    pub request: Request,
+    pub done: Box<dyn FnOnce(Answer) + Send>,
+}
+
+struct Pending {
+    submission: Submission,
+    deadline: Instant,
+    /// When to look at it next. Entries of the agenda with another time are void.
+    review_at: Instant,
+    /// The routes that hold an unanswered copy.
+    copies: SmallVec<[usize; MAX_COPIES]>,
+    /// Where and when the newest copy went.
+    last_sent: Option<(usize, Instant)>,
+    retries: u32,
+    /// Whether a copy ended without being refused.
+    in_doubt: bool,
+    saved: Option<Position>,
+    /// Whether a refusal has ruled out further copies.
+    shed: bool,
+    last_reason: Option<Box<Reason>>,
+}
+
+impl Pending {
+    /// The most that can be said without an outcome.
+    fn conclusion(&mut self) -> Answer {
+        if let Some(position) = self.saved {
+            return Answer::Saved(position);
+        }
+        let last = self.last_reason.take().map(|reason| *reason);
+        if self.in_doubt || !self.copies.is_empty() {
+            let timeout = || reason("timeout", "no answer came in time", true);
+            return Answer::Unknown(last.unwrap_or_else(timeout));
+        }
+        let unreachable = || reason("unreachable", "no sequencer could be reached", true);
+        Answer::Refused(last.unwrap_or_else(unreachable))
+    }
+}
+
+struct Dispatcher {
+    routes: Vec<Route>,
+    pending: HashMap<u64, Pending>,
+    agenda: BinaryHeap<Reverse<(Instant, u64)>>,
+    next_sequence: u64,
+    default_timeout: Duration,
+    /// A moving average of the time from sending a copy to its outcome.
+    usual_wait: Duration,
+    /// In requests submitted.
+    hedge_credit: u32,
+    /// Requests ended in this turn, whose permits are not yet returned.
+    ended: usize,
+    now: Instant,
+}
+
+pub(crate) async fn run(
+    nodes: Arc<Nodes>,
+    default_timeout: Duration,
+    mut inbox: mpsc::UnboundedReceiver<Submission>,
+    room: Arc<Semaphore>,
+) {
+    let (reports, mut events) = mpsc::channel(256);
+    let (mut routes, mut links) = (Vec::new(), JoinSet::new());
+    for (node, endpoint) in nodes.endpoints() {
+        if let Some(Group::Lane(lane)) = node.group {
+            links.spawn(link::run(routes.len(), endpoint.clone(), reports.clone()));
+            routes.push(Route::new(node.name.clone(), lane, node.zone));
+        }
+    }
+    let mut dispatcher = Dispatcher::new(routes, default_timeout);
+    let mut ticks = tokio::time::interval(TICK);
+    ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    let (mut batch, mut open, mut last_tick) = (Vec::new(), true, Instant::now());
+
+    while open || !dispatcher.pending.is_empty() {
+        let mut ticked = false;
+        let mut event = tokio::select! {
+            count = inbox.recv_many(&mut batch, 8 * RUN), if open => {
+                open = count > 0;
+                None
+            }
+            event = events.recv() => event,
+            _ = ticks.tick(), if dispatcher.is_busy() => {
+                ticked = true;
+                None
+            }
+        };
+        dispatcher.now = Instant::now();
+        while let Some((route, event)) = event.take().or_else(|| events.try_recv().ok()) {
+            dispatcher.on_event(route, event);
+        }
+        dispatcher.admit(&mut batch);
+        if ticked {
+            // After a stall of this process, answers may be waiting unread: the silence is ours.
+            if dispatcher.now - last_tick < QUIET_MIN / 2 {
+                dispatcher.hedge_around_quiet_routes();
+            }
+            dispatcher.review_due();
+            last_tick = dispatcher.now;
+        }
+        dispatcher.routes.iter_mut().for_each(Route::flush);
+        room.add_permits(std::mem::take(&mut dispatcher.ended));
+    }
+}
+
+impl Dispatcher {
+    fn new(routes: Vec<Route>, default_timeout: Duration) -> Dispatcher {
+        Dispatcher {
+            routes,
+            pending: HashMap::default(),
+            agenda: BinaryHeap::new(),
+            next_sequence: 0,
+            default_timeout,
+            usual_wait: Duration::ZERO,
+            hedge_credit: 0,
+            ended: 0,
+            now: Instant::now(),
+        }
+    }
+
+    fn is_busy(&self) -> bool {
+        !self.agenda.is_empty() || self.routes.iter().any(Route::has_unsent)
+    }
+
+    fn quiet_after(&self) -> Duration {
+        (2 * self.usual_wait).clamp(QUIET_MIN, QUIET_MAX)
+    }
+
+    fn admit(&mut self, batch: &mut Vec<Submission>) {
+        let mut route: Option<usize> = None;
+        for (index, submission) in batch.drain(..).enumerate() {
+            if index % RUN == 0 || route.is_some_and(|route| !self.routes[route].is_usable()) {
+                route = routes::first(&self.routes);
+            }
+            let size = submission.request.size_bytes();
+            if size > api::MAX_MESSAGE_BYTES / 2 {
+                // It would break the stream for every other request on it.
+                let message = format!("a request of {size} bytes is too large; split it up");
+                self.end(submission, Answer::Refused(reason("invalid", message, false)));
+                continue;
+            }
+            let timeout = submission.request.timeout.unwrap_or(self.default_timeout);
+            let pending = Pending {
+                submission,
+                deadline: self.now + timeout.min(TIMEOUT_MAX),
+                review_at: self.now,
+                copies: SmallVec::new(),
+                last_sent: None,
+                retries: 0,
+                in_doubt: false,
+                saved: None,
+                shed: false,
+                last_reason: None,
+            };
+            self.next_sequence += 1;
+            self.hedge_credit = (self.hedge_credit + 1).min(HEDGES_SAVED * REQUESTS_PER_HEDGE);
+            self.pending.insert(self.next_sequence, pending);
+            self.send(self.next_sequence, route);
+        }
+    }
+
+    /// Sends a copy, or backs off if there is nowhere to send it.
+    fn send(&mut self, sequence: u64, route: Option<usize>) {
+        let Some(route) = route else { return self.back_off(sequence) };
+        let pending = self.pending.get_mut(&sequence).expect("only pending requests are sent");
+        let timeout_ms = (pending.deadline - self.now).as_millis().clamp(1, SERVER_TIMEOUT_MAX_MS);
+        self.routes[route].send(&pending.submission.request, sequence, timeout_ms as u32, self.now);
+        pending.copies.push(route);
+        pending.last_sent = Some((route, self.now));
+        self.review_in(sequence, SLOW_FACTOR * self.quiet_after());
+    }
+
+    fn back_off(&mut self, sequence: u64) {
+        let pending = self.pending.get_mut(&sequence).expect("only pending requests wait");
+        let ceiling = (BACK_OFF_MIN * (1 << pending.retries.min(10))).min(BACK_OFF_MAX);
+        pending.retries += 1;
+        self.review_in(sequence, ceiling.mul_f32(0.5 + fastrand::f32() / 2.0));
+    }
+
+    fn review_in(&mut self, sequence: u64, delay: Duration) {
+        let pending = self.pending.get_mut(&sequence).expect("only pending requests wait");
+        pending.review_at = (self.now + delay).min(pending.deadline + GRACE);
+        self.agenda.push(Reverse((pending.review_at, sequence)));
+    }
+
+    fn end(&mut self, submission: Submission, answer: Answer) {
+        self.ended += 1;
+        (submission.done)(answer);
+    }
+
+    fn conclude(&mut self, sequence: u64) {
+        let mut pending = self.pending.remove(&sequence).expect("a request ends once");
+        let answer = pending.conclusion();
+        self.end(pending.submission, answer);
+    }
+
+    fn on_event(&mut self, route: usize, event: Event) {
+        match event {
+            Event::Opened(stream) => self.routes[route].reset(Some(stream)),
+            Event::Status { serving, leader } => {
+                (self.routes[route].serving, self.routes[route].leader) = (serving, leader);
+            }
+            Event::Answers(answers) => {
+                self.routes[route].heard(answers.len(), self.now);
+                for answer in answers {
+                    self.on_answer(route, answer.sequence, answer.into());
+                }
+            }
+            Event::Closed(why) => {
+                let owed = self.routes[route].owes();
+                self.routes[route].reset(None);
+                if owed {
+                    let message = format!("lost {}: {why}", self.routes[route].name);
+                    for sequence in self.waiting_on(route) {
+                        let lost = Answer::Unknown(reason("disconnected", &message, true));
+                        self.on_answer(route, sequence, lost);
+                    }
+                }
+            }
+        }
+    }
+
+    fn on_answer(&mut self, route: usize, sequence: u64, answer: Answer) {
+        if let Answer::Committed(_) | Answer::Aborted(..) = answer {
+            let Some(pending) = self.pending.remove(&sequence) else { return };
+            if let Some((last_route, sent_at)) = pending.last_sent
+                && last_route == route
+            {
+                // One straggler must not make the client slow to notice the next.
+                let wait = (self.now - sent_at).min(2 * self.quiet_after());
+                self.usual_wait = (self.usual_wait * 15 + wait) / 16;
+            }
+            return self.end(pending.submission, answer);
+        }
+
+        let Some(pending) = self.pending.get_mut(&sequence) else { return };
+        pending.copies.retain(|copy| *copy != route);
+        match answer {
+            Answer::Saved(position) => {
+                pending.saved = Some(pending.saved.map_or(position, |known| known.min(position)));
+            }
+            Answer::Refused(reason) => {
+                pending.shed |= !reason.retryable || OVERLOAD_CODES.contains(&&*reason.code);
+                pending.last_reason = Some(Box::new(reason));
+            }
+            Answer::Unknown(reason) => {
+                pending.in_doubt = true;
+                pending.last_reason = Some(Box::new(reason));
+            }
+            Answer::Committed(_) | Answer::Aborted(..) => unreachable!("outcomes ended above"),
+        }
+        let satisfied = pending.saved.is_some() && pending.submission.request.saved_only;
+        let last_word = pending.shed || self.now >= pending.deadline;
+        if satisfied || (last_word && pending.copies.is_empty()) {
+            self.conclude(sequence);
+        } else if pending.copies.iter().all(|&copy| self.routes[copy].is_quiet()) {
+            self.back_off(sequence);
+        }
+    }
+
+    /// The requests with a copy on this route, oldest first.
+    fn waiting_on(&self, route: usize) -> Vec<u64> {
+        let waiting = self.pending.iter().filter(|(_, pending)| pending.copies.contains(&route));
+        let mut sequences: Vec<u64> = waiting.map(|(&sequence, _)| sequence).collect();
+        sequences.sort_unstable();
+        sequences
+    }
+
+    fn hedge_around_quiet_routes(&mut self) {
+        let (limit, now) = (self.quiet_after(), self.now);
+        let fallen = (0..self.routes.len()).filter(|&at| self.routes[at].falls_quiet(limit, now));
+        for route in fallen.collect::<Vec<_>>() {
+            for sequence in self.waiting_on(route) {
+                self.review(sequence, false);
+            }
+        }
+    }
+
+    fn review_due(&mut self) {
+        while let Some(&Reverse((at, sequence))) = self.agenda.peek()
+            && at <= self.now
+        {
+            self.agenda.pop();
+            if self.pending.get(&sequence).is_some_and(|pending| pending.review_at == at) {
+                self.review(sequence, true);
+            }
+        }
+    }
+
+    /// Ends, retries or hedges a request, or leaves it for later.
+    fn review(&mut self, sequence: u64, slow: bool) {
+        let pending = &self.pending[&sequence];
+        let copies = &pending.copies;
+        let grace = if copies.is_empty() { Duration::ZERO } else { GRACE };
+        if self.now >= pending.deadline + grace {
+            return self.conclude(sequence);
+        }
+        let route = match pending.last_sent {
+            Some((failed, _)) => routes::other(&self.routes, failed, copies),
+            None => routes::first(&self.routes),
+        };
+        if copies.is_empty() {
+            return self.send(sequence, route);
+        }
+
+        let may_hedge = !pending.shed
+            && self.now < pending.deadline
+            && copies.len() < MAX_COPIES
+            && route.is_some_and(|route| !self.routes[route].is_quiet());
+        let stranded = copies.iter().all(|&copy| self.routes[copy].is_quiet());
+        let affordable = slow && copies.len() == 1 && self.hedge_credit >= REQUESTS_PER_HEDGE;
+        if may_hedge && (stranded || affordable) {
+            self.hedge_credit -= if stranded { 0 } else { REQUESTS_PER_HEDGE };
+            self.send(sequence, route);
+        } else if slow {
+            self.review_in(sequence, SLOW_FACTOR * self.quiet_after());
+        }
+    }
+}

@@ -1,0 +1,116 @@
+//! Comparing the replicas' state hashes.
+//!
+//! The epoch comes from a fresh ordered read, so it covers everything acknowledged so far. A
+//! replica that gives no hash for exactly that epoch is missing, and never counts as agreeing.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use futures::future::join_all;
+use lockstep_api::{self as api, node::Group};
+use lockstep_model::{Epoch, PartitionId, Topology};
+use tokio::time::{Instant, sleep};
+
+use crate::{
+    Client, Error, Read,
+    nodes::{explain, within},
+};
+
+/// A replica itself waits for two seconds to reach the epoch.
+const HASH_TIMEOUT: Duration = Duration::from_secs(5);
+const PAUSE_BETWEEN_ROUNDS: Duration = Duration::from_millis(250);
+
+#[derive(Clone, Debug)]
+pub struct Comparison {
+    pub epoch: Epoch,
+    pub replicas: Vec<ReplicaHash>,
+    topology: Topology,
+}
+
+#[derive(Clone, Debug)]
+pub struct ReplicaHash {
+    pub node: api::Node,
+    pub partition: PartitionId,
+    /// The hash in hex, or why there is none.
+    pub hash: Result<String, String>,
+    /// Whether its process answers at all.
+    pub alive: bool,
+}
+
+impl Comparison {
+    /// Whether every replica was compared, and equals its siblings.
+    pub fn passed(&self) -> bool {
+        self.passed_without(0)
+    }
+
+    /// As [`Comparison::passed`], but excusing this many dead replicas, as long as each partition
+    /// still had two to compare.
+    pub fn passed_without(&self, dead: usize) -> bool {
+        let hashes = self.hashes();
+        let compared = |partition| hashes.get(&partition).is_some_and(|hashes| hashes.len() >= 2);
+        self.mismatched().is_empty()
+            && self.missing().count() <= dead
+            && self.missing().all(|replica| !replica.alive)
+            && self.topology.all_partitions().all(compared)
+    }
+
+    /// The partitions whose replicas differ.
+    pub fn mismatched(&self) -> Vec<PartitionId> {
+        let differ = |hashes: &[&str]| hashes.iter().any(|hash| *hash != hashes[0]);
+        self.hashes().into_iter().filter(|(_, hashes)| differ(hashes)).map(|(id, _)| id).collect()
+    }
+
+    /// The replicas that could not be compared.
+    pub fn missing(&self) -> impl Iterator<Item = &ReplicaHash> {
+        self.replicas.iter().filter(|replica| replica.hash.is_err())
+    }
+
+    fn hashes(&self) -> BTreeMap<PartitionId, Vec<&str>> {
+        let mut hashes = BTreeMap::<_, Vec<_>>::new();
+        for replica in &self.replicas {
+            hashes.entry(replica.partition).or_default().extend(replica.hash.as_deref().ok());
+        }
+        hashes
+    }
+}
+
+impl Client {
+    /// Compares all replicas at one epoch. While some are alive but behind, tries again at a newer
+    /// epoch until `patience` runs out. A mismatch is returned at once.
+    pub async fn compare_hashes(&self, patience: Duration) -> Result<Comparison, Error> {
+        let deadline = Instant::now() + patience;
+        loop {
+            let round = self.compare_once().await;
+            let settled = round.as_ref().is_ok_and(|round| {
+                !round.mismatched().is_empty() || round.missing().all(|replica| !replica.alive)
+            });
+            if settled || Instant::now() >= deadline {
+                return round;
+            }
+            sleep(PAUSE_BETWEEN_ROUNDS).await;
+        }
+    }
+
+    async fn compare_once(&self) -> Result<Comparison, Error> {
+        let epoch = self.execute(Read::new().key("verify")).await.committed()?.position.epoch;
+        let replicas = self.nodes.stubs().filter_map(|(node, mut stub)| {
+            let Some(Group::Partition(partition)) = node.group else { return None };
+            Some(async move {
+                let request = api::HashRequest { epoch: epoch.0 };
+                let hash = match within(HASH_TIMEOUT, stub.get_hash(request)).await {
+                    Ok(hash) if (hash.partition, hash.epoch) == (partition, epoch.0) => {
+                        Ok(hash.hash)
+                    }
+                    Ok(api::Hash { partition, epoch, .. }) => {
+                        Err(format!("it answered for partition {partition} at epoch {epoch}"))
+                    }
+                    Err(status) => Err(explain(&status)),
+                };
+                let alive = hash.is_ok()
+                    || within(HASH_TIMEOUT, stub.get_status(api::StatusRequest {})).await.is_ok();
+                let partition = PartitionId(partition as u16);
+                ReplicaHash { node: node.clone(), partition, hash, alive }
+            })
+        });
+        Ok(Comparison { epoch, replicas: join_all(replicas).await, topology: self.topology() })
+    }
+}

@@ -1,0 +1,172 @@
+//! The Rust client.
+//!
+//! ```no_run
+//! # async fn story() -> Result<(), lockstep_client::Error> {
+//! use lockstep_client::{Client, Update};
+//!
+//! let client = Client::connect("127.0.0.1:7400").await?;
+//! client.put("{alice}/coins", "100").await.committed()?;
+//! let pay = Update::new()
+//!     .at_least("{alice}/coins", 30)
+//!     .add("{alice}/coins", -30)
+//!     .add("{bob}/coins", 30);
+//! let position = client.execute(pay).await.committed()?.position;
+//! # Ok(()) }
+//! ```
+//!
+//! A [`Client`] is a handle to one task, the dispatcher, which keeps a stream to each sequencer
+//! and batches requests onto them. Every write carries an id, so the dispatcher may send it as
+//! often as it likes: again after a failure, or to a second sequencer when the first goes quiet.
+//! Every request gets exactly one [`Answer`], by its deadline.
+
+mod answer;
+mod dispatcher;
+mod hashes;
+mod link;
+mod nodes;
+mod request;
+mod routes;
+
+use std::{sync::Arc, time::Duration};
+
+pub use answer::{Answer, Committed};
+use bytes::Bytes;
+use dispatcher::Submission;
+pub use hashes::{Comparison, ReplicaHash};
+pub use lockstep_api as api;
+use lockstep_model::{Digest, Topology};
+pub use nodes::NodeReport;
+pub use request::{Call, Read, Request, Update};
+use tokio::sync::{Semaphore, mpsc, oneshot};
+
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum Error {
+    #[error("cannot reach a cluster: {0}. Is it running, and is that its endpoint?")]
+    Unreachable(String),
+    /// The request did not commit, or is not known to have.
+    #[error("{0}")]
+    NotCommitted(Box<Answer>),
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Options {
+    /// How long a request is tried for, unless it has a timeout of its own.
+    pub timeout: Duration,
+    /// Beyond this many unanswered requests, [`Client::execute`] waits and [`Client::submit`]
+    /// refuses.
+    pub max_in_flight: usize,
+}
+
+impl Default for Options {
+    fn default() -> Options {
+        Options { timeout: Duration::from_secs(10), max_in_flight: 100_000 }
+    }
+}
+
+/// Cheap to clone. The connections close when the last clone is gone and all is answered.
+#[derive(Clone)]
+pub struct Client {
+    nodes: Arc<nodes::Nodes>,
+    /// Unbounded in type only: each submission holds one of `room`'s permits.
+    submissions: mpsc::UnboundedSender<Submission>,
+    room: Arc<Semaphore>,
+}
+
+impl Client {
+    /// Finds the cluster from `HOST:PORT` of any of its nodes, or several joined by commas.
+    pub async fn connect(endpoints: &str) -> Result<Client, Error> {
+        Client::connect_with(endpoints, Options::default()).await
+    }
+
+    pub async fn connect_with(endpoints: &str, options: Options) -> Result<Client, Error> {
+        Ok(Client::start(Arc::new(nodes::Nodes::describe(endpoints).await?), options))
+    }
+
+    /// Another client of the same cluster, with its own streams and a dispatcher on the current
+    /// runtime. One dispatcher uses at most one core.
+    pub fn fork(&self, options: Options) -> Client {
+        Client::start(self.nodes.clone(), options)
+    }
+
+    fn start(nodes: Arc<nodes::Nodes>, options: Options) -> Client {
+        let (submissions, inbox) = mpsc::unbounded_channel();
+        let room = Arc::new(Semaphore::new(options.max_in_flight));
+        tokio::spawn(dispatcher::run(nodes.clone(), options.timeout, inbox, room.clone()));
+        Client { nodes, submissions, room }
+    }
+
+    pub fn cluster(&self) -> &api::Cluster {
+        &self.nodes.cluster
+    }
+
+    pub fn topology(&self) -> Topology {
+        self.nodes.topology
+    }
+
+    /// Runs one transaction. Dropping the future does not withdraw it.
+    pub async fn execute(&self, request: impl Into<Request>) -> Answer {
+        let request = request.into();
+        self.room.acquire().await.expect("the semaphore is never closed").forget();
+        let (reply, answer) = oneshot::channel();
+        self.enqueue(request, move |answer| drop(reply.send(answer)));
+        answer.await.unwrap_or_else(|_| {
+            Answer::Unknown(answer::reason("closed", "the client's runtime has stopped", true))
+        })
+    }
+
+    /// Runs one transaction without a task or a future, for callers with many in flight.
+    ///
+    /// `done` runs on the dispatcher, so it must not block. If the client is full, it is called at
+    /// once with the refusal `client_full`.
+    pub fn submit(&self, request: impl Into<Request>, done: impl FnOnce(Answer) + Send + 'static) {
+        let Ok(permit) = self.room.try_acquire() else {
+            let message = "this client has too many requests in flight; try again later";
+            return done(Answer::Refused(answer::reason("client_full", message, true)));
+        };
+        permit.forget();
+        self.enqueue(request.into(), done);
+    }
+
+    fn enqueue(&self, request: Request, done: impl FnOnce(Answer) + Send + 'static) {
+        let submission = Submission { request: request.identified(), done: Box::new(done) };
+        if let Err(unsent) = self.submissions.send(submission) {
+            self.room.add_permits(1);
+            let reason = answer::reason("closed", "the client's runtime has stopped", false);
+            (unsent.0.done)(Answer::Refused(reason));
+        }
+    }
+
+    pub async fn get(&self, key: impl AsRef<[u8]>) -> Result<Option<Bytes>, Error> {
+        let mut read = self.execute(Read::new().key(key)).await.committed()?;
+        Ok(read.rows.pop().map(|row| row.value))
+    }
+
+    pub async fn put(&self, key: impl AsRef<[u8]>, value: impl AsRef<[u8]>) -> Answer {
+        self.execute(Update::new().put(key, value)).await
+    }
+
+    pub async fn delete(&self, key: impl AsRef<[u8]>) -> Answer {
+        self.execute(Update::new().delete(key)).await
+    }
+
+    pub async fn list_modules(&self) -> Result<Vec<api::Module>, Error> {
+        Ok(self.execute(Request::list_modules()).await.committed()?.modules)
+    }
+
+    /// Makes `code` the current version of a module, unless it is that already.
+    pub async fn deploy(&self, name: &str, code: impl Into<Bytes>) -> Result<Committed, Error> {
+        // Naming the version keeps a late copy of this deploy from undoing a newer one.
+        let code = code.into();
+        let version = match self.list_modules().await?.iter().find(|module| module.name == name) {
+            Some(module) if module.digest == Digest::of(&[&code]).to_string() => module.version,
+            Some(module) => module.version + 1,
+            None => 1,
+        };
+        self.execute(Request::deploy(name, code, version)).await.committed()
+    }
+
+    /// What became of a request id. `None` means that it has not run so far, or is forgotten.
+    pub async fn look_up(&self, id: impl AsRef<[u8]>) -> Result<Option<Answer>, Error> {
+        Ok(self.execute(Request::look_up(id)).await.committed()?.found.map(|found| *found))
+    }
+}

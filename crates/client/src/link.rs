@@ -1,0 +1,111 @@
+//! The task that keeps a pipeline open to one sequencer, and asks it whether it leads its lane.
+//!
+//! Its events arrive in order, so after [`Event::Closed`] nothing sent earlier is ever answered.
+
+use std::time::Duration;
+
+use bytes::BufMut;
+use lockstep_api::{self as api, lockstep_client::LockstepClient};
+use tokio::{sync::mpsc, time::sleep};
+use tokio_stream::wrappers::ReceiverStream;
+use tonic::{
+    codec::{BufferSettings, Codec, EncodeBuf, Encoder},
+    codegen::http::uri::PathAndQuery,
+    transport::{Channel, Endpoint},
+};
+use tonic_prost::{ProstCodec, ProstDecoder};
+
+use crate::nodes::{explain, within};
+
+/// Beyond this many, requests gather in the route's own buffer.
+const QUEUED_FRAMES: usize = 64;
+const RECONNECT_PAUSE: Duration = Duration::from_millis(100);
+const STATUS_INTERVAL: Duration = Duration::from_millis(500);
+const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// An encoded `api::Requests`.
+pub(crate) type Frame = Vec<u8>;
+
+pub(crate) enum Event {
+    Opened(mpsc::Sender<Frame>),
+    Answers(Vec<api::Answer>),
+    Closed(String),
+    Status { serving: bool, leader: bool },
+}
+
+pub(crate) async fn run(route: usize, endpoint: Endpoint, events: mpsc::Sender<(usize, Event)>) {
+    // Sending fails only once the dispatcher is gone, and this task goes with it.
+    let report = async |event| drop(events.send((route, event)).await);
+    loop {
+        let why = match endpoint.connect().await {
+            Ok(channel) => tokio::select! {
+                ended = pipe(channel.clone(), route, &events) => match ended {
+                    Ok(()) => "the sequencer closed the stream".into(),
+                    Err(status) => explain(&status),
+                },
+                never = watch(channel, route, &events) => never,
+            },
+            Err(error) => explain(&tonic::Status::from_error(error.into())),
+        };
+        report(Event::Closed(why)).await;
+        sleep(RECONNECT_PAUSE).await;
+    }
+}
+
+async fn pipe(
+    channel: Channel,
+    route: usize,
+    events: &mpsc::Sender<(usize, Event)>,
+) -> tonic::Result<()> {
+    let mut grpc =
+        tonic::client::Grpc::new(channel).max_decoding_message_size(api::MAX_MESSAGE_BYTES);
+    grpc.ready().await.map_err(|error| tonic::Status::from_error(error.into()))?;
+    let (frames, outbox) = mpsc::channel(QUEUED_FRAMES);
+    let request = tonic::Request::new(ReceiverStream::new(outbox));
+    let path = PathAndQuery::from_static("/lockstep.v1.Lockstep/Pipeline");
+    let mut stream = grpc.streaming(request, path, FrameCodec).await?.into_inner();
+    let _ = events.send((route, Event::Opened(frames))).await;
+    while let Some(api::Answers { answers }) = stream.message().await? {
+        let _ = events.send((route, Event::Answers(answers))).await;
+    }
+    Ok(())
+}
+
+async fn watch(channel: Channel, route: usize, events: &mpsc::Sender<(usize, Event)>) -> String {
+    let mut stub = LockstepClient::new(channel);
+    loop {
+        if let Ok(status) = within(STATUS_TIMEOUT, stub.get_status(api::StatusRequest {})).await {
+            let event = Event::Status { serving: status.serving, leader: status.lane_leader };
+            let _ = events.send((route, event)).await;
+        }
+        sleep(STATUS_INTERVAL).await;
+    }
+}
+
+/// Sends frames as they are, and decodes answers as usual.
+struct FrameCodec;
+
+impl Codec for FrameCodec {
+    type Encode = Frame;
+    type Decode = api::Answers;
+    type Encoder = FrameCodec;
+    type Decoder = ProstDecoder<api::Answers>;
+
+    fn encoder(&mut self) -> FrameCodec {
+        FrameCodec
+    }
+
+    fn decoder(&mut self) -> Self::Decoder {
+        ProstCodec::<(), api::Answers>::raw_decoder(BufferSettings::default())
+    }
+}
+
+impl Encoder for FrameCodec {
+    type Item = Frame;
+    type Error = tonic::Status;
+
+    fn encode(&mut self, frame: Frame, buffer: &mut EncodeBuf) -> tonic::Result<()> {
+        buffer.put_slice(&frame);
+        Ok(())
+    }
+}

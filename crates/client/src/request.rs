@@ -1,0 +1,380 @@
+//! Building requests.
+//!
+//! The builders write protobuf as they go, so a request is one buffer however many keys it has,
+//! and sending it again is a copy. The field numbers are those of `lockstep.proto`; the test at
+//! the end holds the two together.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use lockstep_api::{self as api, check::Condition, mutation::Change, request::Operation};
+use lockstep_model::{limits, tag_of};
+use prost::{Message, encoding};
+use smallvec::SmallVec;
+
+type Id = SmallVec<[u8; 40]>;
+
+/// A transaction, ready to send. Made from a [`Read`], an [`Update`] or a [`Call`].
+#[derive(Clone, Debug, Default)]
+pub struct Request {
+    /// The operation's field in `api::Request`, and its encoding.
+    field: u32,
+    body: Vec<u8>,
+    id: Id,
+    /// The tag of the first key, where a generated id is placed.
+    tag: Id,
+    writes: bool,
+    pub(crate) saved_only: bool,
+    pub(crate) timeout: Option<Duration>,
+}
+
+/// Reads keys and prefixes at one point in the order.
+#[derive(Clone, Debug)]
+pub struct Read(Request);
+
+/// Applies its mutations in order if all its checks hold, and otherwise aborts.
+#[derive(Clone, Debug)]
+pub struct Update(Request);
+
+/// Runs a deployed procedure. If it declares no keys, reconnaissance finds them.
+#[derive(Clone, Debug)]
+pub struct Call {
+    request: Request,
+    declares: bool,
+}
+
+impl Request {
+    fn new(field: u32, body: Vec<u8>) -> Request {
+        Request { field, body, ..Default::default() }
+    }
+
+    pub fn list_modules() -> Request {
+        Request::new(9, Vec::new())
+    }
+
+    pub fn look_up(id: impl AsRef<[u8]>) -> Request {
+        Request::new(10, Vec::new()).id(id)
+    }
+
+    /// Creates exactly this version. [`Client::deploy`](crate::Client::deploy) finds the next one.
+    pub fn deploy(name: &str, code: Bytes, version: u32) -> Request {
+        Request::new(8, api::Deploy { name: name.into(), code, version }.encode_to_vec())
+    }
+
+    /// Sets the id under which the request takes effect at most once. Start it with the `{tag}` of
+    /// one of the request's keys, and no other partition is involved.
+    pub fn id(mut self, id: impl AsRef<[u8]>) -> Request {
+        self.id = Id::from_slice(id.as_ref());
+        self
+    }
+
+    /// Asks for an answer as soon as the request is saved, without waiting for its outcome.
+    pub fn saved_only(mut self) -> Request {
+        self.saved_only = true;
+        self
+    }
+
+    /// Sets how long the request is tried for: at most five minutes, half the life of its record.
+    pub fn timeout(mut self, timeout: Duration) -> Request {
+        self.timeout = Some(timeout);
+        self
+    }
+
+    /// Gives a write an id if it has none. The client does this before sending; do it yourself to
+    /// be able to send a clone again, or to look it up, after an unknown answer.
+    pub fn identified(mut self) -> Request {
+        const DIGITS: &[u8; 64] =
+            b"0123456789ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz-_";
+        const RANDOM_DIGITS: usize = 16;
+        if !self.writes || !self.id.is_empty() {
+            return self;
+        }
+        if (1..=limits::ID_BYTES - RANDOM_DIGITS - 2).contains(&self.tag.len()) {
+            self.id.push(b'{');
+            self.id.extend_from_slice(&self.tag);
+            self.id.push(b'}');
+        }
+        let random: [u8; RANDOM_DIGITS] = rand::random::<u128>().to_le_bytes();
+        self.id.extend_from_slice(&random.map(|byte| DIGITS[usize::from(byte % 64)]));
+        self
+    }
+
+    pub fn get_id(&self) -> Option<&[u8]> {
+        (!self.id.is_empty()).then_some(&self.id)
+    }
+
+    pub(crate) fn size_bytes(&self) -> usize {
+        self.body.len() + self.id.len()
+    }
+
+    /// Appends one copy to an encoded `api::Requests`.
+    pub(crate) fn append_to(&self, frame: &mut Vec<u8>, sequence: u64, timeout_ms: u32) {
+        let delimited = |length: usize| 1 + prost::length_delimiter_len(length) + length;
+        let length = encoding::uint64::encoded_len(1, &sequence)
+            + delimited(self.id.len())
+            + encoding::bool::encoded_len(3, &self.saved_only)
+            + encoding::uint32::encoded_len(4, &timeout_ms)
+            + delimited(self.body.len());
+        open(frame, 1, length);
+        encoding::uint64::encode(1, &sequence, frame);
+        append(frame, 2, &self.id);
+        encoding::bool::encode(3, &self.saved_only, frame);
+        encoding::uint32::encode(4, &timeout_ms, frame);
+        append(frame, self.field, &self.body);
+    }
+
+    fn touch(&mut self, key: &[u8], write: bool) {
+        self.writes |= write;
+        if self.tag.is_empty() {
+            self.tag.extend_from_slice(tag_of(key));
+        }
+    }
+}
+
+fn open(buffer: &mut Vec<u8>, field: u32, length: usize) {
+    encoding::encode_key(field, encoding::WireType::LengthDelimited, buffer);
+    encoding::encode_varint(length as u64, buffer);
+}
+
+fn append(buffer: &mut Vec<u8>, field: u32, bytes: &[u8]) {
+    open(buffer, field, bytes.len());
+    buffer.extend_from_slice(bytes);
+}
+
+fn owned(bytes: impl AsRef<[u8]>) -> Bytes {
+    Bytes::copy_from_slice(bytes.as_ref())
+}
+
+impl Read {
+    pub fn new() -> Read {
+        Read(Request::new(5, Vec::new()))
+    }
+
+    pub fn key(mut self, key: impl AsRef<[u8]>) -> Read {
+        append(&mut self.0.body, 1, key.as_ref());
+        self
+    }
+
+    /// The prefix must contain a whole `{tag}`.
+    pub fn prefix(mut self, prefix: impl AsRef<[u8]>) -> Read {
+        append(&mut self.0.body, 2, prefix.as_ref());
+        self
+    }
+}
+
+impl Update {
+    pub fn new() -> Update {
+        Update(Request::new(6, Vec::new()))
+    }
+
+    pub fn exists(self, key: impl AsRef<[u8]>) -> Update {
+        self.check(owned(key), Condition::Exists(true))
+    }
+
+    pub fn absent(self, key: impl AsRef<[u8]>) -> Update {
+        self.check(owned(key), Condition::Exists(false))
+    }
+
+    pub fn equals(self, key: impl AsRef<[u8]>, value: impl AsRef<[u8]>) -> Update {
+        self.check(owned(key), Condition::Equals(owned(value)))
+    }
+
+    pub fn at_least(self, key: impl AsRef<[u8]>, number: i64) -> Update {
+        self.check(owned(key), Condition::AtLeast(number))
+    }
+
+    pub fn at_most(self, key: impl AsRef<[u8]>, number: i64) -> Update {
+        self.check(owned(key), Condition::AtMost(number))
+    }
+
+    pub fn put(self, key: impl AsRef<[u8]>, value: impl AsRef<[u8]>) -> Update {
+        self.mutate(owned(key), Change::Put(owned(value)))
+    }
+
+    pub fn delete(self, key: impl AsRef<[u8]>) -> Update {
+        self.mutate(owned(key), Change::Delete(true))
+    }
+
+    pub fn add(self, key: impl AsRef<[u8]>, number: i64) -> Update {
+        self.mutate(owned(key), Change::Add(number))
+    }
+
+    fn check(mut self, key: Bytes, condition: Condition) -> Update {
+        self.0.touch(&key, false);
+        let check = api::Check { key, condition: Some(condition) };
+        encoding::message::encode(1, &check, &mut self.0.body);
+        self
+    }
+
+    fn mutate(mut self, key: Bytes, change: Change) -> Update {
+        self.0.touch(&key, true);
+        let mutation = api::Mutation { key, change: Some(change) };
+        encoding::message::encode(2, &mutation, &mut self.0.body);
+        self
+    }
+}
+
+impl Call {
+    /// `procedure` is `MODULE.PROCEDURE`.
+    pub fn new(procedure: &str) -> Call {
+        let mut body = Vec::with_capacity(192);
+        append(&mut body, 1, procedure.as_bytes());
+        Call { request: Request::new(7, body), declares: false }
+    }
+
+    pub fn arg(mut self, arg: impl AsRef<[u8]>) -> Call {
+        append(&mut self.request.body, 2, arg.as_ref());
+        self
+    }
+
+    /// Adds an argument that is a number, as decimal text.
+    pub fn number(self, number: impl itoa::Integer) -> Call {
+        self.arg(itoa::Buffer::new().format(number))
+    }
+
+    pub fn read(self, key: impl AsRef<[u8]>) -> Call {
+        self.declare(3, key.as_ref(), false)
+    }
+
+    pub fn write(self, key: impl AsRef<[u8]>) -> Call {
+        self.declare(4, key.as_ref(), true)
+    }
+
+    pub fn read_prefix(self, prefix: impl AsRef<[u8]>) -> Call {
+        self.declare(5, prefix.as_ref(), false)
+    }
+
+    pub fn write_prefix(self, prefix: impl AsRef<[u8]>) -> Call {
+        self.declare(6, prefix.as_ref(), true)
+    }
+
+    /// Lets reconnaissance add to the declared keys.
+    pub fn discover(mut self) -> Call {
+        self.request.writes = true;
+        encoding::bool::encode(7, &true, &mut self.request.body);
+        self
+    }
+
+    fn declare(mut self, field: u32, key: &[u8], write: bool) -> Call {
+        self.declares = true;
+        self.request.touch(key, write);
+        append(&mut self.request.body, field, key);
+        self
+    }
+}
+
+impl Default for Read {
+    fn default() -> Read {
+        Read::new()
+    }
+}
+
+impl Default for Update {
+    fn default() -> Update {
+        Update::new()
+    }
+}
+
+impl From<Read> for Request {
+    fn from(read: Read) -> Request {
+        read.0
+    }
+}
+
+impl From<Update> for Request {
+    fn from(update: Update) -> Request {
+        update.0
+    }
+}
+
+impl From<Call> for Request {
+    fn from(Call { mut request, declares }: Call) -> Request {
+        request.writes |= !declares;
+        request
+    }
+}
+
+impl From<Operation> for Request {
+    fn from(operation: Operation) -> Request {
+        match operation {
+            Operation::Read(read) => Request::new(5, read.encode_to_vec()),
+            Operation::Update(update) => {
+                let mut request = Request::new(6, update.encode_to_vec());
+                update.checks.iter().for_each(|check| request.touch(&check.key, false));
+                update.mutations.iter().for_each(|mutation| request.touch(&mutation.key, true));
+                request
+            }
+            Operation::Call(api) => {
+                let mut call = api.args.iter().fold(Call::new(&api.procedure), Call::arg);
+                call = api.writes.iter().fold(call, Call::write);
+                call = api.write_prefixes.iter().fold(call, Call::write_prefix);
+                call = api.reads.iter().fold(call, Call::read);
+                call = api.read_prefixes.iter().fold(call, Call::read_prefix);
+                if api.discover { call.discover().into() } else { call.into() }
+            }
+            Operation::Deploy(deploy) => Request::deploy(&deploy.name, deploy.code, deploy.version),
+            Operation::ListModules(_) => Request::list_modules(),
+            Operation::LookUp(_) => Request::new(10, Vec::new()),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn on_the_wire(request: impl Into<Request>) -> api::Request {
+        let mut frame = Vec::new();
+        request.into().identified().append_to(&mut frame, 300, 9000);
+        api::Requests::decode(&frame[..]).unwrap().requests.remove(0)
+    }
+
+    #[test]
+    fn the_builders_write_what_the_proto_file_says() {
+        let list = |key: &'static str| vec![Bytes::from(key)];
+        let call = Operation::Call(api::Call {
+            procedure: "m.p".into(),
+            args: list("a"),
+            reads: list("r"),
+            writes: list("w"),
+            read_prefixes: list("{r}"),
+            write_prefixes: list("{w}"),
+            discover: true,
+        });
+        let read = Operation::Read(api::Read { keys: list("k"), prefixes: list("{p}") });
+        let update = Operation::Update(api::Update {
+            checks: vec![api::Check { key: "k".into(), condition: Some(Condition::AtLeast(3)) }],
+            mutations: vec![api::Mutation { key: "k".into(), change: Some(Change::Add(-3)) }],
+        });
+        assert_eq!(on_the_wire(Read::new().key("k").prefix("{p}")).operation.unwrap(), read);
+        let built = Update::new().at_least("k", 3).add("k", -3);
+        assert_eq!(on_the_wire(built).operation.unwrap(), update);
+
+        let deploy = api::Deploy { name: "m".into(), code: vec![7; 500].into(), version: 2 };
+        let list_modules = Operation::ListModules(api::ListModules {});
+        let look_up = Operation::LookUp(api::LookUp {});
+        for operation in [call, read, update, Operation::Deploy(deploy), list_modules, look_up] {
+            let request = Request::from(operation.clone()).id("mine").saved_only();
+            let expected = api::Request {
+                sequence: 300,
+                id: "mine".into(),
+                saved_only: true,
+                timeout_ms: 9000,
+                operation: Some(operation),
+            };
+            assert_eq!(on_the_wire(request), expected);
+        }
+    }
+
+    #[test]
+    fn a_write_gets_a_fresh_id_beside_its_first_key_and_a_read_gets_none() {
+        let claim = || Call::new("m.claim").write("{bob}/coins").write("{drop}/stock");
+        assert_eq!(tag_of(&on_the_wire(claim()).id), b"bob");
+        assert_ne!(on_the_wire(claim()).id, on_the_wire(claim()).id);
+        assert_eq!(tag_of(&on_the_wire(Update::new().put("plain", "1")).id), b"plain");
+        assert!(on_the_wire(Update::new().put([b'k'; 1000], "1")).id.len() <= limits::ID_BYTES);
+        assert!(!on_the_wire(Call::new("m.buy")).id.is_empty());
+        assert!(on_the_wire(Call::new("m.view").read("{bob}/coins")).id.is_empty());
+        assert!(on_the_wire(Read::new().key("k")).id.is_empty());
+    }
+}

@@ -1,0 +1,120 @@
+//! Which sequencer gets a request.
+//!
+//! A new request goes to the lane leader that owes the fewest answers, so a slow lane gets less.
+//! A sequencer that owes answers and has sent nothing at all for a while is *quiet*, and is used
+//! only as a last resort until it speaks again.
+
+use std::time::Duration;
+
+use tokio::{sync::mpsc, time::Instant};
+
+use crate::{Request, link::Frame};
+
+/// A frame is sent at the end of the dispatcher's turn, or once it is this large.
+const FRAME_BYTES: usize = 64 << 10;
+/// A route whose stream is this far behind takes nothing more.
+const BACKLOG_BYTES: usize = 4 << 20;
+
+pub(crate) struct Route {
+    pub name: String,
+    lane: u32,
+    zone: u32,
+    stream: Option<mpsc::Sender<Frame>>,
+    frame: Frame,
+    pub serving: bool,
+    pub leader: bool,
+    quiet: bool,
+    /// Copies sent and not answered, including those whose request has ended elsewhere.
+    owed: usize,
+    /// When it last answered, or began to owe.
+    silent_since: Instant,
+}
+
+impl Route {
+    pub fn new(name: String, lane: u32, zone: u32) -> Route {
+        Route {
+            name,
+            lane,
+            zone,
+            stream: None,
+            frame: Frame::new(),
+            serving: true,
+            leader: false,
+            quiet: false,
+            owed: 0,
+            silent_since: Instant::now(),
+        }
+    }
+
+    pub fn reset(&mut self, stream: Option<mpsc::Sender<Frame>>) {
+        (self.stream, self.frame, self.owed, self.quiet) = (stream, Frame::new(), 0, false);
+    }
+
+    pub fn is_quiet(&self) -> bool {
+        self.quiet
+    }
+
+    pub fn is_usable(&self) -> bool {
+        self.stream.is_some() && self.frame.len() < BACKLOG_BYTES
+    }
+
+    pub fn owes(&self) -> bool {
+        self.owed > 0
+    }
+
+    pub fn has_unsent(&self) -> bool {
+        !self.frame.is_empty()
+    }
+
+    pub fn send(&mut self, request: &Request, sequence: u64, timeout_ms: u32, now: Instant) {
+        if self.owed == 0 {
+            self.silent_since = now;
+        }
+        self.owed += 1;
+        request.append_to(&mut self.frame, sequence, timeout_ms);
+        if self.frame.len() >= FRAME_BYTES {
+            self.flush();
+        }
+    }
+
+    pub fn flush(&mut self) {
+        if self.has_unsent()
+            && let Some(Ok(slot)) = self.stream.as_ref().map(mpsc::Sender::try_reserve)
+        {
+            let next = Frame::with_capacity(self.frame.len().min(FRAME_BYTES));
+            slot.send(std::mem::replace(&mut self.frame, next));
+        }
+    }
+
+    pub fn heard(&mut self, answers: usize, now: Instant) {
+        self.owed = self.owed.saturating_sub(answers);
+        (self.silent_since, self.quiet) = (now, false);
+    }
+
+    /// Returns true at the moment that the route turns quiet.
+    pub fn falls_quiet(&mut self, limit: Duration, now: Instant) -> bool {
+        let falls = !self.quiet && self.owed > 0 && now - self.silent_since >= limit;
+        self.quiet |= falls;
+        falls
+    }
+}
+
+/// The best route for a request's first copy.
+pub(crate) fn first(routes: &[Route]) -> Option<usize> {
+    best(routes, &[], |route| (route.quiet, !route.serving, !route.leader, route.owed))
+}
+
+/// The best route that holds none of a request's `copies`, and shares the least with the route
+/// that let it down: whatever ails that one may ail its lane, or its zone.
+pub(crate) fn other(routes: &[Route], failed: usize, copies: &[usize]) -> Option<usize> {
+    let Route { lane, zone, .. } = routes[failed];
+    best(routes, copies, |route| {
+        let shared = (route.lane == lane, route.zone == zone);
+        (route.quiet, !route.serving, shared, !route.leader, route.owed)
+    })
+}
+
+fn best<R: Ord>(routes: &[Route], except: &[usize], rank: impl Fn(&Route) -> R) -> Option<usize> {
+    let usable = |index: &usize| routes[*index].is_usable() && !except.contains(index);
+    (0..routes.len()).filter(usable).min_by_key(|&index| rank(&routes[index]))
+}

@@ -1,0 +1,198 @@
+//! A cluster of one partition whose nodes behave as they are told. Lane L is led from zone L.
+
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, Mutex},
+    time::Duration,
+};
+
+use bytes::Bytes;
+use futures::{StreamExt, stream::BoxStream};
+use lockstep_client::{
+    Client, Options, Read,
+    api::{self, lockstep_server, node::Group},
+};
+use lockstep_model::{NodeId, Topology};
+use tokio::net::TcpListener;
+use tonic::{Request, Response, Result, Status, Streaming, transport::server::TcpIncoming};
+
+pub const TIMEOUT_SHORT: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Copy, Default, PartialEq)]
+pub enum Manner {
+    #[default]
+    Commit,
+    Save,
+    Refuse(&'static str),
+    Silent,
+    /// Keeps its stream lively, but answers none of the requests.
+    Dawdle,
+    HangUp,
+    Diverge,
+}
+
+#[derive(Default)]
+struct State {
+    manner: Manner,
+    ids_seen: Vec<Bytes>,
+    reads_seen: usize,
+}
+
+#[derive(Clone)]
+struct Node {
+    cluster: api::Cluster,
+    leader: bool,
+    state: Arc<Mutex<State>>,
+}
+
+pub struct Cluster {
+    nodes: BTreeMap<String, Node>,
+}
+
+async fn listen() -> TcpListener {
+    loop {
+        if let Ok(listener) = TcpListener::bind(("127.0.0.1", fastrand::u16(20_000..32_000))).await
+        {
+            return listener;
+        }
+    }
+}
+
+impl Cluster {
+    pub async fn start(lanes: u16) -> Cluster {
+        let mut cluster = api::Cluster { partitions: 1, lanes: lanes.into(), ..Default::default() };
+        let mut listeners = Vec::new();
+        for id in (Topology { partitions: 1, lanes }).nodes() {
+            let listener = listen().await;
+            cluster.nodes.push(api::Node {
+                name: id.to_string(),
+                address: listener.local_addr().unwrap().to_string(),
+                zone: id.zone().0.into(),
+                group: Some(match id {
+                    NodeId::Sequencer(lane, _) => Group::Lane(lane.0.into()),
+                    NodeId::Replica(partition, _) => Group::Partition(partition.0.into()),
+                }),
+            });
+            listeners.push(listener);
+        }
+        let serve = |(about, listener): (&api::Node, TcpListener)| {
+            let leader = about.group == Some(Group::Lane(about.zone));
+            let node = Node { cluster: cluster.clone(), leader, state: Arc::default() };
+            let service = lockstep_server::LockstepServer::new(node.clone());
+            let incoming = TcpIncoming::from(listener).with_nodelay(Some(true));
+            tokio::spawn(
+                tonic::transport::Server::builder().serve_with_incoming(service, incoming),
+            );
+            (about.name.clone(), node)
+        };
+        Cluster { nodes: cluster.nodes.iter().zip(listeners).map(serve).collect() }
+    }
+
+    /// A client that has had time to meet every sequencer. Its first endpoint is a wrong one.
+    pub async fn client(&self, options: Options) -> Client {
+        let address = &self.nodes["rep-0-0"].cluster.nodes[0].address;
+        let client =
+            Client::connect_with(&format!("127.0.0.1:1,{address}"), options).await.unwrap();
+        for _ in 0..10 {
+            client.statuses(Duration::from_secs(10)).await;
+        }
+        while self.nodes["seq-0-0"].state.lock().unwrap().reads_seen == 0 {
+            let _ = client.execute(Read::new().key("hello")).await;
+        }
+        client
+    }
+
+    pub fn set(&self, name: &str, manner: Manner) {
+        self.nodes[name].state.lock().unwrap().manner = manner;
+    }
+
+    pub fn set_all(&self, manner: Manner) {
+        self.nodes.keys().for_each(|name| self.set(name, manner));
+    }
+
+    pub fn ids_seen_by(&self, name: &str) -> Vec<Bytes> {
+        self.nodes[name].state.lock().unwrap().ids_seen.clone()
+    }
+
+    pub fn copies_seen(&self) -> usize {
+        self.nodes.keys().map(|name| self.ids_seen_by(name).len()).sum()
+    }
+}
+
+impl Node {
+    fn manner(&self) -> Manner {
+        self.state.lock().unwrap().manner
+    }
+
+    fn answer(&self, requests: Vec<api::Request>) -> Option<Result<api::Answers>> {
+        let mut state = self.state.lock().unwrap();
+        let ids = requests.iter().map(|request| request.id.clone());
+        state.reads_seen += ids.clone().filter(Bytes::is_empty).count();
+        state.ids_seen.extend(ids.filter(|id| !id.is_empty()));
+        let (status, code) = match state.manner {
+            Manner::Commit | Manner::Diverge => (api::Status::Committed, ""),
+            Manner::Save => (api::Status::Saved, ""),
+            Manner::Refuse(code) => (api::Status::Refused, code),
+            Manner::Silent | Manner::Dawdle => return None,
+            Manner::HangUp => return Some(Err(Status::unavailable("dying"))),
+        };
+        let answer = |request: api::Request| api::Answer {
+            sequence: request.sequence,
+            status: status.into(),
+            position: Some(api::Position { epoch: 7, index: 0 }),
+            reason: Some(api::Reason { code: code.into(), retryable: true, ..Default::default() }),
+            ..Default::default()
+        };
+        Some(Ok(api::Answers { answers: requests.into_iter().map(answer).collect() }))
+    }
+}
+
+#[tonic::async_trait]
+impl lockstep_server::Lockstep for Node {
+    type PipelineStream = BoxStream<'static, Result<api::Answers>>;
+
+    async fn pipeline(
+        &self,
+        requests: Request<Streaming<api::Requests>>,
+    ) -> Result<Response<Self::PipelineStream>> {
+        let (node, same) = (self.clone(), self.clone());
+        let answers = requests.into_inner().filter_map(move |frame| {
+            std::future::ready(frame.ok().and_then(|frame| node.answer(frame.requests)))
+        });
+        let beats = tokio::time::interval(Duration::from_millis(1));
+        let chatter = tokio_stream::wrappers::IntervalStream::new(beats)
+            .filter(move |_| std::future::ready(same.manner() == Manner::Dawdle))
+            .map(|_| Ok(api::Answers::default()));
+        Ok(Response::new(futures::stream::select(answers, chatter).boxed()))
+    }
+
+    async fn execute(&self, _: Request<api::Request>) -> Result<Response<api::Answer>> {
+        Err(Status::unimplemented("the client uses pipelines"))
+    }
+
+    async fn describe(&self, _: Request<api::DescribeRequest>) -> Result<Response<api::Cluster>> {
+        Ok(Response::new(self.cluster.clone()))
+    }
+
+    async fn get_status(
+        &self,
+        _: Request<api::StatusRequest>,
+    ) -> Result<Response<api::NodeStatus>> {
+        if self.manner() == Manner::HangUp && !self.leader {
+            return Err(Status::unavailable("dying"));
+        }
+        let status =
+            api::NodeStatus { serving: true, lane_leader: self.leader, ..Default::default() };
+        Ok(Response::new(status))
+    }
+
+    async fn get_hash(&self, request: Request<api::HashRequest>) -> Result<Response<api::Hash>> {
+        let hash = match self.manner() {
+            Manner::Commit => "aa",
+            Manner::Diverge => "bb",
+            _ => return Err(Status::unavailable("no hash")),
+        };
+        let epoch = request.get_ref().epoch;
+        Ok(Response::new(api::Hash { partition: 0, epoch, hash: hash.into() }))
+    }
+}
