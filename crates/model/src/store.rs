@@ -85,7 +85,7 @@ pub struct StoredLog {
 }
 
 /// One atomic change to a Raft log. Its parts apply in the order of the fields.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LogWrite {
     pub log: LogId,
     pub vote: Option<Vote>,

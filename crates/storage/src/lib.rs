@@ -1,0 +1,14 @@
+//! The real disks behind [`lockstep_model::store`].
+//!
+//! A node owns one [`Folder`]. Inside it a replica keeps a [`RocksStore`] and a sequencer a
+//! [`LogStore`]. Nothing here knows what the bytes mean. A damaged file gives an error or a state
+//! that was once true, never wrong data and never a panic.
+
+mod files;
+mod folder;
+mod log;
+mod state;
+
+pub use folder::{Folder, FolderError, Identity};
+pub use log::LogStore;
+pub use state::RocksStore;

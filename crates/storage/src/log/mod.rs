@@ -1,0 +1,151 @@
+//! A sequencer's two Raft logs, in one run of segment files.
+//!
+//! Every acknowledgement waits for this, so a write is one `pwrite` and one `fdatasync`, and never
+//! waits for anything else: the [`janitor`] has the next file ready, and if it does not, the
+//! current one grows. The files are read only by [`recovery`].
+
+mod contents;
+mod janitor;
+mod record;
+mod recovery;
+mod retained;
+#[cfg(test)]
+mod tests;
+
+use std::{
+    fs::File,
+    io,
+    os::unix::fs::FileExt,
+    path::{Path, PathBuf},
+};
+
+use lockstep_model::store::{Fault, LogWrite, StoredLog};
+
+use self::{
+    contents::Contents,
+    janitor::{Chore, Janitor},
+    record::{Opening, Record},
+    recovery::FIRST_SEGMENT,
+};
+use crate::files::{self, disk_fault};
+
+const SEGMENT_BYTES: u64 = 8 << 20;
+
+pub struct LogStore {
+    dir: PathBuf,
+    contents: Contents,
+    /// The newest segment, and how much it can take without growing.
+    file: File,
+    capacity_bytes: u64,
+    next: Next,
+    janitor: Janitor,
+    segment_bytes: u64,
+    buffer: Vec<u8>,
+    /// After a failed write or sync nobody knows what the disk holds, so every later write fails.
+    failure: Option<Fault>,
+}
+
+/// The file of the segment after the newest.
+enum Next {
+    Missing,
+    Ordered,
+    Ready(File),
+}
+
+impl LogStore {
+    /// Opens the store in `dir`, or creates an empty one. Also returns the lane's log and the epoch
+    /// log.
+    pub fn open(dir: &Path) -> Result<(LogStore, StoredLog, StoredLog), Fault> {
+        LogStore::open_with(dir, SEGMENT_BYTES)
+    }
+
+    fn open_with(
+        dir: &Path,
+        segment_bytes: u64,
+    ) -> Result<(LogStore, StoredLog, StoredLog), Fault> {
+        files::create_dir(dir).map_err(disk_fault(dir))?;
+        let (contents, file) = recovery::recover(dir)?;
+        let [lane, epochs] = contents.logs.each_ref().map(|log| log.to_stored());
+        let mut store = LogStore {
+            dir: dir.into(),
+            contents,
+            capacity_bytes: file.metadata().map_err(disk_fault(dir))?.len().min(segment_bytes),
+            file,
+            next: Next::Missing,
+            janitor: Janitor::start(dir.into(), segment_bytes).map_err(disk_fault(dir))?,
+            segment_bytes,
+            buffer: Vec::new(),
+            failure: None,
+        };
+        if store.contents.segments.is_empty() {
+            let opening = store.contents.opening();
+            store.persist(FIRST_SEGMENT, 0, Some(opening), &[]).map_err(disk_fault(dir))?;
+        }
+        store.delegate_chores();
+        Ok((store, lane, epochs))
+    }
+
+    /// Applies all of the writes or none, and returns only once they would survive a power cut.
+    pub fn write(&mut self, writes: &[LogWrite]) -> Result<(), Fault> {
+        if self.failure.is_none() && !writes.is_empty() {
+            self.failure = self.append(writes).map_err(disk_fault(&self.dir)).err();
+        }
+        self.failure.clone().map_or(Ok(()), Err)
+    }
+
+    fn append(&mut self, writes: &[LogWrite]) -> io::Result<()> {
+        if let Some(file) = self.janitor.collect()? {
+            self.next = Next::Ready(file);
+        }
+        let newest = self.contents.newest();
+        let (number, offset) = (newest.number, newest.bytes);
+        // Leaving while a sixteenth is still free means that few writes ever grow a file.
+        let full = offset >= self.capacity_bytes - self.capacity_bytes / 16;
+        match std::mem::replace(&mut self.next, Next::Missing) {
+            Next::Ready(file) if full => {
+                (self.file, self.capacity_bytes) = (file, self.segment_bytes);
+                self.persist(number + 1, 0, Some(self.contents.opening()), writes)?;
+            }
+            next => {
+                self.next = next;
+                self.persist(number, offset, None, writes)?;
+            }
+        }
+        assert!(self.contents.logs.iter().all(|log| log.is_whole()), "a write left a gap in a log");
+        self.delegate_chores();
+        Ok(())
+    }
+
+    fn persist(
+        &mut self,
+        number: u64,
+        offset: u64,
+        opening: Option<Opening>,
+        writes: &[LogWrite],
+    ) -> io::Result<()> {
+        let record = Record { opening, writes: writes.into() };
+        record.encode(number, offset, &mut self.buffer);
+        self.file.write_all_at(&self.buffer, offset)?;
+        self.file.sync_data()?;
+        self.contents.absorb(&record, number, offset + self.buffer.len() as u64);
+        Ok(())
+    }
+
+    /// Orders the next file, and the deletion of dead segments. Trimming comes in bursts, so as
+    /// many dead segments as there are live ones are kept for recycling.
+    fn delegate_chores(&mut self) {
+        if matches!(self.next, Next::Missing) {
+            let number = self.contents.newest().number + 1;
+            let recycle = (self.contents.dead() > 0).then(|| self.contents.segments[0].number);
+            if self.janitor.offer(Chore::Prepare { number, recycle }) {
+                self.next = Next::Ordered;
+                self.contents.segments.retain(|segment| Some(segment.number) != recycle);
+            }
+        }
+        while self.contents.dead() * 2 > self.contents.segments.len()
+            && self.janitor.offer(Chore::Delete(self.contents.segments[0].number))
+        {
+            self.contents.segments.pop_front();
+        }
+    }
+}

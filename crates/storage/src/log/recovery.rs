@@ -1,0 +1,78 @@
+//! Reading the log back at start-up.
+//!
+//! A crash leaves consecutive segments, each complete but the newest, whose last record may be torn,
+//! and after them at most one spare that holds no record. Anything else is corruption.
+
+use std::{
+    fs::{self, File},
+    io,
+    os::unix::fs::FileExt,
+    path::Path,
+};
+
+use lockstep_model::{codec::FORMAT_VERSION, store::Fault};
+
+use super::{contents::Contents, janitor::segment_path, record};
+use crate::files::{self, disk_fault};
+
+pub const FIRST_SEGMENT: u64 = 1;
+
+/// What `dir` holds, all of it durable, and the file to write next. A new log has no segments.
+pub fn recover(dir: &Path) -> Result<(Contents, File), Fault> {
+    let numbers = segment_numbers(dir).map_err(disk_fault(dir))?;
+    let mut contents = Contents::default();
+    let mut last_record = (0, Vec::new());
+    for (position, &number) in numbers.iter().enumerate() {
+        let path = segment_path(dir, number);
+        let corrupt = |why: &str| Fault::Corrupt(format!("{}: {why}", path.display()));
+        if number - numbers[0] != position as u64 {
+            return Err(corrupt("the segment before it is missing"));
+        }
+        let file = fs::read(&path).map_err(disk_fault(&path))?;
+        let parsed = record::parse(number, &file).map_err(|why| corrupt(&why))?;
+        let Some(opening) = parsed.records.first().and_then(|record| record.opening.as_ref())
+        else {
+            let spare = position + 1 == numbers.len() && (position > 0 || number == FIRST_SEGMENT);
+            if spare {
+                break;
+            }
+            return Err(corrupt("it holds no records"));
+        };
+        if opening.format_version != FORMAT_VERSION {
+            return Err(corrupt("it was written by another version"));
+        }
+        if contents.segments.back().is_some_and(|before| before.bytes != opening.previous_bytes) {
+            return Err(corrupt("the segment before it has lost its last records"));
+        }
+        for record in &parsed.records {
+            contents.absorb(record, number, parsed.last.end as u64);
+        }
+        last_record = (parsed.last.start as u64, file[parsed.last].to_vec());
+    }
+    if !contents.logs.iter().all(|log| log.is_whole()) {
+        return Err(Fault::Corrupt(format!("{}: the oldest segment is missing", dir.display())));
+    }
+
+    // The last record may be only in the page cache, and if its sync failed the kernel no longer
+    // counts it as dirty. It is about to be relied on, so write it again.
+    let path = segment_path(dir, contents.segments.back().map_or(FIRST_SEGMENT, |s| s.number));
+    let reopen = || {
+        let file = File::options().write(true).create(true).truncate(false).open(&path)?;
+        file.write_all_at(&last_record.1, last_record.0)?;
+        file.sync_data()?;
+        files::sync_dir(dir)?;
+        Ok(file)
+    };
+    Ok((contents, reopen().map_err(disk_fault(&path))?))
+}
+
+fn segment_numbers(dir: &Path) -> io::Result<Vec<u64>> {
+    let mut numbers = Vec::new();
+    for entry in fs::read_dir(dir)? {
+        let path = entry?.path();
+        let number = path.file_stem().and_then(|stem| stem.to_str()?.parse().ok());
+        numbers.extend(number.filter(|&number| segment_path(dir, number) == path));
+    }
+    numbers.sort_unstable();
+    Ok(numbers)
+}

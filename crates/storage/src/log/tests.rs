@@ -1,0 +1,191 @@
+//! The log store against [`StoredLog::apply`], with tiny segments so that they turn over often.
+
+use std::fs;
+
+use fastrand::Rng;
+use lockstep_model::store::{Entry, EntryId, LogId, Vote};
+use proptest::prelude::*;
+use tempfile::TempDir;
+
+use super::*;
+
+const TINY_SEGMENT_BYTES: u64 = 1024;
+
+type Logs = [StoredLog; 2];
+
+fn open(dir: &Path) -> Result<(LogStore, Logs), Fault> {
+    let (store, lane, epochs) = LogStore::open_with(dir, TINY_SEGMENT_BYTES)?;
+    Ok((store, [lane, epochs]))
+}
+
+fn append(log: LogId, indexes: std::ops::Range<u64>, rng: &mut Rng) -> LogWrite {
+    let entry = |index| {
+        let data: Vec<u8> = (0..rng.usize(..120)).map(|_| rng.u8(..)).collect();
+        Entry { index, term: rng.u64(..9), data: data.into() }
+    };
+    LogWrite { log, vote: None, clear: false, base: None, entries: indexes.map(entry).collect() }
+}
+
+fn base(index: u64) -> Option<EntryId> {
+    Some(EntryId { index, ..EntryId::default() })
+}
+
+/// Anything that Raft might do next: vote, append, overwrite a suffix, trim, or start afresh.
+fn any_write(logs: &Logs, rng: &mut Rng) -> LogWrite {
+    let id = if rng.u8(..4) == 0 { LogId::Epochs } else { LogId::Lane };
+    let log = &logs[id as usize];
+    let (mut first, mut last) = (log.base.index, log.base.index + log.entries.len() as u64);
+    let clear = rng.u8(..40) == 0;
+    if clear {
+        first = rng.u64(..last + 20);
+        last = first;
+    } else if rng.u8(..8) == 0 {
+        first = rng.u64(first..=last);
+    }
+    let from = if rng.u8(..8) == 0 { rng.u64(first..=last) } else { last } + 1;
+    LogWrite {
+        vote: (rng.u8(..8) == 0).then(|| Vote { term: rng.u64(..9), member: rng.u64(..4) }),
+        clear,
+        base: base(first).filter(|_| clear || first != log.base.index),
+        ..append(id, from..from + rng.u64(..4), rng)
+    }
+}
+
+/// Makes random writes, and adds the state after each to `history`.
+fn write_some(store: &mut LogStore, history: &mut Vec<Logs>, count: usize, rng: &mut Rng) {
+    for _ in 0..count {
+        let mut logs = history.last().unwrap().clone();
+        let mut writes = Vec::new();
+        for _ in 0..rng.usize(1..4) {
+            let write = any_write(&logs, rng);
+            logs[write.log as usize].apply(&write);
+            writes.push(write);
+        }
+        store.write(&writes).unwrap();
+        history.push(logs);
+    }
+}
+
+fn segment_files(dir: &Path) -> Vec<PathBuf> {
+    let mut files: Vec<_> = fs::read_dir(dir).unwrap().map(|file| file.unwrap().path()).collect();
+    files.sort();
+    files
+}
+
+/// A closed store, and every state that it has been in.
+fn used_store(rng: &mut Rng) -> (TempDir, Vec<Logs>) {
+    let dir = tempfile::tempdir().unwrap();
+    let (mut store, empty) = open(dir.path()).unwrap();
+    let mut history = vec![empty];
+    write_some(&mut store, &mut history, rng.usize(1..40), rng);
+    (dir, history)
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig {
+        cases: 64, max_shrink_iters: 0, failure_persistence: None, ..Default::default()
+    })]
+
+    #[test]
+    fn what_was_written_is_there_after_every_restart(seed: u64) {
+        let (dir, rng) = (tempfile::tempdir().unwrap(), &mut Rng::with_seed(seed));
+        let mut history = vec![Logs::default()];
+        for _ in 0..6 {
+            let (mut store, found) = open(dir.path()).unwrap();
+            prop_assert_eq!(&found, history.last().unwrap());
+            write_some(&mut store, &mut history, rng.usize(..20), rng);
+        }
+    }
+
+    #[test]
+    fn a_torn_write_is_forgotten_and_the_log_goes_on(seed: u64) {
+        let rng = &mut Rng::with_seed(seed);
+        let (dir, mut history) = used_store(rng);
+        let (mut store, logs) = open(dir.path()).unwrap();
+        let newest = store.contents.newest();
+        let (mut number, mut offset, mut opening) = (newest.number, newest.bytes, None);
+        if rng.bool() {
+            (number, offset, opening) = (number + 1, 0, Some(store.contents.opening()));
+        }
+        drop(store);
+
+        // Any part of the write may miss the disk, even its beginning.
+        let mut bytes = Vec::new();
+        let writes = vec![any_write(&logs, rng)].into();
+        Record { opening, writes }.encode(number, offset, &mut bytes);
+        let from = rng.usize(..bytes.len());
+        let missed = from..rng.usize(from + 1..=bytes.len());
+        bytes[missed].iter_mut().for_each(|byte| *byte = !*byte);
+        let file = File::options().write(true).open(janitor::segment_path(dir.path(), number));
+        file.unwrap().write_all_at(&bytes, offset).unwrap();
+
+        let (mut store, found) = open(dir.path()).unwrap();
+        prop_assert_eq!(&found, history.last().unwrap());
+        write_some(&mut store, &mut history, 5, rng);
+        drop(store);
+        prop_assert_eq!(&open(dir.path()).unwrap().1, history.last().unwrap());
+    }
+
+    #[test]
+    fn a_flipped_bit_is_reported_unless_it_looks_like_a_torn_write(seed: u64) {
+        let rng = &mut Rng::with_seed(seed);
+        let (dir, history) = used_store(rng);
+        let path = rng.choice(segment_files(dir.path())).unwrap();
+        let mut bytes = fs::read(&path).unwrap();
+        let at = rng.usize(..bytes.len());
+        bytes[at] ^= 1 << rng.u8(..8);
+        fs::write(path, bytes).unwrap();
+        match open(dir.path()) {
+            Ok((_, found)) => prop_assert!(history[history.len() - 2..].contains(&found)),
+            Err(fault) => prop_assert!(matches!(fault, Fault::Corrupt(_)), "{fault}"),
+        }
+    }
+
+    #[test]
+    fn a_lost_or_mangled_file_gives_an_error_or_an_older_state(seed: u64) {
+        let rng = &mut Rng::with_seed(seed);
+        let (dir, history) = used_store(rng);
+        let path = rng.choice(segment_files(dir.path())).unwrap();
+        let bytes = fs::read(&path).unwrap();
+        match rng.u8(..3) {
+            0 => fs::remove_file(path),
+            1 => fs::write(path, &bytes[..rng.usize(..bytes.len())]),
+            _ => fs::write(path, bytes.iter().map(|_| rng.u8(..)).collect::<Vec<_>>()),
+        }
+        .unwrap();
+        match open(dir.path()) {
+            Ok((_, found)) => prop_assert!(history.contains(&found)),
+            Err(fault) => prop_assert!(matches!(fault, Fault::Corrupt(_)), "{fault}"),
+        }
+    }
+}
+
+#[test]
+fn an_idle_log_does_not_stop_the_busy_one_from_freeing_the_disk() {
+    let (dir, rng) = (tempfile::tempdir().unwrap(), &mut Rng::with_seed(1));
+    let idle = append(LogId::Epochs, 1..3, rng);
+    open(dir.path()).unwrap().0.write(std::slice::from_ref(&idle)).unwrap();
+    let (mut store, _) = open(dir.path()).unwrap();
+    let mut index = 1;
+    while store.contents.newest().number < 100 {
+        let write = append(LogId::Lane, index..index + 4, rng);
+        store.write(&[LogWrite { base: base(index - 1), ..write }]).unwrap();
+        index += 4;
+    }
+    drop(store);
+    assert!(segment_files(dir.path()).len() < 20);
+    assert_eq!(open(dir.path()).unwrap().1[1].entries, idle.entries);
+}
+
+#[test]
+fn after_the_disk_fills_no_write_is_acknowledged_again() {
+    let (dir, rng) = (tempfile::tempdir().unwrap(), &mut Rng::with_seed(1));
+    let (mut store, _) = open(dir.path()).unwrap();
+    let full = File::options().write(true).open("/dev/full").unwrap();
+    let healthy = std::mem::replace(&mut store.file, full);
+    store.capacity_bytes = u64::MAX;
+    let write = [append(LogId::Lane, 1..2, rng)];
+    assert!(matches!(store.write(&write), Err(Fault::Disk(why)) if why.contains("No space")));
+    store.file = healthy;
+    assert!(store.write(&write).is_err());
+}

@@ -1,0 +1,216 @@
+//! A replica's checkpoint, in RocksDB.
+//!
+//! A checkpoint arrives sorted and must be atomic and durable, which is exactly what a table file
+//! is. So each commit writes one such file and has RocksDB ingest it: there is no write-ahead log
+//! and no memtable. The executor caches rows itself, so RocksDB gets only a small cache, which also
+//! bounds its indexes and filters. `journal/03-storage.md` has the measurements.
+
+use std::{
+    fs,
+    path::{Path, PathBuf},
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering},
+    },
+    thread,
+    time::Duration,
+};
+
+use lockstep_model::{
+    Blob,
+    store::{Fault, StateStore, View},
+};
+use rocksdb::{
+    BlockBasedIndexType, BlockBasedOptions, Cache, DB, DBCompactionStyle, DBCompressionType, Env,
+    ErrorKind, IngestExternalFileOptions, LogLevel, Options, ReadOptions, Snapshot, SstFileWriter,
+    properties,
+};
+
+use crate::files::{self, disk_fault};
+
+const BLOCK_CACHE_BYTES: usize = 32 << 20;
+/// Every read may have to look in every unmerged file, so at this many a commit waits for
+/// compaction. RocksDB applies its own limit only to writes that go through a memtable.
+const UNMERGED_FILES: u64 = 32;
+
+pub struct RocksStore {
+    db: DB,
+    options: Options,
+    /// Where table files are written before they are ingested.
+    staging: PathBuf,
+    commits: AtomicU64,
+}
+
+impl RocksStore {
+    /// Opens the store in `dir`, or creates an empty one.
+    pub fn open(dir: &Path) -> Result<RocksStore, Fault> {
+        let staging = dir.join("staging");
+        files::remove_dir_if_present(&staging)
+            .and_then(|()| files::create_dir(&staging))
+            .map_err(disk_fault(&staging))?;
+        let mut options = options()?;
+        // Tables with no manifest are a damaged store, not a new one.
+        options.create_if_missing(!holds_tables(dir).map_err(disk_fault(dir))?);
+        let db = DB::open(&options, dir).map_err(fault)?;
+        Ok(RocksStore { db, options, staging, commits: AtomicU64::new(0) })
+    }
+
+    fn wait_for_compaction(&self) -> Result<(), Fault> {
+        let number = |name: &properties::PropName| {
+            self.db.property_int_value(name).map(Option::unwrap_or_default).map_err(fault)
+        };
+        // After a failure compaction stops for good, and the ingestion reports why.
+        while number(&properties::num_files_at_level(0))? >= UNMERGED_FILES
+            && number(properties::BACKGROUND_ERRORS)? == 0
+        {
+            thread::sleep(Duration::from_millis(10));
+        }
+        Ok(())
+    }
+}
+
+impl View for RocksStore {
+    fn get(&self, key: &[u8]) -> Result<Option<Blob>, Fault> {
+        Ok(self.db.get_pinned(key).map_err(fault)?.map(|value| Blob::from(&*value)))
+    }
+
+    fn scan(&self, from: &[u8], to: &[u8], visit: &mut Visit) -> Result<(), Fault> {
+        scan(&self.db, ReadOptions::default(), from, to, visit)
+    }
+}
+
+impl StateStore for RocksStore {
+    fn commit(&self, writes: &mut dyn Iterator<Item = (Blob, Option<Blob>)>) -> Result<(), Fault> {
+        let mut writes = writes.peekable();
+        if writes.peek().is_none() {
+            return Ok(());
+        }
+        let path = self.staging.join(self.commits.fetch_add(1, Ordering::Relaxed).to_string());
+        let mut table = SstFileWriter::create(&self.options);
+        table.open(&path).map_err(fault)?;
+        for (key, value) in writes {
+            let written = match value {
+                Some(value) => table.put(&*key, &*value),
+                None => table.delete(&*key),
+            };
+            if let Err(error) = written {
+                assert_ne!(error.kind(), ErrorKind::InvalidArgument, "at key {key}: {error}");
+                return Err(fault(error));
+            }
+        }
+        table.finish().map_err(fault)?;
+
+        self.wait_for_compaction()?;
+        let mut ingestion = IngestExternalFileOptions::default();
+        ingestion.set_move_files(true);
+        self.db.ingest_external_file_opts(&ingestion, vec![path]).map_err(fault)
+    }
+
+    fn snapshot(self: Arc<Self>) -> Arc<dyn View> {
+        Arc::new(Frozen::new(self, |store| store.db.snapshot()))
+    }
+}
+
+self_cell::self_cell! {
+    /// A snapshot that keeps its store open.
+    struct Frozen {
+        owner: Arc<RocksStore>,
+        #[covariant]
+        dependent: Snapshot,
+    }
+}
+
+impl Frozen {
+    fn read_options(&self) -> ReadOptions {
+        let mut options = ReadOptions::default();
+        options.set_snapshot(self.borrow_dependent());
+        options.fill_cache(false);
+        options
+    }
+}
+
+impl View for Frozen {
+    fn get(&self, key: &[u8]) -> Result<Option<Blob>, Fault> {
+        let value = self.borrow_owner().db.get_pinned_opt(key, &self.read_options());
+        Ok(value.map_err(fault)?.map(|value| Blob::from(&*value)))
+    }
+
+    fn scan(&self, from: &[u8], to: &[u8], visit: &mut Visit) -> Result<(), Fault> {
+        scan(&self.borrow_owner().db, self.read_options(), from, to, visit)
+    }
+}
+
+type Visit<'a> = dyn FnMut(&[u8], &[u8]) -> bool + 'a;
+
+fn scan(
+    db: &DB,
+    mut options: ReadOptions,
+    from: &[u8],
+    to: &[u8],
+    visit: &mut Visit,
+) -> Result<(), Fault> {
+    options.set_iterate_upper_bound(to);
+    let mut rows = db.raw_iterator_opt(options);
+    rows.seek(from);
+    while rows.item().is_some_and(|(key, value)| visit(key, value)) {
+        rows.next();
+    }
+    rows.status().map_err(fault)
+}
+
+fn options() -> Result<Options, Fault> {
+    let mut table = BlockBasedOptions::default();
+    table.set_block_cache(&Cache::new_lru_cache(BLOCK_CACHE_BYTES));
+    table.set_bloom_filter(10.0, false);
+    table.set_index_type(BlockBasedIndexType::TwoLevelIndexSearch);
+    table.set_partition_filters(true);
+    table.set_cache_index_and_filter_blocks(true);
+    table.set_pin_top_level_index_and_filter(true);
+
+    let mut env = Env::new().map_err(fault)?;
+    env.lower_thread_pool_cpu_priority();
+
+    let mut options = Options::default();
+    options.set_env(&env);
+    options.set_block_based_table_factory(&table);
+    options.set_compaction_style(DBCompactionStyle::Universal);
+    options.set_level_zero_file_num_compaction_trigger(8);
+    options.set_compression_type(DBCompressionType::None);
+    options.set_bottommost_compression_type(DBCompressionType::Lz4);
+    // Small, steady writes, so that another process's fsync never queues behind a whole table.
+    options.set_bytes_per_sync(1 << 20);
+
+    // Hundreds of replicas may share a machine.
+    options.set_max_background_jobs(2);
+    options.set_max_file_opening_threads(1);
+    options.set_manifest_preallocation_size(64 << 10);
+    options.set_max_manifest_file_size(8 << 20);
+    options.set_log_level(LogLevel::Warn);
+    options.set_max_log_file_size(1 << 20);
+    options.set_keep_log_file_num(2);
+    options.set_stats_dump_period_sec(0);
+    options.set_stats_persist_period_sec(0);
+    Ok(options)
+}
+
+fn holds_tables(dir: &Path) -> std::io::Result<bool> {
+    for entry in fs::read_dir(dir)? {
+        if entry?.path().extension().is_some_and(|extension| extension == "sst") {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
+/// RocksDB reports damage under several kinds, and a missing file as an I/O error.
+fn fault(error: rocksdb::Error) -> Fault {
+    let damaged = match error.kind() {
+        ErrorKind::IOError => error.as_ref().contains("No such file"),
+        ErrorKind::Corruption
+        | ErrorKind::NotFound
+        | ErrorKind::NotSupported
+        | ErrorKind::InvalidArgument => true,
+        _ => false,
+    };
+    if damaged { Fault::Corrupt(error.into_string()) } else { Fault::Disk(error.into_string()) }
+}

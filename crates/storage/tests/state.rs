@@ -1,0 +1,132 @@
+//! The state store against an ordered map, on good files and on damaged ones.
+
+use std::{collections::BTreeMap, fs, path::Path, sync::Arc, thread};
+
+use fastrand::Rng;
+use lockstep_model::{
+    Blob,
+    store::{Fault, StateStore, View},
+};
+use lockstep_storage::RocksStore;
+use proptest::prelude::*;
+
+type Rows = BTreeMap<Blob, Blob>;
+
+fn any_key(rng: &mut Rng) -> Blob {
+    format!("key{:03}", rng.u32(..300)).into()
+}
+
+fn commit_some(store: &RocksStore, rows: &mut Rows, rng: &mut Rng) {
+    let mut writes = BTreeMap::new();
+    for _ in 0..rng.usize(..100) {
+        let bytes = if rng.u8(..50) == 0 { 20_000 } else { rng.usize(..40) };
+        let value = Blob::from((0..bytes).map(|_| rng.u8(..)).collect::<Vec<_>>());
+        writes.insert(any_key(rng), (rng.u8(..3) > 0).then_some(value));
+    }
+    store.commit(&mut writes.clone().into_iter()).unwrap();
+    for (key, value) in writes {
+        match value {
+            Some(value) => rows.insert(key, value),
+            None => rows.remove(&key),
+        };
+    }
+}
+
+fn read(view: &dyn View, from: &[u8], to: &[u8], limit: usize) -> Result<Rows, Fault> {
+    let mut rows = Rows::new();
+    view.scan(from, to, &mut |key, value| {
+        rows.insert(key.into(), value.into());
+        rows.len() < limit
+    })?;
+    Ok(rows)
+}
+
+fn read_all(view: &dyn View) -> Result<Rows, Fault> {
+    read(view, b"", b"z", usize::MAX)
+}
+
+fn assert_holds(view: &dyn View, rows: &Rows, rng: &mut Rng) {
+    assert_eq!(&read_all(view).unwrap(), rows);
+    for _ in 0..20 {
+        let (from, to) = (any_key(rng), any_key(rng));
+        assert_eq!(view.get(&from).unwrap().as_ref(), rows.get(&from));
+        let within = rows.clone().into_iter().filter(|(key, _)| (&from..&to).contains(&key));
+        assert_eq!(read(view, &from, &to, 10).unwrap(), within.take(10).collect());
+    }
+}
+
+fn damage_one_file(dir: &Path, rng: &mut Rng) {
+    let files = fs::read_dir(dir).unwrap().map(|file| file.unwrap().path());
+    let mut files: Vec<_> = files.filter(|f| fs::read(f).is_ok_and(|b| !b.is_empty())).collect();
+    files.sort();
+    let path = rng.choice(files).unwrap();
+    let mut bytes = fs::read(&path).unwrap();
+    let at = rng.usize(..bytes.len());
+    match rng.u8(..4) {
+        0 => return fs::remove_file(path).unwrap(),
+        1 => bytes.truncate(at),
+        2 => bytes[at] ^= 1 << rng.u8(..8),
+        _ => rng.fill(&mut bytes),
+    }
+    fs::write(path, bytes).unwrap();
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig {
+        cases: 48, max_shrink_iters: 0, failure_persistence: None, ..Default::default()
+    })]
+
+    #[test]
+    fn commits_survive_restarts_and_leave_snapshots_alone(seed: u64) {
+        let (dir, rng) = (tempfile::tempdir().unwrap(), &mut Rng::with_seed(seed));
+        let mut rows = Rows::new();
+        for _ in 0..3 {
+            let store = Arc::new(RocksStore::open(dir.path()).unwrap());
+            let (snapshot, before) = (store.clone().snapshot(), rows.clone());
+            for _ in 0..rng.usize(..8) {
+                commit_some(&store, &mut rows, rng);
+            }
+            assert_holds(&*store, &rows, rng);
+            drop(store);
+            assert_holds(&*snapshot, &before, rng);
+        }
+    }
+
+    #[test]
+    fn a_damaged_file_gives_an_error_or_an_older_state(seed: u64) {
+        let (dir, rng) = (tempfile::tempdir().unwrap(), &mut Rng::with_seed(seed));
+        let (mut rows, mut history) = (Rows::new(), vec![Rows::new()]);
+        for _ in 0..2 {
+            let store = RocksStore::open(dir.path()).unwrap();
+            for _ in 0..rng.usize(1..7) {
+                commit_some(&store, &mut rows, rng);
+                history.push(rows.clone());
+            }
+        }
+        damage_one_file(dir.path(), rng);
+        match RocksStore::open(dir.path()).and_then(|store| read_all(&store)) {
+            Ok(found) => prop_assert!(history.contains(&found)),
+            Err(fault) => prop_assert!(matches!(fault, Fault::Corrupt(_)), "{fault}"),
+        }
+    }
+}
+
+#[test]
+fn several_threads_commit_at_once_and_nobody_sees_half_a_commit() {
+    let dir = tempfile::tempdir().unwrap();
+    let store = RocksStore::open(dir.path()).unwrap();
+    thread::scope(|scope| {
+        for writer in 0..4 {
+            let store = &store;
+            scope.spawn(move || {
+                for round in 0..25 {
+                    let value = Blob::from(format!("{writer}/{round}"));
+                    let row = |key| (format!("key{key:03}").into(), Some(value.clone()));
+                    store.commit(&mut (0..500).map(row)).unwrap();
+                    let values: Vec<_> = read_all(store).unwrap().into_values().collect();
+                    assert_eq!(values, vec![values[0].clone(); 500]);
+                }
+            });
+        }
+    });
+}
