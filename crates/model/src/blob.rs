@@ -13,6 +13,13 @@ pub struct Blob(HipByt<'static>);
 pub type Row = (Blob, Blob);
 
 impl Blob {
+    /// The number that this is the decimal text of. No number needs more than 20 bytes, and
+    /// refusing longer text bounds the time that padding with zeros could take.
+    #[inline]
+    pub fn to_number(&self) -> Option<i64> {
+        if self.len() > 20 { None } else { str::from_utf8(self).ok()?.parse().ok() }
+    }
+
     /// The bytes that this blob holds outside itself.
     pub fn heap_bytes(&self) -> usize {
         if self.0.is_inline() { 0 } else { self.len() + 48 }

@@ -259,7 +259,8 @@ impl Draft {
     }
 }
 
-fn validate_name(name: &Blob) -> Result<(), Invalid> {
+/// Checks the name of a module or of a procedure.
+pub fn validate_name(name: &Blob) -> Result<(), Invalid> {
     let plain = |byte: &u8| byte.is_ascii_alphanumeric() || b"_-".contains(byte);
     if (1..=limits::NAME_BYTES).contains(&name.len()) && name.iter().all(plain) {
         return Ok(());

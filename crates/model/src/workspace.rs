@@ -1,7 +1,10 @@
 //! All that a running transaction can see: the rows of its declared accesses, and its own writes.
 //!
 //! The rows are gathered before it starts, so it never waits. Its writes stay here until it
-//! commits, so an abort has nothing to undo.
+//! commits, so an abort has nothing to undo. Finding a key takes logarithmic time however many
+//! were declared or created, which is what lets fuel bound a procedure's running time.
+
+use std::{collections::BTreeMap, ops::Bound};
 
 use crate::{
     Abort, AbortCode, Blob, Row,
@@ -29,7 +32,10 @@ pub type Change = (Blob, Option<Blob>);
 pub struct Workspace {
     /// Sorted by key. Every declared key has one, whether it exists or not.
     cells: Vec<Cell>,
-    prefixes: Vec<Access>,
+    /// Written keys that have no cell, which a prefix or reconnaissance allows.
+    created: BTreeMap<Blob, Option<Blob>>,
+    readable: Prefixes,
+    writable: Prefixes,
     written: Size,
     /// Set during reconnaissance, where an undeclared key is noted here and reads as absent.
     touched: Option<Vec<Access>>,
@@ -47,8 +53,9 @@ struct Cell {
 impl Workspace {
     /// Empties the workspace for the next transaction, keeping its buffers.
     pub fn reset(&mut self) {
-        self.cells.clear();
-        self.prefixes.clear();
+        self.discard_changes();
+        self.readable.0.clear();
+        self.writable.0.clear();
         self.written = Size::default();
         self.touched = None;
     }
@@ -73,7 +80,10 @@ impl Workspace {
 
     /// Declares a prefix and gives its rows.
     pub fn declare_prefix(&mut self, access: &Access, rows: impl IntoIterator<Item = Row>) {
-        self.prefixes.push(access.clone());
+        self.readable.insert(&access.key);
+        if access.write {
+            self.writable.insert(&access.key);
+        }
         for (key, value) in rows {
             self.declare_key(&Access::read(key), Some(value));
         }
@@ -82,16 +92,19 @@ impl Workspace {
     #[inline]
     pub fn get(&mut self, key: &[u8]) -> Result<Option<&Blob>, Halt> {
         let found = self.find(key).ok();
-        let allowed = found.is_some() || self.prefixes.iter().any(|prefix| prefix.covers(key));
+        let allowed = found.is_some() || self.readable.covers(key);
         self.touch(allowed, || Access::read(key))?;
-        Ok(found.and_then(|at| self.cells[at].value.as_ref()))
+        Ok(match found {
+            Some(at) => self.cells[at].value.as_ref(),
+            None => self.created.get(key).and_then(Option::as_ref),
+        })
     }
 
     /// The number under `key`, if the key exists.
     #[inline]
     pub fn get_number(&mut self, key: &[u8]) -> Result<Option<i64>, Halt> {
         let Some(value) = self.get(key)? else { return Ok(None) };
-        match str::from_utf8(value).ok().and_then(|text| text.parse().ok()) {
+        match value.to_number() {
             Some(number) => Ok(Some(number)),
             None => {
                 let message = format!("`{}` holds `{value}`, not a number", Blob::from(key));
@@ -115,8 +128,7 @@ impl Workspace {
     #[inline]
     pub fn set(&mut self, key: &[u8], value: Option<Blob>) -> Result<(), Halt> {
         let found = self.find(key);
-        let allowed = found.is_ok_and(|at| self.cells[at].writable)
-            || self.prefixes.iter().any(|prefix| prefix.write && prefix.covers(key));
+        let allowed = found.is_ok_and(|at| self.cells[at].writable) || self.writable.covers(key);
         self.touch(allowed, || Access::write(key))?;
 
         let bytes = value.as_deref().unwrap_or_default();
@@ -130,31 +142,36 @@ impl Workspace {
         }
         match found {
             Ok(at) => (self.cells[at].value, self.cells[at].changed) = (value, true),
-            Err(at) => {
-                let cell = Cell { key: key.into(), value, writable: false, changed: true };
-                self.cells.insert(at, cell);
-            }
+            Err(_) => _ = self.created.insert(key.into(), value),
         }
         Ok(())
     }
 
     /// The rows that start with `prefix`, in key order.
     pub fn scan(&mut self, prefix: &[u8]) -> Result<Vec<Row>, Halt> {
-        let allowed = self.prefixes.iter().any(|declared| declared.covers(prefix));
-        self.touch(allowed, || Access::read(prefix).as_prefix())?;
-        let start = self.cells.partition_point(|cell| *cell.key < *prefix);
-        let cells = self.cells[start..].iter().take_while(|cell| cell.key.starts_with(prefix));
-        Ok(cells.filter_map(Cell::row).collect())
+        self.touch(self.readable.covers(prefix), || Access::read(prefix).as_prefix())?;
+        Ok(self.rows_under(prefix))
     }
 
     /// Every row, in key order.
     pub fn rows(&self) -> Vec<Row> {
-        self.cells.iter().filter_map(Cell::row).collect()
+        self.rows_under(b"")
+    }
+
+    /// The keys that a scan may have to pass, absent ones included.
+    pub fn key_count(&self) -> usize {
+        self.cells.len() + self.created.len()
     }
 
     /// Takes the writes of a transaction that committed, in key order.
     #[inline]
     pub fn take_changes(&mut self) -> impl Iterator<Item = Change> {
+        if !self.created.is_empty() {
+            for (key, value) in std::mem::take(&mut self.created) {
+                self.cells.push(Cell { key, value, writable: false, changed: true });
+            }
+            self.cells.sort_by(|a, b| a.key.cmp(&b.key));
+        }
         self.cells.drain(..).filter(|cell| cell.changed).map(|cell| (cell.key, cell.value))
     }
 
@@ -167,6 +184,7 @@ impl Workspace {
 
     pub(crate) fn discard_changes(&mut self) {
         self.cells.clear();
+        self.created.clear();
     }
 
     /// Aborts if the declared rows are more than a transaction may read. Whoever gathers rows may
@@ -179,6 +197,20 @@ impl Workspace {
             }
         }
         if size.too_large() { Err(too_large("reads")) } else { Ok(()) }
+    }
+
+    fn rows_under(&self, prefix: &[u8]) -> Vec<Row> {
+        let start = self.cells.partition_point(|cell| *cell.key < *prefix);
+        let cells = self.cells[start..].iter().take_while(|cell| cell.key.starts_with(prefix));
+        let mut rows: Vec<Row> = cells.filter_map(Cell::row).collect();
+        if !self.created.is_empty() {
+            let created =
+                self.created.range::<[u8], _>((Bound::Included(prefix), Bound::Unbounded));
+            let created = created.take_while(|(key, _)| key.starts_with(prefix));
+            rows.extend(created.filter_map(|(key, value)| Some((key.clone(), value.clone()?))));
+            rows.sort_by(|a, b| a.0.cmp(&b.0));
+        }
+        rows
     }
 
     #[inline]
@@ -208,8 +240,67 @@ impl Cell {
     }
 }
 
+/// Sorted, and none starts with another. So only the last one at or before a key can cover it.
+#[derive(Debug, Default)]
+struct Prefixes(Vec<Blob>);
+
+impl Prefixes {
+    fn insert(&mut self, prefix: &Blob) {
+        if !self.covers(prefix) {
+            let start = self.0.partition_point(|other| other < prefix);
+            let covered = self.0[start..].partition_point(|other| other.starts_with(prefix));
+            self.0.splice(start..start + covered, [prefix.clone()]);
+        }
+    }
+
+    #[inline]
+    fn covers(&self, key: &[u8]) -> bool {
+        let end = self.0.partition_point(|prefix| **prefix <= *key);
+        self.0[..end].last().is_some_and(|prefix| key.starts_with(prefix))
+    }
+}
+
 fn too_large(verb: &str) -> Halt {
     let (rows, bytes) = (limits::TXN_ROWS, limits::TXN_BYTES);
     let message = format!("the transaction {verb} more than {rows} rows or {bytes} bytes");
     Halt::abort(AbortCode::TooLarge, message)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn nested_prefixes_allow_what_any_of_them_allows_in_either_order() {
+        let mut prefixes = [Access::write("{a}/b"), Access::read("{a}/bb"), Access::read("{a}/")];
+        for _ in 0..2 {
+            let mut workspace = Workspace::default();
+            for prefix in &prefixes {
+                workspace.declare_prefix(&prefix.clone().as_prefix(), []);
+            }
+            let keys: [&[u8]; 5] = [b"{a}", b"{a}/a", b"{a}/bc", b"{a}/c", b"{a}0"];
+            assert_eq!(
+                keys.map(|key| workspace.get(key).is_ok()),
+                [false, true, true, true, false]
+            );
+            let writable = keys.map(|key| workspace.set(key, None).is_ok());
+            assert_eq!(writable, [false, false, true, false, false]);
+            prefixes.reverse();
+        }
+    }
+
+    #[test]
+    fn created_keys_take_their_place_among_the_declared_ones() {
+        let mut workspace = Workspace::default();
+        let prefix = Access::write("{a}/").as_prefix();
+        workspace.declare_prefix(&prefix, [("{a}/2".into(), "old".into())]);
+        for key in [b"{a}/3", b"{a}/2", b"{a}/1"] {
+            workspace.set(key, Some("new".into())).unwrap();
+        }
+        assert_eq!(workspace.get(b"{a}/3"), Ok(Some(&"new".into())));
+        let rows = ["{a}/1", "{a}/2", "{a}/3"].map(|key| (Blob::from(key), Blob::from("new")));
+        assert_eq!(workspace.scan(b"{a}/").unwrap(), rows);
+        let changes: Vec<Change> = workspace.take_changes().collect();
+        assert_eq!(changes, rows.map(|(key, value)| (key, Some(value))));
+    }
 }
