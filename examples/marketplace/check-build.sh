@@ -1,0 +1,24 @@
+#!/bin/sh
+# Fails unless the source builds to exactly the committed marketplace.wasm.
+set -eu
+cd "$(dirname "$0")"
+
+if ! command -v npm >/dev/null; then
+    sudo=$([ "$(id -u)" = 0 ] || echo sudo)
+    if ! command -v apt-get >/dev/null; then
+        echo "building the marketplace needs Node.js 20 and npm: install them and run this again" >&2
+        exit 1
+    fi
+    $sudo apt-get update -qq
+    $sudo apt-get install -y -qq nodejs npm
+fi
+npm ci --no-audit --no-fund --loglevel=error
+
+built=$(mktemp -d)
+trap 'rm -r "$built"' EXIT
+npm run --silent build -- --outFile "$built/marketplace.wasm"
+if ! cmp -s "$built/marketplace.wasm" marketplace.wasm; then
+    echo "marketplace.wasm is out of date: run \`npm run build\` in $PWD and commit it" >&2
+    exit 1
+fi
+echo "marketplace.wasm matches its source"

@@ -1,0 +1,70 @@
+// The host's functions, as docs/procedures.md specifies them. Procedures use index.ts instead.
+
+import { Buffer, Bytes, Rows } from "./index";
+
+@external("lockstep", "get")
+export declare function get(key: Bytes): Bytes | null;
+
+@external("lockstep", "put")
+export declare function put(key: Bytes, value: Bytes | null): void;
+
+@external("lockstep", "get_number")
+export declare function get_number(key: Bytes, absent: i64): i64;
+
+@external("lockstep", "add")
+export declare function add(key: Bytes, amount: i64): i64;
+
+@external("lockstep", "scan")
+export declare function scan(prefix: Bytes): Rows;
+
+@external("lockstep", "reject")
+export declare function reject(message: Bytes): void;
+
+@external("lockstep", "overflow")
+export declare function overflow(): void;
+
+@external("lockstep", "length")
+export declare function length(string: Bytes): i32;
+
+@external("lockstep", "equal")
+export declare function equal(left: Bytes, right: Bytes): bool;
+
+@external("lockstep", "is_name")
+export declare function is_name(string: Bytes): bool;
+
+@external("lockstep", "find")
+export declare function find(string: Bytes, byte: i32, start: i32): i32;
+
+@external("lockstep", "slice")
+export declare function slice(string: Bytes, start: i32, end: i32): Bytes;
+
+@external("lockstep", "parse_number")
+export declare function parse_number(string: Bytes): i64;
+
+@external("lockstep", "print_number")
+export declare function print_number(number: i64): Bytes;
+
+@external("lockstep", "format")
+export declare function format(
+  template: usize,
+  bytes: i32,
+  a: Bytes | null,
+  b: Bytes | null,
+  c: Bytes | null,
+  d: Bytes | null,
+): Bytes;
+
+@external("lockstep", "buffer_new")
+export declare function buffer_new(): Buffer;
+
+@external("lockstep", "buffer_append")
+export declare function buffer_append(buffer: Buffer, string: Bytes): void;
+
+@external("lockstep", "buffer_take")
+export declare function buffer_take(buffer: Buffer): Bytes;
+
+@external("lockstep", "memory_read")
+export declare function memory_read(address: usize, bytes: i32): Bytes;
+
+@external("lockstep", "memory_write")
+export declare function memory_write(string: Bytes, address: usize): void;

@@ -1,0 +1,194 @@
+// The kit for writing Lockstep procedures. docs/procedures.md is the guide.
+//
+// Every class here is a number in disguise: a handle to something that the host holds. So nothing
+// here writes the module's memory, except where it says so, and a procedure that keeps to this kit
+// runs with no set-up at all.
+
+import * as abi from "./abi";
+
+/** An immutable byte string: an argument, a key, a value or a result. */
+@unmanaged @final
+export class Bytes {
+  private constructor() {}
+
+  @inline get length(): i32 {
+    return abi.length(this);
+  }
+
+  @inline @operator("==")
+  equals(other: Bytes): bool {
+    return abi.equal(this, other);
+  }
+
+  @inline @operator("!=")
+  differs(other: Bytes): bool {
+    return !abi.equal(this, other);
+  }
+
+  /** Whether this is 1 to 64 letters, digits, `_`, `-` and `.`, and so safe to put in a key. */
+  @inline isName(): bool {
+    return abi.is_name(this);
+  }
+
+  /** Aborts with `not_a_number` unless this is a 64-bit number in decimal. */
+  @inline toNumber(): i64 {
+    return abi.parse_number(this);
+  }
+
+  /** Where an ASCII character first occurs at or after `start`, or -1. */
+  @inline indexOf(character: string, start: i32 = 0): i32 {
+    return abi.find(this, character.charCodeAt(0), start);
+  }
+
+  /** The bytes from `start` up to `end`, or as many of them as there are. */
+  @inline slice(start: i32, end: i32 = i32.MAX_VALUE): Bytes {
+    return abi.slice(this, start, end);
+  }
+
+  /** Copies the bytes into the module's memory, so the procedure gets a new instance each call. */
+  toArray(): Uint8Array {
+    const array = new Uint8Array(this.length);
+    abi.memory_write(this, array.dataStart);
+    return array;
+  }
+
+  @inline static fromArray(array: Uint8Array): Bytes {
+    return abi.memory_read(array.dataStart, array.length);
+  }
+}
+
+/** Text as UTF-8, with up to four `%` replaced in order: `text("{%}/coins", player)`. */
+@inline
+export function text(
+  template: string,
+  a: Bytes | null = null,
+  b: Bytes | null = null,
+  c: Bytes | null = null,
+  d: Bytes | null = null,
+): Bytes {
+  return abi.format(changetype<usize>(template), template.length << 1, a, b, c, d);
+}
+
+/** A number in decimal. */
+@inline
+export function decimal(number: i64): Bytes {
+  return abi.print_number(number);
+}
+
+/** Builds a long string from many parts. */
+@unmanaged @final
+export class Buffer {
+  @inline constructor() {
+    return abi.buffer_new();
+  }
+
+  @inline append(part: Bytes): void {
+    abi.buffer_append(this, part);
+  }
+
+  /** Returns what was appended, and empties the buffer. */
+  @inline take(): Bytes {
+    return abi.buffer_take(this);
+  }
+}
+
+/** A call's arguments. Every procedure takes exactly this. */
+@unmanaged @final
+export class Args {
+  private constructor() {}
+
+  @inline get length(): i32 {
+    return changetype<i32>(this);
+  }
+
+  @inline @operator("[]")
+  at(index: i32): Bytes {
+    check(<u32>index < <u32>this.length, "wrong number of arguments");
+    return changetype<Bytes>(index + 1);
+  }
+}
+
+/** The rows under a prefix, in key order. */
+@unmanaged @final
+export class Rows {
+  private constructor() {}
+
+  @inline get length(): i32 {
+    return <i32>changetype<Bytes>(this).toNumber();
+  }
+
+  key(index: i32): Bytes {
+    assert(<u32>index < <u32>this.length, "no such row");
+    return changetype<Bytes>(changetype<i32>(this) + 1 + 2 * index);
+  }
+
+  value(index: i32): Bytes {
+    return changetype<Bytes>(changetype<i32>(this.key(index)) + 1);
+  }
+}
+
+/** The rows that the call declared. A procedure sees its own writes. */
+export namespace db {
+  @inline export function get(key: Bytes): Bytes | null {
+    return abi.get(key);
+  }
+
+  @inline export function has(key: Bytes): bool {
+    return changetype<i32>(abi.get(key)) != 0;
+  }
+
+  /** The key's value. Aborts with `message` if it has none. */
+  @inline export function need(key: Bytes, message: string): Bytes {
+    const value = abi.get(key);
+    check(changetype<i32>(value) != 0, message);
+    return changetype<Bytes>(value);
+  }
+
+  @inline export function put(key: Bytes, value: Bytes): void {
+    abi.put(key, value);
+  }
+
+  @inline export function remove(key: Bytes): void {
+    abi.put(key, null);
+  }
+
+  /** The number under a key, or `absent` if the key does not exist. */
+  @inline export function getNumber(key: Bytes, absent: i64 = 0): i64 {
+    return abi.get_number(key, absent);
+  }
+
+  /** Adds to the number under a key, 0 if absent, and returns the sum. Aborts on overflow. */
+  @inline export function add(key: Bytes, amount: i64): i64 {
+    return abi.add(key, amount);
+  }
+
+  @inline export function scan(prefix: Bytes): Rows {
+    return abi.scan(prefix);
+  }
+}
+
+/** Aborts the transaction with the code `rejected`. */
+export function reject(message: Bytes): void {
+  abi.reject(message);
+  unreachable();
+}
+
+/** Rejects the transaction with `message` unless the condition holds. */
+@inline
+export function check(condition: bool, message: string): void {
+  if (!condition) reject(text(message));
+}
+
+/** `a + b`, but aborts with `overflow` instead of wrapping. */
+export function checkedAdd(a: i64, b: i64): i64 {
+  const sum = a + b;
+  if (((a ^ sum) & (b ^ sum)) < 0) abi.overflow();
+  return sum;
+}
+
+/** `a * b`, but aborts with `overflow` instead of wrapping. */
+export function checkedMul(a: i64, b: i64): i64 {
+  const product = a * b;
+  if (a == -1 ? b == i64.MIN_VALUE : a != 0 && product / a != b) abi.overflow();
+  return product;
+}
