@@ -1,0 +1,315 @@
+//! The functions that a procedure can import. `docs/procedures.md` specifies them.
+//!
+//! Each pays fuel for what it did once it returns, so that a loop of host calls ends as soon as a
+//! loop of instructions would. That is safe because no one of them can do more than the limits on
+//! rows and strings allow.
+
+use std::mem;
+
+use lockstep_model::{AbortCode, Blob, Halt};
+use wasmi::{Caller, Engine, Error, Linker, Memory, TrapCode};
+
+use crate::{
+    call::{Call, Handle, NONE, Result, Stop},
+    growth::Growth,
+    limits,
+};
+
+/// The only import that changes the instance.
+pub const WRITES_MEMORY: &str = "memory_write";
+
+const HOST_CALL_FUEL: usize = 50;
+/// For finding a row, on top of one for each byte of its key.
+const ROW_FUEL: usize = 250;
+pub const COPIED_BYTES_PER_FUEL: usize = 8;
+
+/// What the host keeps beside an instance.
+#[derive(Default)]
+pub struct Host {
+    /// Absent while the start function runs.
+    pub call: Option<Box<Call>>,
+    pub memory: Option<Memory>,
+    pub growth: Growth,
+    /// Why a host function trapped.
+    pub stop: Option<Box<Stop>>,
+}
+
+pub fn linker(engine: &Engine) -> Linker<Host> {
+    let mut linker = Linker::new(engine);
+    macro_rules! link {
+        ($module:literal: $($name:ident($($parameter:ident: $ty:ty),*);)*) => {$(
+            let function = |mut caller: Caller<Host>, $($parameter: $ty),*| {
+                metered(&mut caller, |mut guest| guest.$name($($parameter),*))
+            };
+            linker.func_wrap($module, stringify!($name), function).expect("names are distinct");
+        )*};
+    }
+    link! { "lockstep":
+        get(key: Handle);
+        put(key: Handle, value: Handle);
+        get_number(key: Handle, absent: i64);
+        add(key: Handle, amount: i64);
+        scan(prefix: Handle);
+        reject(message: Handle);
+        overflow();
+        length(string: Handle);
+        equal(left: Handle, right: Handle);
+        is_name(string: Handle);
+        find(string: Handle, byte: u32, start: u32);
+        slice(string: Handle, start: u32, end: u32);
+        parse_number(string: Handle);
+        print_number(number: i64);
+        format(template: u32, bytes: u32, a: Handle, b: Handle, c: Handle, d: Handle);
+        buffer_new();
+        buffer_append(buffer: u32, string: Handle);
+        buffer_take(buffer: u32);
+        memory_read(address: u32, bytes: u32);
+        memory_write(string: Handle, address: u32);
+    }
+    link! { "env": abort(message: u32, file: u32, line: u32, column: u32); }
+    linker
+}
+
+#[inline(always)]
+fn metered<T>(
+    caller: &mut Caller<Host>,
+    function: impl FnOnce(Guest) -> Result<T>,
+) -> std::result::Result<T, Error> {
+    let fuel = caller.get_fuel()?;
+    let (memory, host) = match caller.data().memory {
+        Some(memory) => memory.data_and_store_mut(&mut *caller),
+        None => (&mut [][..], caller.data_mut()),
+    };
+    let result = match host.call.as_deref_mut() {
+        Some(call) => function(Guest { call, memory }).and_then(|value| {
+            let owed = HOST_CALL_FUEL + mem::take(&mut call.owed_fuel);
+            let left = fuel.checked_sub(owed as u64);
+            Ok((value, left.ok_or_else(|| Stop::out_of_fuel(limits::CALL_FUEL))?))
+        }),
+        None => Err(Stop::trap("only a procedure can call the host")),
+    };
+    match result {
+        Ok((value, left)) => caller.set_fuel(left).map(|()| value),
+        Err(stop) => {
+            host.stop = Some(stop);
+            Err(TrapCode::UnreachableCodeReached.into())
+        }
+    }
+}
+
+/// A running procedure, as a host function sees it.
+struct Guest<'a> {
+    call: &'a mut Call,
+    memory: &'a mut [u8],
+}
+
+// Rows.
+impl Guest<'_> {
+    fn get(&mut self, key: Handle) -> Result<Handle> {
+        let Call { workspace, strings, owed_fuel, .. } = self.call;
+        match workspace.get(row_key(strings.get(key)?, owed_fuel))? {
+            Some(value) => strings.add(value.clone()),
+            None => Ok(NONE),
+        }
+    }
+
+    fn put(&mut self, key: Handle, value: Handle) -> Result<()> {
+        let Call { workspace, strings, owed_fuel, .. } = self.call;
+        let value = if value == NONE { None } else { Some(strings.get(value)?.clone()) };
+        Ok(workspace.set(row_key(strings.get(key)?, owed_fuel), value)?)
+    }
+
+    fn get_number(&mut self, key: Handle, absent: i64) -> Result<i64> {
+        let Call { workspace, strings, owed_fuel, .. } = self.call;
+        Ok(workspace.get_number(row_key(strings.get(key)?, owed_fuel))?.unwrap_or(absent))
+    }
+
+    fn add(&mut self, key: Handle, amount: i64) -> Result<i64> {
+        let Call { workspace, strings, owed_fuel, .. } = self.call;
+        Ok(workspace.add(row_key(strings.get(key)?, owed_fuel), amount)?)
+    }
+
+    /// Returns the handle of the number of rows. Each row's key and value have the next two.
+    fn scan(&mut self, prefix: Handle) -> Result<Handle> {
+        let Call { workspace, strings, owed_fuel, .. } = self.call;
+        let prefix = row_key(strings.get(prefix)?, owed_fuel);
+        let rows = workspace.scan(prefix)?;
+        let passed_fuel = 2 + prefix.len() / COPIED_BYTES_PER_FUEL;
+        *owed_fuel += rows.len() * ROW_FUEL + workspace.key_count() * passed_fuel;
+        let count = strings.add(itoa::Buffer::new().format(rows.len()).into())?;
+        for (key, value) in rows {
+            strings.add(key)?;
+            strings.add(value)?;
+        }
+        Ok(count)
+    }
+}
+
+#[inline]
+fn row_key<'a>(key: &'a Blob, owed_fuel: &mut usize) -> &'a [u8] {
+    *owed_fuel += ROW_FUEL + key.len();
+    key
+}
+
+// Aborts.
+impl Guest<'_> {
+    fn reject(&mut self, message: Handle) -> Result<()> {
+        let message = String::from_utf8_lossy(shorten(self.call.strings.get(message)?));
+        Err(Halt::abort(AbortCode::Rejected, message).into())
+    }
+
+    fn overflow(&mut self) -> Result<()> {
+        Err(Box::new(Stop::Failed(AbortCode::Overflow, "overflowed a 64-bit number".into())))
+    }
+
+    /// What AssemblyScript calls for a failed `assert`, a `throw` or an index out of range.
+    fn abort(&mut self, message: u32, file: u32, line: u32, column: u32) -> Result<()> {
+        // Its strings are UTF-16, preceded by their size.
+        let text = |address: u32| -> Option<String> {
+            let size = read(self.memory, address.checked_sub(4)?, 4).ok()?.try_into().ok()?;
+            let bytes = read(self.memory, address, u32::from_le_bytes(size)).ok()?;
+            Some(utf16(shorten(bytes)).collect())
+        };
+        let message = text(message).unwrap_or_else(|| "an assertion failed".into());
+        let file = text(file).unwrap_or_default();
+        Err(Stop::trap(format_args!("{message} at {file}:{line}:{column}")))
+    }
+}
+
+fn shorten(message: &[u8]) -> &[u8] {
+    &message[..message.len().min(2 * lockstep_model::limits::MESSAGE_BYTES)]
+}
+
+// Strings.
+impl Guest<'_> {
+    fn length(&mut self, string: Handle) -> Result<u32> {
+        Ok(self.call.strings.get(string)?.len() as u32)
+    }
+
+    fn equal(&mut self, left: Handle, right: Handle) -> Result<u32> {
+        let (left, right) = (self.call.strings.get(left)?, self.call.strings.get(right)?);
+        self.call.owed_fuel += left.len().min(right.len()) / COPIED_BYTES_PER_FUEL;
+        Ok((left == right).into())
+    }
+
+    fn is_name(&mut self, string: Handle) -> Result<u32> {
+        let string = self.call.strings.get(string)?;
+        let plain = |byte: &u8| byte.is_ascii_alphanumeric() || matches!(byte, b'_' | b'-' | b'.');
+        let fits = (1..=lockstep_model::limits::NAME_BYTES).contains(&string.len());
+        self.call.owed_fuel += if fits { string.len() } else { 0 };
+        Ok((fits && string.iter().all(plain)).into())
+    }
+
+    fn find(&mut self, string: Handle, byte: u32, start: u32) -> Result<i32> {
+        let rest = self.call.strings.get(string)?.get(start as usize..).unwrap_or_default();
+        let found = rest.iter().position(|&other| u32::from(other) == byte);
+        self.call.owed_fuel += found.unwrap_or(rest.len());
+        Ok(found.map_or(-1, |at| (start as usize + at) as i32))
+    }
+
+    fn slice(&mut self, string: Handle, start: u32, end: u32) -> Result<Handle> {
+        let string = self.call.strings.get(string)?.clone();
+        let end = string.len().min(end as usize);
+        let part = &string[end.min(start as usize)..end];
+        self.call.owed_fuel += part.len() / COPIED_BYTES_PER_FUEL;
+        self.call.strings.add_copy(part)
+    }
+
+    fn parse_number(&mut self, string: Handle) -> Result<i64> {
+        let string = self.call.strings.get(string)?;
+        string.to_number().ok_or_else(|| {
+            let reason = format!("expected a 64-bit number and found `{string}`");
+            Box::new(Stop::Failed(AbortCode::NotANumber, reason))
+        })
+    }
+
+    fn print_number(&mut self, number: i64) -> Result<Handle> {
+        self.call.strings.add_copy(itoa::Buffer::new().format(number).as_bytes())
+    }
+
+    /// Turns UTF-16 into UTF-8, with each `%` replaced by the next string while there is one.
+    fn format(
+        &mut self,
+        template: u32,
+        bytes: u32,
+        a: Handle,
+        b: Handle,
+        c: Handle,
+        d: Handle,
+    ) -> Result<Handle> {
+        let Call { strings, scratch, owed_fuel, .. } = self.call;
+        let template = read(self.memory, template, bytes)?;
+        // Reserved first, because decoding the largest template would outlast the fuel.
+        strings.reserve(2 * template.len())?;
+        let mut parts = [a, b, c, d].into_iter().take_while(|&part| part != NONE).fuse();
+        scratch.clear();
+        for character in utf16(template) {
+            if character == '%'
+                && let Some(part) = parts.next()
+            {
+                strings.reserve(strings.get(part)?.len())?;
+                scratch.extend_from_slice(strings.get(part)?);
+            } else if character.is_ascii() {
+                scratch.push(character as u8);
+            } else {
+                scratch.extend_from_slice(character.encode_utf8(&mut [0; 4]).as_bytes());
+            }
+        }
+        *owed_fuel += 2 * template.len() + scratch.len() / COPIED_BYTES_PER_FUEL;
+        strings.add(scratch[..].into())
+    }
+
+    fn buffer_new(&mut self) -> Result<u32> {
+        self.call.strings.reserve_handle()?;
+        self.call.buffers.push(Vec::new());
+        Ok(self.call.buffers.len() as u32)
+    }
+
+    fn buffer_append(&mut self, buffer: u32, string: Handle) -> Result<()> {
+        let Call { strings, buffers, owed_fuel, .. } = self.call;
+        let bytes = strings.get(string)?.len();
+        strings.reserve(bytes)?;
+        *owed_fuel += bytes / COPIED_BYTES_PER_FUEL;
+        find_buffer(buffers, buffer)?.extend_from_slice(strings.get(string)?);
+        Ok(())
+    }
+
+    fn buffer_take(&mut self, buffer: u32) -> Result<Handle> {
+        // Copied, because it may become a row and must not bring spare capacity into the cache.
+        let bytes = mem::take(find_buffer(&mut self.call.buffers, buffer)?);
+        self.call.strings.add(bytes[..].into())
+    }
+
+    fn memory_read(&mut self, address: u32, bytes: u32) -> Result<Handle> {
+        self.call.owed_fuel += bytes as usize / COPIED_BYTES_PER_FUEL;
+        self.call.strings.add_copy(read(self.memory, address, bytes)?)
+    }
+
+    fn memory_write(&mut self, string: Handle, address: u32) -> Result<()> {
+        let string = self.call.strings.get(string)?;
+        self.call.owed_fuel += string.len() / COPIED_BYTES_PER_FUEL;
+        let target = self.memory.get_mut(address as usize..address as usize + string.len());
+        target.ok_or_else(outside_memory)?.copy_from_slice(string);
+        Ok(())
+    }
+}
+
+fn find_buffer(buffers: &mut [Vec<u8>], buffer: u32) -> Result<&mut Vec<u8>> {
+    let found = buffers.get_mut(buffer.wrapping_sub(1) as usize);
+    found.ok_or_else(|| Stop::trap(format_args!("{buffer} is not the handle of a buffer")))
+}
+
+#[inline]
+fn read(memory: &[u8], address: u32, bytes: u32) -> Result<&[u8]> {
+    memory.get(address as usize..address as usize + bytes as usize).ok_or_else(outside_memory)
+}
+
+fn outside_memory() -> Box<Stop> {
+    Stop::trap("it gave the host an address outside its exported `memory`")
+}
+
+#[inline]
+fn utf16(bytes: &[u8]) -> impl Iterator<Item = char> {
+    let units = bytes.as_chunks().0.iter().map(|&unit| u16::from_le_bytes(unit));
+    char::decode_utf16(units).map(|decoded| decoded.unwrap_or(char::REPLACEMENT_CHARACTER))
+}

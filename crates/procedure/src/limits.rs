@@ -1,0 +1,23 @@
+//! Limits on a module and on one call. Outcomes depend on them, and on the version of `wasmi`, so
+//! changing either means a new [`FORMAT_VERSION`](lockstep_model::codec::FORMAT_VERSION).
+
+/// What one call may spend. Most instructions cost 1, and 1 takes about a nanosecond at most.
+pub const CALL_FUEL: u64 = 50_000_000;
+/// What a module's start function may spend.
+pub const START_FUEL: u64 = 1_000_000;
+
+pub const MEMORY_BYTES: usize = 16 << 20;
+/// The byte strings that the host holds for one call, beyond its arguments and rows.
+pub const STRING_BYTES: usize = 32 << 20;
+pub const STACK_BYTES: usize = 512 << 10;
+pub const CALL_DEPTH: usize = 512;
+pub const TABLE_ENTRIES: usize = 10_000;
+
+// The rest bound the time that it takes to compile and to instantiate a module.
+
+/// Functions, and also types, imports, exports, globals and segments: each on its own.
+pub const ITEMS: u32 = 10_000;
+/// Of a function type.
+pub const PARAMETERS: usize = 32;
+/// Locals, operands on the stack, and nested blocks in one function: each on its own.
+pub const FRAME: u32 = 1024;

@@ -1,0 +1,121 @@
+//! The [`Runtime`] that replicas use: compiled modules by digest, in a cache of bounded size.
+//!
+//! The cache only saves time. Compiling costs no fuel and always gives the same result, a refusal
+//! included, so no outcome depends on what is in it.
+
+use std::mem;
+
+use lockstep_model::{AbortCode, Blob, Digest, Halt, Runtime, Workspace, catalog::Module};
+
+use crate::{
+    InvalidModule,
+    call::{Call, Stop},
+    limits,
+    program::Program,
+};
+
+/// Room for about a hundred small modules, or three of the largest.
+const CACHE_BYTES: usize = 96 << 20;
+
+pub struct Sandbox {
+    /// The most recently used last.
+    cache: Vec<(Digest, Box<Compiled>)>,
+    /// Kept for its buffers. Absent only while it is lent to an instance.
+    call: Option<Box<Call>>,
+    fuel_used: u64,
+}
+
+type Compiled = Result<Program, InvalidModule>;
+
+impl Sandbox {
+    pub fn new() -> Sandbox {
+        Sandbox { cache: Vec::new(), call: Some(Box::default()), fuel_used: 0 }
+    }
+
+    /// The fuel that the latest call used, out of [`limits::CALL_FUEL`].
+    pub fn fuel_used(&self) -> u64 {
+        self.fuel_used
+    }
+}
+
+impl Default for Sandbox {
+    fn default() -> Sandbox {
+        Sandbox::new()
+    }
+}
+
+impl Runtime for Sandbox {
+    fn call(
+        &mut self,
+        module: &Module,
+        procedure: &Blob,
+        args: &[Blob],
+        workspace: &mut Workspace,
+    ) -> Result<Blob, Halt> {
+        self.fuel_used = 0;
+        let program = load(&mut self.cache, module).as_mut();
+        let program = program
+            .map_err(|invalid| Halt::abort(AbortCode::InvalidModule, invalid.to_string()))?;
+
+        let call = self.call.as_mut().expect("no call is running");
+        call.strings.set_arguments(args);
+        mem::swap(&mut call.workspace, workspace);
+        let result;
+        (result, self.fuel_used) = program.run(procedure, args.len() as u32, &mut self.call);
+        let call = self.call.as_mut().expect("the call has ended");
+        mem::swap(&mut call.workspace, workspace);
+        call.clear();
+
+        result.map_err(|stop| match *stop {
+            Stop::Halt(halt) => halt,
+            Stop::Failed(code, reason) => {
+                Halt::abort(code, format!("`{}.{procedure}` {reason}", module.info.name))
+            }
+        })
+    }
+}
+
+fn load<'a>(cache: &'a mut Vec<(Digest, Box<Compiled>)>, module: &Module) -> &'a mut Compiled {
+    match cache.iter().rposition(|(digest, _)| *digest == module.info.digest) {
+        Some(at) => cache[at..].rotate_left(1),
+        None => {
+            cache.push((module.info.digest, Box::new(Program::compile(&module.code))));
+            // A refusal counts as a small module, which bounds the number of entries too.
+            let bytes = |(_, compiled): &(Digest, Box<Compiled>)| match &**compiled {
+                Ok(program) => program.resident_bytes(),
+                Err(_) => limits::STACK_BYTES,
+            };
+            while cache.len() > 1 && cache.iter().map(bytes).sum::<usize>() > CACHE_BYTES {
+                drop(cache.remove(0));
+            }
+        }
+    }
+    &mut cache.last_mut().expect("it was just put last").1
+}
+
+#[cfg(test)]
+mod tests {
+    use lockstep_model::{Position, catalog::ModuleInfo};
+
+    use super::*;
+
+    fn module_of_16_mib(number: u32) -> Module {
+        let text = format!(r#"(module (memory 256) (func (export "f{number}") (param i32)))"#);
+        let code = wat::parse_str(text).unwrap();
+        let digest = Digest::of(&[&code]);
+        let info =
+            ModuleInfo { name: "m".into(), version: 1, digest, deployed: Position::default() };
+        Module { info, code: code.into() }
+    }
+
+    #[test]
+    fn the_cache_forgets_what_was_used_longest_ago() {
+        let modules: Vec<Module> = (0..7).map(module_of_16_mib).collect();
+        let mut cache = Vec::new();
+        for number in [0, 1, 2, 3, 4, 0, 5, 6] {
+            assert!(load(&mut cache, &modules[number]).is_ok());
+        }
+        let kept: Vec<Digest> = cache.iter().map(|(digest, _)| *digest).collect();
+        assert_eq!(kept, [3, 4, 0, 5, 6].map(|number| modules[number].info.digest));
+    }
+}

@@ -1,0 +1,7 @@
+//! Runs modules through the sandbox and a workspace, as a replica does.
+
+mod abi;
+mod determinism;
+mod hostile;
+mod marketplace;
+mod world;

@@ -1,0 +1,144 @@
+//! One map of rows and one module, with calls written as a line of text.
+
+use std::collections::BTreeMap;
+
+use lockstep_model::{
+    AbortCode, Blob, Digest, Halt, Position, Runtime, Workspace,
+    catalog::{Module, ModuleInfo},
+    txn::Access,
+};
+use lockstep_procedure::Sandbox;
+
+pub const MARKETPLACE: &[u8] = include_bytes!("../../../../examples/marketplace/marketplace.wasm");
+
+pub fn module(code: &[u8]) -> Module {
+    let digest = Digest::of(&[code]);
+    let info = ModuleInfo { name: "m".into(), version: 1, digest, deployed: Position::default() };
+    Module { info, code: code.to_vec().into() }
+}
+
+/// A module with these fields, which can call the host's functions by name.
+pub fn assemble(fields: &str) -> Vec<u8> {
+    let imports = [
+        ("get", "i32", "i32"),
+        ("put", "i32 i32", ""),
+        ("get_number", "i32 i64", "i64"),
+        ("add", "i32 i64", "i64"),
+        ("scan", "i32", "i32"),
+        ("reject", "i32", ""),
+        ("overflow", "", ""),
+        ("length", "i32", "i32"),
+        ("equal", "i32 i32", "i32"),
+        ("is_name", "i32", "i32"),
+        ("find", "i32 i32 i32", "i32"),
+        ("slice", "i32 i32 i32", "i32"),
+        ("parse_number", "i32", "i64"),
+        ("print_number", "i64", "i32"),
+        ("format", "i32 i32 i32 i32 i32 i32", "i32"),
+        ("buffer_new", "", "i32"),
+        ("buffer_append", "i32 i32", ""),
+        ("buffer_take", "i32", "i32"),
+        ("memory_read", "i32 i32", "i32"),
+        ("memory_write", "i32 i32", ""),
+    ]
+    .map(|(name, parameters, result)| {
+        format!(
+            r#"(import "lockstep" "{name}" (func ${name} (param {parameters}) (result {result})))"#
+        )
+    });
+    wat::parse_str(format!("(module {} {fields})", imports.concat())).unwrap()
+}
+
+/// A module with one page of memory and one procedure, `f`, whose body gives a handle.
+pub fn procedure(fields: &str, body: &str) -> World {
+    let f = format!(r#"(func (export "f") (param $count i32) (result i32) (local $i i32) {body})"#);
+    World::new(&assemble(&format!(r#"(memory (export "memory") 1) {fields} {f}"#)))
+}
+
+pub struct World {
+    pub sandbox: Sandbox,
+    pub module: Module,
+    pub rows: BTreeMap<Blob, Blob>,
+}
+
+impl World {
+    pub fn new(code: &[u8]) -> World {
+        World { sandbox: Sandbox::new(), module: module(code), rows: BTreeMap::new() }
+    }
+
+    /// Runs `call`, a procedure and its arguments with spaces between, and commits it if it ends
+    /// well. `keys` are written, unless they start with `?`, and prefixes if they end with `*`.
+    pub fn run(&mut self, call: &str, keys: &str) -> Result<String, Halt> {
+        let mut workspace = Workspace::default();
+        self.declare(&mut workspace, &accesses(keys));
+        let result = self.call(call, &mut workspace)?;
+        for (key, value) in workspace.take_changes() {
+            match value {
+                Some(value) => self.rows.insert(key, value),
+                None => self.rows.remove(&key),
+            };
+        }
+        Ok(String::from_utf8_lossy(&result).into())
+    }
+
+    /// What one reconnaissance run touches, given the rows of `keys`.
+    pub fn scout(&mut self, call: &str, keys: &str) -> Vec<Access> {
+        let mut workspace = Workspace::scouting();
+        self.declare(&mut workspace, &accesses(keys));
+        _ = self.call(call, &mut workspace);
+        workspace.take_touched()
+    }
+
+    #[track_caller]
+    pub fn commits(&mut self, call: &str, keys: &str) -> String {
+        self.run(call, keys).expect("the call commits")
+    }
+
+    /// Expects an abort with this code, and returns its message.
+    #[track_caller]
+    pub fn aborts(&mut self, call: &str, keys: &str, code: AbortCode) -> String {
+        match self.run(call, keys) {
+            Err(Halt::Abort(abort)) if abort.code == code => abort.message,
+            other => panic!("expected {code:?}, got {other:?}"),
+        }
+    }
+
+    #[track_caller]
+    pub fn rejects(&mut self, call: &str, keys: &str, message: &str) {
+        assert_eq!(self.aborts(call, keys, AbortCode::Rejected), message, "{call}");
+    }
+
+    /// Every row, as `key=value` with commas between.
+    pub fn state(&self) -> String {
+        let rows: Vec<_> = self.rows.iter().map(|(key, value)| format!("{key}={value}")).collect();
+        rows.join(", ")
+    }
+
+    fn call(&mut self, call: &str, workspace: &mut Workspace) -> Result<Blob, Halt> {
+        let words: Vec<Blob> = call.split(' ').map(Blob::from).collect();
+        self.sandbox.call(&self.module, &words[0], &words[1..], workspace)
+    }
+
+    fn declare(&self, workspace: &mut Workspace, accesses: &[Access]) {
+        for access in accesses {
+            if access.prefix {
+                let rows = self.rows.range(access.key.clone()..);
+                let rows = rows.take_while(|(key, _)| access.covers(key));
+                workspace.declare_prefix(access, rows.map(|(k, v)| (k.clone(), v.clone())));
+            } else {
+                workspace.declare_key(access, self.rows.get(&access.key).cloned());
+            }
+        }
+    }
+}
+
+pub fn accesses(keys: &str) -> Vec<Access> {
+    let access = |word: &str| Access {
+        key: word.trim_start_matches('?').trim_end_matches('*').into(),
+        prefix: word.ends_with('*'),
+        write: !word.starts_with('?'),
+    };
+    let mut accesses = keys.split_whitespace().map(access).collect();
+    Access::normalize(&mut accesses);
+    accesses
+}
