@@ -1,0 +1,146 @@
+//! The benchmark's flags. Rates are per second, and for all shares together.
+
+use std::{ops::RangeInclusive, time::Duration};
+
+use serde::Serialize;
+
+use crate::shares::Share;
+
+const REALISM: &str = "Realistic traffic";
+const FLEET: &str = "Several machines";
+const GENERATOR: &str = "The generator";
+
+#[derive(Clone, Debug, Serialize, clap::Args)]
+#[command(about = "Trades on the marketplace at a set rate, times it, and checks the answers")]
+pub struct Args {
+    /// How many players trade. Those who do not exist yet are created.
+    #[arg(long, default_value_t = 100_000, value_parser = clap::value_parser!(u32).range(2..=1_000_000_000))]
+    pub players: u32,
+    /// Trades a second.
+    #[arg(long, default_value_t = 2000.0, value_parser = rate)]
+    pub rate: f64,
+    /// How long to measure.
+    #[arg(long, default_value_t = 10, value_parser = clap::value_parser!(u32).range(1..=86_400))]
+    pub seconds: u32,
+    /// Seconds of the same traffic before measuring starts.
+    #[arg(long, default_value_t = 2, value_parser = clap::value_parser!(u32).range(..=86_400))]
+    pub warmup: u32,
+    /// Decides arrival times and who trades [default: a fresh one].
+    #[arg(long, default_value_t = fastrand::u32(..).into(), hide_default_value = true)]
+    pub seed: u64,
+    /// The share of trades whose two players are on different partitions.
+    #[arg(long, default_value_t = 0.15, value_parser = share)]
+    pub cross: f64,
+    /// Skews both players of a trade by this Zipf exponent. 0 is even.
+    #[arg(long, default_value_t = 0.0, value_parser = |text: &str| within(text, 0.0..=4.0))]
+    pub zipf: f64,
+    /// Claims a second on one drop.
+    #[arg(long, default_value_t = 0.0, value_parser = rate)]
+    pub drop_rate: f64,
+    /// The share of claims that come from 100 wallets.
+    #[arg(long, default_value_t = 0.0, value_parser = share)]
+    pub drop_bots: f64,
+    /// Copies in the drop. By default it does not run out.
+    #[arg(long, default_value_t = 1_000_000_000_000, value_parser = clap::value_parser!(i64).range(1..))]
+    pub drop_stock: i64,
+    /// Bytes of filler for each player that is created.
+    #[arg(long, default_value_t = 0, value_parser = clap::value_parser!(u32).range(..=4 << 20))]
+    pub filler_bytes: u32,
+
+    /// The share of trades and claims sent twice at once under one id.
+    #[arg(long, default_value_t = 0.0, value_parser = share, help_heading = REALISM)]
+    pub double_clicks: f64,
+    /// The share of trades and claims sent again under their id once answered.
+    #[arg(long, default_value_t = 0.0, value_parser = share, help_heading = REALISM)]
+    pub retries: f64,
+    /// Trades a second whose buyer is short of coins.
+    #[arg(long, default_value_t = 0.0, value_parser = rate, help_heading = REALISM)]
+    pub broke_rate: f64,
+    /// The share of trades that pay a fee to one wallet, which is also read and emptied.
+    #[arg(long, default_value_t = 0.0, value_parser = share, help_heading = REALISM)]
+    pub fee: f64,
+    /// Reads for each trade. Real traffic has 2.4.
+    #[arg(long, default_value_t = 0.0, value_parser = |text: &str| within(text, 0.0..=1000.0), help_heading = REALISM)]
+    pub reads: f64,
+    /// Attempts a second to buy a listing, through reconnaissance.
+    #[arg(long, default_value_t = 0.0, value_parser = rate, help_heading = REALISM)]
+    pub buy_rate: f64,
+    /// Times a second that a listing is opened by a new seller, or cancelled if it is open.
+    #[arg(long, default_value_t = 0.0, value_parser = rate, help_heading = REALISM)]
+    pub list_rate: f64,
+    /// How many listings the buyers race for.
+    #[arg(long, default_value_t = 4, value_parser = clap::value_parser!(u32).range(1..=1_000_000), help_heading = REALISM)]
+    pub listings: u32,
+    /// Swaps a second among many players.
+    #[arg(long, default_value_t = 0.0, value_parser = rate, help_heading = REALISM)]
+    pub swap_rate: f64,
+    /// Legs in each swap.
+    #[arg(long, default_value_t = 50, value_parser = clap::value_parser!(u32).range(1..=1000), help_heading = REALISM)]
+    pub swap_legs: u32,
+    /// Trades a second of large items.
+    #[arg(long, default_value_t = 0.0, value_parser = rate, help_heading = REALISM)]
+    pub large_rate: f64,
+    /// The size of a large item.
+    #[arg(long, default_value_t = 64 << 10, value_parser = clap::value_parser!(u32).range(1..=256 << 10), help_heading = REALISM)]
+    pub large_bytes: u32,
+    /// The measured seconds at which a burst starts, joined by commas.
+    #[arg(long, value_delimiter = ',', help_heading = REALISM)]
+    pub burst_at: Vec<u32>,
+    /// A burst multiplies every rate by this.
+    #[arg(long, default_value_t = 5.0, value_parser = |text: &str| within(text, 1.0..=1000.0), help_heading = REALISM)]
+    pub burst: f64,
+    /// How long a burst lasts.
+    #[arg(long, default_value_t = 2, help_heading = REALISM)]
+    pub burst_seconds: u32,
+
+    /// Be generator I of N, counting from 0. Give them all the same other flags.
+    #[arg(long, value_name = "I/N", requires = "run", help_heading = FLEET)]
+    pub share: Option<Share>,
+    /// A name, never used before, by which the shares of one run find each other.
+    #[arg(long, value_name = "NAME", value_parser = run_name, help_heading = FLEET)]
+    pub run: Option<String>,
+
+    /// Threads that send [default: one for each 100,000 requests a second].
+    #[arg(long, value_parser = clap::value_parser!(u32).range(1..=256), help_heading = GENERATOR)]
+    pub threads: Option<u32>,
+    /// A request that takes longer than this has failed.
+    #[arg(long, default_value_t = 10_000, value_parser = clap::value_parser!(u64).range(1..=60_000), help_heading = GENERATOR)]
+    pub timeout_ms: u64,
+    /// Seconds for which each step of loading and checking waits for a cluster that is down.
+    #[arg(long, default_value_t = 120, value_parser = clap::value_parser!(u64).range(1..=480), help_heading = GENERATOR)]
+    pub patience: u64,
+    /// Let the check pass with this many replicas dead, if each partition has two to compare.
+    #[arg(long, default_value_t = 0, value_name = "REPLICAS", help_heading = GENERATOR)]
+    pub allow_dead: usize,
+}
+
+impl Args {
+    pub(crate) fn my_share(&self) -> Share {
+        self.share.unwrap_or(Share::WHOLE)
+    }
+
+    pub(crate) fn patience(&self) -> Duration {
+        Duration::from_secs(self.patience)
+    }
+}
+
+fn within(text: &str, range: RangeInclusive<f64>) -> Result<f64, String> {
+    let number = text.parse().ok().filter(|number| range.contains(number));
+    number.ok_or_else(|| format!("give a number from {} to {}", range.start(), range.end()))
+}
+
+fn rate(text: &str) -> Result<f64, String> {
+    within(text, 0.0..=1e8)
+}
+
+fn share(text: &str) -> Result<f64, String> {
+    within(text, 0.0..=1.0)
+}
+
+fn run_name(text: &str) -> Result<String, String> {
+    let plain = text.bytes().all(|byte| byte.is_ascii_alphanumeric() || byte == b'-');
+    if plain && (1..=24).contains(&text.len()) {
+        return Ok(text.into());
+    }
+    Err("use 1 to 24 letters, digits and `-`".into())
+}

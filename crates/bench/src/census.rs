@@ -1,0 +1,213 @@
+//! Reading every player, before the run and after it.
+//!
+//! Earlier runs may have left any balances and any items anywhere, so the ledger starts from what
+//! is read, and only players who are absent are created.
+
+use std::collections::{BTreeMap, HashSet};
+
+use anyhow::{Context, Result, ensure};
+use futures::{Stream, StreamExt, TryStreamExt, stream};
+use lockstep_client::{Call, api::Row};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    check::Problems,
+    ledger::{Account, Ledger, SetSum},
+    market::{self, Player, coins_key, decimal, item_key, join, parse},
+    patient::{Patient, Wanted},
+    population::Population,
+    report::progress,
+};
+
+const BATCH_PLAYERS: usize = 1000;
+const BATCH_FILLER_BYTES: usize = 4 << 20;
+const BATCHES_PER_PARTITION: usize = 2;
+const BATCHES_AT_ONCE: usize = 128;
+
+/// What some players have between them.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Totals {
+    pub coins: i128,
+    /// The items' names and data.
+    pub items: SetSum,
+}
+
+impl Totals {
+    pub fn merge(&mut self, other: Totals) {
+        self.coins += other.coins;
+        self.items.add(other.items);
+    }
+}
+
+#[derive(Default)]
+pub struct Census {
+    pub totals: Totals,
+    pub problems: Problems,
+    /// One bit for each seeded item seen, and the hash of each other one.
+    seeded_seen: Vec<u64>,
+    others_seen: HashSet<u128>,
+}
+
+impl Census {
+    pub fn count_item(&mut self, name: &[u8], data: &[u8]) {
+        self.totals.items.add(SetSum::of_pair(name, data));
+        let first_sighting = match market::seeded_number(name) {
+            Some(number) => {
+                let (word, bit) = (number as usize / 64, 1 << (number % 64));
+                self.seeded_seen.resize(self.seeded_seen.len().max(word + 1), 0);
+                let seen = self.seeded_seen[word];
+                self.seeded_seen[word] |= bit;
+                seen & bit == 0
+            }
+            None => self.others_seen.insert(xxhash_rust::xxh3::xxh3_128(name)),
+        };
+        if !first_sighting {
+            self.problems.add(format!("the item {} has two owners", name.escape_ascii()));
+        }
+    }
+
+    fn count_owned(&mut self, account: &mut Account, name: &[u8], data: &[u8]) {
+        self.count_item(name, data);
+        account.items.add(SetSum::of(name));
+        account.free.extend(market::seeded_number(name));
+    }
+
+    /// Counts a player just as `seed` makes it.
+    pub fn count_seeded(&mut self, player: Player) -> Account {
+        let mut account = Account::default();
+        account.coins = market::START_COINS;
+        self.totals.coins += i128::from(account.coins);
+        for index in 0..market::START_ITEMS {
+            let name = market::seeded_name(player * market::START_ITEMS + index);
+            self.count_owned(&mut account, &name, market::START_DATA);
+        }
+        account
+    }
+
+    /// Counts the rows of some players, and gives the accounts of those who exist.
+    pub fn count_rows(&mut self, rows: &[Row]) -> BTreeMap<Player, Account> {
+        let mut accounts = BTreeMap::<Player, Account>::new();
+        for Row { key, value } in rows {
+            let mut count = || {
+                let (tag, rest) = key.split_at(key.iter().position(|&byte| byte == b'}')?);
+                let account = accounts.entry(parse(tag.strip_prefix(b"{")?)?).or_default();
+                match rest.strip_prefix(b"}/i/") {
+                    Some(name) => self.count_owned(account, name, value),
+                    None => {
+                        account.coins = parse(value).filter(|&coins| coins >= 0)?;
+                        self.totals.coins += i128::from(account.coins);
+                    }
+                }
+                Some(())
+            };
+            if count().is_none() {
+                self.problems.add(format!("{} is `{}`", key.escape_ascii(), value.escape_ascii()));
+            }
+        }
+        accounts
+    }
+
+    /// Counts the rows of these players, and compares each player with the ledger.
+    pub fn audit(&mut self, players: &[Player], rows: &[Row], ledger: &Ledger) {
+        let found = self.count_rows(rows);
+        for player in players {
+            let acked = ledger.account(*player);
+            self.problems.add(match found.get(player) {
+                None => format!("player {player} is gone"),
+                Some(Account { coins, .. }) if *coins != acked.coins => {
+                    format!("player {player} has {coins} coins, but the acks say {}", acked.coins)
+                }
+                Some(found) if found.items != acked.items => {
+                    format!("player {player} has other items than the acks say")
+                }
+                Some(_) => continue,
+            });
+        }
+    }
+}
+
+/// Runs `work` on batches of players, each of one partition, keeping all partitions busy.
+fn in_batches<'a, F: Future + 'a>(
+    population: &'a Population,
+    size: usize,
+    work: impl FnMut(&'a [Player]) -> F + 'a,
+) -> impl Stream<Item = F::Output> + 'a {
+    let partitions = population.by_partition();
+    let mut batches: Vec<_> =
+        partitions.iter().flat_map(|players| players.chunks(size).enumerate()).collect();
+    batches.sort_by_key(|&(round, _)| round);
+    let at_once = (BATCHES_PER_PARTITION * partitions.len()).min(BATCHES_AT_ONCE);
+    stream::iter(batches.into_iter().map(|(_, batch)| batch).map(work)).buffer_unordered(at_once)
+}
+
+async fn read(cluster: Patient<'_>, players: &[Player]) -> Result<Vec<Row>> {
+    let wanted = players
+        .iter()
+        .map(|&player| decimal(player))
+        .flat_map(|name| [Wanted::Key(coins_key(&name)), Wanted::Prefix(item_key(&name, b""))]);
+    cluster.read(wanted.collect()).await.context("cannot read the players")
+}
+
+async fn seed(cluster: Patient<'_>, players: &[Player], filler_bytes: u32) -> Result<()> {
+    let call = Call::new("marketplace.seed").number(market::START_COINS);
+    let call = call.number(market::START_ITEMS).number(filler_bytes);
+    let call = players.iter().fold(call, |call, &player| {
+        call.number(player).write_prefix(join(&[b"{", &decimal(player), b"}/"]))
+    });
+    let created = cluster.commit(call).await.context("cannot create the players")?.result;
+    ensure!(
+        parse(&created) == Some(players.len()),
+        "something else is creating players; run one benchmark at a time, or use --share"
+    );
+    Ok(())
+}
+
+/// Fills the ledger from the database, creating the players who are not there.
+pub async fn open(
+    cluster: Patient<'_>,
+    population: &Population,
+    ledger: &Ledger,
+    filler_bytes: u32,
+) -> Result<Census> {
+    let seed_size = (BATCH_FILLER_BYTES / (filler_bytes as usize + 1)).max(1);
+    let mut batches = in_batches(population, BATCH_PLAYERS, |players| async move {
+        let rows = read(cluster, players).await?;
+        let present = players_in(&rows);
+        let absent: Vec<_> = players.iter().copied().filter(|p| !present.contains(p)).collect();
+        for players in absent.chunks(seed_size) {
+            seed(cluster, players, filler_bytes).await?;
+        }
+        anyhow::Ok((players.len(), rows, absent))
+    });
+    let (mut census, bar) = (Census::default(), progress("loading", ledger.player_count()));
+    while let Some((count, rows, absent)) = batches.try_next().await? {
+        for (player, account) in census.count_rows(&rows) {
+            *ledger.account(player) = account;
+        }
+        absent.into_iter().for_each(|player| *ledger.account(player) = census.count_seeded(player));
+        bar.inc(count as u64);
+    }
+    Ok(census)
+}
+
+fn players_in(rows: &[Row]) -> HashSet<Player> {
+    let wallet = |row: &Row| parse(row.key.strip_prefix(b"{")?.strip_suffix(b"}/coins")?);
+    rows.iter().filter_map(wallet).collect()
+}
+
+/// Compares every player with the ledger.
+pub async fn close(
+    cluster: Patient<'_>,
+    population: &Population,
+    ledger: &Ledger,
+) -> Result<Census> {
+    let mut batches = in_batches(population, BATCH_PLAYERS, |players| async move {
+        anyhow::Ok((players, read(cluster, players).await?))
+    });
+    let (mut census, bar) = (Census::default(), progress("checking", ledger.player_count()));
+    while let Some((players, rows)) = batches.try_next().await? {
+        census.audit(players, &rows, ledger);
+        bar.inc(players.len() as u64);
+    }
+    Ok(census)
+}

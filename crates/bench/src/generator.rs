@@ -1,0 +1,305 @@
+//! One thread of load. It sends each request at its intended time, whatever became of the others.
+//!
+//! An operation may be sent several times under its id: a double click, a retry, or again after an
+//! unknown answer. It stays in flight until its fate is certain, and is entered in the ledger once.
+//! Looking an id up would not do, since a copy that has not run yet still may.
+
+use std::{
+    collections::VecDeque,
+    sync::{Mutex, mpsc},
+    thread,
+    time::{Duration, Instant},
+};
+
+use fastrand::Rng;
+use lockstep_client::{Answer, Client, Options, Request};
+use lockstep_model::{PartitionId, Position};
+use slab::Slab;
+use smallvec::SmallVec;
+
+use crate::{
+    Args,
+    ledger::{Books, Ledger, SetSum, lock},
+    market::Op,
+    population::Population,
+    tally::{Ending, Sample, Tally, Waits},
+    traffic::{Arrivals, Class, Drawer},
+};
+
+/// Requests due within this time of each other leave together. The delay counts as waiting.
+const PACE: Duration = Duration::from_micros(500);
+const IDLE_PAUSE: Duration = Duration::from_millis(5);
+/// Requests drawn before answers are looked at again.
+const TURN: usize = 4096;
+const MAX_IN_FLIGHT: usize = 250_000;
+/// Doubtful operations are sent again at most this many at a time, and this long after an answer.
+const MAX_RESOLVING: usize = 2000;
+const RESOLVE_PAUSE: Duration = Duration::from_millis(100);
+/// After this, sending again could outlive the request's record and take effect twice.
+const RESOLVE_LIMIT: Duration = Duration::from_secs(8 * 60);
+
+/// What the generators of one process have in common.
+pub struct Stage<'a> {
+    pub args: &'a Args,
+    pub client: &'a Client,
+    pub population: &'a Population,
+    pub ledger: &'a Ledger,
+    pub tally: &'a Mutex<Tally>,
+    pub threads: u32,
+    /// When the warm-up begins.
+    pub start: Instant,
+}
+
+struct Flight {
+    op: Op,
+    serial: u64,
+    intended: Instant,
+    unanswered: u8,
+    retry: bool,
+    in_doubt: bool,
+    /// The first outcome, which every later one must equal.
+    outcome: Option<(Option<Position>, SetSum)>,
+}
+
+/// One sending of a flight. Without a class it is there to end a doubt, and is not timed.
+#[derive(Clone, Copy)]
+struct Ticket {
+    flight: usize,
+    class: Option<Class>,
+    intended: Instant,
+}
+
+struct Generator<'a> {
+    stage: &'a Stage<'a>,
+    drawer: Drawer<'a>,
+    flights: Slab<Flight>,
+    next_serial: u64,
+    outbox: Vec<(Request, Ticket)>,
+    /// Flights to send again, and when.
+    doubts: VecDeque<(Instant, usize)>,
+    resolving: usize,
+    samples: Vec<Sample>,
+    books: Books,
+}
+
+pub fn run(stage: &Stage, thread: u32) -> anyhow::Result<Books> {
+    let Stage { args, population, ledger, start, .. } = *stage;
+    let runtime = tokio::runtime::Builder::new_multi_thread()
+        .worker_threads(1)
+        .thread_name("bench-client")
+        .enable_all()
+        .build()?;
+    let options =
+        Options { timeout: Duration::from_millis(args.timeout_ms), max_in_flight: MAX_IN_FLIGHT };
+    let client = runtime.block_on(async { stage.client.fork(options) });
+
+    let share = args.my_share();
+    let stream = [args.seed, share.index.into(), thread.into()].map(u64::to_le_bytes);
+    let mut rng = Rng::with_seed(xxhash_rust::xxh3::xxh3_64(stream.as_flattened()));
+    let mut arrivals = Arrivals::new(args, share.count * stage.threads, rng.fork()).peekable();
+    let mut generator = Generator {
+        stage,
+        drawer: Drawer { args, population, ledger, rng },
+        flights: Slab::new(),
+        next_serial: thread.into(),
+        outbox: Vec::new(),
+        doubts: VecDeque::new(),
+        resolving: 0,
+        samples: Vec::new(),
+        books: Books::default(),
+    };
+    // Bounded by what the client has in flight, and one turn's refusals.
+    let (answered, answers) = mpsc::channel();
+    let mut lateness = Waits::default();
+    let end = start + Duration::from_secs((args.warmup + args.seconds).into());
+    let mut give_up = end + options.timeout + args.patience();
+
+    while (arrivals.peek().is_some() || !generator.flights.is_empty()) && Instant::now() < give_up {
+        let now = Instant::now();
+        for (ticket, answer, at) in answers.try_iter() {
+            generator.on_answer(ticket, answer, at);
+        }
+        for _ in 0..TURN {
+            let Some((at, class)) = arrivals.next_if(|&(at, _)| start + at <= now) else { break };
+            generator.launch(class, start + at);
+            give_up = give_up.max(now + options.timeout + args.patience());
+        }
+        generator.resolve_doubts(now);
+
+        let sent_at = Instant::now();
+        for (request, ticket) in generator.outbox.drain(..) {
+            if ticket.class.is_some() && stage.second_of(ticket.intended).is_some() {
+                lateness.record(&Ending::Committed(sent_at - ticket.intended));
+            }
+            let answered = answered.clone();
+            client.submit(request, move |answer| {
+                drop(answered.send((ticket, answer, Instant::now())))
+            });
+        }
+        if !generator.samples.is_empty() {
+            let mut tally = lock(stage.tally);
+            generator.samples.drain(..).for_each(|sample| tally.record(sample));
+        }
+        let next = arrivals.peek().map_or(now + IDLE_PAUSE, |&(at, _)| start + at);
+        if next > now {
+            thread::sleep(next.clamp(now + PACE, now + IDLE_PAUSE) - Instant::now());
+        }
+    }
+
+    lock(stage.tally).lateness.merge(&lateness);
+    if !generator.flights.is_empty() {
+        let count = generator.flights.len();
+        generator.books.problems.add(format!("the outcome of {count} requests is still unknown"));
+    }
+    runtime.shutdown_background();
+    Ok(generator.books)
+}
+
+impl Stage<'_> {
+    /// The measured second that an intended time falls in, if any.
+    fn second_of(&self, intended: Instant) -> Option<usize> {
+        let second = (intended - self.start).as_secs().checked_sub(self.args.warmup.into())?;
+        (second < self.args.seconds.into()).then_some(second as usize)
+    }
+
+    fn partitions_of(&self, op: &Op) -> SmallVec<[PartitionId; 4]> {
+        let names = &self.ledger.names;
+        let player = |player| self.population.partition_of(player);
+        let key = |key: &[u8]| self.client.topology().partition_of(key);
+        let fees = || key(&names.fee_wallet());
+        let mut partitions: SmallVec<_> = match *op {
+            Op::Trade { deal, fee } => [player(deal.seller), player(deal.buyer)]
+                .into_iter()
+                .chain(fee.then(fees))
+                .collect(),
+            Op::Swap(ref deals) => {
+                deals.iter().flat_map(|deal| [player(deal.seller), player(deal.buyer)]).collect()
+            }
+            Op::Claim { buyer } => [player(buyer), key(&names.drop_key())][..].into(),
+            Op::View { player: viewed, .. } => [player(viewed)][..].into(),
+            Op::ViewFees { .. } => [fees()][..].into(),
+            Op::Sweep { payee, .. } => [player(payee), fees()][..].into(),
+            Op::List { seller: who, listing, .. }
+            | Op::Cancel { seller: who, listing }
+            | Op::Buy { buyer: who, listing } => {
+                [player(who), key(&names.listing_key(listing))][..].into()
+            }
+        };
+        partitions.sort_unstable();
+        partitions.dedup();
+        partitions
+    }
+}
+
+impl Generator<'_> {
+    fn launch(&mut self, class: Class, intended: Instant) {
+        let Some(op) = self.drawer.draw(class, &mut self.books) else {
+            let reason = Some("unsent: every item is tied up".into());
+            self.samples.extend(self.stage.second_of(intended).map(|second| Sample {
+                class,
+                second,
+                partitions: SmallVec::new(),
+                ending: Ending::Failed,
+                reason,
+            }));
+            return;
+        };
+        let repeats = matches!(class, Class::Trade | Class::Claim);
+        let flight = self.flights.insert(Flight {
+            op,
+            serial: self.next_serial,
+            intended,
+            unanswered: 0,
+            retry: repeats && self.drawer.chance(self.stage.args.retries),
+            in_doubt: false,
+            outcome: None,
+        });
+        self.next_serial += u64::from(self.stage.threads);
+        self.send(Ticket { flight, class: Some(class), intended });
+        if repeats && self.drawer.chance(self.stage.args.double_clicks) {
+            self.send(Ticket { flight, class: Some(Class::Repeat), intended });
+        }
+    }
+
+    fn send(&mut self, ticket: Ticket) {
+        let flight = &mut self.flights[ticket.flight];
+        flight.unanswered += 1;
+        self.outbox.push((self.stage.ledger.names.request(&flight.op, flight.serial), ticket));
+    }
+
+    fn on_answer(&mut self, ticket: Ticket, answer: Answer, at: Instant) {
+        match ticket.class {
+            Some(class) => self.time(class, ticket, &answer, at),
+            None => self.resolving -= 1,
+        }
+        let (ledger, books) = (self.stage.ledger, &mut self.books);
+        let flight = &mut self.flights[ticket.flight];
+        flight.unanswered -= 1;
+        let said = match &answer {
+            Answer::Committed(committed) => Some(SetSum::of_pair(b"result", &committed.result)),
+            Answer::Aborted(_, why) => Some(SetSum::of_pair(b"abort", why.message.as_bytes())),
+            Answer::Refused(_) => None,
+            Answer::Saved(_) | Answer::Unknown(_) => {
+                flight.in_doubt |= !matches!(flight.op, Op::View { .. } | Op::ViewFees { .. });
+                None
+            }
+        };
+        match (flight.outcome, said.map(|said| (answer.position(), said))) {
+            (_, None) => {}
+            (None, outcome) => {
+                flight.outcome = outcome;
+                ledger.settle(&flight.op, flight.serial, &answer, books);
+            }
+            (first, again) if first == again => books.repeats_checked += 1,
+            _ => books
+                .problems
+                .add(format!("a repeat was {answer}, unlike the first: {:?}", flight.op)),
+        }
+
+        if flight.unanswered > 0 {
+            return;
+        }
+        if flight.outcome.is_some() && std::mem::take(&mut flight.retry) {
+            return self.send(Ticket { class: Some(Class::Repeat), intended: at, ..ticket });
+        }
+        if flight.outcome.is_none() {
+            if flight.in_doubt {
+                return self.doubts.push_back((at + RESOLVE_PAUSE, ticket.flight));
+            }
+            ledger.settle(&flight.op, flight.serial, &Answer::Refused(Default::default()), books);
+        }
+        self.flights.remove(ticket.flight);
+    }
+
+    fn time(&mut self, class: Class, ticket: Ticket, answer: &Answer, at: Instant) {
+        let Some(second) = self.stage.second_of(ticket.intended) else { return };
+        let wait = at - ticket.intended;
+        let (ending, reason) = match answer {
+            Answer::Committed(_) => (Ending::Committed(wait), None),
+            Answer::Aborted(_, why) => {
+                (Ending::Aborted(wait), Some(format!("aborted: {}", why.message)))
+            }
+            Answer::Saved(_) => (Ending::Failed, Some("saved, but no outcome in time".into())),
+            Answer::Refused(why) => (Ending::Failed, Some(format!("refused: {}", why.code))),
+            Answer::Unknown(why) => (Ending::Failed, Some(format!("unknown: {}", why.code))),
+        };
+        let partitions = self.stage.partitions_of(&self.flights[ticket.flight].op);
+        self.samples.push(Sample { class, second, partitions, ending, reason });
+    }
+
+    fn resolve_doubts(&mut self, now: Instant) {
+        while self.resolving < MAX_RESOLVING
+            && let Some(&(due, flight)) = self.doubts.front()
+            && due <= now
+        {
+            self.doubts.pop_front();
+            if now - self.flights[flight].intended > RESOLVE_LIMIT {
+                let op = self.flights.remove(flight).op;
+                self.books.problems.add(format!("the outcome was never learnt of {op:?}"));
+            } else {
+                self.resolving += 1;
+                self.send(Ticket { flight, class: None, intended: now });
+            }
+        }
+    }
+}

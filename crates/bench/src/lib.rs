@@ -1,0 +1,305 @@
+//! `lockstep bench`: the marketplace under open-loop load, through the public API.
+//!
+//! A run deploys and loads what is missing, learns every balance and inventory, trades, and then
+//! checks the database against the acknowledgements. `docs/benchmark.md` says how it counts.
+
+mod args;
+mod census;
+mod check;
+mod cpu;
+mod generator;
+mod ledger;
+mod market;
+mod patient;
+mod population;
+mod report;
+mod shares;
+mod tally;
+mod traffic;
+
+use std::{
+    io::Write,
+    sync::{Arc, Mutex},
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, Result, ensure};
+pub use args::Args;
+use check::Evidence;
+use cpu_time::ProcessTime;
+use generator::Stage;
+use ledger::{Books, Ledger, SetSum, lock};
+use lockstep_client::{Answer, Call, Client, Update};
+use market::{Item, Names, coins_key, decimal, item_key};
+use patient::Patient;
+use population::Population;
+pub use report::Report;
+use report::{CheckReport, GeneratorReport, Ms};
+use serde::{Deserialize, Serialize};
+pub use shares::Share;
+use tally::Tally;
+use traffic::Class;
+
+const REQUESTS_PER_THREAD: f64 = 100_000.0;
+/// Lets the generators' clients connect and find the lanes' leaders.
+const LEAD_TIME: Duration = Duration::from_millis(300);
+
+/// Runs the benchmark, prints its report, and tells whether the final check passed.
+pub async fn run(client: &Client, args: Args, json: bool) -> Result<bool> {
+    let report = measure(client, args).await?;
+    let text = if json { serde_json::to_string(&report)? } else { report.to_string() };
+    writeln!(std::io::stdout(), "{text}")?;
+    Ok(report.checked)
+}
+
+/// Runs the benchmark. Once it has started trading it gives a report, whatever goes wrong.
+pub async fn measure(client: &Client, args: Args) -> Result<Report> {
+    let share = args.my_share();
+    ensure!(args.players >= 2 * share.count, "each share needs two players; raise --players");
+    let fresh_name = || std::iter::repeat_with(fastrand::alphanumeric).take(8).collect();
+    let names = Names::new(&args.run.clone().unwrap_or_else(fresh_name), share.index);
+    let total_rate: f64 = traffic::rates(&args).iter().map(|(_, rate)| rate).sum();
+    let peak_rate = total_rate * if args.burst_at.is_empty() { 1.0 } else { args.burst };
+    let threads = (peak_rate / f64::from(share.count) / REQUESTS_PER_THREAD).ceil() as u32;
+    let run = Arc::new(Run {
+        client: client.clone(),
+        population: Population::new(client.topology(), args.players, share, args.zipf),
+        ledger: Ledger::new(names, args.players, share, args.listings),
+        tally: Mutex::default(),
+        threads: args.threads.unwrap_or(threads.clamp(1, 256)),
+        args,
+    });
+
+    run.deploy().await?;
+    let Run { population, ledger, args, .. } = &*run;
+    let before = census::open(run.cluster(), population, ledger, args.filler_bytes).await?;
+    let mut books = run.furnish().await?;
+    share.meet(run.cluster(), &format!("{}:start", ledger.names.run), &()).await?;
+    let mut results = run.trade(&mut books).await?;
+
+    let closing = async {
+        let after = census::close(run.cluster(), population, ledger).await?;
+        anyhow::Ok((
+            after,
+            check::read_listings(run.cluster(), &ledger.names, args.listings).await?,
+        ))
+    };
+    results.evidence = match closing.await {
+        Ok((after, listings)) => Evidence::new(books, before, after, &listings),
+        Err(error) => {
+            books.problems.add(format!("could not check: {error:#}"));
+            Evidence { books, ..Default::default() }
+        }
+    };
+    run.pool(&mut results).await;
+    Ok(run.conclude(results).await)
+}
+
+struct Run {
+    args: Args,
+    client: Client,
+    population: Population,
+    ledger: Ledger,
+    tally: Mutex<Tally>,
+    threads: u32,
+}
+
+/// What one share found, or several together.
+#[derive(Default, Serialize, Deserialize)]
+struct Results {
+    tally: Tally,
+    evidence: Evidence,
+    /// Only share 0 measures it.
+    server_cpu: Option<cpu::ServerCpu>,
+    generator_cpu_s: f64,
+    threads: u32,
+}
+
+impl Run {
+    fn cluster(&self) -> Patient<'_> {
+        Patient { client: &self.client, patience: self.args.patience() }
+    }
+
+    async fn deploy(&self) -> Result<()> {
+        let modules = self.cluster().commit(lockstep_client::Request::list_modules()).await;
+        modules.context("the cluster is not taking requests")?;
+        let deployed = self.client.deploy("marketplace", market::MODULE).await;
+        deployed.map(drop).context("cannot deploy the marketplace")
+    }
+
+    /// Makes the run's drop, fee wallet and large items.
+    async fn furnish(&self) -> Result<Books> {
+        let (args, names) = (&self.args, &self.ledger.names);
+        if args.my_share().index == 0 {
+            let open = Call::new("marketplace.open_drop").arg(&names.run).number(args.drop_stock);
+            let open = open.number(market::DROP_PRICE).write(names.drop_key());
+            let opened = self.cluster().outcome(open).await?;
+            ensure!(
+                matches!(opened, Answer::Committed(_)),
+                "give a new --run: the drop was {opened}"
+            );
+            let wallet = names.fee_wallet();
+            let create = Call::new("marketplace.create_player").arg(&wallet).number(0);
+            self.cluster().commit(create.write(coins_key(&wallet))).await?;
+        }
+
+        // Enough that trades can take half a second before all are tied up.
+        let count = (args.large_rate / f64::from(args.my_share().count) / 2.0).ceil() as u32;
+        let count = if count == 0 { 0 } else { count + 16 };
+        let (mut books, mut data) = (Books::default(), vec![0; args.large_bytes as usize]);
+        let mut rng = fastrand::Rng::with_seed(args.seed);
+        for number in 0..count {
+            let owner = self.ledger.nth_player(rng.usize(..self.ledger.player_count()));
+            let name = names.item(Item::Large(number));
+            rng.fill(&mut data);
+            self.cluster()
+                .commit(Update::new().put(item_key(&decimal(owner), &name), &data))
+                .await?;
+            self.ledger.account(owner).items.add(SetSum::of(&name));
+            self.ledger.large().push((owner, number));
+            books.made.add(SetSum::of_pair(&name, &data));
+        }
+        Ok(books)
+    }
+
+    /// Warms up, measures, and waits until every request's fate is known.
+    async fn trade(self: &Arc<Run>, books: &mut Books) -> Result<Results> {
+        let start = Instant::now() + LEAD_TIME;
+        let spawn = |thread| {
+            let run = self.clone();
+            tokio::task::spawn_blocking(move || {
+                let Run { args, client, population, ledger, tally, threads } = &*run;
+                let stage =
+                    Stage { args, client, population, ledger, tally, threads: *threads, start };
+                generator::run(&stage, thread)
+            })
+        };
+        let generators: Vec<_> = (0..self.threads).map(spawn).collect();
+
+        let measured = start + Duration::from_secs(self.args.warmup.into());
+        let server_cpu = async {
+            let mine = self.args.my_share().index == 0;
+            if mine {
+                Some(cpu::measure(&self.client, measured, self.args.seconds).await)
+            } else {
+                None
+            }
+        };
+        let (server_cpu, generator_cpu) = tokio::join!(server_cpu, self.watch(measured));
+        for generator in generators {
+            books.merge(generator.await??);
+        }
+        Ok(Results {
+            tally: std::mem::take(&mut *lock(&self.tally)),
+            evidence: Evidence::default(),
+            server_cpu,
+            generator_cpu_s: generator_cpu.as_secs_f64(),
+            threads: self.threads,
+        })
+    }
+
+    /// Shows the measured window as it passes, and gives the CPU time that this process spent in it.
+    async fn watch(&self, measured: Instant) -> Duration {
+        let Args { seconds, rate, players, seed, .. } = self.args;
+        tokio::time::sleep_until(measured.into()).await;
+        eprintln!(
+            "measuring for {seconds} s: {rate} trades/s among {players} players, seed {seed}"
+        );
+        let (cpu, bar) = (ProcessTime::now(), report::progress("trading", seconds as usize));
+        for second in 1..=seconds {
+            tokio::time::sleep_until((measured + Duration::from_secs(second.into())).into()).await;
+            let tally = lock(&self.tally);
+            if let Some(trades) = tally.classes.get(&Class::Trade) {
+                let (p99, failed) = (Ms(trades.all.permille_ms(990)), trades.all.failed);
+                bar.set_message(format!("s, p99 {p99} ms, {failed} failed"));
+            }
+            bar.inc(1);
+        }
+        cpu.elapsed()
+    }
+
+    /// Adds the other shares' results to this one's.
+    async fn pool(&self, results: &mut Results) {
+        let topic = format!("{}:end", self.ledger.names.run);
+        match self.args.my_share().meet(self.cluster(), &topic, &*results).await {
+            Ok(others) => others.into_iter().for_each(|other: Results| {
+                results.tally.merge(other.tally);
+                results.evidence.merge(other.evidence);
+                results.server_cpu = results.server_cpu.or(other.server_cpu);
+                results.generator_cpu_s += other.generator_cpu_s;
+                results.threads += other.threads;
+            }),
+            Err(error) => {
+                results
+                    .evidence
+                    .books
+                    .problems
+                    .add(format!("could not pool the shares: {error:#}"));
+            }
+        }
+    }
+
+    async fn check(&self, evidence: Evidence) -> CheckReport {
+        let (args, names) = (&self.args, &self.ledger.names);
+        let Books { reads_checked, repeats_checked, .. } = evidence.books;
+        let problems = evidence.books.problems.clone();
+        let mut report =
+            CheckReport { problems, reads_checked, repeats_checked, ..Default::default() };
+        let judged = async {
+            let commons = check::read_commons(self.cluster(), names).await?;
+            report.problems.merge(evidence.judge(names, args.drop_stock, &commons));
+            let comparison = self.client.compare_hashes(args.patience()).await?;
+            report.problems.merge(check::judge_hashes(&comparison, args.allow_dead));
+            report.replicas_missing = comparison.missing().map(|it| it.node.name.clone()).collect();
+            report.replicas_compared = comparison.replicas.len() - report.replicas_missing.len();
+            anyhow::Ok(())
+        };
+        if let Err(error) = judged.await {
+            report.problems.add(format!("could not check: {error:#}"));
+        }
+        report
+    }
+
+    async fn conclude(&self, results: Results) -> Report {
+        let Results { tally, evidence, server_cpu, generator_cpu_s, threads } = results;
+        let (check, topology) = (self.check(evidence).await, self.client.topology());
+        let generator = GeneratorReport {
+            threads,
+            cpu_s: generator_cpu_s,
+            late_p99_ms: tally.lateness.permille_ms(990),
+            late_max_ms: tally.lateness.permille_ms(1000),
+        };
+        let classes = report::classes(tally, self.args.seconds, topology.partitions);
+        let firsts = classes.iter().filter(|(class, _)| **class != Class::Repeat);
+        let commits: u64 = firsts.map(|(_, report)| report.all.committed).sum();
+        let server_cpu = server_cpu.unwrap_or_default();
+        let server_cpu_s = server_cpu.sequencers_s + server_cpu.replicas_s;
+        Report {
+            checked: check.problems.count == 0,
+            server_cpu_s,
+            server_cpu_s_per_million: server_cpu_s * 1e6 / commits.max(1) as f64,
+            server_cpu,
+            generator,
+            check,
+            partitions: topology.partitions,
+            lanes: topology.lanes,
+            args: self.args.clone(),
+            classes,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use clap::Parser;
+
+    #[derive(Parser)]
+    struct Command {
+        #[command(flatten)]
+        args: crate::Args,
+    }
+
+    pub fn args(flags: &str) -> crate::Args {
+        Command::parse_from(["bench"].into_iter().chain(flags.split(' '))).args
+    }
+}

@@ -1,0 +1,232 @@
+//! The marketplace as the benchmark uses it: names, keys, and each operation as a request.
+//! `examples/marketplace/README.md` has the schema.
+
+use lockstep_client::{Call, Request};
+use smallvec::SmallVec;
+
+pub const MODULE: &[u8] = include_bytes!("../../../examples/marketplace/marketplace.wasm");
+
+pub const START_COINS: i64 = 1_000_000_000;
+pub const START_ITEMS: u32 = 4;
+pub const START_DATA: &[u8] = b"sword";
+pub const MAX_PRICE: i64 = 100;
+/// More than any player has.
+pub const RUINOUS_PRICE: i64 = 1 << 60;
+pub const DROP_PRICE: i64 = 10;
+pub const FEE: i64 = 1;
+
+/// A player's name is its number in decimal.
+pub type Player = u32;
+pub type Text = SmallVec<[u8; 64]>;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Item {
+    /// `P-K`, made by `seed`, and numbered `P * START_ITEMS + K`.
+    Seeded(u32),
+    /// Made by this run.
+    Large(u32),
+}
+
+/// An item moving one way, coins moving the other, or both.
+#[derive(Clone, Copy, Debug)]
+pub struct Deal {
+    pub seller: Player,
+    pub buyer: Player,
+    pub item: Option<Item>,
+    pub price: i64,
+}
+
+/// A wallet in which nothing was happening when a read of it was sent.
+#[derive(Clone, Copy, Debug)]
+pub struct Calm {
+    pub version: u32,
+}
+
+#[derive(Clone, Debug)]
+pub enum Op {
+    Trade { deal: Deal, fee: bool },
+    Swap(Vec<Deal>),
+    Claim { buyer: Player },
+    View { player: Player, calm: Option<Calm> },
+    ViewFees { at_least: i64 },
+    Sweep { payee: Player, amount: i64 },
+    List { seller: Player, listing: u32, item: Item, price: i64 },
+    Cancel { seller: Player, listing: u32 },
+    Buy { buyer: Player, listing: u32 },
+}
+
+pub fn join(parts: &[&[u8]]) -> Text {
+    let mut text = Text::new();
+    parts.iter().for_each(|part| text.extend_from_slice(part));
+    text
+}
+
+pub fn decimal(number: impl itoa::Integer) -> Text {
+    Text::from_slice(itoa::Buffer::new().format(number).as_bytes())
+}
+
+pub fn parse<T: std::str::FromStr>(text: &[u8]) -> Option<T> {
+    str::from_utf8(text).ok()?.parse().ok()
+}
+
+pub fn words(text: &[u8]) -> impl Iterator<Item = &[u8]> {
+    text.split(|&byte| byte == b' ')
+}
+
+pub fn coins_key(player: &[u8]) -> Text {
+    join(&[b"{", player, b"}/coins"])
+}
+
+pub fn item_key(player: &[u8], item: &[u8]) -> Text {
+    join(&[b"{", player, b"}/i/", item])
+}
+
+pub fn seeded_name(number: u32) -> Text {
+    join(&[&decimal(number / START_ITEMS), b"-", &decimal(number % START_ITEMS)])
+}
+
+pub fn seeded_number(name: &[u8]) -> Option<u32> {
+    let (player, [b'-', digit @ b'0'..=b'9']) = name.split_last_chunk()? else { return None };
+    let canonical = matches!(player, [b'1'..=b'9', ..] | [b'0']);
+    let index = Some(u32::from(digit - b'0')).filter(|&index| canonical && index < START_ITEMS)?;
+    parse::<u32>(player)?.checked_mul(START_ITEMS)?.checked_add(index)
+}
+
+/// The names of what a run makes, so that it never meets what another run left behind.
+#[derive(Clone, Debug)]
+pub struct Names {
+    /// Also the name of the drop.
+    pub run: String,
+    /// The run and the share.
+    own: String,
+}
+
+impl Names {
+    pub fn new(run: &str, share: u32) -> Names {
+        Names { run: run.into(), own: format!("{run}.{share}") }
+    }
+
+    pub fn drop_key(&self) -> Text {
+        join(&[b"{drop:", self.run.as_bytes(), b"}"])
+    }
+
+    pub fn copy_data(&self, number: u64) -> Text {
+        join(&[self.run.as_bytes(), b"#", &decimal(number)])
+    }
+
+    pub fn fee_wallet(&self) -> Text {
+        join(&[b"fees.", self.run.as_bytes()])
+    }
+
+    pub fn listing_key(&self, listing: u32) -> Text {
+        join(&[b"{listing:", &self.unique(listing.into()), b"}"])
+    }
+
+    /// The name of a claimed copy, a listing or a request. What varies comes first, so that a huge
+    /// inventory can be read in pieces.
+    pub fn unique(&self, serial: u64) -> Text {
+        let mut name = decimal(serial);
+        name.reverse();
+        name.push(b'.');
+        name.extend_from_slice(self.own.as_bytes());
+        name
+    }
+
+    pub fn item(&self, item: Item) -> Text {
+        match item {
+            Item::Seeded(number) => seeded_name(number),
+            Item::Large(number) => join(&[b"L", &self.unique(number.into())]),
+        }
+    }
+
+    /// The same operation and serial number always make the same request, id included.
+    pub fn request(&self, op: &Op, serial: u64) -> Request {
+        let (home, call) = match *op {
+            Op::View { player, .. } => return view(&decimal(player)),
+            Op::ViewFees { .. } => return view(&self.fee_wallet()),
+            Op::Trade { deal, fee } => (deal.seller, self.trade(deal, fee)),
+            Op::Swap(ref deals) => {
+                let call = Call::new("marketplace.swap");
+                (deals[0].seller, deals.iter().fold(call, |call, &deal| self.leg(call, deal)))
+            }
+            Op::Claim { buyer } => {
+                let (name, copy) = (decimal(buyer), self.unique(serial));
+                let call = Call::new("marketplace.claim").arg(&name).arg(&self.run).arg(&copy);
+                let call = call.write(coins_key(&name)).write(item_key(&name, &copy));
+                (buyer, call.write(self.drop_key()))
+            }
+            Op::Sweep { payee, amount } => {
+                let (from, to) = (self.fee_wallet(), decimal(payee));
+                let call = Call::new("marketplace.transfer").arg(&from).arg(&to).number(amount);
+                (payee, call.write(coins_key(&from)).write(coins_key(&to)))
+            }
+            Op::List { seller, listing, item, price } => {
+                let (name, item) = (decimal(seller), self.item(item));
+                let call = self.on_listing("marketplace.list", seller, listing);
+                (seller, call.arg(&item).number(price).write(item_key(&name, &item)))
+            }
+            Op::Cancel { seller, listing } => {
+                (seller, self.on_listing("marketplace.cancel", seller, listing).discover())
+            }
+            Op::Buy { buyer, listing } => {
+                let call = self.on_listing("marketplace.buy", buyer, listing).number(MAX_PRICE);
+                (buyer, call.write(coins_key(&decimal(buyer))).discover())
+            }
+        };
+        Request::from(call).id(join(&[b"{", &decimal(home), b"}", &self.unique(serial)]))
+    }
+
+    fn trade(&self, deal: Deal, fee: bool) -> Call {
+        let (seller, buyer) = (decimal(deal.seller), decimal(deal.buyer));
+        let item = self.item(deal.item.expect("a trade has an item"));
+        let call = Call::new("marketplace.trade")
+            .arg(&seller)
+            .arg(&buyer)
+            .arg(&item)
+            .number(deal.price)
+            .write(coins_key(&seller))
+            .write(coins_key(&buyer))
+            .write(item_key(&seller, &item))
+            .write(item_key(&buyer, &item));
+        if !fee {
+            return call;
+        }
+        let wallet = self.fee_wallet();
+        call.arg(&wallet).number(FEE).write(coins_key(&wallet))
+    }
+
+    /// A leg of a swap moves either its item or its price.
+    fn leg(&self, call: Call, deal: Deal) -> Call {
+        let (seller, buyer) = (decimal(deal.seller), decimal(deal.buyer));
+        let Some(item) = deal.item.map(|item| self.item(item)) else {
+            let call = call.arg("coins").arg(&buyer).arg(&seller).number(deal.price);
+            return call.write(coins_key(&buyer)).write(coins_key(&seller));
+        };
+        let call = call.arg("item").arg(&seller).arg(&buyer).arg(&item).read(coins_key(&buyer));
+        call.write(item_key(&seller, &item)).write(item_key(&buyer, &item))
+    }
+
+    fn on_listing(&self, procedure: &str, player: Player, listing: u32) -> Call {
+        let call = Call::new(procedure).number(player).arg(self.unique(listing.into()));
+        call.write(self.listing_key(listing))
+    }
+}
+
+fn view(player: &[u8]) -> Request {
+    Call::new("marketplace.view").arg(player).read(coins_key(player)).into()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_names_that_seed_could_have_made_have_a_number() {
+        for number in [0, 3, 4, 159_999_999] {
+            assert_eq!(seeded_number(&seeded_name(number)), Some(number));
+        }
+        for name in ["axe", "-1", "07-1", "+7-1", "7-4", "7-11", "4000000000-0", "7.a-1"] {
+            assert_eq!(seeded_number(name.as_bytes()), None, "{name}");
+        }
+    }
+}

@@ -1,0 +1,68 @@
+//! Requests for set-up and checking, which wait out overload and restarts.
+
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, bail};
+use lockstep_client::{Answer, Client, Committed, Read, Request, api::Row};
+
+use crate::market::{Text, join};
+
+const PAUSE: Duration = Duration::from_millis(100);
+/// All that can be in the name of an item.
+const NAME_BYTES: &[u8] = b"-.0123456789ABCDEFGHIJKLMNOPQRSTUVWXYZ_abcdefghijklmnopqrstuvwxyz";
+
+#[derive(Clone, Copy)]
+pub struct Patient<'a> {
+    pub client: &'a Client,
+    pub patience: Duration,
+}
+
+pub enum Wanted {
+    Key(Text),
+    Prefix(Text),
+}
+
+impl Patient<'_> {
+    /// Sends the request under one id until it commits or aborts.
+    pub async fn outcome(self, request: impl Into<Request>) -> Result<Answer> {
+        let (request, deadline) = (request.into().identified(), Instant::now() + self.patience);
+        loop {
+            match self.client.execute(request.clone()).await {
+                outcome @ (Answer::Committed(_) | Answer::Aborted(..)) => return Ok(outcome),
+                Answer::Refused(why) if !why.retryable => bail!("refused: {}", why.message),
+                other if Instant::now() > deadline => {
+                    bail!("still {other} after {:?}", self.patience)
+                }
+                _ => tokio::time::sleep(PAUSE).await,
+            }
+        }
+    }
+
+    pub async fn commit(self, request: impl Into<Request>) -> Result<Committed> {
+        Ok(self.outcome(request).await?.committed()?)
+    }
+
+    /// Reads in as many transactions as it takes, so the rows must not be changing.
+    pub async fn read(self, wanted: Vec<Wanted>) -> Result<Vec<Row>> {
+        let (mut rows, mut pieces) = (Vec::new(), vec![wanted]);
+        while let Some(mut piece) = pieces.pop() {
+            let read = piece.iter().fold(Read::new(), |read, wanted| match wanted {
+                Wanted::Key(key) => read.key(key),
+                Wanted::Prefix(prefix) => read.prefix(prefix),
+            });
+            match self.outcome(read).await? {
+                Answer::Aborted(_, why) if why.code == "too_large" => {
+                    if let [Wanted::Prefix(prefix)] = &piece[..] {
+                        let longer = NAME_BYTES.chunks(1).map(|next| join(&[prefix, next]));
+                        let exact = Wanted::Key(prefix.clone());
+                        piece = longer.map(Wanted::Prefix).chain([exact]).collect();
+                    }
+                    pieces.push(piece.split_off(piece.len() / 2));
+                    pieces.push(piece);
+                }
+                outcome => rows.extend(outcome.committed()?.rows),
+            }
+        }
+        Ok(rows)
+    }
+}

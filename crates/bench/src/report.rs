@@ -1,0 +1,251 @@
+//! The result, as one JSON object or as a table. `docs/benchmark.md` explains each field.
+
+use std::{collections::BTreeMap, fmt};
+
+use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
+use serde::Serialize;
+
+use crate::{
+    Args,
+    check::Problems,
+    tally::{ClassTally, NEVER_MS, Tally, Waits},
+    traffic::Class,
+};
+
+#[derive(Serialize)]
+pub struct Report {
+    /// Whether the final check passed.
+    pub checked: bool,
+    pub(crate) server_cpu_s: f64,
+    pub(crate) server_cpu_s_per_million: f64,
+    pub(crate) server_cpu: crate::cpu::ServerCpu,
+    pub(crate) generator: GeneratorReport,
+    pub(crate) check: CheckReport,
+    pub(crate) partitions: u16,
+    pub(crate) lanes: u16,
+    pub(crate) args: Args,
+    pub(crate) classes: BTreeMap<Class, ClassReport>,
+}
+
+#[derive(Serialize)]
+pub(crate) struct GeneratorReport {
+    pub threads: u32,
+    pub cpu_s: f64,
+    pub late_p99_ms: f64,
+    pub late_max_ms: f64,
+}
+
+#[derive(Default, Serialize)]
+pub(crate) struct CheckReport {
+    pub problems: Problems,
+    pub replicas_compared: usize,
+    pub replicas_missing: Vec<String>,
+    pub reads_checked: u64,
+    pub repeats_checked: u64,
+}
+
+#[derive(Serialize)]
+pub(crate) struct Summary {
+    sent: u64,
+    pub committed: u64,
+    aborted: u64,
+    failed: u64,
+    p50_ms: f64,
+    p99_ms: f64,
+    p999_ms: f64,
+    max_ms: f64,
+}
+
+#[derive(Serialize)]
+pub(crate) struct ClassReport {
+    #[serde(flatten)]
+    pub all: Summary,
+    worst_second_p99_ms: f64,
+    worst_partition_p99_ms: f64,
+    worst_partition_second_p99_ms: f64,
+    crossed: u64,
+    reasons: BTreeMap<String, u64>,
+    per_second: Vec<Second>,
+    per_partition: Vec<Summary>,
+}
+
+#[derive(Serialize)]
+struct Second {
+    #[serde(flatten)]
+    all: Summary,
+    worst_partition_p99_ms: f64,
+}
+
+fn summary<const DIGITS: u8>(waits: &Waits<DIGITS>) -> Summary {
+    Summary {
+        sent: waits.sent(),
+        committed: waits.committed(),
+        aborted: waits.aborted,
+        failed: waits.failed,
+        p50_ms: waits.permille_ms(500),
+        p99_ms: waits.permille_ms(990),
+        p999_ms: waits.permille_ms(999),
+        max_ms: waits.permille_ms(1000),
+    }
+}
+
+fn worst_p99_ms<const DIGITS: u8, const UNIT_US: u64>(all: &[Waits<DIGITS, UNIT_US>]) -> f64 {
+    all.iter().map(|waits| waits.permille_ms(990)).fold(0.0, f64::max)
+}
+
+/// Trades and claims are always there, since scripts look for them.
+pub(crate) fn classes(
+    mut tally: Tally,
+    seconds: u32,
+    partitions: u16,
+) -> BTreeMap<Class, ClassReport> {
+    for class in [Class::Trade, Class::Claim] {
+        tally.classes.entry(class).or_default();
+    }
+    let report = |mut class: ClassTally| {
+        if class.all.sent() > 0 {
+            class.seconds.resize_with(seconds as usize, Default::default);
+            class.cells.resize_with(seconds as usize, Default::default);
+            class.partitions.resize_with(partitions.into(), Default::default);
+        }
+        let second = |(waits, cells): (_, &Vec<_>)| Second {
+            all: summary(waits),
+            worst_partition_p99_ms: worst_p99_ms(cells),
+        };
+        let per_second: Vec<_> = class.seconds.iter().zip(&class.cells).map(second).collect();
+        let worst_cells = per_second.iter().map(|second| second.worst_partition_p99_ms);
+        ClassReport {
+            all: summary(&class.all),
+            worst_second_p99_ms: worst_p99_ms(&class.seconds),
+            worst_partition_p99_ms: worst_p99_ms(&class.partitions),
+            worst_partition_second_p99_ms: worst_cells.fold(0.0, f64::max),
+            crossed: class.crossed,
+            reasons: class.reasons,
+            per_second,
+            per_partition: class.partitions.iter().map(summary).collect(),
+        }
+    };
+    tally.classes.into_iter().map(|(class, tally)| (class, report(tally))).collect()
+}
+
+/// Drawn on stderr, and only if that is a terminal.
+pub(crate) fn progress(what: &'static str, steps: usize) -> ProgressBar {
+    let style = ProgressStyle::with_template("{prefix:>9} {bar:40} {human_pos}/{human_len} {msg}");
+    ProgressBar::new(steps as u64)
+        .with_style(style.expect("a valid template"))
+        .with_prefix(what)
+        .with_finish(ProgressFinish::AndClear)
+}
+
+pub(crate) struct Ms(pub f64);
+
+impl fmt::Display for Ms {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.pad(&if self.0 >= NEVER_MS { "never".into() } else { format!("{:.1}", self.0) })
+    }
+}
+
+impl fmt::Display for Report {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        writeln!(f, "{:<48} {:<31} worst p99 of a", "", "wait in ms")?;
+        write!(
+            f,
+            "{:<8} {:>10} {:>10} {:>8} {:>8}",
+            "class", "sent", "committed", "aborted", "failed"
+        )?;
+        writeln!(
+            f,
+            " {:>7} {:>7} {:>7} {:>7} {:>7} partition",
+            "p50", "p99", "p99.9", "max", "second"
+        )?;
+        for (class, report) in self.classes.iter().filter(|(_, report)| report.all.sent > 0) {
+            let Summary { sent, committed, aborted, failed, p50_ms, p99_ms, p999_ms, max_ms } =
+                report.all;
+            write!(f, "{class:<8} {sent:>10} {committed:>10} {aborted:>8} {failed:>8}")?;
+            for wait in [p50_ms, p99_ms, p999_ms, max_ms, report.worst_second_p99_ms] {
+                write!(f, " {:>7}", Ms(wait))?;
+            }
+            writeln!(f, " {:>9}", Ms(report.worst_partition_p99_ms))?;
+        }
+        writeln!(f)?;
+        for (class, report) in &self.classes {
+            for (reason, count) in &report.reasons {
+                writeln!(f, "{class:<10} {count} {reason}")?;
+            }
+        }
+
+        let Report {
+            server_cpu_s, server_cpu_s_per_million: per_million, generator, check, ..
+        } = self;
+        write!(
+            f,
+            "servers    {server_cpu_s:.1} CPU-seconds, {per_million:.1} per million commits"
+        )?;
+        match self.server_cpu.nodes_missed {
+            0 => writeln!(f)?,
+            missed => writeln!(f, "; {missed} nodes are not fully counted")?,
+        }
+        let (cpu_s, late) = (generator.cpu_s, Ms(generator.late_p99_ms));
+        writeln!(
+            f,
+            "generator  {cpu_s:.1} CPU-seconds, {late} ms late at p99, seed {}",
+            self.args.seed
+        )?;
+        if !check.replicas_missing.is_empty() {
+            writeln!(f, "no hash    {}", check.replicas_missing.join(", "))?;
+        }
+        if self.checked {
+            let replicas = check.replicas_compared;
+            return write!(
+                f,
+                "check      passed: coins and items as acknowledged, {replicas} replicas' hashes agree"
+            );
+        }
+        write!(f, "check      FAILED")?;
+        check.problems.first.iter().try_for_each(|problem| write!(f, "\n  {problem}"))?;
+        match check.problems.count - check.problems.first.len() as u64 {
+            0 => Ok(()),
+            more => write!(f, "\n  and {more} more"),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use lockstep_model::PartitionId;
+
+    use super::*;
+    use crate::tally::{Ending, Sample};
+
+    #[test]
+    fn a_frozen_partition_shows_through_a_good_p99_when_shares_are_merged() {
+        let mut shares = [Tally::default(), Tally::default()];
+        for index in 0..100_000 {
+            let (second, partition) = (index / 50_000, PartitionId((index % 200) as u16));
+            let frozen = (second, partition.0) == (1, 7);
+            let wait = Duration::from_millis(10 + 10 * (index % 2) as u64);
+            let ending = if frozen { Ending::Failed } else { Ending::Committed(wait) };
+            let partitions = [partition][..].into();
+            let sample = Sample { class: Class::Trade, second, partitions, ending, reason: None };
+            shares[index % 2].record(sample);
+        }
+        let [mut tally, other] = shares;
+        tally.merge(postcard::from_bytes(&postcard::to_stdvec(&other).unwrap()).unwrap());
+
+        let json = serde_json::to_value(classes(tally, 2, 200)).unwrap();
+        let trade = |field: &str| json["trade"][field].as_f64().unwrap();
+        assert_eq!((trade("sent"), trade("committed"), trade("failed")), (1e5, 99_750.0, 250.0));
+        assert!((10.0..10.1).contains(&trade("p50_ms")));
+        assert!((20.0..20.1).contains(&trade("p99_ms")));
+        assert!((20.0..20.2).contains(&trade("worst_second_p99_ms")));
+        for field in
+            ["p999_ms", "max_ms", "worst_partition_p99_ms", "worst_partition_second_p99_ms"]
+        {
+            assert_eq!(trade(field), NEVER_MS, "{field}");
+        }
+        assert!(json["trade"]["per_second"][0]["worst_partition_p99_ms"].as_f64().unwrap() < 22.0);
+        assert_eq!(json["claim"]["sent"], 0);
+    }
+}

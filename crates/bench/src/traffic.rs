@@ -1,0 +1,287 @@
+//! What is sent, and when: a Poisson process for each class, at the rates that the flags give.
+
+use std::{ops::Range, time::Duration};
+
+use fastrand::Rng;
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Args,
+    ledger::{Books, Ledger},
+    market::{self, Deal, Item, Op, Player},
+    population::{Population, draw, running_total},
+};
+
+const BOTS: usize = 100;
+/// The fee wallet is read this often a second, and emptied a tenth as often.
+const FEE_READ_RATE: f64 = 100.0;
+/// Pairs tried in search of one with something to sell.
+const PAIR_TRIES: usize = 100;
+/// A buyer with this many items sells instead, or a hot player's hoard would grow without end.
+const HOARD: usize = 2000;
+
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, strum::Display,
+)]
+#[serde(rename_all = "snake_case")]
+#[strum(serialize_all = "snake_case")]
+pub enum Class {
+    Trade,
+    Claim,
+    /// A double click or a retry of a trade or a claim.
+    Repeat,
+    Broke,
+    Read,
+    FeeRead,
+    Sweep,
+    Buy,
+    /// Opening or cancelling a listing.
+    List,
+    Swap,
+    Large,
+}
+
+/// Each class's rate for the whole run.
+pub fn rates(args: &Args) -> [(Class, f64); 10] {
+    let fee_read_rate = if args.fee > 0.0 { FEE_READ_RATE } else { 0.0 };
+    [
+        (Class::Trade, args.rate),
+        (Class::Claim, args.drop_rate),
+        (Class::Broke, args.broke_rate),
+        (Class::Read, args.reads * args.rate),
+        (Class::FeeRead, fee_read_rate),
+        (Class::Sweep, fee_read_rate / 10.0),
+        (Class::Buy, args.buy_rate),
+        (Class::List, args.list_rate),
+        (Class::Swap, args.swap_rate),
+        (Class::Large, args.large_rate),
+    ]
+}
+
+/// One generator's arrivals, as times since the start of the warm-up. They depend on the seed
+/// alone, never on how the database is doing.
+pub struct Arrivals {
+    classes: Vec<Class>,
+    rates: Vec<f64>,
+    bursts_s: Vec<Range<f64>>,
+    burst_factor: f64,
+    now_s: f64,
+    end_s: f64,
+    rng: Rng,
+}
+
+impl Arrivals {
+    pub fn new(args: &Args, generators: u32, rng: Rng) -> Arrivals {
+        let burst = |&at: &u32| {
+            let start_s = f64::from(args.warmup) + f64::from(at);
+            start_s..start_s + f64::from(args.burst_seconds)
+        };
+        Arrivals {
+            classes: rates(args).iter().map(|&(class, _)| class).collect(),
+            rates: running_total(rates(args).iter().map(|(_, rate)| rate / f64::from(generators))),
+            bursts_s: args.burst_at.iter().map(burst).collect(),
+            burst_factor: args.burst,
+            now_s: 0.0,
+            end_s: f64::from(args.warmup + args.seconds),
+            rng,
+        }
+    }
+}
+
+impl Iterator for Arrivals {
+    type Item = (Duration, Class);
+
+    fn next(&mut self) -> Option<(Duration, Class)> {
+        let bursting = self.bursts_s.iter().any(|burst| burst.contains(&self.now_s));
+        let rate = self.rates.last()? * if bursting { self.burst_factor } else { 1.0 };
+        self.now_s += -(1.0 - self.rng.f64()).ln() / rate;
+        (self.now_s < self.end_s).then(|| {
+            (Duration::from_secs_f64(self.now_s), self.classes[draw(&self.rates, &mut self.rng)])
+        })
+    }
+}
+
+/// Turns a class into an operation that the ledger says is possible, and holds its players.
+pub struct Drawer<'a> {
+    pub args: &'a Args,
+    pub population: &'a Population,
+    pub ledger: &'a Ledger,
+    pub rng: Rng,
+}
+
+impl Drawer<'_> {
+    pub fn chance(&mut self, share: f64) -> bool {
+        share > 0.0 && self.rng.f64() < share
+    }
+
+    /// Gives `None` if all that could be used is tied up in unanswered requests.
+    pub fn draw(&mut self, class: Class, books: &mut Books) -> Option<Op> {
+        Some(match class {
+            Class::Trade => Op::Trade { deal: self.sale()?, fee: self.chance(self.args.fee) },
+            Class::Broke => Op::Trade {
+                deal: Deal { price: market::RUINOUS_PRICE, ..self.sale()? },
+                fee: false,
+            },
+            Class::Claim => {
+                let bots = BOTS.div_ceil(self.args.my_share().count as usize);
+                let among = if self.chance(self.args.drop_bots) { bots } else { usize::MAX };
+                Op::Claim { buyer: self.hold_any(among) }
+            }
+            Class::Read => {
+                let player = self.population.one(&mut self.rng);
+                Op::View { player, calm: self.ledger.account(player).calm() }
+            }
+            // Setting the fees aside keeps this generator from sweeping them under the read.
+            Class::FeeRead => Op::ViewFees { at_least: take_fees(books, books.fees_free / 2) },
+            Class::Sweep if books.fees_free == 0 => Op::ViewFees { at_least: 0 },
+            Class::Sweep => {
+                let amount = take_fees(books, books.fees_free);
+                Op::Sweep { payee: self.hold_any(usize::MAX), amount }
+            }
+            Class::Buy => {
+                let listing = self.rng.u32(..self.args.listings);
+                Op::Buy { buyer: self.hold_any(usize::MAX), listing }
+            }
+            Class::List => self.relist()?,
+            Class::Swap => Op::Swap((0..self.args.swap_legs).map(|_| self.leg()).collect()),
+            Class::Large => Op::Trade { deal: self.large_sale()?, fee: false },
+            Class::Repeat => unreachable!("repeats follow other requests"),
+        })
+    }
+
+    fn price(&mut self) -> i64 {
+        self.rng.i64(1..=market::MAX_PRICE)
+    }
+
+    /// One of the first so many players, evenly.
+    fn any(&mut self, among: usize) -> Player {
+        self.ledger.nth_player(self.rng.usize(..among.min(self.ledger.player_count())))
+    }
+
+    fn hold_any(&mut self, among: usize) -> Player {
+        let player = self.any(among);
+        self.ledger.account(player).hold();
+        player
+    }
+
+    /// If the first of a pair has nothing to sell they change roles, so hot players keep their
+    /// share of the trades.
+    fn sale(&mut self) -> Option<Deal> {
+        let cross = self.chance(self.args.cross);
+        for _ in 0..PAIR_TRIES {
+            let (a, b) = self.population.pair(cross, &mut self.rng);
+            let hoards = self.ledger.account(b).free.len() >= HOARD;
+            for (seller, buyer) in if hoards { [(b, a), (a, b)] } else { [(a, b), (b, a)] } {
+                if let Some(item) = self.take_item(seller) {
+                    self.ledger.account(buyer).hold();
+                    return Some(Deal { seller, buyer, item: Some(item), price: self.price() });
+                }
+            }
+        }
+        None
+    }
+
+    fn take_item(&mut self, seller: Player) -> Option<Item> {
+        let mut account = self.ledger.account(seller);
+        let number = account.free.pop()?;
+        account.hold();
+        Some(Item::Seeded(number))
+    }
+
+    fn hold_other_than(&mut self, player: Player) -> Player {
+        let other = std::iter::repeat_with(|| self.any(usize::MAX)).find(|&other| other != player);
+        let other = other.expect("there are two players");
+        self.ledger.account(other).hold();
+        other
+    }
+
+    fn leg(&mut self) -> Deal {
+        let seller = self.any(usize::MAX);
+        let buyer = self.hold_other_than(seller);
+        let item = if self.rng.bool() { self.take_item(seller) } else { None };
+        if item.is_some() {
+            return Deal { seller, buyer, item, price: 0 };
+        }
+        self.ledger.account(seller).hold();
+        Deal { seller, buyer, item, price: self.price() }
+    }
+
+    fn large_sale(&mut self) -> Option<Deal> {
+        let (seller, number) = {
+            let mut large = self.ledger.large();
+            let at = self.rng.choice(0..large.len())?;
+            large.swap_remove(at)
+        };
+        self.ledger.account(seller).hold();
+        let buyer = self.hold_other_than(seller);
+        Some(Deal { seller, buyer, item: Some(Item::Large(number)), price: self.price() })
+    }
+
+    fn relist(&mut self) -> Option<Op> {
+        let listing = self.rng.u32(..self.args.listings);
+        if let Some(seller) = self.ledger.listings()[listing as usize].take() {
+            return Some(Op::Cancel { seller, listing });
+        }
+        (0..PAIR_TRIES).find_map(|_| {
+            let seller = self.any(usize::MAX);
+            Some(Op::List { seller, listing, item: self.take_item(seller)?, price: self.price() })
+        })
+    }
+}
+
+fn take_fees(books: &mut Books, amount: i64) -> i64 {
+    books.fees_free -= amount;
+    amount
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::VecDeque;
+
+    use lockstep_client::{Answer, Committed};
+    use lockstep_model::Topology;
+
+    use super::*;
+    use crate::{census, market::Names, shares::Share, tests::args};
+
+    #[test]
+    fn arrivals_keep_their_rates_and_a_burst_multiplies_them() {
+        let args = args("--rate 20000 --drop-rate 2000 --warmup 1 --seconds 4 --burst-at 1");
+        let arrivals: Vec<_> = Arrivals::new(&args, 2, Rng::with_seed(1)).collect();
+        for (second, factor) in [1.0, 1.0, 5.0, 5.0, 1.0].into_iter().enumerate() {
+            for (class, rate) in [(Class::Trade, 10_000.0), (Class::Claim, 1000.0)] {
+                let here =
+                    |(at, of): &&(Duration, Class)| (at.as_secs(), *of) == (second as u64, class);
+                let ratio = arrivals.iter().filter(here).count() as f64 / (rate * factor);
+                assert!((0.9..1.1).contains(&ratio), "{class} in second {second}: {ratio}");
+            }
+        }
+        assert_eq!(Arrivals::new(&crate::tests::args("--rate 0"), 1, Rng::new()).next(), None);
+    }
+
+    #[test]
+    fn a_hot_player_keeps_trading_with_thousands_of_trades_in_flight() {
+        let args = args("--zipf 0.99");
+        let topology = Topology { partitions: 16, lanes: 2 };
+        let population = Population::new(topology, args.players, Share::WHOLE, args.zipf);
+        let ledger = Ledger::new(Names::new("t", 0), args.players, Share::WHOLE, 1);
+        let mut census = census::Census::default();
+        (0..args.players).for_each(|p| *ledger.account(p) = census.count_seeded(p));
+        let rng = Rng::with_seed(1);
+        let mut drawer = Drawer { args: &args, population: &population, ledger: &ledger, rng };
+
+        let (mut in_flight, mut books, mut hottest) = (VecDeque::new(), Books::default(), 0);
+        for _ in 0..500_000 {
+            let op = drawer.draw(Class::Trade, &mut books).expect("someone has an item");
+            let Op::Trade { deal, .. } = op else { panic!("{op:?}") };
+            hottest += u32::from(deal.seller == 0 || deal.buyer == 0);
+            in_flight.push_back(op);
+            if in_flight.len() > 8000 {
+                let op = in_flight.pop_front().unwrap();
+                ledger.settle(&op, 0, &Answer::Committed(Committed::default()), &mut books);
+            }
+        }
+        // Player 0 has 7.8% of the weight, and a trade has two players.
+        assert!(hottest > 50_000, "{hottest}");
+    }
+}
