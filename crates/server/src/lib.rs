@@ -1,8 +1,28 @@
-//! Runs a node as a process.
+//! Runs a node as a process: the thin driver that gives the pure [`Sequencer`] and [`Replica`]
+//! their sockets, disks and clock. It knows nothing of the protocol.
+//!
+//! One *core thread* owns the protocol and the peers' sockets. Each turn it reads all that is
+//! ready, feeds the core, polls it once and writes. What could block or can be done elsewhere is on
+//! other threads, and crosses over in batches: the public API, the log's syncs, a replica's reads
+//! and checkpoints.
+//!
+//! [`Sequencer`]: lockstep_sequencer::Sequencer
+//! [`Replica`]: lockstep_executor::Replica
 
+mod address;
+mod api;
 mod cluster_file;
+mod jobs;
+mod log_writer;
+mod node;
+mod reactor;
+mod replica;
+mod sequencer;
+mod threads;
+mod transport;
 
 pub use cluster_file::{ClusterFile, ClusterFileError, NodeEntry, Tuning};
+pub use node::{NodeError, NodeOptions, check_node, run_node};
 
 /// 64 bits that the operating system's randomness decides.
 fn entropy() -> u64 {

@@ -1,0 +1,179 @@
+//! Between the API's messages and the model. Whatever a client sends becomes a transaction or an
+//! [`Invalid`], and never a panic.
+
+use std::{cell::RefCell, time::Duration};
+
+use bytes::Bytes;
+use lockstep_api::{self as api, check, mutation, request::Operation};
+use lockstep_model::{
+    Blob, Outcome, Output, Position,
+    catalog::ModuleInfo,
+    codec,
+    txn::{Access, Check, Condition, Draft, Invalid, Mutation, Op, Txn},
+};
+use lockstep_sequencer::Answer;
+
+const DEFAULT_TIMEOUT: Duration = Duration::from_secs(10);
+const LONGEST_TIMEOUT: Duration = Duration::from_secs(60);
+
+pub fn timeout(request: &api::Request) -> Duration {
+    match request.timeout_ms {
+        0 => DEFAULT_TIMEOUT,
+        millis => Duration::from_millis(millis.into()).min(LONGEST_TIMEOUT),
+    }
+}
+
+pub fn transaction(request: &api::Request) -> Result<Txn, Invalid> {
+    let mut accesses = Vec::new();
+    let mut declare = |keys: &[Bytes], prefix, write| {
+        accesses.extend(keys.iter().map(|key| Access { key: blob(key), prefix, write }));
+    };
+    let op = match &request.operation {
+        Some(Operation::Read(read)) => {
+            declare(&read.keys, false, false);
+            declare(&read.prefixes, true, false);
+            Op::Read
+        }
+        Some(Operation::Update(update)) => Op::Update {
+            checks: update.checks.iter().map(check).collect::<Result<_, _>>()?,
+            mutations: update.mutations.iter().map(mutation).collect::<Result<_, _>>()?,
+        },
+        Some(Operation::Call(call)) => {
+            let Some((module, procedure)) = call.procedure.split_once('.') else {
+                let name = Blob::from(&*call.procedure);
+                return Err(Invalid(format!("write the procedure `{name}` as MODULE.PROCEDURE")));
+            };
+            declare(&call.writes, false, true);
+            declare(&call.reads, false, false);
+            declare(&call.write_prefixes, true, true);
+            declare(&call.read_prefixes, true, false);
+            Op::Call {
+                module: module.into(),
+                procedure: procedure.into(),
+                args: call.args.iter().map(blob).collect(),
+                discover: call.discover || accesses.is_empty(),
+            }
+        }
+        Some(Operation::Deploy(api::Deploy { name, code, version })) => {
+            Op::Deploy { name: name.as_str().into(), version: *version, code: code.clone() }
+        }
+        Some(Operation::ListModules(_)) => Op::ListModules,
+        Some(Operation::LookUp(_)) => Op::LookUp,
+        None => return Err(Invalid("the request has no operation".into())),
+    };
+    let id = (!request.id.is_empty()).then(|| blob(&request.id));
+    Draft { id, accesses, op }.seal(nonce())
+}
+
+fn check(check: &api::Check) -> Result<Check, Invalid> {
+    let key = blob(&check.key);
+    let condition = match &check.condition {
+        Some(check::Condition::Exists(true)) => Condition::Exists,
+        Some(check::Condition::Exists(false)) => Condition::Absent,
+        Some(check::Condition::Equals(value)) => Condition::Equals(blob(value)),
+        Some(check::Condition::AtLeast(least)) => Condition::AtLeast(*least),
+        Some(check::Condition::AtMost(most)) => Condition::AtMost(*most),
+        None => {
+            let needs = "exactly one of `exists`, `equals`, `at_least` and `at_most`";
+            return Err(Invalid(format!("the check of `{key}` needs {needs}")));
+        }
+    };
+    Ok(Check { key, condition })
+}
+
+fn mutation(mutation: &api::Mutation) -> Result<Mutation, Invalid> {
+    let key = blob(&mutation.key);
+    match &mutation.change {
+        Some(mutation::Change::Put(value)) => Ok(Mutation::Put(key, blob(value))),
+        Some(mutation::Change::Delete(true)) => Ok(Mutation::Delete(key)),
+        Some(mutation::Change::Add(amount)) => Ok(Mutation::Add(key, *amount)),
+        Some(mutation::Change::Delete(false)) | None => {
+            let needs = "exactly one of `put`, `add` and `delete`, which must be true";
+            Err(Invalid(format!("the mutation of `{key}` needs {needs}")))
+        }
+    }
+}
+
+fn blob(bytes: &Bytes) -> Blob {
+    bytes[..].into()
+}
+
+/// One generator has only 64 bits of state, too few to keep a whole fleet's nonces apart.
+fn nonce() -> u128 {
+    thread_local! {
+        static HALVES: RefCell<[fastrand::Rng; 2]> =
+            RefCell::new([(); 2].map(|()| fastrand::Rng::with_seed(crate::entropy())));
+    }
+    HALVES.with_borrow_mut(|[high, low]| u128::from(high.u64(..)) << 64 | u128::from(low.u64(..)))
+}
+
+pub fn answer(answer: Answer) -> api::Answer {
+    match answer {
+        Answer::Saved(at) => ordered(api::Status::Saved, at),
+        Answer::Decided(at, outcome) => decided(at, outcome),
+        Answer::Refused(refusal) => {
+            refused(refusal.code(), refusal.to_string(), refusal.retryable())
+        }
+        Answer::Unknown => {
+            let message = "the request may have taken effect: send it again with the same id";
+            let reason = reason("no_answer", message.into(), true);
+            api::Answer { status: api::Status::Unknown.into(), reason, ..Default::default() }
+        }
+    }
+}
+
+pub fn refused(code: &str, message: String, retryable: bool) -> api::Answer {
+    let reason = reason(code, message, retryable);
+    api::Answer { status: api::Status::Refused.into(), reason, ..Default::default() }
+}
+
+pub fn invalid(Invalid(message): Invalid) -> api::Answer {
+    refused("invalid", message, false)
+}
+
+fn decided(at: Position, outcome: Outcome) -> api::Answer {
+    let mut answer = ordered(api::Status::Committed, at);
+    match outcome {
+        Ok(Output::Value(value)) => answer.result = bytes(&value),
+        Ok(Output::Rows(rows)) => {
+            let row = |(key, value)| api::Row { key: bytes(&key), value: bytes(&value) };
+            answer.rows = rows.into_iter().map(row).collect();
+        }
+        Ok(Output::Modules(modules)) => answer.modules = modules.iter().map(module).collect(),
+        Ok(Output::Record(record)) => {
+            answer.found = record.map(|(at, outcome)| {
+                Box::new(decided(at, codec::decode(&outcome).expect("records hold outcomes")))
+            });
+        }
+        Err(abort) => {
+            answer.set_status(api::Status::Aborted);
+            answer.reason = reason(abort.code.into(), abort.message, false);
+        }
+    }
+    answer
+}
+
+fn ordered(status: api::Status, at: Position) -> api::Answer {
+    api::Answer { status: status.into(), position: Some(position(at)), ..Default::default() }
+}
+
+fn reason(code: &str, message: String, retryable: bool) -> Option<api::Reason> {
+    Some(api::Reason { code: code.into(), message, retryable })
+}
+
+fn module(info: &ModuleInfo) -> api::Module {
+    api::Module {
+        name: info.name.to_string(),
+        version: info.version,
+        digest: info.digest.to_string(),
+        deployed: Some(position(info.deployed)),
+    }
+}
+
+fn position(at: Position) -> api::Position {
+    api::Position { epoch: at.epoch.0, index: at.index }
+}
+
+fn bytes(blob: &Blob) -> Bytes {
+    if blob.is_empty() { Bytes::new() } else { Bytes::copy_from_slice(blob) }
+}

@@ -1,0 +1,66 @@
+//! Deploys. A module is checked before it is ordered, so that a bad one never reaches the log.
+//!
+//! The log knows only deploys of a named version, which are harmless to repeat. "Whichever is next"
+//! is built here from those: list, deploy the next, and start again if another deploy came first.
+
+use std::time::Instant;
+
+use lockstep_api::{self as api, request::Operation};
+use lockstep_model::{
+    AbortCode, Blob, Digest, Output,
+    txn::{Draft, Op},
+};
+use lockstep_sequencer::{Answer, Wait};
+
+use super::{Client, Gateway, convert};
+
+/// `request` is a deploy that has passed [`convert::transaction`].
+pub async fn deploy(gateway: &Gateway, request: api::Request, client: Client) -> api::Answer {
+    let deadline = Instant::now() + convert::timeout(&request);
+    let Some(Operation::Deploy(api::Deploy { name, code, version })) = request.operation else {
+        unreachable!("routed as a deploy")
+    };
+    let checked = code.clone();
+    let check = move || lockstep_procedure::validate(&checked).map_err(|error| error.to_string());
+    let verdict = tokio::task::spawn_blocking(check).await;
+    if let Err(problem) = verdict.unwrap_or_else(|failure| Err(failure.to_string())) {
+        return convert::refused("invalid_module", problem, false);
+    }
+
+    let name = Blob::from(name);
+    let deploy = |version| Op::Deploy { name: name.clone(), version, code: code.clone() };
+    let run = |op, wait| {
+        let txn = Draft { id: None, accesses: Vec::new(), op }.seal(0).expect("it passed before");
+        let timeout = deadline.saturating_duration_since(Instant::now());
+        gateway.submit_one(gateway.submission(&txn, wait, timeout, client))
+    };
+    if version > 0 {
+        let wait = if request.saved_only { Wait::Saved } else { Wait::Outcome };
+        return convert::answer(run(deploy(version), wait).await);
+    }
+
+    let digest = Digest::of(&[&code]);
+    while Instant::now() < deadline {
+        let modules = match run(Op::ListModules, Wait::Outcome).await {
+            Answer::Decided(_, Ok(Output::Modules(modules))) => modules,
+            refused @ Answer::Refused(_) => return convert::answer(refused),
+            _ => break,
+        };
+        let next = match modules.into_iter().find(|module| module.name == name) {
+            Some(current) if current.digest == digest => {
+                let deployed = current.deployed;
+                return convert::answer(Answer::Decided(
+                    deployed,
+                    Ok(Output::Modules(vec![current])),
+                ));
+            }
+            current => current.map_or(1, |current| current.version + 1),
+        };
+        match run(deploy(next), Wait::Outcome).await {
+            Answer::Decided(_, Err(abort)) if abort.code == AbortCode::VersionConflict => {}
+            answer => return convert::answer(answer),
+        }
+    }
+    let message = "the module's current version could not be read in time: try again";
+    convert::refused("catalog_unavailable", message.into(), true)
+}

@@ -1,0 +1,240 @@
+//! The API's side of the hand-over to the core: the calls that gRPC and HTTP share.
+
+use std::{
+    future::poll_fn,
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use lockstep_api::{self as api, node::Group, request::Operation};
+use lockstep_executor::NoHash;
+use lockstep_model::{Epoch, NodeId, StateHash, Zone, txn::Txn};
+use lockstep_sequencer::{Answer, Refusal, Submission, Wait};
+use tokio::{sync::oneshot, time};
+use tonic::Status;
+
+use super::{
+    Client, convert, deploy,
+    mailbox::{Mailbox, Ticket},
+    metrics::{self, Latency},
+};
+use crate::{ClusterFile, NodeEntry, reactor::Inbox, transport::Traffic};
+
+/// With this many commands waiting for the core, further ones are refused.
+const QUEUED_COMMANDS: usize = 16_384;
+const QUERY_TIMEOUT: Duration = Duration::from_secs(1);
+const HASH_TIMEOUT: Duration = Duration::from_secs(2);
+const HASH_POLL_INTERVAL: Duration = Duration::from_millis(10);
+const CORE_IS_BUSY: &str = "the node is starting, repairing its folder or overloaded";
+
+/// What the API asks of the core thread.
+pub enum Command {
+    /// Only of a sequencer.
+    Submit(Batch),
+    Report(oneshot::Sender<Report>),
+    /// Only of a replica. Without an epoch, at its newest.
+    Hash(Option<Epoch>, oneshot::Sender<Result<(Epoch, StateHash), NoHash>>),
+    Stop,
+}
+
+/// Submissions from one caller.
+pub struct Batch {
+    pub mailbox: Arc<Mailbox>,
+    pub submissions: Vec<(Ticket, Submission)>,
+}
+
+/// How a node of either kind is doing.
+#[derive(Default)]
+pub struct Report {
+    pub serving: bool,
+    pub lane_leader: bool,
+    pub epoch_leader: bool,
+    pub epoch: Epoch,
+    pub durable_epoch: Epoch,
+    pub notes: Vec<String>,
+    /// These only grow.
+    pub counts: Vec<(&'static str, u64)>,
+    pub sizes: Vec<(&'static str, u64)>,
+}
+
+impl Report {
+    pub fn with_traffic(mut self, traffic: Traffic) -> Report {
+        self.counts.extend([
+            ("peer_messages_received", traffic.messages_received),
+            ("peer_messages_sent", traffic.messages_sent),
+            ("peer_messages_dropped", traffic.messages_dropped),
+            ("peer_connections_refused", traffic.connections_refused),
+        ]);
+        self
+    }
+}
+
+/// What is to be done with a request.
+pub(super) enum Route {
+    Submit(Submission),
+    Deploy,
+    Refuse(Box<api::Answer>),
+}
+
+pub struct Gateway {
+    me: NodeId,
+    cluster: Arc<ClusterFile>,
+    pub(super) commands: Arc<Inbox<Command>>,
+    pub(super) latency: Latency,
+}
+
+impl Gateway {
+    pub fn new(cluster: Arc<ClusterFile>, me: NodeId, commands: Arc<Inbox<Command>>) -> Gateway {
+        Gateway { me, cluster, commands, latency: Latency::new() }
+    }
+
+    pub(super) fn is_sequencer(&self) -> bool {
+        matches!(self.me, NodeId::Sequencer(..))
+    }
+
+    pub(super) fn route(&self, request: &api::Request, client: Client) -> Route {
+        if let NodeId::Replica(partition, zone) = self.me {
+            let name = NodeId::Sequencer(self.cluster.topology().feeder_of(partition), zone);
+            let address = &self.entry(name).api;
+            let message = format!(
+                "{} is a replica: send transactions to a sequencer, such as {name} at {address}",
+                self.me
+            );
+            return Route::Refuse(convert::refused("not_a_sequencer", message, false).into());
+        }
+        match (convert::transaction(request), &request.operation) {
+            (Err(invalid), _) => Route::Refuse(convert::invalid(invalid).into()),
+            (Ok(_), Some(Operation::Deploy(_))) => Route::Deploy,
+            (Ok(txn), _) => {
+                let wait = if request.saved_only { Wait::Saved } else { Wait::Outcome };
+                Route::Submit(self.submission(&txn, wait, convert::timeout(request), client))
+            }
+        }
+    }
+
+    pub(super) fn submission(
+        &self,
+        txn: &Txn,
+        wait: Wait,
+        timeout: Duration,
+        client: Client,
+    ) -> Submission {
+        Submission::new(txn, self.cluster.topology(), wait, timeout, client.0)
+    }
+
+    /// Every submission will be answered in the batch's mailbox.
+    pub(super) fn submit(&self, batch: Batch) {
+        if let Err(Command::Submit(batch)) =
+            self.commands.offer(Command::Submit(batch), QUEUED_COMMANDS)
+        {
+            for (ticket, _) in batch.submissions {
+                if let Some(waker) = batch.mailbox.put(ticket, Answer::Refused(Refusal::Overloaded))
+                {
+                    waker.wake();
+                }
+            }
+        }
+    }
+
+    pub(super) async fn submit_one(&self, submission: Submission) -> Answer {
+        let mailbox = Arc::new(Mailbox::default());
+        let ticket = Ticket { sequence: 0, request_bytes: 0, received: Instant::now() };
+        self.submit(Batch { mailbox: mailbox.clone(), submissions: vec![(ticket, submission)] });
+        let (_, answer) = poll_fn(|context| mailbox.poll_take(context)).await.remove(0);
+        self.latency.observe(ticket.received.elapsed());
+        answer
+    }
+
+    pub(super) async fn execute(&self, request: api::Request, client: Client) -> api::Answer {
+        let sequence = request.sequence;
+        let answer = match self.route(&request, client) {
+            Route::Submit(submission) => convert::answer(self.submit_one(submission).await),
+            Route::Deploy => deploy::deploy(self, request, client).await,
+            Route::Refuse(answer) => *answer,
+        };
+        api::Answer { sequence, ..answer }
+    }
+
+    pub(super) fn describe(&self) -> api::Cluster {
+        api::Cluster {
+            id: self.cluster.id.clone(),
+            partitions: self.cluster.partitions.into(),
+            lanes: self.cluster.lanes.into(),
+            nodes: self.cluster.nodes.iter().map(node).collect(),
+        }
+    }
+
+    pub(super) async fn report(&self) -> Report {
+        let silent = || Report { notes: vec![CORE_IS_BUSY.into()], ..Report::default() };
+        self.query(Command::Report).await.unwrap_or_else(silent)
+    }
+
+    pub(super) async fn status(&self) -> api::NodeStatus {
+        let report = self.report().await;
+        let counters = report.counts.iter().chain(&report.sizes);
+        api::NodeStatus {
+            node: Some(node(self.entry(self.me))),
+            pid: std::process::id(),
+            serving: report.serving,
+            lane_leader: report.lane_leader,
+            epoch_leader: report.epoch_leader,
+            epoch: report.epoch.0,
+            durable_epoch: report.durable_epoch.0,
+            cpu_seconds: metrics::cpu_seconds(),
+            resident_bytes: metrics::resident_bytes(),
+            counters: counters.map(|&(name, value)| (name.into(), value)).collect(),
+            notes: report.notes,
+        }
+    }
+
+    /// Epoch 0 means the newest.
+    pub(super) async fn hash(&self, epoch: u64) -> Result<api::Hash, Status> {
+        let NodeId::Replica(partition, _) = self.me else {
+            let message = format!("{} is a sequencer and holds no state: ask a replica", self.me);
+            return Err(Status::failed_precondition(message));
+        };
+        let wanted = (epoch > 0).then_some(Epoch(epoch));
+        let deadline = Instant::now() + HASH_TIMEOUT;
+        loop {
+            let reply = self.query(|reply| Command::Hash(wanted, reply)).await;
+            let error = match reply.ok_or_else(|| Status::unavailable(CORE_IS_BUSY))? {
+                Ok((Epoch(epoch), hash)) => {
+                    return Ok(api::Hash {
+                        partition: partition.0.into(),
+                        epoch,
+                        hash: hash.to_string(),
+                    });
+                }
+                Err(error) => error,
+            };
+            let message = error.to_string();
+            match error {
+                NoHash::NotYet if Instant::now() < deadline => {
+                    time::sleep(HASH_POLL_INTERVAL).await
+                }
+                NoHash::NotYet => return Err(Status::deadline_exceeded(message)),
+                NoHash::Forgotten => return Err(Status::out_of_range(message)),
+                NoHash::NotServing => return Err(Status::unavailable(message)),
+            }
+        }
+    }
+
+    async fn query<T>(&self, command: impl FnOnce(oneshot::Sender<T>) -> Command) -> Option<T> {
+        let (reply, answer) = oneshot::channel();
+        self.commands.offer(command(reply), QUEUED_COMMANDS).ok()?;
+        time::timeout(QUERY_TIMEOUT, answer).await.ok()?.ok()
+    }
+
+    fn entry(&self, name: NodeId) -> &NodeEntry {
+        self.cluster.node(name).expect("a node of this cluster")
+    }
+}
+
+fn node(entry: &NodeEntry) -> api::Node {
+    let (group, Zone(zone)) = match entry.name {
+        NodeId::Sequencer(lane, zone) => (Group::Lane(lane.0.into()), zone),
+        NodeId::Replica(partition, zone) => (Group::Partition(partition.0.into()), zone),
+    };
+    let (name, address) = (entry.name.to_string(), entry.api.clone());
+    api::Node { name, address, group: Some(group), zone: zone.into() }
+}

@@ -1,0 +1,275 @@
+//! The HTTP routes. Every reply under `/v1`, errors included, is one line of JSON, and its HTTP code
+//! follows from what that says. Bodies are read whatever their content type, so `curl -d` is enough.
+
+use std::sync::Arc;
+
+use axum::{
+    Router,
+    extract::{DefaultBodyLimit, FromRequest, FromRequestParts, Query, Request, State},
+    http::{Method, StatusCode, Uri, header::CONTENT_TYPE, request::Parts},
+    response::{IntoResponse, Response},
+    routing::{get, post, put},
+};
+use bytes::Bytes;
+use lockstep_api::{self as api, mutation::Change, request::Operation};
+use lockstep_model::txn::Invalid;
+use serde::{Deserialize, de::DeserializeOwned};
+use serde_json::{Value, json};
+
+use super::{Client, Gateway, convert, json, metrics};
+
+type Shared = State<Arc<Gateway>>;
+type Handled = Result<Reply, Reply>;
+
+pub fn routes(gateway: Arc<Gateway>) -> Router {
+    Router::new()
+        .route("/v1/call", post(execute::<json::Call>))
+        .route("/v1/read", post(execute::<json::Read>))
+        .route("/v1/update", post(execute::<json::Update>))
+        .route("/v1/keys/{*key}", get(get_key).put(put_key).delete(delete_key))
+        .route("/v1/modules", get(list_modules))
+        .route("/v1/modules/{name}", put(deploy))
+        .route("/v1/requests/{*id}", get(look_up))
+        .route("/v1/cluster", get(cluster))
+        .route("/v1/status", get(status))
+        .route("/v1/hash", get(hash))
+        .route("/healthz", get("ok\n"))
+        .route("/readyz", get(ready))
+        .route("/metrics", get(scrape))
+        .fallback(|method, uri| no_route(StatusCode::NOT_FOUND, method, uri))
+        .method_not_allowed_fallback(|method, uri| {
+            no_route(StatusCode::METHOD_NOT_ALLOWED, method, uri)
+        })
+        .layer(DefaultBodyLimit::max(api::MAX_MESSAGE_BYTES))
+        .with_state(gateway)
+}
+
+struct Reply(StatusCode, Value);
+
+impl Reply {
+    fn invalid(code: StatusCode, message: String) -> Reply {
+        Reply(code, json::answer(&convert::invalid(Invalid(message))))
+    }
+}
+
+impl From<&api::Answer> for Reply {
+    fn from(answer: &api::Answer) -> Reply {
+        let reason = answer.reason.as_ref().map_or("", |reason| &reason.code);
+        let code = match (answer.status(), reason) {
+            (api::Status::Committed, _) => StatusCode::OK,
+            (api::Status::Saved, _) => StatusCode::ACCEPTED,
+            (api::Status::Aborted, _) => StatusCode::CONFLICT,
+            (api::Status::Unknown, _) => StatusCode::GATEWAY_TIMEOUT,
+            (api::Status::Refused, "invalid" | "invalid_module") => StatusCode::BAD_REQUEST,
+            (api::Status::Refused, "not_a_sequencer") => StatusCode::MISDIRECTED_REQUEST,
+            (api::Status::Refused, "id_reused") => StatusCode::UNPROCESSABLE_ENTITY,
+            (api::Status::Refused, "overloaded" | "hot_key") => StatusCode::TOO_MANY_REQUESTS,
+            (api::Status::Refused, _) => StatusCode::SERVICE_UNAVAILABLE,
+        };
+        Reply(code, json::answer(answer))
+    }
+}
+
+impl IntoResponse for Reply {
+    fn into_response(self) -> Response {
+        (self.0, [(CONTENT_TYPE, "application/json")], format!("{}\n", self.1)).into_response()
+    }
+}
+
+/// A connection's way to run transactions.
+struct Caller(Arc<Gateway>, Client);
+
+impl FromRequestParts<Arc<Gateway>> for Caller {
+    type Rejection = Reply;
+    async fn from_request_parts(parts: &mut Parts, gateway: &Arc<Gateway>) -> Result<Self, Reply> {
+        Ok(Caller(gateway.clone(), *parts.extensions.get().expect("every connection is named")))
+    }
+}
+
+impl Caller {
+    async fn run(&self, options: Options, operation: Operation) -> api::Answer {
+        let Options { id, saved_only, timeout_ms } = options;
+        let operation = Some(operation);
+        let request =
+            api::Request { sequence: 0, id: id.into(), saved_only, timeout_ms, operation };
+        self.0.execute(request, self.1).await
+    }
+}
+
+struct Body(Bytes);
+
+impl<S: Send + Sync> FromRequest<S> for Body {
+    type Rejection = Reply;
+    async fn from_request(request: Request, state: &S) -> Result<Body, Reply> {
+        Bytes::from_request(request, state).await.map(Body).map_err(|rejection| {
+            let (problem, most) = (rejection.body_text(), api::MAX_MESSAGE_BYTES);
+            Reply::invalid(rejection.status(), format!("{problem}: send at most {most} bytes"))
+        })
+    }
+}
+
+/// The query string.
+struct Params<T>(T);
+
+impl<S: Sync, T: DeserializeOwned> FromRequestParts<S> for Params<T> {
+    type Rejection = Reply;
+    async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, Reply> {
+        match Query::try_from_uri(&parts.uri) {
+            Ok(Query(params)) => Ok(Params(params)),
+            Err(rejection) => Err(Reply::invalid(StatusCode::BAD_REQUEST, rejection.body_text())),
+        }
+    }
+}
+
+#[derive(Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+struct Options {
+    id: String,
+    saved_only: bool,
+    timeout_ms: u32,
+}
+
+#[derive(Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+struct Patience {
+    timeout_ms: u32,
+}
+
+impl From<Patience> for Options {
+    fn from(Patience { timeout_ms }: Patience) -> Options {
+        Options { timeout_ms, ..Options::default() }
+    }
+}
+
+#[derive(Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+struct DeployOptions {
+    version: u32,
+    timeout_ms: u32,
+}
+
+#[derive(Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+struct AtEpoch {
+    epoch: u64,
+}
+
+/// An `?id=` that was silently ignored would cost a caller its exactly-once guarantee.
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct NoParams {}
+
+/// What follows `/v1/COLLECTION/` in the path. It may hold slashes, and any byte if escaped.
+fn tail(uri: &Uri) -> Bytes {
+    let escaped = uri.path().splitn(4, '/').nth(3).expect("the route has a tail");
+    percent_encoding::percent_decode_str(escaped).collect()
+}
+
+async fn execute<T>(caller: Caller, _: Params<NoParams>, Body(body): Body) -> Handled
+where
+    T: DeserializeOwned + Into<api::Request>,
+{
+    let request = serde_json::from_slice::<T>(&body).map(T::into).map_err(|error| {
+        Reply::invalid(StatusCode::BAD_REQUEST, format!("cannot read the JSON body: {error}"))
+    })?;
+    Ok(Reply::from(&caller.0.execute(request, caller.1).await))
+}
+
+async fn get_key(caller: Caller, uri: Uri, Params(patience): Params<Patience>) -> Reply {
+    let read = api::Read { keys: vec![tail(&uri)], prefixes: Vec::new() };
+    let mut answer = caller.run(patience.into(), Operation::Read(read)).await;
+    let row = answer.rows.pop();
+    let mut reply = found_or_not(&answer, row.is_some());
+    if let Some(row) = row {
+        reply.1["value"] = json::data(&row.value);
+    }
+    reply
+}
+
+async fn put_key(caller: Caller, uri: Uri, Params(options): Params<Options>, body: Body) -> Reply {
+    Reply::from(&caller.run(options, change(&uri, Change::Put(body.0))).await)
+}
+
+async fn delete_key(caller: Caller, uri: Uri, Params(options): Params<Options>) -> Reply {
+    Reply::from(&caller.run(options, change(&uri, Change::Delete(true))).await)
+}
+
+fn change(uri: &Uri, change: Change) -> Operation {
+    let mutations = vec![api::Mutation { key: tail(uri), change: Some(change) }];
+    Operation::Update(api::Update { checks: Vec::new(), mutations })
+}
+
+async fn list_modules(caller: Caller, Params(patience): Params<Patience>) -> Reply {
+    Reply::from(&caller.run(patience.into(), Operation::ListModules(api::ListModules {})).await)
+}
+
+async fn deploy(caller: Caller, uri: Uri, params: Params<DeployOptions>, body: Body) -> Reply {
+    let DeployOptions { version, timeout_ms } = params.0;
+    let name = String::from_utf8_lossy(&tail(&uri)).into_owned();
+    let operation = Operation::Deploy(api::Deploy { name, code: body.0, version });
+    Reply::from(&caller.run(Patience { timeout_ms }.into(), operation).await)
+}
+
+async fn look_up(caller: Caller, uri: Uri, Params(patience): Params<Patience>) -> Reply {
+    let request = api::Request {
+        id: tail(&uri),
+        timeout_ms: patience.timeout_ms,
+        operation: Some(Operation::LookUp(api::LookUp {})),
+        ..Default::default()
+    };
+    let answer = caller.0.execute(request, caller.1).await;
+    found_or_not(&answer, answer.found.is_some())
+}
+
+fn found_or_not(answer: &api::Answer, found: bool) -> Reply {
+    match Reply::from(answer) {
+        Reply(StatusCode::OK, body) if !found => Reply(StatusCode::NOT_FOUND, body),
+        reply => reply,
+    }
+}
+
+async fn cluster(gateway: Shared) -> Reply {
+    Reply(StatusCode::OK, json::cluster(&gateway.describe()))
+}
+
+async fn status(gateway: Shared) -> Reply {
+    Reply(StatusCode::OK, json::status(&gateway.status().await))
+}
+
+async fn hash(gateway: Shared, Params(at): Params<AtEpoch>) -> Handled {
+    let api::Hash { partition, epoch, hash } = gateway.hash(at.epoch).await.map_err(|error| {
+        let (http, code, retryable) = match error.code() {
+            tonic::Code::FailedPrecondition => {
+                (StatusCode::MISDIRECTED_REQUEST, "not_a_replica", false)
+            }
+            tonic::Code::OutOfRange => (StatusCode::GONE, "epoch_forgotten", false),
+            tonic::Code::DeadlineExceeded => {
+                (StatusCode::GATEWAY_TIMEOUT, "epoch_not_reached", true)
+            }
+            _ => (StatusCode::SERVICE_UNAVAILABLE, "not_serving", true),
+        };
+        Reply(http, json::answer(&convert::refused(code, error.message().into(), retryable)))
+    })?;
+    Ok(Reply(StatusCode::OK, json!({"partition": partition, "epoch": epoch, "hash": hash})))
+}
+
+async fn ready(gateway: Shared) -> (StatusCode, String) {
+    match gateway.report().await {
+        report if report.serving => (StatusCode::OK, "ok\n".into()),
+        report => {
+            (StatusCode::SERVICE_UNAVAILABLE, format!("not serving: {}\n", report.notes.join("; ")))
+        }
+    }
+}
+
+async fn scrape(gateway: Shared) -> impl IntoResponse {
+    let text = metrics::render(&gateway.report().await, &gateway.latency);
+    ([(CONTENT_TYPE, "application/openmetrics-text; version=1.0.0; charset=utf-8")], text)
+}
+
+async fn no_route(code: StatusCode, method: Method, uri: Uri) -> Reply {
+    Reply::invalid(
+        code,
+        format!("there is no `{method} {}`: docs/api.md lists the calls", uri.path()),
+    )
+}

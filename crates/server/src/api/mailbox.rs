@@ -1,0 +1,112 @@
+//! The way back from the core to a caller. The core drops answers in the caller's mailbox and
+//! wakes it once a turn, so it never waits for a caller, and a busy stream costs one wake-up for
+//! hundreds of answers.
+//!
+//! A mailbox holds no more answers than its caller has requests in flight.
+
+use std::{
+    mem,
+    sync::{Arc, Mutex},
+    task::{Context, Poll, Waker},
+    time::Instant,
+};
+
+use lockstep_model::{HashMap, Output, Time};
+use lockstep_sequencer::{Answer, Sequencer, Token};
+
+use super::Batch;
+
+/// A small request can have a huge answer. With this much unread, large ones become `Unknown`.
+const UNREAD_BYTES: usize = 256 << 20;
+const LARGE_ANSWER_BYTES: usize = 1024;
+
+/// What a caller wants back with an answer.
+#[derive(Clone, Copy)]
+pub struct Ticket {
+    pub sequence: u64,
+    pub request_bytes: usize,
+    pub received: Instant,
+}
+
+#[derive(Default)]
+pub struct Mailbox(Mutex<Contents>);
+
+#[derive(Default)]
+struct Contents {
+    answers: Vec<(Ticket, Answer)>,
+    bytes: usize,
+    waker: Option<Waker>,
+}
+
+impl Mailbox {
+    /// Returns whom to wake, if anyone is asleep on it.
+    pub fn put(&self, ticket: Ticket, mut answer: Answer) -> Option<Waker> {
+        let bytes = answer_bytes(&answer);
+        let mut contents = self.0.lock().unwrap();
+        if bytes > LARGE_ANSWER_BYTES && contents.bytes > UNREAD_BYTES {
+            answer = Answer::Unknown;
+        } else {
+            contents.bytes += bytes;
+        }
+        contents.answers.push((ticket, answer));
+        contents.waker.take()
+    }
+
+    /// Takes all the answers, once there is one.
+    pub fn poll_take(&self, context: &mut Context) -> Poll<Vec<(Ticket, Answer)>> {
+        let mut contents = self.0.lock().unwrap();
+        if contents.answers.is_empty() {
+            contents.waker = Some(context.waker().clone());
+            return Poll::Pending;
+        }
+        Poll::Ready(mem::take(&mut *contents).answers)
+    }
+}
+
+fn answer_bytes(answer: &Answer) -> usize {
+    match answer {
+        Answer::Decided(_, Ok(Output::Value(value) | Output::Record(Some((_, value))))) => {
+            value.len()
+        }
+        Answer::Decided(_, Ok(Output::Rows(rows))) => {
+            rows.iter().map(|row| size_of_val(row) + row.0.len() + row.1.len()).sum()
+        }
+        _ => 0,
+    }
+}
+
+/// The core thread's record of who waits for which token. Tokens are never used twice.
+#[derive(Default)]
+pub struct Waiters {
+    waiting: HashMap<Token, (Arc<Mailbox>, Ticket)>,
+    next_token: u64,
+}
+
+impl Waiters {
+    pub fn submit(&mut self, now: Time, batch: Batch, sequencer: &mut Sequencer) {
+        for (ticket, submission) in batch.submissions {
+            let token = Token(self.next_token);
+            self.next_token += 1;
+            self.waiting.insert(token, (batch.mailbox.clone(), ticket));
+            sequencer.submit(now, token, submission);
+        }
+    }
+
+    pub fn answer(&mut self, answers: impl Iterator<Item = (Token, Answer)>) {
+        let wakers = answers.filter_map(|(token, answer)| {
+            let (mailbox, ticket) = self.waiting.remove(&token).expect("one answer a submission");
+            mailbox.put(ticket, answer)
+        });
+        wakers.collect::<Vec<_>>().into_iter().for_each(Waker::wake);
+    }
+}
+
+/// The sequencer is gone, and with it all knowledge of what became of these.
+impl Drop for Waiters {
+    fn drop(&mut self) {
+        let orphans = mem::take(&mut self.waiting).into_values();
+        orphans
+            .filter_map(|(mailbox, ticket)| mailbox.put(ticket, Answer::Unknown))
+            .for_each(Waker::wake);
+    }
+}

@@ -1,0 +1,159 @@
+//! A stream of requests in, a stream of answers out, in any order.
+//!
+//! It has no task and no channel of its own: it runs when the connection has room for answers. So a
+//! client that does not read stops being read, and holds up nobody else. Requests are also left
+//! unread while a window of them is in flight.
+
+use std::{
+    pin::Pin,
+    sync::Arc,
+    task::{Context, Poll},
+    time::Instant,
+    vec,
+};
+
+use futures::{Stream, StreamExt, future::BoxFuture, stream::FuturesUnordered};
+use lockstep_api as api;
+use lockstep_sequencer::Answer;
+use prost::Message;
+use tonic::Status;
+
+use super::{
+    Batch, Client, Gateway, convert,
+    gateway::Route,
+    mailbox::{Mailbox, Ticket},
+};
+
+pub const WINDOW_REQUESTS: usize = 65_536;
+const WINDOW_BYTES: usize = 64 << 20;
+const WINDOW_DEPLOYS: usize = 16;
+/// Requests handed over at once, after which other connections get their turn.
+const BATCH_REQUESTS: usize = 512;
+/// A message of answers is closed at this size, well under what gRPC clients accept by default.
+const MESSAGE_BYTES: usize = 1 << 20;
+
+pub struct Pipeline<Input> {
+    gateway: Arc<Gateway>,
+    client: Client,
+    /// Until the client has finished sending.
+    input: Option<Input>,
+    /// What broke the input. It ends the stream once everything before it is answered.
+    failure: Option<Status>,
+    unsubmitted: vec::IntoIter<api::Request>,
+    mailbox: Arc<Mailbox>,
+    unsent: vec::IntoIter<(Ticket, Answer)>,
+    deploys: FuturesUnordered<BoxFuture<'static, api::Answer>>,
+    in_flight: usize,
+    in_flight_bytes: usize,
+}
+
+impl<Input: Stream<Item = Result<api::Requests, Status>> + Unpin> Pipeline<Input> {
+    pub fn new(gateway: Arc<Gateway>, client: Client, input: Input) -> Self {
+        Pipeline {
+            gateway,
+            client,
+            input: Some(input),
+            failure: None,
+            unsubmitted: vec::IntoIter::default(),
+            mailbox: Arc::default(),
+            unsent: vec::IntoIter::default(),
+            deploys: FuturesUnordered::new(),
+            in_flight: 0,
+            in_flight_bytes: 0,
+        }
+    }
+
+    fn has_room(&self) -> bool {
+        self.in_flight < WINDOW_REQUESTS
+            && self.in_flight_bytes < WINDOW_BYTES
+            && self.deploys.len() < WINDOW_DEPLOYS
+    }
+
+    fn next_request(&mut self, context: &mut Context) -> Option<api::Request> {
+        while self.unsubmitted.len() == 0 {
+            let Poll::Ready(next) = self.input.as_mut()?.poll_next_unpin(context) else {
+                return None;
+            };
+            match next {
+                Some(Ok(message)) => self.unsubmitted = message.requests.into_iter(),
+                end => (self.input, self.failure) = (None, end.and_then(Result::err)),
+            }
+        }
+        self.unsubmitted.next()
+    }
+
+    /// Hands one batch to the core, and adds the requests that go no further to `answers`.
+    fn take_requests(&mut self, context: &mut Context, answers: &mut Vec<api::Answer>) {
+        let received = Instant::now();
+        let mut submissions = Vec::new();
+        let mut taken = 0;
+        while taken < BATCH_REQUESTS
+            && self.has_room()
+            && let Some(request) = self.next_request(context)
+        {
+            taken += 1;
+            let sequence = request.sequence;
+            match self.gateway.route(&request, self.client) {
+                Route::Submit(submission) => {
+                    let request_bytes = request.encoded_len();
+                    self.in_flight += 1;
+                    self.in_flight_bytes += request_bytes;
+                    submissions.push((Ticket { sequence, request_bytes, received }, submission));
+                }
+                Route::Deploy => {
+                    let (gateway, client) = (self.gateway.clone(), self.client);
+                    self.deploys
+                        .push(Box::pin(async move { gateway.execute(request, client).await }));
+                }
+                Route::Refuse(answer) => answers.push(api::Answer { sequence, ..*answer }),
+            }
+        }
+        if taken == BATCH_REQUESTS {
+            context.waker().wake_by_ref();
+        }
+        if !submissions.is_empty() {
+            self.gateway.submit(Batch { mailbox: self.mailbox.clone(), submissions });
+        }
+    }
+
+    fn take_answers(&mut self, context: &mut Context, answers: &mut Vec<api::Answer>) {
+        while let Poll::Ready(Some(answer)) = self.deploys.poll_next_unpin(context) {
+            answers.push(answer);
+        }
+        if self.unsent.len() == 0
+            && let Poll::Ready(fresh) = self.mailbox.poll_take(context)
+        {
+            self.unsent = fresh.into_iter();
+        }
+        let now = Instant::now();
+        let mut bytes = 0;
+        answers.reserve(self.unsent.len().min(BATCH_REQUESTS));
+        while bytes < MESSAGE_BYTES
+            && let Some((ticket, answer)) = self.unsent.next()
+        {
+            self.in_flight -= 1;
+            self.in_flight_bytes -= ticket.request_bytes;
+            self.gateway.latency.observe(now - ticket.received);
+            let answer = api::Answer { sequence: ticket.sequence, ..convert::answer(answer) };
+            bytes += answer.encoded_len();
+            answers.push(answer);
+        }
+    }
+}
+
+impl<Input: Stream<Item = Result<api::Requests, Status>> + Unpin> Stream for Pipeline<Input> {
+    type Item = Result<api::Answers, Status>;
+
+    fn poll_next(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<Option<Self::Item>> {
+        let mut answers = Vec::new();
+        self.take_requests(context, &mut answers);
+        self.take_answers(context, &mut answers);
+        if !answers.is_empty() {
+            Poll::Ready(Some(Ok(api::Answers { answers })))
+        } else if self.input.is_none() && self.in_flight == 0 && self.deploys.is_empty() {
+            Poll::Ready(self.failure.take().map(Err))
+        } else {
+            Poll::Pending
+        }
+    }
+}

@@ -1,0 +1,235 @@
+//! The API on a real port, with the test playing the core.
+
+use std::{
+    io::{Read, Write},
+    net::TcpStream,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst},
+    },
+    task::Waker,
+    thread,
+    time::Duration,
+};
+
+use futures::{FutureExt, StreamExt, stream};
+use lockstep_api::{self as api, lockstep_client::LockstepClient, request::Operation};
+use lockstep_model::{
+    Abort, AbortCode, Digest, Epoch, Output, Position, Topology,
+    catalog::ModuleInfo,
+    txn::{Access, Check, Condition, Mutation, Op},
+};
+use lockstep_sequencer::Answer;
+use serde_json::{Value, json};
+
+use super::{pipeline::*, *};
+use crate::{ClusterFile, address, reactor::Reactor};
+
+const AT: Position = Position { epoch: Epoch(7), index: 3 };
+
+struct Fixture {
+    address: String,
+    submitted: Arc<AtomicUsize>,
+    stopped: Arc<AtomicBool>,
+    _server: Server,
+}
+
+fn gateway(name: &str, reactor: &Reactor) -> Gateway {
+    let cluster = ClusterFile::local(Topology { partitions: 1, lanes: 1 }, 7000).unwrap();
+    Gateway::new(cluster.into(), name.parse().unwrap(), reactor.inbox())
+}
+
+/// A node whose core gives these answers, round and round.
+fn node(name: &str, answers: Vec<Answer>) -> Fixture {
+    let mut reactor = Reactor::new().unwrap();
+    let gateway = gateway(name, &reactor);
+    let (submitted, stopped) = (Arc::new(AtomicUsize::new(0)), Arc::new(AtomicBool::new(false)));
+    let (commands, count, stop) = (gateway.commands.clone(), submitted.clone(), stopped.clone());
+    thread::spawn(move || {
+        while !stop.load(SeqCst) {
+            reactor.wait(reactor.now() + Duration::from_millis(100)).unwrap();
+            for command in commands.take() {
+                let Command::Submit(batch) = command else { continue };
+                for (ticket, _) in batch.submissions {
+                    let answer = answers[count.fetch_add(1, SeqCst) % answers.len()].clone();
+                    batch.mailbox.put(ticket, answer).into_iter().for_each(Waker::wake);
+                }
+            }
+        }
+    });
+    let listener = address::listen_anywhere();
+    let address = listener.local_addr().unwrap().to_string();
+    Fixture { address, submitted, stopped, _server: Server::start(listener, gateway).unwrap() }
+}
+
+impl Fixture {
+    fn http(&self, line: &str, body: impl AsRef<[u8]>) -> (u16, Value) {
+        let (mut stream, body) = (TcpStream::connect(&self.address).unwrap(), body.as_ref());
+        write!(stream, "{line} HTTP/1.0\r\ncontent-length: {}\r\n\r\n", body.len()).unwrap();
+        stream.write_all(body).unwrap();
+        let mut reply = String::new();
+        stream.read_to_string(&mut reply).unwrap();
+        let (head, body) = reply.split_once("\r\n\r\n").unwrap();
+        (head[9..12].parse().unwrap(), serde_json::from_str(body).unwrap_or_else(|_| body.into()))
+    }
+}
+
+impl Drop for Fixture {
+    fn drop(&mut self) {
+        self.stopped.store(true, SeqCst);
+    }
+}
+
+fn read(sequence: u64, key: &'static str) -> api::Request {
+    let read = api::Read { keys: vec![key.into()], prefixes: Vec::new() };
+    api::Request { sequence, operation: Some(Operation::Read(read)), ..Default::default() }
+}
+
+#[test]
+fn json_becomes_the_transaction_that_it_describes() {
+    let update = r#"{"checks": [{"key": "a", "at_least": 5}, {"key": "b", "exists": false}],
+        "mutations": [{"key": "a", "add": -5}, {"key": {"base64": "/w=="}, "put": 12}]}"#;
+    let txn = convert::transaction(&serde_json::from_str::<json::Update>(update).unwrap().into());
+    let checks = vec![
+        Check { key: "a".into(), condition: Condition::AtLeast(5) },
+        Check { key: "b".into(), condition: Condition::Absent },
+    ];
+    let mutations =
+        vec![Mutation::Add("a".into(), -5), Mutation::Put(vec![255].into(), "12".into())];
+    assert_eq!(txn.unwrap().op, Op::Update { checks, mutations });
+
+    let call =
+        |text| convert::transaction(&serde_json::from_str::<json::Call>(text).unwrap().into());
+    let declared =
+        call(r#"{"procedure": "m.p", "reads": ["a"], "write_prefixes": ["{b}/"]}"#).unwrap();
+    assert_eq!(declared.footprint.accesses, [Access::read("a"), Access::write("{b}/").as_prefix()]);
+    assert!(!declared.op.discovers());
+    assert!(call(r#"{"procedure": "m.p"}"#).unwrap().op.discovers());
+}
+
+#[test]
+fn each_kind_of_answer_has_its_http_code() {
+    let rows = |rows| Answer::Decided(AT, Ok(Output::Rows(rows)));
+    let node = node(
+        "seq-0-0",
+        vec![
+            rows(vec![("k".into(), vec![255].into())]),
+            rows(Vec::new()),
+            Answer::Saved(AT),
+            Answer::Decided(AT, Err(Abort::new(AbortCode::Rejected, "sold out"))),
+            Answer::Unknown,
+        ],
+    );
+    let position = json!({"epoch": 7, "index": 3});
+    let found = json!({"status": "committed", "position": position, "value": {"base64": "/w=="}});
+    assert_eq!(node.http("GET /v1/keys/%7Balice%7D/coins", ""), (200, found));
+    assert_eq!(node.http("GET /v1/keys/k", "").0, 404);
+    let saved = json!({"status": "saved", "position": position});
+    assert_eq!(node.http("PUT /v1/keys/k?saved_only=true&id=1", "v"), (202, saved));
+    let (code, aborted) = node.http("POST /v1/call", r#"{"procedure": "m.p", "args": [1]}"#);
+    let reason = json!({"code": "rejected", "message": "sold out", "retryable": false});
+    assert_eq!((code, &aborted["reason"]), (409, &reason));
+    assert_eq!(node.http("DELETE /v1/keys/k", "").0, 504);
+}
+
+#[test]
+fn bad_input_is_explained_and_never_reaches_the_core() {
+    let node = node("seq-0-0", vec![Answer::Unknown]);
+    let too_large = "x".repeat(api::MAX_MESSAGE_BYTES + 1);
+    for (line, body, code, complaint) in [
+        ("POST /v1/read", "{", 400, "EOF"),
+        ("POST /v1/read", r#"{"key": "a"}"#, 400, "unknown field `key`"),
+        ("POST /v1/read", r#"{"keys": [1.5]}"#, 400, "a whole number"),
+        ("POST /v1/read", r#"{"prefixes": ["a"]}"#, 400, "whole tag"),
+        ("POST /v1/read?id=1", "{}", 400, "unknown field `id`"),
+        ("POST /v1/call", r#"{"procedure": "trade"}"#, 400, "MODULE.PROCEDURE"),
+        (
+            "POST /v1/update",
+            r#"{"mutations": [{"key": "a", "put": 1, "add": 1}]}"#,
+            400,
+            "exactly one",
+        ),
+        ("PUT /v1/keys/k", &too_large[..300_000], 400, "a value can have at most"),
+        ("PUT /v1/keys/k", &too_large, 413, "send at most"),
+        ("PUT /v1/modules/m", "not WebAssembly", 400, "invalid module"),
+        ("GET /v1/call", "", 405, "there is no `GET /v1/call`"),
+        ("GET /v2", "", 404, "there is no"),
+    ] {
+        let (got, reply) = node.http(line, body);
+        assert_eq!((got, reply["status"].as_str()), (code, Some("refused")), "{line}: {reply}");
+        assert!(reply["reason"]["message"].as_str().unwrap().contains(complaint), "{reply}");
+    }
+    assert_eq!(node.submitted.load(SeqCst), 0);
+}
+
+#[test]
+fn a_replica_points_to_a_sequencer() {
+    let (code, reply) = node("rep-0-1", Vec::new()).http("GET /v1/keys/k", "");
+    assert_eq!(code, 421);
+    assert!(reply["reason"]["message"].as_str().unwrap().ends_with("seq-0-1 at 127.0.0.1:7002"));
+}
+
+#[test]
+fn a_node_whose_core_is_silent_is_alive_but_not_ready() {
+    let node = node("rep-0-0", Vec::new());
+    assert_eq!((node.http("GET /healthz", "").0, node.http("GET /readyz", "").0), (200, 503));
+    assert!(node.http("GET /metrics", "").1.as_str().unwrap().contains("\nlockstep_serving 0\n"));
+}
+
+#[test]
+fn a_deploy_that_loses_the_race_to_the_same_code_succeeds() {
+    // One exported procedure, `(func (export "p") (param i32))`, which does nothing.
+    let code = b"\0asm\x01\0\0\0\x01\x05\x01\x60\x01\x7f\0\x03\x02\x01\0\x07\x05\x01\x01p\0\0\x0a\x04\x01\x02\0\x0b";
+    let theirs =
+        ModuleInfo { name: "m".into(), version: 1, digest: Digest::of(&[code]), deployed: AT };
+    let list = |modules| Answer::Decided(Position::default(), Ok(Output::Modules(modules)));
+    let conflict = Answer::Decided(AT, Err(Abort::new(AbortCode::VersionConflict, "")));
+    let node = node("seq-0-0", vec![list(Vec::new()), conflict, list(vec![theirs])]);
+
+    let (code, reply) = node.http("PUT /v1/modules/m", code);
+    assert_eq!((code, &reply["modules"][0]["version"]), (200, &json!(1)), "{reply}");
+    assert_eq!((&reply["position"]["epoch"], node.submitted.load(SeqCst)), (&json!(7), 3));
+}
+
+#[tokio::test]
+async fn a_pipeline_answers_everything_once_bad_requests_too_and_then_ends() {
+    const COUNT: u64 = 200_000;
+    let node = node("seq-0-0", vec![Answer::Saved(AT)]);
+    let mut client = LockstepClient::connect(format!("http://{}", node.address)).await.unwrap();
+    let request = |sequence| read(sequence, if sequence % 1000 == 0 { "" } else { "k" });
+    let input =
+        stream::iter(0..COUNT).map(request).chunks(700).map(|requests| api::Requests { requests });
+    let mut output = client.pipeline(input).await.unwrap().into_inner();
+
+    let mut answered = Vec::new();
+    while let Some(message) = output.message().await.unwrap() {
+        for answer in message.answers {
+            assert_eq!(answer.status() == api::Status::Refused, answer.sequence % 1000 == 0);
+            answered.push(answer.sequence);
+        }
+    }
+    answered.sort_unstable();
+    assert!(answered.into_iter().eq(0..COUNT));
+}
+
+#[test]
+fn a_pipeline_stops_reading_while_its_window_is_full() {
+    let gateway = Arc::new(gateway("seq-0-0", &Reactor::new().unwrap()));
+    let flood = stream::repeat_with(|| Ok(api::Requests { requests: vec![read(0, "k"); 1000] }));
+    let mut pipeline = Pipeline::new(gateway.clone(), Client(0), flood);
+    let mut run = || {
+        (0..1000).for_each(|_| _ = pipeline.next().now_or_never());
+        let batches = gateway.commands.take().into_iter().map(|command| match command {
+            Command::Submit(batch) => batch,
+            _ => panic!("a pipeline only submits"),
+        });
+        batches.collect::<Vec<_>>()
+    };
+    let count =
+        |batches: &[Batch]| batches.iter().map(|batch| batch.submissions.len()).sum::<usize>();
+
+    let batches = run();
+    assert_eq!(count(&batches), WINDOW_REQUESTS);
+    batches[0].mailbox.put(batches[0].submissions[0].0, Answer::Saved(AT));
+    assert_eq!(count(&run()), 1);
+}

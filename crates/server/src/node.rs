@@ -1,0 +1,140 @@
+//! A node from start to stop: claim the ports and the folder, serve, and repair what can be.
+//!
+//! Stopping needs no care, because a node must survive a power cut anyway.
+
+use std::{io, net::TcpListener, path::PathBuf, sync::Arc};
+
+use lockstep_model::{NodeId, store::Fault};
+use lockstep_storage::{Folder, FolderError, Identity};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+
+use crate::{
+    ClusterFile, NodeEntry, address,
+    api::{Command, Gateway, Server},
+    reactor::{Inbox, Reactor},
+    replica, sequencer,
+    transport::Transport,
+};
+
+#[derive(Clone, Debug)]
+pub struct NodeOptions {
+    pub name: NodeId,
+    /// The node's own folder. It is created if need be.
+    pub folder: PathBuf,
+    /// The operator's word that a sequencer's disk is not an old copy, so that it may vote without
+    /// witnesses.
+    pub trust_disk: bool,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum NodeError {
+    #[error("the cluster has no node {0}: its cluster file lists the names")]
+    UnknownNode(NodeId),
+    #[error("{address} is in use: stop what listens there, or give {name} another port")]
+    PortBusy { name: NodeId, address: String },
+    #[error("{name} cannot listen on {address}: {cause}; is that an address of this machine?")]
+    Listen { name: NodeId, address: String, cause: io::Error },
+    #[error(transparent)]
+    Folder(#[from] FolderError),
+    #[error(transparent)]
+    Fault(#[from] Fault),
+    #[error("the operating system refused: {0}")]
+    System(#[from] io::Error),
+}
+
+/// What a core runs in. It outlives a core that is started again on an emptied folder.
+pub struct Node {
+    pub name: NodeId,
+    pub cluster: Arc<ClusterFile>,
+    pub folder: Folder,
+    pub reactor: Reactor,
+    pub transport: Transport,
+    pub commands: Arc<Inbox<Command>>,
+}
+
+/// Runs a node on the calling thread, until SIGINT or SIGTERM or until it fails. It logs through
+/// `tracing`.
+pub fn run_node(cluster: &ClusterFile, options: &NodeOptions) -> Result<(), NodeError> {
+    let name = options.name;
+    let [api, peers] = claim_ports(cluster, options)?;
+    let folder = Folder::open(&options.folder, &identity(cluster, name))?;
+    // The usual soft limit of 1024 is less than a large cluster's peers and tables.
+    let most = getrlimit(Resource::Nofile).maximum;
+    _ = setrlimit(Resource::Nofile, Rlimit { current: most, maximum: most });
+
+    tracing::info!("{name} of cluster {} serves clients at {}", cluster.id, api.local_addr()?);
+    let cluster = Arc::new(cluster.clone());
+    let reactor = Reactor::new()?;
+    let commands = reactor.inbox();
+    let transport = Transport::new(cluster.clone(), name, peers, &reactor)?;
+    let server = Server::start(api, Gateway::new(cluster.clone(), name, commands.clone()))?;
+    server.stop_on_signals()?;
+
+    let mut node = Node { name, cluster, folder, reactor, transport, commands };
+    let mut trust_disk = options.trust_disk;
+    loop {
+        let result = match name {
+            NodeId::Sequencer(..) => sequencer::run(&mut node, trust_disk),
+            NodeId::Replica(..) => replica::run(&mut node),
+        };
+        let Err(NodeError::Fault(fault @ Fault::Corrupt(_))) = result else {
+            return result.inspect(|()| tracing::info!("{name} stops, as it was asked to"));
+        };
+        tracing::error!("{fault}. {name} discards its data, and will catch up from its peers");
+        node.folder.discard_data()?;
+        trust_disk = false;
+    }
+}
+
+/// Whether [`run_node`] could have its ports and its folder now. Changes nothing.
+pub fn check_node(cluster: &ClusterFile, options: &NodeOptions) -> Result<(), NodeError> {
+    claim_ports(cluster, options).map(drop)
+}
+
+/// Looks at the folder first: if the node is running already, that gives the clearer error.
+fn claim_ports(
+    cluster: &ClusterFile,
+    options: &NodeOptions,
+) -> Result<[TcpListener; 2], NodeError> {
+    let name = options.name;
+    let NodeEntry { api, peer, .. } = cluster.node(name).ok_or(NodeError::UnknownNode(name))?;
+    Folder::check(&options.folder, &identity(cluster, name))?;
+    let listen = |address: &String| {
+        address::listen(address).map_err(|cause| match cause.kind() {
+            io::ErrorKind::AddrInUse => NodeError::PortBusy { name, address: address.clone() },
+            _ => NodeError::Listen { name, address: address.clone(), cause },
+        })
+    };
+    Ok([listen(api)?, listen(peer)?])
+}
+
+fn identity(cluster: &ClusterFile, name: NodeId) -> Identity {
+    Identity {
+        cluster: cluster.id.clone(),
+        node: name.to_string(),
+        partitions: cluster.partitions,
+        lanes: cluster.lanes,
+        request_ttl: cluster.settings().request_ttl,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use lockstep_model::Topology;
+
+    use super::*;
+
+    #[test]
+    fn a_node_whose_port_is_busy_says_so_and_leaves_no_folder() {
+        let squatter = address::listen_anywhere();
+        let mut cluster = ClusterFile::local(Topology { partitions: 1, lanes: 1 }, 7000).unwrap();
+        cluster.nodes[0].api = squatter.local_addr().unwrap().to_string();
+        let root = tempfile::tempdir().unwrap();
+        let folder = root.path().join("node");
+        let options = NodeOptions { name: cluster.nodes[0].name, folder, trust_disk: false };
+
+        let error = run_node(&cluster, &options).unwrap_err().to_string();
+        assert!(error.starts_with(&format!("{} is in use", cluster.nodes[0].api)), "{error}");
+        assert!(!options.folder.exists());
+    }
+}

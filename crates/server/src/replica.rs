@@ -1,0 +1,68 @@
+//! The event loop of a replica.
+
+use std::sync::Arc;
+
+use lockstep_executor::{Effects, Job, Replica, Status, Urgency};
+use lockstep_model::store::StateStore;
+use lockstep_procedure::Sandbox;
+use lockstep_storage::RocksStore;
+
+use crate::{
+    NodeError,
+    api::{Command, Report},
+    jobs::{self, Pool},
+    node::Node,
+};
+
+pub fn run(node: &mut Node) -> Result<(), NodeError> {
+    let Node { name, cluster, folder, reactor, transport, commands } = node;
+    let store: Arc<dyn StateStore> = Arc::new(RocksStore::open(&folder.data_dir())?);
+    let finished = reactor.inbox();
+    let run = move |job: Job| job.run(&store);
+    let mut loads = Pool::new(jobs::LOADS, run.clone(), finished.clone());
+    let mut background = Pool::new(jobs::BACKGROUND, run, finished.clone());
+
+    let (topology, settings) = (cluster.topology(), cluster.settings());
+    let sandbox = Box::new(Sandbox::new());
+    let mut deadline = reactor.now();
+    let mut core = Replica::new(*name, topology, settings, sandbox, crate::entropy(), deadline);
+    let mut effects = Effects::default();
+    loop {
+        let now = transport.receive(reactor, deadline, |now, from, message| {
+            core.receive(now, from, message);
+        })?;
+        for done in finished.take().into_iter().flatten() {
+            core.finished(now, done?);
+        }
+        for command in commands.take() {
+            match command {
+                Command::Submit(_) => unreachable!("only sequencers are given transactions"),
+                Command::Report(reply) => {
+                    _ = reply.send(report(core.status(now)).with_traffic(transport.traffic()));
+                }
+                Command::Hash(epoch, reply) => {
+                    let epoch = epoch.unwrap_or_else(|| core.status(now).complete);
+                    _ = reply.send(core.hash_at(epoch).map(|hash| (epoch, hash)));
+                }
+                Command::Stop => return Ok(()),
+            }
+        }
+        deadline = core.poll(now, &mut effects)?;
+        transport.send(now, effects.messages.drain(..));
+        let (urgent, long) = effects.jobs.drain(..).partition(|job| job.urgency() == Urgency::Load);
+        loads.run(urgent);
+        background.run(long);
+    }
+}
+
+fn report(status: Status) -> Report {
+    Report {
+        serving: status.serving,
+        epoch: status.complete,
+        durable_epoch: status.checkpointed,
+        notes: status.notes,
+        counts: status.counters.iter().collect(),
+        sizes: vec![("cache_bytes", status.cache_bytes), ("record_bytes", status.record_bytes)],
+        ..Report::default()
+    }
+}

@@ -1,0 +1,188 @@
+//! One TCP connection to a peer: a hello, then frames of messages, in both directions. Every byte
+//! to or from a peer passes through this file, so encryption would go here and nowhere else.
+
+use std::{
+    io::{self, ErrorKind, Read},
+    net::SocketAddr,
+    time::Duration,
+};
+
+use lockstep_model::{NodeId, Time, codec, message::Message};
+use mio::net::TcpStream;
+use socket2::{SockRef, TcpKeepalive};
+
+use super::{
+    frame::{self, BadFrame, Outbox, Partial},
+    hello::{self, Hello},
+};
+
+/// Unacknowledged data ends a connection after this long. Left alone, TCP would back off for
+/// minutes, and a healed network would stay silent.
+const UNACKNOWLEDGED_TIMEOUT: Duration = Duration::from_secs(2);
+/// Probes only clear away idle connections, of which a large cluster has very many.
+const IDLE_BEFORE_PROBE: Duration = Duration::from_secs(10);
+const DIAL_TIMEOUT: Duration = Duration::from_secs(1);
+const HELLO_TIMEOUT: Duration = Duration::from_secs(10);
+/// Reads in one turn, so that one fast sender cannot starve the core.
+const READS_PER_TURN: usize = 32;
+
+/// Why a connection ended.
+pub enum Ended {
+    /// The ordinary failures of a network or a peer.
+    Lost(io::Error),
+    /// The other side is not what it should be.
+    Refused(String),
+}
+
+impl From<io::Error> for Ended {
+    fn from(error: io::Error) -> Ended {
+        Ended::Lost(error)
+    }
+}
+
+impl From<BadFrame> for Ended {
+    fn from(error: BadFrame) -> Ended {
+        Ended::Refused(error.to_string())
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Stage {
+    Dialling,
+    AwaitingHello,
+    Greeted,
+}
+
+pub struct Connection {
+    pub stream: TcpStream,
+    pub remote: SocketAddr,
+    /// Who was dialled, or who said hello.
+    pub peer: Option<NodeId>,
+    pub dialled: bool,
+    pub outbox: Outbox,
+    pub heard_at: Option<Time>,
+    /// Whether the other side has closed, so that a short read does not mean there is no more.
+    pub closing: bool,
+    stage: Stage,
+    opened_at: Time,
+    writable: bool,
+    partial: Partial,
+}
+
+impl Connection {
+    /// Messages follow the hello without waiting for the reply, which saves a round trip.
+    pub fn dial(remote: SocketAddr, peer: NodeId, me: &Hello, now: Time) -> io::Result<Connection> {
+        let fresh = Connection::accept(TcpStream::connect(remote)?, remote, now)?;
+        let mut connection =
+            Connection { peer: Some(peer), dialled: true, stage: Stage::Dialling, ..fresh };
+        connection.outbox.push(&me.addressed_to(peer));
+        connection.outbox.close_frame();
+        Ok(connection)
+    }
+
+    pub fn accept(stream: TcpStream, remote: SocketAddr, now: Time) -> io::Result<Connection> {
+        stream.set_nodelay(true)?;
+        let socket = SockRef::from(&stream);
+        socket.set_tcp_user_timeout(Some(UNACKNOWLEDGED_TIMEOUT))?;
+        let probes = TcpKeepalive::new().with_time(IDLE_BEFORE_PROBE);
+        socket.set_tcp_keepalive(&probes.with_interval(UNACKNOWLEDGED_TIMEOUT))?;
+        Ok(Connection {
+            stream,
+            remote,
+            peer: None,
+            dialled: false,
+            outbox: Outbox::default(),
+            heard_at: None,
+            closing: false,
+            stage: Stage::AwaitingHello,
+            opened_at: now,
+            writable: false,
+            partial: Partial::default(),
+        })
+    }
+
+    /// When to give up, if it has still not said hello.
+    pub fn deadline(&self) -> Option<Time> {
+        match self.stage {
+            Stage::Dialling => Some(self.opened_at + DIAL_TIMEOUT),
+            Stage::AwaitingHello => Some(self.opened_at + HELLO_TIMEOUT),
+            Stage::Greeted => None,
+        }
+    }
+
+    pub fn became_writable(&mut self) {
+        self.writable = true;
+        if self.stage == Stage::Dialling {
+            self.stage = Stage::AwaitingHello;
+        }
+    }
+
+    pub fn flush(&mut self) -> io::Result<()> {
+        if !self.writable {
+            return Ok(());
+        }
+        match self.outbox.write_to(&mut self.stream) {
+            Err(error) if error.kind() == ErrorKind::WouldBlock => self.writable = false,
+            result => result?,
+        }
+        Ok(())
+    }
+
+    /// Delivers the messages that have arrived, and returns whether more may be waiting.
+    pub fn read(
+        &mut self,
+        now: Time,
+        me: &Hello,
+        scratch: &mut [u8],
+        deliver: &mut impl FnMut(NodeId, Message),
+    ) -> Result<bool, Ended> {
+        for _ in 0..READS_PER_TURN {
+            let count = match self.stream.read(scratch) {
+                Ok(0) => return Err(io::Error::from(ErrorKind::UnexpectedEof).into()),
+                Err(error) if error.kind() == ErrorKind::WouldBlock => return Ok(false),
+                result => result?,
+            };
+            let mut partial = std::mem::take(&mut self.partial);
+            partial.feed(&scratch[..count], |bytes| self.consume(now, me, bytes, deliver))?;
+            self.partial = partial;
+            // A short read has emptied the socket. Asking again would double the system calls.
+            if count < scratch.len() && !self.closing {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
+    fn consume(
+        &mut self,
+        now: Time,
+        me: &Hello,
+        bytes: &mut &[u8],
+        deliver: &mut impl FnMut(NodeId, Message),
+    ) -> Result<(), Ended> {
+        if self.stage != Stage::Greeted {
+            let stranger = |_| Ended::Refused("it is not a Lockstep node".into());
+            let Some(payload) = frame::take(bytes, hello::MAX_BYTES).map_err(stranger)? else {
+                return Ok(());
+            };
+            let from = me.check(payload).map_err(Ended::Refused)?;
+            if *self.peer.get_or_insert(from) != from {
+                return Err(Ended::Refused(format!("{from} answered at another node's address")));
+            }
+            if !self.dialled {
+                self.outbox.push(&me.addressed_to(from));
+                self.outbox.close_frame();
+            }
+            self.stage = Stage::Greeted;
+        }
+        self.heard_at = Some(now);
+        let from = self.peer.expect("it has said hello");
+        while let Some(mut payload) = frame::take(bytes, frame::MAX_PAYLOAD_BYTES)? {
+            while !payload.is_empty() {
+                let message = codec::take(&mut payload);
+                deliver(from, message.map_err(|error| Ended::Refused(error.to_string()))?);
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,339 @@
+//! Messages between nodes, over TCP, on the core's own thread.
+//!
+//! System calls and wake-ups are what messages cost, so a turn's messages to one peer leave in one
+//! write, and both directions share a connection, which lets acknowledgements ride on replies.
+//!
+//! The protocol tolerates loss, so nothing here blocks or resends. Messages are dropped when their
+//! peer's backlog is full or their connection fails.
+
+mod connection;
+mod frame;
+mod hello;
+#[cfg(test)]
+mod tests;
+
+use std::{io, mem, sync::Arc, time::Duration};
+
+use connection::{Connection, Ended};
+use frame::Outbox;
+use hello::Hello;
+use lockstep_model::{HashMap, NodeId, Time, message::Message};
+use mio::{Interest, Registry, Token, net::TcpListener};
+use slab::Slab;
+
+use crate::{
+    ClusterFile,
+    address::Address,
+    reactor::{self, Reactor},
+};
+
+const LISTENER: Token = Token(usize::MAX - 1);
+const NEVER: Time = Time { micros: u64::MAX };
+const FIRST_BACKOFF: Duration = Duration::from_millis(10);
+const LONGEST_BACKOFF: Duration = Duration::from_millis(80);
+/// A connection that has been silent this long gives way to one that speaks.
+const SILENCE: Duration = Duration::from_millis(200);
+const COMPLAINT_INTERVAL: Duration = Duration::from_secs(5);
+const SCRATCH_BYTES: usize = 128 << 10;
+
+/// Counts since the process started.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Traffic {
+    pub messages_received: u64,
+    pub messages_sent: u64,
+    pub messages_dropped: u64,
+    pub connections_refused: u64,
+}
+
+struct Peer {
+    address: Address,
+    /// The connection to send on. Any other is only read.
+    active: Option<usize>,
+    /// The newest connection that the peer opened. It opens one only when it has none.
+    accepted: Option<usize>,
+    /// What was sent while there was no connection.
+    waiting: Outbox,
+    dial_at: Time,
+    backoff: Duration,
+}
+
+pub struct Transport {
+    me: NodeId,
+    hello: Hello,
+    cluster: Arc<ClusterFile>,
+    registry: Registry,
+    listener: TcpListener,
+    connections: Slab<Connection>,
+    peers: HashMap<NodeId, Peer>,
+    /// Connections with something to write this turn, and those not read to the end last turn.
+    to_write: Vec<usize>,
+    to_read: Vec<usize>,
+    /// No dial is due and no connection overdue before this.
+    chores_at: Time,
+    complain_at: Time,
+    scratch: Vec<u8>,
+    traffic: Traffic,
+}
+
+impl Transport {
+    pub fn new(
+        cluster: Arc<ClusterFile>,
+        me: NodeId,
+        listener: std::net::TcpListener,
+        reactor: &Reactor,
+    ) -> io::Result<Transport> {
+        let mut listener = TcpListener::from_std(listener);
+        reactor.registry().register(&mut listener, LISTENER, Interest::READABLE)?;
+        Ok(Transport {
+            me,
+            hello: Hello::new(&cluster, me),
+            cluster,
+            registry: reactor.registry().try_clone()?,
+            listener,
+            connections: Slab::new(),
+            peers: HashMap::default(),
+            to_write: Vec::new(),
+            to_read: Vec::new(),
+            chores_at: NEVER,
+            complain_at: Time::default(),
+            scratch: vec![0; SCRATCH_BYTES],
+            traffic: Traffic::default(),
+        })
+    }
+
+    pub fn traffic(&self) -> Traffic {
+        self.traffic
+    }
+
+    /// Sleeps until there is something to do, at the latest until `deadline`. Then delivers what
+    /// has arrived, and returns the time. [`Transport::send`] must follow, even with no messages.
+    pub fn receive(
+        &mut self,
+        reactor: &mut Reactor,
+        deadline: Time,
+        mut deliver: impl FnMut(Time, NodeId, Message),
+    ) -> io::Result<Time> {
+        let deadline = if self.to_read.is_empty() { deadline } else { Time::default() };
+        let (now, events) = reactor.wait(deadline.min(self.chores_at))?;
+        let mut called = false;
+        for event in events.iter().filter(|event| event.token() != reactor::WAKE) {
+            called |= event.token() == LISTENER;
+            let key = event.token().0;
+            let Some(connection) = self.connections.get_mut(key) else { continue };
+            connection.closing |= event.is_read_closed() || event.is_error();
+            if event.is_readable() || connection.closing {
+                self.to_read.push(key);
+            }
+            if event.is_writable() {
+                connection.became_writable();
+                if !connection.outbox.is_empty() {
+                    self.to_write.push(key);
+                }
+            }
+        }
+        self.to_read.sort_unstable();
+        self.to_read.dedup();
+        for key in mem::take(&mut self.to_read) {
+            self.read(now, key, &mut deliver);
+        }
+        if called {
+            self.accept(now);
+        }
+        Ok(now)
+    }
+
+    /// Ends a turn: queues `messages`, and writes once to each connection that has something.
+    pub fn send(&mut self, now: Time, messages: impl Iterator<Item = (NodeId, Message)>) {
+        for (to, message) in messages {
+            let peer = peer_entry(&mut self.peers, &self.cluster, to);
+            let outbox = match peer.active {
+                Some(key) => {
+                    let outbox = &mut self.connections[key].outbox;
+                    if outbox.is_empty() {
+                        self.to_write.push(key);
+                    }
+                    outbox
+                }
+                None => {
+                    self.chores_at = self.chores_at.min(peer.dial_at);
+                    &mut peer.waiting
+                }
+            };
+            match outbox.push(&message) {
+                true => self.traffic.messages_sent += 1,
+                false => self.traffic.messages_dropped += 1,
+            }
+        }
+        // In the order of the messages, so that the core decides who hears first.
+        for key in mem::take(&mut self.to_write) {
+            if let Some(Err(error)) = self.connections.get_mut(key).map(Connection::flush) {
+                self.close(now, key, error.into());
+            }
+        }
+        if now >= self.chores_at {
+            self.do_chores(now);
+        }
+    }
+
+    fn read(&mut self, now: Time, key: usize, deliver: &mut impl FnMut(Time, NodeId, Message)) {
+        let Some(connection) = self.connections.get_mut(key) else { return };
+        let was_greeted = connection.heard_at.is_some();
+        let result = connection.read(now, &self.hello, &mut self.scratch, &mut |from, message| {
+            self.traffic.messages_received += 1;
+            deliver(now, from, message);
+        });
+        match result {
+            Ok(true) => self.to_read.push(key),
+            Ok(false) => {}
+            Err(ended) => return self.close(now, key, ended),
+        }
+        if let (Some(from), true) = (connection.peer, connection.heard_at == Some(now)) {
+            if !was_greeted {
+                self.greeted(now, key, from);
+            }
+            self.choose(now, key, from);
+        }
+    }
+
+    fn greeted(&mut self, now: Time, key: usize, from: NodeId) {
+        self.to_write.push(key);
+        let peer = peer_entry(&mut self.peers, &self.cluster, from);
+        peer.backoff = Duration::ZERO;
+        if !self.connections[key].dialled
+            && let Some(abandoned) = peer.accepted.replace(key)
+        {
+            self.close(now, abandoned, io::Error::other("the peer dialled again").into());
+        }
+    }
+
+    /// Decides whether to send on `key`, on which `from` has just spoken. Two nodes that dial each
+    /// other at once have two connections, and settle on one because the greater follows the lesser.
+    fn choose(&mut self, now: Time, key: usize, from: NodeId) {
+        let peer = peer_entry(&mut self.peers, &self.cluster, from);
+        let heard_at = peer.active.and_then(|active| self.connections[active].heard_at);
+        if self.me > from || heard_at.is_none_or(|heard_at| now - heard_at >= SILENCE) {
+            peer.active = Some(key);
+        }
+        if !peer.waiting.is_empty() {
+            self.connections[key].outbox.append(mem::take(&mut peer.waiting));
+            self.to_write.push(key);
+        }
+    }
+
+    fn accept(&mut self, now: Time) {
+        loop {
+            let accepted = self.listener.accept().and_then(|(stream, remote)| {
+                self.register(Connection::accept(stream, remote, now)?)
+            });
+            match accepted {
+                Ok(_) => {}
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => return,
+                Err(error) => {
+                    // The listener will not announce the remaining callers again.
+                    self.chores_at = self.chores_at.min(now + LONGEST_BACKOFF);
+                    return self.complain(now, format_args!("cannot accept a peer: {error}"));
+                }
+            }
+        }
+    }
+
+    fn register(&mut self, mut connection: Connection) -> io::Result<usize> {
+        let token = Token(self.connections.vacant_key());
+        let interest = Interest::READABLE | Interest::WRITABLE;
+        self.registry.register(&mut connection.stream, token, interest)?;
+        self.chores_at = self.chores_at.min(connection.deadline().unwrap_or(NEVER));
+        Ok(self.connections.insert(connection))
+    }
+
+    fn dial(&mut self, now: Time, to: NodeId) {
+        let remote = peer_entry(&mut self.peers, &self.cluster, to).address.current(now);
+        let dialled =
+            remote.map(|remote| self.register(Connection::dial(remote, to, &self.hello, now)?));
+        let peer = peer_entry(&mut self.peers, &self.cluster, to);
+        match dialled {
+            Some(Ok(key)) => {
+                peer.active = Some(key);
+                self.connections[key].outbox.append(mem::take(&mut peer.waiting));
+            }
+            Some(Err(error)) => {
+                tracing::debug!("cannot dial {to}: {error}");
+                peer.waiting = Outbox::default();
+                peer.back_off(now);
+            }
+            // Its name is being looked up, and the messages wait for that as for a dial.
+            None => peer.back_off(now),
+        }
+    }
+
+    fn close(&mut self, now: Time, key: usize, ended: Ended) {
+        let Connection { peer, remote, heard_at, .. } = self.connections.remove(key);
+        match (ended, peer) {
+            (Ended::Refused(reason), _) => {
+                self.traffic.connections_refused += 1;
+                self.complain(now, format_args!("refused the peer at {remote}: {reason}"));
+            }
+            (Ended::Lost(error), Some(peer)) if heard_at.is_some() => {
+                tracing::debug!("lost the connection with {peer}: {error}");
+            }
+            (Ended::Lost(_), _) => {}
+        }
+        let Some(peer) = peer.and_then(|peer| self.peers.get_mut(&peer)) else { return };
+        peer.accepted.take_if(|accepted| *accepted == key);
+        if peer.active == Some(key) {
+            peer.active = peer.accepted;
+            peer.back_off(now);
+        }
+    }
+
+    /// Dials the peers that messages are waiting for, and gives up on silent connections.
+    fn do_chores(&mut self, now: Time) {
+        self.chores_at = NEVER;
+        self.accept(now);
+        let overdue = |connection: &Connection| connection.deadline().is_some_and(|at| at <= now);
+        let keys = self.connections.iter().filter(|(_, connection)| overdue(connection));
+        for key in keys.map(|(key, _)| key).collect::<Vec<_>>() {
+            self.close(now, key, io::Error::from(io::ErrorKind::TimedOut).into());
+        }
+        let due = self.peers.iter().filter(|(_, peer)| peer.wants_dial() && peer.dial_at <= now);
+        for to in due.map(|(&to, _)| to).collect::<Vec<_>>() {
+            self.dial(now, to);
+        }
+        let dials = self.peers.values().filter(|peer| peer.wants_dial()).map(|peer| peer.dial_at);
+        let deadlines = self.connections.iter().filter_map(|(_, connection)| connection.deadline());
+        self.chores_at = dials.chain(deadlines).fold(self.chores_at, Time::min);
+    }
+
+    /// Whoever was refused dials again at once, so most repeats are left out of the log.
+    fn complain(&mut self, now: Time, complaint: std::fmt::Arguments) {
+        if now >= self.complain_at {
+            self.complain_at = now + COMPLAINT_INTERVAL;
+            tracing::warn!("{complaint}");
+        }
+    }
+}
+
+impl Peer {
+    fn wants_dial(&self) -> bool {
+        self.active.is_none() && !self.waiting.is_empty()
+    }
+
+    fn back_off(&mut self, now: Time) {
+        self.dial_at = now + self.backoff;
+        self.backoff = (self.backoff * 2).clamp(FIRST_BACKOFF, LONGEST_BACKOFF);
+    }
+}
+
+fn peer_entry<'a>(
+    peers: &'a mut HashMap<NodeId, Peer>,
+    cluster: &ClusterFile,
+    name: NodeId,
+) -> &'a mut Peer {
+    peers.entry(name).or_insert_with(|| Peer {
+        address: Address::new(&cluster.node(name).expect("a node of this cluster").peer),
+        active: None,
+        accepted: None,
+        waiting: Outbox::default(),
+        dial_at: Time::default(),
+        backoff: Duration::ZERO,
+    })
+}
