@@ -35,7 +35,8 @@ The others get a new instance for each call, and pay 13 µs. In the marketplace 
 Copying memory back would serve those others better, by 5 µs in the table. We left it out: it is a
 third path, it grows with the memory, and each kind of state that it forgot would make replicas
 differ. As it is, safety rests on one list of 22 instructions and one import, and a test tries every
-one of them.
+one of them. Taking a store, a table copy or the indirect call off the list fails that test. Taking
+`elem.drop` off does not, rightly: whatever can see a dropped segment gets a new instance itself.
 
 | Procedure | µs | Fuel |
 |---|---|---|

@@ -144,7 +144,8 @@ fn changes() -> Vec<(String, &'static str)> {
             "(drop (table.grow (ref.null func) (i32.const 1)))",
             "(i32.sub (table.size) (i32.const 2))",
         ),
-        // These trap if the segment has been dropped.
+        // These probes trap if the segment has been dropped. Being mutating, they check that a new
+        // instance has its own segments; a shared one has no way to look at them.
         (
             "(data.drop $data)",
             "(memory.init $data (i32.const 0) (i32.const 0) (i32.const 1)) (i32.const 0)",
