@@ -16,6 +16,15 @@ use lockstep_sequencer::Answer;
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(10);
 const LONGEST_TIMEOUT: Duration = Duration::from_secs(60);
 
+/// Decoders stop at this many keys, arguments, checks or mutations, to bound their memory.
+pub const MOST_ITEMS: usize = 65_536;
+
+pub fn too_many_items() -> Invalid {
+    Invalid(format!(
+        "a request can list at most {MOST_ITEMS} keys, arguments, checks and mutations"
+    ))
+}
+
 pub fn timeout(request: &api::Request) -> Duration {
     match request.timeout_ms {
         0 => DEFAULT_TIMEOUT,

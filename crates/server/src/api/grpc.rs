@@ -1,56 +1,81 @@
 //! The gRPC service. A transaction that fails still gets an answer: gRPC errors are only for calls
 //! that could not be understood.
+//!
+//! The routes are written out, not generated, so that requests reach [`wire`] undecoded.
 
-use std::sync::Arc;
+use std::{marker::PhantomData, sync::Arc};
 
-use axum::Router;
-use lockstep_api::{
-    self as api,
-    lockstep_server::{Lockstep, LockstepServer, SERVICE_NAME},
+use axum::{
+    Extension, Router,
+    extract::{Path, Request, State},
+    response::{IntoResponse, Response},
+    routing::post,
 };
-use tonic::{Request, Response, Status, Streaming};
+use bytes::Bytes;
+use lockstep_api::{self as api, lockstep_server::SERVICE_NAME};
+use prost::Message;
+use tonic::{Status, Streaming, server::Grpc};
+use tower::service_fn;
 
-use super::{Client, Gateway, pipeline::Pipeline};
-
-type Reply<T> = Result<Response<T>, Status>;
-
-struct Service(Arc<Gateway>);
+use super::{
+    Client, Gateway,
+    pipeline::Pipeline,
+    wire::{self, Undecoded},
+};
 
 pub fn routes(gateway: Arc<Gateway>) -> Router {
-    let service =
-        LockstepServer::new(Service(gateway)).max_decoding_message_size(api::MAX_MESSAGE_BYTES);
-    Router::new().route_service(&format!("/{SERVICE_NAME}/{{method}}"), service)
+    Router::new().route(&format!("/{SERVICE_NAME}/{{method}}"), post(call)).with_state(gateway)
 }
 
-fn client<T>(request: &Request<T>) -> Client {
-    *request.extensions().get().expect("every connection is named")
+async fn call(
+    State(gateway): State<Arc<Gateway>>,
+    Extension(client): Extension<Client>,
+    Path(method): Path<String>,
+    request: Request,
+) -> Response {
+    let gateway = &gateway;
+    match method.as_str() {
+        "Execute" => {
+            let execute = |encoded| async move {
+                Ok(match wire::request(encoded) {
+                    Ok(request) => gateway.execute(request, client).await,
+                    Err(refusal) => *refusal,
+                })
+            };
+            unary(request, execute).await
+        }
+        "Pipeline" => {
+            let open = |request: tonic::Request<Streaming<Bytes>>| async move {
+                Ok(Pipeline::new(gateway.clone(), client, request.into_inner()).into())
+            };
+            grpc().streaming(service_fn(open), request).await.into_response()
+        }
+        "Describe" => unary(request, |_| async { Ok(gateway.describe()) }).await,
+        "GetStatus" => unary(request, |_| async { Ok(gateway.status().await) }).await,
+        "GetHash" => {
+            let hash = |encoded| async move {
+                gateway
+                    .hash(api::HashRequest::decode(encoded).map_err(wire::malformed)?.epoch)
+                    .await
+            };
+            unary(request, hash).await
+        }
+        _ => Status::unimplemented(format!("there is no call {method:?}")).into_http(),
+    }
 }
 
-#[tonic::async_trait]
-impl Lockstep for Service {
-    type PipelineStream = Pipeline<Streaming<api::Requests>>;
+fn grpc<Reply: Message + Send + 'static>() -> Grpc<Undecoded<Reply>> {
+    Grpc::new(Undecoded(PhantomData)).max_decoding_message_size(api::MAX_MESSAGE_BYTES)
+}
 
-    async fn execute(&self, request: Request<api::Request>) -> Reply<api::Answer> {
-        let client = client(&request);
-        Ok(self.0.execute(request.into_inner(), client).await.into())
-    }
-
-    async fn pipeline(
-        &self,
-        request: Request<Streaming<api::Requests>>,
-    ) -> Reply<Self::PipelineStream> {
-        Ok(Pipeline::new(self.0.clone(), client(&request), request.into_inner()).into())
-    }
-
-    async fn describe(&self, _: Request<api::DescribeRequest>) -> Reply<api::Cluster> {
-        Ok(self.0.describe().into())
-    }
-
-    async fn get_status(&self, _: Request<api::StatusRequest>) -> Reply<api::NodeStatus> {
-        Ok(self.0.status().await.into())
-    }
-
-    async fn get_hash(&self, request: Request<api::HashRequest>) -> Reply<api::Hash> {
-        self.0.hash(request.into_inner().epoch).await.map(Response::new)
-    }
+async fn unary<Reply, Work>(request: Request, handle: impl Fn(Bytes) -> Work) -> Response
+where
+    Reply: Message + Send + 'static,
+    Work: Future<Output = Result<Reply, Status>>,
+{
+    let service = service_fn(|request: tonic::Request<Bytes>| {
+        let work = handle(request.into_inner());
+        async { work.await.map(tonic::Response::new) }
+    });
+    grpc().unary(service, request).await.into_response()
 }

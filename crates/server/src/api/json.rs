@@ -1,7 +1,7 @@
 //! The JSON form of the API's messages, made for people with curl: bytes are plain strings where
 //! they can be, and a misspelt field is an error instead of a silently different request.
 
-use std::fmt;
+use std::{fmt, marker::PhantomData};
 
 use base64::{Engine, prelude::BASE64_STANDARD};
 use bytes::Bytes;
@@ -10,6 +10,8 @@ use lockstep_api::{
 };
 use serde::{Deserialize, Deserializer, de};
 use serde_json::{Value, json};
+
+use super::convert;
 
 /// A string, a whole number, or `{"base64": "..."}`.
 #[derive(Default)]
@@ -47,8 +49,40 @@ impl<'de> Deserialize<'de> for Data {
     }
 }
 
-fn list(items: Vec<Data>) -> Vec<Bytes> {
-    items.into_iter().map(|item| item.0).collect()
+/// An array that cannot grow to many times the size of its text.
+struct List<T>(Vec<T>);
+
+impl<T> Default for List<T> {
+    fn default() -> List<T> {
+        List(Vec::new())
+    }
+}
+
+impl<'de, T: Deserialize<'de>> Deserialize<'de> for List<T> {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<List<T>, D::Error> {
+        struct Visitor<T>(PhantomData<T>);
+        impl<'de, T: Deserialize<'de>> de::Visitor<'de> for Visitor<T> {
+            type Value = List<T>;
+            fn expecting(&self, f: &mut fmt::Formatter) -> fmt::Result {
+                f.write_str("an array")
+            }
+            fn visit_seq<S: de::SeqAccess<'de>>(self, mut array: S) -> Result<List<T>, S::Error> {
+                let mut items = Vec::new();
+                while let Some(item) = array.next_element()? {
+                    if items.len() == convert::MOST_ITEMS {
+                        return Err(de::Error::custom(convert::too_many_items()));
+                    }
+                    items.push(item);
+                }
+                Ok(List(items))
+            }
+        }
+        deserializer.deserialize_seq(Visitor(PhantomData))
+    }
+}
+
+fn list(items: List<Data>) -> Vec<Bytes> {
+    items.0.into_iter().map(|item| item.0).collect()
 }
 
 /// Declares a request body: the fields that every request has, its own, and their operation. Serde
@@ -74,26 +108,26 @@ macro_rules! body {
 }
 
 body! {
-    Read { keys: Vec<Data>, prefixes: Vec<Data> }
+    Read { keys: List<Data>, prefixes: List<Data> }
     => Operation::Read(api::Read { keys: list(keys), prefixes: list(prefixes) })
 }
 
 body! {
-    Update { checks: Vec<Check>, mutations: Vec<Mutation> }
+    Update { checks: List<Check>, mutations: List<Mutation> }
     => Operation::Update(api::Update {
-        checks: checks.into_iter().map(Check::into).collect(),
-        mutations: mutations.into_iter().map(Mutation::into).collect(),
+        checks: checks.0.into_iter().map(Check::into).collect(),
+        mutations: mutations.0.into_iter().map(Mutation::into).collect(),
     })
 }
 
 body! {
     Call {
         procedure: String,
-        args: Vec<Data>,
-        reads: Vec<Data>,
-        writes: Vec<Data>,
-        read_prefixes: Vec<Data>,
-        write_prefixes: Vec<Data>,
+        args: List<Data>,
+        reads: List<Data>,
+        writes: List<Data>,
+        read_prefixes: List<Data>,
+        write_prefixes: List<Data>,
         discover: bool
     } => Operation::Call(api::Call {
         procedure,

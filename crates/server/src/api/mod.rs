@@ -16,6 +16,7 @@ mod pipeline;
 mod serve;
 #[cfg(test)]
 mod tests;
+mod wire;
 
 pub use gateway::{Batch, Command, Gateway, Report};
 pub use mailbox::Waiters;

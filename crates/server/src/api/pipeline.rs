@@ -12,6 +12,7 @@ use std::{
     vec,
 };
 
+use bytes::Bytes;
 use futures::{Stream, StreamExt, future::BoxFuture, stream::FuturesUnordered};
 use lockstep_api as api;
 use lockstep_sequencer::Answer;
@@ -22,6 +23,7 @@ use super::{
     Batch, Client, Gateway, convert,
     gateway::Route,
     mailbox::{Mailbox, Ticket},
+    wire,
 };
 
 pub const WINDOW_REQUESTS: usize = 65_536;
@@ -39,7 +41,8 @@ pub struct Pipeline<Input> {
     input: Option<Input>,
     /// What broke the input. It ends the stream once everything before it is answered.
     failure: Option<Status>,
-    unsubmitted: vec::IntoIter<api::Request>,
+    /// The rest of the `Requests` message in hand.
+    undecoded: Bytes,
     mailbox: Arc<Mailbox>,
     unsent: vec::IntoIter<(Ticket, Answer)>,
     deploys: FuturesUnordered<BoxFuture<'static, api::Answer>>,
@@ -47,14 +50,14 @@ pub struct Pipeline<Input> {
     in_flight_bytes: usize,
 }
 
-impl<Input: Stream<Item = Result<api::Requests, Status>> + Unpin> Pipeline<Input> {
+impl<Input: Stream<Item = Result<Bytes, Status>> + Unpin> Pipeline<Input> {
     pub fn new(gateway: Arc<Gateway>, client: Client, input: Input) -> Self {
         Pipeline {
             gateway,
             client,
             input: Some(input),
             failure: None,
-            unsubmitted: vec::IntoIter::default(),
+            undecoded: Bytes::new(),
             mailbox: Arc::default(),
             unsent: vec::IntoIter::default(),
             deploys: FuturesUnordered::new(),
@@ -69,17 +72,22 @@ impl<Input: Stream<Item = Result<api::Requests, Status>> + Unpin> Pipeline<Input
             && self.deploys.len() < WINDOW_DEPLOYS
     }
 
-    fn next_request(&mut self, context: &mut Context) -> Option<api::Request> {
-        while self.unsubmitted.len() == 0 {
-            let Poll::Ready(next) = self.input.as_mut()?.poll_next_unpin(context) else {
-                return None;
-            };
-            match next {
-                Some(Ok(message)) => self.unsubmitted = message.requests.into_iter(),
-                end => (self.input, self.failure) = (None, end.and_then(Result::err)),
+    fn next_request(&mut self, context: &mut Context) -> Option<Bytes> {
+        self.failure = loop {
+            let input = self.input.as_mut()?;
+            match wire::next_request(&mut self.undecoded) {
+                Ok(Some(encoded)) => return Some(encoded),
+                Ok(None) => {}
+                Err(failure) => break Some(failure),
             }
-        }
-        self.unsubmitted.next()
+            match input.poll_next_unpin(context) {
+                Poll::Pending => return None,
+                Poll::Ready(Some(Ok(message))) => self.undecoded = message,
+                Poll::Ready(end) => break end.and_then(Result::err),
+            }
+        };
+        self.input = None;
+        None
     }
 
     /// Hands one batch to the core, and adds the requests that go no further to `answers`.
@@ -89,13 +97,20 @@ impl<Input: Stream<Item = Result<api::Requests, Status>> + Unpin> Pipeline<Input
         let mut taken = 0;
         while taken < BATCH_REQUESTS
             && self.has_room()
-            && let Some(request) = self.next_request(context)
+            && let Some(encoded) = self.next_request(context)
         {
             taken += 1;
+            let request_bytes = encoded.len();
+            let request = match wire::request(encoded) {
+                Ok(request) => request,
+                Err(refusal) => {
+                    answers.push(*refusal);
+                    continue;
+                }
+            };
             let sequence = request.sequence;
             match self.gateway.route(&request, self.client) {
                 Route::Submit(submission) => {
-                    let request_bytes = request.encoded_len();
                     self.in_flight += 1;
                     self.in_flight_bytes += request_bytes;
                     submissions.push((Ticket { sequence, request_bytes, received }, submission));
@@ -141,7 +156,7 @@ impl<Input: Stream<Item = Result<api::Requests, Status>> + Unpin> Pipeline<Input
     }
 }
 
-impl<Input: Stream<Item = Result<api::Requests, Status>> + Unpin> Stream for Pipeline<Input> {
+impl<Input: Stream<Item = Result<Bytes, Status>> + Unpin> Stream for Pipeline<Input> {
     type Item = Result<api::Answers, Status>;
 
     fn poll_next(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<Option<Self::Item>> {

@@ -20,6 +20,7 @@ use lockstep_model::{
     txn::{Access, Check, Condition, Mutation, Op},
 };
 use lockstep_sequencer::Answer;
+use prost::Message;
 use serde_json::{Value, json};
 
 use super::{pipeline::*, *};
@@ -141,6 +142,7 @@ fn bad_input_is_explained_and_never_reaches_the_core() {
         ("POST /v1/read", r#"{"key": "a"}"#, 400, "unknown field `key`"),
         ("POST /v1/read", r#"{"keys": [1.5]}"#, 400, "a whole number"),
         ("POST /v1/read", r#"{"prefixes": ["a"]}"#, 400, "whole tag"),
+        ("POST /v1/read", &format!("{{\"keys\": {:?}}}", vec![1; 70_000]), 400, "can list at most"),
         ("POST /v1/read?id=1", "{}", 400, "unknown field `id`"),
         ("POST /v1/call", r#"{"procedure": "trade"}"#, 400, "MODULE.PROCEDURE"),
         (
@@ -212,10 +214,25 @@ async fn a_pipeline_answers_everything_once_bad_requests_too_and_then_ends() {
     assert!(answered.into_iter().eq(0..COUNT));
 }
 
+#[tokio::test]
+async fn every_single_grpc_call_is_routed() {
+    let node = node("seq-0-1", vec![Answer::Saved(AT)]);
+    let mut client = LockstepClient::connect(format!("http://{}", node.address)).await.unwrap();
+    let answer = client.execute(read(5, "k")).await.unwrap().into_inner();
+    assert_eq!((answer.sequence, answer.status()), (5, api::Status::Saved));
+    assert_eq!(client.describe(api::DescribeRequest {}).await.unwrap().get_ref().nodes.len(), 6);
+    let status = client.get_status(api::StatusRequest {}).await.unwrap().into_inner();
+    assert_eq!(status.node.unwrap().name, "seq-0-1");
+    let no_hash = client.get_hash(api::HashRequest { epoch: 1 }).await.unwrap_err();
+    assert_eq!(no_hash.code(), tonic::Code::FailedPrecondition);
+}
+
 #[test]
 fn a_pipeline_stops_reading_while_its_window_is_full() {
     let gateway = Arc::new(gateway("seq-0-0", &Reactor::new().unwrap()));
-    let flood = stream::repeat_with(|| Ok(api::Requests { requests: vec![read(0, "k"); 1000] }));
+    let flood = stream::repeat_with(|| {
+        Ok(api::Requests { requests: vec![read(0, "k"); 1000] }.encode_to_vec().into())
+    });
     let mut pipeline = Pipeline::new(gateway.clone(), Client(0), flood);
     let mut run = || {
         (0..1000).for_each(|_| _ = pipeline.next().now_or_never());
