@@ -6,7 +6,8 @@
 //! bounds its indexes and filters. `journal/03-storage.md` has the measurements.
 
 use std::{
-    fs,
+    fs::{self, File},
+    io,
     path::{Path, PathBuf},
     sync::{
         Arc,
@@ -99,6 +100,11 @@ impl StateStore for RocksStore {
             }
         }
         table.finish().map_err(fault)?;
+        // The writer evicts the file from the page cache, though every read will soon look in it.
+        // One sequential read is far cheaper than bringing it back block by block.
+        File::open(&path)
+            .and_then(|mut file| io::copy(&mut file, &mut io::sink()))
+            .map_err(disk_fault(&path))?;
 
         self.wait_for_compaction()?;
         let mut ingestion = IngestExternalFileOptions::default();
@@ -176,7 +182,6 @@ fn options() -> Result<Options, Fault> {
     options.set_compaction_style(DBCompactionStyle::Universal);
     options.set_level_zero_file_num_compaction_trigger(8);
     options.set_compression_type(DBCompressionType::None);
-    options.set_bottommost_compression_type(DBCompressionType::Lz4);
     // Small, steady writes, so that another process's fsync never queues behind a whole table.
     options.set_bytes_per_sync(1 << 20);
 
@@ -193,7 +198,7 @@ fn options() -> Result<Options, Fault> {
     Ok(options)
 }
 
-fn holds_tables(dir: &Path) -> std::io::Result<bool> {
+fn holds_tables(dir: &Path) -> io::Result<bool> {
     for entry in fs::read_dir(dir)? {
         if entry?.path().extension().is_some_and(|extension| extension == "sst") {
             return Ok(true);
