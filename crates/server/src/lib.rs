@@ -21,6 +21,7 @@ mod sequencer;
 mod threads;
 mod transport;
 
+pub use api::json::answer as answer_json;
 pub use cluster_file::{ClusterFile, ClusterFileError, NodeEntry, Tuning};
 pub use node::{NodeError, NodeOptions, check_node, run_node};
 

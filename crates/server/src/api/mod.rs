@@ -9,7 +9,7 @@ mod deploy;
 mod gateway;
 mod grpc;
 mod http;
-mod json;
+pub mod json;
 mod mailbox;
 mod metrics;
 mod pipeline;

@@ -1,0 +1,60 @@
+//! Exit codes. A script must be able to tell "no" from "not now" from "nobody knows".
+
+use std::process::ExitCode;
+
+use lockstep_client::{Answer, Error};
+
+use crate::output::note;
+
+pub const HELP: &str = "\
+Exit codes:
+  0  done: committed, saved, or all hashes equal
+  1  error: bad input, a busy port or folder, a failed disk
+  2  the command line is wrong
+  3  aborted: it ran and changed nothing
+  4  refused: it has had no effect, and never will
+  5  unknown: it may have taken effect; repeat it with the same --id
+  6  the cluster cannot be reached
+  7  get: a key does not exist
+  8  verify: some replicas could not be compared
+  9  verify: replicas differ; bench: the final check failed";
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Exit {
+    Done = 0,
+    Error = 1,
+    Aborted = 3,
+    Refused = 4,
+    Unknown = 5,
+    Unreachable = 6,
+    NotFound = 7,
+    Incomplete = 8,
+    CheckFailed = 9,
+}
+
+impl Exit {
+    pub fn of(answer: &Answer) -> Exit {
+        match answer {
+            Answer::Committed(_) | Answer::Saved(_) => Exit::Done,
+            Answer::Aborted(..) => Exit::Aborted,
+            Answer::Refused(_) => Exit::Refused,
+            Answer::Unknown(_) => Exit::Unknown,
+        }
+    }
+
+    /// Prints the error, and gives its code.
+    pub fn report(error: &anyhow::Error) -> Exit {
+        note(format_args!("error: {error:#}"));
+        match error.downcast_ref() {
+            Some(Error::Unreachable(_)) => Exit::Unreachable,
+            Some(Error::NotCommitted(answer)) => Exit::of(answer),
+            None => Exit::Error,
+        }
+    }
+}
+
+impl From<Exit> for ExitCode {
+    fn from(exit: Exit) -> ExitCode {
+        ExitCode::from(exit as u8)
+    }
+}

@@ -1,0 +1,97 @@
+//! The `lockstep` program. Each command is a module with its `Args` and its `run`.
+
+mod bench;
+mod connect;
+mod exit;
+mod node;
+mod output;
+mod plan;
+mod shape;
+mod status;
+mod transact;
+mod up;
+mod verify;
+
+use std::process::ExitCode;
+
+use clap::{Parser, Subcommand};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+
+use crate::exit::Exit;
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+const EXAMPLES: &str = "\
+Examples:
+  lockstep up --dir /tmp/shop --partitions 4
+  lockstep deploy examples/marketplace/marketplace.wasm
+  lockstep call marketplace.create_player alice 100
+  lockstep get '{alice}/coins'
+  lockstep verify";
+
+/// A database that puts every transaction in one order, and then runs it.
+#[derive(Parser)]
+#[command(name = "lockstep", version, after_help = format!("{EXAMPLES}\n\n{}", exit::HELP))]
+struct Cli {
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    Up(up::Args),
+    Plan(plan::Args),
+    Node(node::Args),
+    Status(status::Args),
+    Verify(verify::Args),
+    Deploy(transact::Deploy),
+    Call(transact::Call),
+    Get(transact::Get),
+    Put(transact::Put),
+    Delete(transact::Delete),
+    Bench(bench::Args),
+}
+
+fn main() -> ExitCode {
+    abort_on_panic();
+    let command = Cli::parse().command;
+    raise_open_file_limit();
+    run(command).unwrap_or_else(|error| Exit::report(&error)).into()
+}
+
+fn run(command: Command) -> anyhow::Result<Exit> {
+    match command {
+        Command::Up(args) => block_on(up::run(args)),
+        Command::Plan(args) => plan::run(args),
+        Command::Node(args) => node::run(args),
+        Command::Status(args) => block_on(status::run(args)),
+        Command::Verify(args) => block_on(verify::run(args)),
+        Command::Deploy(args) => block_on(args.run()),
+        Command::Call(args) => block_on(args.run()),
+        Command::Get(args) => block_on(args.run()),
+        Command::Put(args) => block_on(args.run()),
+        Command::Delete(args) => block_on(args.run()),
+        Command::Bench(args) => block_on(bench::run(args)),
+    }
+}
+
+fn block_on(command: impl Future<Output = anyhow::Result<Exit>>) -> anyhow::Result<Exit> {
+    tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(command)
+}
+
+/// A panic is a broken invariant. A node that has lost one thread must not go on answering.
+fn abort_on_panic() {
+    let report = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |panic| {
+        report(panic);
+        std::process::abort();
+    }));
+}
+
+/// The usual soft limit of 1,024 is less than one socket for each node of a large cluster.
+fn raise_open_file_limit() {
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    // If this is refused, a small cluster still works and a large one names the limit it hit.
+    let _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
+}

@@ -1,0 +1,67 @@
+//! The flags that size and tune a cluster, shared by `up` and `plan`.
+
+use anyhow::ensure;
+use clap::value_parser;
+use lockstep_model::{Slot, Topology};
+use lockstep_server::Tuning;
+
+pub const DEFAULT_PORT: u16 = 7400;
+/// About as many partitions as one lane's sequencers can feed.
+const PARTITIONS_PER_LANE: u16 = 20;
+
+#[derive(clap::Args)]
+pub struct Shape {
+    /// Shares of the keys, each held by three replicas [default: 1]
+    #[arg(long, value_name = "N", value_parser = value_parser!(u16).range(1..=Slot::COUNT.into()))]
+    partitions: Option<u16>,
+    /// Groups of three sequencers [default: 1 for one partition, else N/20 and at least 2]
+    #[arg(long, value_name = "L", value_parser = value_parser!(u16).range(1..=256))]
+    lanes: Option<u16>,
+    /// The least time between two epochs: less is quicker, more is cheaper
+    #[arg(long, value_name = "MS", value_parser = value_parser!(u64).range(1..=1000))]
+    epoch_ms: Option<u64>,
+    /// Memory for each replica's cached rows
+    #[arg(long, value_name = "MB", value_parser = value_parser!(u64).range(1..=1 << 20))]
+    cache_mb: Option<u64>,
+}
+
+impl Shape {
+    /// The topology of a new cluster.
+    pub fn topology(&self) -> Topology {
+        let partitions = self.partitions.unwrap_or(1);
+        let lanes = if partitions == 1 { 1 } else { (partitions / PARTITIONS_PER_LANE).max(2) };
+        Topology { partitions, lanes: self.lanes.unwrap_or(lanes) }
+    }
+
+    /// Fails if a flag contradicts a cluster that already exists.
+    pub fn agree_with(&self, existing: Topology) -> anyhow::Result<()> {
+        for (flag, asked, has) in [
+            ("partitions", self.partitions, existing.partitions),
+            ("lanes", self.lanes, existing.lanes),
+        ] {
+            ensure!(
+                asked.is_none_or(|asked| asked == has),
+                "it holds a cluster made with --{flag} {has}, which cannot change: \
+                 leave out --{flag} to restart that cluster, or use another --dir"
+            );
+        }
+        Ok(())
+    }
+
+    pub fn tune(&self, tuning: &mut Tuning) {
+        tuning.epoch_interval_ms = self.epoch_ms.or(tuning.epoch_interval_ms);
+        tuning.cache_mb = self.cache_mb.or(tuning.cache_mb);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn lanes_grow_with_the_partitions() {
+        let shape = |partitions| Shape { partitions, lanes: None, epoch_ms: None, cache_mb: None };
+        let lanes = [1, 2, 59, 200].map(|partitions| shape(Some(partitions)).topology().lanes);
+        assert_eq!(lanes, [1, 2, 2, 10]);
+    }
+}

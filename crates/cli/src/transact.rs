@@ -1,0 +1,252 @@
+//! The commands that run one transaction: `deploy`, `call`, `get`, `put` and `delete`.
+//!
+//! What the transaction gave back goes to standard output, so that it can be piped, and what became
+//! of it to standard error and the exit code.
+
+use std::{ffi::OsString, fs, io::Write, os::unix::ffi::OsStrExt, path::PathBuf, time::Duration};
+
+use anyhow::Context;
+use lockstep_client::{self as client, Answer, Error, Read, Request, Update};
+
+use crate::{
+    connect::{Connection, seconds},
+    exit::Exit,
+    output::{note, say, table},
+};
+
+/// Deploy a WebAssembly module, as the next version of its name
+#[derive(clap::Args)]
+#[command(
+    allow_missing_positional = true,
+    after_help = "\
+Deploying the current code again changes nothing.
+
+Examples:
+  lockstep deploy examples/marketplace/marketplace.wasm
+  lockstep deploy shop build/release.wasm"
+)]
+pub struct Deploy {
+    /// The module's name [default: the file's name without .wasm]
+    name: Option<String>,
+    /// The module
+    file: PathBuf,
+    #[command(flatten)]
+    connection: Connection,
+}
+
+impl Deploy {
+    pub async fn run(self) -> anyhow::Result<Exit> {
+        let file = &self.file;
+        let code = fs::read(file).with_context(|| format!("cannot read {}", file.display()))?;
+        let stem = file.file_stem().unwrap_or_default().to_string_lossy();
+        let name = self.name.as_deref().unwrap_or(&stem);
+        let answer = match self.connection.open().await?.deploy(name, code).await {
+            Ok(committed) => Answer::Committed(committed),
+            Err(Error::NotCommitted(answer)) => *answer,
+            Err(error) => return Err(error.into()),
+        };
+        Ok(report(&answer, &self.connection))
+    }
+}
+
+/// Run a deployed procedure
+#[derive(clap::Args)]
+#[command(after_help = "\
+If no key is declared, the server finds them by reconnaissance. Declaring them saves that step.
+
+Examples:
+  lockstep call marketplace.create_player alice 100 sword sharp
+  lockstep call marketplace.transfer alice bob 30 --id pay-17 \\
+      --write '{alice}/coins' --write '{bob}/coins'")]
+pub struct Call {
+    #[arg(value_name = "MODULE.PROCEDURE")]
+    procedure: String,
+    #[arg(value_name = "ARG", allow_negative_numbers = true)]
+    args: Vec<OsString>,
+    /// A key that it may read
+    #[arg(long, value_name = "KEY")]
+    read: Vec<OsString>,
+    /// A key that it may read and write
+    #[arg(long, value_name = "KEY")]
+    write: Vec<OsString>,
+    /// A prefix that it may read, containing a whole {tag}
+    #[arg(long, value_name = "PREFIX")]
+    read_prefix: Vec<OsString>,
+    /// A prefix that it may read and write, containing a whole {tag}
+    #[arg(long, value_name = "PREFIX")]
+    write_prefix: Vec<OsString>,
+    /// Find the keys that are not declared by reconnaissance
+    #[arg(long)]
+    discover: bool,
+    #[command(flatten)]
+    once: Once,
+}
+
+impl Call {
+    pub async fn run(self) -> anyhow::Result<Exit> {
+        let mut call = client::Call::new(&self.procedure);
+        call = bytes(&self.args).fold(call, client::Call::arg);
+        call = bytes(&self.write).fold(call, client::Call::write);
+        call = bytes(&self.write_prefix).fold(call, client::Call::write_prefix);
+        call = bytes(&self.read).fold(call, client::Call::read);
+        call = bytes(&self.read_prefix).fold(call, client::Call::read_prefix);
+        self.once.run(if self.discover { call.discover() } else { call }).await
+    }
+}
+
+/// Read keys and prefixes, all at one point in the order
+#[derive(clap::Args)]
+#[command(after_help = "\
+One key prints its bare value, and anything more a table. Exits 7 if a named key does not exist.
+
+Examples:
+  lockstep get '{alice}/coins'
+  lockstep get '{bob}/coins' --prefix '{alice}/'")]
+pub struct Get {
+    #[arg(value_name = "KEY", required_unless_present = "prefix")]
+    keys: Vec<OsString>,
+    /// Also read every key that begins with this, which must contain a whole {tag}
+    #[arg(long)]
+    prefix: Vec<OsString>,
+    #[command(flatten)]
+    connection: Connection,
+}
+
+impl Get {
+    pub async fn run(self) -> anyhow::Result<Exit> {
+        let read = bytes(&self.keys).fold(Read::new(), Read::key);
+        let read = bytes(&self.prefix).fold(read, Read::prefix);
+        let answer = self.connection.open().await?.execute(read).await;
+        let Answer::Committed(client::Committed { rows, .. }) = &answer else {
+            return Ok(report(&answer, &self.connection));
+        };
+        if self.connection.json {
+            report(&answer, &self.connection);
+        } else if self.keys.len() == 1 && self.prefix.is_empty() {
+            rows.iter().for_each(|row| say_bytes(&row.value));
+        } else {
+            table(rows.iter().map(|row| format!("{}\t{}", legible(&row.key), legible(&row.value))));
+        }
+        let mut exit = Exit::Done;
+        for key in bytes(&self.keys).filter(|key| !rows.iter().any(|row| row.key == key)) {
+            note(format_args!("{} does not exist", legible(key)));
+            exit = Exit::NotFound;
+        }
+        Ok(exit)
+    }
+}
+
+/// Set a key
+#[derive(clap::Args)]
+#[command(after_help = "\
+Keys with the same {tag} share a partition.
+
+Examples:
+  lockstep put '{alice}/coins' 100
+  lockstep put '{alice}/portrait' --file alice.png")]
+pub struct Put {
+    key: OsString,
+    #[arg(required_unless_present = "file", allow_negative_numbers = true)]
+    value: Option<OsString>,
+    /// Take the value from a file
+    #[arg(long, conflicts_with = "value")]
+    file: Option<PathBuf>,
+    #[command(flatten)]
+    once: Once,
+}
+
+impl Put {
+    pub async fn run(self) -> anyhow::Result<Exit> {
+        let value = match &self.file {
+            Some(file) => {
+                fs::read(file).with_context(|| format!("cannot read {}", file.display()))?
+            }
+            None => self.value.unwrap_or_default().into_encoded_bytes(),
+        };
+        self.once.run(Update::new().put(self.key.as_bytes(), value)).await
+    }
+}
+
+/// Delete keys, all or none
+#[derive(clap::Args)]
+#[command(after_help = "Example:\n  lockstep delete '{alice}/coins' '{bob}/coins'")]
+pub struct Delete {
+    #[arg(value_name = "KEY", required = true)]
+    keys: Vec<OsString>,
+    #[command(flatten)]
+    once: Once,
+}
+
+impl Delete {
+    pub async fn run(self) -> anyhow::Result<Exit> {
+        self.once.run(bytes(&self.keys).fold(Update::new(), Update::delete)).await
+    }
+}
+
+/// The flags of a transaction that may write.
+#[derive(clap::Args)]
+struct Once {
+    /// Take effect at most once under this id, however often it is repeated [default: a fresh one]
+    #[arg(long)]
+    id: Option<OsString>,
+    /// Return as soon as it is saved, without waiting for its outcome
+    #[arg(long)]
+    saved_only: bool,
+    /// How long to keep trying
+    #[arg(long, value_name = "SECONDS", default_value = "10", value_parser = seconds)]
+    timeout: Duration,
+    #[command(flatten)]
+    connection: Connection,
+}
+
+impl Once {
+    async fn run(&self, request: impl Into<Request>) -> anyhow::Result<Exit> {
+        let mut request = request.into().timeout(self.timeout);
+        if let Some(id) = &self.id {
+            request = request.id(id.as_bytes());
+        }
+        if self.saved_only {
+            request = request.saved_only();
+        }
+        let request = request.identified();
+        let answer = self.connection.open().await?.execute(request.clone()).await;
+        let exit = report(&answer, &self.connection);
+        if let (Answer::Unknown(_) | Answer::Saved(_), Some(id)) = (&answer, request.get_id()) {
+            note(format_args!("to learn its outcome, repeat it with --id '{}'", legible(id)));
+        }
+        Ok(exit)
+    }
+}
+
+fn report(answer: &Answer, connection: &Connection) -> Exit {
+    if connection.json {
+        say(lockstep_server::answer_json(&answer.clone().into()));
+        return Exit::of(answer);
+    }
+    if let Answer::Committed(committed) = answer {
+        if !committed.result.is_empty() {
+            say_bytes(&committed.result);
+        }
+        for module in &committed.modules {
+            say(format_args!("{} version {} ({})", module.name, module.version, module.digest));
+        }
+    }
+    note(answer);
+    Exit::of(answer)
+}
+
+fn bytes(args: &[OsString]) -> impl Iterator<Item = &[u8]> {
+    args.iter().map(|arg| arg.as_bytes())
+}
+
+fn say_bytes(line: &[u8]) {
+    let _ = std::io::stdout().write_all(&[line, b"\n"].concat());
+}
+
+/// Text as it is, and anything that would upset a table escaped.
+fn legible(bytes: &[u8]) -> String {
+    match str::from_utf8(bytes) {
+        Ok(text) if !text.contains(char::is_control) => text.into(),
+        _ => bytes.escape_ascii().to_string(),
+    }
+}

@@ -1,0 +1,133 @@
+//! `lockstep up`: a whole cluster on this machine, each node in a process of its own.
+//!
+//! It is a launcher and not a supervisor. A node that dies stays dead, so that whoever killed it can
+//! watch the others cope, and bring it back with `lockstep node`.
+
+mod front_door;
+mod health;
+mod prepare;
+mod processes;
+
+use std::{fs, path::PathBuf, time::Duration};
+
+use anyhow::bail;
+use clap::value_parser;
+use futures::future::join_all;
+use lockstep_model::NodeId;
+use lockstep_server::{ClusterFile, NodeEntry};
+use tokio::{
+    signal::unix::{SignalKind, signal},
+    time::{Instant, sleep, timeout},
+};
+
+use self::{front_door::Targets, prepare::Prepared, processes::Processes};
+use crate::{
+    exit::Exit,
+    output::{note, progress, say},
+    shape::Shape,
+};
+
+const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
+const PROBE_INTERVAL: Duration = Duration::from_millis(100);
+const REMINDER_INTERVAL: Duration = Duration::from_secs(15);
+
+/// Start a cluster on this machine, or restart the one in a folder
+#[derive(clap::Args)]
+#[command(after_help = "\
+Prints a line that begins `ready` once every node serves, and stops them all on Ctrl-C or SIGTERM.
+A node that dies is reported, not restarted. Logs are in DIR/logs. A restart keeps the earlier flags.
+
+Examples:
+  lockstep up --dir /tmp/shop --partitions 8
+  lockstep up --dir /tmp/shop")]
+pub struct Args {
+    /// The cluster's folder: its cluster file, and a folder for each node
+    #[arg(long)]
+    dir: PathBuf,
+    #[command(flatten)]
+    shape: Shape,
+    /// The loopback port for clients. Each node takes two of the ports above it [default: 7400]
+    #[arg(long, value_name = "P", value_parser = value_parser!(u16).range(1..65_535))]
+    port: Option<u16>,
+}
+
+pub async fn run(args: Args) -> anyhow::Result<Exit> {
+    let mut interrupt = signal(SignalKind::interrupt())?;
+    let mut terminate = signal(SignalKind::terminate())?;
+    let Prepared { file, front_door, _lock } = prepare::prepare(&args)?;
+    let endpoint = front_door.local_addr()?;
+    let (sequencers, replicas) = file.nodes.split_at(file.topology().sequencers().count());
+    let addresses = |nodes: &[NodeEntry]| nodes.iter().map(|node| node.api.clone()).collect();
+    let targets = Targets { sequencers: addresses(sequencers), replicas: addresses(replicas) };
+    tokio::spawn(front_door::serve(front_door, targets));
+
+    let mut processes = Processes::new(&args.dir);
+    let life = async {
+        start(&file, &mut processes).await?;
+        say(format_args!(
+            "ready at {endpoint}: {} sequencers and {} replicas, logs in {}",
+            sequencers.len(),
+            replicas.len(),
+            processes.logs().display()
+        ));
+        report_deaths(&mut processes).await
+    };
+    tokio::select! {
+        // Ctrl-C reaches the nodes too, and their deaths are then no news.
+        biased;
+        _ = interrupt.recv() => {}
+        _ = terminate.recv() => {}
+        result = life => result?,
+    }
+    drop(processes);
+    note("stopped");
+    Ok(Exit::Done)
+}
+
+/// Starts every node, and waits until each has been seen serving.
+async fn start(file: &ClusterFile, processes: &mut Processes) -> anyhow::Result<()> {
+    let bar = progress("starting nodes", Some(file.nodes.len()));
+    for node in &file.nodes {
+        processes.start(node.name)?;
+        bar.inc(1);
+        tokio::task::yield_now().await;
+    }
+
+    bar.set_message("nodes serving");
+    let mut waiting: Vec<_> = file.nodes.iter().collect();
+    let mut reminder = Instant::now() + REMINDER_INTERVAL;
+    while let Some(first) = waiting.first() {
+        bar.set_position((file.nodes.len() - waiting.len()) as u64);
+        if Instant::now() >= reminder {
+            let (count, name) = (waiting.len(), first.name);
+            let line = format!("waiting for {count} nodes, such as {name}: `status` says why");
+            bar.suspend(|| note(line));
+            reminder += REMINDER_INTERVAL;
+        }
+        sleep(PROBE_INTERVAL).await;
+        let probes = waiting.iter().map(|node| timeout(PROBE_TIMEOUT, health::probe(&node.api)));
+        let mut answers = join_all(probes).await.into_iter();
+        waiting.retain(|_| !matches!(answers.next(), Some(Ok(Ok(true)))));
+        if let Some((node, status)) = processes.reap().first() {
+            bail!("{node} ended while starting ({status}). {}", last_words(processes, *node));
+        }
+    }
+    Ok(())
+}
+
+async fn report_deaths(processes: &mut Processes) -> anyhow::Result<()> {
+    let mut child_changed = signal(SignalKind::child())?;
+    loop {
+        for (node, status) in processes.reap() {
+            note(format_args!("{node} ended ({status}); `lockstep node` restarts it"));
+        }
+        child_changed.recv().await;
+    }
+}
+
+fn last_words(processes: &Processes, node: NodeId) -> String {
+    let path = processes.log_of(node);
+    let log = fs::read_to_string(&path).unwrap_or_default();
+    let lines: Vec<_> = log.lines().collect();
+    format!("The end of {}:\n{}", path.display(), lines[lines.len().saturating_sub(5)..].join("\n"))
+}

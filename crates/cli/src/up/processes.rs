@@ -1,0 +1,91 @@
+//! The nodes' processes: starting them, noticing that they have ended, and stopping them.
+//!
+//! None outlives `up`. They are stopped when this is dropped, and by the kernel if `up` is killed.
+
+use std::{
+    env,
+    fs::{self, File},
+    path::{Path, PathBuf},
+    process::{Child, Command, ExitStatus, Stdio},
+    thread,
+    time::{Duration, Instant},
+};
+
+use anyhow::Context;
+use lockstep_model::NodeId;
+use rustix::process::{Pid, Signal, kill_process};
+
+/// How long nodes get to end by themselves. Killing them is safe, only less polite.
+const GRACE: Duration = Duration::from_secs(3);
+
+pub struct Processes {
+    dir: PathBuf,
+    /// Not yet reaped, so their ids cannot have passed to other processes.
+    running: Vec<(NodeId, Child)>,
+}
+
+impl Processes {
+    pub fn new(dir: &Path) -> Processes {
+        Processes { dir: dir.into(), running: Vec::new() }
+    }
+
+    /// Beside the nodes' folders, so that the logs outlive a wiped disk.
+    pub fn logs(&self) -> PathBuf {
+        self.dir.join("logs")
+    }
+
+    pub fn log_of(&self, node: NodeId) -> PathBuf {
+        self.logs().join(format!("{node}.log"))
+    }
+
+    pub fn start(&mut self, node: NodeId) -> anyhow::Result<()> {
+        let spawn = || {
+            fs::create_dir_all(self.logs())?;
+            let log = File::options().create(true).append(true).open(self.log_of(node))?;
+            Command::new(env::current_exe()?)
+                .args(["node", "--dir"])
+                .arg(&self.dir)
+                .args(["--name", &node.to_string(), "--die-with-parent"])
+                .stdin(Stdio::null())
+                .stdout(log.try_clone()?)
+                .stderr(log)
+                .spawn()
+        };
+        let child = spawn().with_context(|| format!("cannot start {node}"))?;
+        self.running.push((node, child));
+        Ok(())
+    }
+
+    /// The nodes that have ended since the last call.
+    pub fn reap(&mut self) -> Vec<(NodeId, ExitStatus)> {
+        let mut ended = Vec::new();
+        self.running.retain_mut(|(node, child)| {
+            let status = child.try_wait().expect("only we wait for our children");
+            ended.extend(status.map(|status| (*node, status)));
+            status.is_none()
+        });
+        ended
+    }
+
+    fn signal(&self, signal: Signal) {
+        for (_, child) in &self.running {
+            let _ = kill_process(Pid::from_child(child), signal);
+        }
+    }
+}
+
+impl Drop for Processes {
+    fn drop(&mut self) {
+        self.signal(Signal::TERM);
+        // A paused process acts on the first signal only once it runs again.
+        self.signal(Signal::CONT);
+        let deadline = Instant::now() + GRACE;
+        while !self.running.is_empty() {
+            thread::sleep(Duration::from_millis(10));
+            self.reap();
+            if Instant::now() >= deadline {
+                self.signal(Signal::KILL);
+            }
+        }
+    }
+}
