@@ -1,0 +1,41 @@
+#!/bin/sh
+# Installs what the build needs and this machine lacks: a C++ compiler and libclang for RocksDB,
+# Rust, and the Rust components named as arguments. Does nothing if all is there.
+set -eu
+
+have() { command -v "$1" >/dev/null; }
+exists() { for path; do [ -e "$path" ] && return; done; return 1; }
+fail() { echo "$*" >&2; exit 1; }
+
+apt_install() {
+    have apt-get || fail "install this system's equivalent of these Debian packages: $*"
+    echo "installing $*"
+    sudo=$([ "$(id -u)" = 0 ] || echo sudo)
+    $sudo apt-get update -qq
+    $sudo env DEBIAN_FRONTEND=noninteractive apt-get install -y -qq --no-install-recommends "$@"
+}
+
+have c++ || apt_install g++
+
+# The bindings to RocksDB are generated with the library and the compiler's own headers.
+if [ -z "${LIBCLANG_PATH:-}" ] && ! {
+    exists /usr/lib*/libclang.so* /usr/lib/*/libclang-[0-9]*.so* &&
+        exists /usr/lib*/clang/*/include/stddef.h /usr/lib/llvm-*/lib/clang/*/include/stddef.h
+}; then
+    # Debian 12 has these two, which are a fraction of the whole development package.
+    if grep -qs bookworm /etc/os-release; then
+        apt_install libclang1-14 libclang-common-14-dev
+    else
+        apt_install libclang-dev
+    fi
+fi
+
+if ! have cargo; then
+    have curl || apt_install curl ca-certificates
+    echo "installing Rust"
+    curl --proto '=https' -sSf https://sh.rustup.rs | sh -s -- -y --profile minimal --no-modify-path
+fi
+
+for component; do
+    cargo "${component#rust}" --version >/dev/null 2>&1 || rustup component add "$component"
+done
