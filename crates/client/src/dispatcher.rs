@@ -1,19 +1,13 @@
 //! The task that sees every request through: batching, retries, failover and hedging.
 //!
-//! A request may have several *copies* out, each on a different sequencer and all under one id.
-//! The first outcome wins. Only this task knows of all the copies, so only it may conclude
-//! "refused", and it does so only when every copy was refused. Once any copy is known to be saved,
-//! the answer is never less than that.
-//!
 //! There are two reasons to hedge. When a sequencer goes quiet, all that waits on it is copied at
-//! once. When a request is merely slow, it is copied only within a budget, because the likely cause
-//! is load. Nothing here has a task or a timer per request.
+//! once, unless the others are just as silent. When a request is merely slow, it is copied only
+//! within a budget, because the likely cause is load. No request has a task or a timer of its own.
 
 use std::{cmp::Reverse, collections::BinaryHeap, sync::Arc, time::Duration};
 
-use lockstep_api::{self as api, Reason, node::Group};
-use lockstep_model::{HashMap, Position};
-use smallvec::SmallVec;
+use lockstep_api::{self as api, node::Group};
+use lockstep_model::HashMap;
 use tokio::{
     sync::{Semaphore, mpsc},
     task::JoinSet,
@@ -21,10 +15,11 @@ use tokio::{
 };
 
 use crate::{
-    Answer, Request,
+    Answer,
     answer::reason,
     link::{self, Event},
     nodes::Nodes,
+    pending::{MAX_COPIES, Pending, Submission},
     routes::{self, Route},
 };
 
@@ -37,7 +32,6 @@ const SLOW_FACTOR: u32 = 2;
 /// One slow request is hedged for this many submitted, with this many saved up at most.
 const REQUESTS_PER_HEDGE: u32 = 20;
 const HEDGES_SAVED: u32 = 100;
-const MAX_COPIES: usize = 3;
 const BACK_OFF_MIN: Duration = Duration::from_millis(5);
 const BACK_OFF_MAX: Duration = Duration::from_millis(500);
 /// Sequencers answer at the deadline, and what they say then is better than a guess.
@@ -47,47 +41,6 @@ const TIMEOUT_MAX: Duration = Duration::from_secs(300);
 const SERVER_TIMEOUT_MAX_MS: u128 = 60_000;
 /// New requests share a route in runs of this many, since messages cost more than bytes.
 const RUN: usize = 128;
-/// The cluster is protecting itself, and a retry would only add to the load.
-const OVERLOAD_CODES: [&str; 3] = ["overloaded", "hot_key", "partition_unavailable"];
-
-pub(crate) struct Submission {
-    pub request: Request,
-    pub done: Box<dyn FnOnce(Answer) + Send>,
-}
-
-struct Pending {
-    submission: Submission,
-    deadline: Instant,
-    /// When to look at it next. Entries of the agenda with another time are void.
-    review_at: Instant,
-    /// The routes that hold an unanswered copy.
-    copies: SmallVec<[usize; MAX_COPIES]>,
-    /// Where and when the newest copy went.
-    last_sent: Option<(usize, Instant)>,
-    retries: u32,
-    /// Whether a copy ended without being refused.
-    in_doubt: bool,
-    saved: Option<Position>,
-    /// Whether a refusal has ruled out further copies.
-    shed: bool,
-    last_reason: Option<Box<Reason>>,
-}
-
-impl Pending {
-    /// The most that can be said without an outcome.
-    fn conclusion(&mut self) -> Answer {
-        if let Some(position) = self.saved {
-            return Answer::Saved(position);
-        }
-        let last = self.last_reason.take().map(|reason| *reason);
-        if self.in_doubt || !self.copies.is_empty() {
-            let timeout = || reason("timeout", "no answer came in time", true);
-            return Answer::Unknown(last.unwrap_or_else(timeout));
-        }
-        let unreachable = || reason("unreachable", "no sequencer could be reached", true);
-        Answer::Refused(last.unwrap_or_else(unreachable))
-    }
-}
 
 struct Dispatcher {
     routes: Vec<Route>,
@@ -99,6 +52,8 @@ struct Dispatcher {
     usual_wait: Duration,
     /// In requests submitted.
     hedge_credit: u32,
+    /// See [`routes::all_stalled`].
+    stalled: bool,
     /// Requests ended in this turn, whose permits are not yet returned.
     ended: usize,
     now: Instant,
@@ -164,6 +119,7 @@ impl Dispatcher {
             default_timeout,
             usual_wait: Duration::ZERO,
             hedge_credit: 0,
+            stalled: false,
             ended: 0,
             now: Instant::now(),
         }
@@ -191,18 +147,7 @@ impl Dispatcher {
                 continue;
             }
             let timeout = submission.request.timeout.unwrap_or(self.default_timeout);
-            let pending = Pending {
-                submission,
-                deadline: self.now + timeout.min(TIMEOUT_MAX),
-                review_at: self.now,
-                copies: SmallVec::new(),
-                last_sent: None,
-                retries: 0,
-                in_doubt: false,
-                saved: None,
-                shed: false,
-                last_reason: None,
-            };
+            let pending = Pending::new(submission, self.now + timeout.min(TIMEOUT_MAX));
             self.next_sequence += 1;
             self.hedge_credit = (self.hedge_credit + 1).min(HEDGES_SAVED * REQUESTS_PER_HEDGE);
             self.pending.insert(self.next_sequence, pending);
@@ -285,21 +230,7 @@ impl Dispatcher {
         }
 
         let Some(pending) = self.pending.get_mut(&sequence) else { return };
-        pending.copies.retain(|copy| *copy != route);
-        match answer {
-            Answer::Saved(position) => {
-                pending.saved = Some(pending.saved.map_or(position, |known| known.min(position)));
-            }
-            Answer::Refused(reason) => {
-                pending.shed |= !reason.retryable || OVERLOAD_CODES.contains(&&*reason.code);
-                pending.last_reason = Some(Box::new(reason));
-            }
-            Answer::Unknown(reason) => {
-                pending.in_doubt = true;
-                pending.last_reason = Some(Box::new(reason));
-            }
-            Answer::Committed(_) | Answer::Aborted(..) => unreachable!("outcomes ended above"),
-        }
+        pending.copy_ended(route, answer);
         let satisfied = pending.saved.is_some() && pending.submission.request.saved_only;
         let last_word = pending.shed || self.now >= pending.deadline;
         if satisfied || (last_word && pending.copies.is_empty()) {
@@ -319,8 +250,15 @@ impl Dispatcher {
 
     fn hedge_around_quiet_routes(&mut self) {
         let (limit, now) = (self.quiet_after(), self.now);
-        let fallen = (0..self.routes.len()).filter(|&at| self.routes[at].falls_quiet(limit, now));
-        for route in fallen.collect::<Vec<_>>() {
+        let stalled = routes::all_stalled(&self.routes, limit / 2, now);
+        let resumed = std::mem::replace(&mut self.stalled, stalled) && !stalled;
+        let mut stranding = Vec::new();
+        for (index, route) in self.routes.iter_mut().enumerate() {
+            if route.falls_quiet(limit, now) || (resumed && route.is_quiet()) {
+                stranding.push(index);
+            }
+        }
+        for route in stranding {
             for sequence in self.waiting_on(route) {
                 self.review(sequence, false);
             }
@@ -358,7 +296,7 @@ impl Dispatcher {
             && self.now < pending.deadline
             && copies.len() < MAX_COPIES
             && route.is_some_and(|route| !self.routes[route].is_quiet());
-        let stranded = copies.iter().all(|&copy| self.routes[copy].is_quiet());
+        let stranded = !self.stalled && copies.iter().all(|&copy| self.routes[copy].is_quiet());
         let affordable = slow && copies.len() == 1 && self.hedge_credit >= REQUESTS_PER_HEDGE;
         if may_hedge && (stranded || affordable) {
             self.hedge_credit -= if stranded { 0 } else { REQUESTS_PER_HEDGE };

@@ -24,6 +24,7 @@ mod dispatcher;
 mod hashes;
 mod link;
 mod nodes;
+mod pending;
 mod request;
 mod routes;
 
@@ -31,11 +32,11 @@ use std::{sync::Arc, time::Duration};
 
 pub use answer::{Answer, Committed};
 use bytes::Bytes;
-use dispatcher::Submission;
 pub use hashes::{Comparison, ReplicaHash};
 pub use lockstep_api as api;
 use lockstep_model::{Digest, Topology};
 pub use nodes::NodeReport;
+use pending::Submission;
 pub use request::{Call, Read, Request, Update};
 use tokio::sync::{Semaphore, mpsc, oneshot};
 

@@ -28,6 +28,7 @@ pub(crate) struct Route {
     owed: usize,
     /// When it last answered, or began to owe.
     silent_since: Instant,
+    heard_at: Option<Instant>,
 }
 
 impl Route {
@@ -43,6 +44,7 @@ impl Route {
             quiet: false,
             owed: 0,
             silent_since: Instant::now(),
+            heard_at: None,
         }
     }
 
@@ -88,7 +90,7 @@ impl Route {
 
     pub fn heard(&mut self, answers: usize, now: Instant) {
         self.owed = self.owed.saturating_sub(answers);
-        (self.silent_since, self.quiet) = (now, false);
+        (self.silent_since, self.heard_at, self.quiet) = (now, Some(now), false);
     }
 
     /// Returns true at the moment that the route turns quiet.
@@ -97,6 +99,15 @@ impl Route {
         self.quiet |= falls;
         falls
     }
+}
+
+/// Whether the whole order seems to stand still: nothing has come from anywhere for this long,
+/// though sequencers in more than one zone owe answers. A further copy would only wait too.
+pub(crate) fn all_stalled(routes: &[Route], limit: Duration, now: Instant) -> bool {
+    let overdue = |route: &&Route| route.owes() && now - route.silent_since >= limit;
+    let mut zones = routes.iter().filter(overdue).map(|route| route.zone);
+    let silent = |route: &Route| route.heard_at.is_none_or(|at| now - at >= limit);
+    routes.iter().all(silent) && zones.next().is_some_and(|first| zones.any(|zone| zone != first))
 }
 
 /// The best route for a request's first copy.

@@ -106,6 +106,16 @@ async fn slow_requests_on_a_lively_stream_do_not_double_the_load() {
 }
 
 #[tokio::test]
+async fn when_every_sequencer_is_silent_the_load_is_not_multiplied() {
+    let cluster = Cluster::start(2).await;
+    let client = cluster.client(Options::default()).await;
+    cluster.set_all(Manner::Silent);
+    let answers = join_all((0..1000).map(|_| client.execute(write().timeout(TIMEOUT_SHORT)))).await;
+    assert!(answers.iter().all(|answer| matches!(answer, Answer::Unknown(_))));
+    assert!((1000..=1050).contains(&cluster.copies_seen()), "{}", cluster.copies_seen());
+}
+
+#[tokio::test]
 async fn a_full_client_refuses_rather_than_queue_without_end() {
     let cluster = Cluster::start(1).await;
     let client = cluster.client(Options { max_in_flight: 2, ..Options::default() }).await;

@@ -1,0 +1,90 @@
+//! What is known of a request that has no outcome yet.
+//!
+//! A request may have several *copies* out, each on a different sequencer and all under one id.
+//! The first outcome wins. Only the client knows of all the copies, so only it may conclude
+//! "refused", and it does so only when every copy was refused. Once any copy is known to be saved,
+//! the answer is never less than that.
+
+use lockstep_api::Reason;
+use lockstep_model::Position;
+use smallvec::SmallVec;
+use tokio::time::Instant;
+
+use crate::{Answer, Request, answer::reason};
+
+pub(crate) const MAX_COPIES: usize = 3;
+/// The cluster is protecting itself, and a retry would only add to the load.
+const OVERLOAD_CODES: [&str; 3] = ["overloaded", "hot_key", "partition_unavailable"];
+
+pub(crate) struct Submission {
+    pub request: Request,
+    pub done: Box<dyn FnOnce(Answer) + Send>,
+}
+
+pub(crate) struct Pending {
+    pub submission: Submission,
+    pub deadline: Instant,
+    /// When to look at it next. Entries of the agenda with another time are void.
+    pub review_at: Instant,
+    /// The routes that hold an unanswered copy.
+    pub copies: SmallVec<[usize; MAX_COPIES]>,
+    /// Where and when the newest copy went.
+    pub last_sent: Option<(usize, Instant)>,
+    pub retries: u32,
+    pub saved: Option<Position>,
+    /// Whether a refusal has ruled out further copies.
+    pub shed: bool,
+    /// Whether a copy ended without being refused.
+    in_doubt: bool,
+    last_reason: Option<Box<Reason>>,
+}
+
+impl Pending {
+    pub fn new(submission: Submission, deadline: Instant) -> Pending {
+        Pending {
+            submission,
+            deadline,
+            review_at: deadline,
+            copies: SmallVec::new(),
+            last_sent: None,
+            retries: 0,
+            saved: None,
+            shed: false,
+            in_doubt: false,
+            last_reason: None,
+        }
+    }
+
+    /// Notes that the copy on this route ended with less than an outcome.
+    pub fn copy_ended(&mut self, route: usize, answer: Answer) {
+        self.copies.retain(|copy| *copy != route);
+        match answer {
+            Answer::Saved(position) => {
+                self.saved = Some(self.saved.map_or(position, |known| known.min(position)));
+            }
+            Answer::Refused(reason) => {
+                self.shed |= !reason.retryable || OVERLOAD_CODES.contains(&&*reason.code);
+                self.last_reason = Some(Box::new(reason));
+            }
+            Answer::Unknown(reason) => {
+                self.in_doubt = true;
+                self.last_reason = Some(Box::new(reason));
+            }
+            Answer::Committed(_) | Answer::Aborted(..) => unreachable!("an outcome ends it"),
+        }
+    }
+
+    /// The most that can be said without an outcome.
+    pub fn conclusion(&mut self) -> Answer {
+        if let Some(position) = self.saved {
+            return Answer::Saved(position);
+        }
+        let last = self.last_reason.take().map(|reason| *reason);
+        if self.in_doubt || !self.copies.is_empty() {
+            let timeout = || reason("timeout", "no answer came in time", true);
+            return Answer::Unknown(last.unwrap_or_else(timeout));
+        }
+        let unreachable = || reason("unreachable", "no sequencer could be reached", true);
+        Answer::Refused(last.unwrap_or_else(unreachable))
+    }
+}
