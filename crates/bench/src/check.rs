@@ -51,6 +51,8 @@ pub struct Evidence {
     pub books: Books,
     pub before: Totals,
     pub after: Totals,
+    /// Whether some players could not be read, so that the totals mean nothing.
+    pub partial: bool,
 }
 
 impl Evidence {
@@ -67,18 +69,19 @@ impl Evidence {
         books.problems.unless(escrow == books.escrow, problem);
         books.problems.merge(before.problems);
         books.problems.merge(after.problems);
-        Evidence { books, before: before.totals, after: after.totals }
+        Evidence { books, before: before.totals, after: after.totals, partial: false }
     }
 
     pub fn merge(&mut self, other: Evidence) {
         self.books.merge(other.books);
         self.before.merge(other.before);
         self.after.merge(other.after);
+        self.partial |= other.partial;
     }
 
     /// Judges all the shares' evidence, given the rows of the drop and the fee wallet.
     pub fn judge(&self, names: &Names, stock: i64, commons: &[Row]) -> Problems {
-        let Evidence { books, before, after } = self;
+        let Evidence { books, before, after, .. } = self;
         let numbers = |key: &[u8]| -> Option<Vec<i64>> {
             words(&commons.iter().find(|row| row.key == key)?.value).map(parse).collect()
         };

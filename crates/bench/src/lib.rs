@@ -88,7 +88,7 @@ pub async fn measure(client: &Client, args: Args) -> Result<Report> {
         Ok((after, listings)) => Evidence::new(books, before, after, &listings),
         Err(error) => {
             books.problems.add(format!("could not check: {error:#}"));
-            Evidence { books, ..Default::default() }
+            Evidence { books, partial: true, ..Default::default() }
         }
     };
     run.pool(&mut results).await;
@@ -230,6 +230,7 @@ impl Run {
                 results.threads += other.threads;
             }),
             Err(error) => {
+                results.evidence.partial = true;
                 results
                     .evidence
                     .books
@@ -245,6 +246,9 @@ impl Run {
         let problems = evidence.books.problems.clone();
         let mut report =
             CheckReport { problems, reads_checked, repeats_checked, ..Default::default() };
+        if evidence.partial {
+            return report;
+        }
         let judged = async {
             let commons = check::read_commons(self.cluster(), names).await?;
             report.problems.merge(evidence.judge(names, args.drop_stock, &commons));

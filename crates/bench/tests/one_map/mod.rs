@@ -1,0 +1,244 @@
+//! The simplest database with Lockstep's API: one map, one transaction at a time, and the real
+//! sandbox. It can be told to misbehave.
+
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, Mutex},
+};
+
+use futures::{StreamExt, stream::BoxStream};
+use lockstep_client::{
+    Answer, Client, Committed,
+    api::{self, lockstep_server, mutation::Change, node::Group, request::Operation},
+};
+use lockstep_model::{
+    Blob, Digest, Epoch, Output, Position, StateHash, Verdict, Workspace,
+    catalog::Catalog,
+    evaluate,
+    txn::{Access, Draft, Mutation, Op, Record, Txn},
+};
+use lockstep_procedure::Sandbox;
+use tokio::net::TcpListener;
+use tonic::{Request, Response, Result, Status, Streaming, transport::server::TcpIncoming};
+
+const PARTITIONS: u32 = 4;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub enum Fault {
+    #[default]
+    None,
+    /// Runs some requests and breaks the stream instead of answering; refuses others.
+    Flaky,
+    /// Acknowledges one trade in a hundred without applying it.
+    LosesTrades,
+    ForgetsIds,
+}
+
+#[derive(Default)]
+struct State {
+    fault: Fault,
+    rows: BTreeMap<Blob, Blob>,
+    records: BTreeMap<Digest, Record>,
+    catalog: Catalog,
+    sandbox: Sandbox,
+    epoch: u64,
+}
+
+#[derive(Clone)]
+pub struct OneMap {
+    pub address: String,
+    /// The partition whose replicas this address stands for.
+    partition: u32,
+    cluster: Arc<api::Cluster>,
+    state: Arc<Mutex<State>>,
+}
+
+impl OneMap {
+    pub async fn start(fault: Fault) -> OneMap {
+        let mut cluster = api::Cluster { partitions: PARTITIONS, lanes: 1, ..Default::default() };
+        let mut listeners = Vec::new();
+        while listeners.len() < PARTITIONS as usize {
+            let address = format!("127.0.0.1:{}", fastrand::u16(20_000..32_000));
+            let Ok(listener) = TcpListener::bind(&address).await else { continue };
+            let node = |group| api::Node { address: address.clone(), group, ..Default::default() };
+            cluster.nodes.extend(vec![node(Some(Group::Partition(listeners.len() as u32))); 3]);
+            cluster.nodes.push(node(Some(Group::Lane(0))));
+            listeners.push(listener);
+        }
+        let map = OneMap {
+            address: cluster.nodes[0].address.clone(),
+            partition: 0,
+            cluster: Arc::new(cluster),
+            state: Arc::new(Mutex::new(State { fault, ..Default::default() })),
+        };
+        for (partition, listener) in (0..).zip(listeners) {
+            let service = lockstep_server::LockstepServer::new(OneMap { partition, ..map.clone() });
+            let incoming = TcpIncoming::from(listener).with_nodelay(Some(true));
+            tokio::spawn(
+                tonic::transport::Server::builder().serve_with_incoming(service, incoming),
+            );
+        }
+        map
+    }
+
+    pub async fn client(&self) -> Client {
+        Client::connect(&self.address).await.unwrap()
+    }
+}
+
+fn transaction(request: api::Request) -> Txn {
+    let mut accesses = Vec::new();
+    let mut declare = |keys: Vec<_>, prefix, write| {
+        let access = |key: Blob| Access { key, prefix, write };
+        accesses.extend(keys.into_iter().map(access));
+    };
+    let blobs = |list: &[tonic::codegen::Bytes]| list.iter().map(|it| it[..].into()).collect();
+    let op = match request.operation.unwrap() {
+        Operation::Read(read) => {
+            declare(blobs(&read.keys), false, false);
+            declare(blobs(&read.prefixes), true, false);
+            Op::Read
+        }
+        Operation::Call(call) => {
+            declare(blobs(&call.reads), false, false);
+            declare(blobs(&call.writes), false, true);
+            declare(blobs(&call.write_prefixes), true, true);
+            let (module, procedure) = call.procedure.split_once('.').unwrap();
+            let (module, procedure) = (module.into(), procedure.into());
+            Op::Call { module, procedure, args: blobs(&call.args), discover: call.discover }
+        }
+        Operation::Update(update) => {
+            let put = |mutation: api::Mutation| match mutation.change {
+                Some(Change::Put(value)) => {
+                    Mutation::Put(mutation.key[..].into(), value[..].into())
+                }
+                other => panic!("the benchmark only puts, not {other:?}"),
+            };
+            Op::Update {
+                checks: vec![],
+                mutations: update.mutations.into_iter().map(put).collect(),
+            }
+        }
+        Operation::Deploy(api::Deploy { name, code, version }) => {
+            Op::Deploy { name: name.into(), version, code }
+        }
+        Operation::ListModules(_) => Op::ListModules,
+        Operation::LookUp(_) => Op::LookUp,
+    };
+    let id = (!request.id.is_empty()).then(|| request.id[..].into());
+    Draft { id, accesses, op }.seal(0).unwrap()
+}
+
+impl State {
+    fn run(&mut self, mut txn: Txn) -> Answer {
+        self.epoch += 1;
+        let at = Position { epoch: Epoch(self.epoch), index: 0 };
+        if let Op::Deploy { name, version, code } = &txn.op {
+            self.catalog.deploy(name, *version, code, at, &mut StateHash::default());
+            return Answer::Committed(Committed::default());
+        }
+        let mut workspace = Workspace::default();
+        for access in &txn.footprint.accesses {
+            let rows = self.rows.range(access.key.clone()..).take_while(|row| access.covers(row.0));
+            let mut rows = rows.map(|(key, value)| (key.clone(), value.clone()));
+            match access.prefix {
+                true => workspace.declare_prefix(access, rows),
+                false => workspace.declare_key(access, rows.next().map(|row| row.1)),
+            }
+        }
+        let is_trade = matches!(&txn.op, Op::Call { procedure, .. } if **procedure == *b"trade");
+        let prior =
+            txn.footprint.request.and_then(|request| self.records.get(&request.id).cloned());
+        let (verdict, record) =
+            evaluate(&txn, at, false, prior, &mut workspace, &self.catalog, &mut self.sandbox);
+        let (position, outcome) = match verdict {
+            Verdict::Decided(position, outcome) => (position, outcome),
+            Verdict::Stale(wanted) => {
+                txn.footprint.accesses.push(wanted);
+                Access::normalize(&mut txn.footprint.accesses);
+                return self.run(txn);
+            }
+            other => panic!("{other:?}"),
+        };
+        if !(is_trade && self.fault == Fault::ForgetsIds) {
+            self.records.extend(record.map(|record| (record.id, record)));
+        }
+        if !(is_trade && self.fault == Fault::LosesTrades && self.epoch.is_multiple_of(100)) {
+            for (key, value) in workspace.take_changes() {
+                match value {
+                    Some(value) => self.rows.insert(key, value),
+                    None => self.rows.remove(&key),
+                };
+            }
+        }
+        let mut done = Committed { position, ..Default::default() };
+        let bytes = |blob: Blob| blob.to_vec().into();
+        match outcome {
+            Ok(Output::Value(value)) => done.result = bytes(value),
+            Ok(Output::Rows(rows)) => {
+                let row = |(key, value)| api::Row { key: bytes(key), value: bytes(value) };
+                done.rows = rows.into_iter().map(row).collect();
+            }
+            Ok(_) => {}
+            Err(abort) => {
+                return Answer::Aborted(position, reason(abort.code.into(), abort.message));
+            }
+        }
+        Answer::Committed(done)
+    }
+
+    fn answer(&mut self, request: api::Request) -> Result<api::Answer> {
+        let (sequence, txn) = (request.sequence, transaction(request));
+        let flaky = self.fault == Fault::Flaky && matches!(txn.op, Op::Call { .. });
+        let overloaded = || Answer::Refused(reason("overloaded", "not now".into()));
+        let answer = match if flaky { fastrand::u32(..1000) } else { u32::MAX } {
+            0 => return Err(Status::unavailable(self.run(txn).to_string())),
+            1..100 => Answer::Saved(self.run(txn).position().unwrap()),
+            100..300 => overloaded(),
+            _ => self.run(txn),
+        };
+        Ok(api::Answer { sequence, ..answer.into() })
+    }
+}
+
+fn reason(code: &str, message: String) -> api::Reason {
+    api::Reason { code: code.into(), message, retryable: true }
+}
+
+#[tonic::async_trait]
+impl lockstep_server::Lockstep for OneMap {
+    type PipelineStream = BoxStream<'static, Result<api::Answers>>;
+
+    async fn pipeline(
+        &self,
+        frames: Request<Streaming<api::Requests>>,
+    ) -> Result<Response<Self::PipelineStream>> {
+        let state = self.state.clone();
+        let answers = frames.into_inner().map(move |frame| {
+            let mut state = state.lock().unwrap();
+            let answers = frame?.requests.into_iter().map(|request| state.answer(request));
+            Ok(api::Answers { answers: answers.collect::<Result<_>>()? })
+        });
+        Ok(Response::new(answers.boxed()))
+    }
+
+    async fn execute(&self, _: Request<api::Request>) -> Result<Response<api::Answer>> {
+        Err(Status::unimplemented("the client uses pipelines"))
+    }
+
+    async fn describe(&self, _: Request<api::DescribeRequest>) -> Result<Response<api::Cluster>> {
+        Ok(Response::new((*self.cluster).clone()))
+    }
+
+    async fn get_status(
+        &self,
+        _: Request<api::StatusRequest>,
+    ) -> Result<Response<api::NodeStatus>> {
+        Ok(Response::new(api::NodeStatus { serving: true, ..Default::default() }))
+    }
+
+    async fn get_hash(&self, request: Request<api::HashRequest>) -> Result<Response<api::Hash>> {
+        let epoch = request.get_ref().epoch;
+        Ok(Response::new(api::Hash { partition: self.partition, epoch, hash: "0".into() }))
+    }
+}

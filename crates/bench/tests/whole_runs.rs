@@ -1,0 +1,81 @@
+//! Whole runs of the benchmark, against databases that are honest, flaky and wrong.
+
+mod one_map;
+
+use clap::Parser;
+use one_map::{Fault, OneMap};
+use serde_json::Value;
+
+const EVERYTHING: &str = "--rate 1000 --zipf 0.99 --drop-rate 500 --drop-bots 0.3 --drop-stock 200 \
+    --double-clicks 0.1 --retries 0.1 --broke-rate 100 --fee 0.5 --reads 2.4 --buy-rate 500 \
+    --list-rate 200 --swap-rate 50 --large-rate 50 --large-bytes 4000";
+
+#[derive(Parser)]
+struct Command {
+    #[command(flatten)]
+    args: lockstep_bench::Args,
+}
+
+async fn bench(database: &OneMap, flags: &str) -> Value {
+    let line = format!("bench --seconds 2 --warmup 0 --timeout-ms 60000 {flags}");
+    let args = Command::parse_from(line.split_whitespace()).args;
+    let report = lockstep_bench::measure(&database.client().await, args).await.unwrap();
+    serde_json::to_value(report).unwrap()
+}
+
+fn count(report: &Value, class: &str, field: &str) -> u64 {
+    report["classes"][class][field].as_u64().unwrap()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn every_kind_of_traffic_passes_and_so_does_a_later_run_with_other_players() {
+    let database = OneMap::start(Fault::None).await;
+    for players in [3000, 1000, 5000] {
+        let report =
+            bench(&database, &format!("--players {players} --threads 2 {EVERYTHING}")).await;
+        assert_eq!(report["checked"], true, "{}", report["check"]);
+        for class in ["trade", "repeat", "read", "fee_read", "list", "swap", "large"] {
+            assert!(count(&report, class, "committed") > 0, "{class}");
+        }
+        assert_eq!(count(&report, "trade", "aborted"), 0);
+        assert_eq!(count(&report, "claim", "committed"), 200);
+        assert_eq!(count(&report, "broke", "committed"), 0);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn refusals_and_lost_answers_count_as_failures_but_the_books_still_balance() {
+    let report =
+        bench(&OneMap::start(Fault::Flaky).await, &format!("--players 3000 {EVERYTHING}")).await;
+    assert_eq!(report["checked"], true, "{}", report["check"]);
+    assert!(report["classes"]["trade"]["reasons"]["saved, but no outcome in time"].is_u64());
+    assert_eq!(report["classes"]["trade"]["p99_ms"], 1e9);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_database_that_breaks_a_promise_fails_the_check() {
+    for fault in [Fault::LosesTrades, Fault::ForgetsIds] {
+        let report = bench(&OneMap::start(fault).await, "--players 3000 --retries 0.1").await;
+        assert_eq!(report["checked"], false, "{fault:?}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_inventory_too_large_for_one_read_is_still_checked() {
+    let flags = "--players 2 --rate 0 --drop-rate 20000";
+    let report = bench(&OneMap::start(Fault::None).await, flags).await;
+    assert_eq!(report["checked"], true, "{}", report["check"]);
+    assert!(count(&report, "claim", "committed") > 2 * lockstep_model::limits::TXN_ROWS as u64);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn shares_pool_their_counts_and_their_checks() {
+    let database = OneMap::start(Fault::None).await;
+    let flags = |share| format!("--players 3000 --seed 1 --run a --share {share}/2 {EVERYTHING}");
+    let (first, second) = (flags(0), flags(1));
+    let (first, second) = tokio::join!(bench(&database, &first), bench(&database, &second));
+    assert_eq!(first["checked"], true, "{}", first["check"]);
+    assert_eq!(first["classes"], second["classes"]);
+    assert_eq!(count(&first, "claim", "committed"), 200);
+    assert!((1800..2200).contains(&count(&first, "trade", "sent")));
+}
