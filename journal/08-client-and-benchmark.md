@@ -1,0 +1,50 @@
+# The client and the benchmark
+
+All figures are single runs on a shared 32-core machine, over loopback. The sequencers were six
+stand-in processes (two lanes) that commit everything after 5 to 10 ms, so the figures describe the
+client and the generator, and not the database.
+
+## When to hedge
+
+A paused lane leader must cost its requests under 100 ms. Hedging every request after 30 ms would do
+that, and would also double the load just when overload makes every request slow.
+
+So the client watches the *sequencer*. One that owes answers and has sent nothing for 30 ms (or twice
+the usual wait) is quiet: all that waits on it is copied to another lane and zone, and it gets no new
+requests until it speaks. A request that is merely slow is copied only within a budget of 5%.
+
+| At 100,000 trades/s | p99 ms | worst second's p99 | max | failed |
+|---|---|---|---|---|
+| a lane leader stopped for 2 s | 12.4 | 50.2 | 80.4 | 0 |
+| a lane leader killed | 16.2 | 26.9 | 36.4 | 0 |
+
+The first version had a flaw, found by reading it: when the epoch leader pauses, *every* sequencer
+goes quiet, and each request would have been sent three times into the backlog. Now silence in two
+zones with no word from anywhere counts as a stall of the order, and suspends all but the budget.
+
+## What a trade costs the generator
+
+A request is encoded once, by its builder, into one buffer. One task owns all requests in flight,
+with one heap of review times. The generator draws, sends and settles in turns of 0.5 ms.
+
+| Trades/s, 1.6M players | CPU per trade, client included | late at p99 |
+|---|---|---|
+| 16,000 | 16 µs | 0.6 ms |
+| 400,000 | 5.9 µs | 1.0 ms |
+| 400,000, Zipf 0.99 | 5.9 µs | 1.0 ms |
+
+The aim for the client was 2 µs. Its threads take 45% of the profile, about 2.7 µs with HTTP/2 and the
+kernel. The profile is flat: copies 14%, finding a player's account 8%, nothing else over 5%. At low
+rates the cost is that of waking two threads 2,000 times a second. The generator sleeps on a plain
+thread, because tokio's timers tick in whole milliseconds and lateness counts as waiting.
+
+## Choices in the check
+
+- **Unknown outcomes are settled by sending again, not by looking up.** A look-up that finds nothing
+  proves nothing while a copy may still be in a lane. And it is done at once, not at the end, because a
+  12-minute run outlives the records.
+- **The ledger is all sums.** Answers come in any order and from several machines. A set of items, or
+  of copy numbers, is the sum of their hashes, which needs no order and merges by addition.
+- **Inventories are read in pieces when they must be.** A bot in a 60,000/s drop passes the 16,384 rows
+  of one read in 90 s. Copies' names start with what varies, so a longer prefix splits them evenly.
+- **A failure is 10^9 ms in JSON.** `null` compares below every number in jq, and as 0 in JavaScript.
