@@ -7,6 +7,7 @@
 mod files;
 mod folder;
 mod log;
+mod manifest;
 mod state;
 
 pub use folder::{Folder, FolderError, Identity};

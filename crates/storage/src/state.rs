@@ -27,7 +27,10 @@ use rocksdb::{
     properties,
 };
 
-use crate::files::{self, disk_fault};
+use crate::{
+    files::{self, disk_fault},
+    manifest,
+};
 
 const BLOCK_CACHE_BYTES: usize = 32 << 20;
 /// Every read may have to look in every unmerged file, so at this many a commit waits for
@@ -49,6 +52,7 @@ impl RocksStore {
         files::remove_dir_if_present(&staging)
             .and_then(|()| files::create_dir(&staging))
             .map_err(disk_fault(&staging))?;
+        manifest::check(dir)?;
         let mut options = options()?;
         // Tables with no manifest are a damaged store, not a new one.
         options.create_if_missing(!holds_tables(dir).map_err(disk_fault(dir))?);

@@ -130,3 +130,28 @@ fn several_threads_commit_at_once_and_nobody_sees_half_a_commit() {
         }
     });
 }
+
+#[test]
+fn damage_to_a_long_manifest_neither_hangs_nor_skips_commits() {
+    let dir = tempfile::tempdir().unwrap();
+    let store = RocksStore::open(dir.path()).unwrap();
+    // Each edit quotes its table's first and last key, so these span several of the file's blocks.
+    for key in 0..50 {
+        store.commit(&mut [(vec![key; 1000].into(), Some("value".into()))].into_iter()).unwrap();
+    }
+    drop(store);
+    let name = fs::read_to_string(dir.path().join("CURRENT")).unwrap();
+    let path = dir.path().join(name.trim_end());
+    let good = fs::read(&path).unwrap();
+
+    let (mut flipped, mut zeroed) = (good.clone(), good.clone());
+    let second_record = 7 + usize::from(good[4]);
+    flipped[second_record + 6] ^= 4;
+    zeroed[32 << 10..][..4096].fill(0);
+    for damaged in [flipped, zeroed] {
+        fs::write(&path, damaged).unwrap();
+        assert!(matches!(RocksStore::open(dir.path()), Err(Fault::Corrupt(_))));
+    }
+    fs::write(&path, good).unwrap();
+    assert_eq!(read_all(&RocksStore::open(dir.path()).unwrap()).unwrap().len(), 50);
+}
