@@ -4,7 +4,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Blob, Digest, Epoch, LaneId, NodeId, PartitionId, Row, StateHash, Zone,
+    Blob, Digest, Epoch, LaneId, LogTime, NodeId, PartitionId, Row, StateHash, Zone,
     log::{Batch, Cut, EpochRecord, Part, Stamp},
     slice::{ParcelId, Slice},
     store::{Entry, EntryId, LogId},
@@ -175,6 +175,8 @@ pub struct Feed {
     pub after: Epoch,
     pub slices: Vec<Slice>,
     pub through: Stamp,
+    /// The time of `through`.
+    pub time: LogTime,
     /// The newest epoch, or `None` if the feeder is out of touch.
     pub head: Option<Epoch>,
 }

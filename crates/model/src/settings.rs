@@ -3,6 +3,8 @@
 
 use std::time::Duration;
 
+use crate::LogTime;
+
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Settings {
     /// The least time between two epochs. An epoch follows at once if that much has passed.
@@ -50,8 +52,16 @@ impl Default for Settings {
 }
 
 impl Settings {
-    /// Records outlive every copy that was submitted within `request_ttl` of the first.
-    pub fn record_lifetime(&self) -> Duration {
-        self.request_ttl + self.copy_lifetime
+    /// When a request record made at `made` stops counting. It outlives every copy submitted
+    /// within `request_ttl` of the first, and the time is rounded up so that records expire in bulk.
+    pub fn record_expiry(&self, made: LogTime) -> LogTime {
+        let step_ms = self.expiry_step_ms();
+        let rounded = LogTime { millis: (made.millis / step_ms + 1) * step_ms };
+        rounded + self.request_ttl + self.copy_lifetime
+    }
+
+    /// The time between two expiries.
+    pub fn expiry_step_ms(&self) -> u64 {
+        (self.request_ttl.as_millis() as u64 / 2000).max(10)
     }
 }

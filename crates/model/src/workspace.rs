@@ -36,6 +36,7 @@ pub struct Workspace {
     created: BTreeMap<Blob, Option<Blob>>,
     readable: Prefixes,
     writable: Prefixes,
+    read: Size,
     written: Size,
     /// Set during reconnaissance, where an undeclared key is noted here and reads as absent.
     touched: Option<Vec<Access>>,
@@ -56,7 +57,7 @@ impl Workspace {
         self.discard_changes();
         self.readable.0.clear();
         self.writable.0.clear();
-        self.written = Size::default();
+        (self.read, self.written) = Default::default();
         self.touched = None;
     }
 
@@ -65,28 +66,47 @@ impl Workspace {
         Workspace { touched: Some(Vec::new()), ..Workspace::default() }
     }
 
-    /// Declares one key and gives its value.
+    /// Declares one key and gives its value. Returns whether the key is new here.
     #[inline]
-    pub fn declare_key(&mut self, access: &Access, value: Option<Blob>) {
-        let cell = Cell { key: access.key.clone(), value, writable: access.write, changed: false };
-        match self.cells.last() {
-            Some(last) if last.key >= cell.key => match self.find(&cell.key) {
-                Ok(at) => self.cells[at].writable |= cell.writable,
-                Err(at) => self.cells.insert(at, cell),
-            },
-            _ => self.cells.push(cell),
+    pub fn declare_key(&mut self, access: &Access, value: Option<Blob>) -> bool {
+        let at = match self.cells.last() {
+            Some(last) if last.key >= access.key => self.find(&access.key),
+            _ => Err(self.cells.len()),
+        };
+        match at {
+            Ok(at) => self.cells[at].writable |= access.write,
+            Err(at) => {
+                if let Some(value) = &value {
+                    self.read.add(&access.key, value);
+                }
+                let key = access.key.clone();
+                self.cells.insert(at, Cell { key, value, writable: access.write, changed: false });
+            }
         }
+        at.is_err()
     }
 
-    /// Declares a prefix and gives its rows.
+    /// Declares a prefix and gives its rows, or some of them.
     pub fn declare_prefix(&mut self, access: &Access, rows: impl IntoIterator<Item = Row>) {
         self.readable.insert(&access.key);
         if access.write {
             self.writable.insert(&access.key);
         }
         for (key, value) in rows {
-            self.declare_key(&Access::read(key), Some(value));
+            self.give_row(key, value);
         }
+    }
+
+    /// Gives one more row of a declared prefix. Returns whether it is new here.
+    pub fn give_row(&mut self, key: Blob, value: Blob) -> bool {
+        self.declare_key(&Access::read(key), Some(value))
+    }
+
+    /// Whether the rows given are more than a transaction may read. It will then abort, so there is
+    /// no need to gather the rest.
+    #[inline]
+    pub fn overfull(&self) -> bool {
+        self.read.too_large()
     }
 
     #[inline]
@@ -187,16 +207,8 @@ impl Workspace {
         self.created.clear();
     }
 
-    /// Aborts if the declared rows are more than a transaction may read. Whoever gathers rows may
-    /// therefore stop as soon as they are too many.
     pub(crate) fn check_size(&self) -> Result<(), Halt> {
-        let mut size = Size::default();
-        for cell in &self.cells {
-            if let Some(value) = &cell.value {
-                size.add(&cell.key, value);
-            }
-        }
-        if size.too_large() { Err(too_large("reads")) } else { Ok(()) }
+        if self.overfull() { Err(too_large("reads")) } else { Ok(()) }
     }
 
     fn rows_under(&self, prefix: &[u8]) -> Vec<Row> {
