@@ -251,6 +251,17 @@ impl Mark {
     }
 }
 
+impl Trouble {
+    /// A partition is as well as its best replica. With none, it is unavailable.
+    pub fn mildest<'a>(troubles: impl Iterator<Item = &'a Trouble>) -> &'a Trouble {
+        let severity = |trouble: &&Trouble| match trouble {
+            Trouble::Stuck(tags) => tags.len(),
+            Trouble::Unavailable => usize::MAX,
+        };
+        troubles.min_by_key(severity).unwrap_or(&Trouble::Unavailable)
+    }
+}
+
 impl Scout {
     /// What the latest run touched that has not been read yet.
     pub fn missing(&self) -> impl Iterator<Item = &Access> {

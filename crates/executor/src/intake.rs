@@ -1,0 +1,144 @@
+//! A replica's subscription to its slices.
+//!
+//! Its *home* feeder is the one in its own zone. When that goes quiet or falls out of touch, it
+//! also pulls from a stand-in, until home is back. Feeds are the same whoever sends them.
+
+use std::{collections::VecDeque, time::Duration};
+
+use lockstep_model::{
+    Epoch, Event, LaneId, NodeId, Time, Zone,
+    log::Stamp,
+    message::{Feed, Trouble, Up},
+};
+
+use crate::replica::Context;
+
+/// A feeder sends something at least every 100 ms.
+const QUIET_AFTER: Duration = Duration::from_millis(220);
+const KEEP_ALIVE: Duration = Duration::from_millis(300);
+const REWIND_INTERVAL: Duration = Duration::from_millis(20);
+/// Further behind than this, a replica is replaying.
+const CURRENT_EPOCHS: u64 = 40;
+
+pub struct Intake {
+    lane: LaneId,
+    home: Zone,
+    /// The feeder that is relied on, and also carries what this replica sends.
+    feeder: Zone,
+    /// When it was last heard from and in touch, or was chosen.
+    heard: Time,
+    /// The newest epoch, and when a feeder last named it.
+    head: Option<(Epoch, Time)>,
+    received: Stamp,
+    /// Received but not admitted. Feeders bound it, by what has been acknowledged.
+    backlog: VecDeque<Feed>,
+    /// By zone: whether that feeder should go back to `received`.
+    rewind: [bool; 3],
+    rewound: Time,
+    pulled: Time,
+    /// Whether there is news for the feeder.
+    owes_pull: bool,
+    trouble: Option<Trouble>,
+}
+
+impl Intake {
+    pub fn new(lane: LaneId, home: Zone, admitted: Stamp, now: Time) -> Intake {
+        Intake {
+            lane,
+            home,
+            feeder: home,
+            heard: now,
+            head: None,
+            received: admitted,
+            backlog: VecDeque::new(),
+            rewind: [true; 3],
+            rewound: now,
+            pulled: now,
+            owes_pull: true,
+            trouble: None,
+        }
+    }
+
+    pub fn feeder(&self) -> NodeId {
+        NodeId::Sequencer(self.lane, self.feeder)
+    }
+
+    /// How many epochs `admitted` is behind the newest, if any feeder is in touch.
+    pub fn lag(&self, admitted: Epoch, now: Time) -> Option<u64> {
+        let (head, _) = self.head.filter(|&(_, heard)| now - heard < Duration::from_secs(2))?;
+        Some(head.0.saturating_sub(admitted.0))
+    }
+
+    pub fn is_current(&self, admitted: Epoch, now: Time) -> bool {
+        self.lag(admitted, now).is_some_and(|lag| lag <= CURRENT_EPOCHS)
+    }
+
+    pub fn receive(&mut self, from: Zone, mut feed: Feed, now: Time) {
+        if let Some(head) = feed.head {
+            self.head = Some((self.head.map_or(head, |(known, _)| known.max(head)), now));
+            let keeps_up = feed.through.epoch >= self.received.epoch.back(CURRENT_EPOCHS);
+            if keeps_up && (from == self.feeder || from == self.home) {
+                (self.feeder, self.heard) = (from, now);
+            }
+        }
+        if feed.after > self.received.epoch {
+            self.rewind[from.index()] = true;
+            self.owes_pull |= now - self.rewound >= REWIND_INTERVAL;
+        } else if feed.through.epoch > self.received.epoch {
+            feed.slices.retain(|slice| slice.epoch > self.received.epoch);
+            feed.after = std::mem::replace(&mut self.received, feed.through).epoch;
+            match self.backlog.back_mut().filter(|_| feed.slices.is_empty()) {
+                Some(last) => (last.through, last.time) = (feed.through, feed.time),
+                None => self.backlog.push_back(feed),
+            }
+        } else {
+            self.owes_pull |= !feed.slices.is_empty();
+        }
+    }
+
+    pub fn has_backlog(&self) -> bool {
+        !self.backlog.is_empty()
+    }
+
+    /// The next feed to admit.
+    pub fn pop(&mut self) -> Option<Feed> {
+        let feed = self.backlog.pop_front()?;
+        self.owes_pull |= !feed.slices.is_empty();
+        Some(feed)
+    }
+
+    pub fn is_troubled(&self) -> bool {
+        self.trouble.is_some() && self.head.is_some()
+    }
+
+    pub fn set_trouble(&mut self, trouble: Option<Trouble>) {
+        self.owes_pull |= trouble != self.trouble;
+        self.trouble = trouble;
+    }
+
+    pub fn poll(&mut self, admitted: Epoch, context: &mut Context) {
+        let now = context.now;
+        if now - self.heard >= QUIET_AFTER {
+            (self.feeder, self.heard, self.owes_pull) = (self.feeder.plus(1), now, true);
+            self.rewind[self.feeder.index()] = true;
+            context.counters.count(Event::FeederChanged);
+        }
+        if self.owes_pull || now - self.pulled >= KEEP_ALIVE {
+            let zones =
+                [self.home].into_iter().chain((self.feeder != self.home).then_some(self.feeder));
+            for zone in zones {
+                let rewind = std::mem::take(&mut self.rewind[zone.index()]);
+                self.rewound = if rewind { now } else { self.rewound };
+                let pull = Up::Pull {
+                    received: self.received,
+                    admitted,
+                    rewind,
+                    trouble: self.trouble.clone(),
+                };
+                context.send(NodeId::Sequencer(self.lane, zone), pull);
+            }
+            (self.pulled, self.owes_pull) = (now, false);
+        }
+        context.wake_by((self.heard + QUIET_AFTER).min(self.pulled + KEEP_ALIVE));
+    }
+}

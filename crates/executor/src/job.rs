@@ -1,0 +1,91 @@
+//! Work that needs the disk. The replica describes it, and the driver runs it on another thread.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use lockstep_model::{
+    Change, NodeId, Settings,
+    message::{Mark, Sibling},
+    store::{Fault, StateStore, View},
+};
+
+use crate::{
+    checkpoint::{self, Checkpoint, Summary},
+    repair::{Donation, Survey},
+    state::{Generation, Load, Loaded, Records},
+};
+
+/// Jobs may run in any order and side by side. Each result goes to [`Replica::finished`].
+///
+/// [`Replica::finished`]: crate::Replica::finished
+pub struct Job(pub(crate) Work);
+
+pub struct Done(pub(crate) Product);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Urgency {
+    /// Short, and a transaction is waiting for it.
+    Load,
+    /// Long: a checkpoint, or part of a state fetch. It should yield the processor to execution.
+    Background,
+}
+
+pub(crate) enum Work {
+    Restore(Settings),
+    Load(Vec<Load>, Generation),
+    Checkpoint {
+        checkpoint: Box<Checkpoint>,
+        offer: bool,
+    },
+    /// For a state fetch: commit some rows, and then perhaps survey the next range.
+    Patch {
+        stream: usize,
+        writes: Vec<Change>,
+        survey: Option<Survey>,
+    },
+    Donate(Donation),
+}
+
+pub(crate) enum Product {
+    Restored(Option<Box<(Summary, Records)>>),
+    Loaded(Vec<Loaded>, Generation),
+    Checkpointed { generation: Generation, mark: Mark, offer: Option<(Bytes, Arc<dyn View>)> },
+    Patched { stream: usize, survey: Option<Survey> },
+    Donated(NodeId, Sibling),
+}
+
+impl Job {
+    pub fn urgency(&self) -> Urgency {
+        match self.0 {
+            Work::Load(..) | Work::Restore(_) => Urgency::Load,
+            _ => Urgency::Background,
+        }
+    }
+
+    pub fn run(self, store: &Arc<dyn StateStore>) -> Result<Done, Fault> {
+        Ok(Done(match self.0 {
+            Work::Restore(settings) => {
+                Product::Restored(checkpoint::restore(&**store, &settings)?.map(Box::new))
+            }
+            Work::Load(loads, started) => {
+                let loaded = loads.into_iter().map(|load| load.run(&**store));
+                Product::Loaded(loaded.collect::<Result<_, _>>()?, started)
+            }
+            Work::Checkpoint { checkpoint, offer } => {
+                let generation = checkpoint.generation;
+                let (mark, summary) = checkpoint.store(&**store)?;
+                let offer = offer.then(|| (summary, store.clone().snapshot()));
+                Product::Checkpointed { generation, mark, offer }
+            }
+            Work::Patch { stream, writes, survey } => {
+                if !writes.is_empty() {
+                    store.commit(&mut writes.into_iter())?;
+                }
+                let survey =
+                    survey.map(|survey| survey.run(&*store.clone().snapshot())).transpose()?;
+                Product::Patched { stream, survey }
+            }
+            Work::Donate(donation) => Product::Donated(donation.to, donation.run()?),
+        }))
+    }
+}

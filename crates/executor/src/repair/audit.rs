@@ -1,0 +1,122 @@
+//! Siblings compare state hashes all the time.
+//!
+//! When two differ, both ask the third. The one that is outvoted discards its state and fetches a
+//! sibling's. Until the third has spoken neither can be trusted, so after a moment both go mute.
+
+use std::time::Duration;
+
+use lockstep_model::{Epoch, Event, NodeId, StateHash, Time, message::Sibling, store::Fault};
+
+use crate::{replica::Context, schedule::NoHash};
+
+const INTERVAL: Duration = Duration::from_millis(500);
+const DISPUTE_INTERVAL: Duration = Duration::from_millis(50);
+/// Long enough for a healthy third to answer, so that one bad replica does not silence all three.
+const GRACE: Duration = Duration::from_millis(200);
+
+pub struct Audit {
+    siblings: [Peer; 2],
+    next: Time,
+}
+
+struct Peer {
+    node: NodeId,
+    /// A hash that it sent for an epoch that is not complete here yet.
+    early: Option<(Epoch, StateHash)>,
+    dispute: Option<Dispute>,
+}
+
+struct Dispute {
+    epoch: Epoch,
+    theirs: StateHash,
+    since: Time,
+    /// Whether the third has sided with this replica.
+    won: bool,
+}
+
+impl Audit {
+    pub fn new(siblings: [NodeId; 2], now: Time) -> Audit {
+        Audit {
+            siblings: siblings.map(|node| Peer { node, early: None, dispute: None }),
+            next: now,
+        }
+    }
+
+    /// Whether this replica must not answer.
+    pub fn is_mute(&self, now: Time) -> bool {
+        self.disputes().any(|(_, dispute)| !dispute.won && now - dispute.since >= GRACE)
+    }
+
+    pub fn notes(&self) -> impl Iterator<Item = String> {
+        self.disputes().map(|(node, dispute)| {
+            let verdict =
+                if dispute.won { "it is outvoted" } else { "waiting for the third replica" };
+            format!("ALARM: the hash of {node} differs at epoch {}: {verdict}", dispute.epoch)
+        })
+    }
+
+    /// Compares a sibling's hash with `mine` at the same epoch.
+    pub fn compare(
+        &mut self,
+        from: NodeId,
+        (epoch, theirs): (Epoch, StateHash),
+        mine: Result<StateHash, NoHash>,
+        context: &mut Context,
+    ) -> Result<(), Fault> {
+        let [first, second] = &mut self.siblings;
+        let (peer, third) = if first.node == from { (first, second) } else { (second, first) };
+        match mine {
+            Err(NoHash::NotYet) => _ = peer.early.get_or_insert((epoch, theirs)),
+            Err(_) => {}
+            Ok(mine) if mine == theirs => {
+                context.counters.count(Event::HashesAgreed);
+                peer.dispute.take_if(|dispute| dispute.epoch <= epoch);
+                if let Some(dispute) = third.dispute.as_mut().filter(|d| d.epoch <= epoch) {
+                    dispute.won = true;
+                }
+            }
+            Ok(mine) => {
+                if third.dispute.as_ref().is_some_and(|d| (d.epoch, d.theirs) == (epoch, theirs)) {
+                    let message =
+                        format!("at epoch {epoch} both siblings have hash {theirs}, not {mine}");
+                    return Err(Fault::Corrupt(message));
+                }
+                if peer.dispute.is_none() {
+                    tracing::error!(%from, %epoch, %mine, %theirs, "state hashes differ");
+                    context.counters.count(Event::HashesDiffered);
+                }
+                let (since, won) =
+                    peer.dispute.take().map_or((context.now, false), |d| (d.since, d.won));
+                peer.dispute = Some(Dispute { epoch, theirs, since, won });
+                self.next = self.next.min(context.now + DISPUTE_INTERVAL / 10);
+            }
+        }
+        Ok(())
+    }
+
+    /// A hash that came early, if epochs up to `complete` can be compared now.
+    pub fn take_comparable(&mut self, complete: Epoch) -> Option<(NodeId, (Epoch, StateHash))> {
+        let comparable =
+            |peer: &mut Peer| Some((peer.node, peer.early.take_if(|e| e.0 <= complete)?));
+        self.siblings.iter_mut().find_map(comparable)
+    }
+
+    pub fn poll(&mut self, (complete, hash): (Epoch, StateHash), context: &mut Context) {
+        if context.now >= self.next {
+            let open = self.disputes().filter(|(_, dispute)| !dispute.won);
+            let newest = open.map(|(_, dispute)| dispute.epoch).max();
+            for peer in &self.siblings {
+                context.send(peer.node, Sibling::Hash(complete, hash));
+                if let Some(epoch) = newest {
+                    context.send(peer.node, Sibling::WantHash(epoch));
+                }
+            }
+            self.next = context.now + if newest.is_some() { DISPUTE_INTERVAL } else { INTERVAL };
+        }
+        context.wake_by(self.next);
+    }
+
+    fn disputes(&self) -> impl Iterator<Item = (NodeId, &Dispute)> {
+        self.siblings.iter().filter_map(|peer| Some((peer.node, peer.dispute.as_ref()?)))
+    }
+}

@@ -1,0 +1,100 @@
+//! Serving a state fetch, from a snapshot of a fresh checkpoint. Execution goes on meanwhile.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use lockstep_model::{Blob, Digest, Event, NodeId, Time, message::Sibling, store::View};
+
+use super::{Donation, fetch::STREAMS};
+use crate::{job::Work, replica::Context};
+
+/// A snapshot pins disk space, so it is let go when its fetcher has been silent this long.
+const ABANDONED_AFTER: Duration = Duration::from_secs(15);
+
+#[derive(Default)]
+pub struct Donor {
+    sessions: BTreeMap<NodeId, Session>,
+    scans: usize,
+}
+
+struct Session {
+    id: u64,
+    heard: Time,
+    stage: Stage,
+}
+
+enum Stage {
+    Asked,
+    Checkpointing,
+    Offered(Bytes, Arc<dyn View>),
+}
+
+impl Donor {
+    pub fn want_state(&mut self, from: NodeId, id: u64, context: &mut Context) {
+        match self.sessions.get_mut(&from).filter(|session| session.id == id) {
+            Some(Session { stage: Stage::Offered(summary, _), heard, .. }) => {
+                *heard = context.now;
+                context.send(from, Sibling::Offer { session: id, summary: summary.clone() });
+            }
+            Some(session) => session.heard = context.now,
+            None => {
+                _ = self
+                    .sessions
+                    .insert(from, Session { id, heard: context.now, stage: Stage::Asked })
+            }
+        }
+    }
+
+    pub fn needs_checkpoint(&self) -> bool {
+        self.sessions.values().any(|session| matches!(session.stage, Stage::Asked))
+    }
+
+    /// Notes that a checkpoint is being taken, and returns whether anyone is waiting for it.
+    pub fn checkpointing(&mut self) -> bool {
+        let asked = self.sessions.values_mut().filter(|s| matches!(s.stage, Stage::Asked));
+        asked.map(|session| session.stage = Stage::Checkpointing).count() > 0
+    }
+
+    pub fn offer(&mut self, summary: Bytes, view: Arc<dyn View>, context: &mut Context) {
+        for (&node, session) in &mut self.sessions {
+            if matches!(session.stage, Stage::Checkpointing) {
+                session.stage = Stage::Offered(summary.clone(), view.clone());
+                context
+                    .send(node, Sibling::Offer { session: session.id, summary: summary.clone() });
+                context.counters.count(Event::Donated);
+            }
+        }
+    }
+
+    pub fn want_rows(
+        &mut self,
+        (to, id): (NodeId, u64),
+        range: (Blob, Blob),
+        have: Vec<Digest>,
+        context: &mut Context,
+    ) {
+        let session = self.sessions.get_mut(&to).filter(|session| session.id == id);
+        let Some(Session { stage: Stage::Offered(_, view), heard, .. }) = session else { return };
+        *heard = context.now;
+        if self.scans < 2 * STREAMS {
+            self.scans += 1;
+            let (view, chunk_bytes) = (view.clone(), context.settings.fetch_chunk_bytes);
+            context.start(Work::Donate(Donation {
+                to,
+                session: id,
+                view,
+                range,
+                have,
+                chunk_bytes,
+            }));
+        }
+    }
+
+    pub fn scanned(&mut self) {
+        self.scans -= 1;
+    }
+
+    pub fn forget_abandoned(&mut self, now: Time) {
+        self.sessions.retain(|_, session| now - session.heard < ABANDONED_AFTER);
+    }
+}

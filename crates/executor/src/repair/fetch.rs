@@ -1,0 +1,238 @@
+//! Fetching a sibling's checkpoint, when replay cannot close the gap.
+//!
+//! The fetcher turns its own store into the donor's, range by range, receiving only the rows that
+//! differ. So an old disk is cheaper than an empty one, and a fetch whose donor dies goes on from
+//! the other sibling with what it has. The store is marked unusable before the first change, and
+//! gets the donor's summary only once its rows add up to the donor's state hash.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use lockstep_model::{
+    Blob, Change, Event, NodeId, Row, StateHash, Time,
+    message::{Mark, Sibling},
+    store::Fault,
+};
+
+use super::survey::{Survey, weight_of};
+use crate::{
+    checkpoint::{FETCHING, Summary},
+    job::Work,
+    replica::Context,
+    state::layout,
+};
+
+/// Ranges fetched side by side. Each has one request or job at a time, which is the throttle.
+pub const STREAMS: usize = 3;
+const BOUNDS: [&[u8]; STREAMS + 1] = [b"", &[0x16], &[0x2c], layout::SUMMARY];
+
+const RESEND_AFTER: Duration = Duration::from_millis(700);
+const GIVE_UP_AFTER: Duration = Duration::from_secs(4);
+
+/// Asks both siblings for a checkpoint, until one makes an offer.
+pub struct Seeker {
+    session: u64,
+    since: Time,
+    next: Time,
+}
+
+pub struct Fetch {
+    pub donor: NodeId,
+    session: u64,
+    summary: Bytes,
+    mark: Mark,
+    expected: StateHash,
+    /// Of the ranges done so far.
+    hash: StateHash,
+    streams: [Stream; STREAMS],
+    stage: Stage,
+    received_bytes: u64,
+}
+
+#[derive(PartialEq)]
+enum Stage {
+    Marking,
+    Copying,
+    Finishing,
+    Finished,
+}
+
+enum Stream {
+    AtDisk,
+    Asking { survey: Survey, first_asked: Time, asked: Time },
+    Done,
+}
+
+impl Seeker {
+    pub fn new(context: &mut Context) -> Seeker {
+        Seeker { session: context.random.u64(..), since: context.now, next: context.now }
+    }
+
+    pub fn poll(&mut self, context: &mut Context) {
+        if context.now - self.since > 8 * GIVE_UP_AFTER {
+            *self = Seeker::new(context);
+        }
+        if context.now >= self.next {
+            for sibling in context.siblings() {
+                context.send(sibling, Sibling::WantState { session: self.session });
+            }
+            self.next = context.now + RESEND_AFTER;
+        }
+        context.wake_by(self.next);
+    }
+
+    /// Starts fetching, if this is the offer that was asked for. No job may be running.
+    pub fn accept(
+        &self,
+        donor: NodeId,
+        (session, summary): (u64, Bytes),
+        context: &mut Context,
+    ) -> Option<Fetch> {
+        let decoded = Summary::decode(&summary).ok().filter(|_| session == self.session)?;
+        tracing::warn!(%donor, epoch = %decoded.admitted.epoch, "fetching a sibling's state");
+        context.counters.count(Event::FetchStarted);
+        let writes = vec![(layout::SUMMARY.into(), Some(FETCHING.into()))];
+        context.start(Work::Patch { stream: 0, writes, survey: None });
+        Some(Fetch {
+            donor,
+            session,
+            summary,
+            mark: decoded.mark(),
+            expected: decoded.stored_hash(),
+            hash: StateHash::default(),
+            streams: std::array::from_fn(|_| Stream::AtDisk),
+            stage: Stage::Marking,
+            received_bytes: 0,
+        })
+    }
+}
+
+impl Fetch {
+    /// That of the checkpoint being fetched. What comes after it must be kept meanwhile.
+    pub fn mark(&self) -> &Mark {
+        &self.mark
+    }
+
+    pub fn is_finished(&self) -> bool {
+        self.stage == Stage::Finished
+    }
+
+    /// Whether the donor has stopped answering.
+    pub fn is_hopeless(&self, now: Time) -> bool {
+        let late = |first_asked: Time| now - first_asked > GIVE_UP_AFTER;
+        self.streams
+            .iter()
+            .any(|s| matches!(s, Stream::Asking { first_asked, .. } if late(*first_asked)))
+    }
+
+    pub fn progress(&self) -> String {
+        let (donor, megabytes) = (self.donor, self.received_bytes >> 20);
+        format!("fetching state from {donor}: {megabytes} MiB received")
+    }
+
+    pub fn patched(
+        &mut self,
+        stream: usize,
+        survey: Option<Survey>,
+        context: &mut Context,
+    ) -> Result<(), Fault> {
+        match (&self.stage, survey) {
+            (Stage::Marking, _) => {
+                self.stage = Stage::Copying;
+                for (stream, &from) in BOUNDS[..STREAMS].iter().enumerate() {
+                    self.patch(stream, Vec::new(), from.into(), context);
+                }
+            }
+            (Stage::Copying, Some(survey)) => {
+                context.send(self.donor, request(self.session, &survey));
+                let (first_asked, asked) = (context.now, context.now);
+                self.streams[stream] = Stream::Asking { survey, first_asked, asked };
+            }
+            (Stage::Copying, None) => {
+                self.streams[stream] = Stream::Done;
+                if self.streams.iter().all(|stream| matches!(stream, Stream::Done)) {
+                    self.finish(context)?;
+                }
+            }
+            (Stage::Finishing | Stage::Finished, _) => self.stage = Stage::Finished,
+        }
+        Ok(())
+    }
+
+    /// Takes the donor's rows for `from..until`.
+    pub fn receive(
+        &mut self,
+        session: u64,
+        (from, until): (Blob, Blob),
+        rows: Vec<Row>,
+        kept: Vec<bool>,
+        context: &mut Context,
+    ) {
+        let asked = |s: &Stream| matches!(s, Stream::Asking { survey, .. } if survey.from == from);
+        let Some(stream) = self.streams.iter().position(asked).filter(|_| session == self.session)
+        else {
+            return;
+        };
+        let Stream::Asking { survey, .. } =
+            std::mem::replace(&mut self.streams[stream], Stream::AtDisk)
+        else {
+            unreachable!("just matched")
+        };
+        context.counters.add(Event::FetchedRows, rows.len());
+        let mut writes: Vec<Change> = Vec::with_capacity(rows.len());
+        for (key, value) in rows {
+            self.hash += weight_of(&key, &value);
+            self.received_bytes += (key.len() + value.len()) as u64;
+            writes.push((key, Some(value)));
+        }
+        for (own, kept) in survey.rows.into_iter().zip(kept).filter(|(own, _)| own.key < until) {
+            if kept {
+                self.hash += own.weight;
+                context.counters.count(Event::FetchKeptRows);
+            } else {
+                writes.push((own.key, None));
+            }
+        }
+        // The sort is stable, so the donor's row comes before the deletion of the one it replaces.
+        writes.sort_by(|a, b| a.0.cmp(&b.0));
+        writes.dedup_by(|next, kept| next.0 == kept.0);
+        self.patch(stream, writes, until, context);
+    }
+
+    pub fn poll(&mut self, context: &mut Context) {
+        for stream in &mut self.streams {
+            let Stream::Asking { survey, asked, .. } = stream else { continue };
+            if context.now - *asked >= RESEND_AFTER {
+                *asked = context.now;
+                context.send(self.donor, request(self.session, survey));
+            }
+            context.wake_by(*asked + RESEND_AFTER);
+        }
+    }
+
+    /// Commits `writes`, and goes on from `from` unless the stream ends there.
+    fn patch(&self, stream: usize, writes: Vec<Change>, from: Blob, context: &mut Context) {
+        let (to, chunk_bytes) =
+            (Blob::from(BOUNDS[stream + 1]), context.settings.fetch_chunk_bytes);
+        let survey = (from < to).then(|| Survey { from, to, chunk_bytes, rows: Vec::new() });
+        context.start(Work::Patch { stream, writes, survey });
+    }
+
+    fn finish(&mut self, context: &mut Context) -> Result<(), Fault> {
+        if self.hash != self.expected {
+            let Fetch { donor, hash, expected, .. } = self;
+            return Err(Fault::Corrupt(format!(
+                "the rows of {donor} hash to {hash}, not {expected}"
+            )));
+        }
+        self.stage = Stage::Finishing;
+        let writes = vec![(layout::SUMMARY.into(), Some(self.summary[..].into()))];
+        context.start(Work::Patch { stream: 0, writes, survey: None });
+        Ok(())
+    }
+}
+
+fn request(session: u64, survey: &Survey) -> Sibling {
+    let have = survey.rows.iter().map(|row| row.digest).collect();
+    Sibling::WantRows { session, from: survey.from.clone(), to: survey.to.clone(), have }
+}

@@ -1,0 +1,11 @@
+//! Noticing that a replica is wrong or too far behind, and giving it a sibling's state.
+
+mod audit;
+mod donor;
+mod fetch;
+mod survey;
+
+pub use audit::Audit;
+pub use donor::Donor;
+pub use fetch::{Fetch, Seeker};
+pub use survey::{Donation, Survey};

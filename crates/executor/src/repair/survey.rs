@@ -1,0 +1,100 @@
+//! The two disk scans of a state fetch. The fetcher surveys a range of its own store and sends the
+//! rows' digests; the donor scans the same range and sends only the rows that are not among them.
+
+use std::sync::Arc;
+
+use lockstep_model::{
+    Blob, Digest, HashMap, NodeId, StateHash,
+    message::Sibling,
+    store::{Fault, View},
+};
+
+use crate::state::{hash_of_chunk, layout};
+
+/// A scan reads this many times what one message may carry, since most of it is not sent.
+const SCAN_CHUNKS: usize = 4;
+/// What a row costs beyond its bytes, so that a chunk of tiny rows stays small.
+const ROW_OVERHEAD_BYTES: usize = 64;
+
+/// A range of the fetcher's store, and once run, what is in it.
+pub struct Survey {
+    pub from: Blob,
+    /// Running may bring this closer.
+    pub to: Blob,
+    pub chunk_bytes: usize,
+    pub rows: Vec<Surveyed>,
+}
+
+pub struct Surveyed {
+    pub key: Blob,
+    pub digest: Digest,
+    pub weight: StateHash,
+}
+
+pub struct Donation {
+    pub to: NodeId,
+    pub session: u64,
+    pub view: Arc<dyn View>,
+    pub range: (Blob, Blob),
+    pub have: Vec<Digest>,
+    pub chunk_bytes: usize,
+}
+
+/// What a stored row adds to the state hash. Nonsense adds nothing, and fails the final check.
+pub fn weight_of(key: &[u8], value: &[u8]) -> StateHash {
+    match layout::user_key(key) {
+        Some(key) => StateHash::of_row(key, value),
+        None => hash_of_chunk(value).unwrap_or_default(),
+    }
+}
+
+/// Tells stored rows apart. For a user's row the weight does, which saves hashing it twice.
+fn digest_of(key: &[u8], value: &[u8]) -> Digest {
+    match layout::user_key(key) {
+        Some(key) => Digest(StateHash::of_row(key, value).0.to_le_bytes()),
+        None => Digest::of(&[key, value]),
+    }
+}
+
+impl Survey {
+    pub fn run(mut self, store: &dyn View) -> Result<Survey, Fault> {
+        let (mut scanned, end) = (0, self.to.clone());
+        store.scan(&self.from, &end, &mut |key, value| {
+            if scanned >= self.chunk_bytes * SCAN_CHUNKS {
+                self.to = key.into();
+                return false;
+            }
+            scanned += key.len() + value.len() + ROW_OVERHEAD_BYTES;
+            let digest = digest_of(key, value);
+            let is_row = layout::user_key(key).is_some();
+            let weight = if is_row { digest.into() } else { weight_of(key, value) };
+            self.rows.push(Surveyed { key: key.into(), digest, weight });
+            true
+        })?;
+        Ok(self)
+    }
+}
+
+impl Donation {
+    pub fn run(self) -> Result<Sibling, Fault> {
+        let Donation { session, view, range: (from, to), have, chunk_bytes, .. } = self;
+        let places: HashMap<Digest, usize> = have.iter().copied().zip(0..).collect();
+        let (mut rows, mut kept) = (Vec::new(), vec![false; have.len()]);
+        let (mut until, mut sent) = (to.clone(), 0);
+        view.scan(&from, &to, &mut |key, value| {
+            if sent >= chunk_bytes {
+                until = key.into();
+                return false;
+            }
+            match (!have.is_empty()).then(|| places.get(&digest_of(key, value))).flatten() {
+                Some(&place) => kept[place] = true,
+                None => {
+                    sent += key.len() + value.len() + ROW_OVERHEAD_BYTES;
+                    rows.push((key.into(), value.into()));
+                }
+            }
+            true
+        })?;
+        Ok(Sibling::Rows { session, from, until, rows, kept })
+    }
+}

@@ -1,0 +1,265 @@
+//! A replica's life: restore the checkpoint, run, and fetch a sibling's state if replay cannot
+//! catch up. It changes from one phase to another only while no job is running.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use lockstep_model::{
+    Counters, Epoch, Event, LaneId, NodeId, PartitionId, Runtime, Settings, StateHash, Time,
+    Topology, Zone,
+    message::{Mark, Message, Sibling, Up},
+    store::Fault,
+};
+
+use crate::{
+    Effects, Status,
+    job::{Done, Job, Product, Work},
+    repair::{Fetch, Seeker},
+    running::Running,
+    schedule::NoHash,
+};
+
+const REPORT_INTERVAL: Duration = Duration::from_secs(1);
+
+pub struct Replica {
+    context: Context,
+    phase: Phase,
+    /// Set while a donor is wanted.
+    seeker: Option<Seeker>,
+    /// An offer that waits for the running jobs to end.
+    offer: Option<(NodeId, (u64, Bytes))>,
+    reported: Option<(Mark, Time)>,
+    fault: Option<Fault>,
+}
+
+enum Phase {
+    Restoring,
+    Running(Box<Running>),
+    /// A fetch has left the store a mixture of two states.
+    Stateless,
+    Fetching(Box<Fetch>),
+}
+
+/// What every part of a replica needs: who it is, the time, and a way to ask for effects.
+pub(crate) struct Context {
+    pub me: NodeId,
+    pub partition: PartitionId,
+    pub topology: Topology,
+    pub settings: Settings,
+    pub now: Time,
+    pub runtime: Box<dyn Runtime>,
+    pub random: fastrand::Rng,
+    pub counters: Counters,
+    effects: Effects,
+    running_jobs: usize,
+    wake: Time,
+}
+
+impl Replica {
+    /// The first poll yields the job that reads the checkpoint. `seed` is random.
+    pub fn new(
+        me: NodeId,
+        topology: Topology,
+        settings: Settings,
+        runtime: Box<dyn Runtime>,
+        seed: u64,
+        now: Time,
+    ) -> Replica {
+        let NodeId::Replica(partition, _) = me else { panic!("{me} is not a replica") };
+        let mut context = Context {
+            me,
+            partition,
+            topology,
+            settings,
+            now,
+            runtime,
+            random: fastrand::Rng::with_seed(seed),
+            counters: Counters::default(),
+            effects: Effects::default(),
+            running_jobs: 0,
+            wake: now,
+        };
+        context.start(Work::Restore(context.settings.clone()));
+        Replica {
+            context,
+            phase: Phase::Restoring,
+            seeker: None,
+            offer: None,
+            reported: None,
+            fault: None,
+        }
+    }
+
+    pub fn receive(&mut self, now: Time, from: NodeId, message: Message) {
+        let context = &mut self.context;
+        context.now = now;
+        match (&mut self.phase, message) {
+            (_, Message::Sibling(Sibling::Offer { session, summary })) => {
+                self.offer = Some((from, (session, summary)));
+            }
+            (
+                Phase::Fetching(fetch),
+                Message::Sibling(Sibling::Rows { session, from: start, until, rows, kept }),
+            ) if from == fetch.donor => {
+                fetch.receive(session, (start, until), rows, kept, context);
+            }
+            (Phase::Running(running), message) => {
+                let result = running.receive(from, message, context);
+                self.note(result);
+            }
+            _ => {}
+        }
+    }
+
+    pub fn finished(&mut self, now: Time, Done(product): Done) {
+        let context = &mut self.context;
+        context.now = now;
+        context.running_jobs -= 1;
+        match (&mut self.phase, product) {
+            (_, Product::Restored(Some(restored))) => {
+                let (summary, records) = *restored;
+                tracing::info!(epoch = %summary.admitted.epoch, "restored the checkpoint");
+                self.phase = Phase::Running(Box::new(Running::new(summary, records, context)));
+            }
+            (_, Product::Restored(None)) => self.phase = Phase::Stateless,
+            (Phase::Fetching(fetch), Product::Patched { stream, survey }) => {
+                let result = fetch.patched(stream, survey, context);
+                self.note(result);
+            }
+            (Phase::Running(running), product) => running.finished(product, context),
+            (_, _) => {}
+        }
+    }
+
+    /// Adds to `effects` what is to be done, and returns when to poll again at the latest. It does
+    /// a bounded amount of work, and returns `now` if more is ready.
+    ///
+    /// After [`Fault::Corrupt`], from here or from a job, the driver should drop the replica, empty
+    /// its store and start a new one.
+    pub fn poll(&mut self, now: Time, effects: &mut Effects) -> Result<Time, Fault> {
+        if let Some(fault) = &self.fault {
+            return Err(fault.clone());
+        }
+        (self.context.now, self.context.wake) = (now, now + REPORT_INTERVAL);
+        self.seek_donor();
+        let context = &mut self.context;
+        match &mut self.phase {
+            Phase::Running(running) => running.poll(self.offer.is_some(), context)?,
+            Phase::Fetching(fetch) if fetch.is_finished() => {
+                context.counters.count(Event::FetchFinished);
+                context.start(Work::Restore(context.settings.clone()));
+                self.phase = Phase::Restoring;
+            }
+            Phase::Fetching(fetch) if fetch.is_hopeless(now) => {
+                context.counters.count(Event::FetchAbandoned);
+                context.wake_by(now);
+                self.phase = Phase::Stateless;
+            }
+            Phase::Fetching(fetch) => fetch.poll(context),
+            Phase::Restoring | Phase::Stateless => {}
+        }
+        self.report_checkpoint();
+        effects.messages.append(&mut self.context.effects.messages);
+        effects.jobs.append(&mut self.context.effects.jobs);
+        Ok(self.context.wake)
+    }
+
+    /// The hash of the partition's state once every transaction up to `epoch` has run.
+    pub fn hash_at(&self, epoch: Epoch) -> Result<StateHash, NoHash> {
+        match &self.phase {
+            Phase::Running(running) => running.scheduler.ledger.hash_at(epoch),
+            _ => Err(NoHash::NotServing),
+        }
+    }
+
+    pub fn status(&self, now: Time) -> Status {
+        let mut status = Status { counters: self.context.counters.clone(), ..Status::default() };
+        match &self.phase {
+            Phase::Restoring => status.notes.push("reading its checkpoint".into()),
+            Phase::Stateless => status.notes.push("has no state: looking for a donor".into()),
+            Phase::Fetching(fetch) => status.notes.push(fetch.progress()),
+            Phase::Running(running) => {
+                let (impediment, performer) =
+                    (running.impediment(now), &running.scheduler.performer);
+                status.serving = impediment.is_none();
+                status.complete = running.scheduler.ledger.complete().0;
+                status.checkpointed = running.mark.through;
+                status.cache_bytes = performer.state.cache.bytes() as u64;
+                status.record_bytes = performer.state.records.bytes() as u64;
+                status.kept_bytes = performer.kept.bytes() as u64;
+                status.notes.extend(impediment.into_iter().chain(running.audit.notes()));
+            }
+        }
+        status
+    }
+
+    /// Looks for a donor while one is needed. A running replica keeps its state until an offer comes.
+    fn seek_donor(&mut self) {
+        let context = &mut self.context;
+        let needed = match &self.phase {
+            Phase::Running(running) => running.is_stranded(context.now),
+            Phase::Stateless => true,
+            Phase::Restoring | Phase::Fetching(_) => false,
+        };
+        if !needed {
+            (self.seeker, self.offer) = (None, None);
+            return;
+        }
+        let seeker = self.seeker.get_or_insert_with(|| Seeker::new(context));
+        if let Some((donor, offer)) = self.offer.take_if(|_| context.running_jobs == 0)
+            && let Some(fetch) = seeker.accept(donor, offer, context)
+        {
+            (self.phase, self.seeker) = (Phase::Fetching(Box::new(fetch)), None);
+        } else {
+            seeker.poll(context);
+        }
+    }
+
+    /// Tells all three feeders what this replica would need after a restart.
+    fn report_checkpoint(&mut self) {
+        let context = &mut self.context;
+        let (mark, durable) = match &self.phase {
+            Phase::Running(running) => (&running.mark, true),
+            Phase::Fetching(fetch) => (fetch.mark(), false),
+            Phase::Restoring | Phase::Stateless => return,
+        };
+        if self
+            .reported
+            .as_ref()
+            .is_none_or(|(old, at)| old != mark || context.now - *at >= REPORT_INTERVAL)
+        {
+            for zone in Zone::ALL {
+                let feeder = NodeId::Sequencer(context.feeding_lane(), zone);
+                context.send(feeder, Up::Checkpoint { mark: mark.clone(), durable });
+            }
+            self.reported = Some((mark.clone(), context.now));
+        }
+    }
+
+    fn note(&mut self, result: Result<(), Fault>) {
+        self.fault = self.fault.take().or(result.err());
+    }
+}
+
+impl Context {
+    pub fn send(&mut self, to: NodeId, message: impl Into<Message>) {
+        self.effects.messages.push((to, message.into()));
+    }
+
+    pub fn start(&mut self, work: Work) {
+        self.running_jobs += 1;
+        self.effects.jobs.push(Job(work));
+    }
+
+    pub fn wake_by(&mut self, time: Time) {
+        self.wake = self.wake.min(time);
+    }
+
+    pub fn siblings(&self) -> [NodeId; 2] {
+        [1, 2].map(|steps| NodeId::Replica(self.partition, self.me.zone().plus(steps)))
+    }
+
+    pub fn feeding_lane(&self) -> LaneId {
+        self.topology.feeder_of(self.partition)
+    }
+}

@@ -1,0 +1,341 @@
+//! A replica that has state: it takes in slices, executes them, and looks after itself.
+
+use std::{collections::VecDeque, time::Duration};
+
+use lockstep_model::{
+    Epoch, Event, NodeId, Time, Zone,
+    message::{Down, Mark, Message, Relayed, Scout, Sibling, Trouble},
+    store::Fault,
+};
+
+use crate::{
+    checkpoint::{Checkpoint, Summary},
+    intake::Intake,
+    job::{Product, Work},
+    repair::{Audit, Donor},
+    replica::Context,
+    schedule::Scheduler,
+    scout,
+    state::Records,
+};
+
+/// Tasks admitted, and tasks run, before the results are sent and the sockets read again.
+const TASKS_PER_TURN: usize = 256;
+/// No more is admitted while this many are unfinished.
+const MOST_UNFINISHED: usize = 100_000;
+const LOADS_PER_JOB: usize = 16;
+const MOST_SCOUTS: usize = 1024;
+/// How often to look for late parcels and stuck tasks, while there may be any.
+const WATCH_INTERVAL: Duration = Duration::from_millis(15);
+/// How long word that slices or parcels are gone stays good. It is repeated while it is true.
+const STRANDED_FOR: Duration = Duration::from_millis(1500);
+
+pub struct Running {
+    pub scheduler: Scheduler,
+    intake: Intake,
+    pub audit: Audit,
+    donor: Donor,
+    /// That of the stored checkpoint.
+    pub mark: Mark,
+    checkpointing: bool,
+    next_checkpoint: Time,
+    next_watch: Time,
+    /// Until when it is known that replay cannot go on.
+    stranded_until: Time,
+    /// Waiting their turn or a cold row, with the sequencer that sent each.
+    scouts: VecDeque<(NodeId, Scout)>,
+}
+
+impl Running {
+    pub fn new(summary: Summary, records: Records, context: &mut Context) -> Running {
+        let (now, mark) = (context.now, summary.mark());
+        context.counters.add(Event::RestoredMidEpoch, usize::from(!mark.open.is_empty()));
+        // Replicas checkpoint at different moments, so that one of the three is always undisturbed.
+        let first_checkpoint = context.settings.checkpoint_interval.mul_f64(context.random.f64());
+        Running {
+            intake: Intake::new(context.feeding_lane(), context.me.zone(), summary.admitted, now),
+            scheduler: Scheduler::restore(summary, records, context.random.u64(..), now),
+            audit: Audit::new(context.siblings(), now),
+            donor: Donor::default(),
+            mark,
+            checkpointing: false,
+            next_checkpoint: now + first_checkpoint,
+            next_watch: now,
+            stranded_until: Time::default(),
+            scouts: VecDeque::new(),
+        }
+    }
+
+    pub fn is_stranded(&self, now: Time) -> bool {
+        now < self.stranded_until
+    }
+
+    /// Why it is not serving, if it is not.
+    pub fn impediment(&self, now: Time) -> Option<String> {
+        let (admitted, unfinished) = (self.admitted(), self.scheduler.unfinished());
+        match self.intake.lag(admitted, now) {
+            _ if self.audit.is_mute(now) => Some("mute until its hash is confirmed".into()),
+            _ if self.is_stranded(now) => {
+                Some("too far behind to replay: looking for a donor".into())
+            }
+            None => Some("no feeder is in touch".into()),
+            Some(lag) if !self.intake.is_current(admitted, now) => {
+                Some(format!("replaying: {lag} epochs behind"))
+            }
+            Some(_) if unfinished >= MOST_UNFINISHED / 4 => {
+                Some(format!("{unfinished} tasks are waiting"))
+            }
+            Some(_) => None,
+        }
+    }
+
+    pub fn receive(
+        &mut self,
+        from: NodeId,
+        message: Message,
+        context: &mut Context,
+    ) -> Result<(), Fault> {
+        let now = context.now;
+        match message {
+            Message::Down(Down::Feed(feed)) => self.intake.receive(from.zone(), feed, now),
+            Message::Down(Down::Marks(marks)) => self.scheduler.performer.kept.trim(&marks),
+            Message::Down(Down::Gone) if !self.intake.is_current(self.admitted(), now) => {
+                context.counters.count(Event::SlicesGone);
+                self.stranded_until = now + STRANDED_FOR;
+            }
+            Message::Down(Down::Forked) => {
+                return Err(Fault::Fork(format!("{from} has another history than this replica")));
+            }
+            Message::Parcels(parcels) => {
+                parcels.iter().for_each(|(_, parcels)| self.scheduler.receive_parcels(parcels));
+            }
+            Message::Relay { from, via, body, .. } => {
+                self.receive_relayed(from, via, *body, context)
+            }
+            Message::Sibling(Sibling::Hash(epoch, hash)) => {
+                let mine = self.scheduler.ledger.hash_at(epoch);
+                self.audit.compare(from, (epoch, hash), mine, context)?;
+            }
+            Message::Sibling(Sibling::WantHash(epoch)) => {
+                if let Ok(hash) = self.scheduler.ledger.hash_at(epoch) {
+                    context.send(from, Sibling::Hash(epoch, hash));
+                }
+            }
+            Message::Sibling(Sibling::WantState { session })
+                if !self.audit.is_mute(now)
+                    && !self.is_stranded(now)
+                    && self.intake.lag(self.admitted(), now).is_some() =>
+            {
+                self.donor.want_state(from, session, context);
+            }
+            Message::Sibling(Sibling::WantRows { session, from: start, to, have }) => {
+                self.donor.want_rows((from, session), (start, to), have, context);
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    fn receive_relayed(&mut self, from: NodeId, via: Zone, body: Relayed, context: &mut Context) {
+        match (body, from) {
+            (Relayed::Parcels { parcels, gone }, _) => {
+                self.scheduler.receive_parcels(&parcels);
+                if gone && self.scheduler.performer.inbox.is_waiting() {
+                    context.counters.count(Event::ParcelsGone);
+                    self.stranded_until = context.now + STRANDED_FOR;
+                }
+            }
+            _ if self.audit.is_mute(context.now) => {}
+            (Relayed::WantParcels(wanted), NodeId::Replica(partition, _)) => {
+                let (parcels, gone) = self.scheduler.performer.kept.find(partition, &wanted);
+                if gone || !parcels.is_empty() {
+                    context.counters.count(Event::ParcelsResent);
+                    self.relay(
+                        from,
+                        via,
+                        Relayed::Parcels { parcels: parcels.into(), gone },
+                        context,
+                    );
+                }
+            }
+            (Relayed::Scout(scout), _) => {
+                if self.intake.is_current(self.admitted(), context.now)
+                    && self.scouts.len() < MOST_SCOUTS
+                {
+                    self.scouts.push_back((from, scout));
+                }
+            }
+            (Relayed::WantParcels(_), NodeId::Sequencer(..)) => {}
+        }
+    }
+
+    pub fn finished(&mut self, product: Product, context: &mut Context) {
+        match product {
+            Product::Loaded(loaded, started) => {
+                context.counters.add(Event::Loaded, loaded.len());
+                loaded.into_iter().for_each(|loaded| self.scheduler.loaded(loaded, started));
+            }
+            Product::Checkpointed { generation, mark, offer } => {
+                context.counters.count(Event::Checkpointed);
+                context
+                    .counters
+                    .add(Event::CheckpointedMidEpoch, usize::from(!mark.open.is_empty()));
+                self.scheduler.performer.state.cache.checkpointed(generation);
+                (self.mark, self.checkpointing) = (mark, false);
+                if let Some((summary, view)) = offer {
+                    self.donor.offer(summary, view, context);
+                }
+            }
+            Product::Donated(to, rows) => {
+                self.donor.scanned();
+                context.send(to, rows);
+            }
+            Product::Restored(_) | Product::Patched { .. } => {
+                unreachable!("not started while running")
+            }
+        }
+    }
+
+    /// With `winding_down`, starts no new job, so that a fetch can have the store to itself.
+    pub fn poll(&mut self, winding_down: bool, context: &mut Context) -> Result<(), Fault> {
+        self.execute(context);
+        self.run_scouts(context);
+        self.send_results(context);
+        self.watch(context);
+        self.intake.poll(self.admitted(), context);
+
+        let complete = self.scheduler.ledger.complete();
+        while let Some((from, theirs)) = self.audit.take_comparable(complete.0) {
+            self.audit.compare(from, theirs, self.scheduler.ledger.hash_at(theirs.0), context)?;
+        }
+        self.audit.poll(complete, context);
+
+        if !winding_down {
+            self.start_loads(context);
+            self.start_checkpoint(context);
+        }
+        self.scheduler.evict(context.settings.cache_bytes, &mut context.counters);
+        Ok(())
+    }
+
+    fn admitted(&self) -> Epoch {
+        self.scheduler.admitted().epoch
+    }
+
+    fn has_room(&self, context: &Context) -> bool {
+        let journal_bytes = self.scheduler.performer.state.cache.journal_bytes();
+        self.scheduler.unfinished() < MOST_UNFINISHED
+            && journal_bytes <= 4 * context.settings.checkpoint_bytes
+    }
+
+    /// New slices come before queued tasks, so that the queue of a hot key delays no other key.
+    fn execute(&mut self, context: &mut Context) {
+        let mut admitted = 0;
+        while admitted < TASKS_PER_TURN && self.has_room(context) {
+            let Some(feed) = self.intake.pop() else { break };
+            let replaying = !self.intake.is_current(feed.after, context.now);
+            let Context { now, runtime, counters, .. } = context;
+            admitted += self.scheduler.admit(&feed, *now, replaying, &mut **runtime, counters);
+        }
+        let most = TASKS_PER_TURN.max(2 * admitted);
+        self.scheduler.run_ready(most, &mut *context.runtime, &mut context.counters);
+        if self.scheduler.has_ready() || (self.intake.has_backlog() && self.has_room(context)) {
+            context.wake_by(context.now);
+        }
+    }
+
+    fn run_scouts(&mut self, context: &mut Context) {
+        for (to, mut scout) in std::mem::take(&mut self.scouts) {
+            let (state, place) =
+                (&mut self.scheduler.performer.state, (context.topology, context.partition));
+            match scout::advance(&mut scout, state, place, &mut *context.runtime) {
+                Ok(()) => self.relay(to, to.zone(), Relayed::Scout(scout), context),
+                Err(load) => {
+                    self.scheduler.request(load);
+                    self.scouts.push_back((to, scout));
+                }
+            }
+        }
+    }
+
+    fn send_results(&mut self, context: &mut Context) {
+        let outgoing = std::mem::take(&mut self.scheduler.performer.outgoing);
+        if self.audit.is_mute(context.now) {
+            return;
+        }
+        let feeder = self.intake.feeder();
+        if !outgoing.parcels.is_empty() {
+            let parcels = outgoing.parcels.into_iter().map(|(to, parcels)| (to, parcels.into()));
+            context.send(feeder, Message::Parcels(parcels.collect()));
+        }
+        for (origin, verdicts) in outgoing.verdicts {
+            context.send(feeder, Message::Verdicts { origin, verdicts: verdicts.into() });
+        }
+    }
+
+    /// Asks for late parcels, reports trouble, and drops what has expired.
+    fn watch(&mut self, context: &mut Context) {
+        let now = context.now;
+        if now >= self.next_watch {
+            self.next_watch = now + WATCH_INTERVAL;
+            for ((from, attempt), wanted) in self.scheduler.performer.inbox.take_overdue(now) {
+                let (zone, via) = (
+                    context.me.zone().plus(attempt),
+                    context.me.zone().plus(attempt + attempt / 3),
+                );
+                context.counters.add(Event::ParcelsWanted, wanted.len());
+                self.relay(NodeId::Replica(from, zone), via, Relayed::WantParcels(wanted), context);
+            }
+
+            let full =
+                self.scheduler.performer.state.records.bytes() > context.settings.record_bytes;
+            let trouble =
+                if full || self.audit.is_mute(now) || !self.intake.is_current(self.admitted(), now)
+                {
+                    Some(Trouble::Unavailable)
+                } else {
+                    Some(self.scheduler.stuck_tags(now))
+                        .filter(|tags| !tags.is_empty())
+                        .map(Trouble::Stuck)
+                };
+            self.intake.set_trouble(trouble);
+            self.scheduler.expire(&mut context.counters);
+            self.donor.forget_abandoned(now);
+        }
+        if self.scheduler.unfinished() > 0 || self.intake.is_troubled() {
+            context.wake_by(self.next_watch);
+        }
+    }
+
+    fn start_loads(&mut self, context: &mut Context) {
+        if let Some((loads, started)) = self.scheduler.take_loads() {
+            loads
+                .chunks(LOADS_PER_JOB)
+                .for_each(|loads| context.start(Work::Load(loads.to_vec(), started)));
+        }
+    }
+
+    fn start_checkpoint(&mut self, context: &mut Context) {
+        if self.checkpointing {
+            return;
+        }
+        let (settings, cache) = (&context.settings, &self.scheduler.performer.state.cache);
+        // Written rows cannot be evicted, so a small cache needs them stored sooner.
+        let most_bytes = settings.checkpoint_bytes.min(settings.cache_bytes / 8);
+        if context.now >= self.next_checkpoint
+            || cache.journal_bytes() > most_bytes
+            || self.donor.needs_checkpoint()
+        {
+            self.next_checkpoint = context.now + settings.checkpoint_interval;
+            self.checkpointing = true;
+            let checkpoint = Box::new(Checkpoint::take(&mut self.scheduler));
+            context.start(Work::Checkpoint { checkpoint, offer: self.donor.checkpointing() });
+        }
+        context.wake_by(self.next_checkpoint);
+    }
+
+    fn relay(&self, to: NodeId, via: Zone, body: Relayed, context: &mut Context) {
+        let from = context.me;
+        context.send(self.intake.feeder(), Message::Relay { from, to, via, body: Box::new(body) });
+    }
+}

@@ -1,0 +1,169 @@
+//! Parcels that this partition awaits or is using: loans that it hosts, and returns of its own.
+//!
+//! Parcels usually come unasked, from whichever replica of the sender is first. One that is late is
+//! asked for, from each of the sender's replicas and over each path in turn.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use lockstep_model::{
+    Blob, Change, Epoch, PartitionId, Time, Workspace, codec,
+    slice::{LoanUse, Parcel, ParcelId},
+    txn::{Access, Record},
+};
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+use super::TaskId;
+
+const PATIENCE: Duration = Duration::from_millis(40);
+const LONGEST_PATIENCE: Duration = Duration::from_millis(400);
+/// Parcels for epochs that have not been admitted are dropped beyond this, and asked for later.
+const MOST_EARLY: usize = 100_000;
+const MOST_WANTED_AT_ONCE: usize = 8192;
+
+#[derive(Default)]
+pub struct Inbox {
+    awaited: BTreeMap<ParcelId, Awaited>,
+    here: BTreeMap<ParcelId, Holding>,
+}
+
+struct Awaited {
+    from: PartitionId,
+    due: Time,
+    attempts: u32,
+    waiters: SmallVec<[TaskId; 1]>,
+}
+
+/// A parcel's content, with the changes that the transactions hosted here have made to it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Holding {
+    parcel: Parcel,
+    changed_keys: SmallVec<[Blob; 2]>,
+    changed_record: bool,
+    finished_users: u32,
+}
+
+/// Late parcels by their sender and the number of times that they have been asked for before.
+pub type Wanted = BTreeMap<(PartitionId, u32), Vec<ParcelId>>;
+
+impl Inbox {
+    pub fn restore(here: Vec<(ParcelId, Holding)>) -> Inbox {
+        Inbox { awaited: BTreeMap::new(), here: here.into_iter().collect() }
+    }
+
+    /// What a checkpoint must hold.
+    pub fn holdings(&self, admitted: Epoch) -> Vec<(ParcelId, Holding)> {
+        let in_use = self.here.iter().take_while(|(id, _)| id.epoch <= admitted);
+        in_use.map(|(&id, holding)| (id, holding.clone())).collect()
+    }
+
+    /// Notes that an admitted task needs a parcel. In a replay nobody will send it unasked.
+    #[inline]
+    pub fn expect(&mut self, id: ParcelId, from: PartitionId, now: Time, replaying: bool) {
+        if !self.here.contains_key(&id) {
+            let due = if replaying { now } else { now + PATIENCE };
+            let awaited = Awaited { from, due, attempts: 0, waiters: SmallVec::new() };
+            self.awaited.entry(id).or_insert(awaited);
+        }
+    }
+
+    pub fn wake_when_here(&mut self, id: ParcelId, task: TaskId) {
+        self.awaited.get_mut(&id).expect("expected at admission").waiters.push(task);
+    }
+
+    /// Takes in a run of parcels, and tells `wake` of the tasks that were waiting for them.
+    pub fn receive(&mut self, parcels: &[u8], admitted: Epoch, mut wake: impl FnMut(TaskId)) {
+        for (id, parcel) in codec::each::<(ParcelId, &[u8])>(parcels) {
+            match self.awaited.remove(&id) {
+                Some(awaited) => awaited.waiters.into_iter().for_each(&mut wake),
+                None if id.epoch > admitted && self.here.len() < MOST_EARLY => {}
+                None => continue,
+            }
+            self.here.entry(id).or_insert_with(|| Holding {
+                parcel: codec::decode(parcel).expect("a replica encoded this"),
+                changed_keys: SmallVec::new(),
+                changed_record: false,
+                finished_users: 0,
+            });
+        }
+    }
+
+    #[inline]
+    pub fn get(&mut self, id: ParcelId) -> Option<&mut Holding> {
+        self.here.get_mut(&id)
+    }
+
+    pub fn discard(&mut self, id: ParcelId) -> Parcel {
+        self.here.remove(&id).expect("the parcel is here").parcel
+    }
+
+    /// Notes that one user of a loan has finished. After the last, gives what to return, if anything.
+    #[inline]
+    pub fn finish_use(&mut self, id: ParcelId, used: &LoanUse) -> Option<Parcel> {
+        let holding = self.get(id).expect("the loan is here");
+        holding.finished_users += 1;
+        if holding.finished_users < used.users {
+            return None;
+        }
+        let Holding { mut parcel, changed_keys, changed_record, .. } = self.here.remove(&id)?;
+        parcel.rows.retain(|(key, _)| changed_keys.binary_search(key).is_ok());
+        parcel.record.take_if(|_| !changed_record);
+        used.returns.then_some(parcel)
+    }
+
+    pub fn is_waiting(&self) -> bool {
+        !self.awaited.is_empty()
+    }
+
+    /// The parcels that it is time to ask for.
+    pub fn take_overdue(&mut self, now: Time) -> Wanted {
+        let mut wanted = Wanted::new();
+        let overdue = self.awaited.iter_mut().filter(|(_, awaited)| awaited.due <= now);
+        for (&id, awaited) in overdue.take(MOST_WANTED_AT_ONCE) {
+            wanted.entry((awaited.from, awaited.attempts)).or_default().push(id);
+            awaited.attempts += 1;
+            awaited.due = now + (PATIENCE * awaited.attempts.div_ceil(3)).min(LONGEST_PATIENCE);
+        }
+        wanted
+    }
+}
+
+impl Holding {
+    /// Puts the rows of one access in the workspace.
+    #[inline]
+    pub fn gather(&self, access: &Access, workspace: &mut Workspace) {
+        let rows = &self.parcel.rows;
+        let from = rows.partition_point(|(key, _)| *key < access.key);
+        let mut covered = rows[from..].iter().take_while(|(key, _)| access.covers(key));
+        if access.prefix {
+            let present = covered.filter_map(|(key, value)| Some((key.clone(), value.clone()?)));
+            workspace.declare_prefix(access, present);
+        } else {
+            workspace.declare_key(access, covered.next().and_then(|(_, value)| value.clone()));
+        }
+    }
+
+    #[inline]
+    pub fn write(&mut self, (key, value): Change) {
+        if let Err(at) = self.changed_keys.binary_search(&key) {
+            self.changed_keys.insert(at, key.clone());
+        }
+        match self.parcel.rows.binary_search_by(|(other, _)| other.cmp(&key)) {
+            Ok(at) => self.parcel.rows[at].1 = value,
+            Err(at) => self.parcel.rows.insert(at, (key, value)),
+        }
+    }
+
+    pub fn rows(&self) -> &[Change] {
+        &self.parcel.rows
+    }
+
+    pub fn record(&self) -> Option<Record> {
+        self.parcel.record.clone()
+    }
+
+    pub fn set_record(&mut self, record: Record) {
+        self.parcel.record = Some(record);
+        self.changed_record = true;
+    }
+}

@@ -1,0 +1,154 @@
+//! The state hash at each recent epoch.
+//!
+//! Tasks finish out of order, so the state is never exactly that of one epoch. But the hash is a
+//! sum: each epoch adds up what its own tasks changed, and the hash at an epoch is the sum of those
+//! up to it, known once they are all complete.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use lockstep_model::{Epoch, LogTime, StateHash};
+use serde::{Deserialize, Serialize};
+
+const HISTORY_EPOCHS: usize = 16_384;
+/// Behind an epoch that stays open, finished ones are merged beyond this many.
+const MOST_UNMERGED: usize = 4096;
+
+/// Why a replica cannot give its hash at some epoch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum NoHash {
+    #[error("the replica has not completed that epoch yet")]
+    NotYet,
+    #[error("the replica no longer remembers that epoch: ask for a more recent one")]
+    Forgotten,
+    #[error("the replica is not serving")]
+    NotServing,
+}
+
+pub struct Ledger {
+    sums: Sums,
+    /// Each hash holds from its epoch until the next entry's. Never empty.
+    history: VecDeque<(Epoch, Option<StateHash>)>,
+}
+
+/// What a checkpoint holds of the ledger.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Sums {
+    /// Every task up to here has finished.
+    complete: Epoch,
+    hash: StateHash,
+    /// The later epochs that have had work.
+    tallies: BTreeMap<Epoch, Tally>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct Tally {
+    /// The first epoch that has been merged into this one, or its own.
+    since: Epoch,
+    time: LogTime,
+    unfinished: u32,
+    change: StateHash,
+}
+
+impl Sums {
+    /// The hash of the state as it stands, with some epochs part done.
+    pub fn total(&self) -> StateHash {
+        self.tallies.values().fold(self.hash, |sum, tally| sum + tally.change)
+    }
+
+    /// The epochs with unfinished tasks, ascending.
+    pub fn open(&self) -> impl Iterator<Item = (Epoch, LogTime)> {
+        let open = self.tallies.iter().filter(|(_, tally)| tally.unfinished > 0);
+        open.map(|(&epoch, tally)| (epoch, tally.time))
+    }
+}
+
+impl Ledger {
+    pub fn new(sums: Sums) -> Ledger {
+        Ledger { history: VecDeque::from([(sums.complete, Some(sums.hash))]), sums }
+    }
+
+    pub fn sums(&self) -> &Sums {
+        &self.sums
+    }
+
+    pub fn complete(&self) -> (Epoch, StateHash) {
+        (self.sums.complete, self.sums.hash)
+    }
+
+    pub fn hash_at(&self, epoch: Epoch) -> Result<StateHash, NoHash> {
+        if epoch > self.sums.complete {
+            return Err(NoHash::NotYet);
+        }
+        let after = self.history.partition_point(|&(from, _)| from <= epoch);
+        after.checked_sub(1).and_then(|at| self.history[at].1).ok_or(NoHash::Forgotten)
+    }
+
+    /// Notes an admitted epoch: what its finished tasks changed, and how many are left.
+    pub fn admit(&mut self, epoch: Epoch, time: LogTime, change: StateHash, unfinished: u32) {
+        self.sums.tallies.insert(epoch, Tally { since: epoch, time, unfinished, change });
+    }
+
+    #[inline]
+    pub fn finish_task(&mut self, epoch: Epoch, change: StateHash) {
+        let tally = self.sums.tallies.get_mut(&epoch).expect("the epoch was admitted");
+        tally.change += change;
+        tally.unfinished -= 1;
+    }
+
+    /// Completes the epochs that it can, up to `admitted`.
+    pub fn settle(&mut self, admitted: Epoch) {
+        let sums = &mut self.sums;
+        while let Some(first) = sums.tallies.first_entry().filter(|e| e.get().unfinished == 0) {
+            let (epoch, tally) = first.remove_entry();
+            sums.hash += tally.change;
+            if tally.since < epoch {
+                self.history.push_back((tally.since, None));
+            }
+            self.history.push_back((epoch, Some(sums.hash)));
+        }
+        sums.complete = sums.tallies.first_key_value().map_or(admitted, |(open, _)| open.back(1));
+        self.history.drain(..self.history.len().saturating_sub(HISTORY_EPOCHS));
+        if sums.tallies.len() > MOST_UNMERGED && admitted.0.is_multiple_of(64) {
+            self.merge_finished();
+        }
+    }
+
+    /// Merges each run of finished epochs into its last, giving up the hashes in between.
+    fn merge_finished(&mut self) {
+        let tallies = &mut self.sums.tallies;
+        for (epoch, mut tally) in std::mem::take(tallies) {
+            let finished = |tally: &Tally| tally.unfinished == 0;
+            if let Some(last) =
+                tallies.last_entry().filter(|e| finished(e.get()) && finished(&tally))
+            {
+                let earlier = last.remove();
+                tally.since = earlier.since;
+                tally.change += earlier.change;
+            }
+            tallies.insert(epoch, tally);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_epoch_that_waits_on_a_dead_partition_costs_bounded_memory_and_no_wrong_hash() {
+        let mut ledger = Ledger::new(Sums::default());
+        ledger.admit(Epoch(1), LogTime::default(), StateHash(0), 1);
+        for epoch in (2..=50_000).map(Epoch) {
+            ledger.admit(epoch, LogTime::default(), StateHash(1), 0);
+            ledger.settle(epoch);
+            assert!(ledger.sums.tallies.len() <= MOST_UNMERGED + 64);
+        }
+        assert_eq!(ledger.hash_at(Epoch(2)), Err(NoHash::NotYet));
+
+        ledger.finish_task(Epoch(1), StateHash(1));
+        ledger.settle(Epoch(50_000));
+        assert_eq!(ledger.hash_at(Epoch(1)), Ok(StateHash(1)));
+        assert_eq!(ledger.hash_at(Epoch(100)), Err(NoHash::Forgotten));
+        assert_eq!(ledger.hash_at(Epoch(49_999)), Ok(StateHash(49_999)));
+    }
+}

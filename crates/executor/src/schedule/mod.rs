@@ -1,0 +1,303 @@
+//! The deterministic scheduler.
+//!
+//! Tasks are admitted in log order. One whose locks are free and whose rows are here runs on the
+//! spot, and never touches the lock table. Any other joins its lock queues, and runs when it heads
+//! them all. Tasks that conflict therefore run in log order, and the rest in any order, which gives
+//! the same state as the serial run.
+
+mod inbox;
+mod kept;
+mod ledger;
+mod locks;
+mod perform;
+mod task;
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
+};
+
+pub use inbox::Holding;
+use inbox::Inbox;
+pub use kept::Kept;
+use ledger::Ledger;
+pub use ledger::{NoHash, Sums};
+use locks::{Locks, Mode, Name};
+use lockstep_model::{
+    Counters, Event, HashMap, LogTime, Runtime, StateHash, Time,
+    log::Stamp,
+    message::{Feed, fingerprint},
+    slice::ParcelId,
+    tag_of,
+};
+use perform::{Need, Performer};
+use slab::Slab;
+pub use task::Task;
+use task::Work;
+
+use crate::{
+    checkpoint::Summary,
+    state::{Cache, Generation, Load, Loaded, Records, State},
+};
+
+/// A task that has waited this long is stuck, and sequencers park what would queue behind it.
+const STUCK_AFTER: Duration = Duration::from_millis(50);
+const MOST_STUCK_TAGS: usize = 256;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct TaskId(usize);
+
+pub struct Scheduler {
+    pub performer: Performer,
+    pub ledger: Ledger,
+    admitted: Stamp,
+    time: LogTime,
+    tasks: Slab<Queued>,
+    queued_so_far: u64,
+    locks: Locks,
+    /// Tasks that hold all their locks and are not known to need anything else.
+    ready: VecDeque<TaskId>,
+    /// Loads that are running or about to, and who waits for each.
+    loading: HashMap<Load, Vec<TaskId>>,
+    new_loads: Vec<Load>,
+}
+
+struct Queued {
+    task: Task,
+    order: u64,
+    since: Time,
+    locks: Vec<(Name, Mode)>,
+    ungranted: usize,
+    lent: bool,
+}
+
+impl Scheduler {
+    /// Carries on from a checkpoint.
+    pub fn restore(summary: Summary, records: Records, seed: u64, now: Time) -> Scheduler {
+        let state = State { cache: Cache::new(seed), records, catalog: summary.catalog };
+        let mut scheduler = Scheduler {
+            performer: Performer::new(state, Inbox::restore(summary.holdings), summary.kept),
+            ledger: Ledger::new(summary.sums),
+            admitted: summary.admitted,
+            time: summary.time,
+            tasks: Slab::new(),
+            queued_so_far: 0,
+            locks: Locks::default(),
+            ready: VecDeque::new(),
+            loading: HashMap::default(),
+            new_loads: Vec::new(),
+        };
+        for task in summary.tasks {
+            scheduler.enqueue(task, false, now, true);
+        }
+        scheduler
+    }
+
+    /// Everything but the rows and records that a checkpoint must hold.
+    pub fn summary(&self) -> Summary {
+        let mut queued: Vec<&Queued> = self.tasks.iter().map(|(_, queued)| queued).collect();
+        queued.sort_unstable_by_key(|queued| queued.order);
+        let Performer { state, inbox, kept, .. } = &self.performer;
+        Summary {
+            admitted: self.admitted,
+            time: self.time,
+            sums: self.ledger.sums().clone(),
+            retired_records: state.records.retired(),
+            catalog: state.catalog.clone(),
+            tasks: queued.into_iter().map(|queued| queued.task.clone()).collect(),
+            holdings: inbox.holdings(self.admitted.epoch),
+            kept: kept.clone(),
+        }
+    }
+
+    pub fn admitted(&self) -> Stamp {
+        self.admitted
+    }
+
+    pub fn unfinished(&self) -> usize {
+        self.tasks.len()
+    }
+
+    pub fn has_ready(&self) -> bool {
+        !self.ready.is_empty()
+    }
+
+    /// Admits the next slices, running what it can. Returns the number of tasks.
+    pub fn admit(
+        &mut self,
+        feed: &Feed,
+        now: Time,
+        replaying: bool,
+        runtime: &mut dyn Runtime,
+        counters: &mut Counters,
+    ) -> usize {
+        assert_eq!(feed.after, self.admitted.epoch, "feeds are admitted without gap or overlap");
+        let mut count = 0;
+        for slice in &feed.slices {
+            let (mut change, mut unfinished) = (StateHash::default(), 0);
+            for task in Task::all_of(slice) {
+                count += 1;
+                let mut lent = false;
+                if self.is_free(&task)
+                    && let Ok(done) = self.performer.attempt(&task, &mut lent, runtime, counters)
+                {
+                    change += done;
+                    continue;
+                }
+                unfinished += 1;
+                counters.count(Event::Queued);
+                self.enqueue(task, lent, now, replaying);
+            }
+            self.ledger.admit(slice.epoch, slice.time, change, unfinished);
+        }
+        (self.admitted, self.time) = (feed.through, feed.time);
+        count
+    }
+
+    /// Attempts up to `most` of the tasks that hold their locks.
+    pub fn run_ready(&mut self, most: usize, runtime: &mut dyn Runtime, counters: &mut Counters) {
+        for _ in 0..most {
+            let Some(id) = self.ready.pop_front() else { break };
+            let Queued { task, lent, .. } = &mut self.tasks[id.0];
+            match self.performer.attempt(task, lent, runtime, counters) {
+                Ok(change) => self.finish(id, change),
+                Err(Need::Parcel(parcel)) => self.performer.inbox.wake_when_here(parcel, id),
+                Err(Need::Load(load)) => {
+                    self.request(load).push(id);
+                    self.prefetch(id);
+                }
+            }
+        }
+        if self.tasks.is_empty() {
+            self.tasks.clear();
+        }
+        self.ledger.settle(self.admitted.epoch);
+    }
+
+    pub fn receive_parcels(&mut self, parcels: &[u8]) {
+        self.performer.inbox.receive(parcels, self.admitted.epoch, |id| self.ready.push_back(id));
+    }
+
+    /// Makes sure that a load is under way, and gives the list of those who wait for it.
+    pub fn request(&mut self, load: Load) -> &mut Vec<TaskId> {
+        self.loading.entry(load).or_insert_with_key(|load| {
+            self.new_loads.push(load.clone());
+            Vec::new()
+        })
+    }
+
+    pub fn take_loads(&mut self) -> Option<(Vec<Load>, Generation)> {
+        let loads = std::mem::take(&mut self.new_loads);
+        let cache = &mut self.performer.state.cache;
+        (!loads.is_empty()).then(|| cache.start_loads(loads.len())).map(|started| (loads, started))
+    }
+
+    pub fn loaded(&mut self, loaded: Loaded, started: Generation) {
+        self.ready.extend(self.loading.remove(&loaded.load).expect("the load was requested"));
+        self.performer.state.cache.fill(loaded, started);
+    }
+
+    /// Makes room in the cache, keeping what queued tasks need.
+    pub fn evict(&mut self, cache_bytes: usize, counters: &mut Counters) {
+        let is_locked =
+            |key: &_| !self.locks.is_free(&Name::Key(Clone::clone(key)), Mode::Exclusive);
+        let cache = &mut self.performer.state.cache;
+        cache.evict(cache_bytes, |tag| self.locks.pin_of(tag), is_locked, counters);
+    }
+
+    /// Drops the request records and module code that no task can need any more.
+    pub fn expire(&mut self, counters: &mut Counters) {
+        let State { records, catalog, .. } = &mut self.performer.state;
+        let open = self.ledger.sums().open().map(|(_, time)| time);
+        counters.add(Event::RecordsExpired, records.expire(self.time, open));
+        catalog.prune(self.ledger.complete().0);
+    }
+
+    /// The tags that stuck tasks write, as sorted fingerprints. If there are too many, those with
+    /// the longest queues.
+    pub fn stuck_tags(&self, now: Time) -> Vec<u64> {
+        let mut queues = BTreeMap::<u64, u32>::new();
+        for (_, queued) in self.tasks.iter().filter(|(_, queued)| now - queued.since > STUCK_AFTER)
+        {
+            let written = queued.task.own_accesses().filter(|access| access.write);
+            let mut tags: Vec<u64> =
+                written.map(|access| fingerprint(tag_of(&access.key))).collect();
+            tags.dedup();
+            for tag in tags {
+                *queues.entry(tag).or_default() += 1;
+            }
+        }
+        let mut tags: Vec<u64> = queues.keys().copied().collect();
+        tags.sort_by_cached_key(|tag| std::cmp::Reverse(queues[tag]));
+        tags.truncate(MOST_STUCK_TAGS);
+        tags.sort_unstable();
+        tags
+    }
+
+    #[inline]
+    fn is_free(&self, task: &Task) -> bool {
+        let mut free = true;
+        if !self.locks.is_empty() {
+            task.for_each_lock(|name, mode| free = free && self.locks.is_free(&name, mode));
+        }
+        free
+    }
+
+    fn enqueue(&mut self, task: Task, lent: bool, now: Time, replaying: bool) {
+        let inbox = &mut self.performer.inbox;
+        let mut expect =
+            |loan, from| inbox.expect(ParcelId { epoch: task.epoch, loan }, from, now, replaying);
+        match &task.work {
+            Work::Run(run) => {
+                run.borrowing.loans.iter().for_each(|used| expect(used.loan, used.home))
+            }
+            Work::Lend(lend) if lend.returns() => expect(lend.loan, lend.host),
+            Work::Lend(_) => {}
+        }
+
+        let (id, locks) = (TaskId(self.tasks.vacant_key()), task.locks());
+        let refused = |(name, mode): &&(Name, Mode)| !self.locks.acquire(name.clone(), *mode, id);
+        let ungranted = locks.iter().filter(refused).count();
+        self.queued_so_far += 1;
+        self.tasks.insert(Queued {
+            task,
+            order: self.queued_so_far,
+            since: now,
+            locks,
+            ungranted,
+            lent,
+        });
+        if ungranted == 0 {
+            self.ready.push_back(id);
+        }
+        if !lent {
+            self.prefetch(id);
+        }
+    }
+
+    /// Starts loading a task's cold keys while it waits for other things.
+    fn prefetch(&mut self, id: TaskId) {
+        let cache = &mut self.performer.state.cache;
+        let cold = self.tasks[id.0].task.own_accesses().filter_map(|access| match access.prefix {
+            true => cache.scan(&access.key, |_, _| false).err(),
+            false => cache.get(&access.key).err(),
+        });
+        for load in cold.collect::<Vec<_>>() {
+            self.request(load);
+        }
+    }
+
+    fn finish(&mut self, id: TaskId, change: StateHash) {
+        let Queued { task, locks, .. } = self.tasks.remove(id.0);
+        self.ledger.finish_task(task.epoch, change);
+        for (name, mode) in locks {
+            self.locks.release(name, mode, |next| {
+                let queued = &mut self.tasks[next.0];
+                queued.ungranted -= 1;
+                if queued.ungranted == 0 {
+                    self.ready.push_back(next);
+                }
+            });
+        }
+    }
+}

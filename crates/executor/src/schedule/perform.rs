@@ -1,0 +1,190 @@
+//! What a task does once it has its locks: run a transaction, or lend rows and take them back.
+
+use std::collections::BTreeMap;
+
+use lockstep_model::{
+    Counters, Event, NodeId, PartitionId, Position, Runtime, StateHash, Verdict, Workspace,
+    codec::{self, Raw},
+    evaluate,
+    slice::{Lend, Parcel, ParcelId, Seat},
+    txn::Op,
+};
+
+use super::{
+    inbox::Inbox,
+    kept::Kept,
+    task::{Run, Task, Work},
+};
+use crate::state::{Load, State};
+
+/// What a task needs before it can finish.
+pub enum Need {
+    Load(Load),
+    Parcel(ParcelId),
+}
+
+impl From<Load> for Need {
+    fn from(load: Load) -> Need {
+        Need::Load(load)
+    }
+}
+
+/// Runs of verdicts and parcels that have yet to be sent.
+#[derive(Default)]
+pub struct Outgoing {
+    pub verdicts: BTreeMap<NodeId, Vec<u8>>,
+    pub parcels: BTreeMap<PartitionId, Vec<u8>>,
+}
+
+/// Everything that tasks work on.
+pub struct Performer {
+    pub state: State,
+    pub inbox: Inbox,
+    pub kept: Kept,
+    pub outgoing: Outgoing,
+    workspace: Workspace,
+    encoded: Vec<u8>,
+}
+
+impl Performer {
+    pub fn new(state: State, inbox: Inbox, kept: Kept) -> Performer {
+        let (outgoing, workspace, encoded) = Default::default();
+        Performer { state, inbox, kept, outgoing, workspace, encoded }
+    }
+
+    /// Finishes the task and gives its change to the state hash, or changes no state and says what
+    /// it needs. `lent` remembers between attempts that a loan has gone out.
+    #[inline]
+    pub fn attempt(
+        &mut self,
+        task: &Task,
+        lent: &mut bool,
+        runtime: &mut dyn Runtime,
+        counters: &mut Counters,
+    ) -> Result<StateHash, Need> {
+        match &task.work {
+            Work::Run(run) => {
+                let change = self.run(task, run, runtime)?;
+                counters.count(Event::Executed);
+                counters.add(Event::Hosted, usize::from(!run.borrowing.loans.is_empty()));
+                Ok(change)
+            }
+            Work::Lend(lend) => {
+                if !*lent {
+                    self.lend(task, lend)?;
+                    counters.count(Event::Lent);
+                    *lent = true;
+                }
+                self.take_back(task, lend)
+            }
+        }
+    }
+
+    #[inline]
+    fn run(
+        &mut self,
+        task: &Task,
+        run: &Run,
+        runtime: &mut dyn Runtime,
+    ) -> Result<StateHash, Need> {
+        let Run { seat, borrowing, txn } = run;
+        let Performer { state, inbox, workspace, .. } = self;
+        let position = Position { epoch: task.epoch, index: seat.index };
+        let loan = |index: usize| ParcelId { epoch: task.epoch, loan: borrowing.loans[index].loan };
+        let mut change = StateHash::default();
+        if let Op::Deploy { name, version, code } = &txn.op {
+            let verdict = state.catalog.deploy(name, *version, code, position, &mut change);
+            self.report(seat, &verdict);
+            return Ok(change);
+        }
+
+        if let Some(late) = (0..borrowing.loans.len()).map(loan).find(|&id| inbox.get(id).is_none())
+        {
+            return Err(Need::Parcel(late));
+        }
+        const HERE: &str = "all its loans are here";
+        workspace.reset();
+        for (index, access) in txn.footprint.accesses.iter().enumerate() {
+            match borrowing.source(index) {
+                Some(source) => inbox.get(loan(source)).expect(HERE).gather(access, workspace),
+                None => state.gather(access, workspace)?,
+            }
+        }
+        let prior = txn.footprint.request.and_then(|request| match run.request_source() {
+            Some(source) => inbox.get(loan(source)).expect(HERE).record(),
+            None => state.records.get(request.id, task.time),
+        });
+
+        let (verdict, record) =
+            evaluate(txn, position, seat.expired, prior, workspace, &state.catalog, runtime);
+
+        for row in workspace.take_changes() {
+            match run.source_of(&row.0) {
+                Some(source) => inbox.get(loan(source)).expect(HERE).write(row),
+                None => state.cache.write(row, &mut change),
+            }
+        }
+        match (record, run.request_source()) {
+            (Some(record), Some(source)) => inbox.get(loan(source)).expect(HERE).set_record(record),
+            (Some(record), None) => change += state.records.insert(&record, task.time),
+            (None, _) => {}
+        }
+        for (index, used) in borrowing.loans.iter().enumerate() {
+            if let Some(parcel) = self.inbox.finish_use(loan(index), used) {
+                self.send(used.home, loan(index), &parcel);
+            }
+        }
+        self.report(seat, &verdict);
+        Ok(change)
+    }
+
+    fn lend(&mut self, task: &Task, lend: &Lend) -> Result<(), Need> {
+        let Performer { state, workspace, .. } = self;
+        workspace.reset();
+        if lend.sole {
+            lend.accesses.iter().try_for_each(|access| state.gather(access, workspace))?;
+        } else {
+            state.gather_shared(&lend.accesses, workspace)?;
+        }
+        let rows = workspace.rows().into_iter().map(|(key, value)| (key, Some(value))).collect();
+        let record = lend.request.and_then(|id| state.records.get(id, task.time));
+        let id = ParcelId { epoch: task.epoch, loan: lend.loan };
+        self.send(lend.host, id, &Parcel { rows, record });
+        Ok(())
+    }
+
+    fn take_back(&mut self, task: &Task, lend: &Lend) -> Result<StateHash, Need> {
+        let mut change = StateHash::default();
+        if !lend.returns() {
+            return Ok(change);
+        }
+        let id = ParcelId { epoch: task.epoch, loan: lend.loan };
+        // The old values must be here, to take them out of the hash.
+        for (key, _) in self.inbox.get(id).ok_or(Need::Parcel(id))?.rows() {
+            self.state.cache.get(key)?;
+        }
+        let Parcel { rows, record } = self.inbox.discard(id);
+        for row in rows {
+            self.state.cache.write(row, &mut change);
+        }
+        if let Some(record) = record {
+            change += self.state.records.insert(&record, task.time);
+        }
+        Ok(change)
+    }
+
+    fn send(&mut self, to: PartitionId, id: ParcelId, parcel: &Parcel) {
+        self.encoded.clear();
+        codec::append(&mut self.encoded, parcel);
+        self.kept.keep(to, id, &self.encoded);
+        codec::append(self.outgoing.parcels.entry(to).or_default(), &(id, Raw(&self.encoded)));
+    }
+
+    #[inline]
+    fn report(&mut self, seat: &Seat, verdict: &Verdict) {
+        self.encoded.clear();
+        codec::append(&mut self.encoded, verdict);
+        let item = (seat.batch.boot, seat.batch.number, seat.ordinal, Raw(&self.encoded));
+        codec::append(self.outgoing.verdicts.entry(seat.batch.origin).or_default(), &item);
+    }
+}

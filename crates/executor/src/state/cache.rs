@@ -1,0 +1,291 @@
+//! A write-back cache of rows, grouped by tag.
+//!
+//! The executor never waits for a disk: a miss says what to [`Load`], and the transaction steps
+//! aside. Writes change the cache and join a journal, which a checkpoint takes whole.
+//!
+//! Invariant: a cached row is at least as new as the stored one, and a row leaves the cache only
+//! when no load, finished or running, can bring back an older value.
+
+use std::{collections::BTreeMap, hash::BuildHasher, ops::Range};
+
+use lockstep_model::{Blob, Change, Counters, Event, StateHash, tag_of};
+use slab::Slab;
+
+use super::{
+    Load, Loaded,
+    index::Index,
+    layout,
+    rows::{CachedRow, Rows},
+};
+
+/// Counts checkpoints since this process restored one.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Generation(u32);
+
+/// What waiting transactions need of a tag.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Pin {
+    Nothing,
+    SomeKeys,
+    Everything,
+}
+
+pub struct Cache {
+    groups: Slab<Group>,
+    index: Index<u32>,
+    hasher: foldhash::fast::FixedState,
+    bytes: usize,
+    /// Where eviction looks next.
+    hand: usize,
+    /// The checkpoint that will store what is written now.
+    current: Generation,
+    durable: Generation,
+    /// Running loads, counted by the generation that was durable when they started.
+    loads: BTreeMap<Generation, usize>,
+    journal: Vec<Change>,
+    journal_bytes: usize,
+}
+
+struct Group {
+    tag: Blob,
+    rows: Rows,
+    covered: Coverage,
+    /// The newest among the rows.
+    generation: Generation,
+    /// Used since eviction last passed.
+    recent: bool,
+}
+
+/// Where a key that has no cached row is known not to exist.
+enum Coverage {
+    Whole,
+    /// Sorted, and with gaps between them.
+    Ranges(Vec<Range<Blob>>),
+}
+
+impl Cache {
+    pub fn new(seed: u64) -> Cache {
+        Cache {
+            groups: Slab::new(),
+            index: Index::new(),
+            hasher: foldhash::fast::FixedState::with_seed(seed),
+            bytes: 0,
+            hand: 0,
+            current: Generation(1),
+            durable: Generation(0),
+            loads: BTreeMap::new(),
+            journal: Vec::new(),
+            journal_bytes: 0,
+        }
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
+    pub fn journal_bytes(&self) -> usize {
+        self.journal_bytes
+    }
+
+    #[inline]
+    pub fn get(&mut self, key: &Blob) -> Result<Option<&Blob>, Load> {
+        let group = self.touch(tag_of(key))?;
+        match group.rows.get(key) {
+            Some(row) => Ok(row.value.as_ref()),
+            None if group.covered.contains(key) => Ok(None),
+            None => Err(Load::Key(key.clone())),
+        }
+    }
+
+    /// Visits the rows with a prefix, in order, until `visit` returns false.
+    pub fn scan(
+        &mut self,
+        prefix: &Blob,
+        mut visit: impl FnMut(&Blob, &Blob) -> bool,
+    ) -> Result<(), Load> {
+        let group = self.touch(tag_of(prefix))?;
+        let gap = group.covered.first_gap(prefix).filter(|gap| gap.starts_with(prefix));
+        for row in group.rows.from(prefix) {
+            if !row.key.starts_with(prefix) || gap.as_ref().is_some_and(|gap| row.key >= *gap) {
+                break;
+            }
+            if row.value.as_ref().is_some_and(|value| !visit(&row.key, value)) {
+                return Ok(());
+            }
+        }
+        gap.map_or(Ok(()), |from| Err(Load::Prefix { prefix: prefix.clone(), from }))
+    }
+
+    /// Changes a key that is in the cache, and `hash` with it.
+    #[inline]
+    pub fn write(&mut self, (key, value): Change, hash: &mut StateHash) {
+        let (generation, settled) = (self.current, self.settled());
+        let group = self.touch(tag_of(&key)).expect("a key is gathered before it is written");
+        let (before, whole) = (group.rows.bytes(), matches!(group.covered, Coverage::Whole));
+        let spare = |row: &CachedRow| whole && row.value.is_none() && row.generation <= settled;
+        let row = CachedRow { key: key.clone(), value: value.clone(), generation };
+        match group.rows.put(row, spare) {
+            Some(CachedRow { value: Some(old), .. }) => *hash -= StateHash::of_row(&key, &old),
+            Some(_) => {}
+            None => assert!(group.covered.contains(&key), "{key} is cold"),
+        }
+        group.generation = generation;
+        let after = group.rows.bytes();
+        self.bytes = self.bytes + after - before;
+
+        if let Some(value) = &value {
+            *hash += StateHash::of_row(&key, value);
+            self.journal_bytes += value.heap_bytes();
+        }
+        self.journal_bytes += size_of::<Change>() + key.heap_bytes();
+        self.journal.push((key, value));
+    }
+
+    /// Notes that loads are starting. Each must come back through [`Cache::fill`].
+    pub fn start_loads(&mut self, count: usize) -> Generation {
+        *self.loads.entry(self.durable).or_default() += count;
+        self.durable
+    }
+
+    pub fn fill(&mut self, Loaded { load, rows, stopped_at }: Loaded, started: Generation) {
+        let running = self.loads.get_mut(&started).expect("the load was started");
+        *running -= 1;
+        if *running == 0 {
+            self.loads.remove(&started);
+        }
+
+        let at = self.find(load.tag()).unwrap_or_else(|| self.create(load.tag()));
+        let group = &mut self.groups[at];
+        let Coverage::Ranges(ranges) = &mut group.covered else { return };
+        self.bytes -= group.rows.bytes();
+        let absent = match &load {
+            Load::Key(key) if rows.is_empty() => Some((key.clone(), None)),
+            _ => None,
+        };
+        for (key, value) in rows.into_iter().map(|(key, value)| (key, Some(value))).chain(absent) {
+            if group.rows.get(&key).is_none() {
+                group.rows.put(CachedRow { key, value, generation: Generation(0) }, |_| false);
+            }
+        }
+        self.bytes += group.rows.bytes();
+        match load {
+            Load::Key(_) => {}
+            Load::Tag(_) => match stopped_at {
+                Some(end) => cover(ranges, Blob::default()..end),
+                None => group.covered = Coverage::Whole,
+            },
+            Load::Prefix { prefix, from } => {
+                let end = stopped_at.unwrap_or_else(|| layout::after_prefix(&prefix).into());
+                cover(ranges, from..end);
+            }
+        }
+    }
+
+    /// Takes the writes since the last checkpoint, oldest first, for the next.
+    pub fn take_journal(&mut self) -> (Vec<Change>, Generation) {
+        let taken = self.current;
+        self.current = Generation(taken.0 + 1);
+        self.journal_bytes = 0;
+        let next = Vec::with_capacity(self.journal.len());
+        (std::mem::replace(&mut self.journal, next), taken)
+    }
+
+    pub fn checkpointed(&mut self, generation: Generation) {
+        self.durable = generation;
+    }
+
+    /// Evicts tags that have not been used lately, a bounded number at a time, down to `limit`.
+    pub fn evict(
+        &mut self,
+        limit: usize,
+        pin_of: impl Fn(&Blob) -> Pin,
+        is_locked: impl Fn(&Blob) -> bool,
+        counters: &mut Counters,
+    ) {
+        let settled = self.settled();
+        for _ in 0..self.groups.capacity().min(2048) {
+            if self.bytes <= limit {
+                return;
+            }
+            self.hand = (self.hand + 1) % self.groups.capacity();
+            let Some(group) = self.groups.get_mut(self.hand) else { continue };
+            let (recent, pin) = (std::mem::take(&mut group.recent), pin_of(&group.tag));
+            if !recent && pin == Pin::Nothing && group.generation <= settled {
+                let group = self.groups.remove(self.hand);
+                self.index.remove(self.hasher.hash_one(&group.tag[..]), self.hand as u32);
+                self.bytes -= size_of::<Group>() + group.rows.bytes();
+                counters.count(Event::Evicted);
+            } else if group.rows.is_large()
+                && group.rows.bytes() > limit / 8
+                && pin != Pin::Everything
+            {
+                // A tag that is always in use must not grow without bound.
+                self.bytes -= group.rows.bytes();
+                group.rows.retain(|row| row.generation > settled || is_locked(&row.key));
+                group.covered = Coverage::Ranges(Vec::new());
+                self.bytes += group.rows.bytes();
+                counters.count(Event::Shed);
+            }
+        }
+    }
+
+    /// Every load that is running or yet to start sees the writes of this generation.
+    #[inline]
+    fn settled(&self) -> Generation {
+        self.loads.first_key_value().map_or(self.durable, |(&oldest, _)| oldest)
+    }
+
+    #[inline]
+    fn find(&self, tag: &[u8]) -> Option<usize> {
+        let found =
+            self.index.find(self.hasher.hash_one(tag), |at| *self.groups[at as usize].tag == *tag);
+        found.map(|at| at as usize)
+    }
+
+    #[inline]
+    fn touch(&mut self, tag: &[u8]) -> Result<&mut Group, Load> {
+        let at = self.find(tag).ok_or_else(|| Load::Tag(tag.into()))?;
+        let group = &mut self.groups[at];
+        group.recent = true;
+        Ok(group)
+    }
+
+    fn create(&mut self, tag: &[u8]) -> usize {
+        let at = self.groups.insert(Group {
+            tag: tag.into(),
+            rows: Rows::default(),
+            covered: Coverage::Ranges(Vec::new()),
+            generation: Generation(0),
+            recent: true,
+        });
+        self.index.insert(self.hasher.hash_one(tag), at as u32);
+        self.bytes += size_of::<Group>();
+        at
+    }
+}
+
+impl Coverage {
+    /// The first key from `key` on that is not covered.
+    #[inline]
+    fn first_gap(&self, key: &Blob) -> Option<Blob> {
+        let Coverage::Ranges(ranges) = self else { return None };
+        let last = ranges[..ranges.partition_point(|range| range.start <= *key)].last();
+        Some(last.map_or(key, |range| key.max(&range.end)).clone())
+    }
+
+    #[inline]
+    fn contains(&self, key: &Blob) -> bool {
+        self.first_gap(key).is_none_or(|gap| gap != *key)
+    }
+}
+
+fn cover(ranges: &mut Vec<Range<Blob>>, new: Range<Blob>) {
+    ranges.insert(ranges.partition_point(|range| range.start <= new.start), new);
+    ranges.dedup_by(|next, kept| {
+        let touches = kept.end >= next.start;
+        if touches && next.end > kept.end {
+            kept.end = next.end.clone();
+        }
+        touches
+    });
+}

@@ -1,0 +1,47 @@
+//! The keys of the state store. Rows come first, by slot and then by tag, so that one tag's rows
+//! are neighbours. Request records and the checkpoint's summary follow.
+
+use lockstep_model::{Blob, LogTime, Slot, tag_of};
+
+pub const RECORDS: &[u8] = b"R";
+pub const SUMMARY: &[u8] = b"S";
+
+const _: () = assert!(((Slot::COUNT - 1) >> 8) < RECORDS[0] as u16);
+
+/// Appends what the stored keys of all rows with this tag start with.
+#[inline]
+pub fn push_tag(out: &mut Vec<u8>, tag: &[u8]) {
+    out.extend_from_slice(&Slot::of_tag(tag).0.to_be_bytes());
+    out.extend_from_slice(&(tag.len() as u16).to_be_bytes());
+    out.extend_from_slice(tag);
+}
+
+#[inline]
+pub fn push_row_key(out: &mut Vec<u8>, key: &[u8]) {
+    push_tag(out, tag_of(key));
+    out.extend_from_slice(key);
+}
+
+/// The user's key within a stored key, if that is a row's.
+pub fn user_key(stored: &[u8]) -> Option<&[u8]> {
+    let (&[high, _, length @ ..], rest) = stored.split_first_chunk::<4>()?;
+    (high < RECORDS[0]).then(|| rest.get(usize::from(u16::from_be_bytes(length))..))?
+}
+
+/// The key of the records that expire at one time, from some offset in their bucket.
+pub fn chunk_key(expiry: LogTime, offset: u32) -> Blob {
+    [RECORDS, &expiry.millis.to_be_bytes(), &offset.to_be_bytes()].concat().into()
+}
+
+pub fn chunk_expiry(stored: &[u8]) -> Option<LogTime> {
+    let millis = stored.strip_prefix(RECORDS)?.first_chunk()?;
+    Some(LogTime { millis: u64::from_be_bytes(*millis) })
+}
+
+/// The first key that does not start with `prefix`, which is not all 0xff.
+pub fn after_prefix(prefix: &[u8]) -> Vec<u8> {
+    let last = prefix.iter().rposition(|&byte| byte != 0xff).expect("a byte below 0xff");
+    let mut end = prefix[..=last].to_vec();
+    end[last] += 1;
+    end
+}

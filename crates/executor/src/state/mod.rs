@@ -1,0 +1,73 @@
+//! A partition's state: rows behind a cache, request records, and the catalog of modules.
+//!
+//! There is one version of everything. Locks make sure that a transaction sees a row only when all
+//! earlier writers of it have finished and no later one has started.
+
+mod cache;
+mod index;
+pub mod layout;
+mod load;
+mod records;
+mod rows;
+
+pub use cache::{Cache, Generation, Pin};
+pub use load::{Load, Loaded};
+use lockstep_model::{Workspace, catalog::Catalog, limits::Size, txn::Access};
+pub use records::{Records, hash_of_chunk};
+
+pub struct State {
+    pub cache: Cache,
+    pub records: Records,
+    pub catalog: Catalog,
+}
+
+impl State {
+    /// Puts the rows of one access in the workspace, or says what must be loaded first.
+    #[inline]
+    pub fn gather(&mut self, access: &Access, workspace: &mut Workspace) -> Result<(), Load> {
+        if workspace.overfull() {
+            return Ok(());
+        }
+        if !access.prefix {
+            workspace.declare_key(access, self.cache.get(&access.key)?.cloned());
+            return Ok(());
+        }
+        workspace.declare_prefix(access, []);
+        self.cache.scan(&access.key, |key, value| {
+            workspace.give_row(key.clone(), value.clone());
+            !workspace.overfull()
+        })
+    }
+
+    /// Gathers rows that several transactions will share.
+    ///
+    /// A prefix with too many rows aborts whoever declares it, so it need not be lent whole. But
+    /// transactions that declare less of it may delete rows first. So their rows are gathered
+    /// first, and the prefix is cut short only once the *other* rows are too many.
+    pub fn gather_shared(
+        &mut self,
+        accesses: &[Access],
+        workspace: &mut Workspace,
+    ) -> Result<(), Load> {
+        for access in accesses.iter().filter(|access| !access.prefix) {
+            workspace.declare_key(access, self.cache.get(&access.key)?.cloned());
+        }
+        let mut cut_short: Vec<&Access> = Vec::new();
+        for access in accesses.iter().rev().filter(|access| access.prefix) {
+            if cut_short.iter().any(|narrower| access.covers(&narrower.key)) {
+                continue;
+            }
+            let mut others = Size::default();
+            self.cache.scan(&access.key, |key, value| {
+                if workspace.give_row(key.clone(), value.clone()) {
+                    others.add(key, value);
+                }
+                !others.too_large()
+            })?;
+            if others.too_large() {
+                cut_short.push(access);
+            }
+        }
+        Ok(())
+    }
+}
