@@ -1,0 +1,174 @@
+//! Turns each committed epoch into slices for the partitions that this lane feeds.
+//!
+//! The result is a pure function of the log, so the three sequencers of a lane make the same slices
+//! without talking, and a restarted one makes them again.
+
+mod parts;
+mod plan;
+
+use std::{collections::BTreeMap, time::Duration};
+
+use lockstep_model::{
+    Epoch, Event, LaneId, PartitionId, Time, Topology,
+    codec::{self, Raw},
+    log::{self, Batch, BatchId, EpochRecord, LaneEntry, Offsets, Part, Section, Stash},
+    slice::{Borrowing, Seat, Slice},
+    txn::Footprint,
+};
+use parts::Parts;
+
+use crate::{context::Context, epochs::Chain};
+
+/// Longer than this on one epoch, and replicas are better off with another feeder.
+const STALLED_AFTER: Duration = Duration::from_millis(150);
+
+pub struct Assembler {
+    /// The last epoch assembled.
+    done: Epoch,
+    /// By lane.
+    parts: Vec<Parts>,
+    /// When it last finished an epoch or had none to do.
+    unblocked_at: Time,
+}
+
+/// An epoch's contents, as far as this lane is concerned.
+pub struct Assembled {
+    pub epoch: Epoch,
+    pub slices: Vec<(PartitionId, Slice)>,
+    /// The batches that this sequencer sent and that have not missed their deadline.
+    pub own_batches: Vec<(BatchId, Offsets)>,
+    pub stashes: Vec<Stash>,
+}
+
+#[derive(Default)]
+struct Draft {
+    lends: Vec<u8>,
+    hosted: Vec<u8>,
+    locals: Vec<(Seat, Section)>,
+}
+
+impl Assembler {
+    pub fn new(topology: Topology, now: Time) -> Assembler {
+        let parts = topology.all_lanes().map(|_| Parts::default()).collect();
+        Assembler { done: Epoch(0), parts, unblocked_at: now }
+    }
+
+    pub fn done(&self) -> Epoch {
+        self.done
+    }
+
+    pub fn is_stalled(&self, now: Time) -> bool {
+        now - self.unblocked_at > STALLED_AFTER
+    }
+
+    pub fn receive(&mut self, lane: LaneId, parts: Vec<Part>) {
+        parts.into_iter().for_each(|part| self.parts[lane.index()].add(part));
+    }
+
+    /// Skips to the horizon if that has passed the last epoch assembled, and says whether it did.
+    pub fn skip_trimmed(&mut self, chain: &Chain, context: &mut Context) -> bool {
+        let oldest = chain.oldest();
+        let skips = self.done < oldest.epoch;
+        if skips {
+            context.counters.count(Event::EpochsSkipped);
+            self.done = oldest.epoch;
+            self.parts
+                .iter_mut()
+                .zip(&oldest.cuts)
+                .for_each(|(parts, cut)| parts.skip_to(cut.entry.index));
+        }
+        skips
+    }
+
+    /// The next epoch, if it is committed and all its parts are here.
+    pub fn next(&mut self, chain: &Chain, context: &mut Context) -> Option<Assembled> {
+        let (Some(before), Some(record)) = (chain.get(self.done), chain.get(self.done.next()))
+        else {
+            self.unblocked_at = context.now;
+            return None;
+        };
+        let mut complete = true;
+        for lane in context.topology.all_lanes() {
+            let span = (before.cuts[lane.index()].entry, record.cuts[lane.index()]);
+            let newest = chain.head().cuts[lane.index()].entry.index;
+            complete &= self.parts[lane.index()].has_all(lane, span, newest, context);
+        }
+        if !complete {
+            return None;
+        }
+
+        let (mut batches, mut stashes) = (Vec::new(), Vec::new());
+        for lane in record.lane_order() {
+            for entry in self.parts[lane.index()].take(record.cuts[lane.index()].entry) {
+                match entry {
+                    LaneEntry::Batch(batch) => batches.push(batch),
+                    LaneEntry::Stash(stash) => stashes.push(stash),
+                }
+            }
+        }
+        (self.done, self.unblocked_at) = (record.epoch, context.now);
+        let own = |batch: &Batch| batch.id.origin == context.me && record.time <= batch.deadline;
+        let own_batches = log::order(&batches).filter(|(batch, _)| own(batch));
+        Some(Assembled {
+            epoch: record.epoch,
+            slices: slice(record, &batches, context.topology, context.lane),
+            own_batches: own_batches.map(|(batch, offsets)| (batch.id, offsets)).collect(),
+            stashes,
+        })
+    }
+}
+
+/// The slices that are not empty, of the partitions that `lane` feeds.
+fn slice(
+    record: &EpochRecord,
+    batches: &[Batch],
+    topology: Topology,
+    lane: LaneId,
+) -> Vec<(PartitionId, Slice)> {
+    let mut drafts = BTreeMap::<PartitionId, Draft>::new();
+    let mut crossing: Vec<(Seat, Footprint, &[u8])> = Vec::new();
+    for (batch, offsets) in log::order(batches) {
+        let expired = record.time > batch.deadline;
+        let seat =
+            |ordinal| Seat { index: offsets.index_of(ordinal), batch: batch.id, ordinal, expired };
+        for (txn, ordinal) in batch.crossing.encoded_txns().zip(0..) {
+            let footprint: Footprint = codec::decode(txn).expect("a sequencer encoded this");
+            if !footprint.everywhere {
+                crossing.push((seat(ordinal), footprint, txn));
+                continue;
+            }
+            // A deploy takes no locks and counts from its position, so it can go ahead of the rest.
+            for partition in topology.fed_by(lane) {
+                let hosted = &mut drafts.entry(partition).or_default().hosted;
+                codec::append(hosted, &(seat(ordinal), Borrowing::default(), Raw(txn)));
+            }
+        }
+        for (partition, section) in &batch.locals {
+            drafts
+                .entry(*partition)
+                .or_default()
+                .locals
+                .push((seat(section.first_ordinal), section.clone()));
+        }
+    }
+
+    let footprints: Vec<&Footprint> = crossing.iter().map(|(_, footprint, _)| footprint).collect();
+    let plan = plan::plan(&footprints, topology);
+    for (home, lend) in plan.lends.iter().filter(|(home, _)| topology.feeder_of(*home) == lane) {
+        codec::append(&mut drafts.entry(*home).or_default().lends, lend);
+    }
+    for ((seat, _, txn), (host, borrowing)) in crossing.iter().zip(&plan.hosts) {
+        if topology.feeder_of(*host) == lane {
+            codec::append(
+                &mut drafts.entry(*host).or_default().hosted,
+                &(seat, borrowing, Raw(txn)),
+            );
+        }
+    }
+
+    let slices = drafts.into_iter().map(|(partition, Draft { lends, hosted, locals })| {
+        let (lends, hosted) = (lends.into_boxed_slice().into(), hosted.into_boxed_slice().into());
+        (partition, Slice { epoch: record.epoch, time: record.time, lends, hosted, locals })
+    });
+    slices.collect()
+}

@@ -1,0 +1,244 @@
+//! Bundles: who hosts each of an epoch's crossing transactions, and who lends what to whom.
+//!
+//! Transactions that share a written key form a bundle, and one partition hosts all of it. So a key
+//! makes one trip an epoch however many transactions want it, and a hot key makes none, because its
+//! partition is the host. A key that is only read is copied, and joins nothing.
+//!
+//! Every sequencer plans the whole epoch, and gets the same plan.
+
+use lockstep_model::{
+    Digest, HashMap, PartitionId, Topology,
+    slice::{Borrowing, Lend, LoanNumber, LoanUse},
+    tag_of,
+    txn::{Access, Footprint},
+};
+use smallvec::SmallVec;
+
+pub struct Plan {
+    /// For each transaction.
+    pub hosts: Vec<(PartitionId, Borrowing)>,
+    /// With each loan's home.
+    pub lends: Vec<(PartitionId, Lend)>,
+}
+
+/// What is lent as a whole. A prefix overlaps keys that nobody has named, so in an epoch in which
+/// one is declared, its whole tag is one unit.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+enum Name<'a> {
+    Key(&'a [u8]),
+    Tag(&'a [u8]),
+    Request(Digest),
+}
+
+struct Unit {
+    home: PartitionId,
+    written: bool,
+    users: u32,
+    first_user: usize,
+    last_user: usize,
+}
+
+/// For each of a transaction's accesses, and then its request, the unit's index.
+type Uses = SmallVec<[usize; 8]>;
+
+pub fn plan(txns: &[&Footprint], topology: Topology) -> Plan {
+    let (units, uses) = find_units(txns, topology);
+    let hosts = choose_hosts(&units, &uses);
+    arrange_loans(txns, &units, &uses, hosts)
+}
+
+fn find_units(txns: &[&Footprint], topology: Topology) -> (Vec<Unit>, Vec<Uses>) {
+    let prefixes = txns.iter().flat_map(|txn| &txn.accesses).filter(|access| access.prefix);
+    let scanned: HashMap<&[u8], ()> = prefixes.map(|access| (tag_of(&access.key), ())).collect();
+
+    let mut by_name = HashMap::with_capacity_and_hasher(txns.len() * 5, Default::default());
+    let mut units: Vec<Unit> = Vec::with_capacity(txns.len() * 5);
+    let uses = txns.iter().enumerate().map(|(user, txn)| {
+        let keys = txn.accesses.iter().map(|access| {
+            let tag = tag_of(&access.key);
+            let name =
+                if scanned.contains_key(tag) { Name::Tag(tag) } else { Name::Key(&access.key) };
+            (name, topology.partition_of(&access.key), access.write)
+        });
+        let request =
+            txn.request.map(|r| (Name::Request(r.id), topology.partition_of_slot(r.slot), true));
+        let indexes = keys.chain(request).map(|(name, home, write)| {
+            let index = *by_name.entry(name).or_insert_with(|| {
+                units.push(Unit {
+                    home,
+                    written: false,
+                    users: 1,
+                    first_user: user,
+                    last_user: user,
+                });
+                units.len() - 1
+            });
+            let unit = &mut units[index];
+            unit.users += u32::from(std::mem::replace(&mut unit.last_user, user) != user);
+            unit.written |= write;
+            index
+        });
+        indexes.collect()
+    });
+    let uses = uses.collect();
+    (units, uses)
+}
+
+/// A bundle's host is the home of its busiest written unit. A lone transaction goes where most of
+/// its units are.
+fn choose_hosts(units: &[Unit], uses: &[Uses]) -> Vec<PartitionId> {
+    let mut parents: Vec<usize> = (0..uses.len()).collect();
+    for (user, used) in uses.iter().enumerate() {
+        for unit in used.iter().map(|&index| &units[index]).filter(|unit| unit.written) {
+            let (a, b) = (root(&mut parents, user), root(&mut parents, unit.first_user));
+            parents[a.max(b)] = a.min(b);
+        }
+    }
+    let mut busiest: Vec<Option<&Unit>> = vec![None; uses.len()];
+    for unit in units.iter().filter(|unit| unit.written && unit.users > 1) {
+        let best = &mut busiest[root(&mut parents, unit.first_user)];
+        if best.is_none_or(|best| unit.users > best.users) {
+            *best = Some(unit);
+        }
+    }
+    let hosts =
+        uses.iter().enumerate().map(|(user, used)| match busiest[root(&mut parents, user)] {
+            Some(unit) => unit.home,
+            None => {
+                let mut homes: SmallVec<[PartitionId; 8]> =
+                    used.iter().map(|&index| units[index].home).collect();
+                homes.sort_unstable();
+                let runs = homes.chunk_by(|a, b| a == b);
+                // Ties go by the transaction's place, so that no partition always gets the work.
+                runs.max_by_key(|run| (run.len(), (run[0].index() + user) % 2)).expect("it crosses")
+                    [0]
+            }
+        });
+    hosts.collect()
+}
+
+fn root(parents: &mut [usize], mut member: usize) -> usize {
+    while parents[member] != member {
+        parents[member] = parents[parents[member]];
+        member = parents[member];
+    }
+    member
+}
+
+/// A unit with several users is a loan of its own to each host. The rest of what a transaction
+/// needs from one partition travels together.
+fn arrange_loans(
+    txns: &[&Footprint],
+    units: &[Unit],
+    uses: &[Uses],
+    hosts: Vec<PartitionId>,
+) -> Plan {
+    let mut lends: Vec<(PartitionId, Lend)> = Vec::new();
+    let mut users: Vec<u32> = Vec::new();
+    let mut shared: HashMap<(usize, PartitionId), usize> = HashMap::default();
+    let mut placed = Vec::with_capacity(txns.len());
+
+    for ((txn, used), host) in txns.iter().zip(uses).zip(hosts) {
+        let mut borrowing = Borrowing::default();
+        let first_new = lends.len();
+        for (place, &index) in used.iter().enumerate() {
+            let (home, sole) = (units[index].home, units[index].users == 1);
+            if home == host {
+                borrowing.sources.push(None);
+                continue;
+            }
+            let existing = match sole {
+                true => (first_new..lends.len())
+                    .find(|&loan| lends[loan].0 == home && lends[loan].1.sole),
+                false => Some(*shared.entry((index, host)).or_insert(lends.len())),
+            };
+            let number = existing.unwrap_or(lends.len());
+            let loan = LoanNumber(number as u32);
+            if number == lends.len() {
+                lends.push((home, Lend { loan, host, accesses: Vec::new(), request: None, sole }));
+                users.push(0);
+            }
+            let (lend, access) = (&mut lends[number].1, txn.accesses.get(place));
+            match access {
+                Some(access) => lend.accesses.push(access.clone()),
+                None => lend.request = txn.request.map(|request| request.id),
+            }
+
+            let source =
+                borrowing.loans.iter().position(|used| used.loan == loan).unwrap_or_else(|| {
+                    borrowing.loans.push(LoanUse {
+                        loan,
+                        home,
+                        write: false,
+                        returns: false,
+                        users: 0,
+                    });
+                    users[number] += 1;
+                    borrowing.loans.len() - 1
+                });
+            borrowing.loans[source].write |= access.is_none_or(|access| access.write);
+            borrowing.sources.push(Some(source as u16));
+        }
+        placed.push((host, borrowing));
+    }
+
+    for (_, lend) in lends.iter_mut().filter(|(_, lend)| !lend.sole) {
+        Access::normalize(&mut lend.accesses);
+    }
+    for used in placed.iter_mut().flat_map(|(_, borrowing)| &mut borrowing.loans) {
+        let number = used.loan.0 as usize;
+        (used.returns, used.users) = (lends[number].1.returns(), users[number]);
+    }
+    Plan { hosts: placed, lends }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const TOPOLOGY: Topology = Topology { partitions: 200, lanes: 1 };
+
+    fn plan_of(txns: Vec<Vec<Access>>) -> Plan {
+        let footprints = txns.into_iter().map(|mut accesses| {
+            Access::normalize(&mut accesses);
+            Footprint { accesses, ..Footprint::default() }
+        });
+        plan(&footprints.collect::<Vec<_>>().iter().collect::<Vec<_>>(), TOPOLOGY)
+    }
+
+    #[test]
+    fn a_drop_runs_where_the_stock_is_and_a_bots_wallet_makes_one_trip() {
+        let claim = |buyer: &str| vec![Access::write("{drop}"), Access::write(buyer)];
+        let plan = plan_of(vec![claim("{bot}"), claim("{alice}"), claim("{bot}"), claim("{bot}")]);
+
+        assert!(plan.hosts.iter().all(|(host, _)| *host == TOPOLOGY.partition_of(b"{drop}")));
+        assert_eq!(plan.lends.len(), 2);
+        let bot = plan.hosts[0].1.loans[0];
+        assert_eq!((bot.home, bot.users, bot.returns), (TOPOLOGY.partition_of(b"{bot}"), 3, true));
+    }
+
+    #[test]
+    fn a_key_that_is_only_read_is_copied_and_bundles_nothing() {
+        let buy = |buyer: &str| {
+            let keys = ["/coins", "/item"].map(|name| Access::write(format!("{buyer}{name}")));
+            [&[Access::read("{prices}")], &keys[..]].concat()
+        };
+        let plan = plan_of(vec![buy("{alice}"), buy("{bob}")]);
+
+        assert_eq!(plan.hosts[0].0, TOPOLOGY.partition_of(b"{alice}"));
+        assert_eq!(plan.hosts[1].0, TOPOLOGY.partition_of(b"{bob}"));
+        assert!(plan.lends.iter().all(|(_, lend)| !lend.returns()));
+    }
+
+    #[test]
+    fn a_scan_is_bundled_with_whoever_may_add_a_key_under_it() {
+        let scan = vec![Access::read("{alice}/item/").as_prefix(), Access::read("{bob}")];
+        let gift = vec![
+            Access::write("{alice}/item/7"),
+            Access::write("{carol}"),
+            Access::write("{carol}/x"),
+        ];
+        let plan = plan_of(vec![scan, gift]);
+        assert_eq!(plan.hosts[0].0, plan.hosts[1].0);
+    }
+}

@@ -1,0 +1,178 @@
+//! The Raft library, joined to the disk: it turns Raft's output into writes and messages, and holds
+//! each message that makes a promise until the writes before it have synced.
+
+use std::{collections::VecDeque, time::Duration};
+
+use lockstep_model::{
+    Event, NodeId, Time,
+    message::{Consensus, Message, RaftKind},
+    store::{LogId, LogWrite, StoredLog, Vote},
+};
+use raft::{RawNode, SnapshotStatus, eraftpb};
+
+use super::{Log, wire};
+use crate::context::Context;
+
+pub struct DurableRaft {
+    pub id: LogId,
+    /// By seat. Raft's name for a member is its seat plus one.
+    pub members: Vec<NodeId>,
+    pub node: RawNode<Log>,
+    unsynced: VecDeque<Unsynced>,
+    /// The lowest index that has been written since the owner last asked.
+    pub appended_from: Option<u64>,
+}
+
+struct Unsynced {
+    since: Time,
+    /// The last of Raft's batches that is durable once this write is.
+    batch: Option<u64>,
+    held: Vec<(NodeId, Consensus)>,
+}
+
+impl DurableRaft {
+    pub fn new(id: LogId, members: Vec<NodeId>, seat: usize, stored: StoredLog) -> DurableRaft {
+        let node = start(seat as u64 + 1, Log::new(stored, members.len()));
+        DurableRaft { id, members, node, unsynced: VecDeque::new(), appended_from: None }
+    }
+
+    /// Starts Raft afresh on the same log in a later term, forgetting what it took to be committed.
+    pub fn restart_in(&mut self, term: u64, context: &mut Context) {
+        let mut log = std::mem::take(self.node.mut_store());
+        log.vote = Vote { term, member: 0 };
+        let write = LogWrite { vote: Some(log.vote), ..self.empty_write() };
+        self.node = start(self.node.raft.id, log);
+        self.unsynced.iter_mut().for_each(|write| write.batch = None);
+        self.write(write, context);
+    }
+
+    /// Carries out all that Raft has asked for.
+    pub fn flush(&mut self, idle: bool, context: &mut Context) {
+        while self.node.has_ready() {
+            let mut ready = self.node.ready();
+            let mut write = self.empty_write();
+            let log = self.node.mut_store();
+            let vote = ready.hs().map(|state| Vote { term: state.term, member: state.vote });
+            write.vote = vote.filter(|&vote| vote != log.vote);
+            log.vote = vote.unwrap_or(log.vote);
+            if !ready.snapshot().is_empty() {
+                log.reset(wire::base_of(ready.snapshot()));
+                (write.clear, write.base) = (true, Some(log.base()));
+                context.counters.count(Event::LogReset);
+            }
+            write.entries = ready.take_entries().into_iter().map(wire::our_entry).collect();
+            if let Some(first) = write.entries.first() {
+                context
+                    .counters
+                    .add(Event::EntriesOverwritten, usize::from(first.index <= log.last().index));
+                self.appended_from =
+                    Some(self.appended_from.map_or(first.index, |i| i.min(first.index)));
+                log.append(&write.entries);
+            }
+            if write != self.empty_write() {
+                self.write(write, context);
+            }
+
+            // A leader's messages promise nothing about its own disk, so it writes in parallel.
+            let (at_once, after_sync) = (ready.take_messages(), ready.take_persisted_messages());
+            let batch = ready.number();
+            self.node.advance_append_async(ready);
+            match self.unsynced.back_mut() {
+                Some(write) => write.batch = Some(batch),
+                None => self.node.on_persist_ready(batch),
+            }
+            self.node.advance_apply();
+            for message in at_once {
+                self.dispatch(message, true, idle, context);
+            }
+            for message in after_sync {
+                self.dispatch(message, false, idle, context);
+            }
+        }
+    }
+
+    /// The oldest write has synced.
+    pub fn synced(&mut self, context: &mut Context) {
+        let write = self.unsynced.pop_front().expect("a write was outstanding");
+        if let Some(batch) = write.batch {
+            self.node.on_persist_ready(batch);
+        }
+        for (to, message) in write.held {
+            self.send(to, message, context);
+        }
+    }
+
+    /// How long the oldest write has been waiting for the disk.
+    pub fn disk_delay(&self, now: Time) -> Duration {
+        self.unsynced.front().map_or(Duration::ZERO, |write| now - write.since)
+    }
+
+    /// Drops entries up to `index`, as far as Raft has finished with them.
+    pub fn trim(&mut self, index: u64, context: &mut Context) {
+        let index = index.min(self.node.raft.raft_log.applied);
+        if index > self.node.store().base().index {
+            self.node.mut_store().trim(index);
+            context.counters.count(Event::LogTrimmed);
+            self.write(
+                LogWrite { base: Some(self.node.store().base()), ..self.empty_write() },
+                context,
+            );
+        }
+    }
+
+    pub fn send(&self, to: NodeId, message: Consensus, context: &mut Context) {
+        context.send(to, Message::Consensus(self.id, message));
+    }
+
+    pub fn send_when_synced(&mut self, to: NodeId, message: Consensus, context: &mut Context) {
+        match self.unsynced.back_mut() {
+            Some(write) => write.held.push((to, message)),
+            None => self.send(to, message, context),
+        }
+    }
+
+    fn dispatch(
+        &mut self,
+        message: eraftpb::Message,
+        at_once: bool,
+        idle: bool,
+        context: &mut Context,
+    ) {
+        let (member, message) = (message.to, wire::outgoing(message, idle));
+        if let RaftKind::Snapshot(_) = message.kind {
+            // It is one small message. If it is lost, the follower's next refusal brings another.
+            self.node.report_snapshot(member, SnapshotStatus::Finish);
+        }
+        let to = self.members[member as usize - 1];
+        // A follower with a slow disk is still alive, and its leader should know.
+        if at_once || message.kind == RaftKind::HeartbeatResponse {
+            self.send(to, Consensus::Raft(message), context);
+        } else {
+            self.send_when_synced(to, Consensus::Raft(message), context);
+        }
+    }
+
+    fn write(&mut self, write: LogWrite, context: &mut Context) {
+        self.unsynced.push_back(Unsynced { since: context.now, batch: None, held: Vec::new() });
+        context.write(write);
+    }
+
+    fn empty_write(&self) -> LogWrite {
+        LogWrite { log: self.id, vote: None, clear: false, base: None, entries: Vec::new() }
+    }
+}
+
+/// Raft is never ticked: its timeouts are random, and ours are in [`super::timer`].
+fn start(id: u64, log: Log) -> RawNode<Log> {
+    let config = raft::Config {
+        id,
+        applied: log.base().index,
+        pre_vote: true,
+        skip_bcast_commit: true,
+        max_size_per_msg: 1 << 20,
+        max_inflight_msgs: 256,
+        ..raft::Config::default()
+    };
+    RawNode::new(&config, log, &slog::Logger::root(slog::Discard, slog::o!()))
+        .expect("a valid config")
+}

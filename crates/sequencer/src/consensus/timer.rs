@@ -1,0 +1,96 @@
+//! When to suspect a leader, and when a leader should suspect itself.
+//!
+//! Everyone waits for the epoch leader, so timeouts are tens of milliseconds. Followers time out in
+//! a fixed rank after the last leader, which avoids split votes. If elections keep happening, the
+//! machine is overloaded and not broken, so the timeouts back off. An idle group slows them too.
+
+use std::time::Duration;
+
+use lockstep_model::Time;
+
+const IDLE_FACTOR: u32 = 8;
+/// Each election adds this much unrest, which then drains away in real time.
+const UNREST_PER_ELECTION: Duration = Duration::from_secs(3);
+/// One failure is no reason to back off, nor is a second soon after.
+const FREE_ELECTIONS: u32 = 2;
+const MOST_DOUBLINGS: u32 = 5;
+
+pub struct Timer {
+    base: Duration,
+    seat: usize,
+    seats: usize,
+    /// The seat of the last known leader.
+    leader: usize,
+    /// When the leader was last heard from, if it is still believed in.
+    heard_leader: Option<Time>,
+    pub campaign_at: Time,
+    pub idle: bool,
+    calm_at: Time,
+}
+
+impl Timer {
+    /// At a cold start, the `preferred` seat is first in rank.
+    pub fn new(base: Duration, seat: usize, seats: usize, preferred: usize, now: Time) -> Timer {
+        let leader = (preferred + seats - 1) % seats;
+        Timer {
+            base,
+            seat,
+            seats,
+            leader,
+            heard_leader: None,
+            campaign_at: now,
+            idle: false,
+            calm_at: now,
+        }
+    }
+
+    /// How long silence may last.
+    pub fn timeout(&self, now: Time) -> Duration {
+        let elections = (self.calm_at - now).div_duration_f32(UNREST_PER_ELECTION) as u32;
+        self.base * (1 << elections.saturating_sub(FREE_ELECTIONS)) * self.idle_factor()
+    }
+
+    pub fn heartbeat_interval(&self) -> Duration {
+        self.base / 4 * self.idle_factor()
+    }
+
+    pub fn heard_from_leader(&mut self, seat: usize, idle: bool, now: Time) {
+        (self.leader, self.idle, self.heard_leader) = (seat, idle, Some(now));
+        self.wait(now);
+    }
+
+    /// Whether the leader is too recently heard from for a challenger to be right.
+    pub fn trusts_leader(&self, now: Time) -> bool {
+        self.heard_leader.is_some_and(|heard| now - heard < self.timeout(now) * 2 / 3)
+    }
+
+    /// The leader is known to be gone, so only rank need be waited for.
+    pub fn lose_leader(&mut self, now: Time) {
+        (self.heard_leader, self.idle) = (None, false);
+        self.campaign_at = self.campaign_at.min(now + self.rank_delay(now));
+    }
+
+    /// Gives the leader, or an election that is under way, its time.
+    pub fn wait(&mut self, now: Time) {
+        self.campaign_at = now + self.timeout(now) + self.rank_delay(now);
+    }
+
+    pub fn became_leader(&mut self) {
+        self.leader = self.seat;
+    }
+
+    pub fn note_new_term(&mut self, now: Time) {
+        let most =
+            now + UNREST_PER_ELECTION * (FREE_ELECTIONS + MOST_DOUBLINGS) + Duration::from_secs(1);
+        self.calm_at = (self.calm_at.max(now) + UNREST_PER_ELECTION).min(most);
+    }
+
+    fn rank_delay(&self, now: Time) -> Duration {
+        let rank = (self.seat + self.seats - self.leader - 1) % self.seats;
+        self.timeout(now) / 3 * rank as u32
+    }
+
+    fn idle_factor(&self) -> u32 {
+        if self.idle { IDLE_FACTOR } else { 1 }
+    }
+}

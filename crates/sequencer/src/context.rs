@@ -1,0 +1,62 @@
+//! What every part of a sequencer needs: who it is, the time, and a way to ask for effects.
+
+use std::collections::VecDeque;
+
+use lockstep_model::{
+    Counters, LaneId, NodeId, Settings, Time, Topology,
+    message::Message,
+    store::{Fault, LogId, LogWrite},
+};
+
+use crate::Effects;
+
+pub struct Context {
+    pub me: NodeId,
+    pub lane: LaneId,
+    pub topology: Topology,
+    pub settings: Settings,
+    pub now: Time,
+    /// Tells this life of the process from its others.
+    pub boot: u64,
+    pub random: fastrand::Rng,
+    pub counters: Counters,
+    pub effects: Effects,
+    /// Messages to this sequencer itself. Its parts talk as if they were on different machines.
+    pub loopback: VecDeque<Message>,
+    /// The log of each write that is not durable yet, oldest first.
+    pub unsynced: VecDeque<LogId>,
+    pub wake: Time,
+    pub fault: Option<Fault>,
+}
+
+impl Context {
+    pub fn send(&mut self, to: NodeId, message: impl Into<Message>) {
+        if to == self.me {
+            self.loopback.push_back(message.into());
+        } else {
+            self.effects.messages.push((to, message.into()));
+        }
+    }
+
+    pub fn write(&mut self, write: LogWrite) {
+        self.unsynced.push_back(write.log);
+        self.effects.writes.push(write);
+    }
+
+    pub fn wake_by(&mut self, time: Time) {
+        self.wake = self.wake.min(time);
+    }
+
+    /// Whether `deadline` has come. If not, asks to be woken for it.
+    pub fn is_due(&mut self, deadline: Time) -> bool {
+        if self.now < deadline {
+            self.wake_by(deadline);
+        }
+        self.now >= deadline
+    }
+
+    /// Stops the node: going on could give a wrong answer.
+    pub fn forked(&mut self, what: String) {
+        self.fault.get_or_insert(Fault::Fork(what));
+    }
+}

@@ -1,0 +1,147 @@
+//! The committed epochs, from the horizon on, as every sequencer knows them.
+//!
+//! The epoch leader announces each one. Whoever finds a gap asks the one who revealed it. Each
+//! record holds the hash of the one before, so a second history cannot go unnoticed.
+
+use std::{collections::VecDeque, time::Duration};
+
+use lockstep_model::{
+    Epoch, Event, NodeId, Time, Topology,
+    log::{EpochRecord, Stamp},
+    message::Order,
+};
+
+use crate::context::Context;
+
+/// Even an idle cluster has an epoch every 100 ms.
+const OUT_OF_TOUCH_AFTER: Duration = Duration::from_millis(500);
+const ASK_INTERVAL: Duration = Duration::from_millis(20);
+const REPLY_EPOCHS: usize = 2048;
+
+pub struct Chain {
+    /// Consecutive, and never empty.
+    records: VecDeque<(EpochRecord, Stamp)>,
+    leader: Option<NodeId>,
+    /// The newest epoch that is known to exist.
+    newest: Epoch,
+    /// When the head last moved up to that.
+    current_at: Option<Time>,
+    next_ask: Time,
+}
+
+impl Chain {
+    pub fn new(topology: Topology) -> Chain {
+        Chain {
+            records: VecDeque::from([(EpochRecord::genesis(topology), Stamp::default())]),
+            leader: None,
+            newest: Epoch(0),
+            current_at: None,
+            next_ask: Time::default(),
+        }
+    }
+
+    pub fn head(&self) -> &EpochRecord {
+        &self.records[self.records.len() - 1].0
+    }
+
+    /// The record at the horizon. Only what comes after it can be replayed.
+    pub fn oldest(&self) -> &EpochRecord {
+        &self.records[0].0
+    }
+
+    pub fn get(&self, epoch: Epoch) -> Option<&EpochRecord> {
+        self.entry(epoch).map(|(record, _)| record)
+    }
+
+    pub fn stamp_of(&self, epoch: Epoch) -> Option<Stamp> {
+        self.entry(epoch).map(|&(_, stamp)| stamp)
+    }
+
+    pub fn leader(&self) -> Option<NodeId> {
+        self.leader
+    }
+
+    pub fn is_in_touch(&self, now: Time) -> bool {
+        self.current_at.is_some_and(|at| now - at < OUT_OF_TOUCH_AFTER)
+    }
+
+    /// Takes in records, and tells `observe` of each new one.
+    pub fn receive(
+        &mut self,
+        from: NodeId,
+        records: Vec<EpochRecord>,
+        (mut oldest, from_leader): (bool, bool),
+        context: &mut Context,
+        mut observe: impl FnMut(&EpochRecord, &mut Context),
+    ) {
+        let (Some(last), before) = (records.last().map(|record| record.epoch), self.head().epoch)
+        else {
+            return;
+        };
+        if from_leader && last >= self.newest {
+            self.leader = Some(from);
+        }
+        self.newest = self.newest.max(last);
+        for record in records {
+            let (stamp, head) = (record.stamp(), self.records[self.records.len() - 1].1);
+            let may_skip = std::mem::take(&mut oldest);
+            let agrees = match record.epoch {
+                epoch if epoch <= head.epoch => {
+                    self.stamp_of(epoch).is_none_or(|known| known == stamp)
+                }
+                epoch if epoch == head.epoch.next() => record.previous == head.hash,
+                _ if may_skip => {
+                    self.records.clear();
+                    true
+                }
+                _ => break,
+            };
+            if !agrees {
+                return context
+                    .forked(format!("{from} has another history at epoch {}", record.epoch));
+            }
+            if record.epoch > head.epoch {
+                observe(&record, context);
+                self.records.push_back((record, stamp));
+            }
+        }
+        let (head, horizon) = (self.head().epoch, self.head().horizon);
+        while self.records.pop_front_if(|(record, _)| record.epoch < horizon).is_some() {}
+
+        if head < self.newest {
+            self.next_ask = if head > before { context.now } else { self.next_ask };
+            self.ask(from, context);
+        } else if head > before && self.leader.is_some() {
+            self.current_at = Some(context.now);
+        }
+    }
+
+    /// Asks a peer that is ahead, if the leader's announcements are not getting here.
+    pub fn hear_of(&mut self, from: NodeId, head: Epoch, context: &mut Context) {
+        let quiet = self.current_at.is_none_or(|at| context.now - at > OUT_OF_TOUCH_AFTER / 3);
+        if head > self.head().epoch && quiet {
+            self.ask(from, context);
+        }
+    }
+
+    pub fn send_after(&self, to: NodeId, after: Epoch, context: &mut Context) {
+        let skipped = after.next().0.saturating_sub(self.oldest().epoch.0) as usize;
+        let records = self.records.iter().skip(skipped).take(REPLY_EPOCHS);
+        let records: Vec<_> = records.map(|(record, _)| record.clone()).collect();
+        if !records.is_empty() {
+            context.send(to, Order::Epochs { records, oldest: skipped == 0, from_leader: false });
+        }
+    }
+
+    fn ask(&mut self, peer: NodeId, context: &mut Context) {
+        if context.now >= self.next_ask {
+            self.next_ask = context.now + ASK_INTERVAL;
+            context.counters.count(Event::EpochsPulled);
+            context.send(peer, Order::WantEpochs { after: self.head().epoch });
+        }
+    }
+
+    fn entry(&self, epoch: Epoch) -> Option<&(EpochRecord, Stamp)> {
+        self.records.get(epoch.0.checked_sub(self.oldest().epoch.0)? as usize)
+    }
+}

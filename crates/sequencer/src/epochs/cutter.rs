@@ -1,0 +1,195 @@
+//! A member of the epoch log. As its leader, it decides what each epoch holds.
+//!
+//! An epoch takes from each lane what that lane has already committed, so a silent lane adds nothing
+//! and delays nobody. The leader keeps no other state, which is what makes its takeover quick.
+
+use std::time::Duration;
+
+use lockstep_model::{
+    Epoch, Event, LaneId, Time, codec,
+    log::{Cut, EpochRecord},
+    message::Order,
+    store::{LogId, StoredLog},
+};
+
+use super::Chain;
+use crate::{
+    consensus::{Group, generation_of},
+    context::Context,
+};
+
+const IDLE_INTERVAL: Duration = Duration::from_millis(100);
+/// The most that log time moves in one epoch, whatever the leader's clock does.
+const LONGEST_STEP: Duration = Duration::from_secs(1);
+const MOST_UNCOMMITTED: u64 = 16;
+/// After a takeover only the newest epochs are announced. Whoever lacks more asks.
+const MOST_ANNOUNCED: usize = 32;
+
+pub struct Cutter {
+    pub group: Group,
+    /// By lane: the best cut reported, and how much of the log its partitions have released.
+    cuts: Vec<Cut>,
+    releasable: Vec<Epoch>,
+    fences: Vec<(LaneId, u64)>,
+    reign: Option<Reign>,
+    /// The horizon that the log has been trimmed to.
+    trimmed: Epoch,
+}
+
+struct Reign {
+    term: u64,
+    /// The newest record in the log, committed or not.
+    last: EpochRecord,
+    cut_at: Time,
+    /// The moment that `last.time` stands for.
+    clock: Time,
+    announced: u64,
+}
+
+impl Cutter {
+    /// `None` if this sequencer is not a member.
+    pub fn new(stored: StoredLog, trusted: bool, context: &Context) -> Option<Cutter> {
+        let (members, lanes) = (context.topology.epoch_members(), context.topology.lanes.into());
+        members.contains(&context.me).then(|| Cutter {
+            group: Group::new(LogId::Epochs, members, 0, (stored, trusted), context),
+            cuts: vec![Cut::default(); lanes],
+            releasable: vec![Epoch(0); lanes],
+            fences: Vec::new(),
+            reign: None,
+            trimmed: Epoch(0),
+        })
+    }
+
+    pub fn hear_cut(&mut self, lane: LaneId, cut: Cut, forward: bool, context: &mut Context) {
+        let best = &mut self.cuts[lane.index()];
+        if (cut.entry.term, cut.entry.index) > (best.entry.term, best.entry.index) {
+            *best = cut;
+        }
+        if let Some(leader) = self.group.leader().filter(|&leader| forward && leader != context.me)
+        {
+            context.send(leader, Order::Cut { lane, cut, forward: false });
+        }
+    }
+
+    pub fn hear_releasable(&mut self, lane: LaneId, epoch: Epoch) {
+        self.releasable[lane.index()] = self.releasable[lane.index()].max(epoch);
+    }
+
+    pub fn hear_fence(&mut self, lane: LaneId, nonce: u64) {
+        if self.group.is_leader() && !self.fences.contains(&(lane, nonce)) {
+            self.fences.push((lane, nonce));
+        }
+    }
+
+    pub fn poll(&mut self, chain: &Chain, context: &mut Context) {
+        self.group.poll(context);
+        self.trim(chain.oldest().epoch, context);
+        if !self.group.is_leader() {
+            self.reign = None;
+            self.fences.clear();
+            return;
+        }
+        let mut reign = match self.reign.take() {
+            Some(reign) if reign.term == self.group.term() => reign,
+            _ => self.begin_reign(context),
+        };
+        self.announce(&mut reign, chain, context);
+        self.cut(&mut reign, context);
+        self.reign = Some(reign);
+    }
+
+    fn begin_reign(&self, context: &Context) -> Reign {
+        let log = self.group.log();
+        let last = log.from(0).rev().find_map(|(_, entry)| EpochRecord::of(entry));
+        Reign {
+            term: self.group.term(),
+            last: last.unwrap_or_else(|| EpochRecord::genesis(context.topology)),
+            cut_at: Time::default(),
+            clock: context.now,
+            announced: log.base().index,
+        }
+    }
+
+    fn cut(&mut self, reign: &mut Reign, context: &mut Context) {
+        let (now, last) = (context.now, &reign.last);
+        let moves = |lane: usize| {
+            let (cut, old) = (self.cuts[lane].entry, last.cuts[lane].entry);
+            generation_of(cut.term) == last.generations[lane] && cut.index > old.index
+        };
+        let has_news = (0..self.cuts.len()).any(moves) || !self.fences.is_empty();
+        let interval = if has_news { context.settings.epoch_interval } else { IDLE_INTERVAL };
+        let uncommitted = self.group.log().last().index - reign.announced;
+        if !context.is_due(reign.cut_at + interval)
+            || (uncommitted >= MOST_UNCOMMITTED && reign.cut_at != Time::default())
+        {
+            return;
+        }
+
+        let elapsed = Duration::from_millis((now - reign.clock).as_millis() as u64);
+        let releasable = self.releasable.iter().copied().min().expect("there is a lane");
+        let mut record = EpochRecord {
+            epoch: last.epoch.next(),
+            time: last.time + elapsed.min(LONGEST_STEP),
+            previous: last.stamp().hash,
+            cuts: (0..self.cuts.len())
+                .map(|l| if moves(l) { self.cuts[l] } else { last.cuts[l] })
+                .collect(),
+            generations: last.generations.clone(),
+            fences: Vec::new(),
+            horizon: releasable.clamp(last.horizon, last.epoch),
+        };
+        for (lane, nonce) in self.fences.drain(..) {
+            record.generations[lane.index()] = last.generations[lane.index()] + 1;
+            record.fences.push(nonce);
+        }
+        if has_news {
+            self.group.set_busy(now);
+        }
+        context.counters.count(Event::EpochCut);
+        self.group.propose(codec::encode(&record).into(), context);
+        (reign.last, reign.cut_at, reign.clock) = (record, now, reign.clock + elapsed);
+        context.wake_by(now + IDLE_INTERVAL);
+    }
+
+    /// Releases the epochs that have been committed.
+    fn announce(&mut self, reign: &mut Reign, chain: &Chain, context: &mut Context) {
+        let Some(committed) =
+            self.group.committed_as_leader().filter(|id| id.index > reign.announced)
+        else {
+            return;
+        };
+        let log = self.group.log();
+        let new = log.from(reign.announced + 1).take_while(|(id, _)| id.index <= committed.index);
+        let records: Vec<_> = new.filter_map(|(_, entry)| EpochRecord::of(entry)).collect();
+        let oldest = reign.announced <= log.base().index;
+        reign.announced = committed.index;
+
+        let newest = &records[records.len().saturating_sub(MOST_ANNOUNCED)..];
+        for node in
+            context.topology.sequencers().filter(|&node| node != context.me).collect::<Vec<_>>()
+        {
+            context.send(
+                node,
+                Order::Epochs { records: newest.to_vec(), oldest: false, from_leader: true },
+            );
+        }
+        let known = records.partition_point(|record| record.epoch < chain.head().epoch);
+        let (records, oldest) = (records[known..].to_vec(), oldest && known == 0);
+        context.send(context.me, Order::Epochs { records, oldest, from_leader: true });
+    }
+
+    /// Keeps the horizon's own record, which holds the cuts that replay starts from.
+    fn trim(&mut self, horizon: Epoch, context: &mut Context) {
+        if std::mem::replace(&mut self.trimmed, horizon) == horizon {
+            return;
+        }
+        let records = self
+            .group
+            .log()
+            .from(0)
+            .filter_map(|(id, entry)| Some((id.index, EpochRecord::of(entry)?)));
+        if let Some((index, _)) = records.take_while(|(_, record)| record.epoch < horizon).last() {
+            self.group.trim(index, context);
+        }
+    }
+}

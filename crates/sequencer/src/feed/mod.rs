@@ -1,0 +1,212 @@
+//! The partitions that this lane feeds: their slices, their replicas' subscriptions, the parcels
+//! between them, and how much of the log they still need.
+
+mod marks;
+mod router;
+mod shelf;
+mod subscriber;
+
+use std::{collections::BTreeMap, time::Duration};
+
+use lockstep_model::{
+    Epoch, Event, NodeId, PartitionId, Time, Zone,
+    log::{LaneEntry, Stash},
+    message::{Down, Mark, Trouble, Up},
+    slice::Slice,
+};
+use marks::Reports;
+pub use router::Router;
+use shelf::{Pass, Shelf};
+use subscriber::Subscriber;
+
+use crate::{context::Context, epochs::Chain, lane::Lane};
+
+const MARKS_INTERVAL: Duration = Duration::from_secs(1);
+/// A partition that holds back the horizon by this many replay windows has its slices stashed.
+const STASH_AFTER_WINDOWS: u64 = 3;
+
+pub struct Feeder {
+    partitions: BTreeMap<PartitionId, Fed>,
+    /// For every partition of the cluster.
+    marks: Vec<Mark>,
+    next_marks: Time,
+    /// For a leader: the pass that it is writing or waiting to see assembled.
+    pass: Option<Pass>,
+}
+
+struct Fed {
+    shelf: Shelf,
+    reports: Reports,
+    /// By zone.
+    subscribers: [Option<Subscriber>; 3],
+}
+
+impl Feeder {
+    pub fn new(context: &Context) -> Feeder {
+        let fed = || Fed {
+            shelf: Shelf::default(),
+            reports: Reports::new(context.now),
+            subscribers: Default::default(),
+        };
+        Feeder {
+            partitions: context
+                .topology
+                .fed_by(context.lane)
+                .map(|partition| (partition, fed()))
+                .collect(),
+            marks: vec![Mark::default(); context.topology.partitions.into()],
+            next_marks: context.now,
+            pass: None,
+        }
+    }
+
+    /// Starts again after `epoch`, the ones before having been trimmed.
+    pub fn restart_after(&mut self, epoch: Epoch) {
+        self.partitions.values_mut().for_each(|fed| fed.shelf = Shelf::after(epoch));
+    }
+
+    pub fn shelve(
+        &mut self,
+        slices: Vec<(PartitionId, Slice)>,
+        stashes: Vec<Stash>,
+        context: &mut Context,
+    ) {
+        for (partition, slice) in slices {
+            self.fed(partition).shelf.push(slice);
+        }
+        for stash in stashes {
+            self.fed(stash.partition).shelf.unstash(stash, context);
+        }
+    }
+
+    pub fn receive(
+        &mut self,
+        partition: PartitionId,
+        zone: Zone,
+        message: Up,
+        context: &mut Context,
+    ) {
+        let Some(fed) = self.partitions.get_mut(&partition) else { return };
+        match message {
+            Up::Pull { received, admitted, rewind, trouble } => {
+                let subscriber = &mut fed.subscribers[zone.index()];
+                subscriber.take_if(|_| rewind);
+                let subscriber = subscriber
+                    .get_or_insert_with(|| Subscriber::new(NodeId::Replica(partition, zone)));
+                subscriber.pulled(received, admitted, trouble, &fed.shelf, context);
+            }
+            Up::Checkpoint { mark, durable } => {
+                if let Some(mark) = fed.reports.hear(zone, mark, durable, context) {
+                    self.hear_mark(partition, mark);
+                }
+            }
+        }
+    }
+
+    pub fn hear_mark(&mut self, partition: PartitionId, mark: Mark) {
+        if mark.through >= self.marks[partition.index()].through {
+            if let Some(fed) = self.partitions.get_mut(&partition) {
+                fed.shelf.trim(mark.through);
+            }
+            self.marks[partition.index()] = mark;
+        }
+    }
+
+    pub fn own_marks(&self) -> Vec<(PartitionId, Mark)> {
+        self.partitions
+            .keys()
+            .map(|&partition| (partition, self.marks[partition.index()].clone()))
+            .collect()
+    }
+
+    /// The epoch up to which this lane's partitions can do without the log.
+    pub fn releasable(&self, assembled: Epoch) -> Epoch {
+        self.partitions
+            .keys()
+            .map(|&partition| self.released_by(partition))
+            .fold(assembled, Epoch::min)
+    }
+
+    /// The replicas of a partition that subscribe here.
+    pub fn subscribers(&self, partition: PartitionId) -> impl Iterator<Item = NodeId> {
+        let subscribers =
+            self.partitions.get(&partition).into_iter().flat_map(|fed| &fed.subscribers);
+        subscribers.flatten().map(|subscriber| subscriber.node)
+    }
+
+    /// Each partition whose best subscriber is in trouble.
+    pub fn troubles(&self, now: Time) -> Vec<(PartitionId, Trouble)> {
+        let troubled = self.partitions.iter().filter_map(|(&partition, fed)| {
+            let troubles =
+                fed.subscribers.iter().flatten().map(|subscriber| subscriber.trouble(now));
+            let best = Trouble::mildest(troubles.collect::<Option<Vec<_>>>()?.into_iter());
+            Some((partition, best.clone()))
+        });
+        troubled.collect()
+    }
+
+    /// Whether some replica has slices that it has not acknowledged.
+    pub fn is_busy(&self) -> bool {
+        self.partitions
+            .values()
+            .flat_map(|fed| &fed.subscribers)
+            .flatten()
+            .any(Subscriber::owes_ack)
+    }
+
+    /// Sends what has been assembled. `head` is the newest epoch, if this sequencer is in touch.
+    pub fn feed(
+        &mut self,
+        chain: &Chain,
+        assembled: Epoch,
+        head: Option<Epoch>,
+        context: &mut Context,
+    ) {
+        let send_marks = context.now >= self.next_marks;
+        if send_marks {
+            self.next_marks =
+                context.now + MARKS_INTERVAL.min(context.settings.checkpoint_interval);
+        }
+        for fed in self.partitions.values_mut() {
+            for seat in &mut fed.subscribers {
+                seat.take_if(|subscriber| subscriber.has_lapsed(context.now));
+                let Some(subscriber) = seat else { continue };
+                subscriber.feed(&fed.shelf, chain, assembled, head, context);
+                if send_marks {
+                    context.send(subscriber.node, Down::Marks(self.marks.clone()));
+                }
+            }
+        }
+    }
+
+    /// Writes the next entry of a stash, if this sequencer leads and a partition needs one. It must
+    /// have assembled every epoch, or an earlier stash might be missing from the shelf.
+    pub fn stash(&mut self, lane: &mut Lane, assembled: Epoch, context: &mut Context) {
+        let term = lane.group.term();
+        let released = self.pass.as_ref().map(|pass| self.released_by(pass.partition));
+        self.pass.take_if(|pass| pass.term != term || released >= Some(pass.through));
+        if !lane.group.is_leader() {
+            return;
+        }
+        if self.pass.is_none() {
+            let overdue = assembled.back(STASH_AFTER_WINDOWS * context.settings.replay_epochs);
+            let laggard =
+                self.partitions.iter().min_by_key(|&(&partition, _)| self.released_by(partition));
+            let laggard = laggard.filter(|&(&partition, _)| self.released_by(partition) < overdue);
+            self.pass =
+                laggard.map(|(&partition, fed)| fed.shelf.start_pass(partition, assembled, term));
+        }
+        if let Some(stash) = self.pass.as_mut().and_then(|pass| pass.next_entry(context)) {
+            context.counters.count(Event::Stashed);
+            lane.append(&LaneEntry::Stash(stash), context);
+        }
+    }
+
+    fn released_by(&self, partition: PartitionId) -> Epoch {
+        self.marks[partition.index()].through.max(self.partitions[&partition].shelf.stashed())
+    }
+
+    fn fed(&mut self, partition: PartitionId) -> &mut Fed {
+        self.partitions.get_mut(&partition).expect("assembled for this lane")
+    }
+}

@@ -1,0 +1,127 @@
+//! The slices that one partition may still ask for.
+//!
+//! After a restart they are assembled again from the log, so the log must be kept for as long as
+//! they are. A partition that is down would therefore fill every lane's disk. But little is ordered
+//! for it while it is down, so its lane *stashes* its slices: writes them at the head of the log,
+//! again and again, letting the rest be trimmed.
+
+use std::{collections::VecDeque, time::Duration};
+
+use lockstep_model::{Epoch, Event, PartitionId, Time, log::Stash, slice::Slice};
+
+use crate::context::Context;
+
+/// Paces a stash at about 25 MB/s, so that it does not delay the lane's batches.
+const ENTRY_BYTES: usize = 256 << 10;
+const ENTRY_INTERVAL: Duration = Duration::from_millis(10);
+
+#[derive(Default)]
+pub struct Shelf {
+    /// Every slice after this epoch that has been assembled, and is not empty, is here.
+    base: Epoch,
+    slices: VecDeque<Slice>,
+    /// The slices up to here are in a stash that an epoch covers.
+    stashed: Epoch,
+    /// The entries so far of a pass that was seen from its first.
+    unstashing: Option<Vec<Slice>>,
+}
+
+/// A stash that is being written.
+pub struct Pass {
+    pub term: u64,
+    pub partition: PartitionId,
+    pub through: Epoch,
+    after: Epoch,
+    /// What is left to write, until the last entry has been.
+    slices: Option<VecDeque<Slice>>,
+    written_at: Option<Time>,
+}
+
+impl Shelf {
+    pub fn after(base: Epoch) -> Shelf {
+        Shelf { base, ..Shelf::default() }
+    }
+
+    pub fn base(&self) -> Epoch {
+        self.base
+    }
+
+    pub fn stashed(&self) -> Epoch {
+        self.stashed
+    }
+
+    pub fn push(&mut self, slice: Slice) {
+        if slice.epoch > self.base {
+            self.slices.push_back(slice);
+        }
+    }
+
+    pub fn since(&self, epoch: Epoch) -> impl Iterator<Item = &Slice> {
+        let caught_up = self.slices.back().is_none_or(|last| last.epoch <= epoch);
+        let start = if caught_up {
+            self.slices.len()
+        } else {
+            self.slices.partition_point(|s| s.epoch <= epoch)
+        };
+        self.slices.range(start..)
+    }
+
+    pub fn trim(&mut self, through: Epoch) {
+        self.base = self.base.max(through);
+        while self.slices.pop_front_if(|slice| slice.epoch <= through).is_some() {}
+    }
+
+    pub fn start_pass(&self, partition: PartitionId, through: Epoch, term: u64) -> Pass {
+        Pass {
+            term,
+            partition,
+            through,
+            after: self.base,
+            slices: Some(self.slices.clone()),
+            written_at: None,
+        }
+    }
+
+    /// Takes in an assembled entry of a stash. The last one fills in what a restart has lost.
+    pub fn unstash(&mut self, stash: Stash, context: &mut Context) {
+        if stash.first {
+            self.unstashing = Some(Vec::new());
+        }
+        let Some(slices) = &mut self.unstashing else { return };
+        slices.extend(stash.slices);
+        let Some(slices) = self.unstashing.take_if(|_| stash.last) else { return };
+        self.stashed = self.stashed.max(stash.through);
+        if stash.after < self.base && self.base <= stash.through {
+            context.counters.count(Event::StashRestored);
+            for slice in slices.into_iter().rev().filter(|slice| slice.epoch <= self.base) {
+                self.slices.push_front(slice);
+            }
+            self.base = stash.after;
+        }
+    }
+}
+
+impl Pass {
+    pub fn next_entry(&mut self, context: &mut Context) -> Option<Stash> {
+        let left = self.slices.as_mut()?;
+        if self.written_at.is_some_and(|at| !context.is_due(at + ENTRY_INTERVAL)) {
+            return None;
+        }
+        let (mut slices, mut bytes) = (Vec::new(), 0);
+        while let Some(slice) = left.pop_front_if(|_| bytes < ENTRY_BYTES) {
+            bytes += slice.bytes();
+            slices.push(slice);
+        }
+        let first = self.written_at.replace(context.now).is_none();
+        let last = self.slices.take_if(|left| left.is_empty()).is_some();
+        context.wake_by(context.now + ENTRY_INTERVAL);
+        Some(Stash {
+            partition: self.partition,
+            after: self.after,
+            through: self.through,
+            first,
+            last,
+            slices,
+        })
+    }
+}

@@ -1,0 +1,134 @@
+//! One replica's subscription: where it has got to, and how much it may have outstanding. A slow
+//! replica fills its own window and holds up nobody else.
+
+use std::{collections::VecDeque, time::Duration};
+
+use lockstep_model::{
+    Digest, Epoch, LogTime, NodeId, Time,
+    log::Stamp,
+    message::{Down, Feed, Trouble},
+};
+
+use super::Shelf;
+use crate::{context::Context, epochs::Chain};
+
+const FEED_BYTES: usize = 128 << 10;
+const WINDOW_BYTES: usize = 4 << 20;
+/// Epochs with nothing for the partition are only mentioned this often.
+const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
+const LAPSES_AFTER: Duration = Duration::from_secs(1);
+/// A replica that has not admitted a slice after this long is paused, dead or swamped.
+const UNAVAILABLE_AFTER: Duration = Duration::from_millis(50);
+
+pub struct Subscriber {
+    pub node: NodeId,
+    /// Everything up to here has been sent.
+    cursor: Epoch,
+    /// What the replica last said that it has.
+    received: Stamp,
+    /// The last epoch, the size and the sending time of each feed that has not been admitted.
+    outstanding: VecDeque<(Epoch, usize, Time)>,
+    outstanding_bytes: usize,
+    trouble: Option<Trouble>,
+    heard: Time,
+    next_heartbeat: Time,
+}
+
+impl Subscriber {
+    pub fn new(node: NodeId) -> Subscriber {
+        Subscriber {
+            node,
+            cursor: Epoch(0),
+            received: Stamp::default(),
+            outstanding: VecDeque::new(),
+            outstanding_bytes: 0,
+            trouble: None,
+            heard: Time::default(),
+            next_heartbeat: Time::default(),
+        }
+    }
+
+    pub fn pulled(
+        &mut self,
+        received: Stamp,
+        admitted: Epoch,
+        trouble: Option<Trouble>,
+        shelf: &Shelf,
+        context: &mut Context,
+    ) {
+        (self.received, self.trouble, self.heard) = (received, trouble, context.now);
+        self.cursor = self.cursor.max(received.epoch);
+        while let Some((_, bytes, _)) = self.outstanding.pop_front_if(|feed| feed.0 <= admitted) {
+            self.outstanding_bytes -= bytes;
+        }
+        if self.cursor < shelf.base() {
+            context.send(self.node, Down::Gone);
+        }
+    }
+
+    pub fn has_lapsed(&self, now: Time) -> bool {
+        now - self.heard > LAPSES_AFTER
+    }
+
+    pub fn owes_ack(&self) -> bool {
+        !self.outstanding.is_empty()
+    }
+
+    pub fn trouble(&self, now: Time) -> Option<&Trouble> {
+        let late = self.outstanding.front().is_some_and(|feed| now - feed.2 > UNAVAILABLE_AFTER);
+        if late { Some(&Trouble::Unavailable) } else { self.trouble.as_ref() }
+    }
+
+    pub fn feed(
+        &mut self,
+        shelf: &Shelf,
+        chain: &Chain,
+        assembled: Epoch,
+        head: Option<Epoch>,
+        context: &mut Context,
+    ) {
+        if self.cursor < shelf.base() {
+            return;
+        }
+        loop {
+            let (mut slices, mut bytes) = (Vec::new(), 0);
+            let mut unsent = shelf.since(self.cursor).peekable();
+            let has_room = self.outstanding_bytes < WINDOW_BYTES;
+            while let Some(slice) = unsent.next_if(|_| has_room && bytes < FEED_BYTES) {
+                bytes += slice.bytes();
+                slices.push(slice.clone());
+            }
+            if slices.is_empty() && !context.is_due(self.next_heartbeat) {
+                return;
+            }
+            // Epochs behind the horizon, which only a stash holds, have no hash to check.
+            let known = chain
+                .stamp_of(self.received.epoch)
+                .filter(|_| self.received.hash != Digest::default());
+            if known.is_some_and(|stamp| stamp != self.received) {
+                self.next_heartbeat = context.now + HEARTBEAT_INTERVAL;
+                return context.send(self.node, Down::Forked);
+            }
+
+            let (epoch, time) = match (unsent.peek(), slices.last()) {
+                (None, _) => {
+                    (assembled, chain.get(assembled).expect("at or after the horizon").time)
+                }
+                (Some(_), Some(last)) => (last.epoch, last.time),
+                // The window is full. This moves nothing forward, so its time is not used.
+                (Some(_), None) => (self.cursor, LogTime::default()),
+            };
+            let through = chain.stamp_of(epoch).unwrap_or(Stamp { epoch, hash: Digest::default() });
+            if !slices.is_empty() {
+                self.outstanding.push_back((epoch, bytes, context.now));
+                self.outstanding_bytes += bytes;
+            }
+            context.send(
+                self.node,
+                Down::Feed(Feed { after: self.cursor, slices, through, time, head }),
+            );
+            (self.cursor, self.next_heartbeat) =
+                (self.cursor.max(epoch), context.now + HEARTBEAT_INTERVAL);
+        }
+    }
+}

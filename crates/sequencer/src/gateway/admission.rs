@@ -1,0 +1,196 @@
+//! Which requests may enter the log now.
+//!
+//! Once ordered, a transaction must run, so this is the only place that can protect the cluster.
+//! Each key, partition and client has a window of unanswered requests, so that a flood fills only
+//! its own. And what names a partition that is down, or a key that is stuck behind one, stays out,
+//! because once in it would hold its other keys too.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use lockstep_model::{HashMap, NodeId, PartitionId, Time, Topology, Zone, message::Trouble};
+
+use super::{Refusal, Submission};
+
+/// For the whole cluster: about 25 ms of what one partition can run.
+const KEY_WINDOW: u32 = 4096;
+const LEAST_KEY_WINDOW: u32 = 512;
+/// A hot key leaves most of its partition's window to other keys.
+const KEY_WINDOWS_PER_PARTITION: u32 = 3;
+const TOTAL_WINDOW: u32 = 32_768;
+/// A client may hold this many times the room that is left, so there is always some for another.
+const CLIENT_SHARE: u32 = 4;
+const SKETCH_WIDTH: usize = 4096;
+/// Pulses come every 100 ms.
+const REPORT_LIFETIME: Duration = Duration::from_millis(250);
+
+pub struct Admission {
+    topology: Topology,
+    key_window: u32,
+    /// A count-min sketch of the weight in flight on each written key.
+    keys: Vec<[u32; 2]>,
+    partitions: Vec<u32>,
+    clients: HashMap<u64, u32>,
+    total: u32,
+    reports: BTreeMap<NodeId, (Time, Vec<(PartitionId, Trouble)>)>,
+    /// What every feeder that is heard from agrees on.
+    troubles: BTreeMap<PartitionId, Trouble>,
+}
+
+/// What stands in a request's way. Requests with the same obstacle share a bounded place to wait.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Obstacle {
+    Unavailable(PartitionId),
+    Stuck(PartitionId, u64),
+    HotKey(u64),
+    BusyPartition(PartitionId),
+    BusyClient(u64),
+    LogFull,
+    NoLeader,
+}
+
+impl Admission {
+    pub fn new(topology: Topology) -> Admission {
+        Admission {
+            topology,
+            key_window: (KEY_WINDOW / u32::from(topology.lanes)).max(LEAST_KEY_WINDOW),
+            keys: vec![[0; 2]; SKETCH_WIDTH],
+            partitions: vec![0; topology.partitions.into()],
+            clients: HashMap::default(),
+            total: 0,
+            reports: BTreeMap::new(),
+            troubles: BTreeMap::new(),
+        }
+    }
+
+    /// How many requests may wait behind one obstacle.
+    pub fn parking_room(&self) -> u32 {
+        4 * self.key_window
+    }
+
+    #[inline]
+    pub fn obstacle(&self, submission: &Submission) -> Option<Obstacle> {
+        for &partition in &submission.partitions {
+            match self.troubles.get(&partition) {
+                Some(Trouble::Unavailable) => return Some(Obstacle::Unavailable(partition)),
+                Some(Trouble::Stuck(stuck)) => {
+                    if let Some(&tag) =
+                        submission.tags.iter().find(|tag| stuck.binary_search(tag).is_ok())
+                    {
+                        return Some(Obstacle::Stuck(partition, tag));
+                    }
+                }
+                None => {}
+            }
+        }
+        let load_of = |key| (0..2).map(|row| self.keys[cell(key, row)][row]).min();
+        if let Some(&key) =
+            submission.written.iter().find(|&&key| load_of(key) >= Some(self.key_window))
+        {
+            return Some(Obstacle::HotKey(key));
+        }
+        let busy = |p: &&PartitionId| {
+            self.partitions[p.index()] >= KEY_WINDOWS_PER_PARTITION * self.key_window
+        };
+        if let Some(&partition) = submission.partitions.iter().find(busy) {
+            return Some(Obstacle::BusyPartition(partition));
+        }
+        let held = self.clients.get(&submission.client).copied().unwrap_or(0);
+        (held >= CLIENT_SHARE * TOTAL_WINDOW.saturating_sub(self.total))
+            .then_some(Obstacle::BusyClient(submission.client))
+    }
+
+    #[inline]
+    pub fn enter(&mut self, submission: &Submission) {
+        self.adjust(submission, |load, weight| *load += weight);
+    }
+
+    #[inline]
+    pub fn leave(&mut self, submission: &Submission) {
+        self.adjust(submission, |load, weight| *load -= weight);
+    }
+
+    pub fn hear(&mut self, from: NodeId, troubles: Vec<(PartitionId, Trouble)>, now: Time) {
+        self.reports.insert(from, (now, troubles));
+        self.reports.retain(|_, (at, _)| now - *at < REPORT_LIFETIME);
+        self.clients.retain(|_, held| *held > 0);
+
+        let named = self.reports.values().flat_map(|(_, troubles)| troubles);
+        let agreed = named.filter_map(|&(partition, _)| {
+            let lane = self.topology.feeder_of(partition);
+            let reports = Zone::ALL
+                .iter()
+                .filter_map(|&zone| self.reports.get(&NodeId::Sequencer(lane, zone)));
+            let views = reports.map(|(_, troubles)| {
+                troubles.iter().find(|(p, _)| *p == partition).map(|(_, t)| t)
+            });
+            let views: Vec<&Trouble> = views.collect::<Option<_>>()?;
+            Some((partition, Trouble::mildest(views.into_iter()).clone()))
+        });
+        self.troubles = agreed.collect();
+    }
+
+    #[inline]
+    fn adjust(&mut self, submission: &Submission, change: impl Fn(&mut u32, u32)) {
+        let weight = submission.weight();
+        for &key in &submission.written {
+            (0..2).for_each(|row| change(&mut self.keys[cell(key, row)][row], weight));
+        }
+        for partition in &submission.partitions {
+            change(&mut self.partitions[partition.index()], weight);
+        }
+        change(self.clients.entry(submission.client).or_default(), weight);
+        change(&mut self.total, weight);
+    }
+}
+
+impl Obstacle {
+    pub fn refusal(self) -> Refusal {
+        match self {
+            Obstacle::Unavailable(partition) | Obstacle::Stuck(partition, _) => {
+                Refusal::PartitionUnavailable(partition)
+            }
+            Obstacle::HotKey(_) => Refusal::HotKey,
+            Obstacle::BusyPartition(_) | Obstacle::BusyClient(_) | Obstacle::LogFull => {
+                Refusal::Overloaded
+            }
+            Obstacle::NoLeader => Refusal::NoLeader,
+        }
+    }
+
+    /// How long a request waits for it to clear: long enough to sit out a failover.
+    pub fn patience(self) -> Duration {
+        Duration::from_millis(if self == Obstacle::NoLeader { 2000 } else { 400 })
+    }
+
+    /// For a person. `submission` is one that it holds up.
+    pub fn describe(self, submission: &Submission) -> String {
+        use lockstep_model::{message::fingerprint, tag_of};
+        let key_with = |is_it: &dyn Fn(&[u8]) -> bool| {
+            let keys = submission.txn().footprint.accesses.into_iter().map(|access| access.key);
+            keys.into_iter().find(|key| is_it(key)).unwrap_or_default()
+        };
+        match self {
+            Obstacle::Unavailable(partition) => {
+                format!("partition {partition} is down or far behind")
+            }
+            Obstacle::Stuck(_, tag) => {
+                format!(
+                    "`{}` is stuck behind another partition",
+                    key_with(&|key| fingerprint(tag_of(key)) == tag)
+                )
+            }
+            Obstacle::HotKey(hot) => {
+                format!("`{}` is a hot key", key_with(&|key| fingerprint(key) == hot))
+            }
+            Obstacle::BusyPartition(partition) => format!("partition {partition} is overloaded"),
+            Obstacle::BusyClient(_) => "a client has too many requests in flight".into(),
+            Obstacle::LogFull => "the lane's log is full".into(),
+            Obstacle::NoLeader => "no lane or no epoch leader is in touch".into(),
+        }
+    }
+}
+
+#[inline]
+fn cell(key: u64, row: usize) -> usize {
+    (key >> (32 * row)) as usize % SKETCH_WIDTH
+}

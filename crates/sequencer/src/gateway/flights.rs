@@ -1,0 +1,202 @@
+//! Batches that this sequencer has proposed, until their verdicts are in.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use lockstep_model::{
+    LaneId, LogTime, NodeId, PartitionId, Time,
+    codec::{self, Raw},
+    log::{Batch, BatchId, Section},
+    message::Order,
+};
+
+use super::{Handle, Submission};
+use crate::context::Context;
+
+const BATCH_BYTES: usize = 512 << 10;
+const LEAST_PATIENCE: Duration = Duration::from_millis(40);
+/// Verdicts come from three replicas, so all three are rarely lost.
+const VERDICT_PATIENCE: Duration = Duration::from_millis(500);
+/// How long a lane that has let a batch down is passed over.
+const SUSPECT_FOR: Duration = Duration::from_millis(250);
+/// An answered batch stays this long, to compare the later copies of its verdicts.
+const COMPARE_FOR: Duration = Duration::from_millis(200);
+const FORGET_AFTER: Duration = Duration::from_secs(10);
+
+/// A lane's leader and its term, if known.
+pub type Target = Option<(NodeId, u64)>;
+
+pub struct Flights {
+    by_number: BTreeMap<u64, Flight>,
+    last_number: u64,
+    /// By lane.
+    suspect_until: Vec<Time>,
+    /// A moving average of the time from proposal to epoch.
+    usual_delay: Duration,
+    /// When an epoch was last assembled. Without epochs, no lane is to blame for a delay.
+    progress_at: Time,
+}
+
+pub struct Flight {
+    lane: LaneId,
+    term: u64,
+    sent: Time,
+    covered: bool,
+    /// Whether its unanswered requests have been handed back to be sent again.
+    written_off: bool,
+    /// The most times that any of its requests has been sent before.
+    retries: u32,
+    /// By ordinal: the request, and the fingerprint of its first verdict.
+    pub members: Vec<(Handle, Option<u64>)>,
+    pub unanswered: usize,
+}
+
+/// A batch that is being filled.
+#[derive(Default)]
+pub struct Builder {
+    /// By partition, with crossing transactions under `None`, which sorts first.
+    sections: BTreeMap<Option<PartitionId>, (Vec<u8>, Vec<Handle>)>,
+    bytes: usize,
+    retries: u32,
+}
+
+impl Builder {
+    #[inline]
+    pub fn add(&mut self, handle: Handle, submission: &Submission, retries: u32) {
+        let only = if let [only] = submission.partitions[..] { Some(only) } else { None };
+        let (txns, handles) = self.sections.entry(only).or_default();
+        codec::append(txns, &Raw(&submission.encoded));
+        handles.push(handle);
+        self.bytes += submission.encoded.len();
+        self.retries = self.retries.max(retries);
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.sections.is_empty()
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.bytes >= BATCH_BYTES
+    }
+}
+
+impl Flights {
+    pub fn new(context: &Context) -> Flights {
+        Flights {
+            by_number: BTreeMap::new(),
+            last_number: 0,
+            suspect_until: vec![Time::default(); context.topology.lanes.into()],
+            usual_delay: Duration::ZERO,
+            progress_at: context.now,
+        }
+    }
+
+    /// The number that the next batch will have.
+    pub fn next_number(&self) -> u64 {
+        self.last_number + 1
+    }
+
+    /// This sequencer's own lane if all is well with it, or else the next of which that is true.
+    pub fn choose_lane(&self, targets: &[Target], context: &Context) -> Option<LaneId> {
+        let lanes = (0..context.topology.lanes)
+            .map(|step| LaneId((context.lane.0 + step) % context.topology.lanes));
+        let led = lanes.filter(|lane| targets[lane.index()].is_some());
+        led.min_by_key(|lane| self.suspect_until[lane.index()].max(context.now))
+    }
+
+    pub fn propose(
+        &mut self,
+        builder: Builder,
+        lane: LaneId,
+        targets: &[Target],
+        deadline: LogTime,
+        context: &mut Context,
+    ) {
+        self.last_number += 1;
+        let id = BatchId { origin: context.me, boot: context.boot, number: self.last_number };
+        let mut batch = Batch {
+            id,
+            deadline,
+            crossing: Section::default(),
+            locals: Vec::new(),
+            local_count: 0,
+        };
+        let mut members = Vec::new();
+        for (partition, (txns, handles)) in builder.sections {
+            let section = Section {
+                first_ordinal: members.len() as u32,
+                count: handles.len() as u32,
+                txns: txns.into(),
+            };
+            members.extend(handles.into_iter().map(|handle| (handle, None)));
+            match partition {
+                None => batch.crossing = section,
+                Some(partition) => {
+                    batch.local_count += section.count;
+                    batch.locals.push((partition, section));
+                }
+            }
+        }
+        let (leader, term) =
+            targets[lane.index()].expect("the lane was chosen for having a leader");
+        context.send(leader, Order::Propose { term, batch });
+        let (sent, retries, unanswered) = (context.now, builder.retries, members.len());
+        let flight = Flight {
+            lane,
+            term,
+            sent,
+            covered: false,
+            written_off: false,
+            retries,
+            members,
+            unanswered,
+        };
+        self.by_number.insert(self.last_number, flight);
+    }
+
+    pub fn note_epoch(&mut self, now: Time) {
+        self.progress_at = now;
+    }
+
+    /// Notes that an epoch covers the batch.
+    pub fn cover(&mut self, number: u64, now: Time) -> Option<&Flight> {
+        let flight = self.by_number.get_mut(&number)?;
+        flight.covered = true;
+        self.usual_delay = (self.usual_delay * 15 + (now - flight.sent).min(VERDICT_PATIENCE)) / 16;
+        Some(flight)
+    }
+
+    #[inline]
+    pub fn get(&mut self, number: u64) -> Option<&mut Flight> {
+        self.by_number.get_mut(&number)
+    }
+
+    /// The unanswered requests of batches that seem to be lost, each with its batch's number. Such a
+    /// batch may still turn up, which the request's record makes harmless.
+    pub fn write_off(&mut self, targets: &[Target], now: Time) -> Vec<(Handle, u64)> {
+        self.by_number.retain(|_, flight| match flight.unanswered {
+            0 => now - flight.sent < COMPARE_FOR,
+            _ => !flight.written_off || now - flight.sent < FORGET_AFTER,
+        });
+        let mut lost = Vec::new();
+        for (&number, flight) in
+            self.by_number.iter_mut().filter(|(_, f)| f.unanswered > 0 && !f.written_off)
+        {
+            let backoff = 1 << flight.retries.min(3);
+            let deposed = targets[flight.lane.index()].is_none_or(|(_, term)| term != flight.term);
+            let overdue =
+                self.progress_at - flight.sent > LEAST_PATIENCE.max(4 * self.usual_delay) * backoff;
+            flight.written_off = match flight.covered {
+                true => now - flight.sent > VERDICT_PATIENCE * backoff,
+                false => deposed || overdue,
+            };
+            if flight.written_off {
+                if !flight.covered && !deposed {
+                    self.suspect_until[flight.lane.index()] = now + SUSPECT_FOR;
+                }
+                let unanswered = flight.members.iter().filter(|(_, verdict)| verdict.is_none());
+                lost.extend(unanswered.map(|&(handle, _)| (handle, number)));
+            }
+        }
+        lost
+    }
+}

@@ -1,0 +1,449 @@
+//! The callers' side of a sequencer: a request's way from submission to its one answer.
+//!
+//! A request waits for admission, goes to a lane in a batch, and is answered by the first verdict
+//! from any replica. If the batch seems lost, the request goes round again, perhaps to another lane.
+//!
+//! Invariant: a request is refused only while no copy of it is unaccounted for. Once one might be in
+//! the log, the worst that it can be told is "unknown".
+
+mod admission;
+mod flights;
+mod recon;
+mod submission;
+
+use std::{collections::VecDeque, time::Duration};
+
+use admission::{Admission, Obstacle};
+pub use flights::Target;
+use flights::{Builder, Flights};
+use lockstep_model::{
+    Epoch, Event, HashMap, LogTime, NodeId, PartitionId, Position, Time, Verdict, codec,
+    log::{BatchId, Offsets},
+    message::{Scout, Trouble, fingerprint},
+};
+use recon::Recon;
+use slab::Slab;
+pub use submission::{Answer, Refusal, Submission, Token, Wait};
+
+use crate::context::Context;
+
+/// Beyond either, a submission is refused on arrival.
+const MOST_REQUESTS: usize = 100_000;
+const MOST_REQUEST_BYTES: usize = 512 << 20;
+const SWEEP_INTERVAL: Duration = Duration::from_millis(5);
+/// Looking at every request is for timeouts only, which need not be prompt.
+const EXPIRY_INTERVAL: Duration = Duration::from_millis(25);
+/// A scout that takes longer is given up on, and the run in the order finds the keys instead.
+const SCOUT_PATIENCE: Duration = Duration::from_millis(100);
+const NOTE_LIFETIME: Duration = Duration::from_secs(2);
+const MOST_NOTES: usize = 8;
+
+pub struct Gateway {
+    requests: Slab<Request>,
+    request_bytes: usize,
+    last_serial: u32,
+    /// Not yet admitted, oldest first. Those that stay are *parked*.
+    waiting: VecDeque<Handle>,
+    admission: Admission,
+    flights: Flights,
+    next_batch: Time,
+    next_sweep: Time,
+    next_expiry: Time,
+    /// Recent obstacles, described, and when each was last met.
+    notes: Vec<(Obstacle, String, Time)>,
+}
+
+/// Where a batch can go, and what it needs to know.
+pub struct Outlook {
+    /// By lane.
+    pub targets: Vec<Target>,
+    /// The newest epoch's time, if this sequencer is in touch with the epoch log.
+    pub log_time: Option<LogTime>,
+    pub log_is_full: bool,
+}
+
+/// Finds a request, or nothing once it has been answered.
+#[derive(Clone, Copy)]
+pub struct Handle {
+    slot: u32,
+    serial: u32,
+}
+
+struct Request {
+    serial: u32,
+    /// Taken by the answer. After "saved" the request stays, to keep its place in the windows.
+    token: Option<Token>,
+    submission: Submission,
+    expires: Time,
+    stage: Stage,
+    /// Copies sent, and those among them that are not known to have done nothing.
+    copies: u32,
+    live_copies: u32,
+    saved: Option<Position>,
+    recon: Option<Box<Recon>>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Stage {
+    Scouting,
+    /// With the last obstacle met, and when the first was.
+    Waiting(Option<(Obstacle, Time)>),
+    /// Admitted, and in the batch with this number.
+    Sent(u64),
+}
+
+impl Gateway {
+    pub fn new(context: &Context) -> Gateway {
+        Gateway {
+            requests: Slab::new(),
+            request_bytes: 0,
+            last_serial: 0,
+            waiting: VecDeque::new(),
+            admission: Admission::new(context.topology),
+            flights: Flights::new(context),
+            next_batch: context.now,
+            next_sweep: context.now,
+            next_expiry: context.now,
+            notes: Vec::new(),
+        }
+    }
+
+    pub fn pending(&self) -> usize {
+        self.requests.len()
+    }
+
+    pub fn notes(&self, now: Time) -> impl Iterator<Item = String> {
+        let recent = self.notes.iter().filter(move |(_, _, at)| now - *at < NOTE_LIFETIME);
+        recent.map(|(_, what, _)| format!("parking requests: {what}"))
+    }
+
+    pub fn submit(&mut self, token: Token, submission: Submission, context: &mut Context) {
+        if self.requests.len() >= MOST_REQUESTS || self.request_bytes >= MOST_REQUEST_BYTES {
+            return reply(token, Answer::Refused(Refusal::Overloaded), context);
+        }
+        self.last_serial = self.last_serial.wrapping_add(1);
+        self.request_bytes += submission.encoded.len();
+        let slot = self.requests.insert(Request {
+            serial: self.last_serial,
+            token: Some(token),
+            expires: context.now + submission.timeout,
+            stage: Stage::Scouting,
+            copies: 0,
+            live_copies: 0,
+            saved: None,
+            recon: submission.discovers.then(|| Box::new(Recon::new(&submission))),
+            submission,
+        });
+        match &mut self.requests[slot].recon {
+            Some(recon) => recon.start(slot as u32, context),
+            None => self.enqueue(slot),
+        }
+    }
+
+    pub fn hear_troubles(
+        &mut self,
+        from: NodeId,
+        troubles: Vec<(PartitionId, Trouble)>,
+        now: Time,
+    ) {
+        self.admission.hear(from, troubles, now);
+    }
+
+    pub fn hear_scout(&mut self, scout: Scout, context: &mut Context) {
+        let slot = scout.leg as u32;
+        let recon = self.requests.get_mut(slot as usize).and_then(|request| request.recon.as_mut());
+        let Some(recon) = recon.filter(|recon| recon.leg.is_some_and(|(leg, _)| leg == scout.leg))
+        else {
+            return;
+        };
+        if recon.arrived(slot, scout, context) {
+            self.end_scouting(slot as usize, context);
+        }
+    }
+
+    /// Takes note of an epoch. The requests in the batches that it covers are now saved.
+    pub fn hear_epoch(
+        &mut self,
+        epoch: Epoch,
+        batches: Vec<(BatchId, Offsets)>,
+        context: &mut Context,
+    ) {
+        self.flights.note_epoch(context.now);
+        for (id, offsets) in batches {
+            let Some(flight) = (id.boot == context.boot)
+                .then(|| self.flights.cover(id.number, context.now))
+                .flatten()
+            else {
+                continue;
+            };
+            for (&(handle, _), ordinal) in flight.members.iter().zip(0..) {
+                // A run that may turn out stale promises nothing.
+                let Some(request) = find(&mut self.requests, handle).filter(|r| r.recon.is_none())
+                else {
+                    continue;
+                };
+                let position = *request
+                    .saved
+                    .get_or_insert(Position { epoch, index: offsets.index_of(ordinal) });
+                if let Some(token) =
+                    request.token.take_if(|_| request.submission.wait == Wait::Saved)
+                {
+                    reply(token, Answer::Saved(position), context);
+                }
+            }
+        }
+    }
+
+    pub fn hear_verdicts(&mut self, verdicts: &[u8], context: &mut Context) {
+        for (boot, number, ordinal, verdict) in codec::each::<(u64, u64, u32, &[u8])>(verdicts) {
+            let Some(flight) = self.flights.get(number).filter(|_| boot == context.boot) else {
+                continue;
+            };
+            let ((handle, first), copy) =
+                (&mut flight.members[ordinal as usize], fingerprint(verdict));
+            match *first {
+                Some(first) if first == copy => {}
+                Some(_) => {
+                    tracing::error!(number, ordinal, "two replicas gave different verdicts");
+                    context.counters.count(Event::CopiesDiffered);
+                }
+                None => {
+                    *first = Some(copy);
+                    flight.unanswered -= 1;
+                    let handle = *handle;
+                    self.decide(
+                        handle,
+                        number,
+                        codec::decode(verdict).expect("a replica encoded this"),
+                        context,
+                    );
+                }
+            }
+        }
+    }
+
+    /// Whether [`Gateway::poll`] has anything to do now.
+    pub fn is_due(&self, context: &mut Context) -> bool {
+        let batch = !self.waiting.is_empty() && context.is_due(self.next_batch);
+        batch || (!self.requests.is_empty() && context.is_due(self.next_sweep))
+    }
+
+    pub fn poll(&mut self, outlook: &Outlook, context: &mut Context) {
+        let now = context.now;
+        if now >= self.next_sweep {
+            self.next_sweep = now + SWEEP_INTERVAL;
+            for (handle, number) in self.flights.write_off(&outlook.targets, now) {
+                self.retry(handle, number, context);
+            }
+        }
+        if now >= self.next_expiry {
+            self.next_expiry = now + EXPIRY_INTERVAL;
+            self.expire(context);
+        }
+        if !self.waiting.is_empty() && now >= self.next_batch {
+            self.next_batch = now + context.settings.epoch_interval / 2;
+            self.send_batches(outlook, context);
+        }
+        self.is_due(context);
+    }
+
+    /// Admits what can be admitted, in order of arrival, and parks or refuses the rest.
+    fn send_batches(&mut self, outlook: &Outlook, context: &mut Context) {
+        let (now, lane) = (context.now, self.flights.choose_lane(&outlook.targets, context));
+        let route = lane.zip(outlook.log_time.map(|time| time + context.settings.copy_lifetime));
+        let mut builder = Builder::default();
+        let mut parked: HashMap<Obstacle, u32> = HashMap::default();
+
+        for _ in 0..self.waiting.len() {
+            let handle = self.waiting.pop_front().expect("counted");
+            let Some(request) = find(&mut self.requests, handle) else { continue };
+            let Stage::Waiting(blocked) = request.stage else { unreachable!("it is in the queue") };
+            let obstacle = match route {
+                None => Some(Obstacle::NoLeader),
+                Some(_) if outlook.log_is_full => Some(Obstacle::LogFull),
+                Some(_) => self.admission.obstacle(&request.submission),
+            };
+            let Some(obstacle) = obstacle else {
+                self.admission.enter(&request.submission);
+                builder.add(handle, &request.submission, request.live_copies);
+                request.stage = Stage::Sent(self.flights.next_number());
+                (request.copies, request.live_copies) =
+                    (request.copies + 1, request.live_copies + 1);
+                if let Some((lane, deadline)) = route.filter(|_| builder.is_full()) {
+                    self.flights.propose(
+                        std::mem::take(&mut builder),
+                        lane,
+                        &outlook.targets,
+                        deadline,
+                        context,
+                    );
+                }
+                continue;
+            };
+
+            let ahead = parked.entry(obstacle).or_default();
+            if *ahead == 0 {
+                note(&mut self.notes, obstacle, &request.submission, now);
+            }
+            *ahead += 1;
+            context.counters.add(Event::Parked, usize::from(blocked.is_none()));
+            let since = blocked.map_or(now, |(_, since)| since);
+            request.stage = Stage::Waiting(Some((obstacle, since)));
+            let no_room = *ahead > self.admission.parking_room() && obstacle != Obstacle::NoLeader;
+            if request.live_copies == 0 && (no_room || now - since > obstacle.patience()) {
+                self.finish(handle.slot as usize, Answer::Refused(obstacle.refusal()), context);
+            } else {
+                self.waiting.push_back(handle);
+            }
+        }
+        if let Some((lane, deadline)) = route.filter(|_| !builder.is_empty()) {
+            self.flights.propose(builder, lane, &outlook.targets, deadline, context);
+        }
+    }
+
+    #[inline]
+    fn decide(&mut self, handle: Handle, number: u64, verdict: Verdict, context: &mut Context) {
+        let Some(request) = find(&mut self.requests, handle) else { return };
+        let slot = handle.slot as usize;
+        match verdict {
+            Verdict::Decided(position, outcome) => {
+                self.finish(slot, Answer::Decided(position, outcome), context)
+            }
+            Verdict::IdReused => self.finish(slot, Answer::Refused(Refusal::IdReused), context),
+            Verdict::Expired => {
+                context.counters.count(Event::ExpiredCopy);
+                request.live_copies -= 1;
+                self.retry(handle, number, context);
+            }
+            Verdict::Stale(wanted) => {
+                context.counters.count(Event::StaleRun);
+                request.live_copies -= 1;
+                if request.stage != Stage::Sent(number) {
+                    return;
+                }
+                let recon = request.recon.as_mut().expect("only reconnaissance goes stale");
+                if !recon.went_stale(wanted) && request.live_copies == 0 {
+                    return self.finish(slot, Answer::Refused(Refusal::Stale), context);
+                }
+                self.admission.leave(&request.submission);
+                request.stage = Stage::Scouting;
+                recon.start(handle.slot, context);
+            }
+        }
+    }
+
+    /// Sends a request round again, unless it has moved on from that batch.
+    fn retry(&mut self, handle: Handle, number: u64, context: &mut Context) {
+        let Some(request) =
+            find(&mut self.requests, handle).filter(|r| r.stage == Stage::Sent(number))
+        else {
+            return;
+        };
+        if request.token.is_none() {
+            return self.finish(handle.slot as usize, Answer::Unknown, context);
+        }
+        context.counters.count(Event::Resubmitted);
+        self.admission.leave(&request.submission);
+        self.enqueue(handle.slot as usize);
+    }
+
+    /// Answers the requests whose time is up, and gives up on slow scouts.
+    fn expire(&mut self, context: &mut Context) {
+        let now = context.now;
+        let slow_scout = |request: &Request| {
+            let leg = request.recon.as_ref().and_then(|recon| recon.leg);
+            leg.is_some_and(|(_, started)| now - started > SCOUT_PATIENCE)
+        };
+        let late = self
+            .requests
+            .iter()
+            .filter(|(_, request)| now + EXPIRY_INTERVAL >= request.expires || slow_scout(request));
+        for slot in late.map(|(slot, _)| slot).collect::<Vec<_>>() {
+            let request = &mut self.requests[slot];
+            if now < request.expires {
+                if slow_scout(request) {
+                    self.end_scouting(slot, context);
+                } else {
+                    self.next_expiry = self.next_expiry.min(request.expires);
+                }
+                continue;
+            }
+            let answer = match (request.saved, request.live_copies, request.stage) {
+                (Some(position), ..) => Answer::Saved(position),
+                (None, 1.., _) => Answer::Unknown,
+                (None, 0, Stage::Waiting(Some((obstacle, _)))) => {
+                    Answer::Refused(obstacle.refusal())
+                }
+                (None, 0, _) if request.recon.is_some() && request.copies > 0 => {
+                    Answer::Refused(Refusal::Stale)
+                }
+                (None, 0, _) => Answer::Refused(Refusal::Overloaded),
+            };
+            self.finish(slot, answer, context);
+        }
+    }
+
+    fn end_scouting(&mut self, slot: usize, context: &Context) {
+        let request = &mut self.requests[slot];
+        let recon = request.recon.as_mut().expect("it was scouting");
+        recon.leg = None;
+        let submission = recon.resubmit(&request.submission, context);
+        self.request_bytes =
+            self.request_bytes + submission.encoded.len() - request.submission.encoded.len();
+        request.submission = submission;
+        self.enqueue(slot);
+    }
+
+    #[inline]
+    fn enqueue(&mut self, slot: usize) {
+        let request = &mut self.requests[slot];
+        request.stage = Stage::Waiting(None);
+        self.waiting.push_back(Handle { slot: slot as u32, serial: request.serial });
+    }
+
+    #[inline]
+    fn finish(&mut self, slot: usize, answer: Answer, context: &mut Context) {
+        let request = self.requests.remove(slot);
+        self.request_bytes -= request.submission.encoded.len();
+        if let Stage::Sent(_) = request.stage {
+            self.admission.leave(&request.submission);
+        }
+        if let Some(token) = request.token {
+            reply(token, answer, context);
+        }
+        if self.requests.is_empty() {
+            self.requests.clear();
+        }
+    }
+}
+
+#[inline]
+fn find(requests: &mut Slab<Request>, handle: Handle) -> Option<&mut Request> {
+    requests.get_mut(handle.slot as usize).filter(|request| request.serial == handle.serial)
+}
+
+#[inline]
+fn reply(token: Token, answer: Answer, context: &mut Context) {
+    context.counters.count(match answer {
+        Answer::Saved(_) => Event::Saved,
+        Answer::Decided(_, Ok(_)) => Event::Committed,
+        Answer::Decided(_, Err(_)) => Event::Aborted,
+        Answer::Refused(_) => Event::Refused,
+        Answer::Unknown => Event::Unknown,
+    });
+    context.effects.answers.push((token, answer));
+}
+
+fn note(
+    notes: &mut Vec<(Obstacle, String, Time)>,
+    obstacle: Obstacle,
+    submission: &Submission,
+    now: Time,
+) {
+    notes.retain(|(_, _, at)| now - *at < NOTE_LIFETIME);
+    if let Some(known) = notes.iter_mut().find(|(known, ..)| *known == obstacle) {
+        known.2 = now;
+    } else if notes.len() < MOST_NOTES {
+        notes.push((obstacle, obstacle.describe(submission), now));
+    }
+}

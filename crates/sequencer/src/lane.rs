@@ -1,0 +1,179 @@
+//! A sequencer's share of its lane: making batches durable, passing their parts to the other lanes,
+//! and telling the epoch log how far it has committed.
+//!
+//! Each member passes every entry to the sequencers in its own zone as soon as it has it. That
+//! spreads the work, gives each zone its own path, and gets the parts there before their epoch.
+
+use std::time::Duration;
+
+use lockstep_model::{
+    Event, HashMap, LaneId, NodeId, Time, Topology, Zone, codec,
+    log::{Batch, Cut, EpochRecord, LaneEntry, Part},
+    message::Order,
+    store::{Entry, EntryId, LogId, StoredLog},
+};
+
+use crate::{
+    consensus::{Finding, Group, first_term_of},
+    context::Context,
+    epochs::Chain,
+};
+
+/// A cut that no epoch has covered for this long is sent to every member of the epoch log.
+const RESEND_CUT_AFTER: Duration = Duration::from_millis(25);
+const RESEND_FENCE_AFTER: Duration = Duration::from_millis(500);
+const REPLY_BYTES: usize = 4 << 20;
+
+pub struct Lane {
+    pub group: Group,
+    /// For a leader: the last batch taken from each life of each sequencer, in `taken_term`.
+    taken: HashMap<(NodeId, u64), u64>,
+    taken_term: u64,
+    reported: EntryId,
+    /// The index that epochs had covered when it last moved, and when to resend if it stays.
+    covered: (u64, Time),
+    /// This life's request for a fence, until it is granted, and when it may be sent again.
+    fence: Option<(u64, Time)>,
+}
+
+impl Lane {
+    pub fn new(stored: StoredLog, trusted: bool, context: &mut Context) -> Lane {
+        let members = Zone::ALL.map(|zone| NodeId::Sequencer(context.lane, zone)).to_vec();
+        let preferred = context.lane.index() % members.len();
+        Lane {
+            group: Group::new(LogId::Lane, members, preferred, (stored, trusted), context),
+            taken: HashMap::default(),
+            taken_term: 0,
+            reported: EntryId::default(),
+            covered: (0, context.now),
+            fence: Some((context.boot, context.now)),
+        }
+    }
+
+    pub fn is_full(&self, context: &Context) -> bool {
+        self.group.log().bytes() > context.settings.log_bytes
+    }
+
+    /// Appends a batch, at most once: only one leader has `term`, and it takes each number once.
+    pub fn propose(&mut self, term: u64, batch: Batch, context: &mut Context) {
+        if !self.group.is_leader() || term != self.group.term() || self.is_full(context) {
+            return;
+        }
+        if std::mem::replace(&mut self.taken_term, term) != term {
+            self.taken.clear();
+        }
+        let taken = self.taken.entry((batch.id.origin, batch.id.boot)).or_default();
+        if batch.id.number > *taken {
+            *taken = batch.id.number;
+            self.append(&LaneEntry::Batch(batch), context);
+        }
+    }
+
+    /// Only a leader may.
+    pub fn append(&mut self, entry: &LaneEntry, context: &mut Context) {
+        self.group.set_busy(context.now);
+        self.group.propose(codec::encode(entry).into(), context);
+    }
+
+    /// Any member answers: the asker can tell by the hashes whether these are the parts it needs.
+    pub fn send_parts(&self, to: NodeId, first: u64, last: u64, context: &mut Context) {
+        let NodeId::Sequencer(lane, _) = to else { return };
+        let mut bytes = 0;
+        let wanted = self.group.log().from(first).take_while(|(id, entry)| {
+            let fits = id.index <= last && bytes < REPLY_BYTES;
+            bytes += entry.data.len() + 64;
+            fits
+        });
+        let parts = wanted.map(|entry| part_for(lane, &self.whole_part(entry), context.topology));
+        let parts: Vec<Part> = parts.collect();
+        if !parts.is_empty() {
+            context.send(to, Order::Parts(parts));
+        }
+    }
+
+    /// Takes note of a newly committed epoch.
+    pub fn observe(&mut self, record: &EpochRecord, context: &mut Context) {
+        let (cut, generation) =
+            (record.cuts[context.lane.index()], record.generations[context.lane.index()]);
+        self.group.enter_generation(generation, context);
+        if self.fence.take_if(|(nonce, _)| record.fences.contains(nonce)).is_some() {
+            context.counters.count(Event::Fenced);
+            let floor = (cut.entry.term, cut.entry.index);
+            self.group.accept(Finding { term: first_term_of(generation), floor }, context);
+        }
+    }
+
+    pub fn poll(&mut self, chain: &Chain, context: &mut Context) {
+        self.group.poll(context);
+        let covered = chain.head().cuts[context.lane.index()].entry;
+        self.pass_on_parts(covered.index, context);
+        self.report_cut(covered, chain, context);
+
+        let trimmable = chain.oldest().cuts[context.lane.index()].entry;
+        if self.group.log().id_at(trimmable.index) == Some(trimmable) {
+            self.group.trim(trimmable.index, context);
+        }
+        if let Some((nonce, next)) = &mut self.fence
+            && self.group.needs_fence(context.now)
+            && let Some(leader) = chain.leader().filter(|_| chain.is_in_touch(context.now))
+            && context.is_due(*next)
+        {
+            *next = context.now + RESEND_FENCE_AFTER;
+            context.send(leader, Order::Fence { nonce: *nonce });
+        }
+    }
+
+    /// Entries that an epoch already covers are being caught up on, and whoever needs them asks.
+    fn pass_on_parts(&mut self, covered: u64, context: &mut Context) {
+        let Some(first) = self.group.take_appended() else { return };
+        let new = self.group.log().from(first.max(covered + 1));
+        let whole: Vec<Part> = new.map(|entry| self.whole_part(entry)).collect();
+        for lane in context.topology.all_lanes().filter(|_| !whole.is_empty()) {
+            let parts = whole.iter().map(|part| part_for(lane, part, context.topology)).collect();
+            context.send(NodeId::Sequencer(lane, context.me.zone()), Order::Parts(parts));
+        }
+    }
+
+    fn report_cut(&mut self, covered: EntryId, chain: &Chain, context: &mut Context) {
+        let now = context.now;
+        let Some(entry) =
+            self.group.committed_as_leader().filter(|entry| entry.index > covered.index)
+        else {
+            self.covered = (covered.index, now + RESEND_CUT_AFTER);
+            return;
+        };
+        if covered.index != self.covered.0 || self.reported.index <= covered.index {
+            self.covered = (covered.index, now + RESEND_CUT_AFTER);
+        }
+        let (lane, cut) = (context.lane, Cut { entry, leader: context.me.zone() });
+        let is_new = std::mem::replace(&mut self.reported, entry) != entry;
+        if context.is_due(self.covered.1) {
+            self.covered.1 = now + RESEND_CUT_AFTER / 2;
+            context.wake_by(self.covered.1);
+            for member in context.topology.epoch_members() {
+                context.send(member, Order::Cut { lane, cut, forward: true });
+            }
+        } else if is_new && let Some(leader) = chain.leader() {
+            context.send(leader, Order::Cut { lane, cut, forward: false });
+        }
+    }
+
+    fn whole_part(&self, (id, entry): &(EntryId, Entry)) -> Part {
+        let previous = self.group.log().id_at(id.index - 1).expect("the base or an entry").hash;
+        Part { id: *id, previous, content: LaneEntry::of(entry) }
+    }
+}
+
+fn part_for(lane: LaneId, whole: &Part, topology: Topology) -> Part {
+    let feeds = |partition| topology.feeder_of(partition) == lane;
+    let content = match &whole.content {
+        Some(LaneEntry::Batch(batch)) => {
+            let locals =
+                batch.locals.iter().filter(|(partition, _)| feeds(*partition)).cloned().collect();
+            Some(LaneEntry::Batch(Batch { locals, crossing: batch.crossing.clone(), ..*batch }))
+        }
+        Some(LaneEntry::Stash(stash)) if feeds(stash.partition) => whole.content.clone(),
+        Some(LaneEntry::Stash(_)) | None => None,
+    };
+    Part { content, ..*whole }
+}

@@ -1,0 +1,288 @@
+//! A sequencer: its parts, and the routing of messages among them.
+
+use std::{collections::VecDeque, time::Duration};
+
+use lockstep_model::{
+    Counters, LaneId, NodeId, PartitionId, Settings, Time, Topology,
+    message::{Message, Order, Pulse, Relayed, Trouble},
+    store::{Fault, LogId},
+};
+
+use crate::{
+    Boot, Effects, Status,
+    assemble::Assembler,
+    context::Context,
+    epochs::{Chain, Cutter},
+    feed::{Feeder, Router},
+    gateway::{Gateway, Outlook, Submission, Token},
+    lane::Lane,
+};
+
+const PULSE_INTERVAL: Duration = Duration::from_millis(100);
+/// How often to look for a change in the replicas' troubles, while they have work.
+const TROUBLE_INTERVAL: Duration = Duration::from_millis(10);
+const PULSES_PER_MARKS: u64 = 5;
+/// Epochs assembled in one turn, so that a replay does not starve heartbeats.
+const EPOCHS_PER_TURN: usize = 16;
+
+pub struct Sequencer {
+    context: Context,
+    gateway: Gateway,
+    lane: Lane,
+    cutter: Option<Cutter>,
+    chain: Chain,
+    assembler: Assembler,
+    feeder: Feeder,
+    router: Router,
+    pulses: u64,
+    next_pulse: Time,
+    next_trouble_check: Time,
+    troubles: Vec<(PartitionId, Trouble)>,
+}
+
+impl Sequencer {
+    pub fn new(me: NodeId, topology: Topology, settings: Settings, boot: Boot, now: Time) -> Self {
+        let NodeId::Sequencer(lane, _) = me else { panic!("{me} is not a sequencer") };
+        let mut random = fastrand::Rng::with_seed(boot.seed);
+        let mut context = Context {
+            me,
+            lane,
+            topology,
+            settings,
+            now,
+            boot: random.u64(1..),
+            random,
+            counters: Counters::default(),
+            effects: Effects::default(),
+            loopback: VecDeque::new(),
+            unsynced: VecDeque::new(),
+            wake: now,
+            fault: None,
+        };
+        Sequencer {
+            gateway: Gateway::new(&context),
+            lane: Lane::new(boot.lane_log, boot.trust_disk, &mut context),
+            cutter: Cutter::new(boot.epoch_log, boot.trust_disk, &context),
+            chain: Chain::new(topology),
+            assembler: Assembler::new(topology, now),
+            feeder: Feeder::new(&context),
+            router: Router::default(),
+            pulses: 0,
+            next_pulse: now,
+            next_trouble_check: now,
+            troubles: Vec::new(),
+            context,
+        }
+    }
+
+    #[inline]
+    pub fn submit(&mut self, now: Time, token: Token, submission: Submission) {
+        self.context.now = now;
+        self.gateway.submit(token, submission, &mut self.context);
+    }
+
+    pub fn receive(&mut self, now: Time, from: NodeId, message: Message) {
+        let context = &mut self.context;
+        context.now = now;
+        match (message, from) {
+            (Message::Consensus(LogId::Lane, message), _) => {
+                self.lane.group.receive(from, message, context)
+            }
+            (Message::Consensus(LogId::Epochs, message), _) => {
+                if let Some(cutter) = &mut self.cutter {
+                    cutter.group.receive(from, message, context);
+                }
+            }
+            (Message::Order(message), NodeId::Sequencer(lane, _)) => {
+                self.receive_order(from, lane, message)
+            }
+            (Message::Up(message), NodeId::Replica(partition, zone)) => {
+                self.feeder.receive(partition, zone, message, context);
+            }
+            (Message::Parcels(parcels), _) => self.router.receive(from, parcels, context),
+            (Message::Verdicts { origin, verdicts }, _) if origin == context.me => {
+                self.gateway.hear_verdicts(&verdicts, context);
+            }
+            (message @ Message::Verdicts { origin, .. }, _) => context.send(origin, message),
+            (Message::Relay { to, body, .. }, _) if to == context.me => {
+                if let Relayed::Scout(scout) = *body {
+                    self.gateway.hear_scout(scout, context);
+                }
+            }
+            (message @ Message::Relay { to, via, .. }, _) => {
+                let hop = match to {
+                    NodeId::Replica(partition, _)
+                        if context.topology.feeder_of(partition) != context.lane =>
+                    {
+                        NodeId::Sequencer(context.topology.feeder_of(partition), via)
+                    }
+                    _ => to,
+                };
+                context.send(hop, message);
+            }
+            (Message::Order(_) | Message::Up(_) | Message::Down(_) | Message::Sibling(_), _) => {}
+        }
+    }
+
+    /// The oldest `writes` outstanding writes are now durable.
+    pub fn synced(&mut self, writes: usize) {
+        for _ in 0..writes {
+            let group = match self.context.unsynced.pop_front().expect("a write was outstanding") {
+                LogId::Lane => &mut self.lane.group,
+                LogId::Epochs => &mut self.cutter.as_mut().expect("only members write it").group,
+            };
+            group.synced(&mut self.context);
+        }
+    }
+
+    /// Adds to `effects` what is to be done, and returns when to poll again at the latest.
+    pub fn poll(&mut self, now: Time, effects: &mut Effects) -> Result<Time, Fault> {
+        (self.context.now, self.context.wake) = (now, now + PULSE_INTERVAL);
+        loop {
+            while let Some(message) = self.context.loopback.pop_front() {
+                self.receive(now, self.context.me, message);
+            }
+            self.turn();
+            if let Some(fault) = &self.context.fault {
+                return Err(fault.clone());
+            }
+            if self.context.loopback.is_empty() {
+                break;
+            }
+        }
+        effects.messages.append(&mut self.context.effects.messages);
+        effects.writes.append(&mut self.context.effects.writes);
+        effects.answers.append(&mut self.context.effects.answers);
+        Ok(self.context.wake)
+    }
+
+    pub fn status(&self, now: Time) -> Status {
+        let epoch_group = self.cutter.as_ref().map(|cutter| &cutter.group);
+        let impediments = [
+            self.lane.group.impediment().map(|why| format!("lane: {why}")),
+            epoch_group.and_then(|group| group.impediment()).map(|why| format!("epoch log: {why}")),
+            self.lane.group.leader().is_none().then(|| "its lane has no leader".into()),
+            (!self.chain.is_in_touch(now)).then(|| "no epochs are arriving".into()),
+            (self.assembler.done() < self.chain.head().epoch.back(100))
+                .then(|| format!("assembling: at epoch {}", self.assembler.done())),
+        ];
+        Status {
+            serving: impediments.iter().all(Option::is_none),
+            lane_leader: self.lane.group.is_leader(),
+            epoch_leader: epoch_group.is_some_and(|group| group.is_leader()),
+            epoch: self.chain.head().epoch,
+            horizon: self.chain.oldest().epoch,
+            log_bytes: self.lane.group.log().bytes() as u64,
+            pending: self.gateway.pending() as u64,
+            notes: impediments.into_iter().flatten().chain(self.gateway.notes(now)).collect(),
+            counters: self.context.counters.clone(),
+        }
+    }
+
+    fn receive_order(&mut self, from: NodeId, from_lane: LaneId, message: Order) {
+        let context = &mut self.context;
+        match (message, &mut self.cutter) {
+            (Order::Propose { term, batch }, _) => self.lane.propose(term, batch, context),
+            (Order::Parts(parts), _) => self.assembler.receive(from_lane, parts),
+            (Order::WantParts { first, last }, _) => {
+                self.lane.send_parts(from, first, last, context)
+            }
+            (Order::Cut { lane, cut, forward }, Some(cutter)) => {
+                cutter.hear_cut(lane, cut, forward, context)
+            }
+            (Order::Fence { nonce }, Some(cutter)) => cutter.hear_fence(from_lane, nonce),
+            (Order::Cut { .. } | Order::Fence { .. }, None) => {}
+            (Order::Epochs { records, oldest, from_leader }, _) => {
+                let observe = |record: &_, context: &mut _| self.lane.observe(record, context);
+                self.chain.receive(from, records, (oldest, from_leader), context, observe);
+            }
+            (Order::WantEpochs { after }, _) => self.chain.send_after(from, after, context),
+            (Order::Pulse(Pulse { head, releasable, marks, troubles }), cutter) => {
+                self.chain.hear_of(from, head, context);
+                self.gateway.hear_troubles(from, troubles, context.now);
+                marks
+                    .into_iter()
+                    .for_each(|(partition, mark)| self.feeder.hear_mark(partition, mark));
+                if let Some(cutter) = cutter {
+                    cutter.hear_releasable(from_lane, releasable);
+                }
+            }
+        }
+    }
+
+    /// Lets each part act, in the order in which a transaction passes through them.
+    fn turn(&mut self) {
+        let Sequencer { context, chain, assembler, feeder, lane, .. } = self;
+        lane.poll(chain, context);
+        if let Some(cutter) = &mut self.cutter {
+            cutter.poll(chain, context);
+        }
+
+        if assembler.skip_trimmed(chain, context) {
+            feeder.restart_after(assembler.done());
+        }
+        for turn in 1..=EPOCHS_PER_TURN {
+            let Some(assembled) = assembler.next(chain, context) else { break };
+            feeder.shelve(assembled.slices, assembled.stashes, context);
+            self.gateway.hear_epoch(assembled.epoch, assembled.own_batches, context);
+            if turn == EPOCHS_PER_TURN {
+                context.wake_by(context.now);
+            }
+        }
+        let in_touch = chain.is_in_touch(context.now) && !assembler.is_stalled(context.now);
+        let head = in_touch.then(|| chain.head().epoch);
+        feeder.feed(chain, assembler.done(), head, context);
+        self.router.flush(feeder, context);
+        if head == Some(assembler.done()) {
+            feeder.stash(lane, assembler.done(), context);
+        }
+
+        if self.gateway.is_due(context) {
+            let outlook = self.outlook();
+            self.gateway.poll(&outlook, &mut self.context);
+        }
+        self.pulse();
+    }
+
+    /// Its own lane's leader is known from Raft, the others' from the cuts that they report.
+    fn outlook(&self) -> Outlook {
+        let (head, group) = (self.chain.head(), &self.lane.group);
+        let target = |lane: LaneId| match head.cuts[lane.index()] {
+            _ if lane == self.context.lane => group.leader().map(|leader| (leader, group.term())),
+            cut => (cut.entry.term > 0)
+                .then_some((NodeId::Sequencer(lane, cut.leader), cut.entry.term)),
+        };
+        Outlook {
+            targets: self.context.topology.all_lanes().map(target).collect(),
+            log_time: self.chain.is_in_touch(self.context.now).then_some(head.time),
+            log_is_full: self.lane.is_full(&self.context),
+        }
+    }
+
+    fn pulse(&mut self) {
+        let context = &mut self.context;
+        let regular = context.is_due(self.next_pulse);
+        let watching = self.feeder.is_busy() || !self.troubles.is_empty();
+        if !(regular || (watching && context.is_due(self.next_trouble_check))) {
+            return;
+        }
+        self.next_trouble_check = context.now + TROUBLE_INTERVAL;
+        let troubles = self.feeder.troubles(context.now);
+        if !regular && troubles == self.troubles {
+            return context.wake_by(self.next_trouble_check);
+        }
+        self.pulses += u64::from(regular);
+        (self.troubles, self.next_pulse) =
+            (troubles, if regular { context.now + PULSE_INTERVAL } else { self.next_pulse });
+        let with_marks = regular && self.pulses.is_multiple_of(PULSES_PER_MARKS);
+        let pulse = Pulse {
+            head: self.chain.head().epoch,
+            releasable: self.feeder.releasable(self.assembler.done()),
+            marks: if with_marks { self.feeder.own_marks() } else { Vec::new() },
+            troubles: self.troubles.clone(),
+        };
+        for node in self.context.topology.sequencers() {
+            self.context.send(node, Order::Pulse(pulse.clone()));
+        }
+    }
+}
