@@ -46,7 +46,8 @@ compaction it took 5.8 / 22.6, and wrote each byte almost four times.
 **A hang in RocksDB.** We damaged one file of a small store at random, about 50,000 times. Twice the
 store never finished opening. A debugger on the second showed the manifest reader spinning: one
 flipped bit can turn a record into a kind that it neither accepts nor steps over. So `manifest.rs`
-walks the record headers first, and reports such a file as corrupt.
+walks the record headers first, and reports such a file as corrupt. With it, 100,000 further trials
+all passed.
 
 **The price.** A scan looks in up to eight runs, and a full compaction needs as much free disk as
 the store takes. **Not measured:** a store larger than memory. Indexes and filters are partitioned

@@ -1,0 +1,146 @@
+//! Runs the real program, in a temporary folder and on ports that nobody else is using.
+
+use std::{
+    io::{BufRead, BufReader},
+    net::TcpListener,
+    path::PathBuf,
+    process::{Child, Command, Stdio},
+    sync::{LazyLock, Mutex, mpsc},
+    thread,
+    time::{Duration, Instant},
+};
+
+use rustix::process::{Pid, Signal, kill_process};
+use serde_json::Value;
+use tempfile::TempDir;
+
+/// Only there so that a broken test ends.
+const PATIENCE: Duration = Duration::from_secs(120);
+const PORTS: u16 = 32;
+
+pub struct Site {
+    root: TempDir,
+    pub port: u16,
+}
+
+#[derive(Debug)]
+pub struct Ran {
+    pub code: i32,
+    pub out: String,
+    pub err: String,
+}
+
+/// A process that is killed if the test leaves it running.
+pub struct Running(Child);
+
+impl Site {
+    pub fn new() -> Site {
+        static NEXT: LazyLock<Mutex<u16>> = LazyLock::new(|| fastrand::u16(20_000..30_000).into());
+        let mut next = NEXT.lock().unwrap();
+        while !(*next..*next + PORTS).all(is_free) {
+            *next += PORTS;
+        }
+        *next += PORTS;
+        Site { root: tempfile::tempdir().unwrap(), port: *next - PORTS }
+    }
+
+    pub fn path(&self, relative: &str) -> PathBuf {
+        self.root.path().join(relative)
+    }
+
+    /// `line` is split at spaces, and `PORT` in it stands for this site's port.
+    fn command(&self, line: &str) -> Command {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_lockstep"));
+        command.args(line.replace("PORT", &self.port.to_string()).split(' '));
+        command
+            .current_dir(&self.root)
+            .env("LOCKSTEP_ENDPOINT", format!("127.0.0.1:{}", self.port));
+        command
+    }
+
+    /// Runs a command to its end, which must come with exit code `code`.
+    #[track_caller]
+    pub fn expect(&self, code: i32, line: &str) -> Ran {
+        let output = self.command(line).output().unwrap();
+        let [out, err] =
+            [output.stdout, output.stderr].map(|text| String::from_utf8(text).unwrap());
+        let ran = Ran { code: output.status.code().unwrap_or(-1), out, err };
+        assert_eq!(ran.code, code, "lockstep {line}: {ran:#?}");
+        ran
+    }
+
+    #[track_caller]
+    pub fn expect_error(&self, line: &str, complaint: &str) {
+        let error = self.expect(1, line).err;
+        assert!(error.contains(complaint), "lockstep {line}: {error}");
+    }
+
+    #[track_caller]
+    pub fn json(&self, code: i32, line: &str) -> Value {
+        serde_json::from_str(&self.expect(code, &format!("{line} --json")).out).unwrap()
+    }
+
+    pub fn spawn(&self, line: &str) -> Running {
+        Running(self.command(line).stdout(Stdio::piped()).spawn().unwrap())
+    }
+
+    /// Runs `up` until it is ready.
+    pub fn up(&self, line: &str) -> Running {
+        let mut up = self.spawn(line);
+        let mut lines = BufReader::new(up.0.stdout.take().unwrap()).lines();
+        let (sender, first_line) = mpsc::sync_channel(1);
+        thread::spawn(move || sender.send(lines.next()));
+        let line = first_line.recv_timeout(PATIENCE).expect("`up` is not ready");
+        assert!(line.expect("`up` has failed").unwrap().starts_with("ready"));
+        up
+    }
+
+    /// What `status` says of one node.
+    pub fn node(&self, name: &str) -> Value {
+        let status = self.json(0, "status");
+        status["nodes"]
+            .as_array()
+            .unwrap()
+            .iter()
+            .find(|node| node["name"] == name)
+            .unwrap()
+            .clone()
+    }
+
+    pub fn signal(&self, name: &str, signal: Signal) {
+        let pid = Pid::from_raw(self.node(name)["pid"].as_i64().unwrap() as i32).unwrap();
+        kill_process(pid, signal).unwrap();
+    }
+
+    pub fn ports_are_free(&self) -> bool {
+        (self.port..self.port + PORTS).all(is_free)
+    }
+}
+
+impl Running {
+    /// Whether it ended cleanly.
+    pub fn stop(mut self, signal: Signal) -> bool {
+        kill_process(Pid::from_child(&self.0), signal).unwrap();
+        self.0.wait().unwrap().success()
+    }
+}
+
+impl Drop for Running {
+    fn drop(&mut self) {
+        let _ = self.0.kill();
+        let _ = self.0.wait();
+    }
+}
+
+#[track_caller]
+pub fn eventually(mut holds: impl FnMut() -> bool) {
+    let deadline = Instant::now() + PATIENCE;
+    while !holds() {
+        assert!(Instant::now() < deadline, "it never happened");
+        thread::sleep(Duration::from_millis(50));
+    }
+}
+
+fn is_free(port: u16) -> bool {
+    TcpListener::bind(("127.0.0.1", port)).is_ok()
+}

@@ -1,0 +1,5 @@
+//! The program as a user meets it: real processes, sockets and folders.
+
+mod harness;
+mod mistakes;
+mod stories;
