@@ -1,0 +1,127 @@
+//! Clients that never wait for each other. They hedge, retry through other sequencers, and repeat
+//! requests long after the answer, so that copies of one id race and outlive its record.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use enum_map::EnumMap;
+use lockstep_model::{
+    LogTime, NodeId, codec,
+    txn::{Draft, Txn},
+};
+use lockstep_sequencer::{Answer, Submission, Token, Wait};
+use tracing::debug;
+
+use crate::{
+    MS, Micros, SECOND, Scenario, Seen,
+    dice::Dice,
+    machine::Input,
+    workload::{self, Kind, MODULE, Workload},
+    world::{Event, World},
+};
+
+const MOST_ATTEMPTS: u32 = 4;
+
+pub struct Clients {
+    workload: Workload,
+    kinds: EnumMap<Kind, u64>,
+    waiting: BTreeMap<Token, Attempt>,
+    /// The mean gap between requests, and until when it holds.
+    pace: (Micros, Micros),
+}
+
+#[derive(Clone)]
+pub struct Attempt {
+    txn: Txn,
+    number: u32,
+}
+
+impl Clients {
+    pub fn new(scenario: &Scenario, dice: Dice) -> Clients {
+        let workload = Workload::new(dice, scenario.tags);
+        Clients { workload, kinds: scenario.kinds, waiting: BTreeMap::new(), pace: (0, 0) }
+    }
+}
+
+impl World {
+    pub fn seal(&mut self, draft: Draft) -> Txn {
+        let nonce = u128::from(self.dice.any()) << 64 | u128::from(self.dice.any());
+        draft.seal(nonce).expect("the simulator's requests are valid")
+    }
+
+    /// Gives a request to a sequencer. If that is down, the answer is [`Answer::Unknown`].
+    pub fn submit(&mut self, via: NodeId, txn: &Txn, wait: Wait, timeout_us: Micros) -> Token {
+        let token = self.audit.submitted(txn.clone(), via, self.ledger.head().time);
+        let _tracing = self.tracing_as(via);
+        debug!("is given {token:?} for {wait:?} within {} ms: {txn:?}", timeout_us / MS);
+        let (timeout, client) = (Duration::from_micros(timeout_us), self.dice.between(0, 3));
+        let submission = Submission::new(txn, self.scenario.topology, wait, timeout, client);
+        match &mut self.machine_mut(via).process {
+            Some(process) => _ = process.callers.insert(token, None),
+            None => self.audit.answered(token, Answer::Unknown),
+        }
+        self.give(via, Input::Submit(token, submission, timeout));
+        token
+    }
+
+    pub fn answer(&self, token: Token) -> Option<&Answer> {
+        self.audit.answer(token)
+    }
+
+    pub(crate) fn new_request(&mut self) {
+        let Clients { workload, kinds, pace, .. } = &mut self.clients;
+        let (dice, usual_us) = (&mut workload.dice, self.scenario.request_gap_us);
+        if self.now >= pace.1 {
+            *pace = match dice.between(0, 9) {
+                _ if self.healed => (4 * usual_us, self.now + SECOND),
+                0 => (usual_us / 40, self.now + 2 * usual_us),
+                1 => (SECOND / 2, self.now + 1),
+                _ => (usual_us, self.now + 300 * MS),
+            };
+        }
+        let gap_us = dice.between(0, 2 * pace.0);
+        let kind = dice.weighted(kinds).expect("some kind has a weight");
+        let draft = match self.oracle.version_of(MODULE) {
+            0 if dice.percent(30) => workload::deploy(1, 0),
+            version => workload.draft(kind, version),
+        };
+        self.after(gap_us, Event::NewRequest);
+
+        let attempt = Attempt { txn: self.seal(draft), number: 1 };
+        if self.dice.percent(10) {
+            let hedge_us = self.dice.spread(10, 100 * MS);
+            self.after(hedge_us, Event::Attempt(attempt.clone().into()));
+        }
+        self.attempt(attempt);
+    }
+
+    pub(crate) fn attempt(&mut self, attempt: Attempt) {
+        let sequencers = self.scenario.topology.sequencers();
+        let up: Vec<_> = sequencers.filter(|&node| self.machine(node).process.is_some()).collect();
+        if !up.is_empty() {
+            let via = self.dice.pick(&up);
+            let wait = if self.dice.percent(20) { Wait::Saved } else { Wait::Outcome };
+            let timeout_us = self.dice.pick(&[3 * MS, 50 * MS, 500 * MS, 2 * SECOND, 6 * SECOND]);
+            let token = self.submit(via, &attempt.txn, wait, timeout_us);
+            self.clients.waiting.insert(token, attempt);
+        }
+    }
+
+    pub(crate) fn answered(&mut self, token: Token, answer: Answer) {
+        debug!("answers {token:?}: {answer:?}");
+        self.digest.update(&codec::encode(&(self.now, token.0, format!("{answer:?}"))));
+        self.tally.saw(Seen::AnswerChecked);
+        self.audit.answered(token, answer.clone());
+
+        let Some(mut attempt) = self.clients.waiting.remove(&token) else { return };
+        attempt.number += 1;
+        let remembered_us = self.scenario.settings.record_expiry(LogTime::default()).millis * MS;
+        let (chance, delay_us) = match answer {
+            Answer::Decided(..) => (10, self.dice.between(0, remembered_us * 3 / 2)),
+            Answer::Saved(_) => (50, self.dice.spread(10, SECOND)),
+            Answer::Refused(_) | Answer::Unknown => (60, self.dice.spread(MS, 2 * SECOND)),
+        };
+        if attempt.number <= MOST_ATTEMPTS && self.dice.percent(chance) {
+            self.after(delay_us, Event::Attempt(attempt.into()));
+        }
+    }
+}

@@ -1,0 +1,114 @@
+//! What can be done to the world. The nemesis draws these at random, and stories call them by name.
+//!
+//! Each fault lasts a given time, and faults may overlap freely. The exception is destroying data:
+//! the promises assume that a majority of each group keeps its own, so see `can_damage`.
+
+use lockstep_model::NodeId;
+use lockstep_sequencer::Answer;
+use tracing::info;
+
+use crate::{
+    MS, Micros, Seen,
+    machine::{Backup, Damage},
+    state_disk::{Defect, StateDisk},
+    world::{Event, World, group_of},
+};
+
+impl World {
+    /// Cuts a node's power. Of its unsynced writes, a random prefix survives.
+    pub fn crash(&mut self, node: NodeId, down_us: Micros) {
+        let (now, down_us) = (self.now, if self.healed { MS } else { down_us });
+        self.inspect_node(node);
+        let _tracing = self.tracing_as(node);
+        info!("crashes for {} ms", down_us / MS);
+        self.tally.counters.merge(&self.machine(node).counters(now));
+
+        let unsynced = self.machine(node).log_disk.unsynced();
+        let kept = self.dice.between(0, unsynced as u64) as usize;
+        self.tally.seen[Seen::TornTail] += u64::from(kept < unsynced);
+        let machine = self.machine_mut(node);
+        machine.log_disk.sync(kept);
+        machine.log_disk.crash();
+        machine.life += 1;
+        machine.paused_until = 0;
+        machine.down_until = machine.down_until.max(now + down_us);
+        let callers = machine.process.take().map(|process| process.callers).unwrap_or_default();
+        callers.into_keys().for_each(|token| self.answered(token, Answer::Unknown));
+        self.check_durable();
+        self.after(down_us, Event::Start(node));
+    }
+
+    /// Freezes a process. Its clock and its disk go on, and messages pile up for it.
+    pub fn pause(&mut self, node: NodeId, span_us: Micros) {
+        let _tracing = self.tracing_as(node);
+        info!("pauses for {} ms", span_us / MS);
+        let until = self.now + span_us;
+        let machine = self.machine_mut(node);
+        machine.paused_until = machine.paused_until.max(until);
+    }
+
+    /// Loses what one node sends to another.
+    pub fn cut(&mut self, from: NodeId, to: NodeId, span_us: Micros) {
+        let link = self.network.link(self.index(from), self.index(to));
+        link.cut_until = link.cut_until.max(self.now + span_us);
+    }
+
+    pub fn isolate(&mut self, node: NodeId, span_us: Micros) {
+        let _tracing = self.tracing_as(node);
+        info!("is cut off for {} ms", span_us / MS);
+        for other in self.scenario.topology.nodes() {
+            self.cut(node, other, span_us);
+            self.cut(other, node, span_us);
+        }
+    }
+
+    /// Copies a node's disks as they are now.
+    pub fn back_up(&self, node: NodeId) -> Backup {
+        let machine = self.machine(node);
+        Backup {
+            logs: machine.log_disk.durable.clone(),
+            rows: machine.state_disk.state().rows.clone(),
+        }
+    }
+
+    /// Whether the node has made good any data that was destroyed.
+    pub fn is_whole(&self, node: NodeId) -> bool {
+        self.machine(node).damage.is_none()
+    }
+
+    /// Whether a majority of each of the node's groups would still be whole without it.
+    pub(crate) fn can_damage(&self, node: NodeId) -> bool {
+        let spares = |group: &[NodeId]| {
+            let damaged = |other: &&NodeId| **other == node || !self.is_whole(**other);
+            !group.contains(&node) || group.iter().filter(damaged).count() <= group.len() / 2
+        };
+        spares(&group_of(node)) && spares(&self.epoch_members)
+    }
+
+    /// Crashes a node, which comes back with the disks of `backup`.
+    pub fn restore(&mut self, node: NodeId, backup: Backup, down_us: Micros) {
+        assert!(self.can_damage(node), "destroying {node}'s disk is outside the promises");
+        self.crash(node, down_us);
+        let _tracing = self.tracing_as(node);
+        info!("gets an older disk, or an empty one");
+        let machine = self.machine_mut(node);
+        machine.log_disk.replace(backup.logs);
+        machine.state_disk = StateDisk::holding(backup.rows);
+        machine.damage = Some(Damage::Open);
+    }
+
+    /// Ends every fault. Destroyed data stays destroyed.
+    pub fn heal(&mut self) {
+        info!("the world heals at {} ms", self.now / MS);
+        self.healed = true;
+        self.network.heal();
+        for node in self.scenario.topology.nodes() {
+            let machine = self.machine_mut(node);
+            (machine.down_until, machine.paused_until, machine.disk_slow_until) = (0, 0, 0);
+            machine.state_disk.state().defect.take_if(|defect| *defect != Defect::Corrupt);
+            machine.process.iter_mut().for_each(|process| process.ambush = None);
+            self.start(node);
+            self.wake_by(node, Micros::MAX);
+        }
+    }
+}

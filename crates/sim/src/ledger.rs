@@ -1,0 +1,121 @@
+//! The log, rebuilt from outside: from what sequencers write and what they pass on as committed.
+//!
+//! Every write is only a candidate. An epoch becomes history when any node acts as if it were
+//! committed, and from then on no node may tell a different one.
+
+use std::collections::{BTreeMap, HashSet};
+
+use lockstep_model::{
+    Digest, Epoch, HashMap, LaneId, NodeId, Topology,
+    log::{Batch, Cut, EpochRecord, LaneEntry, Stamp},
+    store::{Entry, EntryId},
+};
+
+pub struct Ledger {
+    /// Every lane entry ever written, by its hash, with the id of the one before it.
+    entries: HashMap<(LaneId, Digest), (Entry, EntryId)>,
+    /// Every record ever written, with the entries of the epoch log that have held it.
+    candidates: BTreeMap<(Epoch, Digest), (EpochRecord, Vec<EntryId>)>,
+    /// The hash of each released epoch.
+    history: Vec<Digest>,
+    head: EpochRecord,
+    batches: HashSet<(NodeId, u64, u64)>,
+}
+
+impl Ledger {
+    pub fn new(topology: Topology) -> Ledger {
+        Ledger {
+            entries: HashMap::default(),
+            candidates: BTreeMap::new(),
+            history: vec![Digest::default()],
+            head: EpochRecord::genesis(topology),
+            batches: HashSet::new(),
+        }
+    }
+
+    /// The newest released epoch.
+    pub fn head(&self) -> &EpochRecord {
+        &self.head
+    }
+
+    pub fn lane_written(&mut self, lane: LaneId, entry: &Entry, id: EntryId, previous: EntryId) {
+        self.entries.entry((lane, id.hash)).or_insert_with(|| (entry.clone(), previous));
+    }
+
+    pub fn epoch_written(&mut self, entry: &Entry, id: EntryId) {
+        let Some(record) = EpochRecord::of(entry) else { return };
+        let key = (record.epoch, record.stamp().hash);
+        let (_, homes) = self.candidates.entry(key).or_insert((record, Vec::new()));
+        if !homes.contains(&id) {
+            homes.push(id);
+        }
+    }
+
+    /// The entries of the epoch log that have held a released epoch.
+    pub fn homes(&self, epoch: Epoch) -> &[EntryId] {
+        let key = (epoch, self.history[epoch.0 as usize]);
+        self.candidates.get(&key).map_or(&[], |(_, homes)| homes)
+    }
+
+    /// The latest candidate for `epoch` in a log that `holds` it.
+    pub fn candidate(&self, epoch: Epoch, holds: impl Fn(EntryId) -> bool) -> Option<Stamp> {
+        let all =
+            self.candidates.range((epoch, Digest::default())..(epoch.next(), Digest::default()));
+        let mut held = all.filter(|(_, (_, homes))| homes.iter().any(|&home| holds(home)));
+        held.next().map(|(&(epoch, hash), _)| Stamp { epoch, hash })
+    }
+
+    /// Takes a node's word that `stamp` is committed. Returns the epochs that this adds to history,
+    /// oldest first, each with its batches.
+    pub fn release(&mut self, mut stamp: Stamp) -> Vec<(EpochRecord, Vec<Batch>)> {
+        let mut records = Vec::new();
+        while stamp.epoch > self.head.epoch {
+            let Some((record, _)) = self.candidates.get(&(stamp.epoch, stamp.hash)) else {
+                panic!("epoch {} was released, but no member has written it", stamp.epoch);
+            };
+            records.push(record.clone());
+            stamp = Stamp { epoch: stamp.epoch.back(1), hash: record.previous };
+        }
+        let known = self.history[stamp.epoch.0 as usize];
+        assert_eq!(
+            stamp.hash, known,
+            "two different records were released as epoch {}",
+            stamp.epoch
+        );
+        records.into_iter().rev().map(|record| self.append(record)).collect()
+    }
+
+    fn append(&mut self, record: EpochRecord) -> (EpochRecord, Vec<Batch>) {
+        let (epoch, head) = (record.epoch, &self.head);
+        let step_ms = record.time.millis.checked_sub(head.time.millis);
+        assert!(matches!(step_ms, Some(..=1000)), "log time goes back or leaps in epoch {epoch}");
+        assert!(record.horizon <= epoch, "the horizon is ahead of epoch {epoch}");
+
+        let cuts = |lane: LaneId| (head.cuts[lane.index()], record.cuts[lane.index()]);
+        let batches: Vec<Batch> =
+            record.lane_order().flat_map(|lane| self.between(lane, cuts(lane))).collect();
+        for Batch { id, .. } in &batches {
+            let fresh = self.batches.insert((id.origin, id.boot, id.number));
+            assert!(fresh, "{id:?} is in the log twice");
+        }
+        self.history.push(record.stamp().hash);
+        self.head = record.clone();
+        (record, batches)
+    }
+
+    fn between(&self, lane: LaneId, (after, through): (Cut, Cut)) -> Vec<Batch> {
+        let (mut id, mut batches) = (through.entry, Vec::new());
+        while id.index > after.entry.index {
+            let Some((entry, previous)) = self.entries.get(&(lane, id.hash)) else {
+                panic!("an epoch covers {id:?} of lane {lane}, which no member has written");
+            };
+            if let Some(LaneEntry::Batch(batch)) = LaneEntry::of(entry) {
+                batches.push(batch);
+            }
+            id = *previous;
+        }
+        assert_eq!(id, after.entry, "lane {lane} has lost an entry that an epoch covers");
+        batches.reverse();
+        batches
+    }
+}

@@ -1,0 +1,39 @@
+//! Runs the real sequencers and replicas in a simulated world, on one thread, from one seed.
+//!
+//! A seed draws a [`Scenario`]: a cluster, its load and its faults. The [`World`] plays it and
+//! checks everything that the nodes say and store against a serial run of the log. Then it heals
+//! every fault and demands progress. A broken promise is a panic, which [`sweep`] catches and
+//! reports with its seed. `docs/simulation.md` has the whole picture.
+
+mod audit;
+mod clients;
+mod dice;
+mod driver;
+mod faults;
+mod ledger;
+mod log_disk;
+mod machine;
+mod nemesis;
+mod network;
+mod oracle;
+mod procedures;
+mod scenario;
+mod settle;
+mod state_disk;
+mod sweep;
+mod tally;
+mod watch;
+mod workload;
+mod world;
+
+pub use machine::Backup;
+pub use nemesis::Incident;
+pub use scenario::Scenario;
+pub use sweep::{Failure, Sweep, sweep};
+pub use tally::{Seen, Tally};
+pub use world::World;
+
+/// The world's own time, which no node can read.
+pub type Micros = u64;
+pub const MS: Micros = 1000;
+pub const SECOND: Micros = 1000 * MS;

@@ -1,0 +1,121 @@
+//! A sequencer's disk. Writes become durable in order, and a crash keeps any prefix of the rest.
+//!
+//! Beside each log it keeps the ids of its entries, worked out here from the bytes written, so
+//! that the checks can ask what is really durable without trusting the node.
+
+use std::collections::VecDeque;
+
+use lockstep_model::store::{EntryId, LogId, LogWrite, StoredLog};
+
+#[derive(Default)]
+pub struct LogDisk {
+    pub durable: Image,
+    /// The two logs as the process believes them to be.
+    written: [Chain; 2],
+    unsynced: VecDeque<(LogWrite, Vec<EntryId>)>,
+    /// What the disks that were destroyed here had made durable.
+    destroyed: Vec<[Chain; 2]>,
+}
+
+/// What a copy of the disk would hold.
+#[derive(Clone, Default)]
+pub struct Image {
+    logs: [StoredLog; 2],
+    chains: [Chain; 2],
+}
+
+#[derive(Clone, Default)]
+pub struct Chain {
+    base: EntryId,
+    ids: VecDeque<EntryId>,
+}
+
+impl LogDisk {
+    /// Queues a write, and returns the id of the entry before its first, and then those of its own.
+    pub fn write(&mut self, write: LogWrite) -> Vec<EntryId> {
+        let chain = &mut self.written[write.log as usize];
+        chain.make_room(&write);
+        let mut ids = vec![chain.last()];
+        for entry in &write.entries {
+            assert_eq!(entry.index, chain.last().index + 1, "a write leaves a gap in the log");
+            let id = chain.last().extend(entry);
+            chain.ids.push_back(id);
+            ids.push(id);
+        }
+        self.unsynced.push_back((write, ids[1..].to_vec()));
+        ids
+    }
+
+    pub fn unsynced(&self) -> usize {
+        self.unsynced.len()
+    }
+
+    /// Makes the oldest `writes` durable.
+    pub fn sync(&mut self, writes: usize) {
+        for (write, ids) in self.unsynced.drain(..writes) {
+            self.durable.logs[write.log as usize].apply(&write);
+            let chain = &mut self.durable.chains[write.log as usize];
+            chain.make_room(&write);
+            chain.ids.extend(ids);
+        }
+    }
+
+    /// Loses every write that is not durable.
+    pub fn crash(&mut self) {
+        self.unsynced.clear();
+        self.written = self.durable.chains.clone();
+    }
+
+    /// Destroys the disk and puts another in its place.
+    pub fn replace(&mut self, image: Image) {
+        self.destroyed.push(std::mem::replace(&mut self.durable, image).chains);
+        self.crash();
+    }
+
+    pub fn written(&self, log: LogId) -> &Chain {
+        &self.written[log as usize]
+    }
+
+    /// Whether the entry is durable, or was when the simulator destroyed a disk. A node cannot be
+    /// blamed for counting an acknowledgement that was true when it was sent.
+    pub fn vouches_for(&self, log: LogId, id: EntryId) -> bool {
+        self.durable.holds(log, id) || self.destroyed.iter().any(|old| old[log as usize].holds(id))
+    }
+}
+
+impl Image {
+    pub fn log(&self, log: LogId) -> &StoredLog {
+        &self.logs[log as usize]
+    }
+
+    pub fn holds(&self, log: LogId, id: EntryId) -> bool {
+        self.chains[log as usize].holds(id)
+    }
+}
+
+impl Chain {
+    /// A trimmed entry counts as held. Trimming too early shows up as a replica that cannot recover.
+    pub fn holds(&self, id: EntryId) -> bool {
+        match id.index.checked_sub(self.base.index) {
+            None => true,
+            Some(0) => id == self.base,
+            Some(offset) => self.ids.get(offset as usize - 1) == Some(&id),
+        }
+    }
+
+    fn last(&self) -> EntryId {
+        self.ids.back().copied().unwrap_or(self.base)
+    }
+
+    /// Drops the entries that `write` trims or replaces.
+    fn make_room(&mut self, write: &LogWrite) {
+        self.base = write.base.unwrap_or(self.base);
+        let end = write.entries.first().map_or(u64::MAX, |entry| entry.index);
+        while self.ids.front().is_some_and(|id| write.clear || id.index <= self.base.index) {
+            self.ids.pop_front();
+        }
+        while self.ids.back().is_some_and(|id| id.index >= end) {
+            self.ids.pop_back();
+        }
+    }
+}

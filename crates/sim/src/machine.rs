@@ -1,0 +1,182 @@
+//! One simulated machine: disks that outlive a crash, and a process with its own clock that does not.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use lockstep_executor::{Done, Replica};
+use lockstep_model::{Counters, Epoch, NodeId, Time, log::Cut, message::Message};
+use lockstep_sequencer::{Sequencer, Submission, Token};
+
+use crate::{
+    Micros,
+    log_disk::{Image, LogDisk},
+    state_disk::{Rows, StateDisk},
+};
+
+pub struct Machine {
+    pub id: NodeId,
+    pub process: Option<Process>,
+    /// How many processes have ended here. Events meant for one never reach the next.
+    pub life: u32,
+    pub log_disk: LogDisk,
+    pub state_disk: Arc<StateDisk>,
+    /// Copies of the disks from earlier moments.
+    pub backups: Vec<Backup>,
+
+    pub down_until: Micros,
+    pub paused_until: Micros,
+    pub disk_slow_until: Micros,
+    pub damage: Option<Damage>,
+    pub rot: Option<Rot>,
+}
+
+/// A copy of a machine's disks. The default is empty.
+#[derive(Clone, Default)]
+pub struct Backup {
+    pub(crate) logs: Image,
+    pub(crate) rows: Rows,
+}
+
+/// Data that the simulator destroyed and the node has not made good yet.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Damage {
+    /// The node has not come across it.
+    Hidden,
+    /// The node is not serving yet.
+    Open,
+    /// It is serving, and will be whole once it has made this epoch and this cut durable.
+    Healing(Epoch, Cut),
+}
+
+/// A stored row was changed silently.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Rot {
+    Planted,
+    /// The replica has shown a wrong hash.
+    Surfaced,
+}
+
+pub struct Process {
+    pub core: Core,
+    pub clock: Clock,
+    pub inbox: Vec<Input>,
+    /// When its next turn is due.
+    pub due: Micros,
+    /// The wake-ups on the agenda, latest first.
+    pub alarms: Vec<Micros>,
+    pub syncing: bool,
+    /// Submissions that await their answer, with the end of their timeouts once the core has them.
+    pub callers: BTreeMap<Token, Option<Time>>,
+    /// If set, it crashes in the middle of its next write, and stays down this long.
+    pub ambush: Option<Micros>,
+    /// Its hashes have been checked up to here.
+    pub hashed: Epoch,
+}
+
+pub enum Core {
+    Sequencer(Box<Sequencer>),
+    Replica(Box<Replica>),
+}
+
+pub enum Input {
+    Message(NodeId, Box<Message>),
+    Submit(Token, Submission, std::time::Duration),
+    Synced(usize),
+    Finished(Done),
+}
+
+/// Starts at 0 with its process, runs at its own rate, and may jump forward.
+pub struct Clock {
+    pub started: Micros,
+    pub rate_per_mille: u64,
+    pub jumped_us: Micros,
+}
+
+impl Machine {
+    pub fn new(id: NodeId) -> Machine {
+        Machine {
+            id,
+            process: None,
+            life: 0,
+            log_disk: LogDisk::default(),
+            state_disk: Arc::default(),
+            backups: vec![Backup::default()],
+            down_until: 0,
+            paused_until: 0,
+            disk_slow_until: 0,
+            damage: None,
+            rot: None,
+        }
+    }
+
+    pub fn sequencer_status(&self, now: Micros) -> Option<lockstep_sequencer::Status> {
+        let process = self.process.as_ref()?;
+        let Core::Sequencer(sequencer) = &process.core else { return None };
+        Some(sequencer.status(process.clock.read(now)))
+    }
+
+    pub fn replica_status(&self, now: Micros) -> Option<lockstep_executor::Status> {
+        let process = self.process.as_ref()?;
+        let Core::Replica(replica) = &process.core else { return None };
+        Some(replica.status(process.clock.read(now)))
+    }
+
+    pub fn serving(&self, now: Micros) -> bool {
+        self.sequencer_status(now).is_some_and(|status| status.serving)
+            || self.replica_status(now).is_some_and(|status| status.serving)
+    }
+
+    pub fn counters(&self, now: Micros) -> Counters {
+        let sequencer = self.sequencer_status(now).map(|status| status.counters);
+        sequencer.or_else(|| Some(self.replica_status(now)?.counters)).unwrap_or_default()
+    }
+
+    /// One line for a person who is reading a failure.
+    pub fn describe(&self, now: Micros) -> String {
+        let state = match (self.sequencer_status(now), self.replica_status(now)) {
+            (Some(status), _) => format!(
+                "serving {}, leads lane {}, leads epochs {}, epoch {}, horizon {}, pending {} {:?}",
+                status.serving,
+                status.lane_leader,
+                status.epoch_leader,
+                status.epoch,
+                status.horizon,
+                status.pending,
+                status.notes
+            ),
+            (_, Some(status)) => format!(
+                "serving {}, complete {}, checkpointed {} {:?}",
+                status.serving, status.complete, status.checkpointed, status.notes
+            ),
+            _ => "down".into(),
+        };
+        format!("{}: {state}", self.id)
+    }
+}
+
+impl Process {
+    pub fn new(core: Core, clock: Clock) -> Process {
+        Process {
+            core,
+            clock,
+            inbox: Vec::new(),
+            due: Micros::MAX,
+            alarms: Vec::new(),
+            syncing: false,
+            callers: BTreeMap::new(),
+            ambush: None,
+            hashed: Epoch(0),
+        }
+    }
+}
+
+impl Clock {
+    pub fn read(&self, now: Micros) -> Time {
+        Time { micros: (now - self.started) * self.rate_per_mille / 1000 + self.jumped_us }
+    }
+
+    /// The first moment at which it reads `time` or later.
+    pub fn when(&self, time: Time) -> Micros {
+        let ticks = time.micros.saturating_sub(self.jumped_us);
+        self.started.saturating_add(ticks.saturating_mul(1000).div_ceil(self.rate_per_mille))
+    }
+}

@@ -1,0 +1,271 @@
+//! Draws faults from the seed, with a taste for leaders and for the worst moment.
+
+use enum_map::Enum;
+use lockstep_model::{LaneId, NodeId, PartitionId, Zone};
+use tracing::info;
+
+use crate::{
+    MS, Micros, SECOND,
+    machine::{Backup, Damage, Rot},
+    state_disk::Defect,
+    workload::blind_key,
+    world::{Event, Local, World, group_of},
+};
+
+const MOST_BACKUPS: u64 = 6;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Enum, strum::IntoStaticStr)]
+#[strum(serialize_all = "snake_case")]
+pub enum Incident {
+    Crash,
+    /// A crash in the middle of a log write or a checkpoint.
+    Ambush,
+    /// Every node at once. They come back one by one.
+    PowerCut,
+    ZoneDown,
+    /// Of a lane, of the epoch log or of a partition.
+    MajorityDown,
+    PartitionDown,
+    Pause,
+    GroupPaused,
+    ClockJump,
+
+    Isolation,
+    /// A node that cannot hear, or cannot be heard.
+    OneWay,
+    Split,
+    /// Links at random, so that two nodes that both reach a third may not reach each other.
+    CutLinks,
+    SlowLinks,
+
+    SlowDisk,
+    DiskFailure,
+    EmptyDisk,
+    OldDisk,
+    /// A bare majority commits; then one of it gets an old disk while the rest of it are paused.
+    Amnesia,
+    /// A replica's store fails its checksums. A log that does is discarded, like an empty disk.
+    Corruption,
+    SilentRot,
+}
+
+impl World {
+    pub(crate) fn schedule_incident(&mut self) {
+        let gap_us = self.dice.between(0, 2 * self.scenario.incident_gap_us);
+        // Faults also come in clusters, to hit nodes that are recovering.
+        let gap_us = if self.dice.percent(25) { gap_us / 10 } else { gap_us };
+        self.after(gap_us, Event::Incident);
+    }
+
+    pub(crate) fn incident(&mut self) {
+        let drawn = self.dice.weighted(&self.scenario.incidents);
+        let Some(incident) = drawn.filter(|_| !self.healed) else { return };
+        self.schedule_incident();
+        let node = match incident {
+            Incident::PartitionDown
+            | Incident::DiskFailure
+            | Incident::Corruption
+            | Incident::SilentRot => self.any_replica(),
+            Incident::Amnesia => self.any_sequencer(),
+            _ => self.any_victim(),
+        };
+        let destroys = matches!(
+            incident,
+            Incident::EmptyDisk | Incident::OldDisk | Incident::Corruption | Incident::SilentRot
+        );
+        if !destroys || self.can_damage(node) {
+            let span_us = self.any_span();
+            let tracing = self.tracing_as(node);
+            info!("meets {incident:?} for {} ms", span_us / MS);
+            drop(tracing);
+            self.tally.incidents[incident] += 1;
+            self.strike(incident, node, span_us);
+        }
+    }
+
+    fn strike(&mut self, incident: Incident, node: NodeId, span_us: Micros) {
+        let (until, everyone) = (self.now + span_us, self.scenario.topology.nodes());
+        match incident {
+            Incident::Crash => self.crash(node, span_us),
+            Incident::Ambush => {
+                let process = &mut self.machine_mut(node).process;
+                process.iter_mut().for_each(|process| process.ambush = Some(span_us));
+            }
+            Incident::PowerCut => self.crash_all(everyone, span_us / 2),
+            Incident::ZoneDown => {
+                self.crash_all(everyone.filter(|other| other.zone() == node.zone()), span_us);
+            }
+            Incident::MajorityDown => {
+                let (majority, _) = self.divide_group(node);
+                self.crash_all(majority, span_us);
+            }
+            Incident::PartitionDown => {
+                let span_us = self.dice.between(span_us, 5 * SECOND);
+                self.crash_all(group_of(node), span_us);
+            }
+            Incident::Pause => self.pause(node, span_us),
+            Incident::GroupPaused => {
+                group_of(node).into_iter().for_each(|n| self.pause(n, span_us))
+            }
+            Incident::ClockJump => {
+                let jump_us = self.dice.spread(10 * MS, 3600 * SECOND);
+                let process = &mut self.machine_mut(node).process;
+                process.iter_mut().for_each(|process| process.clock.jumped_us += jump_us);
+                self.wake_by(node, self.now);
+            }
+
+            Incident::Isolation => self.isolate(node, span_us),
+            Incident::OneWay => {
+                let deaf = self.dice.percent(50);
+                self.cut_where(span_us, |_, from, to| node == if deaf { to } else { from });
+            }
+            Incident::Split => {
+                let side: Vec<_> = everyone.filter(|_| self.dice.percent(40)).collect();
+                self.cut_where(span_us, |_, from, to| side.contains(&from) != side.contains(&to));
+            }
+            Incident::CutLinks => {
+                let share = self.dice.spread(5, 50);
+                self.cut_where(span_us, |world, _, _| world.dice.percent(share));
+            }
+            Incident::SlowLinks => {
+                let (slow, all) = (self.index(node), self.dice.percent(20));
+                let nodes = self.machines.len();
+                for (from, to) in (0..nodes * nodes).map(|link| (link / nodes, link % nodes)) {
+                    if all || from == slow || to == slow {
+                        self.network.link(from, to).slow_until = until;
+                    }
+                }
+            }
+
+            Incident::SlowDisk => self.machine_mut(node).disk_slow_until = until,
+            Incident::DiskFailure => {
+                let defect = Defect::CommitFails { applied: self.dice.percent(50) };
+                self.machine(node).state_disk.state().defect.get_or_insert(defect);
+            }
+            Incident::EmptyDisk => self.restore(node, Backup::default(), span_us / 4),
+            Incident::OldDisk => {
+                let index = self.index(node);
+                let backup = self.dice.pick(&self.machines[index].backups);
+                self.restore(node, backup, span_us / 4);
+            }
+            Incident::Amnesia => {
+                let (knowing, ignorant) = self.divide_group(node);
+                let span_us = self.dice.spread(20 * MS, 500 * MS);
+                let backup = self.back_up(node).into();
+                ignorant.into_iter().for_each(|other| self.isolate(other, span_us));
+                self.after(span_us, Event::Forget { victim: node, backup, knowing });
+            }
+            Incident::Corruption => {
+                self.machine(node).state_disk.state().defect = Some(Defect::Corrupt);
+                self.machine_mut(node).damage = Some(Damage::Hidden);
+            }
+            Incident::SilentRot => self.rot(node, span_us),
+        }
+    }
+
+    pub(crate) fn forget(&mut self, victim: NodeId, backup: Backup, knowing: &[NodeId]) {
+        if !self.healed && self.can_damage(victim) {
+            let span_us = self.dice.between(200 * MS, 1500 * MS);
+            knowing.iter().for_each(|&node| self.pause(node, span_us));
+            self.restore(victim, backup, MS);
+        }
+    }
+
+    /// Now and then copies a disk while it is in use, for a later [`Incident::OldDisk`].
+    pub(crate) fn hoard_backup(&mut self, node: NodeId) {
+        // A copy of a rotten row would bring the rot back at a time that nothing accounts for.
+        if self.dice.percent(2) && self.machine(node).rot.is_none() {
+            let backup = self.back_up(node);
+            let slot = self.dice.between(0, MOST_BACKUPS - 1) as usize;
+            let backups = &mut self.machine_mut(node).backups;
+            match backups.get_mut(slot) {
+                Some(old) => *old = backup,
+                None => backups.push(backup),
+            }
+        }
+    }
+
+    /// Only a blind key rots, because a wrong value that is read gives a wrong answer, and no
+    /// promise covers that. One machine at most, so that a majority is right.
+    fn rot(&mut self, node: NodeId, span_us: Micros) {
+        let first = self.machines.iter().all(|machine| machine.rot.is_none());
+        let disk = &self.machine(node).state_disk;
+        if first && (0..self.scenario.tags).any(|tag| disk.rot(&blind_key(tag))) {
+            let machine = self.machine_mut(node);
+            (machine.rot, machine.damage) = (Some(Rot::Planted), Some(Damage::Hidden));
+            // A restart empties the cache, which may still hold the right value.
+            if self.dice.percent(70) {
+                self.after_on(0, node, Local::Crash { down_us: span_us / 20 });
+            }
+        }
+    }
+
+    fn crash_all(&mut self, nodes: impl IntoIterator<Item = NodeId>, span_us: Micros) {
+        for node in nodes {
+            let down_us = self.dice.between(span_us / 2, span_us);
+            self.crash(node, down_us);
+        }
+    }
+
+    fn cut_where(&mut self, span_us: Micros, cuts: impl Fn(&mut World, NodeId, NodeId) -> bool) {
+        let topology = self.scenario.topology;
+        for (from, to) in topology.nodes().flat_map(|a| topology.nodes().map(move |b| (a, b))) {
+            if cuts(self, from, to) {
+                self.cut(from, to, span_us);
+            }
+        }
+    }
+
+    /// Splits one of the node's groups into a bare majority with the node, and the rest.
+    fn divide_group(&mut self, node: NodeId) -> (Vec<NodeId>, Vec<NodeId>) {
+        let epoch_log = self.epoch_members.contains(&node) && self.dice.percent(50);
+        let mut group = if epoch_log { self.epoch_members.clone() } else { group_of(node).into() };
+        group.sort_by_cached_key(|&member| (member != node, self.dice.any()));
+        let minority = group.split_off(group.len() / 2 + 1);
+        (group, minority)
+    }
+
+    fn any_span(&mut self) -> Micros {
+        let least = self.dice.pick(&[MS, 30 * MS, 200 * MS]);
+        self.dice.spread(least, 2500 * MS)
+    }
+
+    fn any_victim(&mut self) -> NodeId {
+        if self.dice.percent(50) { self.any_replica() } else { self.any_sequencer() }
+    }
+
+    fn any_replica(&mut self) -> NodeId {
+        let partition = self.dice.between(1, self.scenario.topology.partitions.into()) - 1;
+        NodeId::Replica(PartitionId(partition as u16), self.dice.pick(&Zone::ALL))
+    }
+
+    fn any_sequencer(&mut self) -> NodeId {
+        let lane = LaneId(self.dice.between(1, self.scenario.topology.lanes.into()) as u16 - 1);
+        let leader = match self.dice.between(0, 3) {
+            0 => self.epoch_leader(),
+            1 => self.lane_leader(lane),
+            _ => None,
+        };
+        leader.unwrap_or(NodeId::Sequencer(lane, self.dice.pick(&Zone::ALL)))
+    }
+
+    pub fn epoch_leader(&self) -> Option<NodeId> {
+        let leads = |node: &NodeId| self.sequencer_status(*node).is_some_and(|s| s.epoch_leader);
+        self.epoch_members.iter().copied().find(leads)
+    }
+
+    pub fn lane_leader(&self, lane: LaneId) -> Option<NodeId> {
+        let leads = |node: &NodeId| self.sequencer_status(*node).is_some_and(|s| s.lane_leader);
+        group_of(NodeId::Sequencer(lane, Zone(0))).into_iter().find(leads)
+    }
+
+    /// `None` if the node is down.
+    pub fn sequencer_status(&self, node: NodeId) -> Option<lockstep_sequencer::Status> {
+        self.machine(node).sequencer_status(self.now)
+    }
+
+    /// `None` if the node is down.
+    pub fn replica_status(&self, node: NodeId) -> Option<lockstep_executor::Status> {
+        self.machine(node).replica_status(self.now)
+    }
+}

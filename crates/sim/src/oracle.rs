@@ -1,0 +1,144 @@
+//! The specification: the log, run on one thread over one map.
+//!
+//! It knows nothing of slices, locks, loans, caches or checkpoints. Partitions appear only as the
+//! buckets in which it adds up hashes.
+
+use std::collections::BTreeMap;
+
+use lockstep_model::{
+    Blob, Digest, Epoch, HashMap, LogTime, NodeId, PartitionId, Position, Settings, Slot,
+    StateHash, Topology, Verdict, Workspace,
+    catalog::Catalog,
+    codec, evaluate,
+    log::{self, Batch, EpochRecord},
+    txn::{Op, Record, Txn},
+};
+
+use crate::procedures::Procedures;
+
+pub struct Oracle {
+    topology: Topology,
+    settings: Settings,
+    rows: BTreeMap<Blob, Blob>,
+    /// With the time at which each is forgotten.
+    records: HashMap<(Slot, Digest), (Record, LogTime)>,
+    catalog: Catalog,
+    current: Vec<StateHash>,
+    /// By epoch, then by partition.
+    hashes: Vec<Vec<StateHash>>,
+    /// By origin, boot, batch number and ordinal.
+    verdicts: HashMap<(NodeId, u64, u64, u32), Verdict>,
+}
+
+/// One copy of a request, at its place in the order.
+pub struct Run {
+    pub txn: Txn,
+    pub origin: NodeId,
+    pub position: Position,
+    pub time: LogTime,
+    pub verdict: Verdict,
+    /// Whether it changed anything: a row, a record or the catalog.
+    pub took_effect: bool,
+}
+
+impl Oracle {
+    pub fn new(topology: Topology, settings: Settings) -> Oracle {
+        let empty = vec![StateHash::default(); topology.partitions.into()];
+        Oracle {
+            topology,
+            settings,
+            rows: BTreeMap::new(),
+            records: HashMap::default(),
+            catalog: Catalog::default(),
+            current: empty.clone(),
+            hashes: vec![empty],
+            verdicts: HashMap::default(),
+        }
+    }
+
+    pub fn hash(&self, epoch: Epoch, partition: PartitionId) -> Option<StateHash> {
+        Some(self.hashes.get(epoch.0 as usize)?[partition.index()])
+    }
+
+    pub fn verdict(&self, seat: (NodeId, u64, u64, u32)) -> Option<&Verdict> {
+        self.verdicts.get(&seat)
+    }
+
+    pub fn version_of(&self, module: &str) -> u32 {
+        let end = Position { epoch: Epoch(u64::MAX), index: 0 };
+        self.catalog.find(module.as_bytes(), end).map_or(0, |module| module.info.version)
+    }
+
+    pub fn run_epoch(&mut self, record: &EpochRecord, batches: &[Batch]) -> Vec<Run> {
+        let mut seats = Vec::new();
+        for (batch, offsets) in log::order(batches) {
+            let locals = batch.locals.iter().map(|(_, section)| section);
+            for section in [&batch.crossing].into_iter().chain(locals) {
+                for (ordinal, txn) in (section.first_ordinal..).zip(section.encoded_txns()) {
+                    seats.push((offsets.index_of(ordinal), batch, ordinal, txn));
+                }
+            }
+        }
+        seats.sort_by_key(|&(index, ..)| index);
+
+        let mut runs = Vec::new();
+        for (index, Batch { id, deadline, .. }, ordinal, txn) in seats {
+            assert_eq!(index as usize, runs.len(), "an epoch's indexes have a gap or a repeat");
+            let txn: Txn = codec::decode(txn).expect("the log holds transactions");
+            let (position, time) = (Position { epoch: record.epoch, index }, record.time);
+            let (verdict, took_effect) = match &txn.op {
+                Op::Deploy { name, version, code } => {
+                    let mut added = StateHash::default();
+                    let verdict = self.catalog.deploy(name, *version, code, position, &mut added);
+                    self.current.iter_mut().for_each(|hash| *hash += added);
+                    (verdict, added != StateHash::default())
+                }
+                _ => self.run(&txn, position, time, time > *deadline),
+            };
+            self.verdicts.insert((id.origin, id.boot, id.number, ordinal), verdict.clone());
+            runs.push(Run { txn, origin: id.origin, position, time, verdict, took_effect });
+        }
+        self.hashes.push(self.current.clone());
+        runs
+    }
+
+    fn run(&mut self, txn: &Txn, at: Position, time: LogTime, expired: bool) -> (Verdict, bool) {
+        let mut workspace = Workspace::default();
+        for access in &txn.footprint.accesses {
+            if access.prefix {
+                let rows = self.rows.range(access.key.clone()..);
+                let rows = rows.take_while(|(key, _)| access.covers(key));
+                workspace.declare_prefix(access, rows.map(|(k, v)| (k.clone(), v.clone())));
+            } else {
+                workspace.declare_key(access, self.rows.get(&access.key).cloned());
+            }
+        }
+        let request = txn.footprint.request;
+        let prior = request.and_then(|request| self.records.get(&(request.slot, request.id)));
+        let prior = prior.filter(|(_, expiry)| *expiry > time).map(|(record, _)| record.clone());
+
+        let (verdict, record) =
+            evaluate(txn, at, expired, prior, &mut workspace, &self.catalog, &mut Procedures);
+
+        let mut took_effect = false;
+        for (key, value) in workspace.take_changes() {
+            took_effect = true;
+            let hash = &mut self.current[self.topology.partition_of(&key).index()];
+            if let Some(old) = self.rows.remove(&key) {
+                *hash -= StateHash::of_row(&key, &old);
+            }
+            if let Some(value) = value {
+                *hash += StateHash::of_row(&key, &value);
+                self.rows.insert(key, value);
+            }
+        }
+        if let Some((request, record)) = request.zip(record) {
+            took_effect = true;
+            let partition = self.topology.partition_of_slot(request.slot);
+            self.current[partition.index()] += StateHash::of_record(&codec::encode(&record));
+            let expiry = self.settings.record_expiry(time);
+            self.records.insert((request.slot, request.id), (record, expiry));
+        }
+        (verdict, took_effect)
+    }
+}

@@ -1,0 +1,99 @@
+//! Native procedures that stand in for WebAssembly. Every result depends on the module's code and
+//! on all that the call read, so a wrong version or a wrong order cannot go unnoticed.
+
+use lockstep_model::{
+    AbortCode, Blob, Halt, Runtime, Workspace, catalog::Module, message::fingerprint,
+};
+
+pub struct Procedures;
+
+impl Runtime for Procedures {
+    fn call(
+        &mut self,
+        module: &Module,
+        procedure: &Blob,
+        args: &[Blob],
+        rows: &mut Workspace,
+    ) -> Result<Blob, Halt> {
+        let salt = fingerprint(&module.code) % 1000;
+        let result = match (&procedure[..], args) {
+            (b"transfer", [from, to, amount]) => transfer(rows, from, to, number(amount))?,
+            (b"claim", [stock, items]) => claim(rows, stock, items)?,
+            (b"stir", [read, written @ ..]) => stir(rows, salt, read, written)?,
+            (b"hand_over", [from, to]) => hand_over(rows, salt, from, to)?,
+            (b"chase", [start, next]) => chase(rows, start, next)?,
+            (b"fill", [prefix, count, bytes]) => fill(rows, prefix, number(count), number(bytes))?,
+            _ => return Err(Halt::abort(AbortCode::UnknownProcedure, procedure.to_string())),
+        };
+        Ok(format!("{salt}:{result}").into())
+    }
+}
+
+fn number(text: &Blob) -> u64 {
+    text.to_string().parse().expect("the workload writes these")
+}
+
+fn join(prefix: &[u8], suffix: u64) -> Vec<u8> {
+    [prefix, suffix.to_string().as_bytes()].concat()
+}
+
+fn mix(sum: u64, bytes: &[u8]) -> u64 {
+    (sum.wrapping_mul(31) ^ fingerprint(bytes)) % 1_000_000
+}
+
+/// Writes before it checks, so that an abort has something to undo.
+fn transfer(rows: &mut Workspace, from: &[u8], to: &[u8], amount: u64) -> Result<u64, Halt> {
+    rows.add(to, amount as i64)?;
+    let left = rows.add(from, -(amount as i64))?;
+    u64::try_from(left + 20).map_err(|_| Halt::abort(AbortCode::Rejected, "short of coins"))
+}
+
+/// Takes the next number from a hot key, and makes a key that depends on it.
+fn claim(rows: &mut Workspace, stock: &[u8], items: &[u8]) -> Result<u64, Halt> {
+    let serial = rows.add(stock, 1)?.unsigned_abs();
+    rows.set(&join(items, serial % 6), Some(serial.to_string().into()))?;
+    Ok(serial)
+}
+
+fn stir(rows: &mut Workspace, salt: u64, read: &[u8], written: &[Blob]) -> Result<u64, Halt> {
+    let mut sum = mix(salt, rows.get(read)?.map_or(&[], |value| value));
+    for key in written {
+        sum = mix(sum, rows.get(key)?.map_or(&[], |value| value));
+        rows.set(key, (!sum.is_multiple_of(7)).then(|| sum.to_string().into()))?;
+    }
+    Ok(sum)
+}
+
+/// Scans one prefix, and moves its first row under another.
+fn hand_over(rows: &mut Workspace, salt: u64, from: &[u8], to: &[u8]) -> Result<u64, Halt> {
+    let found = rows.scan(from)?;
+    let sum = found.iter().fold(salt, |sum, (key, value)| mix(mix(sum, key), value));
+    if let Some((key, _)) = found.first() {
+        rows.set(key, None)?;
+    }
+    rows.set(&join(to, sum % 6), Some(sum.to_string().into()))?;
+    Ok(sum)
+}
+
+/// Follows pointers to a key that only the data names, then moves the first pointer, which makes
+/// the reconnaissance of other calls stale.
+fn chase(rows: &mut Workspace, start: &Blob, next: &Blob) -> Result<u64, Halt> {
+    let mut at = start.clone();
+    for _ in 0..3 {
+        match rows.get(&at)? {
+            Some(target) => at = target.clone(),
+            None => break,
+        }
+    }
+    let visits = rows.add(&[&at[..], b"/visits"].concat(), 1)?;
+    rows.set(start, Some(next.clone()))?;
+    Ok(visits.unsigned_abs())
+}
+
+fn fill(rows: &mut Workspace, prefix: &[u8], count: u64, bytes: u64) -> Result<u64, Halt> {
+    let value = Blob::from(vec![b'x'; bytes as usize]);
+    for row in 0..count {
+        rows.set(&join(prefix, 100_000 + row), Some(value.clone()))?;
+    }
+    Ok(count)
+}

@@ -1,0 +1,129 @@
+//! What a seed decides before the run starts. Limits are shrunk until what takes hours in
+//! production (eviction, trimming, expiry, a state fetch) takes a fraction of a second.
+
+use std::time::Duration;
+
+use enum_map::EnumMap;
+use lockstep_model::{Settings, Topology};
+
+use crate::{Incident, MS, Micros, SECOND, dice::Dice, workload::Kind};
+
+#[derive(Clone, Debug)]
+pub struct Scenario {
+    pub seed: u64,
+    pub topology: Topology,
+    pub settings: Settings,
+
+    /// The longest one-way delay of a healthy link.
+    pub link_us: Micros,
+    /// The longest that a healthy disk takes to sync or read.
+    pub disk_us: Micros,
+    /// The longest that an input waits for its node's next turn. Inputs that wait together are
+    /// handled together.
+    pub turn_us: Micros,
+    pub weather: Weather,
+
+    /// How long faults go on.
+    pub storm_us: Micros,
+    pub incidents: EnumMap<Incident, u64>,
+    pub incident_gap_us: Micros,
+
+    pub tags: u64,
+    pub kinds: EnumMap<Kind, u64>,
+    pub request_gap_us: Micros,
+}
+
+/// What every link does to messages until the world is healed.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Weather {
+    pub lost_per_mille: u64,
+    pub repeated_per_mille: u64,
+    /// Held for up to seconds, so that they reach a later term or a later process.
+    pub held_per_mille: u64,
+    pub reorders: bool,
+}
+
+impl Scenario {
+    pub fn draw(seed: u64) -> Scenario {
+        let dice = &mut Dice::new(seed);
+        let topology = Topology {
+            lanes: dice.pick(&[1, 1, 1, 1, 2, 2, 2, 3, 3, 4]),
+            partitions: dice.pick(&[1, 2, 2, 2, 3, 3, 3, 4, 5]),
+        };
+        let mut kinds: EnumMap<Kind, u64> = dice.weights(25);
+        kinds[Kind::Update] += 1;
+        kinds[Kind::Deploy] = kinds[Kind::Deploy].min(2);
+        kinds[Kind::Hoard] = dice.percent(25).into();
+        // Megabytes are slow to hash, so few seeds have them.
+        kinds[Kind::Bulk] = dice.percent(3).into();
+        let mut incidents: EnumMap<Incident, u64> = dice.weights(50);
+        // A replica with a rotten row is excused from the hash checks, so few seeds have one.
+        incidents[Incident::SilentRot] *= u64::from(dice.percent(20));
+
+        Scenario {
+            seed,
+            topology,
+            settings: settings(dice, kinds[Kind::Bulk] > 0),
+            link_us: dice.spread(100, 4 * MS),
+            disk_us: dice.spread(100, 6 * MS),
+            turn_us: dice.spread(10, MS),
+            weather: Weather {
+                lost_per_mille: dice.pick(&[0, 0, 0, 2, 10, 30, 100]),
+                repeated_per_mille: dice.pick(&[0, 0, 5, 50]),
+                held_per_mille: dice.pick(&[0, 0, 2, 20]),
+                reorders: dice.percent(50),
+            },
+            storm_us: dice.between(2 * SECOND, 8 * SECOND),
+            incidents,
+            incident_gap_us: dice.spread(150 * MS, 1500 * MS),
+            tags: dice.spread(2, 16),
+            kinds,
+            request_gap_us: dice.spread(3 * MS, 40 * MS),
+        }
+    }
+
+    /// A steady load of every small kind of request, and no faults: the stage for a story.
+    pub fn calm(seed: u64, topology: Topology) -> Scenario {
+        Scenario {
+            seed,
+            topology,
+            settings: Settings {
+                checkpoint_interval: Duration::from_millis(200),
+                replay_epochs: 100,
+                ..Settings::default()
+            },
+            link_us: MS,
+            disk_us: MS,
+            turn_us: 100,
+            weather: Weather::default(),
+            storm_us: 0,
+            incidents: EnumMap::default(),
+            incident_gap_us: SECOND,
+            tags: 12,
+            kinds: EnumMap::from_fn(|kind| u64::from(!matches!(kind, Kind::Hoard | Kind::Bulk))),
+            request_gap_us: 5 * MS,
+        }
+    }
+}
+
+fn settings(dice: &mut Dice, bulky: bool) -> Settings {
+    let mut millis = |least, most| Duration::from_millis(dice.spread(least, most));
+    let least_chunk_bytes = if bulky { 64 << 10 } else { 64 };
+    Settings {
+        epoch_interval: millis(2, 20),
+        request_ttl: millis(500, 6000),
+        copy_lifetime: millis(300, 4000),
+        election_timeout: millis(30, 100),
+        checkpoint_interval: millis(20, 600),
+        cache_bytes: dice.spread(256, 256 << 10) as usize,
+        record_bytes: if dice.percent(5) { 16 << 10 } else { 1 << 30 },
+        checkpoint_bytes: dice.spread(512, 1 << 20) as usize,
+        replay_epochs: dice.spread(1, 200),
+        fetch_chunk_bytes: dice.spread(least_chunk_bytes, 128 * least_chunk_bytes) as usize,
+        log_bytes: if !bulky && dice.percent(20) {
+            dice.spread(32 << 10, 512 << 10) as usize
+        } else {
+            1 << 30
+        },
+    }
+}

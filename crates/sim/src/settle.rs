@@ -1,0 +1,107 @@
+//! The end of every run: heal the world, and demand that the cluster comes back unaided.
+
+use lockstep_model::{
+    NodeId,
+    store::LogId,
+    txn::{Draft, Mutation, Op},
+};
+use lockstep_sequencer::{Answer, Token, Wait};
+
+use crate::{
+    MS, Micros, SECOND, Seen,
+    machine::{Core, Machine, Rot},
+    workload::{blind_key, update, whole_tag},
+    world::World,
+};
+
+/// For each demand, in simulated time.
+const PATIENCE_US: Micros = 30 * SECOND;
+
+impl World {
+    /// # Panics
+    /// If the cluster does not recover.
+    pub fn settle(&mut self) {
+        self.heal();
+        self.demand_serving();
+
+        // Writing every blind key also brings any rot to light.
+        let (tags, topology) = (self.scenario.tags, self.scenario.topology);
+        let writes = (0..tags).map(|tag| update(vec![Mutation::Put(blind_key(tag), "end".into())]));
+        let read = Draft { id: None, accesses: (0..tags).map(whole_tag).collect(), op: Op::Read };
+        let anywhere: Vec<_> = topology.sequencers().collect();
+        let mut requests: Vec<_> = anywhere.iter().map(|&via| (via, read.clone())).collect();
+        requests.extend(anywhere.iter().copied().cycle().zip(writes));
+        self.demand_commits(requests);
+
+        let head = self.ledger.head().clone();
+        self.demand("every replica has the serial run's hash at one epoch", |world| {
+            let complete = |node| Some(world.replica_status(node)?.complete);
+            let common = topology.replicas().map(complete).min().flatten();
+            common.is_some_and(|epoch| {
+                epoch >= head.epoch && topology.replicas().all(|node| world.agrees(node, epoch))
+            })
+        });
+        let surfaced = self.machines.iter().any(|machine| machine.rot == Some(Rot::Surfaced));
+        self.tally.seen[Seen::RotRepaired] += u64::from(surfaced);
+
+        self.demand("every log is trimmed past the end of the faults", |world| {
+            topology.sequencers().all(|node| {
+                let NodeId::Sequencer(lane, _) = node else { unreachable!() };
+                let base = |log| world.machine(node).log_disk.durable.log(log).base.index;
+                let mut homes = world.ledger.homes(head.epoch).iter();
+                base(LogId::Lane) >= head.cuts[lane.index()].entry.index
+                    && (!world.epoch_members.contains(&node)
+                        || homes.any(|home| home.index <= base(LogId::Epochs)))
+            })
+        });
+        self.demand_serving();
+        topology.nodes().for_each(|node| self.inspect_node(node));
+    }
+
+    /// Runs until `holds`.
+    ///
+    /// # Panics
+    /// If that takes too long.
+    pub fn demand(&mut self, what: &str, mut holds: impl FnMut(&mut World) -> bool) {
+        let limit = self.now + PATIENCE_US;
+        while !holds(self) {
+            assert!(self.now < limit, "waited in vain until {what}\n{}", self.describe());
+            self.run_for(10 * MS);
+        }
+        tracing::info!("at {} ms, {what}", self.now / MS);
+    }
+
+    pub fn demand_serving(&mut self) {
+        self.demand("every node serves", |world| {
+            world.machines.iter().all(|machine| machine.serving(world.now))
+        });
+    }
+
+    /// Submits each request through its sequencer, again and again if need be, until it commits.
+    pub fn demand_commits(&mut self, requests: Vec<(NodeId, Draft)>) {
+        let sealed =
+            requests.into_iter().map(|(via, draft)| (via, self.seal(draft), None::<Token>));
+        let mut open: Vec<_> = sealed.collect();
+        self.demand("fresh requests commit", |world| {
+            open.retain_mut(|(via, txn, token)| match token.map(|token| world.answer(token)) {
+                Some(Some(Answer::Decided(_, Ok(_)))) => false,
+                Some(None) => true,
+                _ => {
+                    *token = Some(world.submit(*via, txn, Wait::Outcome, 2 * SECOND));
+                    true
+                }
+            });
+            open.is_empty()
+        });
+    }
+
+    fn agrees(&self, node: NodeId, epoch: lockstep_model::Epoch) -> bool {
+        let Machine { id: NodeId::Replica(partition, _), process: Some(process), .. } =
+            self.machine(node)
+        else {
+            return false;
+        };
+        matches!(&process.core, Core::Replica(replica)
+            if replica.hash_at(epoch).ok() == self.oracle.hash(epoch, *partition))
+    }
+}

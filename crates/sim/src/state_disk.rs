@@ -1,0 +1,104 @@
+//! A replica's disk: an ordered map in memory, with atomic commits, that can be made to fail.
+
+use std::{
+    collections::BTreeMap,
+    ops::Bound,
+    sync::{Arc, Mutex, MutexGuard},
+};
+
+use lockstep_model::{
+    Blob,
+    store::{Fault, StateStore, View},
+};
+
+/// Shared between the disk, its snapshots and its backups until one of them changes.
+pub type Rows = Arc<BTreeMap<Blob, Blob>>;
+
+#[derive(Default)]
+pub struct StateDisk(Mutex<State>);
+
+#[derive(Default)]
+pub struct State {
+    pub rows: Rows,
+    pub defect: Option<Defect>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Defect {
+    /// Every read fails its checksum.
+    Corrupt,
+    /// The next commit reports failure, which does not say whether it reached the disk.
+    CommitFails { applied: bool },
+}
+
+impl StateDisk {
+    pub fn holding(rows: Rows) -> Arc<StateDisk> {
+        Arc::new(StateDisk(Mutex::new(State { rows, defect: None })))
+    }
+
+    pub fn state(&self) -> MutexGuard<'_, State> {
+        self.0.lock().expect("one thread")
+    }
+
+    /// Changes the stored value of a user's key behind the replica's back, if it is stored.
+    pub fn rot(&self, key: &[u8]) -> bool {
+        let mut state = self.state();
+        let mut rows = Arc::make_mut(&mut state.rows).iter_mut();
+        let Some((_, value)) = rows.find(|(stored, _)| stored.ends_with(key)) else { return false };
+        *value = value.iter().map(|byte| byte ^ 0x10).collect::<Vec<u8>>().into();
+        true
+    }
+
+    fn readable(&self) -> Result<Rows, Fault> {
+        let state = self.state();
+        match state.defect {
+            Some(Defect::Corrupt) => Err(Fault::Corrupt("a simulated bad checksum".into())),
+            _ => Ok(state.rows.clone()),
+        }
+    }
+}
+
+impl View for StateDisk {
+    fn get(&self, key: &[u8]) -> Result<Option<Blob>, Fault> {
+        Ok(self.readable()?.get(key).cloned())
+    }
+
+    fn scan(
+        &self,
+        from: &[u8],
+        to: &[u8],
+        visit: &mut dyn FnMut(&[u8], &[u8]) -> bool,
+    ) -> Result<(), Fault> {
+        let rows = self.readable()?;
+        let rows = rows.range::<[u8], _>((Bound::Included(from), Bound::Unbounded));
+        rows.take_while(|(key, _)| key[..] < *to).all(|(key, value)| visit(key, value));
+        Ok(())
+    }
+}
+
+impl StateStore for StateDisk {
+    fn commit(&self, writes: &mut dyn Iterator<Item = (Blob, Option<Blob>)>) -> Result<(), Fault> {
+        let writes: Vec<_> = writes.collect();
+        assert!(
+            writes.is_sorted_by(|a, b| a.0 < b.0),
+            "a commit's keys must be strictly ascending"
+        );
+        let mut state = self.state();
+        let failure = state.defect.take_if(|defect| *defect != Defect::Corrupt);
+        if failure != Some(Defect::CommitFails { applied: false }) {
+            let rows = Arc::make_mut(&mut state.rows);
+            for (key, value) in writes {
+                match value {
+                    Some(value) => rows.insert(key, value),
+                    None => rows.remove(&key),
+                };
+            }
+        }
+        failure.map_or(Ok(()), |_| Err(Fault::Disk("a simulated failed write".into())))
+    }
+
+    fn snapshot(self: Arc<Self>) -> Arc<dyn View> {
+        let state = self.state();
+        Arc::new(StateDisk(Mutex::new(State { rows: state.rows.clone(), defect: state.defect })))
+    }
+}

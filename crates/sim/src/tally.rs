@@ -1,0 +1,80 @@
+//! Counts of what a run reached. A clean run means little unless these show that it was hard.
+
+use std::fmt;
+
+use enum_map::{Enum, EnumMap};
+use lockstep_model::Counters;
+
+use crate::{Incident, Micros};
+
+/// What the simulator saw happen, as opposed to what the nodes count themselves.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Enum, strum::IntoStaticStr)]
+#[strum(serialize_all = "snake_case")]
+pub enum Seen {
+    MessageSent,
+    MessageLost,
+    MessageRepeated,
+    MessageHeld,
+    TornTail,
+    DiskFailed,
+    CorruptionFound,
+    RotRepaired,
+    DamageRepaired,
+
+    AnswerChecked,
+    VerdictChecked,
+    HashChecked,
+
+    Epoch,
+    RepeatAnswered,
+    IdReused,
+    IdForgotten,
+    CopyExpired,
+    RunStale,
+    TooLarge,
+    ModuleDeployed,
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct Tally {
+    pub simulated_us: Micros,
+    pub incidents: EnumMap<Incident, u64>,
+    pub seen: EnumMap<Seen, u64>,
+    /// Of every process that ran.
+    pub counters: Counters,
+}
+
+impl Tally {
+    pub(crate) fn saw(&mut self, seen: Seen) {
+        self.seen[seen] += 1;
+    }
+
+    pub fn merge(&mut self, other: &Tally) {
+        self.simulated_us += other.simulated_us;
+        self.incidents.iter_mut().for_each(|(kind, count)| *count += other.incidents[kind]);
+        self.seen.iter_mut().for_each(|(kind, count)| *count += other.seen[kind]);
+        self.counters.merge(&other.counters);
+    }
+
+    /// Every count with its name, under its heading.
+    pub fn sections(&self) -> [(&'static str, Vec<(&'static str, u64)>); 3] {
+        [
+            ("faults injected", self.incidents.iter().map(|(kind, &n)| (kind.into(), n)).collect()),
+            ("seen from outside", self.seen.iter().map(|(kind, &n)| (kind.into(), n)).collect()),
+            ("counted by the nodes", self.counters.iter().collect()),
+        ]
+    }
+}
+
+impl fmt::Display for Tally {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        for (heading, counts) in self.sections() {
+            writeln!(f, "{heading}")?;
+            for row in counts.chunks(2) {
+                row.iter().try_for_each(|(name, count)| write!(f, "  {count:>13} {name:<24}"))?;
+                writeln!(f)?;
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,186 @@
+//! The checks on nodes: everything that one writes, says or hashes is compared with the ledger and
+//! the oracle as it happens, whether or not the message would have arrived.
+
+use lockstep_model::{
+    Epoch, Event as Counted, NodeId, StateHash, Verdict, Zone, codec,
+    log::{EpochRecord, Stamp},
+    message::{Down, Message, Order, Sibling},
+    store::{EntryId, LogId, LogWrite},
+};
+use lockstep_sequencer::Answer;
+use tracing::{debug, info, trace};
+
+use crate::{
+    MS, Seen,
+    machine::{Core, Damage, Rot},
+    world::{Event, World, group_of},
+};
+
+const INSPECTION_US: u64 = 25 * MS;
+
+impl World {
+    pub(crate) fn write(&mut self, node: NodeId, write: LogWrite) {
+        trace!("writes {write:?}");
+        let NodeId::Sequencer(lane, _) = node else { unreachable!("replicas have no log") };
+        let (log, entries) = (write.log, write.entries.clone());
+        let ids = self.machine_mut(node).log_disk.write(write);
+        for (entry, ids) in entries.iter().zip(ids.windows(2)) {
+            match log {
+                LogId::Lane => self.ledger.lane_written(lane, entry, ids[1], ids[0]),
+                LogId::Epochs => self.ledger.epoch_written(entry, ids[1]),
+            }
+        }
+    }
+
+    pub(crate) fn check_message(&mut self, from: NodeId, to: NodeId, message: &Message) {
+        assert!(self.connected(from, to), "{from} has no connection to {to} for {message:?}");
+        match message {
+            Message::Order(Order::Epochs { records, .. }) => {
+                records.iter().for_each(|record| self.release(record.stamp()));
+            }
+            Message::Down(Down::Feed(feed)) => self.release(feed.through),
+            Message::Down(Down::Forked) => panic!("{from} tells {to} that their histories differ"),
+            Message::Sibling(Sibling::Hash(epoch, hash)) => self.check_hash(from, *epoch, *hash),
+            Message::Verdicts { origin, verdicts } => {
+                for (boot, number, ordinal, raw) in codec::each::<(u64, u64, u32, &[u8])>(verdicts)
+                {
+                    let verdict: Verdict = codec::decode(raw).expect("a verdict");
+                    let serial = self.oracle.verdict((*origin, boot, number, ordinal));
+                    assert_eq!(Some(&verdict), serial, "{from} differs from the serial run");
+                    self.tally.saw(Seen::VerdictChecked);
+                }
+            }
+            _ => {}
+        }
+    }
+
+    /// Sequencers reach each other; a replica reaches only its siblings and its feeders.
+    fn connected(&self, from: NodeId, to: NodeId) -> bool {
+        match (from.min(to), from.max(to)) {
+            (NodeId::Sequencer(lane, _), NodeId::Replica(partition, _)) => {
+                self.scenario.topology.feeder_of(partition) == lane
+            }
+            (NodeId::Replica(a, _), NodeId::Replica(b, _)) => a == b && from != to,
+            _ => from != to,
+        }
+    }
+
+    /// An answer with a position releases that epoch. If no message has yet, the sequencer can
+    /// only know it from its own copy of the epoch log.
+    pub(crate) fn check_position(&mut self, node: NodeId, answer: &Answer) {
+        let (Answer::Saved(position) | Answer::Decided(position, _)) = answer else { return };
+        if position.epoch > self.head() {
+            let log = self.machine(node).log_disk.written(LogId::Epochs);
+            let stamp = self.ledger.candidate(position.epoch, |home| log.holds(home));
+            self.release(stamp.unwrap_or_else(|| panic!("{answer:?} names an unknown epoch")));
+        }
+    }
+
+    fn release(&mut self, stamp: Stamp) {
+        let epochs = self.ledger.release(stamp);
+        if !epochs.is_empty() {
+            self.check_durable();
+        }
+        for (record, batches) in epochs {
+            debug!("releases {record:?}");
+            self.tally.saw(Seen::Epoch);
+            for run in self.oracle.run_epoch(&record, &batches) {
+                debug!(
+                    "{} from {}: {:?} gives {:?}",
+                    run.position, run.origin, run.txn, run.verdict
+                );
+                self.audit.ran(run, &mut self.tally);
+            }
+        }
+    }
+
+    /// The newest released epoch and all that it covers are on a majority of disks, now and at
+    /// every later moment. Hash chains extend that to every earlier epoch, and so to every answer.
+    pub(crate) fn check_durable(&self) {
+        let EpochRecord { epoch, cuts, .. } = self.ledger.head();
+        let on_majority = |members: &[NodeId], log, id: EntryId| {
+            let holds = |node: &&NodeId| self.machine(**node).log_disk.vouches_for(log, id);
+            members.iter().filter(holds).count() > members.len() / 2
+        };
+        let mut homes = self.ledger.homes(*epoch).iter();
+        assert!(
+            *epoch == Epoch(0)
+                || homes.any(|&id| on_majority(&self.epoch_members, LogId::Epochs, id)),
+            "epoch {epoch} was released, but is not durable on a majority"
+        );
+        for (lane, cut) in self.scenario.topology.all_lanes().zip(cuts) {
+            assert!(
+                on_majority(&group_of(NodeId::Sequencer(lane, Zone(0))), LogId::Lane, cut.entry),
+                "epoch {epoch} covers {cut:?} of lane {lane}, which is not durable on a majority"
+            );
+        }
+    }
+
+    fn check_hash(&mut self, node: NodeId, epoch: Epoch, hash: StateHash) {
+        let NodeId::Replica(partition, _) = node else { unreachable!("sequencers have no state") };
+        self.tally.saw(Seen::HashChecked);
+        if Some(hash) != self.oracle.hash(epoch, partition) {
+            let rot = self.machine_mut(node).rot.replace(Rot::Surfaced);
+            assert!(rot.is_some(), "the hash of {node} at epoch {epoch} is not the serial run's");
+        }
+    }
+
+    /// Looks at every node from time to time.
+    pub(crate) fn inspect(&mut self) {
+        for node in self.scenario.topology.nodes() {
+            self.inspect_node(node);
+            self.hoard_backup(node);
+        }
+        self.after(INSPECTION_US, Event::Inspect);
+    }
+
+    pub(crate) fn inspect_node(&mut self, node: NodeId) {
+        let (machine, now) = (self.machine(node), self.now);
+        let counters = machine.counters(now);
+        let rotten = group_of(node).iter().any(|&sibling| self.machine(sibling).rot.is_some());
+        assert_eq!(counters.get(Counted::CopiesDiffered), 0, "{node} saw copies differ");
+        assert!(rotten || counters.get(Counted::HashesDiffered) == 0, "{node} saw hashes differ");
+
+        if let Some((status, process)) = machine.replica_status(now).zip(machine.process.as_ref())
+            && let Core::Replica(replica) = &process.core
+            && status.serving
+        {
+            let epochs = (process.hashed.0 + 1..=status.complete.0).map(Epoch);
+            let hashes = epochs.filter_map(|epoch| Some((epoch, replica.hash_at(epoch).ok()?)));
+            for (epoch, hash) in hashes.collect::<Vec<_>>() {
+                self.check_hash(node, epoch, hash);
+            }
+            self.machine_mut(node).process.as_mut().expect("running").hashed = status.complete;
+        }
+        self.follow_damage(node);
+    }
+
+    fn follow_damage(&mut self, node: NodeId) {
+        let (machine, head) = (self.machine(node), self.ledger.head());
+        let damage = match (machine.damage, node) {
+            (Some(Damage::Open), _) if machine.serving(self.now) => {
+                let lane = if let NodeId::Sequencer(lane, _) = node { lane.index() } else { 0 };
+                Some(Damage::Healing(head.epoch, head.cuts[lane]))
+            }
+            (Some(Damage::Healing(epoch, cut)), NodeId::Sequencer(..)) => {
+                let (disk, homes) = (&machine.log_disk.durable, self.ledger.homes(epoch));
+                let whole = disk.holds(LogId::Lane, cut.entry)
+                    && (!self.epoch_members.contains(&node)
+                        || homes.iter().any(|&home| disk.holds(LogId::Epochs, home)));
+                machine.damage.filter(|_| !whole)
+            }
+            (Some(Damage::Healing(epoch, _)), NodeId::Replica(..)) => {
+                let status = machine.replica_status(self.now);
+                machine.damage.filter(|_| status.is_none_or(|status| status.checkpointed < epoch))
+            }
+            (damage, _) => damage,
+        };
+        if std::mem::replace(&mut self.machine_mut(node).damage, damage).is_some()
+            && damage.is_none()
+        {
+            let _tracing = self.tracing_as(node);
+            info!("is whole again");
+            self.tally.saw(Seen::DamageRepaired);
+        }
+    }
+}

@@ -1,0 +1,229 @@
+//! What clients ask for: every kind of request, on so few keys that nearly all of them conflict.
+
+use enum_map::Enum;
+use lockstep_model::{
+    Blob, limits,
+    txn::{Access, Check, Condition, Draft, Mutation, Op},
+};
+
+use crate::dice::Dice;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Enum)]
+pub enum Kind {
+    Read,
+    ReadPrefix,
+    Update,
+    Transfer,
+    /// A drop: every one of these writes the same key.
+    Claim,
+    Stir,
+    HandOver,
+    Chase,
+    /// A call that touches a key that it did not declare.
+    Trespass,
+    Deploy,
+    ListModules,
+    LookUp,
+    BlindWrite,
+    /// So many rows in one tag that it is loaded and evicted in parts.
+    Hoard,
+    /// The largest values, and prefixes that grow past the limits.
+    Bulk,
+}
+
+pub const MODULE: &str = "shop";
+
+pub struct Workload {
+    pub dice: Dice,
+    tags: u64,
+    ids: Vec<Blob>,
+    bulk_left: u32,
+}
+
+/// Written without being read and under no declared prefix, so no answer depends on its value.
+pub fn blind_key(tag: u64) -> Blob {
+    format!("{{t{tag}}}!blind").into()
+}
+
+/// Every key of the tag, but for its blind and bulk ones.
+pub fn whole_tag(tag: u64) -> Access {
+    Access::read(format!("{{t{tag}}}/")).as_prefix()
+}
+
+pub fn update(mutations: Vec<Mutation>) -> Draft {
+    Draft { id: None, accesses: Vec::new(), op: Op::Update { checks: Vec::new(), mutations } }
+}
+
+pub fn deploy(version: u32, code: u64) -> Draft {
+    let op = Op::Deploy { name: MODULE.into(), version, code: format!("code {code}").into() };
+    Draft { id: None, accesses: Vec::new(), op }
+}
+
+fn call(procedure: &str, args: Vec<Blob>, accesses: Vec<Access>, discover: bool) -> Draft {
+    let op = Op::Call { module: MODULE.into(), procedure: procedure.into(), args, discover };
+    Draft { id: None, accesses, op }
+}
+
+fn fill(prefix: Blob, count: usize, bytes: usize) -> Draft {
+    let args = vec![prefix.clone(), count.to_string().into(), bytes.to_string().into()];
+    call("fill", args, vec![Access::write(prefix).as_prefix()], false)
+}
+
+fn read(accesses: Vec<Access>) -> Draft {
+    Draft { id: None, accesses, op: Op::Read }
+}
+
+impl Workload {
+    pub fn new(dice: Dice, tags: u64) -> Workload {
+        Workload { dice, tags, ids: Vec::new(), bulk_left: 8 }
+    }
+
+    /// `version` is the module's current one.
+    pub fn draft(&mut self, kind: Kind, version: u32) -> Draft {
+        let mut draft = self.anonymous(kind, version);
+        draft.id = match (kind, self.dice.between(0, 99)) {
+            (Kind::LookUp, _) => Some(self.old_id()),
+            // An id could take the write to another partition, and with it a rotten value.
+            (Kind::BlindWrite, _) | (_, 0..30) => None,
+            (_, 30..34) => Some(self.old_id()),
+            _ => Some(self.new_id(draft.accesses.first())),
+        };
+        draft
+    }
+
+    fn anonymous(&mut self, kind: Kind, version: u32) -> Draft {
+        match kind {
+            Kind::Read => read(self.several(|this| Access::read(this.key()))),
+            Kind::ReadPrefix => read(self.several(|this| Access::read(this.prefix()).as_prefix())),
+            Kind::Update => {
+                let checks = (0..self.dice.pick(&[0, 0, 1, 2])).map(|_| self.check()).collect();
+                let op = Op::Update { checks, mutations: self.several(Self::mutation) };
+                Draft { id: None, accesses: Vec::new(), op }
+            }
+            Kind::Transfer => {
+                let (from, to) = (self.under("coins"), self.under("coins"));
+                let accesses = vec![Access::write(from.clone()), Access::write(to.clone())];
+                call("transfer", vec![from, to, self.number()], accesses, false)
+            }
+            Kind::Claim => {
+                let (stock, items) = (Blob::from("{t0}/stock"), self.under("item/"));
+                let accesses =
+                    vec![Access::write(items.clone()).as_prefix(), Access::write(stock.clone())];
+                call("claim", vec![stock, items], accesses, false)
+            }
+            Kind::Stir => {
+                let mut accesses = vec![Access::read(self.key())];
+                accesses.extend(self.several(|this| Access::write(this.key())));
+                let args = accesses.iter().map(|access| access.key.clone()).collect();
+                call("stir", args, accesses, false)
+            }
+            Kind::HandOver => {
+                let args = vec![self.under("item/"), self.under("item/")];
+                let discover = self.dice.percent(30);
+                let declared = args.iter().filter(|_| !discover);
+                let accesses = declared.map(|key| Access::write(key.clone()).as_prefix()).collect();
+                call("hand_over", args, accesses, discover)
+            }
+            Kind::Chase => {
+                call("chase", vec![self.under("next"), self.under("next")], vec![], true)
+            }
+            Kind::Trespass => {
+                let (known, other) = (self.key(), self.key());
+                let accesses = vec![Access::write(known.clone())];
+                call("stir", vec![known.clone(), known, other], accesses, self.dice.percent(30))
+            }
+            Kind::Deploy => deploy(version + self.dice.pick(&[0, 1, 1, 1, 2]), self.dice.any() % 4),
+            Kind::ListModules => Draft { id: None, accesses: Vec::new(), op: Op::ListModules },
+            Kind::LookUp => Draft { id: None, accesses: Vec::new(), op: Op::LookUp },
+            Kind::BlindWrite => update(vec![Mutation::Put(blind_key(self.tag()), self.number())]),
+            Kind::Hoard => {
+                let prefix = format!("{{t1}}/{}", self.dice.pick(&["a/", "item/2", "z/"]));
+                fill(prefix.into(), self.dice.spread(1, 100) as usize, 40)
+            }
+            Kind::Bulk if self.bulk_left == 0 => self.anonymous(Kind::Update, version),
+            Kind::Bulk => self.bulk(),
+        }
+    }
+
+    /// Two fills of one shape pass a limit, so later reads of the whole prefix are too large.
+    fn bulk(&mut self) -> Draft {
+        self.bulk_left -= 1;
+        let (count, bytes) = match self.tags % 2 {
+            0 => (limits::TXN_ROWS / 2 + 1, 1),
+            _ => (limits::TXN_BYTES / limits::VALUE_BYTES / 2, limits::VALUE_BYTES),
+        };
+        match self.bulk_left {
+            half @ 6.. => fill(format!("{{t1}}!bulk/{half}/").into(), count, bytes),
+            5 => {
+                let value = vec![b'y'; limits::VALUE_BYTES].into();
+                update(vec![self.mutation(), Mutation::Put("{t0}!large".into(), value)])
+            }
+            4 => read(vec![Access::read(self.key()), Access::read("{t0}!large")]),
+            _ => read(vec![Access::write(self.key()), Access::read("{t1}!bulk/").as_prefix()]),
+        }
+    }
+
+    fn new_id(&mut self, first: Option<&Access>) -> Blob {
+        let serial = self.ids.len();
+        let id = Blob::from(match (first, self.dice.percent(60)) {
+            (Some(access), true) => format!("{}#{serial}", access.key),
+            (None, true) => format!("{{t{}}}#{serial}", self.tag()),
+            (_, false) => format!("request-{serial}"),
+        });
+        self.ids.push(id.clone());
+        id
+    }
+
+    fn old_id(&mut self) -> Blob {
+        let back = self.dice.spread(1, 500) as usize;
+        self.ids.iter().nth_back(back - 1).cloned().unwrap_or_else(|| self.new_id(None))
+    }
+
+    fn several<T>(&mut self, mut one: impl FnMut(&mut Self) -> T) -> Vec<T> {
+        (0..self.dice.pick(&[1, 1, 1, 2, 2, 3, 6])).map(|_| one(self)).collect()
+    }
+
+    fn tag(&mut self) -> u64 {
+        self.dice.between(0, self.tags - 1)
+    }
+
+    fn under(&mut self, name: &str) -> Blob {
+        format!("{{t{}}}/{name}", self.tag()).into()
+    }
+
+    fn key(&mut self) -> Blob {
+        match self.dice.pick(&["coins", "a", "b", "item/0", "item/1", "item/2", "item/", ""]) {
+            "" => format!("untagged-{}", self.tag()).into(),
+            name => self.under(name),
+        }
+    }
+
+    fn prefix(&mut self) -> Blob {
+        let name = self.dice.pick(&["", "item/", "item/1"]);
+        self.under(name)
+    }
+
+    fn number(&mut self) -> Blob {
+        self.dice.between(0, 20).to_string().into()
+    }
+
+    fn check(&mut self) -> Check {
+        let condition = match self.dice.between(0, 4) {
+            0 => Condition::Exists,
+            1 => Condition::Absent,
+            2 => Condition::Equals(self.number()),
+            3 => Condition::AtLeast(0),
+            _ => Condition::AtMost(10),
+        };
+        Check { key: self.key(), condition }
+    }
+
+    fn mutation(&mut self) -> Mutation {
+        match self.dice.between(0, 19) {
+            0 => Mutation::Put(self.key(), vec![b'z'; self.dice.spread(1, 1000) as usize].into()),
+            1..4 => Mutation::Delete(self.key()),
+            4..10 => Mutation::Put(self.key(), self.number()),
+            _ => Mutation::Add(self.key(), self.dice.between(1, 9) as i64),
+        }
+    }
+}

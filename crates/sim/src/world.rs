@@ -1,0 +1,250 @@
+//! The world: machines, a network and clients, moved by one agenda of events in time order.
+//!
+//! Nothing here depends on anything but the scenario, so a seed replays exactly. The digest of all
+//! that was sent and answered is there to prove it.
+
+use std::{cmp::Ordering, collections::BinaryHeap};
+
+use lockstep_executor::{Done, Job};
+use lockstep_model::{Epoch, NodeId, Zone, message::Message, store::Fault};
+use xxhash_rust::xxh3::Xxh3Default;
+
+use crate::{
+    Micros, Scenario, Tally,
+    audit::Audit,
+    clients::{Attempt, Clients},
+    dice::Dice,
+    ledger::Ledger,
+    machine::{Backup, Input, Machine},
+    network::Network,
+    oracle::Oracle,
+};
+
+/// A run that takes more events than this is going round in circles.
+const MOST_EVENTS: u64 = 50_000_000;
+
+pub struct World {
+    pub(crate) scenario: Scenario,
+    pub(crate) dice: Dice,
+    pub(crate) now: Micros,
+    agenda: BinaryHeap<Scheduled>,
+    scheduled: u64,
+    pub(crate) healed: bool,
+
+    pub(crate) machines: Vec<Machine>,
+    pub(crate) epoch_members: Vec<NodeId>,
+    pub(crate) network: Network,
+    pub(crate) clients: Clients,
+
+    pub(crate) ledger: Ledger,
+    pub(crate) oracle: Oracle,
+    pub(crate) audit: Audit,
+    pub(crate) tally: Tally,
+    pub(crate) digest: Xxh3Default,
+}
+
+pub(crate) enum Event {
+    Deliver {
+        from: NodeId,
+        to: NodeId,
+        message: Box<Message>,
+    },
+    /// For one process, and void once that has ended.
+    Local {
+        node: NodeId,
+        life: u32,
+        event: Local,
+    },
+    Start(NodeId),
+    /// The second half of [`Incident::Amnesia`](crate::Incident::Amnesia).
+    Forget {
+        victim: NodeId,
+        backup: Box<Backup>,
+        knowing: Vec<NodeId>,
+    },
+    Incident,
+    Inspect,
+    NewRequest,
+    Attempt(Box<Attempt>),
+}
+
+pub(crate) enum Local {
+    Wake,
+    Synced { writes: usize },
+    RunJob(Box<Job>),
+    JobDone(Box<Result<Done, Fault>>),
+    Crash { down_us: Micros },
+}
+
+struct Scheduled {
+    /// The time, and a serial number to break ties.
+    key: (Micros, u64),
+    event: Event,
+}
+
+impl World {
+    /// Starts every node, and the scenario's load and faults.
+    pub fn new(scenario: Scenario) -> World {
+        let mut dice = Dice::new(!scenario.seed);
+        let Scenario { topology, link_us, weather, .. } = scenario;
+        let machines: Vec<_> = topology.nodes().map(Machine::new).collect();
+        let mut world = World {
+            now: 0,
+            agenda: BinaryHeap::new(),
+            scheduled: 0,
+            healed: false,
+            epoch_members: topology.epoch_members(),
+            network: Network::new(machines.len(), link_us, weather, &mut dice),
+            machines,
+            clients: Clients::new(&scenario, Dice::new(dice.any())),
+            ledger: Ledger::new(topology),
+            oracle: Oracle::new(topology, scenario.settings.clone()),
+            audit: Audit::new(scenario.settings.request_ttl),
+            tally: Tally::default(),
+            digest: Xxh3Default::new(),
+            scenario,
+            dice,
+        };
+        topology.nodes().for_each(|node| world.start(node));
+        world.after(0, Event::Inspect);
+        world.after(0, Event::NewRequest);
+        world.schedule_incident();
+        world
+    }
+
+    /// Plays a scenario to its end, and returns what it reached and the digest of the run.
+    ///
+    /// # Panics
+    /// If a promise is broken.
+    pub fn play(scenario: Scenario) -> (Tally, u64) {
+        tracing::info!("{scenario:#?}");
+        let mut world = World::new(scenario);
+        world.run_for(world.scenario.storm_us);
+        world.settle();
+        (world.tally(), world.digest.digest())
+    }
+
+    pub fn now(&self) -> Micros {
+        self.now
+    }
+
+    /// The newest epoch that any node has released.
+    pub fn head(&self) -> Epoch {
+        self.ledger.head().epoch
+    }
+
+    /// The counts so far.
+    pub fn tally(&self) -> Tally {
+        let mut tally = Tally { simulated_us: self.now, ..self.tally.clone() };
+        self.machines.iter().for_each(|machine| tally.counters.merge(&machine.counters(self.now)));
+        tally
+    }
+
+    pub fn run_for(&mut self, span_us: Micros) {
+        let end = self.now + span_us;
+        while self.agenda.peek().is_some_and(|next| next.key.0 <= end) {
+            let Scheduled { key: (time, _), event } = self.agenda.pop().expect("just seen");
+            self.now = time;
+            self.happen(event);
+        }
+        self.now = end;
+    }
+
+    fn happen(&mut self, event: Event) {
+        match event {
+            Event::Deliver { from, to, message } => self.give(to, Input::Message(from, message)),
+            Event::Local { node, life, event } if life == self.machine(node).life => match event {
+                Local::Wake => self.wake(node),
+                Local::Synced { writes } => self.synced(node, writes),
+                Local::RunJob(job) => self.run_job(node, *job),
+                Local::JobDone(result) => match *result {
+                    Ok(done) => self.give(node, Input::Finished(done)),
+                    Err(fault) => self.failed(node, fault),
+                },
+                Local::Crash { down_us } => self.crash(node, down_us),
+            },
+            Event::Local { .. } => {}
+            Event::Start(node) => self.start(node),
+            Event::Forget { victim, backup, knowing } => self.forget(victim, *backup, &knowing),
+            Event::Incident => self.incident(),
+            Event::Inspect => self.inspect(),
+            Event::NewRequest => self.new_request(),
+            Event::Attempt(attempt) => self.attempt(*attempt),
+        }
+    }
+
+    pub(crate) fn after(&mut self, delay_us: Micros, event: Event) {
+        self.scheduled += 1;
+        assert!(
+            self.scheduled < MOST_EVENTS,
+            "the nodes are busy without end\n{}",
+            self.describe()
+        );
+        self.agenda.push(Scheduled { key: (self.now + delay_us, self.scheduled), event });
+    }
+
+    pub(crate) fn after_on(&mut self, delay_us: Micros, node: NodeId, event: Local) {
+        self.after(delay_us, Event::Local { node, life: self.machine(node).life, event });
+    }
+
+    /// A node's place in [`Topology::nodes`](lockstep_model::Topology::nodes).
+    pub(crate) fn index(&self, node: NodeId) -> usize {
+        let group = match node {
+            NodeId::Sequencer(lane, _) => lane.index(),
+            NodeId::Replica(partition, _) => {
+                usize::from(self.scenario.topology.lanes) + partition.index()
+            }
+        };
+        group * Zone::ALL.len() + node.zone().index()
+    }
+
+    pub(crate) fn machine(&self, node: NodeId) -> &Machine {
+        &self.machines[self.index(node)]
+    }
+
+    pub(crate) fn machine_mut(&mut self, node: NodeId) -> &mut Machine {
+        let index = self.index(node);
+        &mut self.machines[index]
+    }
+
+    pub(crate) fn describe(&self) -> String {
+        let nodes = self.machines.iter().map(|machine| machine.describe(self.now));
+        format!("the head is epoch {}\n{}", self.head(), nodes.collect::<Vec<_>>().join("\n"))
+    }
+
+    /// Puts the simulated time and a node's name before every line that is traced meanwhile.
+    pub(crate) fn tracing_as(&self, node: NodeId) -> tracing::span::EnteredSpan {
+        let (seconds, micros) = (self.now / crate::SECOND, self.now % crate::SECOND);
+        tracing::error_span!("at", message = %format_args!("{seconds}.{micros:06} {node}"))
+            .entered()
+    }
+}
+
+/// A node and its two counterparts in the other zones.
+pub(crate) fn group_of(node: NodeId) -> [NodeId; 3] {
+    Zone::ALL.map(|zone| match node {
+        NodeId::Sequencer(lane, _) => NodeId::Sequencer(lane, zone),
+        NodeId::Replica(partition, _) => NodeId::Replica(partition, zone),
+    })
+}
+
+/// Reversed, so that the heap yields the earliest.
+impl Ord for Scheduled {
+    fn cmp(&self, other: &Self) -> Ordering {
+        other.key.cmp(&self.key)
+    }
+}
+
+impl PartialOrd for Scheduled {
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
+
+impl PartialEq for Scheduled {
+    fn eq(&self, other: &Self) -> bool {
+        self.key == other.key
+    }
+}
+
+impl Eq for Scheduled {}

@@ -1,0 +1,22 @@
+//! Some hundreds of seeds. They must all pass, and between them reach every rare path.
+
+use std::{num::NonZero, thread};
+
+use lockstep_sim::sweep;
+
+/// What must not happen, and what only a larger sweep is sure to reach.
+const NOT_EXPECTED: &[&str] = &["copies_differed"];
+
+#[test]
+fn hundreds_of_seeds_pass_and_reach_every_rare_path() {
+    let threads = thread::available_parallelism().map_or(1, NonZero::get).min(8);
+    let sweep = sweep(0..400, threads, 1, |_| {});
+    if let Some(failure) = sweep.failures.first() {
+        panic!("{failure}");
+    }
+    assert_eq!((sweep.passed, sweep.replayed), (400, 20));
+
+    let counts = sweep.tally.sections().into_iter().flat_map(|(_, counts)| counts);
+    let missed: Vec<_> = counts.filter(|(_, count)| *count == 0).map(|(name, _)| name).collect();
+    assert_eq!(missed, NOT_EXPECTED, "\n{}", sweep.tally);
+}

@@ -1,0 +1,177 @@
+//! Named failures, each told once on a calm cluster under load. The world's own checks run
+//! throughout, and every time here is simulated.
+
+use lockstep_model::{
+    Event, LaneId, NodeId, Output, PartitionId, Topology, Zone,
+    txn::{Access, Check, Condition, Draft, Mutation, Op},
+};
+use lockstep_sequencer::{Answer, Wait};
+use lockstep_sim::{Backup, MS, Micros, SECOND, Scenario, World};
+
+const SMALL: Topology = Topology { lanes: 1, partitions: 2 };
+const WIDE: Topology = Topology { lanes: 3, partitions: 4 };
+
+fn running(topology: Topology) -> World {
+    let mut world = World::new(Scenario::calm(1, topology));
+    world.demand_serving();
+    world.run_for(SECOND);
+    world
+}
+
+fn update(checks: Vec<Check>, mutations: Vec<Mutation>) -> Draft {
+    Draft { id: None, accesses: Vec::new(), op: Op::Update { checks, mutations } }
+}
+
+fn put(key: &str, value: &str) -> Draft {
+    update(Vec::new(), vec![Mutation::Put(key.into(), value.into())])
+}
+
+fn get(key: &str) -> Draft {
+    Draft { id: None, accesses: vec![Access::read(key)], op: Op::Read }
+}
+
+fn key_on(topology: Topology, partition: u16) -> String {
+    let mut keys = (0..).map(|number| format!("story-{number}"));
+    keys.find(|key| topology.partition_of(key.as_bytes()).0 == partition).unwrap()
+}
+
+/// One submission, with no retry.
+fn ask(world: &mut World, via: NodeId, draft: Draft, timeout_us: Micros) -> Answer {
+    let txn = world.seal(draft);
+    let token = world.submit(via, &txn, Wait::Outcome, timeout_us);
+    world.demand("it is answered", |world| world.answer(token).is_some());
+    world.answer(token).unwrap().clone()
+}
+
+fn value_of(world: &mut World, via: NodeId, key: &str) -> String {
+    match ask(world, via, get(key), 5 * SECOND) {
+        Answer::Decided(_, Ok(Output::Rows(rows))) => rows[0].1.to_string(),
+        other => panic!("reading `{key}` gave {other:?}"),
+    }
+}
+
+fn committed(answer: &Answer) -> bool {
+    matches!(answer, Answer::Decided(_, Ok(_)))
+}
+
+fn count(world: &World, node: NodeId, event: Event) -> u64 {
+    world.replica_status(node).unwrap().counters.get(event)
+}
+
+#[test]
+fn a_drop_sells_exactly_its_stock_though_the_epoch_leader_dies() {
+    let mut world = running(WIDE);
+    let leader = world.epoch_leader().unwrap();
+    let others: Vec<_> = WIDE.sequencers().filter(|&node| node != leader).collect();
+    assert!(committed(&ask(&mut world, others[0], put("swords", "500"), SECOND)));
+
+    // Every buyer hedges: one copy to the doomed leader, and one elsewhere.
+    let mut tokens = Vec::new();
+    for (buyer, &via) in (0..2000).zip(others.iter().cycle()) {
+        let in_stock = Check { key: "swords".into(), condition: Condition::AtLeast(1) };
+        let mine = Mutation::Add(format!("{{buyer{buyer}}}/swords").into(), 1);
+        let claim =
+            world.seal(update(vec![in_stock], vec![mine, Mutation::Add("swords".into(), -1)]));
+        world.submit(leader, &claim, Wait::Outcome, 5 * SECOND);
+        tokens.push(world.submit(via, &claim, Wait::Outcome, 5 * SECOND));
+        world.run_for(50);
+        if buyer == 300 {
+            world.crash(leader, SECOND);
+        }
+    }
+    world.run_for(5 * SECOND);
+
+    let answers: Vec<_> = tokens.iter().map(|&token| world.answer(token).unwrap()).collect();
+    assert!(answers.iter().all(|answer| matches!(answer, Answer::Decided(..))));
+    assert_eq!(answers.into_iter().filter(|answer| committed(answer)).count(), 500);
+    assert_eq!(value_of(&mut world, leader, "swords"), "0");
+    world.settle();
+}
+
+#[test]
+fn no_node_that_pauses_for_two_seconds_holds_up_the_others() {
+    let mut world = running(WIDE);
+    for paused in WIDE.nodes() {
+        let via = WIDE.sequencers().find(|&node| node != paused).unwrap();
+        world.pause(paused, 2 * SECOND);
+        let everywhere = (0..WIDE.partitions).map(|at| Mutation::Add(key_on(WIDE, at).into(), 1));
+        let answer = ask(&mut world, via, update(Vec::new(), everywhere.collect()), 500 * MS);
+        assert!(committed(&answer), "with {paused} paused: {answer:?}");
+        world.run_for(2500 * MS);
+    }
+    world.settle();
+}
+
+#[test]
+fn a_prompt_restart_replays_and_a_late_one_fetches_state() {
+    let mut world = running(SMALL);
+    let replica = NodeId::Replica(PartitionId(1), Zone(2));
+    for (down_us, fetches) in [(50 * MS, 0), (10 * SECOND, 1)] {
+        world.crash(replica, down_us);
+        world.run_for(down_us);
+        world.demand_serving();
+        assert_eq!(count(&world, replica, Event::FetchFinished), fetches);
+    }
+    world.settle();
+}
+
+#[test]
+fn an_old_disk_does_not_vote_while_the_only_peer_that_knows_better_is_paused() {
+    let mut world = running(SMALL);
+    let knowing = world.lane_leader(LaneId(0)).unwrap();
+    let [forgetful, ignorant] =
+        [1, 2].map(|steps| NodeId::Sequencer(LaneId(0), knowing.zone().plus(steps)));
+    assert!(committed(&ask(&mut world, knowing, put("sword", "alice"), SECOND)));
+    let old_disk = world.back_up(forgetful);
+
+    world.isolate(ignorant, SECOND);
+    assert!(committed(&ask(&mut world, knowing, put("sword", "bob"), SECOND)));
+    world.pause(knowing, 5 * SECOND);
+    world.restore(forgetful, old_disk, MS);
+    world.run_for(SECOND);
+
+    // The two are a majority, and both believe that the sword is Alice's.
+    for via in [forgetful, ignorant] {
+        let answer = ask(&mut world, via, get("sword"), 1500 * MS);
+        assert!(matches!(answer, Answer::Refused(_) | Answer::Unknown), "{answer:?}");
+    }
+    world.demand_serving();
+    assert_eq!(value_of(&mut world, forgetful, "sword"), "bob");
+    world.settle();
+}
+
+#[test]
+fn every_machine_can_be_replaced_by_an_empty_one_in_turn() {
+    let mut world = running(WIDE);
+    for node in WIDE.nodes() {
+        world.restore(node, Backup::default(), 10 * MS);
+        world.demand("it is whole again", |world| WIDE.nodes().all(|node| world.is_whole(node)));
+    }
+    world.settle();
+}
+
+#[test]
+fn the_logs_stay_bounded_while_a_partition_is_down_for_minutes() {
+    let mut world = running(SMALL);
+    let via = NodeId::Sequencer(LaneId(0), Zone(0));
+    for zone in Zone::ALL {
+        world.crash(NodeId::Replica(PartitionId(1), zone), 121 * SECOND);
+    }
+    let stranded = world.seal(put(&key_on(SMALL, 1), "waited"));
+    let saved = world.submit(via, &stranded, Wait::Saved, SECOND);
+
+    let mut most_log_bytes = [0; 2];
+    for second in 0..120 {
+        world.run_for(SECOND);
+        let most = &mut most_log_bytes[second / 60];
+        *most = world.sequencer_status(via).unwrap().log_bytes.max(*most);
+    }
+    let [first_minute, second_minute] = most_log_bytes;
+    assert!(second_minute < first_minute * 5 / 4, "{most_log_bytes:?}");
+    assert!(matches!(world.answer(saved), Some(Answer::Saved(_))));
+    assert!(committed(&ask(&mut world, via, put(&key_on(SMALL, 0), "unhindered"), 100 * MS)));
+
+    world.demand_serving();
+    assert_eq!(value_of(&mut world, via, &key_on(SMALL, 1)), "waited");
+    world.settle();
+}
