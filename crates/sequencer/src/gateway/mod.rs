@@ -31,7 +31,7 @@ use crate::context::Context;
 const MOST_REQUESTS: usize = 100_000;
 const MOST_REQUEST_BYTES: usize = 512 << 20;
 const SWEEP_INTERVAL: Duration = Duration::from_millis(5);
-/// Looking at every request is for timeouts only, which need not be prompt.
+/// Looking at every request is slow, so timeouts within one sweep of each other end together.
 const EXPIRY_INTERVAL: Duration = Duration::from_millis(25);
 /// A scout that takes longer is given up on, and the run in the order finds the keys instead.
 const SCOUT_PATIENCE: Duration = Duration::from_millis(100);
@@ -122,6 +122,7 @@ impl Gateway {
             return reply(token, Answer::Refused(Refusal::Overloaded), context);
         }
         self.last_serial = self.last_serial.wrapping_add(1);
+        self.next_expiry = self.next_expiry.min(context.now + submission.timeout);
         self.request_bytes += submission.encoded.len();
         let slot = self.requests.insert(Request {
             serial: self.last_serial,
@@ -225,7 +226,8 @@ impl Gateway {
     /// Whether [`Gateway::poll`] has anything to do now.
     pub fn is_due(&self, context: &mut Context) -> bool {
         let batch = !self.waiting.is_empty() && context.is_due(self.next_batch);
-        batch || (!self.requests.is_empty() && context.is_due(self.next_sweep))
+        batch
+            || (!self.requests.is_empty() && context.is_due(self.next_sweep.min(self.next_expiry)))
     }
 
     pub fn poll(&mut self, outlook: &Outlook, context: &mut Context) {
@@ -360,11 +362,10 @@ impl Gateway {
             .filter(|(_, request)| now + EXPIRY_INTERVAL >= request.expires || slow_scout(request));
         for slot in late.map(|(slot, _)| slot).collect::<Vec<_>>() {
             let request = &mut self.requests[slot];
-            if now < request.expires {
+            if now + SWEEP_INTERVAL <= request.expires {
+                self.next_expiry = self.next_expiry.min(request.expires);
                 if slow_scout(request) {
                     self.end_scouting(slot, context);
-                } else {
-                    self.next_expiry = self.next_expiry.min(request.expires);
                 }
                 continue;
             }
