@@ -81,7 +81,10 @@ impl DurableRaft {
                 Some(write) => write.batch = Some(batch),
                 None => self.node.on_persist_ready(batch),
             }
-            self.node.advance_apply();
+            // Nothing is applied, so Raft is told directly. Its own call would panic on a snapshot
+            // that has not synced, and a campaign would on entries between `applied` and the base.
+            let (base, log) = (self.node.store().base().index, &mut self.node.raft.raft_log);
+            log.applied = base.max(log.committed.min(log.persisted));
             for message in at_once {
                 self.dispatch(message, true, idle, context);
             }
