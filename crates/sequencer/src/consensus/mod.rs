@@ -198,6 +198,9 @@ impl Group {
                     self.inquiry.hear(peer, (boot, round), testimony, blank, context.now)
                 {
                     self.accept(found, context);
+                } else if self.inquiry.founding && blank {
+                    self.raft.restart_in(1, context);
+                    self.seen = (1, false);
                 }
             }
             Consensus::Resign { term } if term == self.term() => {

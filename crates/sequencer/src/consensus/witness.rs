@@ -61,6 +61,9 @@ pub struct Inquiry {
     boots: Vec<u64>,
     /// Set while so many members are blank that a majority must have lost its disks.
     pub majority_lost: bool,
+    /// Set while the group is new and some member is blank. None may vote yet: one that stayed
+    /// blank by being slow would later look as if it had lost its disk.
+    pub founding: bool,
 }
 
 impl Inquiry {
@@ -74,6 +77,7 @@ impl Inquiry {
             heard: vec![None; peers],
             boots: Vec::new(),
             majority_lost: false,
+            founding: false,
         }
     }
 
@@ -121,12 +125,13 @@ impl Inquiry {
             self.next_probe = now;
             return None;
         }
-        // Once there is an entry, a majority has seen a term.
+        // Once there is an entry, every member has had a term.
         let finding = best_of(&all);
         let blanks =
             all.iter().filter(|testimony| testimony.term == 0).count() + usize::from(blank);
         self.majority_lost = finding.floor > (0, 0) && blanks > all.len() / 2;
-        (!self.majority_lost).then_some(finding)
+        self.founding = finding.floor == (0, 0) && blanks > 0;
+        (!self.majority_lost && !self.founding).then_some(finding)
     }
 
     fn start_round(&mut self, fence: Option<u64>, now: Time) {
