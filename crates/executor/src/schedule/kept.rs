@@ -102,7 +102,10 @@ impl Pile {
     }
 
     fn trim(&mut self, mark: &Mark) {
-        if *mark == self.dropped {
+        // A replica that was left behind can reopen an epoch, but what was dropped stays gone.
+        let mut mark = mark.clone();
+        mark.open.retain(|&epoch| !self.dropped.covers(epoch));
+        if mark == self.dropped {
             return;
         }
         self.dropped = mark.clone();
