@@ -1,8 +1,8 @@
 # The client and the benchmark
 
-All figures are single runs on a shared 32-core machine, over loopback. The sequencers were six
-stand-in processes (two lanes) that commit everything after 5 to 10 ms, so the figures describe the
-client and the generator, and not the database.
+All figures are single runs on a shared 32-core machine, over loopback. Until the last section the
+sequencers were six stand-in processes (two lanes) that commit everything after 5 to 10 ms, so the
+figures describe the client and the generator, and not the database.
 
 ## When to hedge
 
@@ -48,3 +48,18 @@ thread, because tokio's timers tick in whole milliseconds and lateness counts as
 - **Inventories are read in pieces when they must be.** A bot in a 60,000/s drop passes the 16,384 rows
   of one read in 90 s. Copies' names start with what varies, so a longer prefix splits them evenly.
 - **A failure is 10^9 ms in JSON.** `null` compares below every number in jq, and as 0 in JavaScript.
+
+## First runs on a real cluster
+
+8 partitions and 2 lanes, with the machine's load average between 45 and 65. Creating 1.6M players took
+8 s and checking them 3 s. The check passed in each of these runs, at 16,000 trades/s.
+
+| Run | p50 ms | p99 | worst second's p99 | max | failed |
+|---|---|---|---|---|---|
+| 1.6M players, 5 s, generator 4.8 ms late at p99 | 14.2 | 32.3 | 35.6 | 45.1 | 0 |
+| 1.6M players, 3 s, generator 0.7 ms late | 6.6 | 14.4 | 15.7 | 20.3 | 0 |
+| 100,000 players, 6 s, a lane leader stopped for 2 s | 6.7 | 13.8 | 46.6 | 64.1 | 0 |
+| 100,000 players, 6 s, the epoch leader stopped for 2 s | 6.8 | 19.1 | 38.1 | 48.7 | 0 |
+
+It also passed at 8,000 trades/s with every process killed in mid-run and restarted 4 s later, after
+settling 4,232 requests that had been answered unknown or only saved.
