@@ -143,7 +143,7 @@ impl State {
             let mut rows = rows.map(|(key, value)| (key.clone(), value.clone()));
             match access.prefix {
                 true => workspace.declare_prefix(access, rows),
-                false => workspace.declare_key(access, rows.next().map(|row| row.1)),
+                false => _ = workspace.declare_key(access, rows.next().map(|row| row.1)),
             }
         }
         let is_trade = matches!(&txn.op, Op::Call { procedure, .. } if **procedure == *b"trade");
