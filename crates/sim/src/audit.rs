@@ -9,7 +9,7 @@ use lockstep_model::{
     AbortCode, Digest, HashMap, LogTime, NodeId, Position, Verdict, codec,
     txn::{Op, Txn},
 };
-use lockstep_sequencer::{Answer, Token};
+use lockstep_sequencer::{Answer, Refusal, Token};
 
 use crate::{Seen, Tally, oracle::Run};
 
@@ -112,7 +112,7 @@ impl Audit {
                 self.told = self.told.max(Some(*position));
             }
             Answer::Refused(refusal) => {
-                if refusal.code() == "id_reused" {
+                if *refusal == Refusal::IdReused {
                     assert!(runs.any(|run| run.verdict == Verdict::IdReused), "{}", unfounded());
                 }
                 for run in copies.runs.iter().filter(|run| run.took_effect) {

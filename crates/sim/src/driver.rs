@@ -226,15 +226,15 @@ impl World {
 
     /// Only a fault that the simulator caused is excused.
     pub(crate) fn failed(&mut self, node: NodeId, fault: Fault) {
-        let machine = self.machine(node);
-        let spoiled = machine.state_disk.state().defect == Some(Defect::Corrupt);
+        let spoiled = self.machine(node).state_disk.state().defect == Some(Defect::Corrupt);
         match fault {
             Fault::Disk(_) => {
                 self.tally.saw(Seen::DiskFailed);
                 let down_us = self.dice.spread(10 * MS, SECOND);
                 self.crash(node, down_us);
             }
-            Fault::Corrupt(_) if spoiled || machine.rot.is_some() => {
+            // Rot is found by its own replica, or by a sibling that fetches from it.
+            Fault::Corrupt(_) if spoiled || self.has_rot(node) => {
                 self.tally.saw(Seen::CorruptionFound);
                 self.crash(node, MS);
                 let machine = self.machine_mut(node);

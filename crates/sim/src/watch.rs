@@ -2,7 +2,7 @@
 //! the oracle as it happens, whether or not the message would have arrived.
 
 use lockstep_model::{
-    Epoch, Event as Counted, NodeId, StateHash, Verdict, Zone, codec,
+    Digest, Epoch, Event as Counted, NodeId, StateHash, Verdict, Zone, codec,
     log::{EpochRecord, Stamp},
     message::{Down, Message, Order, Sibling},
     store::{EntryId, LogId, LogWrite},
@@ -37,6 +37,10 @@ impl World {
         match message {
             Message::Order(Order::Epochs { records, .. }) => {
                 records.iter().for_each(|record| self.release(record.stamp()));
+            }
+            // A feed from a stash names an epoch behind the horizon, whose hash its sender lacks.
+            Message::Down(Down::Feed(feed)) if feed.through.hash == Digest::default() => {
+                assert!(feed.through.epoch <= self.head(), "{from} feeds an unknown epoch");
             }
             Message::Down(Down::Feed(feed)) => self.release(feed.through),
             Message::Down(Down::Forked) => panic!("{from} tells {to} that their histories differ"),
@@ -137,7 +141,7 @@ impl World {
     pub(crate) fn inspect_node(&mut self, node: NodeId) {
         let (machine, now) = (self.machine(node), self.now);
         let counters = machine.counters(now);
-        let rotten = group_of(node).iter().any(|&sibling| self.machine(sibling).rot.is_some());
+        let rotten = self.has_rot(node);
         assert_eq!(counters.get(Counted::CopiesDiffered), 0, "{node} saw copies differ");
         assert!(rotten || counters.get(Counted::HashesDiffered) == 0, "{node} saw hashes differ");
 
@@ -153,6 +157,11 @@ impl World {
             self.machine_mut(node).process.as_mut().expect("running").hashed = status.complete;
         }
         self.follow_damage(node);
+    }
+
+    /// Whether a row has been made to rot in the node's group.
+    pub(crate) fn has_rot(&self, node: NodeId) -> bool {
+        group_of(node).iter().any(|&sibling| self.machine(sibling).rot.is_some())
     }
 
     fn follow_damage(&mut self, node: NodeId) {
