@@ -311,6 +311,10 @@ impl Gateway {
             Verdict::Decided(position, outcome) => {
                 self.finish(slot, Answer::Decided(position, outcome), context)
             }
+            // Another copy could still run, once the other request's record has expired.
+            Verdict::IdReused if request.live_copies > 1 => {
+                self.finish(slot, Answer::Unknown, context)
+            }
             Verdict::IdReused => self.finish(slot, Answer::Refused(Refusal::IdReused), context),
             Verdict::Expired => {
                 context.counters.count(Event::ExpiredCopy);
