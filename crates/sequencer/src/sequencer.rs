@@ -78,7 +78,7 @@ impl Sequencer {
     #[inline]
     pub fn submit(&mut self, now: Time, token: Token, submission: Submission) {
         self.context.now = now;
-        self.gateway.submit(token, submission, &mut self.context);
+        self.gateway.submit(token, submission, self.chain.head().time, &mut self.context);
     }
 
     pub fn receive(&mut self, now: Time, from: NodeId, message: Message) {

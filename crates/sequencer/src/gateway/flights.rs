@@ -56,17 +56,26 @@ pub struct Builder {
     /// By partition, with crossing transactions under `None`, which sorts first.
     sections: BTreeMap<Option<PartitionId>, (Vec<u8>, Vec<Handle>)>,
     bytes: usize,
+    /// The earliest of its requests'.
+    deadline: Option<LogTime>,
     retries: u32,
 }
 
 impl Builder {
     #[inline]
-    pub fn add(&mut self, handle: Handle, submission: &Submission, retries: u32) {
+    pub fn add(
+        &mut self,
+        handle: Handle,
+        submission: &Submission,
+        deadline: LogTime,
+        retries: u32,
+    ) {
         let only = if let [only] = submission.partitions[..] { Some(only) } else { None };
         let (txns, handles) = self.sections.entry(only).or_default();
         codec::append(txns, &Raw(&submission.encoded));
         handles.push(handle);
         self.bytes += submission.encoded.len();
+        self.deadline = Some(self.deadline.map_or(deadline, |other| other.min(deadline)));
         self.retries = self.retries.max(retries);
     }
 
@@ -108,14 +117,13 @@ impl Flights {
         builder: Builder,
         lane: LaneId,
         targets: &[Target],
-        deadline: LogTime,
         context: &mut Context,
     ) {
         self.last_number += 1;
         let id = BatchId { origin: context.me, boot: context.boot, number: self.last_number };
         let mut batch = Batch {
             id,
-            deadline,
+            deadline: builder.deadline.expect("a batch is not empty"),
             crossing: Section::default(),
             locals: Vec::new(),
             local_count: 0,

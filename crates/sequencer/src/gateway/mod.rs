@@ -75,6 +75,8 @@ struct Request {
     token: Option<Token>,
     submission: Submission,
     expires: Time,
+    /// No copy may run later, however often it is sent, or it could outlive the record of its id.
+    deadline: LogTime,
     stage: Stage,
     /// Copies sent, and those among them that are not known to have done nothing.
     copies: u32,
@@ -117,7 +119,14 @@ impl Gateway {
         recent.map(|(_, what, _)| format!("parking requests: {what}"))
     }
 
-    pub fn submit(&mut self, token: Token, submission: Submission, context: &mut Context) {
+    /// `log_time` is that of the newest epoch known, however old.
+    pub fn submit(
+        &mut self,
+        token: Token,
+        submission: Submission,
+        log_time: LogTime,
+        context: &mut Context,
+    ) {
         if self.requests.len() >= MOST_REQUESTS || self.request_bytes >= MOST_REQUEST_BYTES {
             return reply(token, Answer::Refused(Refusal::Overloaded), context);
         }
@@ -128,6 +137,7 @@ impl Gateway {
             serial: self.last_serial,
             token: Some(token),
             expires: context.now + submission.timeout,
+            deadline: log_time + context.settings.copy_lifetime,
             stage: Stage::Scouting,
             copies: 0,
             live_copies: 0,
@@ -252,7 +262,7 @@ impl Gateway {
     /// Admits what can be admitted, in order of arrival, and parks or refuses the rest.
     fn send_batches(&mut self, outlook: &Outlook, context: &mut Context) {
         let (now, lane) = (context.now, self.flights.choose_lane(&outlook.targets, context));
-        let route = lane.zip(outlook.log_time.map(|time| time + context.settings.copy_lifetime));
+        let route = lane.filter(|_| outlook.log_time.is_some());
         let mut builder = Builder::default();
         let mut parked: HashMap<Obstacle, u32> = HashMap::default();
 
@@ -260,6 +270,11 @@ impl Gateway {
             let handle = self.waiting.pop_front().expect("counted");
             let Some(request) = find(&mut self.requests, handle) else { continue };
             let Stage::Waiting(blocked) = request.stage else { unreachable!("it is in the queue") };
+            if outlook.log_time > Some(request.deadline) {
+                let answer = request.last_answer();
+                self.finish(handle.slot as usize, answer, context);
+                continue;
+            }
             let obstacle = match route {
                 None => Some(Obstacle::NoLeader),
                 Some(_) if outlook.log_is_full => Some(Obstacle::LogFull),
@@ -267,16 +282,15 @@ impl Gateway {
             };
             let Some(obstacle) = obstacle else {
                 self.admission.enter(&request.submission);
-                builder.add(handle, &request.submission, request.live_copies);
+                builder.add(handle, &request.submission, request.deadline, request.live_copies);
                 request.stage = Stage::Sent(self.flights.next_number());
                 (request.copies, request.live_copies) =
                     (request.copies + 1, request.live_copies + 1);
-                if let Some((lane, deadline)) = route.filter(|_| builder.is_full()) {
+                if let Some(lane) = route.filter(|_| builder.is_full()) {
                     self.flights.propose(
                         std::mem::take(&mut builder),
                         lane,
                         &outlook.targets,
-                        deadline,
                         context,
                     );
                 }
@@ -298,8 +312,8 @@ impl Gateway {
                 self.waiting.push_back(handle);
             }
         }
-        if let Some((lane, deadline)) = route.filter(|_| !builder.is_empty()) {
-            self.flights.propose(builder, lane, &outlook.targets, deadline, context);
+        if let Some(lane) = route.filter(|_| !builder.is_empty()) {
+            self.flights.propose(builder, lane, &outlook.targets, context);
         }
     }
 
@@ -373,17 +387,7 @@ impl Gateway {
                 }
                 continue;
             }
-            let answer = match (request.saved, request.live_copies, request.stage) {
-                (Some(position), ..) => Answer::Saved(position),
-                (None, 1.., _) => Answer::Unknown,
-                (None, 0, Stage::Waiting(Some((obstacle, _)))) => {
-                    Answer::Refused(obstacle.refusal())
-                }
-                (None, 0, _) if request.recon.is_some() && request.copies > 0 => {
-                    Answer::Refused(Refusal::Stale)
-                }
-                (None, 0, _) => Answer::Refused(Refusal::Overloaded),
-            };
+            let answer = request.last_answer();
             self.finish(slot, answer, context);
         }
     }
@@ -418,6 +422,21 @@ impl Gateway {
         }
         if self.requests.is_empty() {
             self.requests.clear();
+        }
+    }
+}
+
+impl Request {
+    /// What can be said of it when its time is up.
+    fn last_answer(&self) -> Answer {
+        match (self.saved, self.live_copies, self.stage) {
+            (Some(position), ..) => Answer::Saved(position),
+            (None, 1.., _) => Answer::Unknown,
+            (None, 0, Stage::Waiting(Some((obstacle, _)))) => Answer::Refused(obstacle.refusal()),
+            (None, 0, _) if self.recon.is_some() && self.copies > 0 => {
+                Answer::Refused(Refusal::Stale)
+            }
+            (None, 0, _) => Answer::Refused(Refusal::Overloaded),
         }
     }
 }
