@@ -96,6 +96,10 @@ impl Intake {
         }
     }
 
+    pub fn received(&self) -> Epoch {
+        self.received.epoch
+    }
+
     pub fn has_backlog(&self) -> bool {
         !self.backlog.is_empty()
     }

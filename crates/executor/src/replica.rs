@@ -197,7 +197,7 @@ impl Replica {
     fn seek_donor(&mut self) {
         let context = &mut self.context;
         let needed = match &self.phase {
-            Phase::Running(running) => running.is_stranded(context.now),
+            Phase::Running(running) => running.is_stranded(),
             Phase::Stateless => true,
             Phase::Restoring | Phase::Fetching(_) => false,
         };

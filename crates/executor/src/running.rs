@@ -5,6 +5,7 @@ use std::{collections::VecDeque, time::Duration};
 use lockstep_model::{
     Epoch, Event, NodeId, Time, Zone,
     message::{Down, Mark, Message, Relayed, Scout, Sibling, Trouble},
+    slice::ParcelId,
     store::Fault,
 };
 
@@ -27,8 +28,6 @@ const LOADS_PER_JOB: usize = 16;
 const MOST_SCOUTS: usize = 1024;
 /// How often to look for late parcels and stuck tasks, while there may be any.
 const WATCH_INTERVAL: Duration = Duration::from_millis(15);
-/// How long word that slices or parcels are gone stays good. It is repeated while it is true.
-const STRANDED_FOR: Duration = Duration::from_millis(1500);
 
 pub struct Running {
     pub scheduler: Scheduler,
@@ -40,8 +39,9 @@ pub struct Running {
     checkpointing: bool,
     next_checkpoint: Time,
     next_watch: Time,
-    /// Until when it is known that replay cannot go on.
-    stranded_until: Time,
+    /// The slices up to here, and this parcel, are said to be gone.
+    gone_through: Epoch,
+    gone_parcel: Option<ParcelId>,
     /// Waiting their turn or a cold row, with the sequencer that sent each.
     scouts: VecDeque<(NodeId, Scout)>,
 }
@@ -61,13 +61,17 @@ impl Running {
             checkpointing: false,
             next_checkpoint: now + first_checkpoint,
             next_watch: now,
-            stranded_until: Time::default(),
+            gone_through: Epoch(0),
+            gone_parcel: None,
             scouts: VecDeque::new(),
         }
     }
 
-    pub fn is_stranded(&self, now: Time) -> bool {
-        now < self.stranded_until
+    /// Whether it still lacks something that is gone. Only then may a fetch overwrite its
+    /// checkpoint, which could otherwise be one of the two that the partition's mark rests on.
+    pub fn is_stranded(&self) -> bool {
+        self.intake.received() < self.gone_through
+            || self.gone_parcel.is_some_and(|id| self.scheduler.performer.inbox.awaits(id))
     }
 
     /// Why it is not serving, if it is not.
@@ -75,9 +79,7 @@ impl Running {
         let (admitted, unfinished) = (self.admitted(), self.scheduler.unfinished());
         match self.intake.lag(admitted, now) {
             _ if self.audit.is_mute(now) => Some("mute until its hash is confirmed".into()),
-            _ if self.is_stranded(now) => {
-                Some("too far behind to replay: looking for a donor".into())
-            }
+            _ if self.is_stranded() => Some("too far behind to replay: looking for a donor".into()),
             None => Some("no feeder is in touch".into()),
             Some(lag) if !self.intake.is_current(admitted, now) => {
                 Some(format!("replaying: {lag} epochs behind"))
@@ -99,9 +101,9 @@ impl Running {
         match message {
             Message::Down(Down::Feed(feed)) => self.intake.receive(from.zone(), feed, now),
             Message::Down(Down::Marks(marks)) => self.scheduler.performer.kept.trim(&marks),
-            Message::Down(Down::Gone) if !self.intake.is_current(self.admitted(), now) => {
+            Message::Down(Down::Gone(through)) if self.intake.received() < through => {
                 context.counters.count(Event::SlicesGone);
-                self.stranded_until = now + STRANDED_FOR;
+                self.gone_through = through;
             }
             Message::Down(Down::Forked) => {
                 return Err(Fault::Fork(format!("{from} has another history than this replica")));
@@ -123,7 +125,7 @@ impl Running {
             }
             Message::Sibling(Sibling::WantState { session })
                 if !self.audit.is_mute(now)
-                    && !self.is_stranded(now)
+                    && !self.is_stranded()
                     && self.intake.lag(self.admitted(), now).is_some() =>
             {
                 self.donor.want_state(from, session, context);
@@ -140,15 +142,15 @@ impl Running {
         match (body, from) {
             (Relayed::Parcels { parcels, gone }, _) => {
                 self.scheduler.receive_parcels(&parcels);
-                if gone && self.scheduler.performer.inbox.is_waiting() {
+                if gone.is_some_and(|id| self.scheduler.performer.inbox.awaits(id)) {
                     context.counters.count(Event::ParcelsGone);
-                    self.stranded_until = context.now + STRANDED_FOR;
+                    self.gone_parcel = gone;
                 }
             }
             _ if self.audit.is_mute(context.now) => {}
             (Relayed::WantParcels(wanted), NodeId::Replica(partition, _)) => {
                 let (parcels, gone) = self.scheduler.performer.kept.find(partition, &wanted);
-                if gone || !parcels.is_empty() {
+                if gone.is_some() || !parcels.is_empty() {
                     context.counters.count(Event::ParcelsResent);
                     self.relay(
                         from,

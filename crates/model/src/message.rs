@@ -161,8 +161,8 @@ pub enum Trouble {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Down {
     Feed(Feed),
-    /// The slices that the replica asked for have been trimmed.
-    Gone,
+    /// The slices up to this epoch have been trimmed.
+    Gone(Epoch),
     /// The replica's history is not the feeder's.
     Forked,
     /// By partition: which of the parcels sent to it can be dropped.
@@ -192,10 +192,10 @@ pub enum Up {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Relayed {
     WantParcels(Vec<ParcelId>),
-    /// `gone` says that some of those wanted have been dropped.
+    /// `gone` is one of those wanted that has been dropped.
     Parcels {
         parcels: Bytes,
-        gone: bool,
+        gone: Option<ParcelId>,
     },
     Scout(Scout),
 }

@@ -111,8 +111,8 @@ impl Inbox {
         used.returns.then_some(parcel)
     }
 
-    pub fn is_waiting(&self) -> bool {
-        !self.awaited.is_empty()
+    pub fn awaits(&self, id: ParcelId) -> bool {
+        self.awaited.contains_key(&id)
     }
 
     /// The parcels that it is time to ask for.

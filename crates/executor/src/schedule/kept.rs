@@ -43,12 +43,12 @@ impl Kept {
         self.0.entry(to).or_default().keep(id, parcel);
     }
 
-    /// Those of the `wanted` parcels, ascending, that are here, and whether any other is gone for good.
-    pub fn find(&self, to: PartitionId, wanted: &[ParcelId]) -> (Vec<u8>, bool) {
+    /// Those of the `wanted` parcels, ascending, that are here, and another that is gone for good.
+    pub fn find(&self, to: PartitionId, wanted: &[ParcelId]) -> (Vec<u8>, Option<ParcelId>) {
         let (Some(pile), Some(first), Some(last)) =
             (self.0.get(&to), wanted.first(), wanted.last())
         else {
-            return (Vec::new(), false);
+            return (Vec::new(), None);
         };
         let sealed = pile.sealed.iter().map(|chunk| (chunk.first, chunk.last, &chunk.parcels[..]));
         let open = pile.open.iter().map(|chunk| (chunk.first, chunk.last, &chunk.parcels[..]));
@@ -62,8 +62,8 @@ impl Kept {
             }
         }
         let gone =
-            wanted.iter().zip(found).any(|(id, found)| !found && pile.dropped.covers(id.epoch));
-        (reply, gone)
+            wanted.iter().zip(found).find(|(id, found)| !found && pile.dropped.covers(id.epoch));
+        (reply, gone.map(|(&id, _)| id))
     }
 
     /// Drops what the receivers' marks, by partition, have passed.

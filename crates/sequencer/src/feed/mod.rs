@@ -93,7 +93,7 @@ impl Feeder {
                 subscriber.take_if(|_| rewind);
                 let subscriber = subscriber
                     .get_or_insert_with(|| Subscriber::new(NodeId::Replica(partition, zone)));
-                subscriber.pulled(received, admitted, trouble, &fed.shelf, context);
+                subscriber.pulled(received, admitted, trouble, context.now);
             }
             Up::Checkpoint { mark, durable } => {
                 if let Some(mark) = fed.reports.hear(zone, mark, durable, context) {

@@ -53,16 +53,12 @@ impl Subscriber {
         received: Stamp,
         admitted: Epoch,
         trouble: Option<Trouble>,
-        shelf: &Shelf,
-        context: &mut Context,
+        now: Time,
     ) {
-        (self.received, self.trouble, self.heard) = (received, trouble, context.now);
+        (self.received, self.trouble, self.heard) = (received, trouble, now);
         self.cursor = self.cursor.max(received.epoch);
         while let Some((_, bytes, _)) = self.outstanding.pop_front_if(|feed| feed.0 <= admitted) {
             self.outstanding_bytes -= bytes;
-        }
-        if self.cursor < shelf.base() {
-            context.send(self.node, Down::Gone);
         }
     }
 
@@ -88,6 +84,11 @@ impl Subscriber {
         context: &mut Context,
     ) {
         if self.cursor < shelf.base() {
+            // Until every epoch is assembled, a stash may yet bring the slices back.
+            if head == Some(assembled) && context.is_due(self.next_heartbeat) {
+                self.next_heartbeat = context.now + HEARTBEAT_INTERVAL;
+                context.send(self.node, Down::Gone(shelf.base()));
+            }
             return;
         }
         loop {
