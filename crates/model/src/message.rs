@@ -249,6 +249,19 @@ impl Mark {
     pub fn covers(&self, epoch: Epoch) -> bool {
         epoch <= self.through && self.open.binary_search(&epoch).is_err()
     }
+
+    /// Whether it covers every epoch that `other` does.
+    pub fn includes(&self, other: &Mark) -> bool {
+        self.through >= other.through && !self.open.iter().any(|&epoch| other.covers(epoch))
+    }
+
+    /// The mark that covers what either does. Marks only ever grow: what was dropped stays gone.
+    pub fn union(&self, other: &Mark) -> Mark {
+        let (behind, ahead) =
+            if self.through < other.through { (self, other) } else { (other, self) };
+        let open = ahead.open.iter().copied().filter(|&epoch| !behind.covers(epoch));
+        Mark { through: ahead.through, open: open.collect() }
+    }
 }
 
 impl Trouble {

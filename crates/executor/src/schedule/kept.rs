@@ -69,8 +69,7 @@ impl Kept {
     /// Drops what the receivers' marks, by partition, have passed.
     pub fn trim(&mut self, marks: &[Mark]) {
         for (to, pile) in &mut self.0 {
-            if let Some(mark) = marks.get(to.index()).filter(|m| m.through >= pile.dropped.through)
-            {
+            if let Some(mark) = marks.get(to.index()) {
                 pile.trim(mark);
             }
         }
@@ -102,9 +101,7 @@ impl Pile {
     }
 
     fn trim(&mut self, mark: &Mark) {
-        // A replica that was left behind can reopen an epoch, but what was dropped stays gone.
-        let mut mark = mark.clone();
-        mark.open.retain(|&epoch| !self.dropped.covers(epoch));
+        let mark = mark.union(&self.dropped);
         if mark == self.dropped {
             return;
         }

@@ -9,8 +9,8 @@ use lockstep_model::{Epoch, Time, Zone, message::Mark};
 
 use crate::context::Context;
 
-/// A fetch takes minutes, and all that happens meanwhile must still be there when it ends.
-const FETCH_WINDOWS: u64 = 30;
+/// A fetch takes minutes, and all that happens meanwhile must stay until it has been replayed.
+const FETCH_PATIENCE: Duration = Duration::from_secs(15 * 60);
 /// Reports come every second. A sequencer that has just started waits for them all.
 const FRESH_FOR: Duration = Duration::from_secs(3);
 
@@ -24,6 +24,8 @@ struct Report {
     mark: Mark,
     durable: bool,
     at: Time,
+    /// When the replica last began to fetch state.
+    fetch_began: Option<Time>,
 }
 
 impl Reports {
@@ -31,35 +33,43 @@ impl Reports {
         Reports { started: now, latest: Default::default() }
     }
 
-    /// Takes in a replica's report, and gives the partition's mark if there is one.
-    pub fn hear(
-        &mut self,
-        zone: Zone,
-        mark: Mark,
-        durable: bool,
-        context: &Context,
-    ) -> Option<Mark> {
-        let now = context.now;
-        self.latest[zone.index()] = Some(Report { mark, durable, at: now });
-        let mut reports: Vec<&Report> = self.latest.iter().flatten().collect();
-        reports.sort_by_key(|report| std::cmp::Reverse((report.durable, report.mark.through)));
-        let majority = reports.get(1).filter(|second| second.durable)?.mark.through;
+    pub fn hear(&mut self, zone: Zone, mark: Mark, durable: bool, now: Time) {
+        let earlier = self.latest[zone.index()].take();
+        let is_new_fetch =
+            !durable && earlier.as_ref().is_none_or(|old| old.durable || old.mark != mark);
+        let fetch_began =
+            if is_new_fetch { Some(now) } else { earlier.and_then(|old| old.fetch_began) };
+        self.latest[zone.index()] = Some(Report { mark, durable, at: now, fetch_began });
+    }
 
-        let (third, windows) = match reports.get(2) {
-            Some(third) if !third.durable && now - third.at < FRESH_FOR => {
-                (third.mark.through, FETCH_WINDOWS)
-            }
-            Some(third) => (third.mark.through, 1),
+    /// The mark that the reports allow, if any. A checkpoint counts towards the majority only if it
+    /// includes the `current` mark: one that lacks a dropped parcel can never be replayed.
+    pub fn mark(&self, current: &Mark, context: &Context) -> Option<Mark> {
+        let now = context.now;
+        let counts = |report: &Report| report.durable && report.mark.includes(current);
+        let mut reports: Vec<&Report> = self.latest.iter().flatten().collect();
+        reports.sort_by_key(|report| std::cmp::Reverse((counts(report), report.mark.through)));
+        let majority = reports.get(1).filter(|second| counts(second))?.mark.through;
+
+        let least = majority.back(context.settings.replay_epochs);
+        let through = match reports.get(2) {
+            Some(third) if third.is_recovering(now) => third.mark.through.min(majority),
+            Some(third) => third.mark.through.clamp(least, majority),
             None if now - self.started < FRESH_FOR => return None,
-            None => (Epoch(0), 1),
+            None => least,
         };
-        let through =
-            third.clamp(majority.back(windows * context.settings.replay_epochs), majority);
         let reaching = reports.iter().filter(|report| report.mark.through >= through);
         let mut open: Vec<Epoch> = reaching.flat_map(|report| &report.mark.open).copied().collect();
         open.retain(|&epoch| epoch <= through);
         open.sort_unstable();
         open.dedup();
         Some(Mark { through, open })
+    }
+}
+
+impl Report {
+    fn is_recovering(&self, now: Time) -> bool {
+        now - self.at < FRESH_FOR
+            && self.fetch_began.is_some_and(|began| now - began < FETCH_PATIENCE)
     }
 }

@@ -96,7 +96,8 @@ impl Feeder {
                 subscriber.pulled(received, admitted, trouble, context.now);
             }
             Up::Checkpoint { mark, durable } => {
-                if let Some(mark) = fed.reports.hear(zone, mark, durable, context) {
+                fed.reports.hear(zone, mark, durable, context.now);
+                if let Some(mark) = fed.reports.mark(&self.marks[partition.index()], context) {
                     self.hear_mark(partition, mark);
                 }
             }
@@ -104,11 +105,10 @@ impl Feeder {
     }
 
     pub fn hear_mark(&mut self, partition: PartitionId, mark: Mark) {
-        if mark.through >= self.marks[partition.index()].through {
-            if let Some(fed) = self.partitions.get_mut(&partition) {
-                fed.shelf.trim(mark.through);
-            }
-            self.marks[partition.index()] = mark;
+        let known = &mut self.marks[partition.index()];
+        *known = known.union(&mark);
+        if let Some(fed) = self.partitions.get_mut(&partition) {
+            fed.shelf.trim(known.through);
         }
     }
 
