@@ -69,6 +69,13 @@ impl Admission {
 
     #[inline]
     pub fn obstacle(&self, submission: &Submission) -> Option<Obstacle> {
+        if submission.partitions.is_empty() {
+            // A deploy goes to every partition, and would pile up in the stash of one that is down.
+            let down = self.troubles.iter().find(|(_, trouble)| **trouble == Trouble::Unavailable);
+            if let Some((&partition, _)) = down {
+                return Some(Obstacle::Unavailable(partition));
+            }
+        }
         for &partition in &submission.partitions {
             match self.troubles.get(&partition) {
                 Some(Trouble::Unavailable) => return Some(Obstacle::Unavailable(partition)),
