@@ -11,7 +11,7 @@ use lockstep_model::{
 
 use crate::{
     checkpoint::{self, Checkpoint, Summary},
-    repair::{Donation, Survey},
+    repair::{self, Donation, Survey},
     state::{Generation, Load, Loaded, Records},
 };
 
@@ -44,6 +44,8 @@ pub(crate) enum Work {
         survey: Option<Survey>,
     },
     Donate(Donation),
+    /// A stored summary, and a snapshot of the store that holds it.
+    Scrub(Bytes, Arc<dyn View>),
 }
 
 pub(crate) enum Product {
@@ -52,6 +54,7 @@ pub(crate) enum Product {
     Checkpointed { generation: Generation, mark: Mark, offer: Option<(Bytes, Arc<dyn View>)> },
     Patched { stream: usize, survey: Option<Survey> },
     Donated(NodeId, Sibling),
+    Scrubbed,
 }
 
 impl Job {
@@ -86,6 +89,9 @@ impl Job {
                 Product::Patched { stream, survey }
             }
             Work::Donate(donation) => Product::Donated(donation.to, donation.run()?),
+            Work::Scrub(summary, view) => {
+                repair::scrub(&summary, &*view).map(|()| Product::Scrubbed)?
+            }
         }))
     }
 }

@@ -13,7 +13,7 @@ use crate::{
     checkpoint::{Checkpoint, Summary},
     intake::Intake,
     job::{Product, Work},
-    repair::{Audit, Donor},
+    repair::{Audit, Donor, Scrub},
     replica::Context,
     schedule::Scheduler,
     scout,
@@ -34,6 +34,7 @@ pub struct Running {
     intake: Intake,
     pub audit: Audit,
     donor: Donor,
+    scrub: Scrub,
     /// That of the stored checkpoint.
     pub mark: Mark,
     checkpointing: bool,
@@ -57,6 +58,7 @@ impl Running {
             scheduler: Scheduler::restore(summary, records, context.random.u64(..), now),
             audit: Audit::new(context.siblings(), now),
             donor: Donor::default(),
+            scrub: Scrub::Unneeded,
             mark,
             checkpointing: false,
             next_checkpoint: now + first_checkpoint,
@@ -123,12 +125,12 @@ impl Running {
                     context.send(from, Sibling::Hash(epoch, hash));
                 }
             }
-            Message::Sibling(Sibling::WantState { session })
-                if !self.audit.is_mute(now)
-                    && !self.is_stranded()
-                    && self.intake.lag(self.admitted(), now).is_some() =>
-            {
-                self.donor.want_state(from, session, context);
+            Message::Sibling(Sibling::WantState { session }) => {
+                self.suspect_disk(from, session, now);
+                let in_touch = self.intake.lag(self.admitted(), now).is_some();
+                if in_touch && !self.audit.is_mute(now) && !self.is_stranded() {
+                    self.donor.want_state(from, session, context);
+                }
             }
             Message::Sibling(Sibling::WantRows { session, from: start, to, have }) => {
                 self.donor.want_rows((from, session), (start, to), have, context);
@@ -136,6 +138,19 @@ impl Running {
             _ => {}
         }
         Ok(())
+    }
+
+    /// A sibling wants state. If this replica is mute, or the sibling's last fetch came to nothing,
+    /// the fault may be in this one's disk.
+    fn suspect_disk(&mut self, from: NodeId, session: u64, now: Time) {
+        let suspect = self.audit.is_mute(now) || self.donor.has_served_before(from, session);
+        match self.scrub {
+            Scrub::Unneeded if suspect => self.scrub = Scrub::Wanted,
+            Scrub::Passed if !suspect => self.scrub = Scrub::Unneeded,
+            // The sibling has given up the state that it was arguing from.
+            Scrub::Passed => self.audit.drop_dispute(from),
+            _ => {}
+        }
     }
 
     fn receive_relayed(&mut self, from: NodeId, via: Zone, body: Relayed, context: &mut Context) {
@@ -185,8 +200,16 @@ impl Running {
                 self.scheduler.performer.state.cache.checkpointed(generation);
                 (self.mark, self.checkpointing) = (mark, false);
                 if let Some((summary, view)) = offer {
+                    if self.scrub == Scrub::Wanted {
+                        self.scrub = Scrub::Running;
+                        context.start(Work::Scrub(summary.clone(), view.clone()));
+                    }
                     self.donor.offer(summary, view, context);
                 }
+            }
+            Product::Scrubbed => {
+                context.counters.count(Event::Scrubbed);
+                self.scrub = Scrub::Passed;
             }
             Product::Donated(to, rows) => {
                 self.donor.scanned();
@@ -327,11 +350,13 @@ impl Running {
         if context.now >= self.next_checkpoint
             || cache.journal_bytes() > most_bytes
             || self.donor.needs_checkpoint()
+            || self.scrub == Scrub::Wanted
         {
             self.next_checkpoint = context.now + settings.checkpoint_interval;
             self.checkpointing = true;
             let checkpoint = Box::new(Checkpoint::take(&mut self.scheduler));
-            context.start(Work::Checkpoint { checkpoint, offer: self.donor.checkpointing() });
+            let offer = self.donor.checkpointing() || self.scrub == Scrub::Wanted;
+            context.start(Work::Checkpoint { checkpoint, offer });
         }
         context.wake_by(self.next_checkpoint);
     }

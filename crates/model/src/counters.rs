@@ -64,6 +64,8 @@ pub enum Event {
     FetchedRows,
     FetchKeptRows,
     Donated,
+    /// A replica under suspicion found that its stored rows add up to its hash.
+    Scrubbed,
     HashesAgreed,
     /// A sibling's state hash is not this replica's. Never expected.
     HashesDiffered,

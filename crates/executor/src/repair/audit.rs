@@ -94,6 +94,13 @@ impl Audit {
         Ok(())
     }
 
+    pub fn drop_dispute(&mut self, with: NodeId) {
+        self.siblings
+            .iter_mut()
+            .filter(|peer| peer.node == with)
+            .for_each(|peer| peer.dispute = None);
+    }
+
     /// A hash that came early, if epochs up to `complete` can be compared now.
     pub fn take_comparable(&mut self, complete: Epoch) -> Option<(NodeId, (Epoch, StateHash))> {
         let comparable =

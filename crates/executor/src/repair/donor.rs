@@ -21,6 +21,7 @@ struct Session {
     id: u64,
     heard: Time,
     stage: Stage,
+    served: bool,
 }
 
 enum Stage {
@@ -38,11 +39,17 @@ impl Donor {
             }
             Some(session) => session.heard = context.now,
             None => {
-                _ = self
-                    .sessions
-                    .insert(from, Session { id, heard: context.now, stage: Stage::Asked })
+                _ = self.sessions.insert(
+                    from,
+                    Session { id, heard: context.now, stage: Stage::Asked, served: false },
+                )
             }
         }
+    }
+
+    /// Whether `node` has lately asked for rows in a session other than `id`.
+    pub fn has_served_before(&self, node: NodeId, id: u64) -> bool {
+        self.sessions.get(&node).is_some_and(|session| session.id != id && session.served)
     }
 
     pub fn needs_checkpoint(&self) -> bool {
@@ -74,8 +81,10 @@ impl Donor {
         context: &mut Context,
     ) {
         let session = self.sessions.get_mut(&to).filter(|session| session.id == id);
-        let Some(Session { stage: Stage::Offered(_, view), heard, .. }) = session else { return };
-        *heard = context.now;
+        let Some(Session { stage: Stage::Offered(_, view), heard, served, .. }) = session else {
+            return;
+        };
+        (*heard, *served) = (context.now, true);
         if self.scans < 2 * STREAMS {
             self.scans += 1;
             let (view, chunk_bytes) = (view.clone(), context.settings.fetch_chunk_bytes);

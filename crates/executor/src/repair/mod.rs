@@ -3,9 +3,11 @@
 mod audit;
 mod donor;
 mod fetch;
+mod scrub;
 mod survey;
 
 pub use audit::Audit;
 pub use donor::Donor;
 pub use fetch::{Fetch, Seeker};
+pub use scrub::{Scrub, scrub};
 pub use survey::{Donation, Survey};
