@@ -5,7 +5,10 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use bytes::Bytes;
 use lockstep_model::{Blob, Digest, Event, NodeId, Time, message::Sibling, store::View};
 
-use super::{Donation, fetch::STREAMS};
+use super::{
+    Donation,
+    fetch::{STREAMS, ticket_for},
+};
 use crate::{job::Work, replica::Context};
 
 /// A snapshot pins disk space, so it is let go when its fetcher has been silent this long.
@@ -27,13 +30,13 @@ struct Session {
 enum Stage {
     Asked,
     Checkpointing,
-    Offered(Bytes, Arc<dyn View>),
+    Offered { summary: Bytes, view: Arc<dyn View>, ticket: u64 },
 }
 
 impl Donor {
     pub fn want_state(&mut self, from: NodeId, id: u64, context: &mut Context) {
         match self.sessions.get_mut(&from).filter(|session| session.id == id) {
-            Some(Session { stage: Stage::Offered(summary, _), heard, .. }) => {
+            Some(Session { stage: Stage::Offered { summary, .. }, heard, .. }) => {
                 *heard = context.now;
                 context.send(from, Sibling::Offer { session: id, summary: summary.clone() });
             }
@@ -65,7 +68,11 @@ impl Donor {
     pub fn offer(&mut self, summary: Bytes, view: Arc<dyn View>, context: &mut Context) {
         for (&node, session) in &mut self.sessions {
             if matches!(session.stage, Stage::Checkpointing) {
-                session.stage = Stage::Offered(summary.clone(), view.clone());
+                session.stage = Stage::Offered {
+                    summary: summary.clone(),
+                    view: view.clone(),
+                    ticket: ticket_for(&summary),
+                };
                 context
                     .send(node, Sibling::Offer { session: session.id, summary: summary.clone() });
                 context.counters.count(Event::Donated);
@@ -75,13 +82,14 @@ impl Donor {
 
     pub fn want_rows(
         &mut self,
-        (to, id): (NodeId, u64),
+        (to, ticket): (NodeId, u64),
         range: (Blob, Blob),
         have: Vec<Digest>,
         context: &mut Context,
     ) {
-        let session = self.sessions.get_mut(&to).filter(|session| session.id == id);
-        let Some(Session { stage: Stage::Offered(_, view), heard, served, .. }) = session else {
+        let session = self.sessions.get_mut(&to).filter(|session| matches!(session.stage, Stage::Offered { ticket: offered, .. } if offered == ticket));
+        let Some(Session { stage: Stage::Offered { view, .. }, heard, served, .. }) = session
+        else {
             return;
         };
         (*heard, *served) = (context.now, true);
@@ -90,7 +98,7 @@ impl Donor {
             let (view, chunk_bytes) = (view.clone(), context.settings.fetch_chunk_bytes);
             context.start(Work::Donate(Donation {
                 to,
-                session: id,
+                session: ticket,
                 view,
                 range,
                 have,

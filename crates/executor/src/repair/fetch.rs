@@ -10,7 +10,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use lockstep_model::{
     Blob, Change, Event, NodeId, Row, StateHash, Time,
-    message::{Mark, Sibling},
+    message::{Mark, Sibling, fingerprint},
     store::Fault,
 };
 
@@ -95,7 +95,7 @@ impl Seeker {
         context.start(Work::Patch { stream: 0, writes, survey: None });
         Some(Fetch {
             donor,
-            session,
+            session: ticket_for(&summary),
             summary,
             mark: decoded.mark(),
             expected: decoded.stored_hash(),
@@ -230,6 +230,12 @@ impl Fetch {
         context.start(Work::Patch { stream: 0, writes, survey: None });
         Ok(())
     }
+}
+
+/// The session under which a checkpoint's rows are asked for. It names the checkpoint, because a
+/// late copy of the first request can make a restarted donor offer another.
+pub fn ticket_for(summary: &[u8]) -> u64 {
+    fingerprint(summary)
 }
 
 fn request(session: u64, survey: &Survey) -> Sibling {
