@@ -16,7 +16,8 @@ use crate::exit::Exit;
 #[derive(clap::Args)]
 #[command(after_help = "\
 With an empty or old folder, the node catches up from its peers before it serves. It logs to
-standard error, in as much detail as RUST_LOG asks for.
+standard error, in as much detail as RUST_LOG asks for. On SIGTERM it hands over and answers what
+is in flight before it stops. On SIGINT it stops at once.
 
 Examples:
   lockstep node --dir /tmp/shop --name rep-0-1
@@ -37,9 +38,19 @@ pub struct Args {
     /// acknowledged transactions can be lost.
     #[arg(long)]
     trust_disk: bool,
+    /// How to write the log
+    #[arg(long, value_name = "FORMAT", default_value = "text", env = "LOCKSTEP_LOG_FORMAT")]
+    log_format: LogFormat,
     /// How `up` makes sure that it leaves no node behind
     #[arg(long, hide = true)]
     die_with_parent: bool,
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum LogFormat {
+    Text,
+    /// One object a line, with `timestamp`, `level`, `message` and the event's own fields
+    Json,
 }
 
 pub fn run(args: Args) -> anyhow::Result<Exit> {
@@ -47,14 +58,17 @@ pub fn run(args: Args) -> anyhow::Result<Exit> {
         set_parent_process_death_signal(Some(Signal::KILL))?;
     }
     let filter = EnvFilter::builder().with_default_directive(LevelFilter::INFO.into());
-    tracing_subscriber::fmt()
+    let log = tracing_subscriber::fmt()
         .with_env_filter(filter.from_env_lossy())
         .with_writer(stderr)
         .with_ansi(stderr().is_terminal())
         .with_target(false)
         // Reporting that the log cannot be written would panic, on the same full disk.
-        .log_internal_errors(false)
-        .init();
+        .log_internal_errors(false);
+    match args.log_format {
+        LogFormat::Text => log.init(),
+        LogFormat::Json => log.json().flatten_event(true).init(),
+    }
 
     let file = ClusterFile::load(&args.cluster.unwrap_or(args.dir.join(ClusterFile::NAME)))?;
     let folder = args.dir.join(args.name.to_string());

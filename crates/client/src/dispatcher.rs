@@ -229,12 +229,18 @@ impl Dispatcher {
             return self.end(pending.submission, answer);
         }
 
+        let draining = matches!(&answer, Answer::Refused(reason) if reason.code == "draining");
+        self.routes[route].serving &= !draining;
         let Some(pending) = self.pending.get_mut(&sequence) else { return };
         pending.copy_ended(route, answer);
         let satisfied = pending.saved.is_some() && pending.submission.request.saved_only;
         let last_word = pending.shed || self.now >= pending.deadline;
         if satisfied || (last_word && pending.copies.is_empty()) {
             self.conclude(sequence);
+        } else if draining && pending.copies.is_empty() && pending.retries == 0 {
+            // The others are not to blame, so there is nothing to wait for.
+            pending.retries += 1;
+            self.review(sequence, false);
         } else if pending.copies.iter().all(|&copy| self.routes[copy].is_quiet()) {
             self.back_off(sequence);
         }

@@ -35,6 +35,10 @@ pub struct Status {
     /// Every transaction up to this epoch has run.
     pub complete: Epoch,
     pub checkpointed: Epoch,
+    /// How far `complete` is behind the newest epoch that it has heard of.
+    pub lag_epochs: u64,
+    /// Siblings whose state hash differs from its own.
+    pub hash_disputes: u64,
     pub cache_bytes: u64,
     pub record_bytes: u64,
     /// Loans and returns kept for other partitions to replay.

@@ -29,6 +29,7 @@ pub struct Replica {
     /// An offer that waits for the running jobs to end.
     offer: Option<(NodeId, (u64, Bytes))>,
     reported: Option<(Mark, Time)>,
+    draining: bool,
     fault: Option<Fault>,
 }
 
@@ -86,6 +87,7 @@ impl Replica {
             seeker: None,
             offer: None,
             reported: None,
+            draining: false,
             fault: None,
         }
     }
@@ -164,6 +166,19 @@ impl Replica {
         Ok(self.context.wake)
     }
 
+    /// Prepares to stop, with a last checkpoint that leaves little to replay. It executes meanwhile.
+    pub fn drain(&mut self) {
+        self.draining = true;
+        if let Phase::Running(running) = &mut self.phase {
+            running.want_checkpoint();
+        }
+    }
+
+    pub fn is_drained(&self) -> bool {
+        self.draining
+            && !matches!(&self.phase, Phase::Running(running) if running.owes_checkpoint())
+    }
+
     /// The hash of the partition's state once every transaction up to `epoch` has run.
     pub fn hash_at(&self, epoch: Epoch) -> Result<StateHash, NoHash> {
         match &self.phase {
@@ -181,15 +196,18 @@ impl Replica {
             Phase::Running(running) => {
                 let (impediment, performer) =
                     (running.impediment(now), &running.scheduler.performer);
-                status.serving = impediment.is_none();
+                status.serving = impediment.is_none() && !self.draining;
                 status.complete = running.scheduler.ledger.complete().0;
                 status.checkpointed = running.mark.through;
+                status.lag_epochs = running.lag_epochs(now);
+                status.hash_disputes = running.audit.notes().count() as u64;
                 status.cache_bytes = performer.state.cache.bytes() as u64;
                 status.record_bytes = performer.state.records.bytes() as u64;
                 status.kept_bytes = performer.kept.bytes() as u64;
                 status.notes.extend(impediment.into_iter().chain(running.audit.notes()));
             }
         }
+        status.notes.extend(self.draining.then(|| "draining: it was told to stop".into()));
         status
     }
 

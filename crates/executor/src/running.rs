@@ -39,6 +39,8 @@ pub struct Running {
     pub mark: Mark,
     checkpointing: bool,
     next_checkpoint: Time,
+    /// Set from a request for a checkpoint until that one has been started.
+    checkpoint_wanted: bool,
     next_watch: Time,
     /// The slices up to here, and this parcel, are said to be gone.
     gone_through: Epoch,
@@ -62,6 +64,7 @@ impl Running {
             mark,
             checkpointing: false,
             next_checkpoint: now + first_checkpoint,
+            checkpoint_wanted: false,
             next_watch: now,
             gone_through: Epoch(0),
             gone_parcel: None,
@@ -74,6 +77,19 @@ impl Running {
     pub fn is_stranded(&self) -> bool {
         self.intake.received() < self.gone_through
             || self.gone_parcel.is_some_and(|id| self.scheduler.performer.inbox.awaits(id))
+    }
+
+    pub fn want_checkpoint(&mut self) {
+        self.checkpoint_wanted = true;
+    }
+
+    pub fn owes_checkpoint(&self) -> bool {
+        self.checkpoint_wanted || self.checkpointing
+    }
+
+    pub fn lag_epochs(&self, now: Time) -> u64 {
+        let unfinished = self.admitted().0 - self.scheduler.ledger.complete().0.0;
+        unfinished + self.intake.lag(self.admitted(), now).unwrap_or(0)
     }
 
     /// Why it is not serving, if it is not.
@@ -347,7 +363,8 @@ impl Running {
         let (settings, cache) = (&context.settings, &self.scheduler.performer.state.cache);
         // Written rows cannot be evicted, so a small cache needs them stored sooner.
         let most_bytes = settings.checkpoint_bytes.min(settings.cache_bytes / 8);
-        if context.now >= self.next_checkpoint
+        if std::mem::take(&mut self.checkpoint_wanted)
+            || context.now >= self.next_checkpoint
             || cache.journal_bytes() > most_bytes
             || self.donor.needs_checkpoint()
             || self.scrub == Scrub::Wanted

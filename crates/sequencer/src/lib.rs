@@ -18,7 +18,7 @@ mod sequencer;
 
 pub use gateway::{Answer, Refusal, Submission, Token, Wait};
 use lockstep_model::{
-    Counters, Epoch, NodeId,
+    Blob, Counters, Epoch, NodeId,
     message::Message,
     store::{LogWrite, StoredLog},
 };
@@ -49,13 +49,22 @@ pub struct Status {
     pub serving: bool,
     pub lane_leader: bool,
     pub epoch_leader: bool,
+    /// Whether it counts towards its lane's majority, and towards the epoch log's.
+    pub lane_voter: bool,
+    pub epoch_voter: bool,
     /// The newest epoch known here.
     pub epoch: Epoch,
     /// The logs are trimmed up to this epoch.
     pub horizon: Epoch,
+    /// Known epochs that are not yet cut into slices.
+    pub lag_epochs: u64,
     pub log_bytes: u64,
     /// Submissions that await their answer.
     pub pending: u64,
+    /// Those among them that admission is holding back.
+    pub parked: u64,
+    /// The keys written most through this sequencer, with their writes a second.
+    pub busiest_keys: Vec<(Blob, u32)>,
     /// What a person should know: why it is not serving, what is parked, what does not match.
     pub notes: Vec<String>,
     pub counters: Counters,

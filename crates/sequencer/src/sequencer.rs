@@ -135,6 +135,22 @@ impl Sequencer {
         }
     }
 
+    /// Prepares to stop: hands over what it leads, and refuses new requests. Until it does stop it
+    /// follows, votes and feeds as before, which its successors and its own requests need.
+    pub fn drain(&mut self) {
+        self.gateway.draining = true;
+        self.lane.group.retire();
+        self.cutter.iter_mut().for_each(|cutter| cutter.group.retire());
+    }
+
+    /// Whether it is draining, owes no answer, and has successors. Without a majority, never.
+    pub fn is_drained(&self) -> bool {
+        let mut groups = self.cutter.iter().map(|cutter| &cutter.group).chain([&self.lane.group]);
+        self.gateway.draining
+            && self.gateway.pending() == 0
+            && groups.all(|group| group.leader().is_some() && !group.is_leader())
+    }
+
     /// Adds to `effects` what is to be done, and returns when to poll again at the latest.
     pub fn poll(&mut self, now: Time, effects: &mut Effects) -> Result<Time, Fault> {
         (self.context.now, self.context.wake) = (now, now + PULSE_INTERVAL);
@@ -159,6 +175,7 @@ impl Sequencer {
     pub fn status(&self, now: Time) -> Status {
         let epoch_group = self.cutter.as_ref().map(|cutter| &cutter.group);
         let impediments = [
+            self.gateway.draining.then(|| "draining: it was told to stop".into()),
             self.lane.group.impediment().map(|why| format!("lane: {why}")),
             epoch_group.and_then(|group| group.impediment()).map(|why| format!("epoch log: {why}")),
             self.lane.group.leader().is_none().then(|| "its lane has no leader".into()),
@@ -170,10 +187,15 @@ impl Sequencer {
             serving: impediments.iter().all(Option::is_none),
             lane_leader: self.lane.group.is_leader(),
             epoch_leader: epoch_group.is_some_and(|group| group.is_leader()),
+            lane_voter: self.lane.group.impediment().is_none(),
+            epoch_voter: epoch_group.is_some_and(|group| group.impediment().is_none()),
             epoch: self.chain.head().epoch,
+            lag_epochs: self.chain.head().epoch.0.saturating_sub(self.assembler.done().0),
             horizon: self.chain.oldest().epoch,
             log_bytes: self.lane.group.log().bytes() as u64,
             pending: self.gateway.pending() as u64,
+            parked: self.gateway.parked as u64,
+            busiest_keys: self.gateway.busiest.keys(now),
             notes: impediments.into_iter().flatten().chain(self.gateway.notes(now)).collect(),
             counters: self.context.counters.clone(),
         }

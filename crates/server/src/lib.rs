@@ -12,6 +12,7 @@
 mod address;
 mod api;
 mod cluster_file;
+mod drain;
 mod jobs;
 mod log_writer;
 mod node;
@@ -20,6 +21,7 @@ mod replica;
 mod sequencer;
 mod threads;
 mod transport;
+mod vitals;
 
 pub use api::json::answer as answer_json;
 pub use cluster_file::{ClusterFile, ClusterFileError, NodeEntry, Tuning};

@@ -3,7 +3,12 @@
 //!
 //! The queue's bound is the core's own, which holds every unsynced entry and limits its log.
 
-use std::{mem, sync::Arc, thread::JoinHandle};
+use std::{
+    mem,
+    sync::Arc,
+    thread::JoinHandle,
+    time::{Duration, Instant},
+};
 
 use crossbeam_channel::Sender;
 use lockstep_model::store::{Fault, LogWrite};
@@ -18,8 +23,11 @@ const GROUP_BYTES: usize = 16 << 20;
 pub struct LogWriter(Option<(Sender<Vec<LogWrite>>, JoinHandle<()>)>);
 
 impl LogWriter {
-    /// `synced` gets the number of writes in each group that has become durable.
-    pub fn start(mut store: LogStore, synced: Arc<Inbox<Result<usize, Fault>>>) -> LogWriter {
+    /// `synced` gets the number of writes in each group that has become durable, and the time taken.
+    pub fn start(
+        mut store: LogStore,
+        synced: Arc<Inbox<Result<(usize, Duration), Fault>>>,
+    ) -> LogWriter {
         let (sender, queue) = crossbeam_channel::unbounded::<Vec<LogWrite>>();
         let thread = threads::spawn("log", move || {
             for mut group in &queue {
@@ -30,7 +38,8 @@ impl LogWriter {
                     bytes += entry_bytes(&more);
                     group.extend(more);
                 }
-                synced.post(store.write(&group).map(|()| group.len()));
+                let started = Instant::now();
+                synced.post(store.write(&group).map(|()| (group.len(), started.elapsed())));
             }
         });
         LogWriter(Some((sender, thread)))
@@ -88,7 +97,7 @@ mod tests {
         let mut reported = 0;
         while reported < entries.len() {
             reactor.wait(Time { micros: u64::MAX }).unwrap();
-            reported += synced.take().into_iter().map(Result::unwrap).sum::<usize>();
+            reported += synced.take().into_iter().map(|group| group.unwrap().0).sum::<usize>();
         }
         drop(writer);
         assert_eq!((reported, synced.take().len()), (entries.len(), 0));

@@ -1,6 +1,7 @@
 //! A node from start to stop: claim the ports and the folder, serve, and repair what can be.
 //!
-//! Stopping needs no care, because a node must survive a power cut anyway.
+//! Stopping is always safe, because a node must survive a power cut anyway. Draining first only
+//! spares the clients a wait.
 
 use std::{io, net::TcpListener, path::PathBuf, sync::Arc};
 

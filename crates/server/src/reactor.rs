@@ -30,6 +30,7 @@ pub struct Reactor {
     timer: OwnedFd,
     timer_due: Time,
     started: Instant,
+    slept: Duration,
 }
 
 impl Reactor {
@@ -46,11 +47,17 @@ impl Reactor {
             timer,
             timer_due: Time::default(),
             started: Instant::now(),
+            slept: Duration::ZERO,
         })
     }
 
     pub fn now(&self) -> Time {
         Time::default() + self.started.elapsed()
+    }
+
+    /// The time since the start that was not spent waiting.
+    pub fn busy(&self) -> Duration {
+        self.started.elapsed().saturating_sub(self.slept)
     }
 
     pub fn registry(&self) -> &Registry {
@@ -80,7 +87,9 @@ impl Reactor {
             }
             timeout = Some(Duration::ZERO);
         }
-        Ok((self.now(), &self.events))
+        let woken = self.now();
+        self.slept += woken - now;
+        Ok((woken, &self.events))
     }
 }
 

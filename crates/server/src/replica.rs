@@ -10,8 +10,10 @@ use lockstep_storage::RocksStore;
 use crate::{
     NodeError,
     api::{Command, Report},
+    drain::Drain,
     jobs::{self, Pool},
     node::Node,
+    vitals::Vitals,
 };
 
 pub fn run(node: &mut Node) -> Result<(), NodeError> {
@@ -27,6 +29,8 @@ pub fn run(node: &mut Node) -> Result<(), NodeError> {
     let mut deadline = reactor.now();
     let mut core = Replica::new(*name, topology, settings, sandbox, crate::entropy(), deadline);
     let mut effects = Effects::default();
+    let mut vitals = Vitals::new(folder.data_dir(), reactor);
+    let mut drain = Drain::of_replica();
     loop {
         let now = transport.receive(reactor, deadline, |now, from, message| {
             core.receive(now, from, message);
@@ -38,11 +42,16 @@ pub fn run(node: &mut Node) -> Result<(), NodeError> {
             match command {
                 Command::Submit(_) => unreachable!("only sequencers are given transactions"),
                 Command::Report(reply) => {
-                    _ = reply.send(report(core.status(now)).with_traffic(transport.traffic()));
+                    let report = report(core.status(now)).with_traffic(transport.traffic());
+                    _ = reply.send(vitals.add_to(report, reactor));
                 }
                 Command::Hash(epoch, reply) => {
                     let epoch = epoch.unwrap_or_else(|| core.status(now).complete);
                     _ = reply.send(core.hash_at(epoch).map(|hash| (epoch, hash)));
+                }
+                Command::Drain => {
+                    core.drain();
+                    drain.begin(now);
                 }
                 Command::Stop => return Ok(()),
             }
@@ -52,6 +61,10 @@ pub fn run(node: &mut Node) -> Result<(), NodeError> {
         let (urgent, long) = effects.jobs.drain(..).partition(|job| job.urgency() == Urgency::Load);
         loads.run(urgent);
         background.run(long);
+        vitals.tick(now, reactor, || core.status(now).counters);
+        if drain.is_over(now, core.is_drained(), &mut deadline) {
+            return Ok(());
+        }
     }
 }
 
@@ -60,9 +73,15 @@ fn report(status: Status) -> Report {
         serving: status.serving,
         epoch: status.complete,
         durable_epoch: status.checkpointed,
+        lag_epochs: status.lag_epochs,
         notes: status.notes,
         counts: status.counters.iter().collect(),
-        sizes: vec![("cache_bytes", status.cache_bytes), ("record_bytes", status.record_bytes)],
+        sizes: vec![
+            ("cache_bytes", status.cache_bytes),
+            ("record_bytes", status.record_bytes),
+            ("kept_bytes", status.kept_bytes),
+            ("hash_disputes", status.hash_disputes),
+        ],
         ..Report::default()
     }
 }

@@ -6,8 +6,10 @@ use lockstep_storage::LogStore;
 use crate::{
     NodeError,
     api::{Command, Report, Waiters},
+    drain::Drain,
     log_writer::LogWriter,
     node::Node,
+    vitals::Vitals,
 };
 
 pub fn run(node: &mut Node, trust_disk: bool) -> Result<(), NodeError> {
@@ -20,28 +22,41 @@ pub fn run(node: &mut Node, trust_disk: bool) -> Result<(), NodeError> {
     let mut core = Sequencer::new(*name, cluster.topology(), cluster.settings(), boot, deadline);
     let mut waiters = Waiters::default();
     let mut effects = Effects::default();
+    let mut vitals = Vitals::new(folder.data_dir(), reactor);
+    let mut drain = Drain::of_sequencer();
     loop {
         let now = transport.receive(reactor, deadline, |now, from, message| {
             core.receive(now, from, message);
         })?;
-        for writes in synced.take() {
-            core.synced(writes?);
+        for group in synced.take() {
+            let (writes, took) = group?;
+            core.synced(writes);
+            vitals.synced(took);
         }
         for command in commands.take() {
             match command {
                 Command::Submit(batch) => waiters.submit(now, batch, &mut core),
                 Command::Report(reply) => {
-                    _ = reply.send(report(core.status(now)).with_traffic(transport.traffic()));
+                    let report = report(core.status(now)).with_traffic(transport.traffic());
+                    _ = reply.send(vitals.add_to(report, reactor));
                 }
                 Command::Hash(..) => unreachable!("only replicas are asked for a hash"),
+                Command::Drain => {
+                    core.drain();
+                    drain.begin(now);
+                }
                 Command::Stop => return Ok(()),
             }
         }
         deadline = core.poll(now, &mut effects)?;
         // The disk is the slowest, so it starts first.
         log.write(&mut effects.writes);
-        waiters.answer(effects.answers.drain(..));
+        waiters.answer(effects.answers.drain(..), |wait, answer| vitals.answered(wait, answer));
         transport.send(now, effects.messages.drain(..));
+        vitals.tick(now, reactor, || core.status(now).counters);
+        if drain.is_over(now, core.is_drained(), &mut deadline) {
+            return Ok(());
+        }
     }
 }
 
@@ -50,10 +65,19 @@ fn report(status: Status) -> Report {
         serving: status.serving,
         lane_leader: status.lane_leader,
         epoch_leader: status.epoch_leader,
+        lane_voter: status.lane_voter,
+        epoch_voter: status.epoch_voter,
         epoch: status.epoch,
+        lag_epochs: status.lag_epochs,
+        busiest_keys: status.busiest_keys,
         durable_epoch: status.horizon,
         notes: status.notes,
         counts: status.counters.iter().collect(),
-        sizes: vec![("log_bytes", status.log_bytes), ("pending_requests", status.pending)],
+        sizes: vec![
+            ("log_bytes", status.log_bytes),
+            ("pending_requests", status.pending),
+            ("parked_requests", status.parked),
+        ],
+        ..Report::default()
     }
 }

@@ -90,6 +90,12 @@ impl World {
             NodeId::Replica(..) => self.replica_turn(node),
         };
         match turn {
+            Ok(_) if self.process(node).core.is_drained() => {
+                let Process { callers, down_once_drained, .. } = self.process(node);
+                assert!(callers.is_empty(), "{node} has drained, yet owes answers");
+                let down_us = down_once_drained.expect("it was told to drain");
+                self.crash(node, down_us);
+            }
             Ok(next) => {
                 let due = self.process(node).clock.when(next);
                 self.wake_by(node, due.max(now + TURN_US));
@@ -110,6 +116,7 @@ impl World {
                     sequencer.submit(time, token, submission);
                 }
                 Input::Synced(writes) => sequencer.synced(writes),
+                Input::Drain => sequencer.drain(),
                 Input::Finished(_) => unreachable!("sequencers have no jobs"),
             }
         }
@@ -142,6 +149,7 @@ impl World {
             match input {
                 Input::Message(from, message) => replica.receive(time, from, *message),
                 Input::Finished(done) => replica.finished(time, done),
+                Input::Drain => replica.drain(),
                 Input::Submit(..) | Input::Synced(_) => unreachable!("replicas have no log"),
             }
         }

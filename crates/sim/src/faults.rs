@@ -9,9 +9,9 @@ use tracing::info;
 
 use crate::{
     MS, Micros, Seen,
-    machine::{Backup, Damage},
+    machine::{Backup, Damage, Input},
     state_disk::{Defect, StateDisk},
-    world::{Event, World, group_of},
+    world::{Event, Local, World, group_of},
 };
 
 impl World {
@@ -36,6 +36,14 @@ impl World {
         callers.into_keys().for_each(|token| self.answered(token, Answer::Unknown));
         self.check_durable();
         self.after(down_us, Event::Start(node));
+    }
+
+    /// Tells a node to stop. It does once it has drained, or after `patience_us` at the latest.
+    pub fn drain(&mut self, node: NodeId, patience_us: Micros, down_us: Micros) {
+        let Some(process) = &mut self.machine_mut(node).process else { return };
+        process.down_once_drained = Some(down_us);
+        self.give(node, Input::Drain);
+        self.after_on(patience_us, node, Local::Crash { down_us });
     }
 
     /// Freezes a process. Its clock and its disk go on, and messages pile up for it.
@@ -103,6 +111,9 @@ impl World {
         self.healed = true;
         self.network.heal();
         for node in self.scenario.topology.nodes() {
+            if self.machine(node).process.as_ref().is_some_and(|p| p.down_once_drained.is_some()) {
+                self.crash(node, 0);
+            }
             let machine = self.machine_mut(node);
             (machine.down_until, machine.paused_until, machine.disk_slow_until) = (0, 0, 0);
             machine.state_disk.state().defect.take_if(|defect| *defect != Defect::Corrupt);

@@ -68,6 +68,8 @@ pub struct Process {
     pub callers: BTreeMap<Token, Option<Time>>,
     /// If set, it crashes in the middle of its next write, and stays down this long.
     pub ambush: Option<Micros>,
+    /// If set, it has been told to stop, and will stay down this long.
+    pub down_once_drained: Option<Micros>,
     /// Its hashes have been checked up to here.
     pub hashed: Epoch,
 }
@@ -82,6 +84,7 @@ pub enum Input {
     Submit(Token, Submission, std::time::Duration),
     Synced(usize),
     Finished(Done),
+    Drain,
 }
 
 /// Starts at 0 with its process, runs at its own rate, and may jump forward.
@@ -164,7 +167,17 @@ impl Process {
             syncing: false,
             callers: BTreeMap::new(),
             ambush: None,
+            down_once_drained: None,
             hashed: Epoch(0),
+        }
+    }
+}
+
+impl Core {
+    pub fn is_drained(&self) -> bool {
+        match self {
+            Core::Sequencer(sequencer) => sequencer.is_drained(),
+            Core::Replica(replica) => replica.is_drained(),
         }
     }
 }

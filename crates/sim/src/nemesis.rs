@@ -18,6 +18,8 @@ const MOST_BACKUPS: u64 = 6;
 #[strum(serialize_all = "snake_case")]
 pub enum Incident {
     Crash,
+    /// A stop with warning, as on SIGTERM.
+    Drain,
     /// A crash in the middle of a log write or a checkpoint.
     Ambush,
     /// Every node at once. They come back one by one.
@@ -87,6 +89,10 @@ impl World {
         let (until, everyone) = (self.now + span_us, self.scenario.topology.nodes());
         match incident {
             Incident::Crash => self.crash(node, span_us),
+            Incident::Drain => {
+                let patience_us = self.any_span();
+                self.drain(node, patience_us, span_us);
+            }
             Incident::Ambush => {
                 let process = &mut self.machine_mut(node).process;
                 process.iter_mut().for_each(|process| process.ambush = Some(span_us));

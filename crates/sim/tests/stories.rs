@@ -5,7 +5,7 @@ use lockstep_model::{
     Event, LaneId, NodeId, Output, PartitionId, Topology, Zone,
     txn::{Access, Check, Condition, Draft, Mutation, Op},
 };
-use lockstep_sequencer::{Answer, Wait};
+use lockstep_sequencer::{Answer, Refusal, Wait};
 use lockstep_sim::{Backup, MS, Micros, SECOND, Scenario, World};
 
 const SMALL: Topology = Topology { lanes: 1, partitions: 2 };
@@ -173,5 +173,34 @@ fn the_logs_stay_bounded_while_a_partition_is_down_for_minutes() {
 
     world.demand_serving();
     assert_eq!(value_of(&mut world, via, &key_on(SMALL, 1)), "waited");
+    world.settle();
+}
+
+#[test]
+fn a_leader_that_is_told_to_stop_hands_over_answers_what_it_has_and_refuses_the_rest() {
+    let mut world = running(SMALL);
+    let leader = world.epoch_leader().unwrap();
+    let txn = world.seal(put("k", "in flight"));
+    let in_flight = world.submit(leader, &txn, Wait::Outcome, 5 * SECOND);
+    let told = world.now();
+    world.drain(leader, 60 * SECOND, SECOND);
+    let txn = world.seal(put("k", "too late"));
+    let late = world.submit(leader, &txn, Wait::Outcome, 5 * SECOND);
+
+    let succeeded = |world: &World| {
+        [world.epoch_leader(), world.lane_leader(LaneId(0))]
+            .iter()
+            .all(|successor| successor.is_some_and(|successor| successor != leader))
+    };
+    while !succeeded(&world) {
+        assert!(world.now() - told < 20 * MS, "the others waited for their timeouts");
+        world.run_for(MS);
+    }
+    world.run_for(500 * MS);
+    assert!(world.sequencer_status(leader).is_none(), "it has not stopped");
+    assert!(committed(world.answer(in_flight).unwrap()));
+    assert_eq!(world.answer(late), Some(&Answer::Refused(Refusal::Draining)));
+    let successor = world.epoch_leader().unwrap();
+    assert_eq!(value_of(&mut world, successor, "k"), "in flight");
     world.settle();
 }

@@ -76,7 +76,8 @@ impl Processes {
 
 impl Drop for Processes {
     fn drop(&mut self) {
-        self.signal(Signal::TERM);
+        // With everyone stopping there is nobody to hand over to, so they need not drain.
+        self.signal(Signal::INT);
         // A paused process acts on the first signal only once it runs again.
         self.signal(Signal::CONT);
         let deadline = Instant::now() + GRACE;

@@ -10,6 +10,7 @@ use std::{
     time::{Duration, Instant},
 };
 
+use lockstep_server::{ClusterFile, NodeOptions, check_node};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 use tempfile::TempDir;
@@ -110,6 +111,13 @@ impl Site {
     pub fn signal(&self, name: &str, signal: Signal) {
         let pid = Pid::from_raw(self.node(name)["pid"].as_i64().unwrap() as i32).unwrap();
         kill_process(pid, signal).unwrap();
+    }
+
+    /// Whether a node of the cluster in `shop` has let go of its ports and its folder.
+    pub fn has_ended(&self, name: &str) -> bool {
+        let cluster = ClusterFile::load(&self.path("shop/cluster.toml")).unwrap();
+        let (folder, name) = (self.path("shop").join(name), name.parse().unwrap());
+        check_node(&cluster, &NodeOptions { name, folder, trust_disk: false }).is_ok()
     }
 
     pub fn ports_are_free(&self) -> bool {

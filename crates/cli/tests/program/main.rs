@@ -2,4 +2,5 @@
 
 mod harness;
 mod mistakes;
+mod rolling;
 mod stories;

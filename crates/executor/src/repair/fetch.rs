@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use lockstep_model::{
-    Blob, Change, Event, NodeId, Row, StateHash, Time,
+    Blob, Change, Event, NodeId, Row, Slot, StateHash, Time,
     message::{Mark, Sibling, fingerprint},
     store::Fault,
 };
@@ -47,6 +47,8 @@ pub struct Fetch {
     streams: [Stream; STREAMS],
     stage: Stage,
     received_bytes: u64,
+    /// By stream. Rows are spread evenly over the slots, so this tells how far the fetch is.
+    slots_done: [u16; STREAMS],
 }
 
 #[derive(PartialEq)]
@@ -103,6 +105,7 @@ impl Seeker {
             streams: std::array::from_fn(|_| Stream::AtDisk),
             stage: Stage::Marking,
             received_bytes: 0,
+            slots_done: [0; STREAMS],
         })
     }
 }
@@ -127,7 +130,9 @@ impl Fetch {
 
     pub fn progress(&self) -> String {
         let (donor, megabytes) = (self.donor, self.received_bytes >> 20);
-        format!("fetching state from {donor}: {megabytes} MiB received")
+        let slots: u32 = self.slots_done.into_iter().map(u32::from).sum();
+        let percent = slots * 100 / u32::from(Slot::COUNT);
+        format!("fetching state from {donor}: {percent}% done, {megabytes} MiB received")
     }
 
     pub fn patched(
@@ -196,6 +201,8 @@ impl Fetch {
         // The sort is stable, so the donor's row comes before the deletion of the one it replaces.
         writes.sort_by(|a, b| a.0.cmp(&b.0));
         writes.dedup_by(|next, kept| next.0 == kept.0);
+        self.slots_done[stream] =
+            layout::slots_before(&until).saturating_sub(layout::slots_before(BOUNDS[stream]));
         self.patch(stream, writes, until, context);
     }
 

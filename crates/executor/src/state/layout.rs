@@ -28,6 +28,12 @@ pub fn user_key(stored: &[u8]) -> Option<&[u8]> {
     (high < RECORDS[0]).then(|| rest.get(usize::from(u16::from_be_bytes(length))..))?
 }
 
+/// How many slots lie wholly before a place in the store.
+pub fn slots_before(place: &[u8]) -> u16 {
+    let byte = |index: usize| place.get(index).copied().unwrap_or(0);
+    u16::from_be_bytes([byte(0), byte(1)]).min(Slot::COUNT)
+}
+
 /// The key of the records that expire at one time, from some offset in their bucket.
 pub fn chunk_key(expiry: LogTime, offset: u32) -> Blob {
     [RECORDS, &expiry.millis.to_be_bytes(), &offset.to_be_bytes()].concat().into()

@@ -44,6 +44,8 @@ pub struct Group {
     boots: Vec<u64>,
     next_heartbeat: Time,
     busy_at: Time,
+    /// Set once the process is about to stop. It still follows and votes, but never leads.
+    retired: bool,
 }
 
 impl Group {
@@ -70,6 +72,7 @@ impl Group {
             boots: vec![0; seats],
             next_heartbeat: now,
             busy_at: now,
+            retired: false,
         }
     }
 
@@ -132,6 +135,11 @@ impl Group {
             self.heard.fill(now);
             self.next_heartbeat = now;
         }
+    }
+
+    /// Leaves leading to the others from now on.
+    pub fn retire(&mut self) {
+        self.retired = true;
     }
 
     /// Appends an entry. Only a leader may.
@@ -225,6 +233,11 @@ impl Group {
                 }
                 context.wake_by(self.inquiry.next_probe);
             }
+        } else if self.retired {
+            if self.is_leader() {
+                tracing::info!(log = ?self.raft.id, term = self.term(), "handing over");
+                self.resign(context);
+            }
         } else if self.is_leader() {
             self.lead(context);
         } else if context.is_due(self.timer.campaign_at) {
@@ -255,6 +268,7 @@ impl Group {
         let in_touch = self.heard.iter().filter(|&&heard| now - heard < patience).count();
         let slow = !overslept && self.raft.disk_delay(now) > SLOWEST_DISK.max(patience);
         if in_touch <= self.heard.len() / 2 || slow {
+            tracing::warn!(log = ?self.raft.id, term = self.term(), "resigning: no majority is in touch, or the disk is slow");
             return self.resign(context);
         }
         self.timer.idle = now - self.busy_at >= IDLE_AFTER;
@@ -266,7 +280,6 @@ impl Group {
 
     fn resign(&mut self, context: &mut Context) {
         let term = self.term();
-        tracing::warn!(log = ?self.raft.id, term, "resigning: no majority is in touch, or the disk is slow");
         context.counters.count(Event::Resigned);
         self.raft.node.raft.become_follower(term, INVALID_ID);
         for peer in 0..self.heard.len() - 1 {

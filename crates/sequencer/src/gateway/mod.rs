@@ -7,6 +7,7 @@
 //! the log, the worst that it can be told is "unknown".
 
 mod admission;
+mod busiest;
 mod flights;
 mod recon;
 mod submission;
@@ -14,6 +15,7 @@ mod submission;
 use std::{collections::VecDeque, time::Duration};
 
 use admission::{Admission, Obstacle};
+use busiest::Busiest;
 pub use flights::Target;
 use flights::{Builder, Flights};
 use lockstep_model::{
@@ -51,6 +53,11 @@ pub struct Gateway {
     next_expiry: Time,
     /// Recent obstacles, described, and when each was last met.
     notes: Vec<(Obstacle, String, Time)>,
+    /// How many stayed in `waiting` at the last look.
+    pub parked: usize,
+    pub busiest: Busiest,
+    /// Whether new submissions are refused.
+    pub draining: bool,
 }
 
 /// Where a batch can go, and what it needs to know.
@@ -107,6 +114,9 @@ impl Gateway {
             next_sweep: context.now,
             next_expiry: context.now,
             notes: Vec::new(),
+            parked: 0,
+            busiest: Busiest::new(context.boot, context.now),
+            draining: false,
         }
     }
 
@@ -127,6 +137,9 @@ impl Gateway {
         log_time: LogTime,
         context: &mut Context,
     ) {
+        if self.draining {
+            return reply(token, Answer::Refused(Refusal::Draining), context);
+        }
         if self.requests.len() >= MOST_REQUESTS || self.request_bytes >= MOST_REQUEST_BYTES {
             return reply(token, Answer::Refused(Refusal::Overloaded), context);
         }
@@ -147,7 +160,10 @@ impl Gateway {
         });
         match &mut self.requests[slot].recon {
             Some(recon) => recon.start(slot as u32, context),
-            None => self.enqueue(slot),
+            None => {
+                self.busiest.see(&self.requests[slot].submission, context.now);
+                self.enqueue(slot);
+            }
         }
     }
 
@@ -312,6 +328,7 @@ impl Gateway {
                 self.waiting.push_back(handle);
             }
         }
+        self.parked = self.waiting.len();
         if let Some(lane) = route.filter(|_| !builder.is_empty()) {
             self.flights.propose(builder, lane, &outlook.targets, context);
         }
@@ -399,6 +416,7 @@ impl Gateway {
         let submission = recon.resubmit(&request.submission, context);
         self.request_bytes =
             self.request_bytes + submission.encoded.len() - request.submission.encoded.len();
+        self.busiest.see(&submission, context.now);
         request.submission = submission;
         self.enqueue(slot);
     }

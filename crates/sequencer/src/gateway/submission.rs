@@ -57,6 +57,8 @@ pub enum Refusal {
     PartitionUnavailable(PartitionId),
     #[error("this sequencer cannot reach a majority: try another, or try again later")]
     NoLeader,
+    #[error("this sequencer is stopping: try another")]
+    Draining,
     #[error("the keys that the procedure needs kept changing: try again, or declare them")]
     Stale,
     #[error("the id belongs to a different request: give each request its own")]
@@ -110,6 +112,7 @@ impl Refusal {
             Refusal::HotKey => "hot_key",
             Refusal::PartitionUnavailable(_) => "partition_unavailable",
             Refusal::NoLeader => "no_leader",
+            Refusal::Draining => "draining",
             Refusal::Stale => "stale",
             Refusal::IdReused => "id_reused",
         }

@@ -8,7 +8,7 @@ use std::{
 
 use lockstep_api::{self as api, node::Group, request::Operation};
 use lockstep_executor::NoHash;
-use lockstep_model::{Epoch, NodeId, StateHash, Zone, txn::Txn};
+use lockstep_model::{Blob, Epoch, NodeId, StateHash, Zone, txn::Txn};
 use lockstep_sequencer::{Answer, Refusal, Submission, Wait};
 use tokio::{sync::oneshot, time};
 use tonic::Status;
@@ -16,9 +16,13 @@ use tonic::Status;
 use super::{
     Client, convert, deploy,
     mailbox::{Mailbox, Ticket},
-    metrics::{self, Latency},
 };
-use crate::{ClusterFile, NodeEntry, reactor::Inbox, transport::Traffic};
+use crate::{
+    ClusterFile, NodeEntry,
+    reactor::Inbox,
+    transport::Traffic,
+    vitals::{self, Totals},
+};
 
 /// With this many commands waiting for the core, further ones are refused.
 const QUEUED_COMMANDS: usize = 16_384;
@@ -34,6 +38,8 @@ pub enum Command {
     Report(oneshot::Sender<Report>),
     /// Only of a replica. Without an epoch, at its newest.
     Hash(Option<Epoch>, oneshot::Sender<Result<(Epoch, StateHash), NoHash>>),
+    /// Stop once that costs the clients nothing.
+    Drain,
     Stop,
 }
 
@@ -49,12 +55,19 @@ pub struct Report {
     pub serving: bool,
     pub lane_leader: bool,
     pub epoch_leader: bool,
+    pub lane_voter: bool,
+    pub epoch_voter: bool,
     pub epoch: Epoch,
+    pub lag_epochs: u64,
     pub durable_epoch: Epoch,
     pub notes: Vec<String>,
     /// These only grow.
     pub counts: Vec<(&'static str, u64)>,
     pub sizes: Vec<(&'static str, u64)>,
+    pub busiest_keys: Vec<(Blob, u32)>,
+    pub load: Option<api::Load>,
+    /// `None` if the core did not answer.
+    pub totals: Option<Totals>,
 }
 
 impl Report {
@@ -80,12 +93,11 @@ pub struct Gateway {
     me: NodeId,
     cluster: Arc<ClusterFile>,
     pub(super) commands: Arc<Inbox<Command>>,
-    pub(super) latency: Latency,
 }
 
 impl Gateway {
     pub fn new(cluster: Arc<ClusterFile>, me: NodeId, commands: Arc<Inbox<Command>>) -> Gateway {
-        Gateway { me, cluster, commands, latency: Latency::new() }
+        Gateway { me, cluster, commands }
     }
 
     pub(super) fn is_sequencer(&self) -> bool {
@@ -141,7 +153,6 @@ impl Gateway {
         let ticket = Ticket { sequence: 0, request_bytes: 0, received: Instant::now() };
         self.submit(Batch { mailbox: mailbox.clone(), submissions: vec![(ticket, submission)] });
         let (_, answer) = poll_fn(|context| mailbox.poll_take(context)).await.remove(0);
-        self.latency.observe(ticket.received.elapsed());
         answer
     }
 
@@ -180,10 +191,15 @@ impl Gateway {
             epoch_leader: report.epoch_leader,
             epoch: report.epoch.0,
             durable_epoch: report.durable_epoch.0,
-            cpu_seconds: metrics::cpu_seconds(),
-            resident_bytes: metrics::resident_bytes(),
+            cpu_seconds: vitals::cpu_seconds(),
+            resident_bytes: vitals::resident_bytes(),
             counters: counters.map(|&(name, value)| (name.into(), value)).collect(),
             notes: report.notes,
+            lane_voter: report.lane_voter,
+            epoch_voter: report.epoch_voter,
+            lag_epochs: report.lag_epochs,
+            load: report.load,
+            busiest_keys: report.busiest_keys.iter().map(busy_key).collect(),
         }
     }
 
@@ -228,6 +244,10 @@ impl Gateway {
     fn entry(&self, name: NodeId) -> &NodeEntry {
         self.cluster.node(name).expect("a node of this cluster")
     }
+}
+
+fn busy_key((key, writes_per_second): &(Blob, u32)) -> api::BusyKey {
+    api::BusyKey { key: key.to_vec().into(), writes_per_second: *writes_per_second }
 }
 
 fn node(entry: &NodeEntry) -> api::Node {

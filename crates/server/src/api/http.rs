@@ -263,7 +263,7 @@ async fn ready(gateway: Shared) -> (StatusCode, String) {
 }
 
 async fn scrape(gateway: Shared) -> impl IntoResponse {
-    let text = metrics::render(&gateway.report().await, &gateway.latency);
+    let text = metrics::render(gateway.report().await, gateway.is_sequencer());
     ([(CONTENT_TYPE, "application/openmetrics-text; version=1.0.0; charset=utf-8")], text)
 }
 

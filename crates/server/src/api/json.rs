@@ -240,6 +240,21 @@ pub fn cluster(api::Cluster { id, partitions, lanes, nodes }: &api::Cluster) -> 
     json!({"id": id, "partitions": partitions, "lanes": lanes, "nodes": nodes})
 }
 
+fn load(load: &api::Load) -> Value {
+    let range = |range: &api::WaitRange| json!({"above_ms": range.above_ms, "up_to_ms": range.up_to_ms, "count": range.count});
+    json!({
+        "busy_share": load.busy_share,
+        "cpu_cores": load.cpu_cores,
+        "log_sync_ms": load.log_sync_ms,
+        "per_second": load.per_second,
+        "waits": load.waits.iter().map(range).collect::<Value>(),
+    })
+}
+
+fn busy_key(busy: &api::BusyKey) -> Value {
+    json!({"key": data(&busy.key), "writes_per_second": busy.writes_per_second})
+}
+
 pub fn status(status: &api::NodeStatus) -> Value {
     json!({
         "node": status.node.as_ref().map(node),
@@ -253,5 +268,10 @@ pub fn status(status: &api::NodeStatus) -> Value {
         "resident_bytes": status.resident_bytes,
         "notes": status.notes,
         "counters": status.counters,
+        "lane_voter": status.lane_voter,
+        "epoch_voter": status.epoch_voter,
+        "lag_epochs": status.lag_epochs,
+        "load": status.load.as_ref().map(load),
+        "busiest_keys": status.busiest_keys.iter().map(busy_key).collect::<Value>(),
     })
 }

@@ -8,7 +8,7 @@ use std::{
     mem,
     sync::{Arc, Mutex},
     task::{Context, Poll, Waker},
-    time::Instant,
+    time::{Duration, Instant},
 };
 
 use lockstep_model::{HashMap, Output, Time};
@@ -92,9 +92,16 @@ impl Waiters {
         }
     }
 
-    pub fn answer(&mut self, answers: impl Iterator<Item = (Token, Answer)>) {
+    /// `observe` is shown each answer, with how long it was waited for.
+    pub fn answer(
+        &mut self,
+        answers: impl Iterator<Item = (Token, Answer)>,
+        mut observe: impl FnMut(Duration, &Answer),
+    ) {
+        let now = Instant::now();
         let wakers = answers.filter_map(|(token, answer)| {
             let (mailbox, ticket) = self.waiting.remove(&token).expect("one answer a submission");
+            observe(now - ticket.received, &answer);
             mailbox.put(ticket, answer)
         });
         wakers.collect::<Vec<_>>().into_iter().for_each(Waker::wake);

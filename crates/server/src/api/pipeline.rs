@@ -140,7 +140,6 @@ impl<Input: Stream<Item = Result<Bytes, Status>> + Unpin> Pipeline<Input> {
         {
             self.unsent = fresh.into_iter();
         }
-        let now = Instant::now();
         let mut bytes = 0;
         answers.reserve(self.unsent.len().min(BATCH_REQUESTS));
         while bytes < MESSAGE_BYTES
@@ -148,7 +147,6 @@ impl<Input: Stream<Item = Result<Bytes, Status>> + Unpin> Pipeline<Input> {
         {
             self.in_flight -= 1;
             self.in_flight_bytes -= ticket.request_bytes;
-            self.gateway.latency.observe(now - ticket.received);
             let answer = api::Answer { sequence: ticket.sequence, ..convert::answer(answer) };
             bytes += answer.encoded_len();
             answers.push(answer);

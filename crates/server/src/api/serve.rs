@@ -61,14 +61,16 @@ impl Server {
         Ok(Server { gateway, workers })
     }
 
-    /// Turns SIGINT and SIGTERM into [`Command::Stop`].
+    /// Turns SIGINT into [`Command::Stop`], and SIGTERM into [`Command::Drain`].
     pub fn stop_on_signals(&self) -> io::Result<()> {
         let _context = self.workers[0].handle.enter();
-        for kind in [SignalKind::interrupt(), SignalKind::terminate()] {
+        for (kind, command) in
+            [(SignalKind::interrupt(), Command::Stop), (SignalKind::terminate(), Command::Drain)]
+        {
             let (mut signals, commands) = (signal(kind)?, self.gateway.commands.clone());
             tokio::spawn(async move {
                 signals.recv().await;
-                commands.post(Command::Stop);
+                commands.post(command);
             });
         }
         Ok(())
