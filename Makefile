@@ -4,18 +4,32 @@
 export PATH := $(PATH):$(HOME)/.cargo/bin
 SELECT := --release --workspace --locked
 
-.PHONY: build test demo
+.PHONY: build checker test chaos demo
 
 build:
 	@scripts/setup.sh
 	cargo build $(SELECT)
 
-test: build
+checker:
+	@scripts/setup.sh go
+	cd checker && CGO_ENABLED=0 go build -o ../bin/checker .
+
+test: build checker
 	@scripts/setup.sh rustfmt clippy
 	cargo fmt --all --check
 	cargo clippy $(SELECT) --all-targets -- -D warnings
 	examples/marketplace/check-build.sh
 	cargo test $(SELECT)
+	cd checker && ! gofmt -l . | grep . && go vet ./... && go test ./...
+	bin/checker run --seed 1 --lanes 1 --partitions 2
+
+chaos: build checker
+	bin/checker run --seed 2 --lanes 2 --partitions 3 --rounds 2
+	bin/checker run --seed 3 --lanes 3 --partitions 4 --rounds 2
+	bin/checker run --seed 4 --lanes 1 --partitions 4 --rounds 2
+	bin/checker run --seed 5 --lanes 2 --partitions 2 --rounds 2
+	bin/checker run --seed 6 --lanes 1 --partitions 1
+	bin/checker run --seed 7 --lanes 3 --partitions 2
 
 demo: build
 	@scripts/demo.sh

@@ -1,6 +1,6 @@
 #!/bin/sh
 # Installs what the build needs and this machine lacks: a C++ compiler and libclang for RocksDB,
-# Rust, and the Rust components named as arguments. Does nothing if all is there.
+# Rust, and what is named as arguments: go, or Rust components. Does nothing if all is there.
 set -eu
 
 have() { command -v "$1" >/dev/null; }
@@ -36,6 +36,9 @@ if ! have cargo; then
     curl --proto '=https' -sSf https://sh.rustup.rs | sh -s -- -y --profile minimal --no-modify-path
 fi
 
-for component; do
-    cargo "${component#rust}" --version >/dev/null 2>&1 || rustup component add "$component"
+for tool; do
+    case $tool in
+    go) have go || apt_install golang-go ;;
+    *) cargo "${tool#rust}" --version >/dev/null 2>&1 || rustup component add "$tool" ;;
+    esac
 done

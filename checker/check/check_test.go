@@ -1,0 +1,256 @@
+// Each test doctors one detail of an honest history, and names the checks that must then fail.
+
+package check
+
+import (
+	"fmt"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	. "lockstep/checker/history"
+	"lockstep/checker/model"
+)
+
+// A story is a history in the making, in which each request is answered before the next is sent.
+type story struct {
+	events []Event
+	nowNs  int64
+	step   int64
+}
+
+func (s *story) add(event Event) { s.events = append(s.events, event) }
+
+func (s *story) tick() int64 {
+	s.nowNs += 10
+	return s.nowNs
+}
+
+func (s *story) send(world string, purpose Purpose, request Request, answer Answer) *Attempt {
+	s.step++
+	attempt := &Attempt{Op: s.step, World: world, Purpose: purpose, Node: "seq-0-0", Request: request, Answer: answer}
+	attempt.SentNs, attempt.AnsweredNs = s.tick(), s.tick()
+	if answer.Status.IsAck() && answer.Position == nil {
+		attempt.Answer.Position = &Position{Epoch: uint64(s.step)}
+	}
+	attempt.HTTPStatus = map[Status]int{Committed: 200, Aborted: 409, Saved: 202, Refused: 503, Unknown: 504}[answer.Status]
+	if request.Kind == LookUp && answer.Found == nil {
+		attempt.HTTPStatus = http.StatusNotFound
+	}
+	s.add(Event{Attempt: attempt})
+	return attempt
+}
+
+func (s *story) hash(zone int, newest bool) *Hash {
+	hash := &Hash{Node: fmt.Sprint("rep-0-", zone), Epoch: uint64(s.step), Hash: "abc", Newest: newest, SentNs: s.tick()}
+	s.add(Event{Hash: hash})
+	return hash
+}
+
+func rows(pairs ...string) Answer {
+	answer := Answer{Status: Committed}
+	for ; len(pairs) > 0; pairs = pairs[2:] {
+		answer.Rows = append(answer.Rows, Row{Key: pairs[0], Value: pairs[1]})
+	}
+	return answer
+}
+
+func put(id string, pairs ...string) Request {
+	request := Request{Kind: Update, Body: Body{ID: id}}
+	for _, row := range rows(pairs...).Rows {
+		request.Mutations = append(request.Mutations, Mutation{Key: row.Key, Put: Ptr(row.Value)})
+	}
+	return request
+}
+
+func count1(id, name string) Request {
+	one := Ptr[int64](1)
+	return Request{Kind: Update, Body: Body{ID: id, Mutations: []Mutation{{Key: "{a}" + name, Add: one}, {Key: "{b}" + name, Add: one}}}}
+}
+
+func call(procedure string, args ...string) Request {
+	return Request{Kind: Call, Body: Body{Procedure: procedure, Args: args}}
+}
+
+func lookUp(id string) Request { return Request{Kind: LookUp, Body: Body{ID: id}} }
+
+func failed(status Status, code string) Answer {
+	return Answer{Status: status, Reason: &Reason{Code: code, Retryable: status != Aborted}}
+}
+
+var (
+	done    = Answer{Status: Committed}
+	readAll = Request{Kind: Read, Body: Body{Prefixes: []string{"{"}}}
+)
+
+// honest is a history that keeps every promise, with handles on the parts that tests doctor.
+type honest struct {
+	story
+	write, read, repeat, reuse, savedWrite, savedLookUp, refusedLookUp, keys *Attempt
+	stamp, tally, secondClaim, poorBuyer, market, inOutage                   *Attempt
+	returned, lastHash                                                       *Hash
+	outage                                                                   *Outage
+}
+
+func newHonest() *honest {
+	h := &honest{}
+	h.add(Event{World: &World{Name: "keys", Style: Few}})
+	h.send("keys", "", put("", "{a}", "old", "{b}", "old"), done)
+	h.write = h.send("keys", "", put("write", "{a}", "new", "{b}", "new"), done)
+	h.read = h.send("keys", "", readAll, rows("{a}", "new", "{b}", "new"))
+	h.repeat = h.send("keys", "", h.write.Request, h.write.Answer)
+	h.repeat.Op = h.write.Op
+	h.reuse = h.send("keys", Reuse, put("write", "{c}", "stray"), failed(Refused, "id_reused"))
+	h.reuse.HTTPStatus = http.StatusUnprocessableEntity
+	h.savedWrite = h.send("keys", "", put("saved", "{a}", "saved"), Answer{Status: Saved})
+	h.outage = &Outage{FromNs: h.tick()}
+	h.inOutage = h.send("keys", "", put("refused", "{b}", "refused"), failed(Refused, "no_leader"))
+	h.outage.ToNs = h.tick()
+	h.add(Event{Outage: h.outage})
+	h.send("keys", "", Request{Kind: Deploy, Module: "m", Version: 1, Stamp: 71}, Answer{Status: Committed, Modules: []Module{{Name: "m", Version: 1}}})
+	h.send("keys", "", Request{Kind: Deploy, Module: "m", Version: 1, Stamp: 72}, failed(Aborted, "version_conflict"))
+	h.stamp = h.send("keys", "", call("m.stamp"), Answer{Status: Committed, Result: "71"})
+	h.keys = h.send("keys", Final, readAll, rows("{a}", "saved", "{b}", "new"))
+
+	h.add(Event{World: &World{Name: "tally", Style: Tally}})
+	h.send("tally", "", count1("", "1"), Answer{Status: Saved})
+	h.send("tally", "", count1("", "2"), failed(Unknown, "no_answer"))
+	h.send("tally", "", count1("", "3"), failed(Refused, "no_leader"))
+	h.send("tally", Rival, count1("raced", "4"), done)
+	h.send("tally", Rival, count1("raced", "5"), Answer{Status: Saved})
+	h.tally = h.send("tally", Final, readAll, rows("{a}1", "1", "{a}2", "1", "{a}4", "1", "{b}1", "1", "{b}2", "1", "{b}4", "1"))
+
+	h.add(Event{World: &World{Name: "gold", Style: Few, Market: true}})
+	h.send("gold", SetUp, put("", "{ann}/coins", "9", "{ann}/i/axe", "x", "{bob}/coins", "9", "{drop:gold}", "5 0 2 0"), done)
+	h.send("gold", "", call("marketplace.trade", "ann", "bob", "axe", "8"), done)
+	h.send("gold", "", call("marketplace.claim", "ann", "gold", "c1"), Answer{Status: Committed, Result: "1"})
+	h.secondClaim = h.send("gold", "", call("marketplace.claim", "ann", "gold", "c2"), Answer{Status: Committed, Result: "2"})
+	h.poorBuyer = h.send("gold", "", call("marketplace.claim", "bob", "gold", "c3"), failed(Aborted, "rejected"))
+	h.poorBuyer.Answer.Reason.Message = "not enough coins"
+	h.market = h.send("gold", Final, readAll, rows("{ann}/coins", "13", "{ann}/i/c1", "gold#1", "{ann}/i/c2", "gold#2",
+		"{bob}/coins", "1", "{bob}/i/axe", "x", "{drop:gold}", "3 2 2 4"))
+
+	h.savedLookUp = h.send("", Final, lookUp("saved"), Answer{Status: Committed, Found: &Answer{Status: Committed, Position: h.savedWrite.Answer.Position}})
+	h.refusedLookUp = h.send("", Final, lookUp("refused"), done)
+	h.add(Event{Fault: &Fault{AtNs: h.tick(), Destroyed: "rep-0-0"}})
+	h.returned = h.hash(0, true)
+	h.hash(1, false)
+	h.lastHash = h.hash(2, false)
+	h.add(Event{End: &End{Partitions: 1}})
+	return h
+}
+
+func failures(events []Event) map[string]string {
+	byCheck := map[string]string{}
+	for _, verdict := range All(events) {
+		if len(verdict.Failures) > 0 {
+			byCheck[verdict.Name] = strings.Join(verdict.Failures, "\n")
+		}
+	}
+	return byCheck
+}
+
+func TestAnHonestHistoryFailsOnlyForBeingShort(t *testing.T) {
+	found := failures(newHonest().events)
+	if len(found) != 1 || !strings.Contains(found["enough"], "fewer than") {
+		t.Fatal(found)
+	}
+}
+
+func TestDoctoredHistoriesAreRejected(t *testing.T) {
+	add := func(attempt *Attempt, pairs ...string) {
+		attempt.Answer.Rows = append(attempt.Answer.Rows, rows(pairs...).Rows...)
+	}
+	for _, test := range []struct {
+		lie, caughtBy string
+		doctor        func(h *honest)
+	}{
+		{"a stale read", "porcupine replay", func(h *honest) { h.read.Answer.Rows = rows("{a}", "old", "{b}", "old").Rows }},
+		{"a stale read with a position to match", "porcupine positions", func(h *honest) {
+			h.read.Answer.Rows, h.read.Answer.Position = rows("{a}", "old", "{b}", "old").Rows, &Position{Epoch: 1, Index: 1}
+		}},
+		{"half of a concurrent write", "porcupine replay", func(h *honest) {
+			h.read.SentNs, h.read.Answer.Rows[1].Value = h.write.SentNs, "old"
+		}},
+		{"one position twice", "positions", func(h *honest) { h.read.Answer.Position = h.write.Answer.Position }},
+		{"a saved write vanishes", "saved", func(h *honest) { h.savedLookUp.Answer.Found, h.keys.Answer.Rows[0].Value = nil, "new" }},
+		{"a saved write leaves only its record", "porcupine replay", func(h *honest) { h.keys.Answer.Rows[0].Value = "new" }},
+		{"a write runs after its saved position", "saved", func(h *honest) { h.savedLookUp.Answer.Found.Position = &Position{Epoch: 7} }},
+		{"a refused write takes effect", "porcupine replay", func(h *honest) { h.keys.Answer.Rows[1].Value = "refused" }},
+		{"a refused write leaves a record", "refused", func(h *honest) {
+			h.refusedLookUp.Answer.Found = &Answer{Status: Committed, Position: &Position{Epoch: 7}}
+		}},
+		{"a repeat runs again", "ids", func(h *honest) { h.repeat.Answer.Position = &Position{Epoch: 4} }},
+		{"a repeat is taken for a reuse", "ids", func(h *honest) { h.repeat.Answer = h.reuse.Answer }},
+		{"a reuse gets the first answer", "ids", func(h *honest) { h.reuse.Answer = h.write.Answer }},
+		{"a look-up sees the future", "ids", func(h *honest) { h.savedLookUp.Answer.Position = &Position{Epoch: 5} }},
+		{"a losing deploy's code runs", "porcupine replay", func(h *honest) { h.stamp.Answer.Result = "72" }},
+		{"an unanswered write runs twice", "tally", func(h *honest) { h.tally.Answer.Rows[1].Value, h.tally.Answer.Rows[4].Value = "2", "2" }},
+		{"an unanswered write runs in part", "tally", func(h *honest) { h.tally.Answer.Rows[1].Value = "" }},
+		{"a saved write without an id vanishes", "tally", func(h *honest) { h.tally.Answer.Rows[0].Value, h.tally.Answer.Rows[3].Value = "", "" }},
+		{"a refused write without an id runs", "tally", func(h *honest) { add(h.tally, "{a}3", "1", "{b}3", "1") }},
+		{"both rivals for an id run", "tally", func(h *honest) { add(h.tally, "{a}5", "1", "{b}5", "1") }},
+		{"a coin is minted", "market replay", func(h *honest) { h.market.Answer.Rows[0].Value = "14" }},
+		{"an item has two owners", "market", func(h *honest) { add(h.market, "{ann}/i/axe", "x") }},
+		{"an item vanishes", "market", func(h *honest) { h.market.Answer.Rows[4] = Row{Key: "{cat}/coins", Value: "0"} }},
+		{"two copies bear one number", "market", func(h *honest) { h.market.Answer.Rows[2].Value = "gold#1" }},
+		{"a buyer is told a number after a gap", "market porcupine", func(h *honest) { h.secondClaim.Answer.Result = "3" }},
+		{"an abort has a false reason", "porcupine replay", func(h *honest) { h.poorBuyer.Answer.Reason.Message = "sold out" }},
+		{"a replica differs", "hashes", func(h *honest) { h.lastHash.Hash = "abd" }},
+		{"a replica is never compared", "hashes", func(h *honest) { h.lastHash.Epoch++ }},
+		{"the history is cut short", "hashes", func(h *honest) { h.events = h.events[:len(h.events)-1] }},
+		{"an old disk answers", "caught-up", func(h *honest) { h.returned.Epoch = 3 }},
+		{"an ack without a majority", "majority", func(h *honest) { h.outage.FromNs = h.savedWrite.SentNs }},
+		{"an outage that nobody tried", "majority", func(h *honest) { h.outage.FromNs = h.inOutage.AnsweredNs }},
+		{"a commit without a position", "answers", func(h *honest) { h.read.Answer.Position = nil }},
+		{"a valid request is refused for good", "answers", func(h *honest) { h.inOutage.Answer.Reason.Retryable = false }},
+		{"a node panics", "incidents", func(h *honest) { h.add(Event{Incident: &Incident{What: "panicked"}}) }},
+	} {
+		h := newHonest()
+		test.doctor(h)
+		found := failures(h.events)
+		for _, name := range strings.Fields(test.caughtBy) {
+			if found[name] == "" {
+				t.Errorf("%s: %s passes. What failed: %v", test.lie, name, found)
+			}
+		}
+	}
+}
+
+func TestAHistoryWithLooseEndsIsNotEnough(t *testing.T) {
+	h := newHonest()
+	h.keys.Purpose, h.refusedLookUp.Purpose = "", ""
+	found := failures(h.events)["enough"]
+	if !strings.Contains(found, "keys has no final audit") || !strings.Contains(found, "id refused is not known") {
+		t.Fatal(found)
+	}
+}
+
+// Each key alone has an innocent history. Only real time across the two gives the reader away.
+func TestPorcupineSeesOrderAcrossKeys(t *testing.T) {
+	for _, seen := range []string{"{a}", "{b}"} {
+		var s story
+		s.add(Event{World: &World{Name: "keys", Style: Few}})
+		s.send("keys", "", put("", "{a}", "1"), done)
+		s.send("keys", "", put("", "{b}", "1"), done)
+		s.send("keys", "", readAll, rows(seen, "1")).SentNs = 0
+		if rejected := failures(s.events)["porcupine"] != ""; rejected != (seen == "{b}") {
+			t.Errorf("a read that sees only %s: rejected is %v", seen, rejected)
+		}
+	}
+}
+
+func TestASearchThatTimesOutFails(t *testing.T) {
+	defer func(timeout time.Duration) { searchTimeout = timeout }(searchTimeout)
+	searchTimeout = 10 * time.Millisecond
+	var s story
+	s.add(Event{World: &World{Name: "keys", Style: Few}})
+	for n := 0; n < 60; n++ {
+		s.send("keys", "", put("", model.CoinsKey(fmt.Sprint(n)), "1"), done).SentNs = 0
+	}
+	s.send("keys", "", readAll, rows())
+	if found := failures(s.events)["porcupine"]; !strings.Contains(found, "no verdict") {
+		t.Fatal(found)
+	}
+}

@@ -1,0 +1,149 @@
+// The requests and answers of docs/api.md, in their JSON form.
+
+package history
+
+import (
+	"encoding/json"
+	"fmt"
+)
+
+type Kind string
+
+const (
+	Read        Kind = "read"
+	Update      Kind = "update"
+	Call        Kind = "call"
+	Deploy      Kind = "deploy"
+	ListModules Kind = "list_modules"
+	LookUp      Kind = "look_up"
+)
+
+type Request struct {
+	Kind Kind `json:"kind"`
+	Body
+	// A deploy makes Version of Module a module whose procedure `stamp` returns Stamp. A listing
+	// is judged by what it says of Module.
+	Module  string `json:"module,omitempty"`
+	Version int64  `json:"version,omitempty"`
+	Stamp   int64  `json:"stamp,omitempty"`
+}
+
+// Body is what a POST carries.
+type Body struct {
+	ID           string     `json:"id,omitempty"`
+	SavedOnly    bool       `json:"saved_only,omitempty"`
+	TimeoutMs    int        `json:"timeout_ms,omitempty"`
+	Keys         []string   `json:"keys,omitempty"`
+	Prefixes     []string   `json:"prefixes,omitempty"`
+	Checks       []Check    `json:"checks,omitempty"`
+	Mutations    []Mutation `json:"mutations,omitempty"`
+	Procedure    string     `json:"procedure,omitempty"`
+	Args         []string   `json:"args,omitempty"`
+	Reads        []string   `json:"reads,omitempty"`
+	Writes       []string   `json:"writes,omitempty"`
+	ReadPrefixes []string   `json:"read_prefixes,omitempty"`
+	Discover     bool       `json:"discover,omitempty"`
+}
+
+// Discovers tells whether the request is a call that needs reconnaissance.
+func (r Request) Discovers() bool {
+	return r.Kind == Call && (r.Discover || len(r.Reads)+len(r.Writes)+len(r.ReadPrefixes) == 0)
+}
+
+type Check struct {
+	Key     string  `json:"key"`
+	Exists  *bool   `json:"exists,omitempty"`
+	Equals  *string `json:"equals,omitempty"`
+	AtLeast *int64  `json:"at_least,omitempty"`
+	AtMost  *int64  `json:"at_most,omitempty"`
+}
+
+type Mutation struct {
+	Key    string  `json:"key"`
+	Put    *string `json:"put,omitempty"`
+	Delete bool    `json:"delete,omitempty"`
+	Add    *int64  `json:"add,omitempty"`
+}
+
+type Status string
+
+const (
+	Committed Status = "committed"
+	Aborted   Status = "aborted"
+	Saved     Status = "saved"
+	Refused   Status = "refused"
+	Unknown   Status = "unknown"
+)
+
+// IsOutcome tells whether the request ran, and the answer says how.
+func (s Status) IsOutcome() bool { return s == Committed || s == Aborted }
+
+// IsAck tells whether the answer promises that the request is durable and ordered.
+func (s Status) IsAck() bool { return s == Saved || s.IsOutcome() }
+
+type Answer struct {
+	Status   Status    `json:"status"`
+	Position *Position `json:"position,omitempty"`
+	Reason   *Reason   `json:"reason,omitempty"`
+	Result   string    `json:"result,omitempty"`
+	Rows     []Row     `json:"rows,omitempty"`
+	Modules  []Module  `json:"modules,omitempty"`
+	Found    *Answer   `json:"found,omitempty"`
+}
+
+// Code is the reason's code, or empty.
+func (a Answer) Code() string {
+	if a.Reason == nil {
+		return ""
+	}
+	return a.Reason.Code
+}
+
+// VersionOf is the version that the answer gives for a module, or 0.
+func (a Answer) VersionOf(module string) int64 {
+	for _, listed := range a.Modules {
+		if listed.Name == module {
+			return listed.Version
+		}
+	}
+	return 0
+}
+
+type Position struct {
+	Epoch uint64 `json:"epoch"`
+	Index uint32 `json:"index"`
+}
+
+func (p Position) Before(other Position) bool {
+	return p.Epoch < other.Epoch || p.Epoch == other.Epoch && p.Index < other.Index
+}
+
+func (p Position) String() string { return fmt.Sprintf("%d.%d", p.Epoch, p.Index) }
+
+type Reason struct {
+	Code      string `json:"code"`
+	Message   string `json:"message"`
+	Retryable bool   `json:"retryable"`
+}
+
+type Row struct {
+	Key   string `json:"key"`
+	Value string `json:"value"`
+}
+
+type Module struct {
+	Name    string `json:"name"`
+	Version int64  `json:"version"`
+}
+
+// JSON is a value as the history holds it.
+func JSON(value any) string {
+	text, err := json.Marshal(value)
+	if err != nil {
+		panic(err)
+	}
+	return string(text)
+}
+
+// Ptr fills an optional field.
+func Ptr[T any](value T) *T { return &value }

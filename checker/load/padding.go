@@ -1,0 +1,48 @@
+// Large values fill the logs and overflow the caches, but would also swamp the history. So a put
+// of `~NAME` is sent with filler that follows from NAME, and a value that comes back with exactly
+// that filler is recorded without it. Any other value is recorded whole, and fails the checks.
+
+package load
+
+import (
+	"encoding/base64"
+	"hash/crc32"
+	"math/rand"
+	"strings"
+
+	. "lockstep/checker/history"
+)
+
+const fillerBytes = 24 << 10
+
+func pad(value string) string {
+	filler := make([]byte, fillerBytes)
+	rand.New(rand.NewSource(int64(crc32.ChecksumIEEE([]byte(value))))).Read(filler)
+	return value + " " + base64.StdEncoding.EncodeToString(filler)
+}
+
+func padded(body Body) Body {
+	body.Mutations = append([]Mutation(nil), body.Mutations...)
+	for i, mutation := range body.Mutations {
+		if mutation.Put != nil && strings.HasPrefix(*mutation.Put, "~") {
+			body.Mutations[i].Put = Ptr(pad(*mutation.Put))
+		}
+	}
+	return body
+}
+
+func unpad(answer *Answer) {
+	for i, row := range answer.Rows {
+		if !strings.HasPrefix(row.Value, "~") {
+			continue
+		}
+		if name, _, _ := strings.Cut(row.Value, " "); pad(name) == row.Value {
+			answer.Rows[i].Value = name
+		} else {
+			answer.Rows[i].Value = "damaged " + row.Value
+		}
+	}
+	if answer.Found != nil {
+		unpad(answer.Found)
+	}
+}

@@ -1,0 +1,240 @@
+// Package model is the database as its documents describe it: one map, one transaction at a time.
+//
+// It knows nothing of positions, ids or time. Where several reasons to abort hold at once the
+// documents do not say which is given, so any of them is accepted.
+package model
+
+import (
+	"fmt"
+	"math/big"
+	"sort"
+	"strconv"
+	"strings"
+
+	. "lockstep/checker/history"
+)
+
+type State map[string]string
+
+// An Effect is what a request does to a state, and what it must answer.
+type Effect struct {
+	Aborts  []string // codes, or the messages of `rejected`. Empty if it commits
+	Result  string
+	Rows    []Row
+	Version int64
+	writes  map[string]*string
+}
+
+// Run leaves the state as it is.
+func Run(state State, request Request) Effect {
+	t := &transaction{state: state, Effect: Effect{writes: map[string]*string{}}}
+	switch request.Kind {
+	case Read:
+		t.Rows = t.scan(request.Keys, request.Prefixes)
+	case Update:
+		t.update(request)
+	case Call:
+		t.call(request)
+	case Deploy:
+		t.deploy(request)
+	case ListModules:
+		t.Version = t.number(request.Module)
+	default:
+		panic("no model of " + request.Kind)
+	}
+	if t.aborted() {
+		return Effect{Aborts: t.Aborts}
+	}
+	return t.Effect
+}
+
+// Explains tells whether the answer is the one that the request must get.
+func (e Effect) Explains(request Request, answer Answer) bool {
+	if answer.Status == Aborted {
+		reason := answer.Code()
+		if reason == "rejected" {
+			reason = answer.Reason.Message
+		}
+		for _, allowed := range e.Aborts {
+			if allowed == reason {
+				return true
+			}
+		}
+		return false
+	}
+	if len(e.Aborts) > 0 || e.Result != answer.Result || len(e.Rows) != len(answer.Rows) {
+		return false
+	}
+	for i, row := range e.Rows {
+		if row != answer.Rows[i] {
+			return false
+		}
+	}
+	return e.Version == answer.VersionOf(request.Module)
+}
+
+// Apply changes the state in place.
+func (e Effect) Apply(state State) {
+	for key, value := range e.writes {
+		if value == nil {
+			delete(state, key)
+		} else {
+			state[key] = *value
+		}
+	}
+}
+
+// After returns the next state, and leaves the given one as it is.
+func (e Effect) After(state State) State {
+	if len(e.writes) == 0 {
+		return state
+	}
+	next := make(State, len(state)+len(e.writes))
+	for key, value := range state {
+		next[key] = value
+	}
+	e.Apply(next)
+	return next
+}
+
+func (s State) Equal(other State) bool {
+	if len(s) != len(other) {
+		return false
+	}
+	for key, value := range s {
+		if theirs, ok := other[key]; !ok || theirs != value {
+			return false
+		}
+	}
+	return true
+}
+
+type transaction struct {
+	state State
+	Effect
+}
+
+func (t *transaction) aborted() bool { return len(t.Aborts) > 0 }
+
+// require notes a reason to abort, and carries on so as to find the others.
+func (t *transaction) require(condition bool, reason string) bool {
+	if !condition {
+		t.Aborts = append(t.Aborts, reason)
+	}
+	return condition
+}
+
+func (t *transaction) get(key string) (string, bool) {
+	if value, written := t.writes[key]; written {
+		if value == nil {
+			return "", false
+		}
+		return *value, true
+	}
+	value, ok := t.state[key]
+	return value, ok
+}
+
+func (t *transaction) has(key string) bool {
+	_, ok := t.get(key)
+	return ok
+}
+
+func (t *transaction) put(key, value string) { t.writes[key] = &value }
+
+func (t *transaction) remove(key string) { t.writes[key] = nil }
+
+func (t *transaction) number(key string) int64 {
+	value, ok := t.get(key)
+	if !ok {
+		return 0
+	}
+	number, err := strconv.ParseInt(value, 10, 64)
+	t.require(err == nil, "not_a_number")
+	return number
+}
+
+func (t *transaction) add(key string, amount int64) {
+	sum := new(big.Int).Add(big.NewInt(t.number(key)), big.NewInt(amount))
+	t.require(sum.IsInt64(), "overflow")
+	t.put(key, sum.String())
+}
+
+// scan is only for transactions that write nothing.
+func (t *transaction) scan(keys, prefixes []string) []Row {
+	var rows []Row
+	for key, value := range t.state {
+		wanted := false
+		for _, asked := range keys {
+			wanted = wanted || key == asked
+		}
+		for _, prefix := range prefixes {
+			wanted = wanted || strings.HasPrefix(key, prefix)
+		}
+		if wanted {
+			rows = append(rows, Row{Key: key, Value: value})
+		}
+	}
+	sort.Slice(rows, func(i, j int) bool { return rows[i].Key < rows[j].Key })
+	return rows
+}
+
+func (t *transaction) holds(check Check) bool {
+	value, exists := t.get(check.Key)
+	switch {
+	case check.Exists != nil:
+		return exists == *check.Exists
+	case check.Equals != nil:
+		return exists && value == *check.Equals
+	case check.AtLeast != nil:
+		return t.number(check.Key) >= *check.AtLeast
+	default:
+		return t.number(check.Key) <= *check.AtMost
+	}
+}
+
+func (t *transaction) update(request Request) {
+	for _, check := range request.Checks {
+		if holds := t.holds(check); t.aborted() || !t.require(holds, "check_failed") {
+			return
+		}
+	}
+	for _, mutation := range request.Mutations {
+		switch {
+		case t.aborted():
+			return
+		case mutation.Put != nil:
+			t.put(mutation.Key, *mutation.Put)
+		case mutation.Add != nil:
+			t.add(mutation.Key, *mutation.Add)
+		default:
+			t.remove(mutation.Key)
+		}
+	}
+}
+
+// A module's name holds its current version, and this key the stamp of one version. Neither has a
+// tag, so no read of a workload meets them.
+func stampKey(module string, version int64) string { return fmt.Sprint(module, " v", version) }
+
+func (t *transaction) deploy(request Request) {
+	key, stamp := stampKey(request.Module, request.Version), fmt.Sprint(request.Stamp)
+	t.Version = request.Version
+	if request.Version == t.number(request.Module)+1 {
+		t.add(request.Module, 1)
+		t.put(key, stamp)
+	}
+	deployed, _ := t.get(key)
+	t.require(deployed == stamp, "version_conflict")
+}
+
+func (t *transaction) call(request Request) {
+	module, procedure, _ := strings.Cut(request.Procedure, ".")
+	if module == "marketplace" {
+		t.marketplace(procedure, request.Args)
+		return
+	}
+	stamp, deployed := t.get(stampKey(module, t.number(module)))
+	t.require(deployed, "unknown_procedure")
+	t.Result = stamp
+}
