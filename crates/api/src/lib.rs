@@ -4,3 +4,6 @@ tonic::include_proto!("lockstep.v1");
 
 /// The largest gRPC message that either side accepts.
 pub const MAX_MESSAGE_BYTES: usize = 32 << 20;
+
+/// What a node says, with `UNAUTHENTICATED`, of a token that is not in force there.
+pub const BAD_TOKEN: &str = "the token is unknown or revoked";

@@ -1,8 +1,8 @@
 //! The flags that every client command shares.
 
-use std::time::Duration;
+use std::{env, fs, path::PathBuf, time::Duration};
 
-use lockstep_client::{Client, Error};
+use lockstep_client::{Client, Credentials, Error, Options};
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Connection and output")]
@@ -11,6 +11,12 @@ pub struct Connection {
     #[arg(long, value_name = "HOST:PORT", env = "LOCKSTEP_ENDPOINT")]
     #[arg(default_value = "127.0.0.1:7400")]
     pub endpoint: String,
+    /// A secure cluster's ca.pem [env: LOCKSTEP_CA]
+    #[arg(long, value_name = "FILE")]
+    ca: Option<PathBuf>,
+    /// A file that holds the token, which is otherwise taken from LOCKSTEP_TOKEN
+    #[arg(long, value_name = "FILE")]
+    token_file: Option<PathBuf>,
     /// Print one JSON object, for scripts
     #[arg(long)]
     pub json: bool,
@@ -18,7 +24,22 @@ pub struct Connection {
 
 impl Connection {
     pub async fn open(&self) -> Result<Client, Error> {
-        Client::connect(&self.endpoint).await
+        Client::connect_as(&self.endpoint, self.credentials()?, Options::default()).await
+    }
+
+    /// No flag takes the token itself, since anyone on the machine can read a process's arguments.
+    fn credentials(&self) -> Result<Credentials, Error> {
+        let ca = self.ca.clone().or_else(|| env::var_os("LOCKSTEP_CA").map(PathBuf::from));
+        let Some(ca) = ca.filter(|ca| !ca.as_os_str().is_empty()) else {
+            return Ok(Credentials::default());
+        };
+        // The error leaves out the path, which may be the token given by mistake.
+        let unreadable = |error| Error::Credentials(format!("--token-file: {error}"));
+        let token = match &self.token_file {
+            Some(path) => fs::read_to_string(path).map_err(unreadable)?,
+            None => Credentials::token_in_env(),
+        };
+        Credentials::new(&ca, &token)
     }
 }
 

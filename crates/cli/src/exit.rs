@@ -48,7 +48,7 @@ impl Exit {
         match error.downcast_ref() {
             Some(Error::Unreachable(_)) => Exit::Unreachable,
             Some(Error::NotCommitted(answer)) => Exit::of(answer),
-            None => Exit::Error,
+            Some(Error::Credentials(_)) | None => Exit::Error,
         }
     }
 }

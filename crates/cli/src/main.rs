@@ -1,6 +1,7 @@
 //! The `lockstep` program. Each command is a module with its `Args` and its `run`.
 
 mod bench;
+mod certs;
 mod connect;
 mod exit;
 mod node;
@@ -8,6 +9,7 @@ mod output;
 mod plan;
 mod shape;
 mod status;
+mod token;
 mod transact;
 mod up;
 mod verify;
@@ -42,6 +44,8 @@ struct Cli {
 enum Command {
     Up(up::Args),
     Plan(plan::Args),
+    Certs(certs::Args),
+    Token(token::Args),
     Node(node::Args),
     Status(status::Args),
     Verify(verify::Args),
@@ -64,6 +68,8 @@ fn run(command: Command) -> anyhow::Result<Exit> {
     match command {
         Command::Up(args) => block_on(up::run(args)),
         Command::Plan(args) => plan::run(args),
+        Command::Certs(args) => certs::run(args),
+        Command::Token(args) => block_on(token::run(args)),
         Command::Node(args) => node::run(args),
         Command::Status(args) => block_on(status::run(args)),
         Command::Verify(args) => block_on(verify::run(args)),

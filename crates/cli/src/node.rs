@@ -6,7 +6,7 @@ use std::{
 };
 
 use lockstep_model::NodeId;
-use lockstep_server::{ClusterFile, NodeOptions, run_node};
+use lockstep_server::{Certs, ClusterFile, NodeOptions, Protection, run_node};
 use rustix::process::{Signal, set_parent_process_death_signal};
 use tracing_subscriber::{EnvFilter, filter::LevelFilter};
 
@@ -32,6 +32,12 @@ pub struct Args {
     /// The file written by `lockstep plan` or `lockstep up` [default: DIR/cluster.toml]
     #[arg(long, value_name = "FILE")]
     cluster: Option<PathBuf>,
+    /// The folder made by `lockstep certs` [default: `certs` beside the cluster file, if it exists]
+    #[arg(long, value_name = "DIR")]
+    certs: Option<PathBuf>,
+    /// Listen beyond loopback without certificates, so that anyone who gets there may do anything
+    #[arg(long, conflicts_with = "certs")]
+    insecure: bool,
     /// Let a sequencer vote without first checking its disk against its peers
     ///
     /// Only for when too few peers survive to vouch for it. If the disk is in fact an old copy,
@@ -70,8 +76,14 @@ pub fn run(args: Args) -> anyhow::Result<Exit> {
         LogFormat::Json => log.json().flatten_event(true).init(),
     }
 
-    let file = ClusterFile::load(&args.cluster.unwrap_or(args.dir.join(ClusterFile::NAME)))?;
-    let folder = args.dir.join(args.name.to_string());
-    run_node(&file, &NodeOptions { name: args.name, folder, trust_disk: args.trust_disk })?;
+    let path = args.cluster.unwrap_or(args.dir.join(ClusterFile::NAME));
+    let file = ClusterFile::load(&path)?;
+    let protection = match args.certs.map(Certs).or_else(|| Certs::beside(&path).if_present()) {
+        Some(certs) => Protection::Secure(certs),
+        None if args.insecure => Protection::Insecure,
+        None => Protection::Loopback,
+    };
+    let (name, folder) = (args.name, args.dir.join(args.name.to_string()));
+    run_node(&file, &NodeOptions { name, folder, trust_disk: args.trust_disk, protection })?;
     Ok(Exit::Done)
 }

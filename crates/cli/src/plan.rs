@@ -27,7 +27,7 @@ everything, so list them in that order by rack or data centre. Sequencers go to 
 
 Example:
   lockstep plan --partitions 8 a1 b1 c1 a2 b2 c2
-  scp cluster.toml a1:        # and to every other host
+  lockstep certs              # says which files each host needs, beside cluster.toml
   ssh a1 lockstep node --cluster cluster.toml --dir /var/lib/lockstep --name seq-0-0")]
 pub struct Args {
     /// Names or addresses, at least three, by which the machines and their clients reach them
@@ -67,7 +67,10 @@ pub fn run(args: Args) -> anyhow::Result<Exit> {
     } else {
         let lines = nodes.iter().map(|(host, nodes)| format!("{host}\t{}", nodes.join(" ")));
         table(["HOST\tNODES".into()].into_iter().chain(at_most(40, lines.collect())));
-        say(format_args!("\nCopy {out} to every host, and there run for each of its nodes:"));
+        say(format_args!("\nMake its certificates:  lockstep certs --cluster {out}"));
+        say(format_args!(
+            "Copy {out} and those to every host, and there run for each of its nodes:"
+        ));
         say(format_args!("  lockstep node --cluster {out} --dir DIR --name NODE"));
     }
     Ok(Exit::Done)

@@ -4,7 +4,12 @@
 //! once, unless the others are just as silent. When a request is merely slow, it is copied only
 //! within a budget, because the likely cause is load. No request has a task or a timer of its own.
 
-use std::{cmp::Reverse, collections::BinaryHeap, sync::Arc, time::Duration};
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, BinaryHeap},
+    sync::Arc,
+    time::Duration,
+};
 
 use lockstep_api::{self as api, node::Group};
 use lockstep_model::HashMap;
@@ -44,6 +49,8 @@ const RUN: usize = 128;
 
 struct Dispatcher {
     routes: Vec<Route>,
+    /// The routes that have refused the token since they were last open, and their words.
+    denials: BTreeMap<usize, String>,
     pending: HashMap<u64, Pending>,
     agenda: BinaryHeap<Reverse<(Instant, u64)>>,
     next_sequence: u64,
@@ -69,7 +76,12 @@ pub(crate) async fn run(
     let (mut routes, mut links) = (Vec::new(), JoinSet::new());
     for (node, endpoint) in nodes.endpoints() {
         if let Some(Group::Lane(lane)) = node.group {
-            links.spawn(link::run(routes.len(), endpoint.clone(), reports.clone()));
+            links.spawn(link::run(
+                routes.len(),
+                endpoint.clone(),
+                nodes.credentials.clone(),
+                reports.clone(),
+            ));
             routes.push(Route::new(node.name.clone(), lane, node.zone));
         }
     }
@@ -113,6 +125,7 @@ impl Dispatcher {
     fn new(routes: Vec<Route>, default_timeout: Duration) -> Dispatcher {
         Dispatcher {
             routes,
+            denials: BTreeMap::new(),
             pending: HashMap::default(),
             agenda: BinaryHeap::new(),
             next_sequence: 0,
@@ -157,13 +170,23 @@ impl Dispatcher {
 
     /// Sends a copy, or backs off if there is nowhere to send it.
     fn send(&mut self, sequence: u64, route: Option<usize>) {
-        let Some(route) = route else { return self.back_off(sequence) };
+        let Some(route) = route else { return self.find_no_route(sequence) };
         let pending = self.pending.get_mut(&sequence).expect("only pending requests are sent");
         let timeout_ms = (pending.deadline - self.now).as_millis().clamp(1, SERVER_TIMEOUT_MAX_MS);
         self.routes[route].send(&pending.submission.request, sequence, timeout_ms as u32, self.now);
         pending.copies.push(route);
         pending.last_sent = Some((route, self.now));
         self.review_in(sequence, SLOW_FACTOR * self.quiet_after());
+    }
+
+    /// One sequencer may not have heard of a new token yet. If most refuse it, waiting is no use.
+    fn find_no_route(&mut self, sequence: u64) {
+        let Some(why) = self.denials.values().nth(self.routes.len() / 2) else {
+            return self.back_off(sequence);
+        };
+        let refused = Answer::Refused(reason("unauthenticated", why, false));
+        self.pending.get_mut(&sequence).expect("only pending requests are sent").learn(refused);
+        self.conclude(sequence);
     }
 
     fn back_off(&mut self, sequence: u64) {
@@ -192,7 +215,11 @@ impl Dispatcher {
 
     fn on_event(&mut self, route: usize, event: Event) {
         match event {
-            Event::Opened(stream) => self.routes[route].reset(Some(stream)),
+            Event::Opened(stream) => {
+                self.denials.remove(&route);
+                self.routes[route].reset(Some(stream));
+            }
+            Event::Denied(why) => _ = self.denials.insert(route, why),
             Event::Status { serving, leader } => {
                 (self.routes[route].serving, self.routes[route].leader) = (serving, leader);
             }

@@ -20,6 +20,7 @@
 //! Every request gets exactly one [`Answer`], by its deadline.
 
 mod answer;
+mod credentials;
 mod dispatcher;
 mod hashes;
 mod link;
@@ -27,11 +28,13 @@ mod nodes;
 mod pending;
 mod request;
 mod routes;
+mod tokens;
 
 use std::{sync::Arc, time::Duration};
 
 pub use answer::{Answer, Committed};
 use bytes::Bytes;
+pub use credentials::Credentials;
 pub use hashes::{Comparison, ReplicaHash};
 pub use lockstep_api as api;
 use lockstep_model::{Digest, Topology};
@@ -44,6 +47,8 @@ use tokio::sync::{Semaphore, mpsc, oneshot};
 pub enum Error {
     #[error("cannot reach a cluster: {0}. Is it running, and is that its endpoint?")]
     Unreachable(String),
+    #[error("cannot use the credentials: {0}")]
+    Credentials(String),
     /// The request did not commit, or is not known to have.
     #[error("{0}")]
     NotCommitted(Box<Answer>),
@@ -74,13 +79,22 @@ pub struct Client {
 }
 
 impl Client {
-    /// Finds the cluster from `HOST:PORT` of any of its nodes, or several joined by commas.
+    /// Finds the cluster from `HOST:PORT` of any of its nodes, or several joined by commas. For a
+    /// secure cluster, set `LOCKSTEP_CA` and `LOCKSTEP_TOKEN`, or use [`Client::connect_as`].
     pub async fn connect(endpoints: &str) -> Result<Client, Error> {
         Client::connect_with(endpoints, Options::default()).await
     }
 
     pub async fn connect_with(endpoints: &str, options: Options) -> Result<Client, Error> {
-        Ok(Client::start(Arc::new(nodes::Nodes::describe(endpoints).await?), options))
+        Client::connect_as(endpoints, Credentials::from_env()?, options).await
+    }
+
+    pub async fn connect_as(
+        endpoints: &str,
+        credentials: Credentials,
+        options: Options,
+    ) -> Result<Client, Error> {
+        Ok(Client::start(Arc::new(nodes::Nodes::describe(endpoints, credentials).await?), options))
     }
 
     /// Another client of the same cluster, with its own streams and a dispatcher on the current

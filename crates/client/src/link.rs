@@ -11,15 +11,21 @@ use tokio_stream::wrappers::ReceiverStream;
 use tonic::{
     codec::{BufferSettings, Codec, EncodeBuf, Encoder},
     codegen::http::uri::PathAndQuery,
-    transport::{Channel, Endpoint},
+    transport::Endpoint,
 };
 use tonic_prost::{ProstCodec, ProstDecoder};
 
-use crate::nodes::{explain, within};
+use crate::{
+    Credentials,
+    credentials::Signed,
+    nodes::{explain, within},
+};
 
 /// Beyond this many, requests gather in the route's own buffer.
 const QUEUED_FRAMES: usize = 64;
 const RECONNECT_PAUSE: Duration = Duration::from_millis(100);
+/// A token that is new may yet arrive at the sequencer.
+const DENIED_PAUSE: Duration = Duration::from_secs(1);
 const STATUS_INTERVAL: Duration = Duration::from_millis(500);
 const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -30,17 +36,33 @@ pub(crate) enum Event {
     Opened(mpsc::Sender<Frame>),
     Answers(Vec<api::Answer>),
     Closed(String),
-    Status { serving: bool, leader: bool },
+    /// The sequencer refuses the token. [`Event::Closed`] follows.
+    Denied(String),
+    Status {
+        serving: bool,
+        leader: bool,
+    },
 }
 
-pub(crate) async fn run(route: usize, endpoint: Endpoint, events: mpsc::Sender<(usize, Event)>) {
+pub(crate) async fn run(
+    route: usize,
+    endpoint: Endpoint,
+    credentials: Credentials,
+    events: mpsc::Sender<(usize, Event)>,
+) {
     // Sending fails only once the dispatcher is gone, and this task goes with it.
     let report = async |event| drop(events.send((route, event)).await);
     loop {
-        let why = match endpoint.connect().await {
+        let mut pause = RECONNECT_PAUSE;
+        let why = match endpoint.connect().await.map(|channel| credentials.sign(channel)) {
             Ok(channel) => tokio::select! {
                 ended = pipe(channel.clone(), route, &events) => match ended {
                     Ok(()) => "the sequencer closed the stream".into(),
+                    Err(status) if status.code() == tonic::Code::Unauthenticated => {
+                        report(Event::Denied(explain(&status))).await;
+                        pause = DENIED_PAUSE;
+                        explain(&status)
+                    }
                     Err(status) => explain(&status),
                 },
                 never = watch(channel, route, &events) => never,
@@ -48,12 +70,12 @@ pub(crate) async fn run(route: usize, endpoint: Endpoint, events: mpsc::Sender<(
             Err(error) => explain(&tonic::Status::from_error(error.into())),
         };
         report(Event::Closed(why)).await;
-        sleep(RECONNECT_PAUSE).await;
+        sleep(pause).await;
     }
 }
 
 async fn pipe(
-    channel: Channel,
+    channel: Signed,
     route: usize,
     events: &mpsc::Sender<(usize, Event)>,
 ) -> tonic::Result<()> {
@@ -71,7 +93,7 @@ async fn pipe(
     Ok(())
 }
 
-async fn watch(channel: Channel, route: usize, events: &mpsc::Sender<(usize, Event)>) -> String {
+async fn watch(channel: Signed, route: usize, events: &mpsc::Sender<(usize, Event)>) -> String {
     let mut stub = LockstepClient::new(channel);
     loop {
         if let Ok(status) = within(STATUS_TIMEOUT, stub.get_status(api::StatusRequest {})).await {

@@ -7,13 +7,14 @@ use lockstep_api::{self as api, lockstep_client::LockstepClient};
 use lockstep_model::Topology;
 use tonic::transport::{Channel, Endpoint};
 
-use crate::{Client, Error};
+use crate::{Client, Credentials, Error, credentials::Signed, tokens::refusal};
 
 const DESCRIBE_TIMEOUT: Duration = Duration::from_secs(5);
 
 pub(crate) struct Nodes {
     pub cluster: api::Cluster,
     pub topology: Topology,
+    pub credentials: Credentials,
     /// In the order of `cluster.nodes`.
     endpoints: Vec<Endpoint>,
     /// For statuses and hashes. Each connects when it is first used.
@@ -28,11 +29,14 @@ pub struct NodeReport {
 }
 
 impl Nodes {
-    pub async fn describe(addresses: &str) -> Result<Nodes, Error> {
+    pub async fn describe(addresses: &str, credentials: Credentials) -> Result<Nodes, Error> {
         let ask = async |address: &str| {
-            let mut node = LockstepClient::new(endpoint(address.trim())?.connect_lazy());
+            let channel = endpoint(address.trim(), &credentials)?.connect_lazy();
+            let mut node = LockstepClient::new(credentials.sign(channel));
             let cluster = within(DESCRIBE_TIMEOUT, node.describe(api::DescribeRequest {})).await;
-            cluster.map_err(|status| Error::Unreachable(format!("{address}: {}", explain(&status))))
+            let unreachable =
+                |status| Error::Unreachable(format!("{address}: {}", explain(&status)));
+            cluster.map_err(|status| refusal(&status).unwrap_or_else(|| unreachable(status)))
         };
         let (cluster, _) = select_ok(addresses.split(',').map(|one| Box::pin(ask(one)))).await?;
 
@@ -41,18 +45,29 @@ impl Nodes {
         else {
             return Err(Error::Unreachable(format!("{addresses} describes an impossible cluster")));
         };
-        let endpoints = cluster.nodes.iter().map(|node| endpoint(&node.address));
+        let endpoints = cluster.nodes.iter().map(|node| endpoint(&node.address, &credentials));
         let endpoints = endpoints.collect::<Result<Vec<_>, _>>()?;
         let channels = endpoints.iter().map(Endpoint::connect_lazy).collect();
-        Ok(Nodes { cluster, topology: Topology { partitions, lanes }, endpoints, channels })
+        Ok(Nodes {
+            cluster,
+            topology: Topology { partitions, lanes },
+            credentials,
+            endpoints,
+            channels,
+        })
     }
 
     pub fn endpoints(&self) -> impl Iterator<Item = (&api::Node, &Endpoint)> {
         self.cluster.nodes.iter().zip(&self.endpoints)
     }
 
-    pub fn stubs(&self) -> impl Iterator<Item = (&api::Node, LockstepClient<Channel>)> {
-        self.cluster.nodes.iter().zip(self.channels.iter().cloned().map(LockstepClient::new))
+    pub fn channels(&self) -> Vec<(&api::Node, Signed)> {
+        let signed = self.channels.iter().map(|channel| self.credentials.sign(channel.clone()));
+        self.cluster.nodes.iter().zip(signed).collect()
+    }
+
+    pub fn stubs(&self) -> impl Iterator<Item = (&api::Node, LockstepClient<Signed>)> {
+        self.channels().into_iter().map(|(node, channel)| (node, LockstepClient::new(channel)))
     }
 }
 
@@ -67,11 +82,9 @@ impl Client {
     }
 }
 
-fn endpoint(address: &str) -> Result<Endpoint, Error> {
-    let uri = if address.contains("://") { address.into() } else { format!("http://{address}") };
-    let endpoint = Endpoint::from_shared(uri)
-        .map_err(|_| Error::Unreachable(format!("`{address}` is not HOST:PORT")))?;
-    Ok(endpoint
+fn endpoint(address: &str, credentials: &Credentials) -> Result<Endpoint, Error> {
+    Ok(credentials
+        .endpoint(address)?
         .connect_timeout(Duration::from_secs(3))
         .http2_keep_alive_interval(Duration::from_secs(5))
         .keep_alive_timeout(Duration::from_secs(10))

@@ -58,6 +58,11 @@ impl Pending {
     /// Notes that the copy on this route ended with less than an outcome.
     pub fn copy_ended(&mut self, route: usize, answer: Answer) {
         self.copies.retain(|copy| *copy != route);
+        self.learn(answer);
+    }
+
+    /// Takes in an answer that is less than an outcome.
+    pub fn learn(&mut self, answer: Answer) {
         match answer {
             Answer::Saved(position) => {
                 self.saved = Some(self.saved.map_or(position, |known| known.min(position)));

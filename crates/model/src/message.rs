@@ -31,6 +31,16 @@ pub enum Message {
     Verdicts { origin: NodeId, verdicts: Bytes },
     /// Between nodes that have no connection, through the sequencers in zone `via`.
     Relay { from: NodeId, to: NodeId, via: Zone, body: Box<Relayed> },
+    /// Between the drivers of a secure cluster. No core sees it.
+    Tokens(Tokens),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Tokens {
+    /// The version of the sender's table of tokens.
+    Have(u64),
+    /// The reply: the sender's own table, if that is newer.
+    Newer(Option<Bytes>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -10,6 +10,10 @@ use smallvec::SmallVec;
 
 use crate::{Blob, Digest, PartitionId, Position, Slot, Topology, codec, limits, placement};
 
+/// The row that holds a secure cluster's tokens. No draft and no procedure can name it, and no
+/// prefix covers it, since it has no `{tag}`. Only [`Txn::on_tokens`] reaches it.
+pub const TOKENS_KEY: &[u8] = b"\xfflockstep/tokens";
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Txn {
     /// First, so that sequencers can decode it and skip the rest.
@@ -147,6 +151,9 @@ impl Access {
         if self.key.is_empty() {
             return Err(Invalid("a key cannot be empty".into()));
         }
+        if *self.key == *TOKENS_KEY {
+            return Err(Invalid(format!("the key `{}` is the cluster's own", self.key)));
+        }
         if self.prefix && placement::explicit_tag(&self.key).is_none() {
             let prefix = &self.key;
             return Err(Invalid(format!(
@@ -164,6 +171,17 @@ impl Access {
             kept.write |= same && next.write;
             same
         });
+    }
+}
+
+impl Txn {
+    /// A read of [`TOKENS_KEY`], or an update of it alone. For `nonce`, see [`Draft::seal`].
+    pub fn on_tokens(op: Op, nonce: u128) -> Txn {
+        let (write, slot) = (op != Op::Read, Slot::of_key(TOKENS_KEY));
+        let request =
+            write.then_some(Request { slot, id: Digest(nonce.to_le_bytes()), fingerprint: [0; 8] });
+        let accesses = vec![Access { key: TOKENS_KEY.into(), prefix: false, write }];
+        Txn { footprint: Footprint { request, accesses, everywhere: false }, op }
     }
 }
 

@@ -121,6 +121,7 @@ impl Sequencer {
                 context.send(hop, message);
             }
             (Message::Order(_) | Message::Up(_) | Message::Down(_) | Message::Sibling(_), _) => {}
+            (Message::Tokens(_), _) => {}
         }
     }
 

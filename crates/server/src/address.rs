@@ -23,6 +23,14 @@ fn resolve(address: &str) -> io::Result<SocketAddr> {
     best.ok_or_else(|| io::Error::other("the host has no address"))
 }
 
+/// The host in `HOST` or `HOST:PORT`, without an IPv6 address's brackets.
+pub fn host_of(address: &str) -> &str {
+    match address.strip_prefix('[') {
+        Some(rest) => rest.split_once(']').map_or(rest, |(host, _)| host),
+        None => address.rsplit_once(':').map_or(address, |(host, _)| host),
+    }
+}
+
 /// A non-blocking listener.
 pub fn listen(address: &str) -> io::Result<TcpListener> {
     let address = resolve(address)?;

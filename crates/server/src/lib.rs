@@ -18,14 +18,16 @@ mod log_writer;
 mod node;
 mod reactor;
 mod replica;
+mod security;
 mod sequencer;
 mod threads;
 mod transport;
 mod vitals;
 
-pub use api::json::answer as answer_json;
+pub use api::{json::answer as answer_json, tokens::list_json as tokens_json};
 pub use cluster_file::{ClusterFile, ClusterFileError, NodeEntry, Tuning};
-pub use node::{NodeError, NodeOptions, check_node, run_node};
+pub use node::{NodeError, NodeOptions, Protection, check_node, run_node};
+pub use security::{Certs, CertsError};
 
 /// 64 bits that the operating system's randomness decides.
 fn entropy() -> u64 {

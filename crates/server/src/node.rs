@@ -3,17 +3,24 @@
 //! Stopping is always safe, because a node must survive a power cut anyway. Draining first only
 //! spares the clients a wait.
 
-use std::{io, net::TcpListener, path::PathBuf, sync::Arc};
+use std::{
+    io,
+    net::{SocketAddr, TcpListener},
+    path::PathBuf,
+    sync::Arc,
+};
 
 use lockstep_model::{NodeId, store::Fault};
 use lockstep_storage::{Folder, FolderError, Identity};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 use crate::{
-    ClusterFile, NodeEntry, address,
+    Certs, CertsError, ClusterFile, NodeEntry, address,
     api::{Command, Gateway, Server},
     reactor::{Inbox, Reactor},
-    replica, sequencer,
+    replica,
+    security::{self, Gossip, Keyring},
+    sequencer,
     transport::Transport,
 };
 
@@ -25,6 +32,17 @@ pub struct NodeOptions {
     /// The operator's word that a sequencer's disk is not an old copy, so that it may vote without
     /// witnesses.
     pub trust_disk: bool,
+    pub protection: Protection,
+}
+
+#[derive(Clone, Debug)]
+pub enum Protection {
+    /// Open to anyone on this machine. The node refuses any other address.
+    Loopback,
+    /// TLS and tokens.
+    Secure(Certs),
+    /// Open to anyone who can reach it.
+    Insecure,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -35,6 +53,14 @@ pub enum NodeError {
     PortBusy { name: NodeId, address: String },
     #[error("{name} cannot listen on {address}: {cause}; is that an address of this machine?")]
     Listen { name: NodeId, address: String, cause: io::Error },
+    #[error(
+        "{name} will not listen on {address} without TLS and tokens: run `lockstep certs`, and put \
+         the folder that it makes beside the cluster file. If you trust the whole network, pass \
+         --insecure"
+    )]
+    Exposed { name: NodeId, address: SocketAddr },
+    #[error(transparent)]
+    Certs(#[from] CertsError),
     #[error(transparent)]
     Folder(#[from] FolderError),
     #[error(transparent)]
@@ -58,6 +84,7 @@ pub struct Node {
 pub fn run_node(cluster: &ClusterFile, options: &NodeOptions) -> Result<(), NodeError> {
     let name = options.name;
     let [api, peers] = claim_ports(cluster, options)?;
+    let tls = protect(options, [&api, &peers])?;
     let folder = Folder::open(&options.folder, &identity(cluster, name))?;
     // The usual soft limit of 1024 is less than a large cluster's peers and tables.
     let most = getrlimit(Resource::Nofile).maximum;
@@ -67,8 +94,14 @@ pub fn run_node(cluster: &ClusterFile, options: &NodeOptions) -> Result<(), Node
     let cluster = Arc::new(cluster.clone());
     let reactor = Reactor::new()?;
     let commands = reactor.inbox();
-    let transport = Transport::new(cluster.clone(), name, peers, &reactor)?;
-    let server = Server::start(api, Gateway::new(cluster.clone(), name, commands.clone()))?;
+    let mut gateway = Gateway::new(cluster.clone(), name, commands.clone());
+    let mut transport = Transport::new(cluster.clone(), name, peers, &reactor)?;
+    if let Some(tls) = tls {
+        let keyring = Keyring::open(&options.folder, &tls, reactor.inbox());
+        gateway.secure(&tls, keyring.clone());
+        transport.secure(tls, Some(Gossip::new(keyring, name, cluster.topology())));
+    }
+    let server = Server::start(api, gateway)?;
     server.stop_on_signals()?;
 
     let mut node = Node { name, cluster, folder, reactor, transport, commands };
@@ -89,7 +122,26 @@ pub fn run_node(cluster: &ClusterFile, options: &NodeOptions) -> Result<(), Node
 
 /// Whether [`run_node`] could have its ports and its folder now. Changes nothing.
 pub fn check_node(cluster: &ClusterFile, options: &NodeOptions) -> Result<(), NodeError> {
-    claim_ports(cluster, options).map(drop)
+    protect(options, claim_ports(cluster, options)?.each_ref()).map(drop)
+}
+
+/// Loads the certificates of a secure node, and keeps an open one from the network. It judges the
+/// sockets and not the cluster file, since a name can stand for any address.
+fn protect(
+    options: &NodeOptions,
+    listeners: [&TcpListener; 2],
+) -> Result<Option<security::Identity>, NodeError> {
+    let name = options.name;
+    for listener in listeners {
+        let address = listener.local_addr()?;
+        match &options.protection {
+            Protection::Secure(certs) => return Ok(Some(security::Identity::load(certs, name)?)),
+            _ if address.ip().to_canonical().is_loopback() => {}
+            Protection::Loopback => return Err(NodeError::Exposed { name, address }),
+            Protection::Insecure => tracing::warn!("anyone who reaches {address} may do anything"),
+        }
+    }
+    Ok(None)
 }
 
 /// Looks at the folder first: if the node is running already, that gives the clearer error.
@@ -132,7 +184,8 @@ mod tests {
         cluster.nodes[0].api = squatter.local_addr().unwrap().to_string();
         let root = tempfile::tempdir().unwrap();
         let folder = root.path().join("node");
-        let options = NodeOptions { name: cluster.nodes[0].name, folder, trust_disk: false };
+        let (name, protection) = (cluster.nodes[0].name, Protection::Loopback);
+        let options = NodeOptions { name, folder, trust_disk: false, protection };
 
         let error = run_node(&cluster, &options).unwrap_err().to_string();
         assert!(error.starts_with(&format!("{} is in use", cluster.nodes[0].api)), "{error}");

@@ -14,7 +14,7 @@ use anyhow::bail;
 use clap::value_parser;
 use futures::future::join_all;
 use lockstep_model::NodeId;
-use lockstep_server::{ClusterFile, NodeEntry};
+use lockstep_server::{Certs, ClusterFile, NodeEntry};
 use tokio::{
     signal::unix::{SignalKind, signal},
     time::{Instant, sleep, timeout},
@@ -49,6 +49,9 @@ pub struct Args {
     /// The loopback port for clients. Each node takes two of the ports above it [default: 7400]
     #[arg(long, value_name = "P", value_parser = value_parser!(u16).range(1..65_535))]
     port: Option<u16>,
+    /// Use TLS and tokens from now on. The certificates and the first token are put in DIR/certs
+    #[arg(long)]
+    secure: bool,
 }
 
 pub async fn run(args: Args) -> anyhow::Result<Exit> {
@@ -70,6 +73,12 @@ pub async fn run(args: Args) -> anyhow::Result<Exit> {
             replicas.len(),
             processes.logs().display()
         ));
+        if let Some(certs) = Certs::beside(&args.dir.join(ClusterFile::NAME)).if_present() {
+            note(format_args!(
+                "it is secure. To be its admin:\n  {}",
+                crate::certs::exports(&certs)
+            ));
+        }
         report_deaths(&mut processes).await
     };
     tokio::select! {

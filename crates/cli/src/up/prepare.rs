@@ -8,7 +8,7 @@ use std::{
 };
 
 use anyhow::{Context, bail, ensure};
-use lockstep_server::{ClusterFile, NodeError, NodeOptions, check_node};
+use lockstep_server::{Certs, ClusterFile, NodeError, NodeOptions, Protection, check_node};
 use tokio::net::{TcpListener, TcpSocket};
 
 use super::Args;
@@ -31,7 +31,8 @@ pub fn prepare(args: &Args) -> anyhow::Result<Prepared> {
     let last_port = usize::from(port) + 2 * file.nodes.len();
     let busy = || format!("this cluster needs ports {port}-{last_port} (--port moves them)");
     for name in file.topology().nodes() {
-        let options = NodeOptions { name, folder: dir.join(name.to_string()), trust_disk: false };
+        let (folder, protection) = (dir.join(name.to_string()), Protection::Loopback);
+        let options = NodeOptions { name, folder, trust_disk: false, protection };
         match check_node(&file, &options) {
             result @ Err(NodeError::PortBusy { .. }) => result.with_context(busy)?,
             result => result?,
@@ -44,6 +45,9 @@ pub fn prepare(args: &Args) -> anyhow::Result<Prepared> {
     let lock = held.map_or_else(|| lock(dir), Ok).with_context(unusable)?;
     if existing.as_ref() != Some(&file) {
         file.save(&path)?;
+    }
+    if args.secure {
+        Certs::beside(&path).issue(&file, &[])?;
     }
     Ok(Prepared { file, front_door, _lock: lock })
 }

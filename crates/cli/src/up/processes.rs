@@ -46,6 +46,7 @@ impl Processes {
                 .args(["node", "--dir"])
                 .arg(&self.dir)
                 .args(["--name", &node.to_string(), "--die-with-parent"])
+                .env_remove("LOCKSTEP_TOKEN")
                 .stdin(Stdio::null())
                 .stdout(log.try_clone()?)
                 .stderr(log)

@@ -10,7 +10,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use lockstep_server::{ClusterFile, NodeOptions, check_node};
+use lockstep_server::{ClusterFile, NodeOptions, Protection, check_node};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 use tempfile::TempDir;
@@ -55,6 +55,7 @@ impl Site {
         command.args(line.replace("PORT", &self.port.to_string()).split(' '));
         command
             .current_dir(&self.root)
+            .env_remove("LOCKSTEP_CA")
             .env("LOCKSTEP_ENDPOINT", format!("127.0.0.1:{}", self.port));
         command
     }
@@ -117,7 +118,8 @@ impl Site {
     pub fn has_ended(&self, name: &str) -> bool {
         let cluster = ClusterFile::load(&self.path("shop/cluster.toml")).unwrap();
         let (folder, name) = (self.path("shop").join(name), name.parse().unwrap());
-        check_node(&cluster, &NodeOptions { name, folder, trust_disk: false }).is_ok()
+        let protection = Protection::Loopback;
+        check_node(&cluster, &NodeOptions { name, folder, trust_disk: false, protection }).is_ok()
     }
 
     pub fn ports_are_free(&self) -> bool {

@@ -108,7 +108,7 @@ fn blob(bytes: &Bytes) -> Blob {
 }
 
 /// One generator has only 64 bits of state, too few to keep a whole fleet's nonces apart.
-fn nonce() -> u128 {
+pub fn nonce() -> u128 {
     thread_local! {
         static HALVES: RefCell<[fastrand::Rng; 2]> =
             RefCell::new([(); 2].map(|()| fastrand::Rng::with_seed(crate::entropy())));

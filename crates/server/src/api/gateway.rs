@@ -11,15 +11,17 @@ use lockstep_executor::NoHash;
 use lockstep_model::{Blob, Epoch, NodeId, StateHash, Zone, txn::Txn};
 use lockstep_sequencer::{Answer, Refusal, Submission, Wait};
 use tokio::{sync::oneshot, time};
+use tokio_rustls::TlsAcceptor;
 use tonic::Status;
 
 use super::{
-    Client, convert, deploy,
+    Client, convert, deploy, guard,
     mailbox::{Mailbox, Ticket},
 };
 use crate::{
     ClusterFile, NodeEntry,
     reactor::Inbox,
+    security::{Grant, Identity, Keyring, Rights},
     transport::Traffic,
     vitals::{self, Totals},
 };
@@ -91,20 +93,29 @@ pub(super) enum Route {
 
 pub struct Gateway {
     me: NodeId,
-    cluster: Arc<ClusterFile>,
+    pub(super) cluster: Arc<ClusterFile>,
+    /// Both are set in a secure cluster. In an open one, every caller has the grant `anyone`.
+    pub(super) tls: Option<TlsAcceptor>,
+    pub(super) keyring: Option<Arc<Keyring>>,
+    pub(super) anyone: Arc<Grant>,
     pub(super) commands: Arc<Inbox<Command>>,
 }
 
 impl Gateway {
     pub fn new(cluster: Arc<ClusterFile>, me: NodeId, commands: Arc<Inbox<Command>>) -> Gateway {
-        Gateway { me, cluster, commands }
+        let anyone = Arc::new(Grant::new("anyone", Rights::ADMIN));
+        Gateway { me, cluster, tls: None, keyring: None, anyone, commands }
+    }
+
+    pub fn secure(&mut self, identity: &Identity, keyring: Arc<Keyring>) {
+        (self.tls, self.keyring) = (Some(identity.for_clients.clone().into()), Some(keyring));
     }
 
     pub(super) fn is_sequencer(&self) -> bool {
         matches!(self.me, NodeId::Sequencer(..))
     }
 
-    pub(super) fn route(&self, request: &api::Request, client: Client) -> Route {
+    pub(super) fn route(&self, request: &api::Request, client: &Client) -> Route {
         if let NodeId::Replica(partition, zone) = self.me {
             let name = NodeId::Sequencer(self.cluster.topology().feeder_of(partition), zone);
             let address = &self.entry(name).api;
@@ -114,12 +125,15 @@ impl Gateway {
             );
             return Route::Refuse(convert::refused("not_a_sequencer", message, false).into());
         }
+        if let Err(denial) = guard::permit(self, &client.grant, request) {
+            return Route::Refuse(denial.into_answer().into());
+        }
         match (convert::transaction(request), &request.operation) {
             (Err(invalid), _) => Route::Refuse(convert::invalid(invalid).into()),
             (Ok(_), Some(Operation::Deploy(_))) => Route::Deploy,
             (Ok(txn), _) => {
                 let wait = if request.saved_only { Wait::Saved } else { Wait::Outcome };
-                Route::Submit(self.submission(&txn, wait, convert::timeout(request), client))
+                Route::Submit(self.submission(&txn, wait, convert::timeout(request), client.number))
             }
         }
     }
@@ -129,9 +143,9 @@ impl Gateway {
         txn: &Txn,
         wait: Wait,
         timeout: Duration,
-        client: Client,
+        client: u64,
     ) -> Submission {
-        Submission::new(txn, self.cluster.topology(), wait, timeout, client.0)
+        Submission::new(txn, self.cluster.topology(), wait, timeout, client)
     }
 
     /// Every submission will be answered in the batch's mailbox.
@@ -156,7 +170,7 @@ impl Gateway {
         answer
     }
 
-    pub(super) async fn execute(&self, request: api::Request, client: Client) -> api::Answer {
+    pub(super) async fn execute(&self, request: api::Request, client: &Client) -> api::Answer {
         let sequence = request.sequence;
         let answer = match self.route(&request, client) {
             Route::Submit(submission) => convert::answer(self.submit_one(submission).await),
@@ -177,7 +191,15 @@ impl Gateway {
 
     pub(super) async fn report(&self) -> Report {
         let silent = || Report { notes: vec![CORE_IS_BUSY.into()], ..Report::default() };
-        self.query(Command::Report).await.unwrap_or_else(silent)
+        let mut report = self.query(Command::Report).await.unwrap_or_else(silent);
+        if let Some(keyring) = &self.keyring {
+            report.sizes.push(("tokens_version", keyring.stored_version()));
+            if !keyring.is_confirmed() {
+                report.serving = false;
+                report.notes.push(guard::UNCONFIRMED.into());
+            }
+        }
+        report
     }
 
     pub(super) async fn status(&self) -> api::NodeStatus {

@@ -33,7 +33,7 @@ async fn call(
     Path(method): Path<String>,
     request: Request,
 ) -> Response {
-    let gateway = &gateway;
+    let (gateway, client) = (&gateway, &client);
     match method.as_str() {
         "Execute" => {
             let execute = |encoded| async move {
@@ -46,7 +46,7 @@ async fn call(
         }
         "Pipeline" => {
             let open = |request: tonic::Request<Streaming<Bytes>>| async move {
-                Ok(Pipeline::new(gateway.clone(), client, request.into_inner()).into())
+                Ok(Pipeline::new(gateway.clone(), client.clone(), request.into_inner()).into())
             };
             grpc().streaming(service_fn(open), request).await.into_response()
         }
@@ -68,7 +68,7 @@ fn grpc<Reply: Message + Send + 'static>() -> Grpc<Undecoded<Reply>> {
     Grpc::new(Undecoded(PhantomData)).max_decoding_message_size(api::MAX_MESSAGE_BYTES)
 }
 
-async fn unary<Reply, Work>(request: Request, handle: impl Fn(Bytes) -> Work) -> Response
+pub async fn unary<Reply, Work>(request: Request, handle: impl Fn(Bytes) -> Work) -> Response
 where
     Reply: Message + Send + 'static,
     Work: Future<Output = Result<Reply, Status>>,

@@ -4,7 +4,7 @@
 use std::sync::Arc;
 
 use axum::{
-    Router,
+    Extension, Router,
     extract::{DefaultBodyLimit, FromRequest, FromRequestParts, Query, Request, State},
     http::{Method, StatusCode, Uri, header::CONTENT_TYPE, request::Parts},
     response::{IntoResponse, Response},
@@ -61,6 +61,8 @@ impl From<&api::Answer> for Reply {
             (api::Status::Aborted, _) => StatusCode::CONFLICT,
             (api::Status::Unknown, _) => StatusCode::GATEWAY_TIMEOUT,
             (api::Status::Refused, "invalid" | "invalid_module") => StatusCode::BAD_REQUEST,
+            (api::Status::Refused, "unauthenticated") => StatusCode::UNAUTHORIZED,
+            (api::Status::Refused, "forbidden") => StatusCode::FORBIDDEN,
             (api::Status::Refused, "not_a_sequencer") => StatusCode::MISDIRECTED_REQUEST,
             (api::Status::Refused, "id_reused") => StatusCode::UNPROCESSABLE_ENTITY,
             (api::Status::Refused, "overloaded" | "hot_key") => StatusCode::TOO_MANY_REQUESTS,
@@ -82,7 +84,7 @@ struct Caller(Arc<Gateway>, Client);
 impl FromRequestParts<Arc<Gateway>> for Caller {
     type Rejection = Reply;
     async fn from_request_parts(parts: &mut Parts, gateway: &Arc<Gateway>) -> Result<Self, Reply> {
-        Ok(Caller(gateway.clone(), *parts.extensions.get().expect("every connection is named")))
+        Ok(Caller(gateway.clone(), parts.extensions.remove().expect("the guard has admitted it")))
     }
 }
 
@@ -92,7 +94,7 @@ impl Caller {
         let operation = Some(operation);
         let request =
             api::Request { sequence: 0, id: id.into(), saved_only, timeout_ms, operation };
-        self.0.execute(request, self.1).await
+        self.0.execute(request, &self.1).await
     }
 }
 
@@ -172,7 +174,7 @@ where
     let request = serde_json::from_slice::<T>(&body).map(T::into).map_err(|error| {
         Reply::invalid(StatusCode::BAD_REQUEST, format!("cannot read the JSON body: {error}"))
     })?;
-    Ok(Reply::from(&caller.0.execute(request, caller.1).await))
+    Ok(Reply::from(&caller.0.execute(request, &caller.1).await))
 }
 
 async fn get_key(caller: Caller, uri: Uri, Params(patience): Params<Patience>) -> Reply {
@@ -217,7 +219,7 @@ async fn look_up(caller: Caller, uri: Uri, Params(patience): Params<Patience>) -
         operation: Some(Operation::LookUp(api::LookUp {})),
         ..Default::default()
     };
-    let answer = caller.0.execute(request, caller.1).await;
+    let answer = caller.0.execute(request, &caller.1).await;
     found_or_not(&answer, answer.found.is_some())
 }
 
@@ -253,9 +255,10 @@ async fn hash(gateway: Shared, Params(at): Params<AtEpoch>) -> Handled {
     Ok(Reply(StatusCode::OK, json!({"partition": partition, "epoch": epoch, "hash": hash})))
 }
 
-async fn ready(gateway: Shared) -> (StatusCode, String) {
+async fn ready(gateway: Shared, known: Option<Extension<Client>>) -> (StatusCode, String) {
     match gateway.report().await {
         report if report.serving => (StatusCode::OK, "ok\n".into()),
+        _ if known.is_none() => (StatusCode::SERVICE_UNAVAILABLE, "not serving\n".into()),
         report => {
             (StatusCode::SERVICE_UNAVAILABLE, format!("not serving: {}\n", report.notes.join("; ")))
         }

@@ -4,10 +4,12 @@
 //! transactions, encoding answers. HTTP is translated to and from the gRPC messages, so the two
 //! cannot drift apart. `docs/api.md` is the contract.
 
+mod connection;
 mod convert;
 mod deploy;
 mod gateway;
 mod grpc;
+mod guard;
 mod http;
 pub mod json;
 mod mailbox;
@@ -16,12 +18,20 @@ mod pipeline;
 mod serve;
 #[cfg(test)]
 mod tests;
+pub mod tokens;
 mod wire;
+
+use std::sync::Arc;
 
 pub use gateway::{Batch, Command, Gateway, Report};
 pub use mailbox::Waiters;
 pub use serve::Server;
 
-/// Names one connection to the API.
-#[derive(Clone, Copy)]
-struct Client(u64);
+use crate::security::Grant;
+
+/// Who is calling: on which connection, and with what rights.
+#[derive(Clone)]
+struct Client {
+    number: u64,
+    grant: Arc<Grant>,
+}

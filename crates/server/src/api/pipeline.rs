@@ -37,6 +37,7 @@ const MESSAGE_BYTES: usize = 1 << 20;
 pub struct Pipeline<Input> {
     gateway: Arc<Gateway>,
     client: Client,
+    revocation: BoxFuture<'static, ()>,
     /// Until the client has finished sending.
     input: Option<Input>,
     /// What broke the input. It ends the stream once everything before it is answered.
@@ -52,9 +53,11 @@ pub struct Pipeline<Input> {
 
 impl<Input: Stream<Item = Result<Bytes, Status>> + Unpin> Pipeline<Input> {
     pub fn new(gateway: Arc<Gateway>, client: Client, input: Input) -> Self {
+        let grant = client.grant.clone();
         Pipeline {
             gateway,
             client,
+            revocation: Box::pin(async move { grant.revoked().await }),
             input: Some(input),
             failure: None,
             undecoded: Bytes::new(),
@@ -92,6 +95,9 @@ impl<Input: Stream<Item = Result<Bytes, Status>> + Unpin> Pipeline<Input> {
 
     /// Hands one batch to the core, and adds the requests that go no further to `answers`.
     fn take_requests(&mut self, context: &mut Context, answers: &mut Vec<api::Answer>) {
+        if self.input.is_some() && self.revocation.as_mut().poll(context).is_ready() {
+            (self.input, self.failure) = (None, Some(Status::unauthenticated(api::BAD_TOKEN)));
+        }
         let received = Instant::now();
         let mut submissions = Vec::new();
         let mut taken = 0;
@@ -109,16 +115,16 @@ impl<Input: Stream<Item = Result<Bytes, Status>> + Unpin> Pipeline<Input> {
                 }
             };
             let sequence = request.sequence;
-            match self.gateway.route(&request, self.client) {
+            match self.gateway.route(&request, &self.client) {
                 Route::Submit(submission) => {
                     self.in_flight += 1;
                     self.in_flight_bytes += request_bytes;
                     submissions.push((Ticket { sequence, request_bytes, received }, submission));
                 }
                 Route::Deploy => {
-                    let (gateway, client) = (self.gateway.clone(), self.client);
+                    let (gateway, client) = (self.gateway.clone(), self.client.clone());
                     self.deploys
-                        .push(Box::pin(async move { gateway.execute(request, client).await }));
+                        .push(Box::pin(async move { gateway.execute(request, &client).await }));
                 }
                 Route::Refuse(answer) => answers.push(api::Answer { sequence, ..*answer }),
             }

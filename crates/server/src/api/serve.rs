@@ -2,37 +2,29 @@
 //! it was dealt to, so serving it never wakes a second thread.
 
 use std::{
+    collections::VecDeque,
     io, net,
-    sync::Arc,
+    sync::{Arc, Weak},
     thread::{self, JoinHandle},
     time::Duration,
 };
 
-use axum::{Router, http::Request};
-use hyper_util::{
-    rt::{TokioExecutor, TokioIo},
-    server::conn::auto,
-    service::TowerToHyperService,
-};
 use rustix::process::{Resource, getrlimit};
-use socket2::{SockRef, TcpKeepalive};
 use tokio::{
-    net::{TcpListener, TcpStream},
+    net::TcpListener,
     runtime::{self, Handle},
     signal::unix::{SignalKind, signal},
     sync::{Semaphore, oneshot},
 };
-use tower::ServiceExt;
 
-use super::{Client, Command, Gateway, grpc, http};
+use super::{
+    Command, Gateway,
+    connection::{Connection, Limits, Site},
+    grpc, http, tokens,
+};
 use crate::threads;
 
 const MOST_WORKERS: usize = 4;
-const STREAMS_PER_CONNECTION: u32 = 4096;
-const STREAM_WINDOW_BYTES: u32 = 2 << 20;
-/// Several streams' worth, so that one stalled stream leaves room for the others.
-const CONNECTION_WINDOW_BYTES: u32 = 16 << 20;
-const IDLE_BEFORE_PROBE: Duration = Duration::from_secs(30);
 const ACCEPT_RETRY: Duration = Duration::from_millis(100);
 
 /// Serves until it is dropped.
@@ -49,15 +41,26 @@ struct Worker {
 
 impl Server {
     pub fn start(listener: net::TcpListener, gateway: Gateway) -> io::Result<Server> {
+        Server::start_with(listener, gateway, Limits::default())
+    }
+
+    pub(super) fn start_with(
+        listener: net::TcpListener,
+        gateway: Gateway,
+        limits: Limits,
+    ) -> io::Result<Server> {
         let cores = thread::available_parallelism().map_or(1, usize::from);
         let count = if gateway.is_sequencer() { (cores / 2).clamp(1, MOST_WORKERS) } else { 1 };
         let workers = (0..count).map(|_| Worker::start()).collect::<io::Result<Vec<_>>>()?;
         let gateway = Arc::new(gateway);
         let router = http::routes(gateway.clone()).merge(grpc::routes(gateway.clone()));
+        let router = router.merge(tokens::routes(gateway.clone()));
+        let site = Arc::new(Site { gateway: gateway.clone(), router, limits });
 
         let handles: Vec<_> = workers.iter().map(|worker| worker.handle.clone()).collect();
         let _context = workers[0].handle.enter();
-        tokio::spawn(accept(TcpListener::from_std(listener)?, router, handles));
+        tokio::spawn(accept(TcpListener::from_std(listener)?, site, handles));
+        tokio::spawn(tokens::refresh(gateway.clone()));
         Ok(Server { gateway, workers })
     }
 
@@ -97,17 +100,25 @@ impl Worker {
     }
 }
 
-async fn accept(listener: TcpListener, router: Router, workers: Vec<Handle>) {
+async fn accept(listener: TcpListener, site: Arc<Site>, workers: Vec<Handle>) {
     // Clients get half of the descriptors at most, so that they cannot starve the disk or the peers.
     let descriptors = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX).min(1 << 20);
     let places = Arc::new(Semaphore::new(descriptors as usize / 2));
+    let most_strangers = site.limits.strangers.min(places.available_permits() / 2);
+    let mut newest: VecDeque<Weak<Connection>> = VecDeque::new();
     for (number, worker) in (0..).zip(workers.iter().cycle()) {
         let place = places.clone().acquire_owned().await;
         match listener.accept().await.and_then(|(stream, _)| stream.into_std()) {
             Ok(stream) => {
-                let router = router.clone();
+                let connection = Connection::new(site.clone(), number);
+                newest.push_back(Arc::downgrade(&connection));
+                if newest.len() > most_strangers
+                    && let Some(oldest) = newest.pop_front().and_then(|it| it.upgrade())
+                {
+                    oldest.give_way();
+                }
                 worker.spawn(async move {
-                    if let Err(error) = serve(stream, router, Client(number)).await {
+                    if let Err(error) = connection.serve(stream).await {
                         tracing::debug!("a client's connection failed: {error}");
                     }
                     drop(place);
@@ -119,25 +130,4 @@ async fn accept(listener: TcpListener, router: Router, workers: Vec<Handle>) {
             }
         }
     }
-}
-
-async fn serve(
-    stream: net::TcpStream,
-    router: Router,
-    client: Client,
-) -> Result<(), tower::BoxError> {
-    stream.set_nodelay(true)?;
-    SockRef::from(&stream).set_tcp_keepalive(&TcpKeepalive::new().with_time(IDLE_BEFORE_PROBE))?;
-    let service = router.map_request(move |mut request: Request<_>| {
-        request.extensions_mut().insert(client);
-        request
-    });
-    let mut builder = auto::Builder::new(TokioExecutor::new());
-    builder
-        .http2()
-        .max_concurrent_streams(STREAMS_PER_CONNECTION)
-        .initial_stream_window_size(STREAM_WINDOW_BYTES)
-        .initial_connection_window_size(CONNECTION_WINDOW_BYTES);
-    let stream = TokioIo::new(TcpStream::from_std(stream)?);
-    builder.serve_connection(stream, TowerToHyperService::new(service)).await
 }

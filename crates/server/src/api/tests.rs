@@ -233,7 +233,8 @@ fn a_pipeline_stops_reading_while_its_window_is_full() {
     let flood = stream::repeat_with(|| {
         Ok(api::Requests { requests: vec![read(0, "k"); 1000] }.encode_to_vec().into())
     });
-    let mut pipeline = Pipeline::new(gateway.clone(), Client(0), flood);
+    let mut pipeline =
+        Pipeline::new(gateway.clone(), Client { number: 0, grant: gateway.anyone.clone() }, flood);
     let mut run = || {
         (0..1000).for_each(|_| _ = pipeline.next().now_or_never());
         let batches = gateway.commands.take().into_iter().map(|command| match command {

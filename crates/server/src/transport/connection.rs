@@ -1,5 +1,6 @@
 //! One TCP connection to a peer: a hello, then frames of messages, in both directions. Every byte
-//! to or from a peer passes through this file, so encryption would go here and nowhere else.
+//! to or from a peer passes through this file. In a secure cluster all of it is inside TLS, and a hello
+//! counts only if it comes with the certificate of the node that it names.
 
 use std::{
     io::{self, ErrorKind, Read},
@@ -14,6 +15,7 @@ use socket2::{SockRef, TcpKeepalive};
 use super::{
     frame::{self, BadFrame, Outbox, Partial},
     hello::{self, Hello},
+    tls::Tls,
 };
 
 /// Unacknowledged data ends a connection after this long. Left alone, TCP would back off for
@@ -55,6 +57,7 @@ enum Stage {
 
 pub struct Connection {
     pub stream: TcpStream,
+    pub tls: Option<Tls>,
     pub remote: SocketAddr,
     /// Who was dialled, or who said hello.
     pub peer: Option<NodeId>,
@@ -88,6 +91,7 @@ impl Connection {
         socket.set_tcp_keepalive(&probes.with_interval(UNACKNOWLEDGED_TIMEOUT))?;
         Ok(Connection {
             stream,
+            tls: None,
             remote,
             peer: None,
             dialled: false,
@@ -117,11 +121,24 @@ impl Connection {
         }
     }
 
+    pub fn has_unsent(&self) -> bool {
+        !self.outbox.is_empty() || self.tls.as_ref().is_some_and(Tls::has_unsent)
+    }
+
     pub fn flush(&mut self) -> io::Result<()> {
         if !self.writable {
             return Ok(());
         }
-        match self.outbox.write_to(&mut self.stream) {
+        let (outbox, stream) = (&mut self.outbox, &mut self.stream);
+        let written = match &mut self.tls {
+            None => outbox.write_to(stream),
+            Some(tls) if tls.is_established() => {
+                let taken = outbox.write_to(&mut tls.onto(stream));
+                taken.and_then(|()| tls.flush(stream))
+            }
+            Some(tls) => tls.flush(stream),
+        };
+        match written {
             Err(error) if error.kind() == ErrorKind::WouldBlock => self.writable = false,
             result => result?,
         }
@@ -136,14 +153,20 @@ impl Connection {
         scratch: &mut [u8],
         deliver: &mut impl FnMut(NodeId, Message),
     ) -> Result<bool, Ended> {
+        let (scratch, plain) =
+            if self.tls.is_some() { Tls::split(scratch) } else { (scratch, &mut [][..]) };
         for _ in 0..READS_PER_TURN {
             let count = match self.stream.read(scratch) {
                 Ok(0) => return Err(io::Error::from(ErrorKind::UnexpectedEof).into()),
                 Err(error) if error.kind() == ErrorKind::WouldBlock => return Ok(false),
                 result => result?,
             };
+            let fresh = match &mut self.tls {
+                Some(tls) => tls.decrypt(&scratch[..count], plain, &mut self.stream)?,
+                None => &scratch[..count],
+            };
             let mut partial = std::mem::take(&mut self.partial);
-            partial.feed(&scratch[..count], |bytes| self.consume(now, me, bytes, deliver))?;
+            partial.feed(fresh, |bytes| self.consume(now, me, bytes, deliver))?;
             self.partial = partial;
             // A short read has emptied the socket. Asking again would double the system calls.
             if count < scratch.len() && !self.closing {
@@ -161,11 +184,15 @@ impl Connection {
         deliver: &mut impl FnMut(NodeId, Message),
     ) -> Result<(), Ended> {
         if self.stage != Stage::Greeted {
-            let stranger = |_| Ended::Refused("it is not a Lockstep node".into());
+            let stranger =
+                |_| Ended::Refused("it is not a Lockstep node, or only it has certs".into());
             let Some(payload) = frame::take(bytes, hello::MAX_BYTES).map_err(stranger)? else {
                 return Ok(());
             };
             let from = me.check(payload).map_err(Ended::Refused)?;
+            if self.tls.as_ref().is_some_and(|tls| !tls.is_of(from)) {
+                return Err(Ended::Refused(format!("it is not {from}, by its certificate")));
+            }
             if *self.peer.get_or_insert(from) != from {
                 return Err(Ended::Refused(format!("{from} answered at another node's address")));
             }

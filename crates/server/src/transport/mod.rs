@@ -11,6 +11,7 @@ mod frame;
 mod hello;
 #[cfg(test)]
 mod tests;
+mod tls;
 
 use std::{io, mem, sync::Arc, time::Duration};
 
@@ -20,11 +21,13 @@ use hello::Hello;
 use lockstep_model::{HashMap, NodeId, Time, message::Message};
 use mio::{Interest, Registry, Token, net::TcpListener};
 use slab::Slab;
+use tls::Tls;
 
 use crate::{
     ClusterFile,
     address::Address,
     reactor::{self, Reactor},
+    security::{Gossip, Identity},
 };
 
 const LISTENER: Token = Token(usize::MAX - 1);
@@ -35,6 +38,11 @@ const LONGEST_BACKOFF: Duration = Duration::from_millis(80);
 const SILENCE: Duration = Duration::from_millis(200);
 const COMPLAINT_INTERVAL: Duration = Duration::from_secs(5);
 const SCRATCH_BYTES: usize = 128 << 10;
+/// Callers that have not said hello, beyond one for each node. The oldest gives way to a new one.
+const SPARE_STRANGERS: usize = 64;
+/// A handshake is work for the core's thread, so only so many begin in one turn.
+const ACCEPTS_PER_TURN: usize = 16;
+const ACCEPT_PAUSE: Duration = Duration::from_millis(5);
 
 /// Counts since the process started.
 #[derive(Clone, Copy, Debug, Default)]
@@ -71,8 +79,11 @@ pub struct Transport {
     /// No dial is due and no connection overdue before this.
     chores_at: Time,
     complain_at: Time,
+    accept_at: Time,
     scratch: Vec<u8>,
     traffic: Traffic,
+    identity: Option<Identity>,
+    gossip: Option<Gossip>,
 }
 
 impl Transport {
@@ -96,9 +107,17 @@ impl Transport {
             to_read: Vec::new(),
             chores_at: NEVER,
             complain_at: Time::default(),
+            accept_at: Time::default(),
             scratch: vec![0; SCRATCH_BYTES],
             traffic: Traffic::default(),
+            identity: None,
+            gossip: None,
         })
+    }
+
+    /// From now on talks only to holders of the cluster's certificates. Call it before any turn.
+    pub fn secure(&mut self, identity: Identity, gossip: Option<Gossip>) {
+        (self.identity, self.gossip) = (Some(identity), gossip);
     }
 
     pub fn traffic(&self) -> Traffic {
@@ -114,6 +133,7 @@ impl Transport {
         mut deliver: impl FnMut(Time, NodeId, Message),
     ) -> io::Result<Time> {
         let deadline = if self.to_read.is_empty() { deadline } else { Time::default() };
+        let deadline = deadline.min(self.gossip.as_ref().map_or(NEVER, Gossip::deadline));
         let (now, events) = reactor.wait(deadline.min(self.chores_at))?;
         let mut called = false;
         for event in events.iter().filter(|event| event.token() != reactor::WAKE) {
@@ -126,7 +146,7 @@ impl Transport {
             }
             if event.is_writable() {
                 connection.became_writable();
-                if !connection.outbox.is_empty() {
+                if connection.has_unsent() {
                     self.to_write.push(key);
                 }
             }
@@ -144,7 +164,8 @@ impl Transport {
 
     /// Ends a turn: queues `messages`, and writes once to each connection that has something.
     pub fn send(&mut self, now: Time, messages: impl Iterator<Item = (NodeId, Message)>) {
-        for (to, message) in messages {
+        let gossip = self.gossip.as_mut().map(|gossip| gossip.speak(now));
+        for (to, message) in messages.chain(gossip.into_iter().flatten()) {
             let peer = peer_entry(&mut self.peers, &self.cluster, to);
             let outbox = match peer.active {
                 Some(key) => {
@@ -180,12 +201,18 @@ impl Transport {
         let was_greeted = connection.heard_at.is_some();
         let result = connection.read(now, &self.hello, &mut self.scratch, &mut |from, message| {
             self.traffic.messages_received += 1;
-            deliver(now, from, message);
+            match (message, &mut self.gossip) {
+                (Message::Tokens(tokens), Some(gossip)) => gossip.hear(from, tokens),
+                (message, _) => deliver(now, from, message),
+            }
         });
         match result {
             Ok(true) => self.to_read.push(key),
             Ok(false) => {}
             Err(ended) => return self.close(now, key, ended),
+        }
+        if connection.tls.is_some() && connection.has_unsent() {
+            self.to_write.push(key);
         }
         if let (Some(from), true) = (connection.peer, connection.heard_at == Some(now)) {
             if !was_greeted {
@@ -221,12 +248,16 @@ impl Transport {
     }
 
     fn accept(&mut self, now: Time) {
-        loop {
+        if now < self.accept_at {
+            self.chores_at = self.chores_at.min(self.accept_at);
+            return;
+        }
+        for _ in 0..ACCEPTS_PER_TURN {
             let accepted = self.listener.accept().and_then(|(stream, remote)| {
                 self.register(Connection::accept(stream, remote, now)?)
             });
             match accepted {
-                Ok(_) => {}
+                Ok(_) => self.limit_strangers(now),
                 Err(error) if error.kind() == io::ErrorKind::WouldBlock => return,
                 Err(error) => {
                     // The listener will not announce the remaining callers again.
@@ -235,9 +266,25 @@ impl Transport {
                 }
             }
         }
+        self.accept_at = now + ACCEPT_PAUSE;
+        self.chores_at = self.chores_at.min(self.accept_at);
+    }
+
+    fn limit_strangers(&mut self, now: Time) {
+        let strangers = || self.connections.iter().filter(|(_, it)| it.peer.is_none());
+        if strangers().count() > self.cluster.nodes.len() + SPARE_STRANGERS
+            && let Some((oldest, _)) = strangers().min_by_key(|(_, it)| it.deadline())
+        {
+            self.close(now, oldest, Ended::Refused("too many callers are silent".into()));
+        }
     }
 
     fn register(&mut self, mut connection: Connection) -> io::Result<usize> {
+        connection.tls = match (&self.identity, connection.peer) {
+            (Some(identity), Some(dialled)) => Some(Tls::dial(identity, dialled)?),
+            (Some(identity), None) => Some(Tls::accept(identity)?),
+            (None, _) => None,
+        };
         let token = Token(self.connections.vacant_key());
         let interest = Interest::READABLE | Interest::WRITABLE;
         self.registry.register(&mut connection.stream, token, interest)?;

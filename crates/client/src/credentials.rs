@@ -1,0 +1,84 @@
+//! What a client needs for a secure cluster: whom to trust, and its token.
+//!
+//! The token can be given only together with a CA, so it never travels in the clear.
+
+use std::{env, fs, path::Path};
+
+use tonic::{
+    Request, Status,
+    metadata::AsciiMetadataValue,
+    service::{Interceptor, interceptor::InterceptedService},
+    transport::{Certificate, Channel, ClientTlsConfig, Endpoint},
+};
+
+use crate::Error;
+
+/// A channel that sends the token with every call.
+pub(crate) type Signed = InterceptedService<Channel, Bearer>;
+
+/// The default is for an open cluster. It is not `Debug`, so that it cannot end up in a log.
+#[derive(Clone, Default)]
+pub struct Credentials {
+    ca: Option<Certificate>,
+    bearer: Bearer,
+}
+
+#[derive(Clone, Default)]
+pub(crate) struct Bearer(Option<AsciiMetadataValue>);
+
+impl Credentials {
+    /// `ca` is the cluster's `ca.pem`.
+    pub fn new(ca: &Path, token: &str) -> Result<Credentials, Error> {
+        let unusable = |problem| Error::Credentials(format!("{}: {problem}", ca.display()));
+        let pem = fs::read_to_string(ca).map_err(|error| unusable(error.to_string()))?;
+        if !pem.contains("BEGIN CERTIFICATE") {
+            return Err(unusable("it holds no certificate".into()));
+        }
+        let token = token.trim();
+        let mut header = AsciiMetadataValue::try_from(format!("Bearer {token}"))
+            .map_err(|_| Error::Credentials("the token is not one line of text".into()))?;
+        header.set_sensitive(true);
+        let bearer = Bearer((!token.is_empty()).then_some(header));
+        Ok(Credentials { ca: Some(Certificate::from_pem(pem)), bearer })
+    }
+
+    /// From `LOCKSTEP_CA` and `LOCKSTEP_TOKEN`. Without the first, for an open cluster.
+    pub fn from_env() -> Result<Credentials, Error> {
+        match env::var_os("LOCKSTEP_CA").filter(|ca| !ca.is_empty()) {
+            Some(ca) => Credentials::new(ca.as_ref(), &Credentials::token_in_env()),
+            None => Ok(Credentials::default()),
+        }
+    }
+
+    /// Empty if there is none.
+    pub fn token_in_env() -> String {
+        env::var("LOCKSTEP_TOKEN").unwrap_or_default()
+    }
+
+    pub(crate) fn endpoint(&self, address: &str) -> Result<Endpoint, Error> {
+        // The scheme follows from the CA alone: `http://` must not send the token unencrypted.
+        let scheme = if self.ca.is_some() { "https" } else { "http" };
+        let bare = address.split_once("://").map_or(address, |(_, bare)| bare);
+        let endpoint = Endpoint::from_shared(format!("{scheme}://{bare}"))
+            .map_err(|_| Error::Unreachable(format!("`{address}` is not HOST:PORT")))?;
+        let Some(ca) = &self.ca else { return Ok(endpoint) };
+        let host = endpoint.uri().host().unwrap_or_default().trim_matches(['[', ']']);
+        let tls = ClientTlsConfig::new().ca_certificate(ca.clone()).domain_name(host);
+        endpoint.tls_config(tls).map_err(|error| {
+            Error::Credentials(crate::nodes::explain(&Status::from_error(error.into())))
+        })
+    }
+
+    pub(crate) fn sign(&self, channel: Channel) -> Signed {
+        InterceptedService::new(channel, self.bearer.clone())
+    }
+}
+
+impl Interceptor for Bearer {
+    fn call(&mut self, mut request: Request<()>) -> Result<Request<()>, Status> {
+        if let Some(header) = &self.0 {
+            request.metadata_mut().insert("authorization", header.clone());
+        }
+        Ok(request)
+    }
+}

@@ -1,0 +1,238 @@
+//! Creating, listing and revoking tokens, over gRPC and HTTP.
+//!
+//! The table is one row, under a key that no draft and no procedure can name. A change reads it and
+//! writes it back if it is still the same, so changes are ordered and as durable as any other.
+
+use std::{sync::Arc, time::Duration};
+
+use axum::{
+    Extension, Json, Router,
+    extract::{Path, Request, State},
+    http::StatusCode,
+    response::Response,
+    routing::{delete, get, post},
+};
+use bytes::Bytes;
+use lockstep_api as api;
+use lockstep_model::{
+    AbortCode, Blob, Output,
+    txn::{Check, Condition, Mutation, Op, TOKENS_KEY, Txn},
+};
+use lockstep_sequencer::{Answer, Wait};
+use prost::Message;
+use serde::Deserialize;
+use serde_json::{Value, json};
+use tokio::time::{Instant, sleep};
+use tonic::{Code, Status};
+
+use super::{Client, Gateway, convert, grpc, guard::Denial, wire};
+use crate::security::{self, Keyring, Rights, Table};
+
+const TIMEOUT: Duration = Duration::from_secs(10);
+const REFRESH_INTERVAL: Duration = Duration::from_secs(2);
+/// Far more than any token takes, and little enough to decode without counting.
+const MOST_BYTES: usize = 64 << 10;
+/// Counted by admission like a connection, and the number of none.
+const OWN_NUMBER: u64 = u64::MAX;
+
+pub fn routes(gateway: Arc<Gateway>) -> Router {
+    Router::new()
+        .route(&format!("/{}/{{method}}", api::tokens_server::SERVICE_NAME), post(grpc_call))
+        .route("/v1/tokens", get(http_list).post(http_create))
+        .route("/v1/tokens/{name}", delete(http_revoke))
+        .with_state(gateway)
+}
+
+/// A sequencer may die between committing a change and telling anyone. The others find it here.
+pub async fn refresh(gateway: Arc<Gateway>) {
+    let Ok(desk) = Desk::new(&gateway) else { return };
+    loop {
+        sleep(REFRESH_INTERVAL).await;
+        _ = desk.read(Instant::now() + REFRESH_INTERVAL).await;
+    }
+}
+
+struct Desk<'a> {
+    gateway: &'a Gateway,
+    keyring: &'a Keyring,
+}
+
+impl<'a> Desk<'a> {
+    fn new(gateway: &'a Gateway) -> Result<Desk<'a>, Denial> {
+        let wrong_node = |code, message: &str| Denial {
+            http: StatusCode::MISDIRECTED_REQUEST,
+            grpc: Code::FailedPrecondition,
+            code,
+            message: message.into(),
+        };
+        match &gateway.keyring {
+            None => Err(wrong_node("not_secure", "this cluster is open, and has no tokens")),
+            Some(_) if !gateway.is_sequencer() => {
+                Err(wrong_node("not_a_sequencer", "this is a replica: ask a sequencer"))
+            }
+            Some(keyring) => Ok(Desk { gateway, keyring }),
+        }
+    }
+
+    async fn create(&self, by: &Client, wanted: api::Token) -> Result<api::NewToken, Denial> {
+        let api::Token { name, role, procedures, read } = wanted;
+        let rights = Rights::new(&role, procedures, read).map_err(invalid)?;
+        let (secret, hash) = security::new_token();
+        let version = self.change(by, |table| table.with(&name, &hash, rights.clone())).await?;
+        tracing::info!("`{}` created the {role} token `{name}`", by.grant.name);
+        Ok(api::NewToken { secret, version })
+    }
+
+    async fn revoke(&self, by: &Client, name: &str) -> Result<api::TokenList, Denial> {
+        self.change(by, |table| table.without(name, self.keyring.root_hash())).await?;
+        tracing::info!("`{}` revoked the token `{name}`", by.grant.name);
+        Ok(self.list())
+    }
+
+    /// From this node's copy, so that it works whatever else is down.
+    fn list(&self) -> api::TokenList {
+        let table = self.keyring.table();
+        let token = |(name, _, Rights { role, procedures, read }): (&str, _, _)| api::Token {
+            name: name.into(),
+            role: role.name().into(),
+            procedures,
+            read,
+        };
+        let tokens = table.in_force(self.keyring.root_hash()).map(token).collect();
+        api::TokenList { tokens, version: table.version }
+    }
+
+    async fn change(
+        &self,
+        by: &Client,
+        edit: impl Fn(Table) -> Result<Table, String>,
+    ) -> Result<u64, Denial> {
+        let deadline = Instant::now() + TIMEOUT;
+        loop {
+            let (stored, table) = self.read(deadline).await?;
+            // The read has brought this node up to date, and the write depends on it. So nobody
+            // can make a token after the revocation of their own.
+            if by.grant.is_revoked() {
+                return Err(Denial::unauthenticated(api::BAD_TOKEN));
+            }
+            let (key, next) = (Blob::from(TOKENS_KEY), edit(table).map_err(invalid)?);
+            let condition = stored.map_or(Condition::Absent, Condition::Equals);
+            let op = Op::Update {
+                checks: vec![Check { key: key.clone(), condition }],
+                mutations: vec![Mutation::Put(key, next.encode()[..].into())],
+            };
+            match self.run(op, deadline).await {
+                Answer::Decided(_, Ok(_)) => {
+                    let version = next.version;
+                    self.keyring.adopt(next);
+                    return Ok(version);
+                }
+                Answer::Decided(_, Err(abort)) if abort.code == AbortCode::CheckFailed => {}
+                Answer::Saved(_) | Answer::Unknown => {
+                    return Err(Denial {
+                        http: StatusCode::GATEWAY_TIMEOUT,
+                        grpc: Code::DeadlineExceeded,
+                        code: "no_answer",
+                        message: "the change may yet take effect: list the tokens to see".into(),
+                    });
+                }
+                answer => return Err(unavailable(answer)),
+            }
+        }
+    }
+
+    /// The row as it is stored, and as a table, which is put in force here.
+    async fn read(&self, deadline: Instant) -> Result<(Option<Blob>, Table), Denial> {
+        let stored = match self.run(Op::Read, deadline).await {
+            Answer::Decided(_, Ok(Output::Rows(mut rows))) => rows.pop().map(|(_, value)| value),
+            answer => return Err(unavailable(answer)),
+        };
+        let decode = |row: &Blob| Table::decode(row).expect("only this file writes the row");
+        let table = stored.as_ref().map(decode).unwrap_or_default();
+        self.keyring.adopt(table.clone());
+        Ok((stored, table))
+    }
+
+    async fn run(&self, op: Op, deadline: Instant) -> Answer {
+        let txn = Txn::on_tokens(op, convert::nonce());
+        let timeout = deadline.saturating_duration_since(Instant::now());
+        let submission = self.gateway.submission(&txn, Wait::Outcome, timeout, OWN_NUMBER);
+        self.gateway.submit_one(submission).await
+    }
+}
+
+fn invalid(message: String) -> Denial {
+    Denial { http: StatusCode::BAD_REQUEST, grpc: Code::InvalidArgument, code: "invalid", message }
+}
+
+fn unavailable(answer: Answer) -> Denial {
+    let why = match answer {
+        Answer::Refused(refusal) => refusal.to_string(),
+        _ => "no answer came in time".into(),
+    };
+    let message = format!("the table of tokens cannot be reached, and is unchanged: {why}");
+    Denial { code: "tokens_unavailable", message, ..Denial::unconfirmed() }
+}
+
+async fn grpc_call(
+    State(gateway): State<Arc<Gateway>>,
+    Extension(client): Extension<Client>,
+    Path(method): Path<String>,
+    request: Request,
+) -> Response {
+    let (desk, client) = (&|| Desk::new(&gateway), &client);
+    let token = |encoded: Bytes| match encoded.len() {
+        ..=MOST_BYTES => api::Token::decode(encoded).map_err(wire::malformed),
+        _ => Err(Status::invalid_argument("the message is too large for a token")),
+    };
+    match method.as_str() {
+        "Create" => {
+            let create =
+                |encoded| async move { Ok(desk()?.create(client, token(encoded)?).await?) };
+            grpc::unary(request, create).await
+        }
+        "Revoke" => {
+            let revoke =
+                |encoded| async move { Ok(desk()?.revoke(client, &token(encoded)?.name).await?) };
+            grpc::unary(request, revoke).await
+        }
+        "List" => grpc::unary(request, |_| async { Ok(desk()?.list()) }).await,
+        _ => Status::unimplemented(format!("there is no call {method:?}")).into_http(),
+    }
+}
+
+#[derive(Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+struct Wanted {
+    name: String,
+    role: String,
+    procedures: Vec<String>,
+    read: bool,
+}
+
+type Reply = Result<Json<Value>, Denial>;
+
+async fn http_create(gateway: State<Arc<Gateway>>, by: Extension<Client>, body: Bytes) -> Reply {
+    let Wanted { name, role, procedures, read } = serde_json::from_slice(&body)
+        .map_err(|error| invalid(format!("cannot read the JSON body: {error}")))?;
+    let wanted = api::Token { name, role, procedures, read };
+    let api::NewToken { secret, version } = Desk::new(&gateway)?.create(&by, wanted).await?;
+    Ok(Json(json!({"secret": secret, "version": version})))
+}
+
+async fn http_list(gateway: State<Arc<Gateway>>) -> Reply {
+    Ok(Json(list_json(&Desk::new(&gateway)?.list())))
+}
+
+async fn http_revoke(
+    gateway: State<Arc<Gateway>>,
+    by: Extension<Client>,
+    Path(name): Path<String>,
+) -> Reply {
+    Ok(Json(list_json(&Desk::new(&gateway)?.revoke(&by, &name).await?)))
+}
+
+pub fn list_json(list: &api::TokenList) -> Value {
+    let token = |api::Token { name, role, procedures, read }: &api::Token| json!({"name": name, "role": role, "procedures": procedures, "read": read});
+    json!({"tokens": list.tokens.iter().map(token).collect::<Vec<_>>(), "version": list.version})
+}

@@ -1,0 +1,106 @@
+//! What a node proves itself with, and checks others against. Read once, when it starts.
+
+use std::sync::Arc;
+
+use lockstep_model::NodeId;
+use rustls::{
+    ClientConfig, RootCertStore, ServerConfig,
+    client::{Resumption, WebPkiServerVerifier, danger::ServerCertVerifier, verify_server_name},
+    crypto::{CryptoProvider, ring},
+    pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime, pem::PemObject},
+    server::{ParsedCertificate, WebPkiClientVerifier},
+    version::TLS13,
+};
+
+use super::{Certs, CertsError, read, unusable};
+
+#[derive(Clone)]
+pub struct Identity {
+    pub for_clients: Arc<ServerConfig>,
+    /// These two demand the other side's certificate as well.
+    pub accepting: Arc<ServerConfig>,
+    pub dialling: Arc<ClientConfig>,
+    pub(super) root_hash: String,
+}
+
+/// No host can have this name, so no host's name can pass for a node's.
+pub fn certified_name(node: NodeId) -> ServerName<'static> {
+    format!("{node}.lockstep.invalid").try_into().expect("a node's name is a DNS label")
+}
+
+impl Identity {
+    pub fn load(certs: &Certs, me: NodeId) -> Result<Identity, CertsError> {
+        let (ca, own) = (certs.ca(), certs.node(me));
+        let mut roots = RootCertStore::empty();
+        for certificate in CertificateDer::pem_slice_iter(read(&ca)?.as_bytes()) {
+            roots.add(certificate.map_err(unusable(&ca))?).map_err(unusable(&ca))?;
+        }
+        let pem = read(&own)?;
+        let chain = CertificateDer::pem_slice_iter(pem.as_bytes()).collect::<Result<Vec<_>, _>>();
+        let chain = chain.map_err(unusable(&own))?;
+        // The parser's own error may quote the file.
+        let key = PrivateKeyDer::from_pem_slice(pem.as_bytes())
+            .map_err(|_| unusable(&own)("it holds no private key"))?;
+        let root_hash = read(&certs.root_hash())?.trim().into();
+        Identity::new(me, roots.into(), chain, key, root_hash).map_err(unusable(&own))
+    }
+
+    fn new(
+        me: NodeId,
+        roots: Arc<RootCertStore>,
+        chain: Vec<CertificateDer<'static>>,
+        key: PrivateKeyDer<'static>,
+        root_hash: String,
+    ) -> Result<Identity, tower::BoxError> {
+        #[expect(deprecated, reason = "it lacks post-quantum key exchange, as the docs say")]
+        let provider = Arc::new(CryptoProvider {
+            cipher_suites: vec![
+                ring::cipher_suite::TLS13_AES_128_GCM_SHA256,
+                ring::cipher_suite::TLS13_CHACHA20_POLY1305_SHA256,
+            ],
+            ..ring::default_provider()
+        });
+        // A wrong or expired certificate is better reported here than by every peer.
+        let (own, rest) = chain.split_first().ok_or("it holds no certificate")?;
+        let of_servers =
+            WebPkiServerVerifier::builder_with_provider(roots.clone(), provider.clone()).build()?;
+        of_servers.verify_server_cert(own, rest, &certified_name(me), &[], UnixTime::now())?;
+
+        let server = ServerConfig::builder_with_provider(provider.clone())
+            .with_protocol_versions(&[&TLS13])?;
+        let mut for_clients = server
+            .clone()
+            .with_no_client_auth()
+            .with_single_cert(chain.clone(), key.clone_key())?;
+        for_clients.alpn_protocols = vec![b"h2".into(), b"http/1.1".into()];
+
+        let of_clients =
+            WebPkiClientVerifier::builder_with_provider(roots, provider.clone()).build()?;
+        let mut accepting = server
+            .with_client_cert_verifier(of_clients)
+            .with_single_cert(chain.clone(), key.clone_key())?;
+        accepting.send_tls13_tickets = 0;
+        let mut dialling = ClientConfig::builder_with_provider(provider)
+            .with_protocol_versions(&[&TLS13])?
+            .with_webpki_verifier(of_servers)
+            .with_client_auth_cert(chain, key)?;
+        dialling.resumption = Resumption::disabled();
+        Ok(Identity {
+            for_clients: for_clients.into(),
+            accepting: accepting.into(),
+            dialling: dialling.into(),
+            root_hash,
+        })
+    }
+
+    pub fn start_dialling(&self, peer: NodeId) -> Result<rustls::Connection, rustls::Error> {
+        rustls::ClientConnection::new(self.dialling.clone(), certified_name(peer)).map(Into::into)
+    }
+
+    /// Whether the other end of a finished handshake has the certificate of `node`.
+    pub fn is_of(session: &rustls::Connection, node: NodeId) -> bool {
+        let certificate = session.peer_certificates().and_then(<[_]>::first);
+        let parsed = certificate.and_then(|der| ParsedCertificate::try_from(der).ok());
+        parsed.is_some_and(|parsed| verify_server_name(&parsed, &certified_name(node)).is_ok())
+    }
+}

@@ -1,0 +1,63 @@
+//! Who may talk to a node, and what they may ask. `docs/security.md` has the threat model.
+//!
+//! Nodes know each other by certificates, and clients by tokens. The table of tokens is changed in
+//! the order, like any row, but no check ever waits for it: each node holds a copy in its
+//! [`Keyring`], and [`Gossip`] keeps the copies current.
+
+mod authority;
+mod gossip;
+mod grant;
+mod identity;
+mod keyring;
+mod table;
+
+use std::{
+    fs::{self, File},
+    io::{self, Write},
+    os::unix::fs::OpenOptionsExt,
+    path::{Path, PathBuf},
+};
+
+pub use authority::Certs;
+pub use gossip::Gossip;
+pub use grant::{Grant, Rights, Role};
+pub use identity::Identity;
+pub use keyring::Keyring;
+pub use table::{Table, new_token};
+
+#[derive(Debug, thiserror::Error)]
+pub enum CertsError {
+    #[error("cannot {verb} {path}: {cause}")]
+    Io { verb: &'static str, path: PathBuf, cause: io::Error },
+    #[error("cannot use {path}: {problem}; `lockstep certs` makes these files")]
+    Unusable { path: PathBuf, problem: String },
+}
+
+const PUBLIC: u32 = 0o644;
+const SECRET: u32 = 0o600;
+
+fn read(path: &Path) -> Result<String, CertsError> {
+    fs::read_to_string(path).map_err(|cause| CertsError::Io {
+        verb: "read",
+        path: path.into(),
+        cause,
+    })
+}
+
+fn unusable<E: ToString>(path: &Path) -> impl Fn(E) -> CertsError {
+    move |problem| CertsError::Unusable { path: path.into(), problem: problem.to_string() }
+}
+
+/// Writes the whole file or nothing, durably. At no time does it allow more than `mode`.
+fn write(path: &Path, mode: u32, contents: &[u8]) -> Result<(), CertsError> {
+    let attempt = || {
+        let draft = path.with_extension("tmp");
+        _ = fs::remove_file(&draft);
+        let mut file = File::options().write(true).create_new(true).mode(mode).open(&draft)?;
+        file.write_all(contents)?;
+        file.sync_all()?;
+        fs::rename(&draft, path)?;
+        File::open(path.parent().expect("it is in a folder"))?.sync_all()
+    };
+    attempt().map_err(|cause| CertsError::Io { verb: "write", path: path.into(), cause })
+}

@@ -1,0 +1,91 @@
+//! The table of tokens: one value with a version, so that of two copies the newer is always known.
+//!
+//! It holds only hashes. A token is 256 random bits, so a fast hash is as good as a slow one.
+//!
+//! The root token is not in it. Each node has its hash in a file, so that a new cluster can be used
+//! at all, and so that whoever controls the machines can always get back in.
+
+use std::collections::BTreeMap;
+
+use base64::{Engine, prelude::BASE64_URL_SAFE_NO_PAD as BASE64};
+use bytes::Bytes;
+use lockstep_model::{limits, txn::validate_name};
+use ring::{digest, rand};
+use serde::{Deserialize, Serialize};
+
+use super::Rights;
+
+pub(super) const ROOT: &str = "root";
+/// What creating tokens leaves free, so that a full table can still note revoked roots.
+const SPARE_BYTES: usize = 16 << 10;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Table {
+    /// The number of changes so far.
+    pub version: u64,
+    pub(super) tokens: BTreeMap<String, Entry>,
+    pub(super) revoked_roots: Vec<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Entry {
+    pub hash: String,
+    pub rights: Rights,
+}
+
+/// A token and its hash. The prefix lets a scanner find one that has leaked.
+pub fn new_token() -> (String, String) {
+    let random = rand::generate::<[u8; 32]>(&rand::SystemRandom::new());
+    let random = random.expect("the system has randomness").expose();
+    let token = format!("lockstep_{}", BASE64.encode(random));
+    let hash = hash(token.as_bytes());
+    (token, hash)
+}
+
+pub(super) fn hash(token: &[u8]) -> String {
+    BASE64.encode(digest::digest(&digest::SHA256, token))
+}
+
+impl Table {
+    pub fn decode(bytes: &[u8]) -> serde_json::Result<Table> {
+        serde_json::from_slice(bytes)
+    }
+
+    pub fn encode(&self) -> Bytes {
+        serde_json::to_vec(self).expect("every field is plain JSON").into()
+    }
+
+    /// Each token in force, as its name, hash and rights.
+    pub fn in_force<'a>(
+        &'a self,
+        root_hash: &'a str,
+    ) -> impl Iterator<Item = (&'a str, &'a str, Rights)> {
+        let root_stands = !self.revoked_roots.iter().any(|revoked| revoked == root_hash);
+        let others = self.tokens.iter().map(|(name, it)| (&**name, &*it.hash, it.rights.clone()));
+        root_stands.then_some((ROOT, root_hash, Rights::ADMIN)).into_iter().chain(others)
+    }
+
+    pub fn with(mut self, name: &str, hash: &str, rights: Rights) -> Result<Table, String> {
+        validate_name(&name.into()).map_err(|invalid| invalid.0)?;
+        let entry = Entry { hash: hash.into(), rights };
+        if name == ROOT || self.tokens.insert(name.into(), entry).is_some() {
+            return Err(format!("the name `{name}` is taken: revoke that token, or use another"));
+        }
+        self.version += 1;
+        if self.encode().len() > limits::VALUE_BYTES - SPARE_BYTES {
+            return Err("the table of tokens is full: revoke some".into());
+        }
+        Ok(self)
+    }
+
+    pub fn without(mut self, name: &str, root_hash: &str) -> Result<Table, String> {
+        if !self.in_force(root_hash).any(|(known, ..)| known == name) {
+            return Err(format!("no token in force is named {name:.64}"));
+        }
+        if self.tokens.remove(name).is_none() {
+            self.revoked_roots.push(root_hash.into());
+        }
+        self.version += 1;
+        Ok(self)
+    }
+}
