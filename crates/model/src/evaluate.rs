@@ -35,6 +35,10 @@ pub fn evaluate(
     catalog: &Catalog,
     runtime: &mut dyn Runtime,
 ) -> (Verdict, Option<Record>) {
+    // Even before the record: by now that may be of a later use of the same id.
+    if expired {
+        return (Verdict::Expired, None);
+    }
     let request = txn.footprint.request;
     if txn.op == Op::LookUp {
         let found = prior.map(|record| (record.position, record.outcome));
@@ -46,9 +50,6 @@ pub fn evaluate(
         }
         let outcome = codec::decode(&prior.outcome).expect("records hold encoded outcomes");
         return (Verdict::Decided(prior.position, outcome), None);
-    }
-    if expired {
-        return (Verdict::Expired, None);
     }
 
     let result = run(&txn.op, position, workspace, catalog, runtime);
