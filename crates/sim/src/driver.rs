@@ -212,6 +212,9 @@ impl World {
     }
 
     fn job_delay(&mut self, node: NodeId, urgency: Urgency) -> Micros {
+        if !self.healed && self.dice.percent(self.scenario.stalled_jobs_percent) {
+            return self.dice.spread(10 * MS, 400 * MS);
+        }
         match urgency {
             Urgency::Load => self.disk_delay(node) / 4,
             Urgency::Background => self.disk_delay(node) * self.dice.spread(1, 4),

@@ -54,7 +54,8 @@ fn main() -> ExitCode {
         sweep(seeds, threads, failures.get(), |sweep| {
             let done = sweep.passed + sweep.failures.len() as u64;
             if done.is_multiple_of(5000) {
-                eprintln!("{done} of {total} seeds played, {} failed", sweep.failures.len());
+                let failed: Vec<u64> = sweep.failures.iter().map(|failure| failure.seed).collect();
+                eprintln!("{done} of {total} seeds played; failed: {failed:?}");
             }
         });
 

@@ -18,6 +18,8 @@ pub struct Scenario {
     pub link_us: Micros,
     /// The longest that a healthy disk takes to sync or read.
     pub disk_us: Micros,
+    /// The share of a replica's jobs that stall while the others go on.
+    pub stalled_jobs_percent: u64,
     /// The longest that an input waits for its node's next turn. Inputs that wait together are
     /// handled together.
     pub turn_us: Micros,
@@ -66,6 +68,7 @@ impl Scenario {
             settings: settings(dice, kinds[Kind::Bulk] > 0),
             link_us: dice.spread(100, 4 * MS),
             disk_us: dice.spread(100, 6 * MS),
+            stalled_jobs_percent: dice.pick(&[0, 0, 2, 10]),
             turn_us: dice.spread(10, MS),
             weather: Weather {
                 lost_per_mille: dice.pick(&[0, 0, 0, 2, 10, 30, 100]),
@@ -94,6 +97,7 @@ impl Scenario {
             },
             link_us: MS,
             disk_us: MS,
+            stalled_jobs_percent: 0,
             turn_us: 100,
             weather: Weather::default(),
             storm_us: 0,

@@ -4,7 +4,7 @@ use std::{num::NonZero, thread};
 
 use lockstep_sim::sweep;
 
-/// What must not happen, and what only a larger sweep is sure to reach.
+/// The one thing that is counted and must never happen.
 const NOT_EXPECTED: &[&str] = &["copies_differed"];
 
 #[test]
