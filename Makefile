@@ -4,7 +4,7 @@
 export PATH := $(PATH):$(HOME)/.cargo/bin
 SELECT := --release --workspace --locked
 
-.PHONY: build checker test chaos demo
+.PHONY: build checker test chaos demo sim planted
 
 build:
 	@scripts/setup.sh
@@ -33,3 +33,13 @@ chaos: build checker
 
 demo: build
 	@scripts/demo.sh
+
+# The simulator needs neither RocksDB nor the server, so these two build it alone.
+SEEDS ?= 0..10000
+sim:
+	@scripts/setup.sh
+	cargo run --release --locked -p lockstep-sim -- --seeds $(SEEDS)
+
+planted:
+	@scripts/setup.sh
+	@scripts/planted-bugs
