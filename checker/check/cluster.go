@@ -124,13 +124,16 @@ const leastCommits = 1000
 
 // Each of these must have happened, or some check had nothing to look at.
 var expected = strings.Fields(`read update deploy list_modules look_up stamp trade transfer claim
-	list cancel buy swap view inventory saved aborted id_reused`)
+	list cancel buy swap view inventory saved aborted id_reused grpc http`)
 
 func enough(r *record, v *Verdict) {
 	seen, statuses := map[string]bool{}, map[Status]int{}
 	for _, attempt := range r.attempts {
 		statuses[attempt.Answer.Status]++
 		seen[string(attempt.Answer.Status)], seen[attempt.Answer.Code()] = true, true
+		if attempt.Answer.Status == Committed {
+			seen["grpc"], seen["http"] = seen["grpc"] || attempt.GRPC, seen["http"] || !attempt.GRPC
+		}
 	}
 	commits := 0
 	for _, t := range withOutcome(r.transactions) {

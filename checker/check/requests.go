@@ -149,9 +149,6 @@ func tally(r *record, v *Verdict) {
 // answers checks the form of every answer.
 func answers(r *record, v *Verdict) {
 	for _, attempt := range r.attempts {
-		if attempt.HTTPStatus == 0 {
-			continue
-		}
 		if flaw := flawOf(attempt); flaw != "" {
 			v.fail("%s: op %d %s => %d %s", flaw, attempt.Op, brief(attempt.Request), attempt.HTTPStatus, brief(attempt.Answer))
 		}
@@ -180,7 +177,9 @@ func flawOf(attempt *Attempt) string {
 		expected = http.StatusServiceUnavailable
 	}
 	switch {
-	case code != expected:
+	case expected == 0:
+		return "there is no such status"
+	case code != 0 && code != expected:
 		return "the HTTP code does not fit the status"
 	case answer.Status.IsAck() && answer.Position == nil:
 		return "an ack has no position"

@@ -57,7 +57,8 @@ type Attempt struct {
 	SentNs     int64   `json:"sent_ns"`
 	AnsweredNs int64   `json:"answered_ns"`
 	Request    Request `json:"request"`
-	HTTPStatus int     `json:"http_status,omitempty"` // 0 if no answer came
+	GRPC       bool    `json:"grpc,omitempty"`
+	HTTPStatus int     `json:"http_status,omitempty"` // 0 if no answer came over HTTP
 	Answer     Answer  `json:"answer"`
 }
 

@@ -54,13 +54,28 @@ func (l *Load) lookUp(id string, purpose Purpose) operation {
 	return l.newOperation("", purpose, Request{Kind: LookUp, Body: Body{ID: id}})
 }
 
+// clientTimeout is a little past the request's own, which a paused node cannot keep.
+func clientTimeout(request Request) time.Duration {
+	return time.Duration(request.TimeoutMs+200) * time.Millisecond
+}
+
+func unanswered(cause error) Answer {
+	return Answer{Status: Unknown, Reason: &Reason{Code: "connection", Message: cause.Error(), Retryable: true}}
+}
+
 // attempt is the only way to the cluster's order, so every request is on record.
 func (l *Load) attempt(sequencer int, op operation) Answer {
 	node := l.sequencers[sequencer]
 	record := Attempt{Op: op.number, World: op.world, Purpose: op.purpose, Node: node.Name, Request: op.request}
 	record.SentNs = l.recorder.NowNs()
-	record.HTTPStatus, record.Answer = execute(node.Address, op.request)
+	// The protocols alternate, so a repeat often takes the other one.
+	if record.GRPC = l.attempts.Add(1)%2 == 0; record.GRPC {
+		record.Answer = l.pipelines[sequencer].execute(op.request)
+	} else {
+		record.HTTPStatus, record.Answer = execute(node.Address, op.request)
+	}
 	record.AnsweredNs = l.recorder.NowNs()
+	unpad(&record.Answer)
 	l.recorder.Record(Event{Attempt: &record})
 	l.note(op, record.Answer)
 	return record.Answer

@@ -15,9 +15,6 @@ import (
 	. "lockstep/checker/history"
 )
 
-// A paused node cannot keep its timeout, so the client gives up this long after it.
-const patience = 200 * time.Millisecond
-
 var web = &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 128}}
 
 type Node struct {
@@ -74,15 +71,13 @@ func route(request Request) (method, path string, body []byte) {
 
 func execute(address string, request Request) (int, Answer) {
 	method, path, body := route(request)
-	timeout := time.Duration(request.TimeoutMs)*time.Millisecond + patience
-	status, text, err := exchange(method, address, path, body, timeout)
+	status, text, err := exchange(method, address, path, body, clientTimeout(request))
 	if err != nil {
-		return 0, Answer{Status: Unknown, Reason: &Reason{Code: "connection", Message: err.Error(), Retryable: true}}
+		return 0, unanswered(err)
 	}
 	var answer Answer
 	if err := json.Unmarshal(text, &answer); err != nil {
 		return status, Answer{Status: "garbled", Result: string(text)}
 	}
-	unpad(&answer)
 	return status, answer
 }

@@ -27,8 +27,10 @@ type Load struct {
 	name       string // sets this load's keys apart from any other's
 	partitions int
 	sequencers []Node
+	pipelines  []*pipeline // to each sequencer
 	replicas   []Node
 
+	attempts         atomic.Int64
 	counter, clients atomic.Int64
 	newestEpoch      atomic.Uint64
 	stopping, gaveUp atomic.Bool
@@ -83,6 +85,7 @@ func (l *Load) describe(endpoints []string) (err error) {
 	for _, node := range cluster.Nodes {
 		if node.Role == "sequencer" {
 			l.sequencers = append(l.sequencers, node)
+			l.pipelines = append(l.pipelines, &pipeline{address: node.Address, recorder: l.recorder})
 		} else {
 			l.replicas = append(l.replicas, node)
 		}
