@@ -59,10 +59,10 @@ func runCommand(args []string) error {
 	if *lanes < 1 || *partitions < 1 || cluster.Zones*(*lanes+*partitions) > cluster.MostNodes {
 		return fmt.Errorf("give at least one lane and one partition, and at most %d nodes", cluster.MostNodes)
 	}
-	names, known := strings.Split(*deck, ","), strings.Join(faults.Names(), ",")
+	names := strings.Split(*deck, ",")
 	for _, name := range names {
-		if !strings.Contains(","+known+",", ","+name+",") {
-			return fmt.Errorf("there is no fault %q; choose from %s", name, known)
+		if !faults.Exists(name) {
+			return fmt.Errorf("there is no fault %q; choose from %s", name, strings.Join(faults.Names(), ", "))
 		}
 	}
 	module, err := os.ReadFile(*marketplace)

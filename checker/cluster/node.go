@@ -74,7 +74,7 @@ func (n *Node) Alive() bool {
 func (n *Node) Crashed() bool { return n.process != nil && !n.Alive() && !n.process.killed.Load() }
 
 // Start does nothing to a node that is alive.
-func (n *Node) Start() error {
+func (n *Node) Start(flags ...string) error {
 	if n.Alive() {
 		return nil
 	}
@@ -85,6 +85,7 @@ func (n *Node) Start() error {
 	defer log.Close()
 	fmt.Fprintf(log, "--- started at %s of the history\n", history.Seconds(n.cluster.recorder.NowNs()))
 	command := exec.Command(n.cluster.program, "node", "--dir", n.cluster.dir, "--name", n.Name, "--cluster", n.path(".toml"))
+	command.Args = append(command.Args, flags...)
 	command.Stdout, command.Stderr = log, log
 	command.Env = append(os.Environ(), "RUST_BACKTRACE=0") // The log's last lines then say why it died.
 	// No node outlives the checker, however that ends.

@@ -10,28 +10,35 @@ import (
 	"lockstep/checker/history"
 )
 
-var deck = map[string]func(*run){
-	"kill-leader":    func(r *run) { r.kill(r.leader()); r.holdServing() },
-	"pause-leader":   func(r *run) { r.pause(r.leader()); r.holdServing() },
-	"stop-replica":   func(r *run) { r.killOrPause(pick(r, r.Replicas())); r.holdServing() },
-	"cut-leader":     cutLeader,
-	"cut-one-way":    cutOneWay,
-	"cut-some":       cutSome,
-	"split-zones":    splitZones,
-	"lose-zone":      loseZone,
-	"lose-majority":  loseMajority,
-	"lose-lane":      func(r *run) { r.killOrPause(pick(r, r.Lanes)[r.Intn(2):]...); r.hold() },
-	"lose-partition": func(r *run) { r.killOrPause(pick(r, r.Partitions)...); r.hold(); r.hold() },
-	"kill-all":       killAll,
-	"storm":          storm,
+// unkept demands what Lockstep is known not to do, and is dealt only when named. README.md says why.
+const unkept = "bare-majority"
 
-	"wipe-sequencer":      func(r *run) { r.wipe(r.leader()) },
+var deck = map[string]func(*run){
+	"kill-leader":      func(r *run) { r.kill(r.leader()); r.holdServing() },
+	"pause-leader":     func(r *run) { r.pause(r.leader()); r.holdServing() },
+	"stop-replica":     func(r *run) { r.killOrPause(pick(r, r.Replicas())); r.holdServing() },
+	"cut-leader":       cutLeader,
+	"cut-one-way":      cutOneWay,
+	"cut-some":         cutSome,
+	"split-zones":      splitZones,
+	"lose-zone":        loseZone,
+	"lose-majority":    loseMajority,
+	"lose-lane":        func(r *run) { r.killOrPause(pick(r, r.Lanes)[r.Intn(2):]...); r.hold() },
+	"lose-partition":   func(r *run) { r.killOrPause(pick(r, r.Partitions)...); r.hold(); r.hold() },
+	"kill-all":         func(r *run) { r.kill(r.Nodes...); r.startSlowly(r.Nodes) },
+	"trusted-majority": func(r *run) { r.restartMajority("--trust-disk") },
+	unkept:             func(r *run) { r.restartMajority() },
+	"storm":            storm,
+
+	"wipe-sequencer":      func(r *run) { r.wipe(r.leader()); r.hold() },
 	"wipe-replica":        wipeReplica,
 	"roll-back-sequencer": func(r *run) { r.rollBack(pick(r, r.Sequencers())) },
 	"roll-back-replica":   func(r *run) { r.watchReturn(r.rollBack(r.expendableReplica())) },
 	"flip-sequencer":      func(r *run) { r.flip(pick(r, r.Sequencers())) },
 	"flip-replica":        flipReplica,
 	"forgetful-majority":  forgetfulMajority,
+	"kill-all-and-wipe":   killAllAndWipe,
+	"long-outage":         longOutage,
 }
 
 func cutLeader(r *run) {
@@ -89,13 +96,22 @@ func loseMajority(r *run) {
 	r.holdOutage("")
 }
 
-func killAll(r *run) {
-	r.kill(r.Nodes...)
-	r.say("  start them one by one")
-	for _, i := range r.Perm(len(r.Nodes)) {
+func (r *run) startSlowly(nodes []*Node, flags ...string) {
+	r.say("  start %v one by one", nodes)
+	for _, i := range r.Perm(len(nodes)) {
 		r.sleep(0, 100)
-		must(r.Nodes[i].Start())
+		must(nodes[i].Start(flags...))
 	}
+}
+
+// restartMajority kills two zones, or all three, and leaves one dead. Every disk is intact.
+func (r *run) restartMajority(flags ...string) {
+	zones := r.Perm(cluster.Zones)
+	spared := pick(r, []int{zones[1], -1})
+	dead := filter(r.Nodes, func(node *Node) bool { return node.Zone != spared })
+	r.kill(dead...)
+	r.startSlowly(filter(dead, func(node *Node) bool { return node.Zone != zones[0] }), flags...)
+	r.holdServing()
 }
 
 // storm lets faults overlap, and strikes nodes while they recover. It destroys no data.
@@ -132,6 +148,26 @@ func (r *run) wipe(node *Node) {
 	must(node.Wipe())
 	delete(r.flipped, node)
 	r.destroyed(node, "wiped")
+}
+
+// killAllAndWipe takes one disk of every partition, and one sequencer's, in a crash of everything.
+func killAllAndWipe(r *run) {
+	r.kill(r.Nodes...)
+	r.wipe(pick(r, r.Sequencers()))
+	for _, partition := range r.Partitions {
+		r.wipe(r.expendable(partition))
+	}
+	r.startSlowly(r.Nodes)
+}
+
+// longOutage keeps a partition down for many checkpoints, so that only the sequencers hold what it
+// has missed. Then they all restart, one of them with nothing.
+func longOutage(r *run) {
+	r.kill(pick(r, r.Partitions)...)
+	r.sleep(5000, 8000)
+	r.kill(r.Sequencers()...)
+	r.wipe(pick(r, r.Sequencers()))
+	r.startSlowly(r.Sequencers())
 	r.hold()
 }
 
@@ -152,8 +188,9 @@ func (r *run) flip(node *Node) {
 	r.destroyed(node, fmt.Sprint("flipped ", places))
 }
 
-func (r *run) expendableReplica() *Node {
-	partition := pick(r, r.Partitions)
+func (r *run) expendableReplica() *Node { return r.expendable(pick(r, r.Partitions)) }
+
+func (r *run) expendable(partition []*Node) *Node {
 	if flipped := filter(partition, func(node *Node) bool { return r.flipped[node] }); len(flipped) > 0 {
 		return flipped[0]
 	}
@@ -173,6 +210,7 @@ func (r *run) watchReturn(node *Node) {
 func wipeReplica(r *run) {
 	node := r.expendableReplica()
 	r.wipe(node)
+	r.hold()
 	r.start(node)
 	for _, partition := range r.Partitions {
 		if partition[node.Zone] == node {

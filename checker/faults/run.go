@@ -42,10 +42,15 @@ func must(err error) {
 	}
 }
 
-// Names lists the deck.
+// Exists tells whether there is a fault of this name.
+func Exists(name string) bool { return deck[name] != nil }
+
+// Names lists the faults that a run deals by default.
 func Names() (names []string) {
 	for name := range deck {
-		names = append(names, name)
+		if name != unkept {
+			names = append(names, name)
+		}
 	}
 	sort.Strings(names)
 	return names
@@ -169,7 +174,7 @@ func (r *run) observe(node *Node, status cluster.Status) {
 // reportCounters shows whether the rare paths were reached, as far as the nodes tell.
 func (r *run) reportCounters() {
 	var parts []string
-	for _, name := range []string{"elected", "log_trimmed", "log_reset", "fetch_finished", "evicted", "stale_run", "parked"} {
+	for _, name := range []string{"elected", "log_trimmed", "log_reset", "fetch_finished", "evicted", "stale_run", "parked", "stashed"} {
 		var sum uint64
 		for _, count := range r.counters[name] {
 			sum += count
