@@ -22,6 +22,8 @@ const PORTS: u16 = 32;
 pub struct Site {
     root: TempDir,
     pub port: u16,
+    /// Given to every command.
+    pub env: Vec<(&'static str, String)>,
 }
 
 #[derive(Debug)]
@@ -42,7 +44,7 @@ impl Site {
             *next += PORTS;
         }
         *next += PORTS;
-        Site { root: tempfile::tempdir().unwrap(), port: *next - PORTS }
+        Site { root: tempfile::tempdir().unwrap(), port: *next - PORTS, env: Vec::new() }
     }
 
     pub fn path(&self, relative: &str) -> PathBuf {
@@ -56,6 +58,7 @@ impl Site {
         command
             .current_dir(&self.root)
             .env_remove("LOCKSTEP_CA")
+            .envs(self.env.clone())
             .env("LOCKSTEP_ENDPOINT", format!("127.0.0.1:{}", self.port));
         command
     }

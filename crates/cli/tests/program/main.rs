@@ -3,4 +3,6 @@
 mod harness;
 mod mistakes;
 mod rolling;
+mod secure_shop;
+mod security;
 mod stories;

@@ -6,6 +6,8 @@
 
 mod connection;
 mod convert;
+#[cfg(test)]
+mod defence_tests;
 mod deploy;
 mod gateway;
 mod grpc;

@@ -35,7 +35,7 @@ struct Fixture {
     _server: Server,
 }
 
-fn gateway(name: &str, reactor: &Reactor) -> Gateway {
+pub fn gateway(name: &str, reactor: &Reactor) -> Gateway {
     let cluster = ClusterFile::local(Topology { partitions: 1, lanes: 1 }, 7000).unwrap();
     Gateway::new(cluster.into(), name.parse().unwrap(), reactor.inbox())
 }

@@ -22,7 +22,7 @@ use lockstep_sequencer::{Answer, Wait};
 use prost::Message;
 use serde::Deserialize;
 use serde_json::{Value, json};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep_until};
 use tonic::{Code, Status};
 
 use super::{Client, Gateway, convert, grpc, guard::Denial, wire};
@@ -47,8 +47,9 @@ pub fn routes(gateway: Arc<Gateway>) -> Router {
 pub async fn refresh(gateway: Arc<Gateway>) {
     let Ok(desk) = Desk::new(&gateway) else { return };
     loop {
-        sleep(REFRESH_INTERVAL).await;
-        _ = desk.read(Instant::now() + REFRESH_INTERVAL).await;
+        let next = Instant::now() + REFRESH_INTERVAL;
+        _ = desk.read(next).await;
+        sleep_until(next).await;
     }
 }
 

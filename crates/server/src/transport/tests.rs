@@ -6,7 +6,7 @@ use bytes::Bytes;
 use lockstep_model::Topology;
 
 use super::*;
-use crate::address;
+use crate::{Certs, address};
 
 /// Only ever reached by a test that has failed.
 const PATIENCE: Duration = Duration::from_secs(60);
@@ -23,6 +23,13 @@ impl End {
         let name = cluster.nodes[index].name;
         let transport = Transport::new(cluster.clone().into(), name, listener, &reactor).unwrap();
         End { reactor, transport, heard: Vec::new() }
+    }
+
+    /// Gives it the certificate of the node at `index`.
+    fn certified(mut self, certs: &Certs, index: usize) -> End {
+        let name = self.transport.cluster.nodes[index].name;
+        self.transport.secure(Identity::load(certs, name).unwrap(), None);
+        self
     }
 
     fn say(&mut self, to: NodeId, message: Message) {
@@ -141,4 +148,53 @@ fn strangers_are_refused_and_never_heard() {
         turn_until(&mut a, &mut stranger, |a, _| a.transport.traffic.connections_refused == 2);
         assert!(a.heard.is_empty() && a.transport.connections.is_empty());
     }
+}
+
+fn certs(cluster: &ClusterFile) -> (Certs, tempfile::TempDir) {
+    let folder = tempfile::tempdir().unwrap();
+    let certs = Certs(folder.path().into());
+    certs.issue(cluster, &[]).unwrap();
+    (certs, folder)
+}
+
+#[test]
+fn messages_of_every_size_pass_through_tls_in_both_directions() {
+    let (cluster, [first, second]) = cluster();
+    let (certs, _folder) = certs(&cluster);
+    let mut a = End::new(&cluster, 0, first).certified(&certs, 0);
+    let mut b = End::new(&cluster, 1, second).certified(&certs, 1);
+    for size in [20 << 20, 0, 1].into_iter().chain((1..40).map(|step| step * 4099)) {
+        a.say(b.transport.me, note(1, size));
+        turn_until(&mut a, &mut b, |_, b| !b.heard.is_empty());
+        b.say(a.transport.me, b.heard[0].clone());
+        turn_until(&mut a, &mut b, |a, _| !a.heard.is_empty());
+        assert!(mem::take(&mut a.heard) == [note(1, size)] && mem::take(&mut b.heard).len() == 1);
+    }
+}
+
+#[test]
+fn one_nodes_certificate_does_not_pass_for_anothers_whoever_dials() {
+    for impostor_dials in [true, false] {
+        let (cluster, [first, second]) = cluster();
+        let (certs, _folder) = certs(&cluster);
+        let mut a = End::new(&cluster, 0, first).certified(&certs, 0);
+        let mut impostor = End::new(&cluster, 1, second).certified(&certs, 2);
+        match impostor_dials {
+            true => impostor.say(a.transport.me, note(1, 10)),
+            false => a.say(impostor.transport.me, note(1, 10)),
+        }
+        turn_until(&mut a, &mut impostor, |a, _| a.transport.traffic.connections_refused > 0);
+        assert!(a.heard.is_empty() && impostor.heard.is_empty());
+    }
+}
+
+#[test]
+fn silent_callers_are_kept_few_and_keep_no_peer_out() {
+    let (cluster, [first, second]) = cluster();
+    let (mut a, mut b) = (End::new(&cluster, 0, first), End::new(&cluster, 1, second));
+    let call = |_| net::TcpStream::connect(&cluster.nodes[0].peer).unwrap();
+    let _crowd: Vec<_> = (0..2 * SPARE_STRANGERS).map(call).collect();
+    b.say(a.transport.me, note(1, 10));
+    turn_until(&mut a, &mut b, |a, _| !a.heard.is_empty());
+    assert!(a.transport.connections.len() <= cluster.nodes.len() + SPARE_STRANGERS);
 }
