@@ -43,6 +43,7 @@ use crate::{
 /// A task that has waited this long is stuck, and sequencers park what would queue behind it.
 const STUCK_AFTER: Duration = Duration::from_millis(50);
 const MOST_STUCK_TAGS: usize = 256;
+const WARMED_TOGETHER: usize = 32;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct TaskId(usize);
@@ -132,21 +133,26 @@ impl Scheduler {
         counters: &mut Counters,
     ) -> usize {
         assert_eq!(feed.after, self.admitted.epoch, "feeds are admitted without gap or overlap");
-        let mut count = 0;
+        let (mut count, mut group) = (0, Vec::new());
         for slice in &feed.slices {
             let (mut change, mut unfinished) = (StateHash::default(), 0);
-            for task in Task::all_of(slice) {
-                count += 1;
-                let mut lent = false;
-                if self.is_free(&task)
-                    && let Ok(done) = self.performer.attempt(&task, &mut lent, runtime, counters)
-                {
-                    change += done;
-                    continue;
+            let mut tasks = Task::all_of(slice).peekable();
+            while tasks.peek().is_some() {
+                group.extend(tasks.by_ref().take(WARMED_TOGETHER));
+                count += group.len();
+                self.warm(&group);
+                for task in group.drain(..) {
+                    let mut lent = false;
+                    if self.is_free(&task)
+                        && let Ok(done) = self.performer.attempt(&task, &mut lent, runtime, counters)
+                    {
+                        change += done;
+                        continue;
+                    }
+                    unfinished += 1;
+                    counters.count(Event::Queued);
+                    self.enqueue(task, lent, now, replaying);
                 }
-                unfinished += 1;
-                counters.count(Event::Queued);
-                self.enqueue(task, lent, now, replaying);
             }
             self.ledger.admit(slice.epoch, slice.time, change, unfinished);
         }
@@ -199,8 +205,7 @@ impl Scheduler {
 
     /// Makes room in the cache, keeping what queued tasks need.
     pub fn evict(&mut self, cache_bytes: usize, counters: &mut Counters) {
-        let is_locked =
-            |key: &_| !self.locks.is_free(&Name::Key(Clone::clone(key)), Mode::Exclusive);
+        let is_locked = |key: &[u8]| !self.locks.is_free(&Name::Key(key.into()), Mode::Exclusive);
         let cache = &mut self.performer.state.cache;
         cache.evict(cache_bytes, |tag| self.locks.pin_of(tag), is_locked, counters);
     }
@@ -232,6 +237,14 @@ impl Scheduler {
         tags.truncate(MOST_STUCK_TAGS);
         tags.sort_unstable();
         tags
+    }
+
+    fn warm(&self, tasks: &[Task]) {
+        let State { cache, records, .. } = &self.performer.state;
+        let mut last = None;
+        let tags = tasks.iter().flat_map(Task::own_accesses).map(|access| tag_of(&access.key));
+        cache.warm(tags.filter(|&tag| last.replace(tag) != Some(tag)));
+        records.warm(tasks.iter().filter_map(Task::own_request));
     }
 
     #[inline]

@@ -102,7 +102,7 @@ impl Task {
         locks
     }
 
-    fn own_request(&self) -> Option<Digest> {
+    pub fn own_request(&self) -> Option<Digest> {
         match &self.work {
             Work::Run(run) if run.request_source().is_some() => None,
             Work::Run(run) => run.txn.footprint.request.map(|request| request.id),

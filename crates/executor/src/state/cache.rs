@@ -6,10 +6,11 @@
 //! Invariant: a cached row is at least as new as the stored one, and a row leaves the cache only
 //! when no load, finished or running, can bring back an older value.
 
-use std::{collections::BTreeMap, hash::BuildHasher, ops::Range};
+use std::{collections::BTreeMap, hash::BuildHasher, hint::black_box, ops::Range};
 
 use lockstep_model::{Blob, Change, Counters, Event, StateHash, tag_of};
 use slab::Slab;
+use smallvec::SmallVec;
 
 use super::{
     Load, Loaded,
@@ -20,7 +21,7 @@ use super::{
 
 /// Counts checkpoints since this process restored one.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Generation(u32);
+pub struct Generation(pub(super) u32);
 
 /// What waiting transactions need of a tag.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -52,6 +53,8 @@ struct Group {
     covered: Coverage,
     /// The newest among the rows.
     generation: Generation,
+    /// The newest in which a key was deleted and left no row behind, relying on `covered`.
+    forgot: Generation,
     /// Used since eviction last passed.
     recent: bool,
 }
@@ -87,11 +90,21 @@ impl Cache {
         self.journal_bytes
     }
 
+    /// Has the memory of these tags fetched, all at once. One by one, each trade would wait for a
+    /// chain of cache misses; in separate passes over many tags, the processor overlaps them.
+    pub fn warm<'a>(&self, tags: impl Iterator<Item = &'a [u8]>) {
+        let hashes: SmallVec<[u64; 128]> = tags.map(|tag| self.hasher.hash_one(tag)).collect();
+        let places: SmallVec<[u32; 128]> = hashes.iter().filter_map(|&hash| self.index.find(hash, |_| true)).collect();
+        let groups = || places.iter().map(|&at| &self.groups[at as usize]);
+        black_box(groups().fold(0, |sum, group| sum ^ group.tag.len() ^ group.rows.bytes() ^ group.generation.0 as usize));
+        black_box(groups().fold(0, |sum, group| sum ^ group.rows.touch_memory()));
+    }
+
     #[inline]
-    pub fn get(&mut self, key: &Blob) -> Result<Option<&Blob>, Load> {
+    pub fn get(&mut self, key: &Blob) -> Result<Option<&[u8]>, Load> {
         let group = self.touch(tag_of(key))?;
-        match group.rows.get(key) {
-            Some(row) => Ok(row.value.as_ref()),
+        match group.rows.at(&group.rows.locate(key)) {
+            Some(row) => Ok(row.value),
             None if group.covered.contains(key) => Ok(None),
             None => Err(Load::Key(key.clone())),
         }
@@ -101,15 +114,15 @@ impl Cache {
     pub fn scan(
         &mut self,
         prefix: &Blob,
-        mut visit: impl FnMut(&Blob, &Blob) -> bool,
+        mut visit: impl FnMut(&[u8], &[u8]) -> bool,
     ) -> Result<(), Load> {
         let group = self.touch(tag_of(prefix))?;
         let gap = group.covered.first_gap(prefix).filter(|gap| gap.starts_with(prefix));
         for row in group.rows.from(prefix) {
-            if !row.key.starts_with(prefix) || gap.as_ref().is_some_and(|gap| row.key >= *gap) {
+            if !row.key.starts_with(prefix) || gap.as_ref().is_some_and(|gap| *row.key >= **gap) {
                 break;
             }
-            if row.value.as_ref().is_some_and(|value| !visit(&row.key, value)) {
+            if row.value.is_some_and(|value| !visit(row.key, value)) {
                 return Ok(());
             }
         }
@@ -119,15 +132,19 @@ impl Cache {
     /// Changes a key that is in the cache, and `hash` with it.
     #[inline]
     pub fn write(&mut self, (key, value): Change, hash: &mut StateHash) {
-        let (generation, settled) = (self.current, self.settled());
+        let generation = self.current;
         let group = self.touch(tag_of(&key)).expect("a key is gathered before it is written");
-        let (before, whole) = (group.rows.bytes(), matches!(group.covered, Coverage::Whole));
-        let spare = |row: &CachedRow| whole && row.value.is_none() && row.generation <= settled;
-        let row = CachedRow { key: key.clone(), value: value.clone(), generation };
-        match group.rows.put(row, spare) {
-            Some(CachedRow { value: Some(old), .. }) => *hash -= StateHash::of_row(&key, &old),
+        let (before, place) = (group.rows.bytes(), group.rows.locate(&key));
+        match group.rows.at(&place) {
+            Some(CachedRow { value: Some(old), .. }) => *hash -= StateHash::of_row(&key, old),
             Some(_) => {}
             None => assert!(group.covered.contains(&key), "{key} is cold"),
+        }
+        if value.is_none() && matches!(group.covered, Coverage::Whole) && !group.rows.is_large() {
+            group.rows.set(place, None);
+            group.forgot = generation;
+        } else {
+            group.rows.set(place, Some(CachedRow { key: &key, value: value.as_deref(), generation }));
         }
         group.generation = generation;
         let after = group.rows.bytes();
@@ -163,8 +180,10 @@ impl Cache {
             _ => None,
         };
         for (key, value) in rows.into_iter().map(|(key, value)| (key, Some(value))).chain(absent) {
-            if group.rows.get(&key).is_none() {
-                group.rows.put(CachedRow { key, value, generation: Generation(0) }, |_| false);
+            let place = group.rows.locate(&key);
+            if group.rows.at(&place).is_none() {
+                let row = CachedRow { key: &key, value: value.as_deref(), generation: Generation(0) };
+                group.rows.set(place, Some(row));
             }
         }
         self.bytes += group.rows.bytes();
@@ -199,7 +218,7 @@ impl Cache {
         &mut self,
         limit: usize,
         pin_of: impl Fn(&Blob) -> Pin,
-        is_locked: impl Fn(&Blob) -> bool,
+        is_locked: impl Fn(&[u8]) -> bool,
         counters: &mut Counters,
     ) {
         let settled = self.settled();
@@ -217,11 +236,12 @@ impl Cache {
                 counters.count(Event::Evicted);
             } else if group.rows.is_large()
                 && group.rows.bytes() > limit / 8
+                && group.forgot <= settled
                 && pin != Pin::Everything
             {
                 // A tag that is always in use must not grow without bound.
                 self.bytes -= group.rows.bytes();
-                group.rows.retain(|row| row.generation > settled || is_locked(&row.key));
+                group.rows.retain(|row| row.generation > settled || is_locked(row.key));
                 group.covered = Coverage::Ranges(Vec::new());
                 self.bytes += group.rows.bytes();
                 counters.count(Event::Shed);
@@ -256,6 +276,7 @@ impl Cache {
             rows: Rows::default(),
             covered: Coverage::Ranges(Vec::new()),
             generation: Generation(0),
+            forgot: Generation(0),
             recent: true,
         });
         self.index.insert(self.hasher.hash_one(tag), at as u32);

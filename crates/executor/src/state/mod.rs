@@ -12,7 +12,7 @@ mod rows;
 
 pub use cache::{Cache, Generation, Pin};
 pub use load::{Load, Loaded};
-use lockstep_model::{Workspace, catalog::Catalog, limits::Size, txn::Access};
+use lockstep_model::{Blob, Workspace, catalog::Catalog, limits::Size, txn::Access};
 pub use records::{Records, hash_of_chunk};
 
 pub struct State {
@@ -29,12 +29,12 @@ impl State {
             return Ok(());
         }
         if !access.prefix {
-            workspace.declare_key(access, self.cache.get(&access.key)?.cloned());
+            workspace.declare_key(access, self.cache.get(&access.key)?.map(Blob::from));
             return Ok(());
         }
         workspace.declare_prefix(access, []);
         self.cache.scan(&access.key, |key, value| {
-            workspace.give_row(key.clone(), value.clone());
+            workspace.give_row(key.into(), value.into());
             !workspace.overfull()
         })
     }
@@ -50,7 +50,7 @@ impl State {
         workspace: &mut Workspace,
     ) -> Result<(), Load> {
         for access in accesses.iter().filter(|access| !access.prefix) {
-            workspace.declare_key(access, self.cache.get(&access.key)?.cloned());
+            workspace.declare_key(access, self.cache.get(&access.key)?.map(Blob::from));
         }
         let mut cut_short: Vec<&Access> = Vec::new();
         for access in accesses.iter().rev().filter(|access| access.prefix) {
@@ -59,7 +59,7 @@ impl State {
             }
             let mut others = Size::default();
             self.cache.scan(&access.key, |key, value| {
-                if workspace.give_row(key.clone(), value.clone()) {
+                if workspace.give_row(key.into(), value.into()) {
                     others.add(key, value);
                 }
                 !others.too_large()

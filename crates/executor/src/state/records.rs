@@ -63,6 +63,11 @@ impl Records {
         self.retired
     }
 
+    /// Has the index's memory for these ids fetched, all at once.
+    pub fn warm(&self, ids: impl Iterator<Item = Digest>) {
+        std::hint::black_box(ids.filter_map(|id| self.index.find(id.short(), |_| true)).count());
+    }
+
     /// The record of `id`, if it counts at `time`.
     #[inline]
     pub fn get(&self, id: Digest, time: LogTime) -> Option<Record> {

@@ -1,34 +1,64 @@
-//! The cached rows of one tag, in key order.
+//! The cached rows of one tag, in key order, packed end to end.
 //!
-//! Most tags have a handful, which sit in one small vector. A large tag splits into pages, so that
-//! an insertion never moves many.
+//! A trade spends more time waiting for memory than computing, so a typical tag is one short run of
+//! bytes that a few cache lines hold. A large tag splits into pages, so that an insertion never
+//! moves much.
 
-use lockstep_model::Blob;
+use std::ops::Range;
+
 use smallvec::SmallVec;
 
 use super::Generation;
 
-const PAGE_ROWS: usize = 64;
+const PAGE_BYTES: usize = 1024;
+/// The key's length in 12 bits, the value's plus one (0 for none) in 20, and the generation in 32.
+const HEADER_BYTES: usize = 8;
 
-pub struct CachedRow {
-    pub key: Blob,
+#[derive(Clone, Copy)]
+pub struct CachedRow<'a> {
+    pub key: &'a [u8],
     /// `None` if the key is known not to exist.
-    pub value: Option<Blob>,
+    pub value: Option<&'a [u8]>,
     /// The checkpoint that stores this value.
     pub generation: Generation,
 }
 
-/// No page is empty.
+/// Only a sole page may be empty, and only a page of one row may be larger than `PAGE_BYTES`.
 #[derive(Default)]
 pub struct Rows {
-    pages: SmallVec<[Vec<CachedRow>; 1]>,
+    pages: SmallVec<[Vec<u8>; 1]>,
     bytes: usize,
 }
 
-impl CachedRow {
-    fn bytes(&self) -> usize {
-        let value = self.value.as_ref().map_or(0, Blob::heap_bytes);
-        size_of::<CachedRow>() + self.key.heap_bytes() + value
+/// Where a key's row is, or with an empty range, where it would go.
+pub struct Place {
+    page: usize,
+    range: Range<usize>,
+}
+
+impl<'a> CachedRow<'a> {
+    #[inline]
+    fn read(bytes: &'a [u8]) -> Option<CachedRow<'a>> {
+        let (header, rest) = bytes.split_first_chunk::<HEADER_BYTES>()?;
+        let header = u64::from_le_bytes(*header);
+        let (key, rest) = rest.split_at(header as usize & 0xfff);
+        let value = (header as u32 as usize >> 12).checked_sub(1).map(|length| &rest[..length]);
+        Some(CachedRow { key, value, generation: Generation((header >> 32) as u32) })
+    }
+
+    #[inline]
+    fn write(self, bytes: &mut [u8]) {
+        let lengths = self.key.len() | self.value.map_or(0, |value| value.len() + 1) << 12;
+        let (header, rest) = bytes.split_at_mut(HEADER_BYTES);
+        header.copy_from_slice(&(lengths as u64 | u64::from(self.generation.0) << 32).to_le_bytes());
+        let (key, value) = rest.split_at_mut(self.key.len());
+        key.copy_from_slice(self.key);
+        value.copy_from_slice(self.value.unwrap_or_default());
+    }
+
+    #[inline]
+    fn bytes(self) -> usize {
+        HEADER_BYTES + self.key.len() + self.value.map_or(0, <[u8]>::len)
     }
 }
 
@@ -42,62 +72,123 @@ impl Rows {
         self.pages.len() > 1
     }
 
+    /// Reads a byte of each cache line of a small tag, to have the memory fetched.
     #[inline]
-    pub fn get(&self, key: &[u8]) -> Option<&CachedRow> {
-        let (page, at) = self.locate(key);
-        Some(&self.pages.get(page)?[at.ok()?])
+    pub fn touch_memory(&self) -> u8 {
+        let page = self.pages.first().map_or(&[][..], |page| &page[..page.len().min(PAGE_BYTES)]);
+        page.iter().step_by(64).chain(page.last()).fold(0, |sum, byte| sum ^ byte)
+    }
+
+    #[inline]
+    pub fn locate(&self, key: &[u8]) -> Place {
+        let Some(later_pages) = self.pages.get(1..) else { return Place { page: 0, range: 0..0 } };
+        let page = later_pages.partition_point(|page| rows_of(page).next().is_some_and(|first| first.key <= key));
+        let mut start = 0;
+        for row in rows_of(&self.pages[page]) {
+            match row.key.cmp(key) {
+                std::cmp::Ordering::Less => start += row.bytes(),
+                std::cmp::Ordering::Equal => return Place { page, range: start..start + row.bytes() },
+                std::cmp::Ordering::Greater => break,
+            }
+        }
+        Place { page, range: start..start }
+    }
+
+    #[inline]
+    pub fn at(&self, place: &Place) -> Option<CachedRow<'_>> {
+        CachedRow::read(&self.pages.get(place.page)?[place.range.clone()])
     }
 
     /// The rows from `key` on.
-    pub fn from(&self, key: &[u8]) -> impl Iterator<Item = &CachedRow> {
-        let (page, Ok(at) | Err(at)) = self.locate(key);
-        self.pages[page..].iter().flatten().skip(at)
+    pub fn from(&self, key: &[u8]) -> impl Iterator<Item = CachedRow<'_>> {
+        let Place { page, range } = self.locate(key);
+        let starts = [range.start].into_iter().chain(std::iter::repeat(0));
+        self.pages[page..].iter().zip(starts).flat_map(|(page, start)| rows_of(&page[start..]))
     }
 
-    /// Sets a row, and returns the one that it replaces. Rather than grow, the page first drops
-    /// the rows that are `spare`.
+    /// Puts a row in its place, or with `None` removes the one there from a tag that is not large.
     #[inline]
-    pub fn put(&mut self, row: CachedRow, spare: impl Fn(&CachedRow) -> bool) -> Option<CachedRow> {
-        self.bytes += row.bytes();
+    pub fn set(&mut self, Place { page: index, range }: Place, row: Option<CachedRow>) {
         if self.pages.is_empty() {
             self.pages.push(Vec::new());
         }
-        let (index, at) = self.locate(&row.key);
         let page = &mut self.pages[index];
-        let mut at = match at {
-            Ok(at) => {
-                self.bytes -= page[at].bytes();
-                return Some(std::mem::replace(&mut page[at], row));
+        let (old_length, end) = (page.len(), range.start + row.map_or(0, CachedRow::bytes));
+        if end != range.end {
+            let new_length = old_length + end - range.end;
+            if new_length > page.capacity() {
+                // Room for a row or two more, where doubling would waste a third of the cache.
+                page.reserve_exact(new_length - old_length + 48);
             }
-            Err(at) => at,
-        };
-        if page.len() == page.capacity() {
-            self.bytes -=
-                page.extract_if(.., |old| spare(old)).map(|old| old.bytes()).sum::<usize>();
-            at = page.partition_point(|old| old.key < row.key);
-            page.reserve_exact(if page.len() == page.capacity() { 2 + page.len() / 4 } else { 0 });
+            page.resize(new_length.max(old_length), 0);
+            page.copy_within(range.end..old_length, end);
+            page.truncate(new_length);
+            page.shrink_to(2 * new_length.max(PAGE_BYTES));
+            self.bytes = self.bytes + new_length - old_length;
         }
-        page.insert(at, row);
-        if page.len() > PAGE_ROWS {
-            let upper = page.split_off(PAGE_ROWS / 2);
+        if let Some(row) = row {
+            row.write(&mut page[range.start..end]);
+        }
+        self.split(index);
+    }
+
+    pub fn retain(&mut self, keep: impl Fn(CachedRow) -> bool) {
+        let old = std::mem::take(self);
+        for row in old.from(b"").filter(|&row| keep(row)) {
+            self.set(self.locate(row.key), Some(row));
+        }
+    }
+
+    #[inline]
+    fn split(&mut self, index: usize) {
+        let page = &mut self.pages[index];
+        if page.len() <= PAGE_BYTES {
+            return;
+        }
+        let ends = rows_of(page).scan(0, |end, row| {
+            *end += row.bytes();
+            Some(*end)
+        });
+        if let Some(middle) = ends.filter(|&end| end < page.len()).min_by_key(|end| end.abs_diff(page.len() / 2)) {
+            let upper = page.split_off(middle);
             page.shrink_to_fit();
             self.pages.insert(index + 1, upper);
-        }
-        None
-    }
-
-    pub fn retain(&mut self, keep: impl Fn(&CachedRow) -> bool) {
-        let old = std::mem::take(self);
-        for row in old.pages.into_iter().flatten().filter(keep) {
-            self.put(row, |_| false);
+            self.split(index + 1);
+            self.split(index);
         }
     }
+}
 
-    /// The page in which the key belongs, and its place there.
-    #[inline]
-    fn locate(&self, key: &[u8]) -> (usize, Result<usize, usize>) {
-        let Some(later_pages) = self.pages.get(1..) else { return (0, Err(0)) };
-        let page = later_pages.partition_point(|page| *page[0].key <= *key);
-        (page, self.pages[page].binary_search_by(|row| row.key[..].cmp(key)))
+#[inline]
+fn rows_of(mut page: &[u8]) -> impl Iterator<Item = CachedRow<'_>> {
+    std::iter::from_fn(move || CachedRow::read(page).inspect(|row| page = &page[row.bytes()..]))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+
+    use lockstep_model::limits;
+
+    use super::*;
+
+    #[test]
+    fn rows_of_any_size_read_back_like_those_of_a_map() {
+        let mut random = fastrand::Rng::with_seed(1);
+        let (mut rows, mut map) = (Rows::default(), BTreeMap::new());
+        for step in 0..3000 {
+            let mut key = random.u32(..1 + step / 8).to_string().into_bytes();
+            key.resize(if step % 97 == 0 { limits::KEY_BYTES } else { key.len() }, b'k');
+            let length = if step % 89 == 0 { limits::VALUE_BYTES } else { random.usize(..40) };
+            let value = (step % 5 != 0).then(|| vec![step as u8; length]);
+            let row = CachedRow { key: &key, value: value.as_deref(), generation: Generation(step) };
+            rows.set(rows.locate(&key), Some(row));
+            map.insert(key.clone(), (value, Generation(step)));
+
+            let found = rows.from(&key).map(|row| (row.key, row.value, row.generation));
+            assert!(found.take(50).eq(map.range(key.clone()..).map(|(k, (v, g))| (&k[..], v.as_deref(), *g)).take(50)));
+        }
+        assert_eq!(rows.from(b"").count(), map.len());
+        assert_eq!(rows.bytes(), rows.from(b"").map(CachedRow::bytes).sum());
     }
 }
