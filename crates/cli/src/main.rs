@@ -4,6 +4,7 @@ mod bench;
 mod certs;
 mod connect;
 mod exit;
+mod huge_pages;
 mod node;
 mod output;
 mod plan;
@@ -59,6 +60,7 @@ enum Command {
 
 fn main() -> ExitCode {
     abort_on_panic();
+    huge_pages::when_large();
     let command = Cli::parse().command;
     raise_open_file_limit();
     run(command).unwrap_or_else(|error| Exit::report(&error)).into()

@@ -7,19 +7,19 @@
 
 use bytes::Bytes;
 use lockstep_model::{
-    Blob, Change, LogTime, Settings, StateHash,
+    Change, LogTime, Settings, StateHash,
     catalog::Catalog,
     codec,
     log::Stamp,
     message::Mark,
     slice::ParcelId,
-    store::{Fault, StateStore, View},
+    store::{Fault, StateStore, View, writes_of},
 };
 use serde::{Deserialize, Serialize};
 
 use crate::{
     schedule::{Holding, Kept, Scheduler, Sums, Task},
-    state::{Generation, Records, layout},
+    state::{Generation, Journal, Records, layout},
 };
 
 /// All of a checkpoint but its rows and request records. The default is the empty database.
@@ -40,8 +40,7 @@ pub struct Summary {
 pub struct Checkpoint {
     pub generation: Generation,
     summary: Summary,
-    /// In the order written.
-    journal: Vec<Change>,
+    journal: Journal,
     records: Vec<Change>,
 }
 
@@ -78,29 +77,10 @@ impl Checkpoint {
 
     /// Makes it durable, and gives its mark and its encoded summary.
     pub fn store(self, store: &dyn StateStore) -> Result<(Mark, Bytes), Fault> {
-        let Checkpoint { summary, mut journal, records, .. } = self;
-        let mut keys = Vec::new();
-        let mut order = Vec::with_capacity(journal.len());
-        for (written, (key, _)) in journal.iter().enumerate() {
-            let start = keys.len();
-            layout::push_row_key(&mut keys, key);
-            // Most comparisons end within the first bytes, which are kept beside the index.
-            let mut head = [0; 8];
-            head.iter_mut().zip(&keys[start..]).for_each(|(to, from)| *to = *from);
-            order.push((u64::from_be_bytes(head), start..keys.len(), written));
-        }
-        // The last write to each key sorts first, and is the one kept.
-        order.sort_unstable_by(|a, b| {
-            let by_key = || keys[a.1.clone()].cmp(&keys[b.1.clone()]);
-            a.0.cmp(&b.0).then_with(by_key).then(b.2.cmp(&a.2))
-        });
-        order.dedup_by(|next, kept| keys[next.1.clone()] == keys[kept.1.clone()]);
-
-        let rows =
-            order.into_iter().map(|(_, key, at)| (Blob::from(&keys[key]), journal[at].1.take()));
+        let Checkpoint { summary, journal, records, .. } = self;
         let encoded = codec::encode(&summary);
-        let summary_row = (layout::SUMMARY.into(), Some(Blob::from(&encoded[..])));
-        store.commit(&mut rows.chain(records).chain([summary_row]))?;
+        let summary_row = (layout::SUMMARY, Some(&encoded[..]));
+        store.commit(&mut journal.sorted().chain(writes_of(&records)).chain([summary_row]))?;
         Ok((summary.mark(), encoded))
     }
 }

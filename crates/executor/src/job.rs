@@ -6,7 +6,7 @@ use bytes::Bytes;
 use lockstep_model::{
     Change, NodeId, Settings,
     message::{Mark, Sibling},
-    store::{Fault, StateStore, View},
+    store::{Fault, StateStore, View, writes_of},
 };
 
 use crate::{
@@ -82,7 +82,7 @@ impl Job {
             }
             Work::Patch { stream, writes, survey } => {
                 if !writes.is_empty() {
-                    store.commit(&mut writes.into_iter())?;
+                    store.commit(&mut writes_of(&writes))?;
                 }
                 let survey =
                     survey.map(|survey| survey.run(&*store.clone().snapshot())).transpose()?;

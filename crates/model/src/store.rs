@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Blob, Digest};
+use crate::{Blob, Change, Digest};
 
 /// A failure of this node alone. It stops or repairs the node, and never becomes an abort.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -35,11 +35,18 @@ pub trait View: Send + Sync {
     ) -> Result<(), Fault>;
 }
 
+/// A key and its new value, or `None` to delete it.
+pub type Write<'a> = (&'a [u8], Option<&'a [u8]>);
+
+pub fn writes_of(changes: &[Change]) -> impl Iterator<Item = Write<'_>> {
+    changes.iter().map(|(key, value)| (&key[..], value.as_deref()))
+}
+
 /// Where a replica keeps its checkpoint.
 pub trait StateStore: View {
     /// Applies all of the writes or none, and returns only once they would survive a power cut.
-    /// The keys are strictly ascending, and `None` deletes.
-    fn commit(&self, writes: &mut dyn Iterator<Item = (Blob, Option<Blob>)>) -> Result<(), Fault>;
+    /// The keys are strictly ascending.
+    fn commit(&self, writes: &mut dyn Iterator<Item = Write>) -> Result<(), Fault>;
 
     /// A view that later commits leave unchanged, for long scans.
     fn snapshot(self: Arc<Self>) -> Arc<dyn View>;

@@ -28,6 +28,7 @@ pub use api::{json::answer as answer_json, tokens::list_json as tokens_json};
 pub use cluster_file::{ClusterFile, ClusterFileError, NodeEntry, Tuning};
 pub use node::{NodeError, NodeOptions, Protection, check_node, run_node};
 pub use security::{Certs, CertsError};
+pub use vitals::resident_bytes;
 
 /// 64 bits that the operating system's randomness decides.
 fn entropy() -> u64 {

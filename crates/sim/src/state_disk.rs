@@ -8,7 +8,7 @@ use std::{
 
 use lockstep_model::{
     Blob,
-    store::{Fault, StateStore, View},
+    store::{Fault, StateStore, View, Write},
 };
 
 /// Shared between the disk, its snapshots and its backups until one of them changes.
@@ -77,7 +77,7 @@ impl View for StateDisk {
 }
 
 impl StateStore for StateDisk {
-    fn commit(&self, writes: &mut dyn Iterator<Item = (Blob, Option<Blob>)>) -> Result<(), Fault> {
+    fn commit(&self, writes: &mut dyn Iterator<Item = Write>) -> Result<(), Fault> {
         let writes: Vec<_> = writes.collect();
         assert!(
             writes.is_sorted_by(|a, b| a.0 < b.0),
@@ -89,8 +89,8 @@ impl StateStore for StateDisk {
             let rows = Arc::make_mut(&mut state.rows);
             for (key, value) in writes {
                 match value {
-                    Some(value) => rows.insert(key, value),
-                    None => rows.remove(&key),
+                    Some(value) => rows.insert(key.into(), value.into()),
+                    None => rows.remove(key),
                 };
             }
         }

@@ -15,7 +15,7 @@ use std::{
 use fastrand::Rng;
 use lockstep_model::{
     Blob,
-    store::{Entry, EntryId, LogId, LogWrite, StateStore, View},
+    store::{Entry, EntryId, LogId, LogWrite, StateStore, View, writes_of},
 };
 use lockstep_storage::{LogStore, RocksStore};
 
@@ -47,7 +47,7 @@ fn state(dir: &Path, item_bytes: usize) -> Outcome {
     let mut owners: Vec<_> = (0..ITEMS).map(|item| item / 10).collect();
     for chunk in (0..ITEMS).step_by(10_000) {
         let row = |item| (item_key(owners[item], item), noise(rng, item_bytes));
-        store.commit(&mut (chunk..chunk + 10_000).map(row))?;
+        store.commit(&mut writes_of(&Vec::from_iter((chunk..chunk + 10_000).map(row))))?;
     }
     wait_until_idle();
     println!("loaded: {:.1} CPU-s, {} MB written", cpu_seconds("self"), written_mb());
@@ -76,7 +76,7 @@ fn state(dir: &Path, item_bytes: usize) -> Outcome {
         making_s += cpu_seconds("thread-self") - start_s;
 
         let start = Instant::now();
-        store.commit(&mut writes.iter().cloned())?;
+        store.commit(&mut writes_of(&writes))?;
         (rows, slowest) = (rows + writes.len(), slowest.max(start.elapsed()));
         wait_until_idle();
     }

@@ -19,7 +19,7 @@ use std::{
 
 use lockstep_model::{
     Blob,
-    store::{Fault, StateStore, View},
+    store::{Fault, StateStore, View, Write},
 };
 use rocksdb::{
     BlockBasedIndexType, BlockBasedOptions, Cache, DB, DBCompactionStyle, DBCompressionType, Env,
@@ -85,7 +85,7 @@ impl View for RocksStore {
 }
 
 impl StateStore for RocksStore {
-    fn commit(&self, writes: &mut dyn Iterator<Item = (Blob, Option<Blob>)>) -> Result<(), Fault> {
+    fn commit(&self, writes: &mut dyn Iterator<Item = Write>) -> Result<(), Fault> {
         let mut writes = writes.peekable();
         if writes.peek().is_none() {
             return Ok(());
@@ -95,11 +95,16 @@ impl StateStore for RocksStore {
         table.open(&path).map_err(fault)?;
         for (key, value) in writes {
             let written = match value {
-                Some(value) => table.put(&*key, &*value),
-                None => table.delete(&*key),
+                Some(value) => table.put(key, value),
+                None => table.delete(key),
             };
             if let Err(error) = written {
-                assert_ne!(error.kind(), ErrorKind::InvalidArgument, "at key {key}: {error}");
+                assert_ne!(
+                    error.kind(),
+                    ErrorKind::InvalidArgument,
+                    "at key {}: {error}",
+                    Blob::from(key)
+                );
                 return Err(fault(error));
             }
         }

@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, fs, path::Path, sync::Arc, thread};
 use fastrand::Rng;
 use lockstep_model::{
     Blob,
-    store::{Fault, StateStore, View},
+    store::{Fault, StateStore, View, writes_of},
 };
 use lockstep_storage::RocksStore;
 use proptest::prelude::*;
@@ -23,7 +23,7 @@ fn commit_some(store: &RocksStore, rows: &mut Rows, rng: &mut Rng) {
         let value = Blob::from((0..bytes).map(|_| rng.u8(..)).collect::<Vec<_>>());
         writes.insert(any_key(rng), (rng.u8(..3) > 0).then_some(value));
     }
-    store.commit(&mut writes.clone().into_iter()).unwrap();
+    store.commit(&mut writes_of(&Vec::from_iter(writes.clone()))).unwrap();
     for (key, value) in writes {
         match value {
             Some(value) => rows.insert(key, value),
@@ -122,7 +122,7 @@ fn several_threads_commit_at_once_and_nobody_sees_half_a_commit() {
                 for round in 0..25 {
                     let value = Blob::from(format!("{writer}/{round}"));
                     let row = |key| (format!("key{key:03}").into(), Some(value.clone()));
-                    store.commit(&mut (0..500).map(row)).unwrap();
+                    store.commit(&mut writes_of(&Vec::from_iter((0..500).map(row)))).unwrap();
                     let values: Vec<_> = read_all(store).unwrap().into_values().collect();
                     assert_eq!(values, vec![values[0].clone(); 500]);
                 }
@@ -137,7 +137,7 @@ fn damage_to_a_long_manifest_neither_hangs_nor_skips_commits() {
     let store = RocksStore::open(dir.path()).unwrap();
     // Each edit quotes its table's first and last key, so these span several of the file's blocks.
     for key in 0..50 {
-        store.commit(&mut [(vec![key; 1000].into(), Some("value".into()))].into_iter()).unwrap();
+        store.commit(&mut writes_of(&[(vec![key; 1000].into(), Some("value".into()))])).unwrap();
     }
     drop(store);
     let name = fs::read_to_string(dir.path().join("CURRENT")).unwrap();

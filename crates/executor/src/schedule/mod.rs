@@ -144,7 +144,8 @@ impl Scheduler {
                 for task in group.drain(..) {
                     let mut lent = false;
                     if self.is_free(&task)
-                        && let Ok(done) = self.performer.attempt(&task, &mut lent, runtime, counters)
+                        && let Ok(done) =
+                            self.performer.attempt(&task, &mut lent, runtime, counters)
                     {
                         change += done;
                         continue;

@@ -12,12 +12,7 @@ use lockstep_model::{Blob, Change, Counters, Event, StateHash, tag_of};
 use slab::Slab;
 use smallvec::SmallVec;
 
-use super::{
-    Load, Loaded,
-    index::Index,
-    layout,
-    rows::{CachedRow, Rows},
-};
+use super::{Journal, Load, Loaded, index::Index, layout, packed::PackedRow, rows::Rows};
 
 /// Counts checkpoints since this process restored one.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -43,8 +38,7 @@ pub struct Cache {
     durable: Generation,
     /// Running loads, counted by the generation that was durable when they started.
     loads: BTreeMap<Generation, usize>,
-    journal: Vec<Change>,
-    journal_bytes: usize,
+    journal: Journal,
 }
 
 struct Group {
@@ -77,8 +71,7 @@ impl Cache {
             current: Generation(1),
             durable: Generation(0),
             loads: BTreeMap::new(),
-            journal: Vec::new(),
-            journal_bytes: 0,
+            journal: Journal::new(),
         }
     }
 
@@ -87,16 +80,19 @@ impl Cache {
     }
 
     pub fn journal_bytes(&self) -> usize {
-        self.journal_bytes
+        self.journal.bytes()
     }
 
     /// Has the memory of these tags fetched, all at once. One by one, each trade would wait for a
     /// chain of cache misses; in separate passes over many tags, the processor overlaps them.
     pub fn warm<'a>(&self, tags: impl Iterator<Item = &'a [u8]>) {
         let hashes: SmallVec<[u64; 128]> = tags.map(|tag| self.hasher.hash_one(tag)).collect();
-        let places: SmallVec<[u32; 128]> = hashes.iter().filter_map(|&hash| self.index.find(hash, |_| true)).collect();
+        let places: SmallVec<[u32; 128]> =
+            hashes.iter().filter_map(|&hash| self.index.find(hash, |_| true)).collect();
         let groups = || places.iter().map(|&at| &self.groups[at as usize]);
-        black_box(groups().fold(0, |sum, group| sum ^ group.tag.len() ^ group.rows.bytes() ^ group.generation.0 as usize));
+        black_box(groups().fold(0, |sum, group| {
+            sum ^ group.tag.len() ^ group.rows.bytes() ^ group.generation.0 as usize
+        }));
         black_box(groups().fold(0, |sum, group| sum ^ group.rows.touch_memory()));
     }
 
@@ -133,10 +129,11 @@ impl Cache {
     #[inline]
     pub fn write(&mut self, (key, value): Change, hash: &mut StateHash) {
         let generation = self.current;
+        let row = PackedRow { key: &key, value: value.as_deref(), generation };
         let group = self.touch(tag_of(&key)).expect("a key is gathered before it is written");
         let (before, place) = (group.rows.bytes(), group.rows.locate(&key));
         match group.rows.at(&place) {
-            Some(CachedRow { value: Some(old), .. }) => *hash -= StateHash::of_row(&key, old),
+            Some(PackedRow { value: Some(old), .. }) => *hash -= StateHash::of_row(&key, old),
             Some(_) => {}
             None => assert!(group.covered.contains(&key), "{key} is cold"),
         }
@@ -144,7 +141,7 @@ impl Cache {
             group.rows.set(place, None);
             group.forgot = generation;
         } else {
-            group.rows.set(place, Some(CachedRow { key: &key, value: value.as_deref(), generation }));
+            group.rows.set(place, Some(row));
         }
         group.generation = generation;
         let after = group.rows.bytes();
@@ -152,10 +149,8 @@ impl Cache {
 
         if let Some(value) = &value {
             *hash += StateHash::of_row(&key, value);
-            self.journal_bytes += value.heap_bytes();
         }
-        self.journal_bytes += size_of::<Change>() + key.heap_bytes();
-        self.journal.push((key, value));
+        self.journal.push(row);
     }
 
     /// Notes that loads are starting. Each must come back through [`Cache::fill`].
@@ -182,7 +177,8 @@ impl Cache {
         for (key, value) in rows.into_iter().map(|(key, value)| (key, Some(value))).chain(absent) {
             let place = group.rows.locate(&key);
             if group.rows.at(&place).is_none() {
-                let row = CachedRow { key: &key, value: value.as_deref(), generation: Generation(0) };
+                let row =
+                    PackedRow { key: &key, value: value.as_deref(), generation: Generation(0) };
                 group.rows.set(place, Some(row));
             }
         }
@@ -200,13 +196,11 @@ impl Cache {
         }
     }
 
-    /// Takes the writes since the last checkpoint, oldest first, for the next.
-    pub fn take_journal(&mut self) -> (Vec<Change>, Generation) {
+    /// Takes the writes since the last checkpoint, for the next.
+    pub fn take_journal(&mut self) -> (Journal, Generation) {
         let taken = self.current;
         self.current = Generation(taken.0 + 1);
-        self.journal_bytes = 0;
-        let next = Vec::with_capacity(self.journal.len());
-        (std::mem::replace(&mut self.journal, next), taken)
+        (std::mem::replace(&mut self.journal, Journal::new()), taken)
     }
 
     pub fn checkpointed(&mut self, generation: Generation) {

@@ -5,12 +5,15 @@
 
 mod cache;
 mod index;
+mod journal;
 pub mod layout;
 mod load;
+mod packed;
 mod records;
 mod rows;
 
 pub use cache::{Cache, Generation, Pin};
+pub use journal::Journal;
 pub use load::{Load, Loaded};
 use lockstep_model::{Blob, Workspace, catalog::Catalog, limits::Size, txn::Access};
 pub use records::{Records, hash_of_chunk};

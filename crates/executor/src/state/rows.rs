@@ -8,20 +8,9 @@ use std::ops::Range;
 
 use smallvec::SmallVec;
 
-use super::Generation;
+use super::packed::PackedRow;
 
 const PAGE_BYTES: usize = 1024;
-/// The key's length in 12 bits, the value's plus one (0 for none) in 20, and the generation in 32.
-const HEADER_BYTES: usize = 8;
-
-#[derive(Clone, Copy)]
-pub struct CachedRow<'a> {
-    pub key: &'a [u8],
-    /// `None` if the key is known not to exist.
-    pub value: Option<&'a [u8]>,
-    /// The checkpoint that stores this value.
-    pub generation: Generation,
-}
 
 /// Only a sole page may be empty, and only a page of one row may be larger than `PAGE_BYTES`.
 #[derive(Default)]
@@ -34,32 +23,6 @@ pub struct Rows {
 pub struct Place {
     page: usize,
     range: Range<usize>,
-}
-
-impl<'a> CachedRow<'a> {
-    #[inline]
-    fn read(bytes: &'a [u8]) -> Option<CachedRow<'a>> {
-        let (header, rest) = bytes.split_first_chunk::<HEADER_BYTES>()?;
-        let header = u64::from_le_bytes(*header);
-        let (key, rest) = rest.split_at(header as usize & 0xfff);
-        let value = (header as u32 as usize >> 12).checked_sub(1).map(|length| &rest[..length]);
-        Some(CachedRow { key, value, generation: Generation((header >> 32) as u32) })
-    }
-
-    #[inline]
-    fn write(self, bytes: &mut [u8]) {
-        let lengths = self.key.len() | self.value.map_or(0, |value| value.len() + 1) << 12;
-        let (header, rest) = bytes.split_at_mut(HEADER_BYTES);
-        header.copy_from_slice(&(lengths as u64 | u64::from(self.generation.0) << 32).to_le_bytes());
-        let (key, value) = rest.split_at_mut(self.key.len());
-        key.copy_from_slice(self.key);
-        value.copy_from_slice(self.value.unwrap_or_default());
-    }
-
-    #[inline]
-    fn bytes(self) -> usize {
-        HEADER_BYTES + self.key.len() + self.value.map_or(0, <[u8]>::len)
-    }
 }
 
 impl Rows {
@@ -82,12 +45,16 @@ impl Rows {
     #[inline]
     pub fn locate(&self, key: &[u8]) -> Place {
         let Some(later_pages) = self.pages.get(1..) else { return Place { page: 0, range: 0..0 } };
-        let page = later_pages.partition_point(|page| rows_of(page).next().is_some_and(|first| first.key <= key));
+        let page = later_pages.partition_point(|page| {
+            PackedRow::read_all(page).next().is_some_and(|first| first.key <= key)
+        });
         let mut start = 0;
-        for row in rows_of(&self.pages[page]) {
+        for row in PackedRow::read_all(&self.pages[page]) {
             match row.key.cmp(key) {
                 std::cmp::Ordering::Less => start += row.bytes(),
-                std::cmp::Ordering::Equal => return Place { page, range: start..start + row.bytes() },
+                std::cmp::Ordering::Equal => {
+                    return Place { page, range: start..start + row.bytes() };
+                }
                 std::cmp::Ordering::Greater => break,
             }
         }
@@ -95,25 +62,28 @@ impl Rows {
     }
 
     #[inline]
-    pub fn at(&self, place: &Place) -> Option<CachedRow<'_>> {
-        CachedRow::read(&self.pages.get(place.page)?[place.range.clone()])
+    pub fn at(&self, place: &Place) -> Option<PackedRow<'_>> {
+        PackedRow::read(&self.pages.get(place.page)?[place.range.clone()])
     }
 
     /// The rows from `key` on.
-    pub fn from(&self, key: &[u8]) -> impl Iterator<Item = CachedRow<'_>> {
+    pub fn from(&self, key: &[u8]) -> impl Iterator<Item = PackedRow<'_>> {
         let Place { page, range } = self.locate(key);
         let starts = [range.start].into_iter().chain(std::iter::repeat(0));
-        self.pages[page..].iter().zip(starts).flat_map(|(page, start)| rows_of(&page[start..]))
+        self.pages[page..]
+            .iter()
+            .zip(starts)
+            .flat_map(|(page, start)| PackedRow::read_all(&page[start..]))
     }
 
     /// Puts a row in its place, or with `None` removes the one there from a tag that is not large.
     #[inline]
-    pub fn set(&mut self, Place { page: index, range }: Place, row: Option<CachedRow>) {
+    pub fn set(&mut self, Place { page: index, range }: Place, row: Option<PackedRow>) {
         if self.pages.is_empty() {
             self.pages.push(Vec::new());
         }
         let page = &mut self.pages[index];
-        let (old_length, end) = (page.len(), range.start + row.map_or(0, CachedRow::bytes));
+        let (old_length, end) = (page.len(), range.start + row.map_or(0, PackedRow::bytes));
         if end != range.end {
             let new_length = old_length + end - range.end;
             if new_length > page.capacity() {
@@ -132,7 +102,7 @@ impl Rows {
         self.split(index);
     }
 
-    pub fn retain(&mut self, keep: impl Fn(CachedRow) -> bool) {
+    pub fn retain(&mut self, keep: impl Fn(PackedRow) -> bool) {
         let old = std::mem::take(self);
         for row in old.from(b"").filter(|&row| keep(row)) {
             self.set(self.locate(row.key), Some(row));
@@ -145,11 +115,13 @@ impl Rows {
         if page.len() <= PAGE_BYTES {
             return;
         }
-        let ends = rows_of(page).scan(0, |end, row| {
+        let ends = PackedRow::read_all(page).scan(0, |end, row| {
             *end += row.bytes();
             Some(*end)
         });
-        if let Some(middle) = ends.filter(|&end| end < page.len()).min_by_key(|end| end.abs_diff(page.len() / 2)) {
+        if let Some(middle) =
+            ends.filter(|&end| end < page.len()).min_by_key(|end| end.abs_diff(page.len() / 2))
+        {
             let upper = page.split_off(middle);
             page.shrink_to_fit();
             self.pages.insert(index + 1, upper);
@@ -159,11 +131,6 @@ impl Rows {
     }
 }
 
-#[inline]
-fn rows_of(mut page: &[u8]) -> impl Iterator<Item = CachedRow<'_>> {
-    std::iter::from_fn(move || CachedRow::read(page).inspect(|row| page = &page[row.bytes()..]))
-}
-
 #[cfg(test)]
 mod tests {
     use std::collections::BTreeMap;
@@ -171,6 +138,7 @@ mod tests {
     use lockstep_model::limits;
 
     use super::*;
+    use crate::state::Generation;
 
     #[test]
     fn rows_of_any_size_read_back_like_those_of_a_map() {
@@ -181,14 +149,17 @@ mod tests {
             key.resize(if step % 97 == 0 { limits::KEY_BYTES } else { key.len() }, b'k');
             let length = if step % 89 == 0 { limits::VALUE_BYTES } else { random.usize(..40) };
             let value = (step % 5 != 0).then(|| vec![step as u8; length]);
-            let row = CachedRow { key: &key, value: value.as_deref(), generation: Generation(step) };
+            let row =
+                PackedRow { key: &key, value: value.as_deref(), generation: Generation(step) };
             rows.set(rows.locate(&key), Some(row));
             map.insert(key.clone(), (value, Generation(step)));
 
             let found = rows.from(&key).map(|row| (row.key, row.value, row.generation));
-            assert!(found.take(50).eq(map.range(key.clone()..).map(|(k, (v, g))| (&k[..], v.as_deref(), *g)).take(50)));
+            assert!(found.take(50).eq(
+                map.range(key.clone()..).map(|(k, (v, g))| (&k[..], v.as_deref(), *g)).take(50)
+            ));
         }
         assert_eq!(rows.from(b"").count(), map.len());
-        assert_eq!(rows.bytes(), rows.from(b"").map(CachedRow::bytes).sum());
+        assert_eq!(rows.bytes(), rows.from(b"").map(PackedRow::bytes).sum());
     }
 }

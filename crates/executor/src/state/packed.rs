@@ -1,0 +1,51 @@
+//! A row as a run of bytes, which is how both the cache and the journal hold it.
+
+use super::Generation;
+
+/// The key's length in 12 bits, the value's plus one (0 for none) in 20, and the generation in 32.
+const HEADER_BYTES: usize = 8;
+
+#[derive(Clone, Copy)]
+pub struct PackedRow<'a> {
+    pub key: &'a [u8],
+    /// `None` if the key is known not to exist.
+    pub value: Option<&'a [u8]>,
+    /// The checkpoint that stores this value.
+    pub generation: Generation,
+}
+
+impl<'a> PackedRow<'a> {
+    /// The row at the start of `bytes`, unless there are none.
+    #[inline]
+    pub fn read(bytes: &'a [u8]) -> Option<PackedRow<'a>> {
+        let (header, rest) = bytes.split_first_chunk::<HEADER_BYTES>()?;
+        let header = u64::from_le_bytes(*header);
+        let (key, rest) = rest.split_at(header as usize & 0xfff);
+        let value = (header as u32 as usize >> 12).checked_sub(1).map(|length| &rest[..length]);
+        Some(PackedRow { key, value, generation: Generation((header >> 32) as u32) })
+    }
+
+    #[inline]
+    pub fn read_all(mut bytes: &'a [u8]) -> impl Iterator<Item = PackedRow<'a>> {
+        std::iter::from_fn(move || {
+            PackedRow::read(bytes).inspect(|row| bytes = &bytes[row.bytes()..])
+        })
+    }
+
+    /// Fills `bytes`, which is exactly long enough.
+    #[inline]
+    pub fn write(self, bytes: &mut [u8]) {
+        let lengths = self.key.len() | self.value.map_or(0, |value| value.len() + 1) << 12;
+        let (header, rest) = bytes.split_at_mut(HEADER_BYTES);
+        header
+            .copy_from_slice(&(lengths as u64 | u64::from(self.generation.0) << 32).to_le_bytes());
+        let (key, value) = rest.split_at_mut(self.key.len());
+        key.copy_from_slice(self.key);
+        value.copy_from_slice(self.value.unwrap_or_default());
+    }
+
+    #[inline]
+    pub fn bytes(self) -> usize {
+        HEADER_BYTES + self.key.len() + self.value.map_or(0, <[u8]>::len)
+    }
+}
