@@ -29,6 +29,8 @@ pub struct Intake {
     heard: Time,
     /// The newest epoch, and when a feeder last named it.
     head: Option<(Epoch, Time)>,
+    /// The first head that was news, and so was ordered after this replica started.
+    goal: Option<Epoch>,
     received: Stamp,
     /// Received but not admitted. Feeders bound it, by what has been acknowledged.
     backlog: VecDeque<Feed>,
@@ -49,6 +51,7 @@ impl Intake {
             feeder: home,
             heard: now,
             head: None,
+            goal: None,
             received: admitted,
             backlog: VecDeque::new(),
             rewind: [true; 3],
@@ -73,8 +76,16 @@ impl Intake {
         self.lag(admitted, now).is_some_and(|lag| lag <= CURRENT_EPOCHS)
     }
 
+    /// Whether `complete` is past everything that was ordered before this replica started.
+    pub fn has_caught_up(&self, complete: Epoch) -> bool {
+        self.goal.is_some_and(|goal| complete >= goal)
+    }
+
     pub fn receive(&mut self, from: Zone, mut feed: Feed, now: Time) {
         if let Some(head) = feed.head {
+            if self.head.is_some_and(|(known, _)| head > known) {
+                self.goal.get_or_insert(head);
+            }
             self.head = Some((self.head.map_or(head, |(known, _)| known.max(head)), now));
             let keeps_up = feed.through.epoch >= self.received.epoch.back(CURRENT_EPOCHS);
             if keeps_up && (from == self.feeder || from == self.home) {

@@ -182,7 +182,7 @@ impl Replica {
     /// The hash of the partition's state once every transaction up to `epoch` has run.
     pub fn hash_at(&self, epoch: Epoch) -> Result<StateHash, NoHash> {
         match &self.phase {
-            Phase::Running(running) => running.scheduler.ledger.hash_at(epoch),
+            Phase::Running(running) => running.hash_at(epoch, self.context.now),
             _ => Err(NoHash::NotServing),
         }
     }

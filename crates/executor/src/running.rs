@@ -3,7 +3,7 @@
 use std::{collections::VecDeque, time::Duration};
 
 use lockstep_model::{
-    Epoch, Event, NodeId, Time, Zone,
+    Epoch, Event, NodeId, StateHash, Time, Zone,
     message::{Down, Mark, Message, Relayed, Scout, Sibling, Trouble},
     slice::ParcelId,
     store::Fault,
@@ -15,7 +15,7 @@ use crate::{
     job::{Product, Work},
     repair::{Audit, Donor, Scrub},
     replica::Context,
-    schedule::Scheduler,
+    schedule::{NoHash, Scheduler},
     scout,
     state::Records,
 };
@@ -92,6 +92,18 @@ impl Running {
         unfinished + self.intake.lag(self.admitted(), now).unwrap_or(0)
     }
 
+    /// A hash from an old disk is true of its epoch, but would pass for the partition's newest.
+    pub fn hash_at(&self, epoch: Epoch, now: Time) -> Result<StateHash, NoHash> {
+        if !self.has_caught_up() || self.audit.is_mute(now) {
+            return Err(NoHash::NotServing);
+        }
+        self.scheduler.ledger.hash_at(epoch)
+    }
+
+    fn has_caught_up(&self) -> bool {
+        self.intake.has_caught_up(self.scheduler.ledger.complete().0)
+    }
+
     /// Why it is not serving, if it is not.
     pub fn impediment(&self, now: Time) -> Option<String> {
         let (admitted, unfinished) = (self.admitted(), self.scheduler.unfinished());
@@ -102,8 +114,8 @@ impl Running {
             Some(lag) if !self.intake.is_current(admitted, now) => {
                 Some(format!("replaying: {lag} epochs behind"))
             }
-            Some(_) if unfinished >= MOST_UNFINISHED / 4 => {
-                Some(format!("{unfinished} tasks are waiting"))
+            Some(_) if unfinished >= MOST_UNFINISHED / 4 || !self.has_caught_up() => {
+                Some(format!("catching up: {unfinished} tasks are waiting"))
             }
             Some(_) => None,
         }

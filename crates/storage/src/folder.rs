@@ -59,12 +59,26 @@ pub struct Folder {
     _lock: File,
 }
 
+#[derive(PartialEq)]
+enum Claim {
+    Unclaimed,
+    Ours,
+    /// The identity file fails its checksum, so nothing says whose the data is.
+    Rotted,
+}
+
 impl Folder {
     /// Opens the folder, or creates it if it is missing or empty.
     pub fn open(path: &Path, identity: &Identity) -> Result<Folder, FolderError> {
         files::create_dir(path).map_err(io_error(path))?;
         let folder = Folder::lock(path)?;
-        if !folder.belongs_to(identity)? {
+        let claim = folder.claim(identity)?;
+        if claim == Claim::Rotted {
+            tracing::error!(?path, "the identity file is corrupt: discarding the data");
+            folder.finish_discarding().map_err(io_error(path))?;
+            folder.discard_data()?;
+        }
+        if claim != Claim::Ours {
             folder.write_identity(identity).map_err(io_error(path))?;
         }
         folder.finish_discarding().map_err(io_error(path))?;
@@ -74,7 +88,7 @@ impl Folder {
     /// Whether [`Folder::open`] would accept the folder now. Changes nothing.
     pub fn check(path: &Path, identity: &Identity) -> Result<(), FolderError> {
         if path.exists() {
-            Folder::lock(path)?.belongs_to(identity)?;
+            Folder::lock(path)?.claim(identity)?;
         }
         Ok(())
     }
@@ -106,11 +120,14 @@ impl Folder {
         }
     }
 
-    /// True if the folder is this node's, false if it is unclaimed, and otherwise an error.
-    fn belongs_to(&self, identity: &Identity) -> Result<bool, FolderError> {
+    /// An error if the folder is, or may be, somebody else's.
+    fn claim(&self, identity: &Identity) -> Result<Claim, FolderError> {
         let path = &self.path;
         match fs::read(path.join(IDENTITY)) {
-            Ok(stored) => identity.compare(&stored, path).map(|()| true),
+            Ok(stored) => match identity.compare(&stored, path) {
+                Err(FolderError::Damaged(_)) if identity.resembles(&stored) => Ok(Claim::Rotted),
+                compared => compared.map(|()| Claim::Ours),
+            },
             Err(error) if error.kind() == io::ErrorKind::NotFound => {
                 for entry in fs::read_dir(path).map_err(io_error(path))? {
                     let name = entry.map_err(io_error(path))?.file_name();
@@ -122,17 +139,16 @@ impl Folder {
                         return Err(FolderError::Foreign(path.clone()));
                     }
                 }
-                Ok(false)
+                Ok(Claim::Unclaimed)
             }
             Err(error) => Err(FolderError::Io(path.clone(), error)),
         }
     }
 
     fn write_identity(&self, identity: &Identity) -> io::Result<()> {
-        let lines = identity.fields().map(|field| format!("{}: {}\n", field.name, field.value));
         let new = self.path.join(NEW_IDENTITY);
         let mut file = File::create(&new)?;
-        file.write_all(sealed(&lines.concat()).as_bytes())?;
+        file.write_all(sealed(&identity.lines().concat()).as_bytes())?;
         file.sync_all()?;
         fs::rename(new, self.path.join(IDENTITY))?;
         files::sync_dir(&self.path)
@@ -163,6 +179,16 @@ impl Identity {
             ("request ttl", format!("{} ms", self.request_ttl.as_millis()), shape),
         ]
         .map(|(name, value, (problem, advice))| Field { name, value, problem, advice })
+    }
+
+    fn lines(&self) -> [String; 6] {
+        self.fields().map(|field| format!("{}: {}\n", field.name, field.value))
+    }
+
+    /// Whether damaged bytes were an identity file. A stranger's folder must never be emptied.
+    fn resembles(&self, stored: &[u8]) -> bool {
+        let stored = String::from_utf8_lossy(stored);
+        self.lines().iter().any(|line| stored.contains(line.trim_end()))
     }
 
     fn compare(&self, stored: &[u8], path: &Path) -> Result<(), FolderError> {
@@ -257,7 +283,7 @@ mod tests {
     }
 
     #[test]
-    fn any_flipped_byte_of_the_identity_is_noticed() {
+    fn any_flipped_byte_of_the_identity_is_noticed_and_the_data_discarded() {
         let root = tempfile::tempdir().unwrap();
         Folder::open(root.path(), &identity()).unwrap();
         let good = fs::read(root.path().join(IDENTITY)).unwrap();
@@ -265,8 +291,14 @@ mod tests {
             let mut bad = good.clone();
             bad[at] ^= 1;
             fs::write(root.path().join(IDENTITY), bad).unwrap();
-            assert!(refusal(root.path(), &identity()).contains("damaged"));
+            let row = root.path().join(DATA).join("row");
+            fs::write(&row, "whose?").unwrap();
+            Folder::open(root.path(), &identity()).unwrap();
+            assert!(!row.exists());
+            assert_eq!(fs::read(root.path().join(IDENTITY)).unwrap(), good);
         }
+        fs::write(root.path().join(IDENTITY), "somebody else's file").unwrap();
+        assert!(refusal(root.path(), &identity()).contains("damaged"));
     }
 
     #[test]

@@ -117,7 +117,7 @@ impl Group {
                 Some("a majority has lost its disks: this needs an operator".into())
             }
             Standing::Unchecked => Some(format!(
-                "cannot tell whether its disk is old until it hears from {}",
+                "cannot tell whether its disk is old until it hears from {} (if that is gone for good, replace it; see also `node --trust-disk`)",
                 silent.collect::<Vec<_>>().join(", ")
             )),
         }
