@@ -15,11 +15,12 @@ checker:
 	cd checker && CGO_ENABLED=0 go build -o ../bin/checker .
 
 test: build checker
-	@scripts/setup.sh rustfmt clippy
+	@scripts/setup.sh rustfmt clippy prometheus chromium
 	cargo fmt --all --check
 	cargo clippy $(SELECT) --all-targets -- -D warnings
 	examples/marketplace/check-build.sh
 	cargo test $(SELECT)
+	cd crates/console/browser && npm ci --no-audit --no-fund --loglevel=error && npm test
 	cd checker && ! gofmt -l . | grep . && go vet ./... && go test ./...
 	bin/checker run --seed 1 --lanes 1 --partitions 2
 

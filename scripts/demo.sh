@@ -1,6 +1,7 @@
 #!/bin/bash
 # Starts a cluster, makes one trade by hand, trades under load, compares the replicas, and cleans
-# up. The load is sized to the machine. PORT chooses the ports, and needs 64 free from there up.
+# up. On a terminal it first stays up for the console, until Ctrl-C. The load is sized to the
+# machine. PORT chooses the ports, and needs 64 free from there up.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 PATH=$PWD/target/release:$PATH
@@ -14,11 +15,12 @@ show() { echo "\$ $*"; "$@"; }
 
 dir=$(mktemp -d)
 step "Starting a cluster: every node is a process with its own folder"
-exec {up_output}< <(exec lockstep up --dir "$dir" --partitions $partitions --port "$port")
+exec {up_output}< <(exec lockstep up --demo --dir "$dir" --partitions $partitions --port "$port")
 up=$!
-trap 'kill $up 2>/dev/null || true; wait $up || true; rm -rf "$dir"' EXIT
+trap 'kill $up ${load:-} 2>/dev/null || true; wait $up || true; rm -rf "$dir"' EXIT
 read -r -t 120 -u "$up_output" ready || { echo "the cluster did not start" >&2; exit 1; }
 echo "$ready"
+console=${ready##* }
 
 step "One trade: Bob buys Alice's sword for 30 coins"
 show lockstep deploy examples/marketplace/marketplace.wasm
@@ -33,3 +35,11 @@ show lockstep bench --endpoint "$LOCKSTEP_ENDPOINT" --players 100000 --rate $rat
 step "The nodes, and the hashes of their state"
 show lockstep status
 show lockstep verify
+
+if [ -t 0 ] && [ -t 1 ]; then
+    step "Open $console to watch, start a drop, or kill a node. Ctrl-C ends the demo"
+    trap 'exit 0' INT
+    lockstep bench --players 100000 --rate $rate --seconds 3600 >/dev/null 2>&1 &
+    load=$!
+    wait $up
+fi

@@ -1,6 +1,7 @@
 #!/bin/sh
 # Installs what the build needs and this machine lacks: a C++ compiler and libclang for RocksDB,
-# Rust, and what is named as arguments: go, or Rust components. Does nothing if all is there.
+# Rust, and what is named as arguments: go, prometheus, chromium, or Rust components. Does nothing
+# if all is there.
 set -eu
 
 have() { command -v "$1" >/dev/null; }
@@ -39,6 +40,8 @@ fi
 for tool; do
     case $tool in
     go) have go || apt_install golang-go ;;
+    prometheus) { have prometheus && have promtool; } || apt_install prometheus ;;
+    chromium) [ -n "${CHROMIUM:-}" ] || have chromium || apt_install chromium fonts-dejavu-core ;;
     *) cargo "${tool#rust}" --version >/dev/null 2>&1 || rustup component add "$tool" ;;
     esac
 done

@@ -10,6 +10,7 @@ mod output;
 mod plan;
 mod shape;
 mod status;
+mod targets;
 mod token;
 mod transact;
 mod up;
@@ -49,6 +50,7 @@ enum Command {
     Token(token::Args),
     Node(node::Args),
     Status(status::Args),
+    Targets(targets::Args),
     Verify(verify::Args),
     Deploy(transact::Deploy),
     Call(transact::Call),
@@ -74,6 +76,7 @@ fn run(command: Command) -> anyhow::Result<Exit> {
         Command::Token(args) => block_on(token::run(args)),
         Command::Node(args) => node::run(args),
         Command::Status(args) => block_on(status::run(args)),
+        Command::Targets(args) => block_on(targets::run(args)),
         Command::Verify(args) => block_on(verify::run(args)),
         Command::Deploy(args) => block_on(args.run()),
         Command::Call(args) => block_on(args.run()),

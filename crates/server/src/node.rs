@@ -101,6 +101,9 @@ pub fn run_node(cluster: &ClusterFile, options: &NodeOptions) -> Result<(), Node
         gateway.secure(&tls, keyring.clone());
         transport.secure(tls, Some(Gossip::new(keyring, name, cluster.topology())));
     }
+    if let Protection::Secure(certs) = &options.protection {
+        gateway.ca = Some(certs.ca());
+    }
     let server = Server::start(api, gateway)?;
     server.stop_on_signals()?;
 

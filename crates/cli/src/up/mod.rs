@@ -3,10 +3,12 @@
 //! It is a launcher and not a supervisor. A node that dies stays dead, so that whoever killed it can
 //! watch the others cope, and bring it back with `lockstep node`.
 
+mod demo;
 mod front_door;
 mod health;
 mod prepare;
 mod processes;
+mod sale;
 
 use std::{fs, path::PathBuf, time::Duration};
 
@@ -17,6 +19,7 @@ use lockstep_model::NodeId;
 use lockstep_server::{Certs, ClusterFile, NodeEntry};
 use tokio::{
     signal::unix::{SignalKind, signal},
+    sync::mpsc,
     time::{Instant, sleep, timeout},
 };
 
@@ -52,6 +55,9 @@ pub struct Args {
     /// Use TLS and tokens from now on. The certificates and the first token are put in DIR/certs
     #[arg(long)]
     secure: bool,
+    /// Also serve a console that can start a drop, and pause, kill and restart nodes
+    #[arg(long, conflicts_with = "secure")]
+    demo: bool,
 }
 
 pub async fn run(args: Args) -> anyhow::Result<Exit> {
@@ -64,22 +70,33 @@ pub async fn run(args: Args) -> anyhow::Result<Exit> {
     let targets = Targets { sequencers: addresses(sequencers), replicas: addresses(replicas) };
     tokio::spawn(front_door::serve(front_door, targets));
 
+    let (orders, inbox) = mpsc::channel(1);
+    let certs = Certs::beside(&args.dir.join(ClusterFile::NAME)).if_present();
+    let console = match (args.demo, &certs) {
+        (false, None) => format!("http://{endpoint}/"),
+        (false, Some(_)) => format!("https://{endpoint}/"),
+        (true, None) => {
+            format!("http://{}/", demo::serve(endpoint, file.nodes.len(), orders).await?)
+        }
+        (true, Some(_)) => bail!("the demo's buttons take no token, so use an open cluster for it"),
+    };
+
     let mut processes = Processes::new(&args.dir);
     let life = async {
         start(&file, &mut processes).await?;
         say(format_args!(
-            "ready at {endpoint}: {} sequencers and {} replicas, logs in {}",
+            "ready at {endpoint}: {} sequencers and {} replicas, logs in {}, console at {console}",
             sequencers.len(),
             replicas.len(),
             processes.logs().display()
         ));
-        if let Some(certs) = Certs::beside(&args.dir.join(ClusterFile::NAME)).if_present() {
+        if let Some(certs) = &certs {
             note(format_args!(
                 "it is secure. To be its admin:\n  {}",
-                crate::certs::exports(&certs)
+                crate::certs::exports(certs)
             ));
         }
-        report_deaths(&mut processes).await
+        look_after(&mut processes, inbox).await
     };
     tokio::select! {
         // Ctrl-C reaches the nodes too, and their deaths are then no news.
@@ -124,13 +141,20 @@ async fn start(file: &ClusterFile, processes: &mut Processes) -> anyhow::Result<
     Ok(())
 }
 
-async fn report_deaths(processes: &mut Processes) -> anyhow::Result<()> {
+/// Reports deaths, and carries out the orders of the demo's console.
+async fn look_after(
+    processes: &mut Processes,
+    mut orders: mpsc::Receiver<demo::Order>,
+) -> anyhow::Result<()> {
     let mut child_changed = signal(SignalKind::child())?;
     loop {
         for (node, status) in processes.reap() {
             note(format_args!("{node} ended ({status}); `lockstep node` restarts it"));
         }
-        child_changed.recv().await;
+        tokio::select! {
+            _ = child_changed.recv() => {}
+            Some(order) = orders.recv() => order.carry_out(processes),
+        }
     }
 }
 

@@ -68,6 +68,11 @@ impl Processes {
         ended
     }
 
+    pub fn pid_of(&self, node: NodeId) -> Option<Pid> {
+        let (_, child) = self.running.iter().find(|(running, _)| *running == node)?;
+        Some(Pid::from_child(child))
+    }
+
     fn signal(&self, signal: Signal) {
         for (_, child) in &self.running {
             let _ = kill_process(Pid::from_child(child), signal);

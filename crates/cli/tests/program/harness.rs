@@ -34,7 +34,7 @@ pub struct Ran {
 }
 
 /// A process that is killed if the test leaves it running.
-pub struct Running(Child);
+pub struct Running(pub Child);
 
 impl Site {
     pub fn new() -> Site {
@@ -52,7 +52,7 @@ impl Site {
     }
 
     /// `line` is split at spaces, and `PORT` in it stands for this site's port.
-    fn command(&self, line: &str) -> Command {
+    pub fn command(&self, line: &str) -> Command {
         let mut command = Command::new(env!("CARGO_BIN_EXE_lockstep"));
         command.args(line.replace("PORT", &self.port.to_string()).split(' '));
         command
@@ -123,6 +123,11 @@ impl Site {
         let (folder, name) = (self.path("shop").join(name), name.parse().unwrap());
         let protection = Protection::Loopback;
         check_node(&cluster, &NodeOptions { name, folder, trust_disk: false, protection }).is_ok()
+    }
+
+    /// One that a small cluster leaves free.
+    pub fn last_port(&self) -> u16 {
+        self.port + PORTS - 1
     }
 
     pub fn ports_are_free(&self) -> bool {

@@ -2,6 +2,7 @@
 
 mod harness;
 mod mistakes;
+mod monitoring;
 mod rolling;
 mod secure_shop;
 mod security;

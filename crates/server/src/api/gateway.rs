@@ -2,6 +2,7 @@
 
 use std::{
     future::poll_fn,
+    path::PathBuf,
     sync::Arc,
     time::{Duration, Instant},
 };
@@ -97,6 +98,8 @@ pub struct Gateway {
     /// Both are set in a secure cluster. In an open one, every caller has the grant `anyone`.
     pub(super) tls: Option<TlsAcceptor>,
     pub(super) keyring: Option<Arc<Keyring>>,
+    /// The CA's certificate, with which the console reaches the other nodes.
+    pub ca: Option<PathBuf>,
     pub(super) anyone: Arc<Grant>,
     pub(super) commands: Arc<Inbox<Command>>,
 }
@@ -104,11 +107,15 @@ pub struct Gateway {
 impl Gateway {
     pub fn new(cluster: Arc<ClusterFile>, me: NodeId, commands: Arc<Inbox<Command>>) -> Gateway {
         let anyone = Arc::new(Grant::new("anyone", Rights::ADMIN));
-        Gateway { me, cluster, tls: None, keyring: None, anyone, commands }
+        Gateway { me, cluster, tls: None, keyring: None, ca: None, anyone, commands }
     }
 
     pub fn secure(&mut self, identity: &Identity, keyring: Arc<Keyring>) {
         (self.tls, self.keyring) = (Some(identity.for_clients.clone().into()), Some(keyring));
+    }
+
+    pub(super) fn own_address(&self) -> String {
+        self.entry(self.me).api.clone()
     }
 
     pub(super) fn is_sequencer(&self) -> bool {

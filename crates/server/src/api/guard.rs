@@ -41,7 +41,7 @@ fn need(path: &str) -> Need {
     let mut segments = path.split('/').skip(1);
     match (segments.next().unwrap_or_default(), segments.next()) {
         ("healthz" | "readyz", None) => Need::Nothing,
-        ("", None) => Need::Encryption,
+        ("", None) | ("console", Some(_)) => Need::Encryption,
         ("openapi.json", None) => Need::AnyToken,
         (standard, _) if standard.starts_with("grpc.") => Need::AnyToken,
         ("v1", Some("call" | "read" | "update" | "keys" | "modules" | "requests"))
@@ -109,7 +109,7 @@ pub fn permit(gateway: &Gateway, grant: &Grant, request: &api::Request) -> Resul
     }
 }
 
-fn bearer(headers: &HeaderMap) -> Option<&[u8]> {
+pub fn bearer(headers: &HeaderMap) -> Option<&[u8]> {
     let (scheme, token) = headers.get(header::AUTHORIZATION)?.as_bytes().split_at_checked(7)?;
     scheme.eq_ignore_ascii_case(b"bearer ").then(|| token.trim_ascii())
 }

@@ -33,6 +33,7 @@ pub fn routes(gateway: Arc<Gateway>) -> Router {
         .route("/v1/cluster", get(cluster))
         .route("/v1/status", get(status))
         .route("/v1/hash", get(hash))
+        .merge(super::console::routes(&gateway))
         .route("/healthz", get("ok\n"))
         .route("/readyz", get(ready))
         .route("/metrics", get(scrape))

@@ -5,6 +5,7 @@
 //! cannot drift apart. `docs/api.md` is the contract.
 
 mod connection;
+mod console;
 mod convert;
 #[cfg(test)]
 mod defence_tests;

@@ -1,0 +1,89 @@
+//! `lockstep status`: asks every node at once how it is.
+//!
+//! People get one screen whatever the cluster's size, and scripts get everything. A node that does
+//! not answer is listed as not serving.
+
+mod screen;
+
+use std::time::Duration;
+
+use lockstep_client::{NodeReport, api::node::Group};
+use lockstep_console::Overview;
+use serde_json::{Value, json};
+
+use crate::{
+    connect::{Connection, seconds},
+    exit::Exit,
+    output::{say, table},
+};
+
+/// Show how the cluster is doing, and what limits it
+#[derive(clap::Args)]
+#[command(after_help = "\
+SURVIVES is how many more of a group's nodes can fail before it stops, and a percentage is how busy a
+node's event loop is. Exits 0 whenever the cluster could be found, whatever its health.
+
+Examples:
+  lockstep status --json | jq -r .overview.health
+  lockstep status --json | jq -r '.nodes[] | select(.serving | not) | .name'")]
+pub struct Args {
+    /// How long to wait for each node
+    #[arg(long, value_name = "SECONDS", default_value = "1.5", value_parser = seconds)]
+    timeout: Duration,
+    #[command(flatten)]
+    connection: Connection,
+}
+
+pub async fn run(args: Args) -> anyhow::Result<Exit> {
+    let client = args.connection.open().await?;
+    let (cluster, reports) = (client.cluster(), client.statuses(args.timeout).await);
+    let overview = Overview::of(cluster, &reports);
+    if args.connection.json {
+        say(json!({
+            "cluster": cluster.id,
+            "partitions": cluster.partitions,
+            "lanes": cluster.lanes,
+            "overview": overview,
+            "nodes": reports.iter().map(to_json).collect::<Vec<_>>(),
+        }));
+    } else {
+        table(screen::screen(&overview));
+    }
+    Ok(Exit::Done)
+}
+
+fn to_json(NodeReport { node, status }: &NodeReport) -> Value {
+    let known = status.as_ref().ok();
+    let load = known.and_then(|status| status.load.as_ref());
+    let mut object = json!({
+        "name": node.name,
+        "address": node.address,
+        "zone": node.zone,
+        "reachable": known.is_some(),
+        "error": status.as_ref().err(),
+        "serving": known.is_some_and(|status| status.serving),
+        "lane_leader": known.is_some_and(|status| status.lane_leader),
+        "epoch_leader": known.is_some_and(|status| status.epoch_leader),
+        "pid": known.map(|status| status.pid),
+        "epoch": known.map(|status| status.epoch),
+        "durable_epoch": known.map(|status| status.durable_epoch),
+        "cpu_seconds": known.map(|status| status.cpu_seconds),
+        "resident_bytes": known.map(|status| status.resident_bytes),
+        "lag_epochs": known.map(|status| status.lag_epochs),
+        "busy_share": load.map(|load| load.busy_share),
+        "log_sync_ms": load.map(|load| load.log_sync_ms),
+        "notes": known.map(|status| &status.notes),
+        "counters": known.map(|status| &status.counters),
+    });
+    let (role, group, number) = match node.group {
+        Some(Group::Lane(lane)) => ("sequencer", "lane", lane),
+        Some(Group::Partition(partition)) => ("replica", "partition", partition),
+        None => return object,
+    };
+    object["role"] = role.into();
+    object[group] = number.into();
+    object
+}
+
+#[cfg(test)]
+mod tests;

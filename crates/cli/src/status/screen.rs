@@ -1,0 +1,124 @@
+//! An overview in at most 40 lines. The verdict comes first, and each table has its worst rows first.
+
+use std::cmp::Reverse;
+
+use lockstep_console::{Group, Health, Member, Overview, State};
+
+use crate::output::at_most;
+
+const LANE_LINES: usize = 6;
+const PARTITION_LINES: usize = 9;
+const NOTE_LINES: usize = 7;
+const MOST_NAMED: usize = 3;
+
+/// Cells are separated by tabs.
+pub fn screen(overview: &Overview) -> Vec<String> {
+    let Overview { cluster, headline, nodes, nodes_serving, epoch, .. } = overview;
+    let verdict = match overview.health {
+        Health::Healthy => "healthy",
+        Health::Degraded => "DEGRADED",
+        Health::Unavailable => "UNAVAILABLE",
+    };
+    let leader = overview.epoch_log.leader().map_or("nobody", |leader| &leader.name);
+    let mut lines = vec![
+        format!("{verdict}: {headline}"),
+        String::new(),
+        format!("cluster\t{cluster}: {nodes_serving} of {nodes} nodes serving"),
+        format!("epoch\t{epoch}, led by {leader}"),
+        format!("survives\t{}", margins(overview)),
+        format!("traffic\t{}", traffic(overview)),
+        format!("limit\t{}", overview.limit),
+        format!("hot keys\t{}", hot_keys(overview)),
+        format!("lagging\t{}", laggards(overview)),
+        format!("hashes\t{}", hashes(overview)),
+    ];
+    for (title, groups, limit) in [
+        ("LANE", &overview.lanes, LANE_LINES),
+        ("PARTITION", &overview.partitions, PARTITION_LINES),
+    ] {
+        lines.push(String::new());
+        lines.push(format!("{title}\tSURVIVES\tZONE 0\tZONE 1\tZONE 2\tPER SECOND"));
+        let mut groups = Vec::from_iter(groups);
+        if groups.len() > limit || !groups.iter().all(|group| group.is_well()) {
+            groups.sort_by_key(|g| (g.survives, g.is_well(), Reverse(g.per_second)));
+        }
+        lines.extend(at_most(limit, groups.into_iter().map(row).collect()));
+    }
+    if !overview.notes.is_empty() {
+        lines.push(String::new());
+        let notes = overview.notes.iter().map(|note| format!("{}: {}", note.sayers(), note.text));
+        lines.extend(at_most(NOTE_LINES, notes.collect()));
+    }
+    lines
+}
+
+fn survives(margin: Option<usize>) -> String {
+    margin.map_or("STOPPED".into(), |margin| margin.to_string())
+}
+
+fn margins(overview: &Overview) -> String {
+    let least = |groups: &[Group]| survives(groups.iter().map(|g| g.survives).min().flatten());
+    format!(
+        "more failures: epoch log {}, weakest lane {}, weakest partition {}",
+        survives(overview.epoch_log.survives),
+        least(&overview.lanes),
+        least(&overview.partitions)
+    )
+}
+
+fn traffic(Overview { traffic, parked, .. }: &Overview) -> String {
+    let mut line = format!(
+        "{} committed, {} aborted, {} refused a second; {parked} parked",
+        traffic.committed, traffic.aborted, traffic.refused
+    );
+    if let Some((p50, p99)) = traffic.p50_ms.zip(traffic.p99_ms) {
+        line += &format!("; p50 {p50:.1} ms, p99 {p99:.1} ms");
+    }
+    line
+}
+
+fn hot_keys(overview: &Overview) -> String {
+    few(overview.hot_keys.iter().map(|hot| {
+        format!("{:.40} ({}/s, partition {})", hot.key, hot.writes_per_second, hot.partition)
+    }))
+}
+
+fn laggards(overview: &Overview) -> String {
+    let behind = |member: &&Member| member.state != State::Serving && member.lag_epochs > 0;
+    let mut members: Vec<_> = overview.members().filter(behind).collect();
+    members.sort_by_key(|member| Reverse(member.lag_epochs));
+    few(members.iter().map(|member| format!("{} by {} epochs", member.name, member.lag_epochs)))
+}
+
+fn hashes(Overview { hashes, partitions, .. }: &Overview) -> String {
+    let mut line =
+        format!("equal just now in {} of {} partitions", hashes.agreeing, partitions.len());
+    for (what, which) in [("DIFFERENT", &hashes.differing), ("repaired", &hashes.repaired)] {
+        if !which.is_empty() {
+            line += &format!("; {what} in partition {}", few(which.iter().map(u32::to_string)));
+        }
+    }
+    line
+}
+
+fn few(items: impl Iterator<Item = String>) -> String {
+    let items: Vec<_> = items.collect();
+    match items.len() {
+        0 => "none".into(),
+        1..=MOST_NAMED => items.join(", "),
+        count => format!("{} and {} more", items[..MOST_NAMED].join(", "), count - MOST_NAMED),
+    }
+}
+
+fn row(group: &Group) -> String {
+    let cell = |member: &Member| match member.state {
+        State::Serving if member.leader => format!("leader {}%", member.busy_percent),
+        State::Serving => format!("serving {}%", member.busy_percent),
+        State::Lagging => format!("LAGGING {}%", member.busy_percent),
+        State::NotServing => "NOT SERVING".into(),
+        State::Disputed => "HASH DIFFERS".into(),
+        State::Unreachable => "UNREACHABLE".into(),
+    };
+    let cells = Vec::from_iter(group.members.iter().map(cell)).join("\t");
+    format!("{}\t{}\t{cells}\t{}", group.number, survives(group.survives), group.per_second)
+}

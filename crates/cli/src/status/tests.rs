@@ -1,0 +1,130 @@
+//! What the screen says of a fleet of 630 nodes on its bad days.
+
+use lockstep_client::api::{BusyKey, Cluster, Load, Node, NodeStatus, WaitRange};
+use lockstep_model::{NodeId, Topology};
+
+use super::*;
+
+const FLEET: Topology = Topology { partitions: 200, lanes: 10 };
+
+struct Fleet(Vec<NodeReport>);
+
+impl Fleet {
+    fn healthy() -> Fleet {
+        let report = |id: NodeId| {
+            let group = Some(match id {
+                NodeId::Sequencer(lane, _) => Group::Lane(lane.0.into()),
+                NodeId::Replica(partition, _) => Group::Partition(partition.0.into()),
+            });
+            let (name, zone) = (id.to_string(), id.zone().0.into());
+            let status = Ok(NodeStatus {
+                serving: true,
+                lane_voter: true,
+                epoch_voter: true,
+                epoch_leader: id == FLEET.epoch_members()[0],
+                load: Some(Load { busy_share: 0.2, cpu_cores: 0.3, ..Load::default() }),
+                ..Default::default()
+            });
+            NodeReport { node: Node { name, zone, group, ..Default::default() }, status }
+        };
+        Fleet(FLEET.nodes().map(report).collect())
+    }
+
+    fn without(mut self, is_dead: impl Fn(&str) -> bool) -> Fleet {
+        for report in self.0.iter_mut().filter(|report| is_dead(&report.node.name)) {
+            report.status = Err(format!("{} refused the connection", report.node.name));
+        }
+        self
+    }
+
+    fn node(&mut self, name: &str) -> &mut NodeStatus {
+        self.0.iter_mut().find(|report| report.node.name == name).unwrap().status.as_mut().unwrap()
+    }
+
+    fn load(&mut self, name: &str) -> &mut Load {
+        self.node(name).load.as_mut().unwrap()
+    }
+
+    #[track_caller]
+    fn shows(&self, phrases: &[&str]) {
+        let cluster = Cluster { partitions: 200, lanes: 10, ..Default::default() };
+        let lines = screen::screen(&Overview::of(&cluster, &self.0));
+        let text = lines.join("\n");
+        assert!(lines.len() <= 40, "{text}");
+        phrases
+            .iter()
+            .for_each(|phrase| assert!(text.contains(phrase), "no `{phrase}` in\n{text}"));
+    }
+}
+
+#[test]
+fn one_dead_node_and_one_that_lags_stand_out() {
+    let mut fleet = Fleet::healthy();
+    fleet.shows(&["healthy:", "epoch log 2, weakest lane 1, weakest partition 2", "nothing yet"]);
+    fleet.node("rep-190-2").lag_epochs = 900;
+    fleet.without(|name| name == "rep-173-1").shows(&[
+        "DEGRADED: no answer from rep-173-1",
+        "629 of 630",
+        "173\t1\tserving 20%\tUNREACHABLE\tserving 20%",
+        "190\t2\tserving 20%\tserving 20%\tLAGGING 20%",
+        "rep-190-2 by 900 epochs",
+    ]);
+}
+
+#[test]
+fn a_lost_zone_leaves_no_margin_and_a_lost_group_is_an_outage() {
+    let zone = || Fleet::healthy().without(|name| name.ends_with("-2"));
+    zone().shows(&["DEGRADED", "epoch log 0, weakest lane 0, weakest partition 1"]);
+    zone().without(|name| name == "seq-7-0").shows(&["DEGRADED: there is no majority in lane 7"]);
+    zone().without(|name| name == "seq-4-0").shows(&["UNAVAILABLE: the epoch log has no majority"]);
+    zone()
+        .without(|name| name.starts_with("rep-99-"))
+        .shows(&["UNAVAILABLE: no replica is serving partition 99", "99\tSTOPPED"]);
+}
+
+#[test]
+fn the_limit_is_traced_to_a_disk_a_partition_a_key_or_a_crowded_machine() {
+    let mut fleet = Fleet::healthy();
+    fleet.load("seq-3-1").log_sync_ms = 31.0;
+    fleet.shows(&["the disk of seq-3-1: a log sync takes 31 ms"]);
+
+    let partition = FLEET.partition_of(b"swords");
+    let replica = format!("rep-{partition}-0");
+    let per_second = [("executed".into(), 62_000.0)].into();
+    *fleet.load(&replica) =
+        Load { busy_share: 0.97, cpu_cores: 1.0, per_second, ..Load::default() };
+    fleet.shows(&[&format!("partition {partition}: {replica} is 97% busy")]);
+
+    for name in ["seq-0-0", "seq-1-0"] {
+        let key = "swords".into();
+        fleet.node(name).busiest_keys.push(BusyKey { key, writes_per_second: 30_000 });
+    }
+    fleet.shows(&["the hot key `swords`", "swords (60000/s"]);
+
+    fleet.load(&replica).cpu_cores = 0.3;
+    fleet.shows(&[&format!("the machine of {replica}")]);
+}
+
+#[test]
+fn the_slow_requests_of_one_sequencer_count_by_their_number() {
+    let mut fleet = Fleet::healthy();
+    fleet.load("seq-0-0").waits = vec![WaitRange { above_ms: 8, up_to_ms: 10, count: 980 }];
+    fleet.load("seq-1-0").waits = vec![WaitRange { above_ms: 50, up_to_ms: 100, count: 20 }];
+    fleet.shows(&["p50 9.0 ms, p99 75.0 ms"]);
+}
+
+#[test]
+fn a_hash_dispute_comes_before_every_other_worry() {
+    let mut fleet = Fleet::healthy().without(|name| name.ends_with("-2"));
+    fleet.node("rep-5-0").counters.insert("hash_disputes".into(), 1);
+    fleet.node("rep-5-0").notes.push("ALARM: it differs".into());
+    fleet.shows(&["DEGRADED: state hashes differ in partition 5", "rep-5-0: ALARM"]);
+}
+
+#[test]
+fn a_dead_node_keeps_its_name_role_and_group_in_json() {
+    let dead = to_json(&Fleet::healthy().without(|name| name == "seq-1-0").0[3]);
+    let fields = ["name", "role", "lane", "serving", "lane_leader", "pid"];
+    let expected = json!(["seq-1-0", "sequencer", 1, false, false, null]);
+    assert_eq!(json!(fields.map(|field| dead.get(field).unwrap())), expected);
+}

@@ -1,0 +1,72 @@
+//! The demo's drop: a crowd claims numbered copies from one key, until just after it sells out.
+
+use std::{fmt, thread, time::Duration};
+
+use futures::future::join_all;
+use lockstep_client::{Call, Client, Request};
+use tokio::time;
+
+const MARKETPLACE: &[u8] = include_bytes!("../../../../examples/marketplace/marketplace.wasm");
+const FANS: u32 = 1000;
+const TICK: Duration = Duration::from_millis(5);
+const TICKS_PER_SECOND: u32 = 200;
+const SECONDS_IN_STOCK: u32 = 10;
+const SECONDS_SOLD_OUT: u32 = 2;
+
+pub struct Sale {
+    client: Client,
+    name: String,
+    claims_per_second: u32,
+}
+
+impl Sale {
+    pub async fn open(client: Client) -> anyhow::Result<Sale> {
+        // The epoch gives the drop a name that no earlier one had.
+        let epoch = client.put("{demo}/dropped", "yes").await.committed()?.position.epoch;
+        let roomy = thread::available_parallelism().is_ok_and(|cores| cores.get() >= 16);
+        let claims_per_second = if roomy { 20_000 } else { 2000 };
+        let sale = Sale { client, name: format!("sword{epoch}"), claims_per_second };
+
+        sale.client.deploy("marketplace", MARKETPLACE).await?;
+        let wallets = (0..FANS).map(|fan| sale.client.put(format!("{{fan{fan}}}/coins"), "1000"));
+        for answer in join_all(wallets).await {
+            answer.committed()?;
+        }
+        let open = Call::new("marketplace.open_drop").arg(&sale.name).number(sale.stock());
+        sale.client.execute(open.number(1).write(sale.key())).await.committed()?;
+        Ok(sale)
+    }
+
+    pub fn request_id(&self, claim: u32) -> String {
+        format!("{{fan{}}}{}-{claim}", claim % FANS, self.name)
+    }
+
+    /// The console shows how the claims fare, so their answers are not looked at here.
+    pub async fn rush(&self) {
+        let mut ticks = time::interval(TICK);
+        for claim in 0..self.claims_per_second * (SECONDS_IN_STOCK + SECONDS_SOLD_OUT) {
+            if claim.is_multiple_of(self.claims_per_second / TICKS_PER_SECOND) {
+                ticks.tick().await;
+            }
+            let (fan, item) = (format!("fan{}", claim % FANS), format!("{}-{claim}", self.name));
+            let call = Call::new("marketplace.claim").arg(&fan).arg(&self.name).arg(&item);
+            let call = call.write(format!("{{{fan}}}/coins")).write(format!("{{{fan}}}/i/{item}"));
+            let request = Request::from(call.write(self.key())).id(self.request_id(claim));
+            self.client.submit(request, drop);
+        }
+    }
+
+    fn key(&self) -> String {
+        format!("{{drop:{}}}", self.name)
+    }
+
+    fn stock(&self) -> u32 {
+        self.claims_per_second * SECONDS_IN_STOCK
+    }
+}
+
+impl fmt::Display for Sale {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        write!(f, "{} swords, and {} claims a second.", self.stock(), self.claims_per_second)
+    }
+}

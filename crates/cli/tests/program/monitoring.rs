@@ -1,0 +1,111 @@
+//! What `ops/` holds, tried with the real `promtool` and a real Prometheus.
+
+use std::{
+    collections::BTreeSet,
+    fs,
+    io::{Read, Write},
+    net::TcpStream,
+    path::{Path, PathBuf},
+    process::Command,
+};
+
+use rustix::process::Signal;
+use serde_json::Value;
+
+use crate::harness::{Running, Site, eventually};
+
+const INSTALL: &str = "Prometheus is installed: `make test` does that";
+
+fn ops(file: &str) -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("../../ops").join(file)
+}
+
+fn promtool(arguments: &str) {
+    let status = Command::new("promtool").args(arguments.split(' ')).current_dir(ops("")).status();
+    assert!(status.expect(INSTALL).success(), "promtool {arguments}");
+}
+
+/// The body of the reply, if there is one.
+fn get(port: u16, path: &str) -> Option<String> {
+    let (mut server, mut reply) = (TcpStream::connect(("127.0.0.1", port)).ok()?, String::new());
+    write!(server, "GET {path} HTTP/1.0\r\n\r\n").ok()?;
+    server.read_to_string(&mut reply).ok()?;
+    Some(reply.split_once("\r\n\r\n")?.1.into())
+}
+
+/// The series that an expression gives. None if it is wrong, or Prometheus is not up yet.
+fn query(port: u16, expression: &str) -> Vec<Value> {
+    let escaped: String = expression.bytes().map(|byte| format!("%{byte:02x}")).collect();
+    let reply = get(port, &format!("/api/v1/query?query={escaped}")).unwrap_or_default();
+    let reply: Value = serde_json::from_str(&reply).unwrap_or_default();
+    reply["data"]["result"].as_array().cloned().unwrap_or_default()
+}
+
+fn metrics_named_in(text: &str) -> BTreeSet<&str> {
+    let words = text.split(|c: char| !c.is_ascii_alphanumeric() && c != '_');
+    words.filter(|word| word.starts_with("lockstep_") || word.starts_with("process_")).collect()
+}
+
+#[test]
+fn the_alerts_pass_their_unit_tests() {
+    promtool("check config prometheus.yml");
+    promtool("test rules alerts.test.yml");
+}
+
+#[test]
+fn prometheus_scrapes_a_cluster_fills_every_panel_and_notices_a_dead_node() {
+    let site = Site::new();
+    let _up = site.up("up --dir shop --port PORT");
+    let read = |file| fs::read_to_string(ops(file)).unwrap();
+    let (alerts, dashboard) = (read("alerts.yml"), read("dashboard.json"));
+    fs::write(site.path("prometheus.yml"), read("prometheus.yml").replace(": 5s", ": 500ms"))
+        .unwrap();
+    fs::write(site.path("alerts.yml"), &alerts).unwrap();
+    fs::write(site.path("lockstep-targets.json"), site.expect(0, "targets").out).unwrap();
+    let port = site.last_port();
+    let mut command = Command::new("prometheus");
+    command.arg("--config.file=prometheus.yml").arg("--storage.tsdb.path=tsdb");
+    command.arg(format!("--web.listen-address=127.0.0.1:{port}")).arg("--log.level=warn");
+    let _prometheus = Running(command.current_dir(site.path("")).spawn().expect(INSTALL));
+
+    let nodes = site.json(0, "status")["nodes"].as_array().unwrap().len();
+    eventually(|| {
+        site.expect(0, "put k v");
+        query(port, "rate(lockstep_disk_free_bytes[1m])").len() == nodes
+            && !query(port, r#"rate(lockstep_answers_total{status="committed"}[1m]) > 0"#)
+                .is_empty()
+    });
+    for metric in metrics_named_in(&[&*alerts, &dashboard].concat()) {
+        assert!(!query(port, metric).is_empty(), "no node has {metric}");
+    }
+    let dashboard: Value = serde_json::from_str(&dashboard).unwrap();
+    let panels = dashboard["panels"].as_array().unwrap();
+    for target in panels.iter().flat_map(|panel| panel["targets"].as_array().unwrap()) {
+        let expression = target["expr"].as_str().unwrap();
+        let expression = expression.replace("$cluster", ".+").replace("$__rate_interval", "1m");
+        assert!(!query(port, &expression).is_empty(), "{expression} shows nothing");
+    }
+
+    site.signal("rep-0-1", Signal::KILL);
+    eventually(|| {
+        query(port, r#"ALERTS{alertname="LockstepNodeDown", node="rep-0-1"}"#).len() == 1
+    });
+}
+
+#[test]
+fn a_log_in_json_is_one_object_a_line() {
+    let site = Site::new();
+    let up = site.up("up --dir shop --port PORT");
+    assert!(up.stop(Signal::TERM));
+    let log = fs::File::create(site.path("log")).unwrap();
+    let mut command = site.command("node --dir shop --name rep-0-0 --log-format json");
+    let node = Running(command.stderr(log).spawn().unwrap());
+    let read = || fs::read_to_string(site.path("log")).unwrap();
+    eventually(|| read().contains("restored the checkpoint"));
+    assert!(node.stop(Signal::TERM));
+
+    let lines: Vec<Value> =
+        read().lines().map(|line| serde_json::from_str(line).unwrap()).collect();
+    let restored = lines.iter().find(|line| line["message"] == "restored the checkpoint").unwrap();
+    assert!(restored["level"] == "INFO" && restored["epoch"].is_string(), "{restored}");
+}

@@ -1,0 +1,137 @@
+// Asks the address that served this page for an overview once a second, while the tab is visible.
+
+import { MOST_SECONDS, drawChart } from "./chart.js";
+import { $, element, whole } from "./dom.js";
+import { drawMap, selectedNode } from "./map.js";
+
+const INTERVAL_MS = 1000;
+/** Giving up closes the connection, so a load balancer can lead the next one to a live node. */
+const TIMEOUT_MS = 3000;
+const TONES = { healthy: "good", degraded: "warn", unavailable: "bad" };
+
+let history = [];
+
+async function ask(path, method = "GET") {
+  const token = sessionStorage.getItem("token");
+  const headers = token ? { authorization: `Bearer ${token}` } : {};
+  const response = await fetch(path, { method, headers, cache: "no-store", signal: AbortSignal.timeout(TIMEOUT_MS) });
+  return { code: response.status, demo: response.headers.has("lockstep-demo"), body: await response.json() };
+}
+
+function drawHealth(word, tone, headline) {
+  Object.assign($("health"), { textContent: word, className: `badge ${tone}` });
+  $("headline").textContent = headline;
+  document.title = `Lockstep: ${word}`;
+}
+
+function drawTraffic(traffic) {
+  const seconds = performance.now() / 1000;
+  history = [...history, { seconds, ...traffic }].filter((sample) => seconds - sample.seconds < MOST_SECONDS);
+  for (const id of ["committed", "aborted", "refused"]) $(id).textContent = whole(traffic[id]);
+  for (const id of ["p50", "p99"]) $(id).textContent = traffic[`${id}_ms`]?.toFixed(1) ?? "–";
+  drawChart($("throughput"), history, { refused: "bad", aborted: "warn", committed: "good" });
+  drawChart($("latency"), history, { p99_ms: "violet", p50_ms: "blue" });
+}
+
+function drawList(id, items, otherwise) {
+  $(id).replaceChildren(...(items.length ? items : [element("li", "dim", otherwise)]));
+}
+
+function drawHotKeys(keys) {
+  const item = ({ key, partition, writes_per_second }) => {
+    const bar = element("div", "bar");
+    bar.style.width = `${Math.max(1, (100 * writes_per_second) / keys[0].writes_per_second)}%`;
+    const cells = [element("code", "", key), element("small", "", `partition ${partition}`), element("strong", "", whole(writes_per_second))];
+    return element("li", "", element("div", "row", ...cells), bar);
+  };
+  drawList("hot-keys", keys.map(item), "No key stands out.");
+}
+
+function drawHashes({ agreeing, differing, repaired }, partitions) {
+  const verdict = differing.length
+    ? element("strong", "bad", `Replicas differ in partition ${differing.join(", ")}. `)
+    : "";
+  const count = element("strong", agreeing === partitions ? "good" : "warn", `${agreeing} of ${partitions}`);
+  const past = repaired.length ? ` Repaired after a mismatch: partition ${repaired.join(", ")}.` : "";
+  $("hashes").replaceChildren(verdict, count, " partitions found their replicas equal in the last second.", past);
+}
+
+function drawNotes(notes, parked) {
+  const item = ({ nodes, text }) => {
+    const who = nodes.length > 2 ? `${nodes[0]} and ${nodes.length - 1} others` : nodes.join(", ");
+    return element("li", "", element("strong", "blue", who), " ", text);
+  };
+  drawList("notes", notes.map(item), "Nothing is parked or catching up.");
+  $("parked").textContent = parked ? `${whole(parked)} requests parked` : "";
+}
+
+function draw(overview) {
+  const { cluster, nodes, nodes_serving, epoch, limit } = overview;
+  drawHealth(overview.health, TONES[overview.health], overview.headline);
+  $("identity").textContent = `${nodes_serving} of ${nodes} nodes serving · epoch ${whole(epoch)} · cluster ${cluster}`;
+  $("limit").textContent = `${limit[0].toUpperCase()}${limit.slice(1)}.`;
+  drawTraffic(overview.traffic);
+  drawMap(overview);
+  drawHotKeys(overview.hot_keys);
+  drawHashes(overview.hashes, overview.partitions.length);
+  drawNotes(overview.notes, overview.parked);
+}
+
+async function refresh() {
+  const main = document.querySelector("main");
+  const lost = { body: { reason: { message: `${location.host} does not answer, so what is shown is old` } } };
+  const { code, demo, body } = await ask("/v1/overview").catch(() => lost);
+  const signedOut = code === 401 || code === 403;
+  $("sign-in").hidden = !signedOut;
+  main.classList.toggle("stale", code !== 200);
+  if (code !== 200) {
+    main.hidden ||= signedOut;
+    return drawHealth(signedOut ? "signed out" : "out of touch", "", body.reason.message);
+  }
+  [main.hidden, $("demo").hidden] = [false, !demo];
+  draw(body);
+}
+
+function describeLookUp({ status, reason, found }) {
+  if (status !== "committed") return [element("strong", "bad", "Could not look: "), reason.message];
+  if (!found) return ["No record. It has not run so far, or it is too old to be remembered."];
+  const { epoch, index } = found.position;
+  const detail = found.reason?.message ?? found.result?.base64 ?? found.result;
+  return [
+    element("strong", found.status === "committed" ? "good" : "warn", found.status),
+    ` at epoch ${whole(epoch)}, index ${index}`,
+    ...(detail ? [": ", element("code", "", detail)] : []),
+  ];
+}
+
+/** The body of the reply, or one that says why there is none. */
+const bodyOf = (asking) => asking.then(({ body }) => body, (error) => ({ reason: error }));
+
+$("look-up").onsubmit = async (event) => {
+  event.preventDefault();
+  const answer = await bodyOf(ask(`/v1/requests/${encodeURIComponent($("request-id").value)}`));
+  $("found").replaceChildren(...describeLookUp(answer));
+};
+
+$("sign-in").onsubmit = (event) => {
+  event.preventDefault();
+  sessionStorage.setItem("token", $("token").value.trim());
+  $("token").value = "";
+};
+
+async function act(path) {
+  const { said, request_id, reason } = await bodyOf(ask(`/demo/${path}`, "POST"));
+  $("demo-says").textContent = said ?? reason.message;
+  if (request_id) $("request-id").value = request_id;
+}
+
+$("drop").onclick = () => act("drop");
+for (const button of $("node-actions").children) {
+  button.onclick = () => act(`nodes/${selectedNode()}/${button.dataset.action}`);
+}
+
+for (;;) {
+  const pause = new Promise((resolve) => setTimeout(resolve, INTERVAL_MS));
+  if (!document.hidden) await refresh().catch(console.error);
+  await pause;
+}

@@ -1,0 +1,16 @@
+//! How a whole cluster is doing, for a person.
+//!
+//! Each node knows only itself. An [`Overview`] is the judgement on all their reports, and is the
+//! same in `lockstep status` and on the console's [`page`]. Nothing here is on a request's path.
+
+mod groups;
+mod limit;
+mod overview;
+mod page;
+mod traffic;
+mod watch;
+
+pub use groups::{Group, Member, State};
+pub use overview::{Health, Overview};
+pub use page::page;
+pub use watch::Watch;

@@ -1,0 +1,208 @@
+//! The judgement on one round of reports. A node that did not answer counts as failed.
+
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, BTreeSet},
+};
+
+use lockstep_client::{
+    NodeReport,
+    api::{Cluster, NodeStatus, node},
+};
+use lockstep_model::Topology;
+use serde::Serialize;
+
+use crate::{
+    Group, Member, State,
+    groups::{Kind, counter},
+    limit::limit,
+    traffic::{self, HotKey, Traffic, rate},
+};
+
+const MOST_NOTES: usize = 40;
+const LOW_DISK_SHARE: f64 = 0.1;
+
+#[derive(Debug, Serialize)]
+pub struct Overview {
+    pub cluster: String,
+    pub health: Health,
+    /// The worst that is wrong, or that nothing is.
+    pub headline: String,
+    pub nodes: usize,
+    pub nodes_serving: usize,
+    pub epoch: u64,
+    pub traffic: Traffic,
+    pub limit: String,
+    pub hot_keys: Vec<HotKey>,
+    /// Requests held back by admission. The notes say why.
+    pub parked: u64,
+    pub hashes: Hashes,
+    pub epoch_log: Group,
+    pub lanes: Vec<Group>,
+    pub partitions: Vec<Group>,
+    /// Alarms first, then what most nodes say.
+    pub notes: Vec<Note>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Health {
+    Healthy,
+    /// Every transaction can still run, but something needs a look.
+    Degraded,
+    /// Some transactions or all cannot run.
+    Unavailable,
+}
+
+/// What the replicas' own comparisons show, by partition.
+#[derive(Debug, Default, Serialize)]
+pub struct Hashes {
+    /// How many found equal hashes in the last second, and no others.
+    pub agreeing: usize,
+    pub differing: BTreeSet<u32>,
+    /// Those that have differed since their replicas started, but no longer do.
+    pub repaired: BTreeSet<u32>,
+}
+
+/// One thing said, however many nodes say it.
+#[derive(Debug, Serialize)]
+pub struct Note {
+    pub nodes: Vec<String>,
+    pub text: String,
+}
+
+impl Overview {
+    pub fn of(cluster: &Cluster, reports: &[NodeReport]) -> Overview {
+        let topology =
+            Topology { partitions: cluster.partitions as u16, lanes: cluster.lanes as u16 };
+        let (mut lanes, mut partitions) = (Members::new(), Members::new());
+        for report in reports {
+            match report.node.group {
+                Some(node::Group::Lane(id)) => lanes.entry(id).or_default().push(report),
+                Some(node::Group::Partition(id)) => partitions.entry(id).or_default().push(report),
+                None => {}
+            }
+        }
+        let groups = |kind, members: &Members| {
+            members.iter().map(|(&number, reports)| Group::of(kind, number, reports)).collect()
+        };
+        let seats: Vec<_> = topology.epoch_members().iter().map(ToString::to_string).collect();
+        let seated: Vec<_> = reports.iter().filter(|r| seats.contains(&r.node.name)).collect();
+        let statuses: Vec<_> = reports.iter().flat_map(|report| &report.status).collect();
+        let hot_keys = traffic::hot_keys(topology, &statuses);
+
+        let mut overview = Overview {
+            cluster: cluster.id.clone(),
+            health: Health::Healthy,
+            headline: "every node is serving".into(),
+            nodes: reports.len(),
+            nodes_serving: statuses.iter().filter(|status| status.serving).count(),
+            epoch: statuses.iter().map(|status| status.epoch).max().unwrap_or(0),
+            traffic: Traffic::of(&statuses),
+            limit: limit(reports, &hot_keys),
+            hot_keys,
+            parked: statuses.iter().map(|status| counter(status, "parked_requests")).sum(),
+            hashes: hashes(&partitions),
+            epoch_log: Group::of(Kind::EpochLog, 0, &seated),
+            lanes: groups(Kind::Lane, &lanes),
+            partitions: groups(Kind::Partition, &partitions),
+            notes: notes(reports),
+        };
+        if let Some(outage) = overview.outage() {
+            (overview.health, overview.headline) = (Health::Unavailable, outage);
+        } else if let Some(worry) = overview.worry(reports) {
+            (overview.health, overview.headline) = (Health::Degraded, worry);
+        }
+        overview
+    }
+
+    /// Every node once, sequencers first.
+    pub fn members(&self) -> impl Iterator<Item = &Member> {
+        self.lanes.iter().chain(&self.partitions).flat_map(|group| &group.members)
+    }
+
+    fn outage(&self) -> Option<String> {
+        if self.epoch_log.survives.is_none() {
+            Some("the epoch log has no majority, so nothing can be ordered".into())
+        } else if self.epoch_log.leader().is_none() {
+            Some("the epoch log has no leader, so nothing is being ordered".into())
+        } else if self.lanes.iter().all(|lane| lane.survives.is_none()) {
+            Some("no lane has a majority, so nothing can be saved".into())
+        } else {
+            Some(format!("no replica is serving partition {}", stopped(&self.partitions)?))
+        }
+    }
+
+    fn worry(&self, reports: &[NodeReport]) -> Option<String> {
+        let named = |state| list(self.members().filter(|m| m.state == state).map(|m| &m.name));
+        let short = reports.iter().filter(|r| r.status.as_ref().is_ok_and(is_short_of_disk));
+        let refused = self.traffic.refused;
+        [
+            (list(self.hashes.differing.iter()), "state hashes differ in partition"),
+            (stopped(&self.lanes), "there is no majority in lane"),
+            (named(State::Unreachable), "no answer from"),
+            (named(State::NotServing), "not serving:"),
+            (list(short.map(|report| &report.node.name)), "the disk is nearly full at"),
+            (named(State::Lagging), "lagging:"),
+            ((refused > 0).then(|| format!("{refused} requests a second")), "refusing"),
+        ]
+        .into_iter()
+        .find_map(|(whom, what)| Some(format!("{what} {}", whom?)))
+    }
+}
+
+impl Note {
+    pub fn sayers(&self) -> String {
+        list(self.nodes.iter()).expect("someone said it")
+    }
+}
+
+type Members<'a> = BTreeMap<u32, Vec<&'a NodeReport>>;
+
+fn stopped(groups: &[Group]) -> Option<String> {
+    list(groups.iter().filter(|group| group.survives.is_none()).map(|group| group.number))
+}
+
+/// A few by name, and a count of the rest.
+fn list(items: impl Iterator<Item = impl ToString>) -> Option<String> {
+    match &items.map(|item| item.to_string()).collect::<Vec<_>>()[..] {
+        [] => None,
+        few @ ([_] | [_, _] | [_, _, _]) => Some(few.join(", ")),
+        [first, others @ ..] => Some(format!("{first} and {} others", others.len())),
+    }
+}
+
+fn is_short_of_disk(status: &NodeStatus) -> bool {
+    let [free, all] = ["disk_free_bytes", "disk_size_bytes"].map(|name| counter(status, name));
+    (free as f64) < LOW_DISK_SHARE * all as f64
+}
+
+fn hashes(partitions: &Members) -> Hashes {
+    let mut hashes = Hashes::default();
+    for (&partition, reports) in partitions {
+        let statuses = || reports.iter().flat_map(|report| &report.status);
+        if statuses().any(|status| counter(status, "hash_disputes") > 0) {
+            hashes.differing.insert(partition);
+            continue;
+        }
+        hashes.agreeing += usize::from(statuses().any(|s| rate(s, "hashes_agreed") > 0.0));
+        if statuses().any(|status| counter(status, "hashes_differed") > 0) {
+            hashes.repaired.insert(partition);
+        }
+    }
+    hashes
+}
+
+fn notes(reports: &[NodeReport]) -> Vec<Note> {
+    let mut sayers = BTreeMap::<_, Vec<_>>::new();
+    for NodeReport { node, status } in reports {
+        for text in status.as_ref().map_or_else(std::slice::from_ref, |status| &status.notes) {
+            sayers.entry(text).or_default().push(node.name.clone());
+        }
+    }
+    let mut notes: Vec<_> =
+        sayers.into_iter().map(|(text, nodes)| Note { nodes, text: text.clone() }).collect();
+    notes.sort_by_key(|note| (!note.text.starts_with("ALARM"), Reverse(note.nodes.len())));
+    notes.truncate(MOST_NOTES);
+    notes
+}

@@ -1,0 +1,114 @@
+//! Gathers the cluster's status for the console, but only while someone is looking.
+//!
+//! However many pages are open, the nodes are asked about once a second. That happens on a thread of
+//! its own, because hundreds of replies must not delay the requests that an API thread serves.
+//! When nobody has asked for a while, the connections are closed.
+//!
+//! A node holds no token, so it asks with a viewer's. The caller must have admitted each viewer.
+
+use std::{path::PathBuf, sync::OnceLock, thread, time::Duration};
+
+use bytes::Bytes;
+use lockstep_client::{Client, Credentials, Error, Options, api::BAD_TOKEN};
+use tokio::{
+    runtime,
+    sync::{mpsc, oneshot},
+    time::{Instant, timeout},
+};
+
+use crate::Overview;
+
+/// Just under the page's own interval, so that a lone page always gets a new one.
+const FRESH_FOR: Duration = Duration::from_millis(900);
+const NODE_TIMEOUT: Duration = Duration::from_millis(800);
+const UNWATCHED_AFTER: Duration = Duration::from_secs(10);
+/// Further viewers wait for a place.
+const QUEUED_VIEWERS: usize = 64;
+
+/// A token, and where the overview goes.
+type Viewer = (String, oneshot::Sender<Result<Bytes, Error>>);
+
+pub struct Watch {
+    door: Door,
+    viewers: OnceLock<mpsc::Sender<Viewer>>,
+}
+
+#[derive(Clone)]
+struct Door {
+    endpoint: String,
+    ca: Option<PathBuf>,
+}
+
+struct Round {
+    client: Client,
+    json: Bytes,
+    stale_at: Instant,
+    /// Whether a node refused the client's token.
+    denied: bool,
+}
+
+impl Watch {
+    /// Costs nothing until it is first asked. `endpoint` is any node's, and `ca` a secure cluster's.
+    pub fn new(endpoint: String, ca: Option<PathBuf>) -> Watch {
+        Watch { door: Door { endpoint, ca }, viewers: OnceLock::new() }
+    }
+
+    /// An [`Overview`] as JSON.
+    pub async fn overview(&self, token: String) -> Result<Bytes, Error> {
+        let viewers = self.viewers.get_or_init(|| {
+            let ((viewers, queue), door) = (mpsc::channel(QUEUED_VIEWERS), self.door.clone());
+            let runtime = runtime::Builder::new_current_thread().enable_all().build();
+            let runtime = runtime.expect("the system has descriptors to spare");
+            let work = move || runtime.block_on(serve(&door, queue));
+            thread::Builder::new().name("watch".into()).spawn(work).expect("a thread to spare");
+            viewers
+        });
+        let (reply, overview) = oneshot::channel();
+        viewers.send((token, reply)).await.expect("the thread outlives its sender");
+        overview.await.expect("every viewer is answered")
+    }
+}
+
+async fn serve(door: &Door, mut queue: mpsc::Receiver<Viewer>) {
+    let mut last = None;
+    loop {
+        match timeout(UNWATCHED_AFTER, queue.recv()).await {
+            Ok(Some((token, reply))) => {
+                let round = fresh(last.take(), door, &token).await;
+                _ = reply
+                    .send(round.as_ref().map(|round| round.json.clone()).map_err(Error::clone));
+                last = round.ok();
+            }
+            Ok(None) => return,
+            Err(_) => last = None,
+        }
+    }
+}
+
+async fn fresh(last: Option<Round>, door: &Door, token: &str) -> Result<Round, Error> {
+    match last {
+        Some(last) if Instant::now() < last.stale_at => return Ok(last),
+        Some(last) => {
+            let round = Round::ask(last.client).await;
+            // An earlier viewer's token may have been revoked, which says nothing of the nodes.
+            if !round.denied {
+                return Ok(round);
+            }
+        }
+        None => {}
+    }
+    let credentials = door.ca.as_ref().map(|ca| Credentials::new(ca, token)).transpose()?;
+    let credentials = credentials.unwrap_or_default();
+    Ok(Round::ask(Client::connect_as(&door.endpoint, credentials, Options::default()).await?).await)
+}
+
+impl Round {
+    async fn ask(client: Client) -> Round {
+        let stale_at = Instant::now() + FRESH_FOR;
+        let reports = client.statuses(NODE_TIMEOUT).await;
+        let json = serde_json::to_vec(&Overview::of(client.cluster(), &reports));
+        let denied =
+            reports.iter().any(|report| report.status.as_ref().is_err_and(|why| why == BAD_TOKEN));
+        Round { client, json: json.expect("an overview is plain data").into(), stale_at, denied }
+    }
+}

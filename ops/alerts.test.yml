@@ -1,0 +1,176 @@
+# promtool test rules alerts.test.yml
+
+rule_files: [alerts.yml]
+evaluation_interval: 30s
+
+tests:
+  - name: one sequencer dies after a minute, and a second after ten
+    interval: 30s
+    input_series:
+      - {series: 'up{job="lockstep", role="sequencer", lane="0", epoch_log="member", node="seq-0-0"}', values: 1x40}
+      - {series: 'lockstep_lane_voter{job="lockstep", role="sequencer", lane="0", epoch_log="member", node="seq-0-0"}', values: 1x40}
+      - {series: 'lockstep_epoch_voter{job="lockstep", role="sequencer", lane="0", epoch_log="member", node="seq-0-0"}', values: 1x40}
+      - {series: 'up{job="lockstep", role="sequencer", lane="0", epoch_log="member", node="seq-0-1"}', values: 1x20 0x20}
+      - {series: 'lockstep_lane_voter{job="lockstep", role="sequencer", lane="0", epoch_log="member", node="seq-0-1"}', values: 1x20 stale}
+      - {series: 'lockstep_epoch_voter{job="lockstep", role="sequencer", lane="0", epoch_log="member", node="seq-0-1"}', values: 1x20 stale}
+      - {series: 'up{job="lockstep", role="sequencer", lane="0", epoch_log="member", node="seq-0-2"}', values: 1 1 0x38}
+      - {series: 'lockstep_lane_voter{job="lockstep", role="sequencer", lane="0", epoch_log="member", node="seq-0-2"}', values: 1 1 stale}
+      - {series: 'lockstep_epoch_voter{job="lockstep", role="sequencer", lane="0", epoch_log="member", node="seq-0-2"}', values: 1 1 stale}
+      - {series: 'lockstep_epoch_leader{job="lockstep", role="sequencer", lane="0", epoch_log="member", node="seq-0-0"}', values: 1x20 0x20}
+    alert_rule_test:
+      - eval_time: 2m
+        alertname: LockstepNodeDown
+        exp_alerts: []
+      - eval_time: 4m
+        alertname: LockstepNodeDown
+        exp_alerts:
+          - exp_labels: {job: lockstep, role: sequencer, lane: "0", epoch_log: member, node: seq-0-2, severity: ticket, runbook: lost-machine}
+            exp_annotations: {summary: 'seq-0-2 does not answer.'}
+      - eval_time: 4m
+        alertname: LockstepNoFailureToSpare
+        exp_alerts: []
+      - eval_time: 8m
+        alertname: LockstepNoFailureToSpare
+        exp_alerts:
+          - exp_labels: {severity: page, runbook: lost-machine}
+            exp_annotations: {summary: 'The next failure stops the epoch log.'}
+          - exp_labels: {lane: "0", severity: page, runbook: lost-machine}
+            exp_annotations: {summary: 'The next failure stops lane 0.'}
+      - eval_time: 8m
+        alertname: LockstepOrderStopped
+        exp_alerts: []
+      - eval_time: 8m
+        alertname: LockstepGroupStopped
+        exp_alerts: []
+      - eval_time: 12m
+        alertname: LockstepOrderStopped
+        exp_alerts:
+          - exp_labels: {severity: page, runbook: lost-majority}
+            exp_annotations: {summary: 'The epoch log has no leader, so no transaction runs.'}
+      - eval_time: 12m
+        alertname: LockstepGroupStopped
+        exp_alerts:
+          - exp_labels: {lane: "0", severity: page, runbook: lost-majority}
+            exp_annotations: {summary: 'Lane 0 has stopped.'}
+
+  - name: a partition works until its last replica is gone, and is then still noticed
+    interval: 30s
+    input_series:
+      - {series: 'up{job="lockstep", role="replica", partition="7", node="rep-7-0"}', values: 0x20}
+      - {series: 'up{job="lockstep", role="replica", partition="7", node="rep-7-1"}', values: 0x20}
+      - {series: 'up{job="lockstep", role="replica", partition="7", node="rep-7-2"}', values: 1x14 0x6}
+      - {series: 'lockstep_serving{job="lockstep", role="replica", partition="7", node="rep-7-2"}', values: 1x14 stale}
+    alert_rule_test:
+      - eval_time: 6m
+        alertname: LockstepGroupStopped
+        exp_alerts: []
+      - eval_time: 6m
+        alertname: LockstepNoFailureToSpare
+        exp_alerts:
+          - exp_labels: {partition: "7", severity: page, runbook: lost-machine}
+            exp_annotations: {summary: 'The next failure stops partition 7.'}
+      - eval_time: 9m
+        alertname: LockstepGroupStopped
+        exp_alerts:
+          - exp_labels: {partition: "7", severity: page, runbook: lost-majority}
+            exp_annotations: {summary: 'Partition 7 has stopped.'}
+
+  - name: a replica that catches up is left alone, and one that cannot is reported
+    interval: 30s
+    input_series:
+      - {series: 'lockstep_serving{node="rep-0-0"}', values: 0x20 1x20}
+      - {series: 'lockstep_lag_epochs{node="rep-1-0"}', values: 300+50x40}
+      - {series: 'lockstep_loop_busy_seconds_total{node="rep-0-0"}', values: 0+15x40}
+      - {series: 'lockstep_loop_busy_seconds_total{node="rep-1-0"}', values: 0+29x40}
+    alert_rule_test:
+      - eval_time: 18m
+        alertname: LockstepNodeBehind
+        exp_alerts:
+          - exp_labels: {node: rep-1-0, severity: ticket, runbook: slow-or-refusing}
+            exp_annotations: {summary: 'rep-1-0 is not catching up.'}
+      - eval_time: 18m
+        alertname: LockstepNodeSaturated
+        exp_alerts:
+          - exp_labels: {node: rep-1-0, severity: ticket, runbook: slow-or-refusing}
+            exp_annotations: {summary: 'The event loop of rep-1-0 is nearly always busy.'}
+
+  - name: a mismatch pages even if it is repaired between two scrapes
+    interval: 30s
+    input_series:
+      - {series: 'lockstep_hash_mismatches_total{node="rep-3-0"}', values: 0x4 1x10}
+      - {series: 'lockstep_hash_disputes{node="rep-3-0"}', values: 0x14}
+    alert_rule_test:
+      - eval_time: 1m
+        alertname: LockstepReplicasDiffered
+        exp_alerts: []
+      - eval_time: 5m
+        alertname: LockstepReplicasDiffered
+        exp_alerts:
+          - exp_labels: {node: rep-3-0, severity: page, runbook: hash-mismatch}
+            exp_annotations: {summary: 'rep-3-0 saw replicas differ.'}
+
+  - name: a disk and a log fill up
+    interval: 30s
+    input_series:
+      - {series: 'lockstep_disk_size_bytes{node="seq-0-0"}', values: 100x10}
+      - {series: 'lockstep_disk_free_bytes{node="seq-0-0"}', values: 50x4 5x6}
+      - {series: 'lockstep_log_bytes{node="seq-0-0", lane="0"}', values: 1000000000x4 2000000000x6}
+    alert_rule_test:
+      - eval_time: 2m
+        alertname: LockstepDiskFilling
+        exp_alerts: []
+      - eval_time: 2m
+        alertname: LockstepLogNotTrimmed
+        exp_alerts: []
+      - eval_time: 5m
+        alertname: LockstepDiskFilling
+        exp_alerts:
+          - exp_labels: {node: seq-0-0, severity: page, runbook: full-disk}
+            exp_annotations: {summary: 'seq-0-0 has 5% of its disk left.'}
+      - eval_time: 5m
+        alertname: LockstepLogNotTrimmed
+        exp_alerts:
+          - exp_labels: {lane: "0", severity: page, runbook: full-disk}
+            exp_annotations: {summary: 'The log of lane 0 is half way to its limit.'}
+
+  - name: shedding a hot key wakes nobody, but overload does
+    interval: 30s
+    input_series:
+      - {series: 'lockstep_answers_total{status="committed"}', values: 0+800x20}
+      - {series: 'lockstep_answers_total{status="refused"}', values: 0+200x20}
+      - {series: 'lockstep_answers_total{status="unknown"}', values: 0x20}
+      - {series: 'lockstep_refusals_total{reason="hot_key"}', values: 0+200x10 2000x10}
+      - {series: 'lockstep_refusals_total{reason="overloaded"}', values: 0x10 200+200x10}
+    alert_rule_test:
+      - eval_time: 4m
+        alertname: LockstepRequestsFailing
+        exp_alerts: []
+      - eval_time: 4m
+        alertname: LockstepHotKey
+        exp_alerts:
+          - exp_labels: {severity: ticket, runbook: hot-key}
+            exp_annotations: {summary: 'One key gets more requests than it can take. `lockstep status` names it.'}
+      - eval_time: 9m
+        alertname: LockstepHotKey
+        exp_alerts: []
+      - eval_time: 9m
+        alertname: LockstepRequestsFailing
+        exp_alerts:
+          - exp_labels: {severity: page, runbook: slow-or-refusing}
+            exp_annotations: {summary: '20% of requests are refused or get no answer.'}
+
+  - name: 2% of slow requests are too many, and 0.5% are not
+    interval: 30s
+    input_series:
+      - {series: 'lockstep_request_seconds_bucket{cluster="a", le="0.025"}', values: 0+980x30}
+      - {series: 'lockstep_request_seconds_bucket{cluster="a", le="0.05"}', values: 0+1000x30}
+      - {series: 'lockstep_request_seconds_bucket{cluster="a", le="+Inf"}', values: 0+1000x30}
+      - {series: 'lockstep_request_seconds_bucket{cluster="b", le="0.025"}', values: 0+995x30}
+      - {series: 'lockstep_request_seconds_bucket{cluster="b", le="0.05"}', values: 0+1000x30}
+      - {series: 'lockstep_request_seconds_bucket{cluster="b", le="+Inf"}', values: 0+1000x30}
+    alert_rule_test:
+      - eval_time: 12m
+        alertname: LockstepSlow
+        exp_alerts:
+          - exp_labels: {cluster: a, severity: ticket, runbook: slow-or-refusing}
+            exp_annotations: {summary: 'The slowest 1% of requests wait more than 25 ms.'}

@@ -1,0 +1,102 @@
+# `page` means that trades fail, or will at the next failure. `ticket` can wait for the morning.
+# `runbook` names a section of docs/runbook.md. The labels come from `lockstep targets`.
+
+groups:
+  - name: lockstep
+    rules:
+      # How many more failures each group survives, or less than 0 if it has stopped. A node that
+      # is down has no metrics of its own, so `up * 0` stands in for them.
+      - record: lockstep:epoch_log:survives
+        expr: |
+          sum by (cluster) (lockstep_epoch_voter{epoch_log="member"} or up{job="lockstep", epoch_log="member"} * 0)
+            - ceil(count by (cluster) (up{job="lockstep", epoch_log="member"}) / 2)
+      - record: lockstep:lane:survives
+        expr: sum by (cluster, lane) (lockstep_lane_voter or up{job="lockstep", role="sequencer"} * 0) - 2
+      - record: lockstep:partition:survives
+        expr: sum by (cluster, partition) (lockstep_serving{role="replica"} or up{job="lockstep", role="replica"} * 0) - 1
+
+      - alert: LockstepOrderStopped
+        expr: sum by (cluster) (lockstep_epoch_leader or up{job="lockstep"} * 0) == 0
+        for: 15s
+        labels: {severity: page, runbook: lost-majority}
+        annotations:
+          summary: The epoch log has no leader, so no transaction runs.
+
+      - alert: LockstepGroupStopped
+        expr: lockstep:lane:survives < 0 or lockstep:partition:survives < 0
+        for: 15s
+        labels: {severity: page, runbook: lost-majority}
+        annotations:
+          summary: '{{ if $labels.lane }}Lane {{ $labels.lane }}{{ else }}Partition {{ $labels.partition }}{{ end }} has stopped.'
+
+      - alert: LockstepNoFailureToSpare
+        expr: lockstep:epoch_log:survives == 0 or lockstep:lane:survives == 0 or lockstep:partition:survives == 0
+        for: 5m
+        labels: {severity: page, runbook: lost-machine}
+        annotations:
+          summary: The next failure stops {{ if $labels.lane }}lane {{ $labels.lane }}{{ else if $labels.partition }}partition {{ $labels.partition }}{{ else }}the epoch log{{ end }}.
+
+      - alert: LockstepNodeDown
+        expr: up{job="lockstep"} == 0
+        for: 2m
+        labels: {severity: ticket, runbook: lost-machine}
+        annotations:
+          summary: '{{ $labels.node }} does not answer.'
+
+      - alert: LockstepNodeBehind
+        expr: lockstep_serving == 0 or lockstep_lag_epochs > 200
+        for: 15m
+        labels: {severity: ticket, runbook: slow-or-refusing}
+        annotations:
+          summary: '{{ $labels.node }} is not catching up.'
+
+      - alert: LockstepReplicasDiffered
+        expr: increase(lockstep_hash_mismatches_total[10m]) > 0 or increase(lockstep_verdict_mismatches_total[10m]) > 0 or lockstep_hash_disputes > 0
+        labels: {severity: page, runbook: hash-mismatch}
+        annotations:
+          summary: '{{ $labels.node }} saw replicas differ.'
+
+      - alert: LockstepDiskFilling
+        expr: lockstep_disk_free_bytes / lockstep_disk_size_bytes < 0.1
+        for: 1m
+        labels: {severity: page, runbook: full-disk}
+        annotations:
+          summary: '{{ $labels.node }} has {{ $value | humanizePercentage }} of its disk left.'
+
+      - alert: LockstepLogNotTrimmed
+        expr: max by (cluster, lane) (lockstep_log_bytes) > 1.5 * 2^30
+        for: 1m
+        labels: {severity: page, runbook: full-disk}
+        annotations:
+          summary: The log of lane {{ $labels.lane }} is half way to its limit.
+
+      - alert: LockstepRequestsFailing
+        expr: |
+          (sum by (cluster) (rate(lockstep_refusals_total{reason=~"overloaded|partition_unavailable|no_leader"}[1m]))
+            + sum by (cluster) (rate(lockstep_answers_total{status="unknown"}[1m])))
+            / sum by (cluster) (rate(lockstep_answers_total[1m])) > 0.001
+        for: 2m
+        labels: {severity: page, runbook: slow-or-refusing}
+        annotations:
+          summary: '{{ $value | humanizePercentage }} of requests are refused or get no answer.'
+
+      - alert: LockstepSlow
+        expr: histogram_quantile(0.99, sum by (cluster, le) (rate(lockstep_request_seconds_bucket[1m]))) > 0.025
+        for: 10m
+        labels: {severity: ticket, runbook: slow-or-refusing}
+        annotations:
+          summary: The slowest 1% of requests wait more than 25 ms.
+
+      - alert: LockstepNodeSaturated
+        expr: rate(lockstep_loop_busy_seconds_total[1m]) > 0.85
+        for: 10m
+        labels: {severity: ticket, runbook: slow-or-refusing}
+        annotations:
+          summary: The event loop of {{ $labels.node }} is nearly always busy.
+
+      - alert: LockstepHotKey
+        expr: sum by (cluster) (rate(lockstep_refusals_total{reason="hot_key"}[1m])) > 0
+        for: 2m
+        labels: {severity: ticket, runbook: hot-key}
+        annotations:
+          summary: One key gets more requests than it can take. `lockstep status` names it.
