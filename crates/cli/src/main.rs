@@ -8,6 +8,7 @@ mod huge_pages;
 mod node;
 mod output;
 mod plan;
+mod replace;
 mod shape;
 mod status;
 mod targets;
@@ -49,6 +50,7 @@ enum Command {
     Certs(certs::Args),
     Token(token::Args),
     Node(node::Args),
+    Replace(replace::Args),
     Status(status::Args),
     Targets(targets::Args),
     Verify(verify::Args),
@@ -75,6 +77,7 @@ fn run(command: Command) -> anyhow::Result<Exit> {
         Command::Certs(args) => certs::run(args),
         Command::Token(args) => block_on(token::run(args)),
         Command::Node(args) => node::run(args),
+        Command::Replace(args) => replace::run(args),
         Command::Status(args) => block_on(status::run(args)),
         Command::Targets(args) => block_on(targets::run(args)),
         Command::Verify(args) => block_on(verify::run(args)),
@@ -87,7 +90,7 @@ fn run(command: Command) -> anyhow::Result<Exit> {
     }
 }
 
-fn block_on(command: impl Future<Output = anyhow::Result<Exit>>) -> anyhow::Result<Exit> {
+fn block_on<T>(command: impl Future<Output = anyhow::Result<T>>) -> anyhow::Result<T> {
     tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(command)
 }
 

@@ -6,7 +6,7 @@ use std::{
 };
 
 use lockstep_model::NodeId;
-use lockstep_server::{Certs, ClusterFile, NodeOptions, Protection, run_node};
+use lockstep_server::{Certs, ClusterFile, ClusterFileError, NodeOptions, Protection, run_node};
 use rustix::process::{Signal, set_parent_process_death_signal};
 use tracing_subscriber::{EnvFilter, filter::LevelFilter};
 
@@ -23,30 +23,17 @@ Examples:
   lockstep node --dir /tmp/shop --name rep-0-1
   lockstep node --cluster cluster.toml --dir /var/lib/lockstep --name seq-0-0")]
 pub struct Args {
-    /// The node keeps its data in DIR/NAME
-    #[arg(long)]
-    dir: PathBuf,
+    #[command(flatten)]
+    home: Home,
     /// seq-LANE-ZONE or rep-PARTITION-ZONE
     #[arg(long)]
     name: NodeId,
-    /// The file written by `lockstep plan` or `lockstep up` [default: DIR/cluster.toml]
-    #[arg(long, value_name = "FILE")]
-    cluster: Option<PathBuf>,
-    /// The folder made by `lockstep certs` [default: `certs` beside the cluster file, if it exists]
-    #[arg(long, value_name = "DIR")]
-    certs: Option<PathBuf>,
-    /// Listen beyond loopback without certificates, so that anyone who gets there may do anything
-    #[arg(long, conflicts_with = "certs")]
-    insecure: bool,
     /// Let a sequencer vote without first checking its disk against its peers
     ///
     /// Only for when too few peers survive to vouch for it. If the disk is in fact an old copy,
     /// acknowledged transactions can be lost.
     #[arg(long)]
     trust_disk: bool,
-    /// How to write the log
-    #[arg(long, value_name = "FORMAT", default_value = "text", env = "LOCKSTEP_LOG_FORMAT")]
-    log_format: LogFormat,
     /// How `up` makes sure that it leaves no node behind
     #[arg(long, hide = true)]
     die_with_parent: bool,
@@ -59,31 +46,68 @@ enum LogFormat {
     Json,
 }
 
+/// Where a node's files are, and how it logs.
+#[derive(clap::Args)]
+pub struct Home {
+    /// The node keeps its data in DIR/NAME
+    #[arg(long)]
+    dir: PathBuf,
+    /// The file written by `lockstep plan` or `lockstep up` [default: DIR/cluster.toml]
+    #[arg(long, value_name = "FILE")]
+    cluster: Option<PathBuf>,
+    /// The folder made by `lockstep certs` [default: `certs` beside the cluster file, if it exists]
+    #[arg(long, value_name = "DIR")]
+    certs: Option<PathBuf>,
+    /// Listen beyond loopback without certificates, so that anyone who gets there may do anything
+    #[arg(long, conflicts_with = "certs")]
+    insecure: bool,
+    /// How to write the log
+    #[arg(long, value_name = "FORMAT", default_value = "text", env = "LOCKSTEP_LOG_FORMAT")]
+    log_format: LogFormat,
+}
+
+impl Home {
+    fn cluster_path(&self) -> PathBuf {
+        self.cluster.clone().unwrap_or(self.dir.join(ClusterFile::NAME))
+    }
+
+    pub fn cluster_file(&self) -> Result<ClusterFile, ClusterFileError> {
+        ClusterFile::load(&self.cluster_path())
+    }
+
+    pub fn options(&self, name: NodeId) -> NodeOptions {
+        let beside = || Certs::beside(&self.cluster_path()).if_present();
+        let protection = match self.certs.clone().map(Certs).or_else(beside) {
+            Some(certs) => Protection::Secure(certs),
+            None if self.insecure => Protection::Insecure,
+            None => Protection::Loopback,
+        };
+        NodeOptions { name, folder: self.dir.join(name.to_string()), trust_disk: false, protection }
+    }
+
+    pub fn serve(&self, file: &ClusterFile, options: &NodeOptions) -> anyhow::Result<Exit> {
+        let filter = EnvFilter::builder().with_default_directive(LevelFilter::INFO.into());
+        let log = tracing_subscriber::fmt()
+            .with_env_filter(filter.from_env_lossy())
+            .with_writer(stderr)
+            .with_ansi(stderr().is_terminal())
+            .with_target(false)
+            // Reporting that the log cannot be written would panic, on the same full disk.
+            .log_internal_errors(false);
+        match self.log_format {
+            LogFormat::Text => log.init(),
+            LogFormat::Json => log.json().flatten_event(true).init(),
+        }
+
+        run_node(file, options)?;
+        Ok(Exit::Done)
+    }
+}
+
 pub fn run(args: Args) -> anyhow::Result<Exit> {
     if args.die_with_parent {
         set_parent_process_death_signal(Some(Signal::KILL))?;
     }
-    let filter = EnvFilter::builder().with_default_directive(LevelFilter::INFO.into());
-    let log = tracing_subscriber::fmt()
-        .with_env_filter(filter.from_env_lossy())
-        .with_writer(stderr)
-        .with_ansi(stderr().is_terminal())
-        .with_target(false)
-        // Reporting that the log cannot be written would panic, on the same full disk.
-        .log_internal_errors(false);
-    match args.log_format {
-        LogFormat::Text => log.init(),
-        LogFormat::Json => log.json().flatten_event(true).init(),
-    }
-
-    let path = args.cluster.unwrap_or(args.dir.join(ClusterFile::NAME));
-    let file = ClusterFile::load(&path)?;
-    let protection = match args.certs.map(Certs).or_else(|| Certs::beside(&path).if_present()) {
-        Some(certs) => Protection::Secure(certs),
-        None if args.insecure => Protection::Insecure,
-        None => Protection::Loopback,
-    };
-    let (name, folder) = (args.name, args.dir.join(args.name.to_string()));
-    run_node(&file, &NodeOptions { name, folder, trust_disk: args.trust_disk, protection })?;
-    Ok(Exit::Done)
+    let Args { home, name, trust_disk, .. } = args;
+    home.serve(&home.cluster_file()?, &NodeOptions { trust_disk, ..home.options(name) })
 }

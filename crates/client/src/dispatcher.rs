@@ -74,14 +74,9 @@ pub(crate) async fn run(
 ) {
     let (reports, mut events) = mpsc::channel(256);
     let (mut routes, mut links) = (Vec::new(), JoinSet::new());
-    for (node, endpoint) in nodes.endpoints() {
+    for (index, node) in nodes.cluster.nodes.iter().enumerate() {
         if let Some(Group::Lane(lane)) = node.group {
-            links.spawn(link::run(
-                routes.len(),
-                endpoint.clone(),
-                nodes.credentials.clone(),
-                reports.clone(),
-            ));
+            links.spawn(link::run(routes.len(), nodes.clone(), index, reports.clone()));
             routes.push(Route::new(node.name.clone(), lane, node.zone));
         }
     }

@@ -92,7 +92,7 @@ impl Client {
 
     async fn compare_once(&self) -> Result<Comparison, Error> {
         let epoch = self.execute(Read::new().key("verify")).await.committed()?.position.epoch;
-        let replicas = self.nodes.stubs().filter_map(|(node, mut stub)| {
+        let replicas = self.nodes.stubs().into_iter().filter_map(|(node, mut stub)| {
             let Some(Group::Partition(partition)) = node.group else { return None };
             Some(async move {
                 let request = api::HashRequest { epoch: epoch.0 };
@@ -108,7 +108,7 @@ impl Client {
                 let alive = hash.is_ok()
                     || within(HASH_TIMEOUT, stub.get_status(api::StatusRequest {})).await.is_ok();
                 let partition = PartitionId(partition as u16);
-                ReplicaHash { node: node.clone(), partition, hash, alive }
+                ReplicaHash { node, partition, hash, alive }
             })
         });
         Ok(Comparison { epoch, replicas: join_all(replicas).await, topology: self.topology() })

@@ -110,6 +110,7 @@ impl Client {
         Client { nodes, submissions, room }
     }
 
+    /// As it was described when the client connected.
     pub fn cluster(&self) -> &api::Cluster {
         &self.nodes.cluster
     }

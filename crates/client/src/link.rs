@@ -2,7 +2,7 @@
 //!
 //! Its events arrive in order, so after [`Event::Closed`] nothing sent earlier is ever answered.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use bytes::BufMut;
 use lockstep_api::{self as api, lockstep_client::LockstepClient};
@@ -11,14 +11,12 @@ use tokio_stream::wrappers::ReceiverStream;
 use tonic::{
     codec::{BufferSettings, Codec, EncodeBuf, Encoder},
     codegen::http::uri::PathAndQuery,
-    transport::Endpoint,
 };
 use tonic_prost::{ProstCodec, ProstDecoder};
 
 use crate::{
-    Credentials,
     credentials::Signed,
-    nodes::{explain, within},
+    nodes::{Nodes, explain},
 };
 
 /// Beyond this many, requests gather in the route's own buffer.
@@ -44,17 +42,19 @@ pub(crate) enum Event {
     },
 }
 
+/// `index` is the sequencer's place among the nodes.
 pub(crate) async fn run(
     route: usize,
-    endpoint: Endpoint,
-    credentials: Credentials,
+    nodes: Arc<Nodes>,
+    index: usize,
     events: mpsc::Sender<(usize, Event)>,
 ) {
     // Sending fails only once the dispatcher is gone, and this task goes with it.
     let report = async |event| drop(events.send((route, event)).await);
     loop {
         let mut pause = RECONNECT_PAUSE;
-        let why = match endpoint.connect().await.map(|channel| credentials.sign(channel)) {
+        let connected = nodes.endpoint(index).connect().await;
+        let why = match connected.map(|channel| nodes.credentials.sign(channel)) {
             Ok(channel) => tokio::select! {
                 ended = pipe(channel.clone(), route, &events) => match ended {
                     Ok(()) => "the sequencer closed the stream".into(),
@@ -65,7 +65,7 @@ pub(crate) async fn run(
                     }
                     Err(status) => explain(&status),
                 },
-                never = watch(channel, route, &events) => never,
+                never = watch(&nodes, channel, route, &events) => never,
             },
             Err(error) => explain(&tonic::Status::from_error(error.into())),
         };
@@ -93,10 +93,15 @@ async fn pipe(
     Ok(())
 }
 
-async fn watch(channel: Signed, route: usize, events: &mpsc::Sender<(usize, Event)>) -> String {
+async fn watch(
+    nodes: &Nodes,
+    channel: Signed,
+    route: usize,
+    events: &mpsc::Sender<(usize, Event)>,
+) -> String {
     let mut stub = LockstepClient::new(channel);
     loop {
-        if let Ok(status) = within(STATUS_TIMEOUT, stub.get_status(api::StatusRequest {})).await {
+        if let Ok(status) = nodes.status(&mut stub, STATUS_TIMEOUT).await {
             let event = Event::Status { serving: status.serving, leader: status.lane_leader };
             let _ = events.send((route, event)).await;
         }

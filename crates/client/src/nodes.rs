@@ -1,6 +1,6 @@
 //! Finding the cluster, and asking each of its nodes how it is.
 
-use std::time::Duration;
+use std::{sync::RwLock, time::Duration};
 
 use futures::future::{join_all, select_ok};
 use lockstep_api::{self as api, lockstep_client::LockstepClient};
@@ -11,14 +11,28 @@ use crate::{Client, Credentials, Error, credentials::Signed, tokens::refusal};
 
 const DESCRIBE_TIMEOUT: Duration = Duration::from_secs(5);
 
+type Stub = LockstepClient<Signed>;
+
 pub(crate) struct Nodes {
     pub cluster: api::Cluster,
     pub topology: Topology,
     pub credentials: Credentials,
-    /// In the order of `cluster.nodes`.
-    endpoints: Vec<Endpoint>,
-    /// For statuses and hashes. Each connects when it is first used.
-    channels: Vec<Channel>,
+    /// In the order of `cluster.nodes`, but following nodes to the machines that replace them.
+    places: RwLock<Vec<Place>>,
+}
+
+struct Place {
+    node: api::Node,
+    endpoint: Endpoint,
+    /// For statuses and hashes. It connects when it is first used.
+    channel: Channel,
+}
+
+impl Place {
+    fn new(node: &api::Node, credentials: &Credentials) -> Result<Place, Error> {
+        let endpoint = endpoint(&node.address, credentials)?;
+        Ok(Place { node: node.clone(), channel: endpoint.connect_lazy(), endpoint })
+    }
 }
 
 /// What a node said of itself, or why it did not answer.
@@ -45,40 +59,68 @@ impl Nodes {
         else {
             return Err(Error::Unreachable(format!("{addresses} describes an impossible cluster")));
         };
-        let endpoints = cluster.nodes.iter().map(|node| endpoint(&node.address, &credentials));
-        let endpoints = endpoints.collect::<Result<Vec<_>, _>>()?;
-        let channels = endpoints.iter().map(Endpoint::connect_lazy).collect();
-        Ok(Nodes {
-            cluster,
-            topology: Topology { partitions, lanes },
-            credentials,
-            endpoints,
-            channels,
-        })
+        let places = cluster.nodes.iter().map(|node| Place::new(node, &credentials));
+        let places = RwLock::new(places.collect::<Result<_, _>>()?);
+        Ok(Nodes { cluster, topology: Topology { partitions, lanes }, credentials, places })
     }
 
-    pub fn endpoints(&self) -> impl Iterator<Item = (&api::Node, &Endpoint)> {
-        self.cluster.nodes.iter().zip(&self.endpoints)
+    /// Where the node at this index of `cluster.nodes` is now.
+    pub fn endpoint(&self, index: usize) -> Endpoint {
+        self.places.read().unwrap()[index].endpoint.clone()
     }
 
-    pub fn channels(&self) -> Vec<(&api::Node, Signed)> {
-        let signed = self.channels.iter().map(|channel| self.credentials.sign(channel.clone()));
-        self.cluster.nodes.iter().zip(signed).collect()
+    pub fn channels(&self) -> Vec<(api::Node, Signed)> {
+        let sign =
+            |place: &Place| (place.node.clone(), self.credentials.sign(place.channel.clone()));
+        self.places.read().unwrap().iter().map(sign).collect()
     }
 
-    pub fn stubs(&self) -> impl Iterator<Item = (&api::Node, LockstepClient<Signed>)> {
-        self.channels().into_iter().map(|(node, channel)| (node, LockstepClient::new(channel)))
+    pub fn stubs(&self) -> Vec<(api::Node, Stub)> {
+        self.channels().into_iter().map(|(node, channel)| (node, Stub::new(channel))).collect()
+    }
+
+    /// Asks a node for its status, and for new addresses if that shows that it knows of some.
+    pub async fn status(
+        &self,
+        stub: &mut Stub,
+        timeout: Duration,
+    ) -> tonic::Result<api::NodeStatus> {
+        let status = within(timeout, stub.get_status(api::StatusRequest {})).await?;
+        if status.replacements > self.replacements()
+            && let Ok(cluster) = within(timeout, stub.describe(api::DescribeRequest {})).await
+            && cluster.id == self.cluster.id
+        {
+            for (place, node) in self.places.write().unwrap().iter_mut().zip(&cluster.nodes) {
+                if node.name == place.node.name
+                    && node.replacements > place.node.replacements
+                    && let Ok(moved) = Place::new(node, &self.credentials)
+                {
+                    *place = moved;
+                }
+            }
+        }
+        Ok(status)
+    }
+
+    fn replacements(&self) -> u64 {
+        self.places.read().unwrap().iter().map(|place| u64::from(place.node.replacements)).sum()
     }
 }
 
 impl Client {
     /// Asks every node at once, and reports on each in the order of [`Client::cluster`].
     pub async fn statuses(&self, timeout: Duration) -> Vec<NodeReport> {
-        join_all(self.nodes.stubs().map(|(node, mut stub)| async move {
-            let status = within(timeout, stub.get_status(api::StatusRequest {})).await;
-            NodeReport { node: node.clone(), status: status.map_err(|status| explain(&status)) }
-        }))
-        .await
+        loop {
+            let known = self.nodes.replacements();
+            let ask = async |(node, mut stub)| {
+                let status = self.nodes.status(&mut stub, timeout).await;
+                NodeReport { node, status: status.map_err(|status| explain(&status)) }
+            };
+            let reports = join_all(self.nodes.stubs().into_iter().map(ask)).await;
+            if self.nodes.replacements() == known {
+                return reports;
+            }
+        }
     }
 }
 

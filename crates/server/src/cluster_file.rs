@@ -50,6 +50,12 @@ pub struct NodeEntry {
     pub peer: String,
 }
 
+impl NodeEntry {
+    pub fn api_port(&self) -> u16 {
+        self.api.rsplit(':').next().and_then(|port| port.parse().ok()).expect("HOST:PORT")
+    }
+}
+
 #[derive(Debug, thiserror::Error)]
 pub enum ClusterFileError {
     #[error("cannot {verb} the cluster file {path}: {cause}")]

@@ -18,6 +18,7 @@ mod log_writer;
 mod node;
 mod reactor;
 mod replica;
+mod roster;
 mod security;
 mod sequencer;
 mod threads;
@@ -26,7 +27,9 @@ mod vitals;
 
 pub use api::{json::answer as answer_json, tokens::list_json as tokens_json};
 pub use cluster_file::{ClusterFile, ClusterFileError, NodeEntry, Tuning};
-pub use node::{NodeError, NodeOptions, Protection, check_node, run_node};
+pub use node::{
+    NodeError, NodeOptions, Protection, check_node, claim_name, claimed_address, run_node,
+};
 pub use security::{Certs, CertsError};
 pub use vitals::resident_bytes;
 

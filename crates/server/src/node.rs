@@ -19,6 +19,7 @@ use crate::{
     api::{Command, Gateway, Server},
     reactor::{Inbox, Reactor},
     replica,
+    roster::Roster,
     security::{self, Gossip, Keyring},
     sequencer,
     transport::Transport,
@@ -61,6 +62,13 @@ pub enum NodeError {
     Exposed { name: NodeId, address: SocketAddr },
     #[error(transparent)]
     Certs(#[from] CertsError),
+    #[error(
+        "{name} has been replaced by the machine at {by}, and must not run here any more. \
+         If that one is gone, take its place with `lockstep replace`"
+    )]
+    Replaced { name: NodeId, by: String },
+    #[error("cannot read {path}: {cause}; empty the folder, and the node will catch up")]
+    Roster { path: PathBuf, cause: io::Error },
     #[error(transparent)]
     Folder(#[from] FolderError),
     #[error(transparent)]
@@ -94,8 +102,9 @@ pub fn run_node(cluster: &ClusterFile, options: &NodeOptions) -> Result<(), Node
     let cluster = Arc::new(cluster.clone());
     let reactor = Reactor::new()?;
     let commands = reactor.inbox();
-    let mut gateway = Gateway::new(cluster.clone(), name, commands.clone());
-    let mut transport = Transport::new(cluster.clone(), name, peers, &reactor)?;
+    let roster = Roster::load(&options.folder, name)?;
+    let mut gateway = Gateway::new(cluster.clone(), name, roster.known.clone(), commands.clone());
+    let mut transport = Transport::new(cluster.clone(), name, roster, peers, &reactor)?;
     if let Some(tls) = tls {
         let keyring = Keyring::open(&options.folder, &tls, reactor.inbox());
         gateway.secure(&tls, keyring.clone());
@@ -147,14 +156,47 @@ fn protect(
     Ok(None)
 }
 
+/// Makes the folder the home of its node, at the addresses in `node`, in place of a machine that has
+/// had `earlier` predecessors. The cluster hears of it once [`run_node`] is called.
+pub fn claim_name(
+    cluster: &ClusterFile,
+    options: &NodeOptions,
+    node: NodeEntry,
+    earlier: u32,
+) -> Result<(), NodeError> {
+    // A claim stops the old machine for good, so it is made only by a node that can start.
+    let ports = listen(&node)?;
+    protect(options, ports.each_ref())?;
+    if let Protection::Secure(certs) = &options.protection {
+        security::Identity::check_host(certs, node.name, address::host_of(&node.api))?;
+    }
+    let _lock = Folder::open(&options.folder, &identity(cluster, options.name))?;
+    Roster::load(&options.folder, options.name)?.claim(node, earlier)
+}
+
+/// The addresses that the folder was given by [`claim_name`], unless it knows of a later claim.
+pub fn claimed_address(options: &NodeOptions) -> Result<Option<NodeEntry>, NodeError> {
+    let roster = Roster::load(&options.folder, options.name)?;
+    let latest = roster.known.of(options.name);
+    Ok(latest.filter(|latest| latest.incarnation == roster.mine).map(|latest| latest.node))
+}
+
 /// Looks at the folder first: if the node is running already, that gives the clearer error.
 fn claim_ports(
     cluster: &ClusterFile,
     options: &NodeOptions,
 ) -> Result<[TcpListener; 2], NodeError> {
     let name = options.name;
-    let NodeEntry { api, peer, .. } = cluster.node(name).ok_or(NodeError::UnknownNode(name))?;
+    let listed = cluster.node(name).ok_or(NodeError::UnknownNode(name))?;
     Folder::check(&options.folder, &identity(cluster, name))?;
+    let roster = Roster::load(&options.folder, name)?;
+    roster.check_mine()?;
+    listen(&roster.known.locate(listed))
+}
+
+fn listen(
+    &NodeEntry { name, ref api, ref peer }: &NodeEntry,
+) -> Result<[TcpListener; 2], NodeError> {
     let listen = |address: &String| {
         address::listen(address).map_err(|cause| match cause.kind() {
             io::ErrorKind::AddrInUse => NodeError::PortBusy { name, address: address.clone() },

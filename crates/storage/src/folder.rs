@@ -7,14 +7,14 @@
 
 use std::{
     fs::{self, File, TryLockError},
-    io::{self, Write},
+    io,
     path::{Path, PathBuf},
     time::Duration,
 };
 
 use lockstep_model::codec::FORMAT_VERSION;
 
-use crate::files;
+use crate::{files, sealed};
 
 const IDENTITY: &str = "identity";
 const NEW_IDENTITY: &str = "identity.new";
@@ -146,12 +146,7 @@ impl Folder {
     }
 
     fn write_identity(&self, identity: &Identity) -> io::Result<()> {
-        let new = self.path.join(NEW_IDENTITY);
-        let mut file = File::create(&new)?;
-        file.write_all(sealed(&identity.lines().concat()).as_bytes())?;
-        file.sync_all()?;
-        fs::rename(new, self.path.join(IDENTITY))?;
-        files::sync_dir(&self.path)
+        sealed::write(&self.path.join(IDENTITY), &identity.lines().concat())
     }
 }
 
@@ -193,12 +188,7 @@ impl Identity {
 
     fn compare(&self, stored: &[u8], path: &Path) -> Result<(), FolderError> {
         let damaged = || FolderError::Damaged(path.into());
-        let stored = str::from_utf8(stored).map_err(|_| damaged())?;
-        let (text, _) = stored.rsplit_once("checksum: ").ok_or_else(damaged)?;
-        if sealed(text) != stored {
-            return Err(damaged());
-        }
-        let mut lines = text.lines();
+        let mut lines = sealed::unseal(stored).ok_or_else(damaged)?.lines();
         for Field { name: field, value: expected, problem, advice } in self.fields() {
             let (_, found) = lines.next().and_then(|l| l.split_once(": ")).ok_or_else(damaged)?;
             if found != expected {
@@ -215,10 +205,6 @@ impl Identity {
         }
         Ok(())
     }
-}
-
-fn sealed(text: &str) -> String {
-    format!("{text}checksum: {:08x}\n", crc32fast::hash(text.as_bytes()))
 }
 
 fn io_error(path: &Path) -> impl Fn(io::Error) -> FolderError {
@@ -270,7 +256,7 @@ mod tests {
         ] {
             assert!(refusal(root.path(), &stranger).contains(complaint));
         }
-        fs::write(root.path().join(IDENTITY), sealed("format version: 999\n")).unwrap();
+        sealed::write(&root.path().join(IDENTITY), "format version: 999\n").unwrap();
         assert!(refusal(root.path(), &identity()).contains("another version"));
     }
 

@@ -8,6 +8,7 @@ mod files;
 mod folder;
 mod log;
 mod manifest;
+pub mod sealed;
 mod state;
 
 pub use folder::{Folder, FolderError, Identity};

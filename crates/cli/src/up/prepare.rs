@@ -8,7 +8,10 @@ use std::{
 };
 
 use anyhow::{Context, bail, ensure};
-use lockstep_server::{Certs, ClusterFile, NodeError, NodeOptions, Protection, check_node};
+use lockstep_model::NodeId;
+use lockstep_server::{
+    Certs, ClusterFile, NodeError, NodeOptions, Protection, check_node, claimed_address,
+};
 use tokio::net::{TcpListener, TcpSocket};
 
 use super::Args;
@@ -26,14 +29,18 @@ pub fn prepare(args: &Args) -> anyhow::Result<Prepared> {
     let unusable = || format!("cannot use {}", dir.display());
     let held = dir.exists().then(|| lock(dir)).transpose().with_context(unusable)?;
     let existing = path.exists().then(|| ClusterFile::load(&path)).transpose()?;
-    let (file, port) = lay_out(args, existing.as_ref()).with_context(unusable)?;
+    let (mut file, port) = lay_out(args, existing.as_ref()).with_context(unusable)?;
 
     let last_port = usize::from(port) + 2 * file.nodes.len();
     let busy = || format!("this cluster needs ports {port}-{last_port} (--port moves them)");
+    let options = |name: NodeId| NodeOptions {
+        name,
+        folder: dir.join(name.to_string()),
+        trust_disk: false,
+        protection: Protection::Loopback,
+    };
     for name in file.topology().nodes() {
-        let (folder, protection) = (dir.join(name.to_string()), Protection::Loopback);
-        let options = NodeOptions { name, folder, trust_disk: false, protection };
-        match check_node(&file, &options) {
+        match check_node(&file, &options(name)) {
             result @ Err(NodeError::PortBusy { .. }) => result.with_context(busy)?,
             result => result?,
         }
@@ -48,6 +55,11 @@ pub fn prepare(args: &Args) -> anyhow::Result<Prepared> {
     }
     if args.secure {
         Certs::beside(&path).issue(&file, &[])?;
+    }
+    for node in &mut file.nodes {
+        if let Some(moved) = claimed_address(&options(node.name))? {
+            *node = moved;
+        }
     }
     Ok(Prepared { file, front_door, _lock: lock })
 }

@@ -1,7 +1,7 @@
 //! Runs the real program, in a temporary folder and on ports that nobody else is using.
 
 use std::{
-    io::{BufRead, BufReader},
+    io::{BufRead, BufReader, read_to_string},
     net::TcpListener,
     path::PathBuf,
     process::{Child, Command, Stdio},
@@ -89,6 +89,16 @@ impl Site {
         Running(self.command(line).stdout(Stdio::piped()).spawn().unwrap())
     }
 
+    /// Starts a command whose complaints the test will read.
+    pub fn watch(&self, mut command: Command) -> Running {
+        Running(command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap())
+    }
+
+    #[track_caller]
+    pub fn await_serving(&self, name: &str) {
+        eventually(|| self.node(name)["serving"] == true);
+    }
+
     /// Runs `up` until it is ready.
     pub fn up(&self, line: &str) -> Running {
         let mut up = self.spawn(line);
@@ -136,6 +146,13 @@ impl Site {
 }
 
 impl Running {
+    /// Waits for a watched process to end, and gives its exit code and standard error.
+    #[track_caller]
+    pub fn end(mut self) -> (Option<i32>, String) {
+        eventually(|| self.0.try_wait().unwrap().is_some());
+        (self.0.wait().unwrap().code(), read_to_string(self.0.stderr.take().unwrap()).unwrap())
+    }
+
     /// Whether it ended cleanly.
     pub fn stop(mut self, signal: Signal) -> bool {
         kill_process(Pid::from_child(&self.0), signal).unwrap();

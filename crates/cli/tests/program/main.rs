@@ -1,8 +1,10 @@
 //! The program as a user meets it: real processes, sockets and folders.
 
 mod harness;
+mod load;
 mod mistakes;
 mod monitoring;
+mod replacing;
 mod rolling;
 mod secure_shop;
 mod security;

@@ -68,6 +68,7 @@ impl Cluster {
                 name: id.to_string(),
                 address: listener.local_addr().unwrap().to_string(),
                 zone: id.zone().0.into(),
+                replacements: 0,
                 group: Some(match id {
                     NodeId::Sequencer(lane, _) => Group::Lane(lane.0.into()),
                     NodeId::Replica(partition, _) => Group::Partition(partition.0.into()),

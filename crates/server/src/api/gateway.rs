@@ -22,6 +22,7 @@ use super::{
 use crate::{
     ClusterFile, NodeEntry,
     reactor::Inbox,
+    roster::Replacements,
     security::{Grant, Identity, Keyring, Rights},
     transport::Traffic,
     vitals::{self, Totals},
@@ -101,13 +102,19 @@ pub struct Gateway {
     /// The CA's certificate, with which the console reaches the other nodes.
     pub ca: Option<PathBuf>,
     pub(super) anyone: Arc<Grant>,
+    pub(super) replacements: Replacements,
     pub(super) commands: Arc<Inbox<Command>>,
 }
 
 impl Gateway {
-    pub fn new(cluster: Arc<ClusterFile>, me: NodeId, commands: Arc<Inbox<Command>>) -> Gateway {
+    pub fn new(
+        cluster: Arc<ClusterFile>,
+        me: NodeId,
+        replacements: Replacements,
+        commands: Arc<Inbox<Command>>,
+    ) -> Gateway {
         let anyone = Arc::new(Grant::new("anyone", Rights::ADMIN));
-        Gateway { me, cluster, tls: None, keyring: None, ca: None, anyone, commands }
+        Gateway { me, cluster, replacements, tls: None, keyring: None, ca: None, anyone, commands }
     }
 
     pub fn secure(&mut self, identity: &Identity, keyring: Arc<Keyring>) {
@@ -115,7 +122,7 @@ impl Gateway {
     }
 
     pub(super) fn own_address(&self) -> String {
-        self.entry(self.me).api.clone()
+        self.node(self.me).address
     }
 
     pub(super) fn is_sequencer(&self) -> bool {
@@ -125,7 +132,7 @@ impl Gateway {
     pub(super) fn route(&self, request: &api::Request, client: &Client) -> Route {
         if let NodeId::Replica(partition, zone) = self.me {
             let name = NodeId::Sequencer(self.cluster.topology().feeder_of(partition), zone);
-            let address = &self.entry(name).api;
+            let address = self.node(name).address;
             let message = format!(
                 "{} is a replica: send transactions to a sequencer, such as {name} at {address}",
                 self.me
@@ -192,7 +199,7 @@ impl Gateway {
             id: self.cluster.id.clone(),
             partitions: self.cluster.partitions.into(),
             lanes: self.cluster.lanes.into(),
-            nodes: self.cluster.nodes.iter().map(node).collect(),
+            nodes: self.cluster.nodes.iter().map(|listed| self.locate(listed)).collect(),
         }
     }
 
@@ -213,7 +220,13 @@ impl Gateway {
         let report = self.report().await;
         let counters = report.counts.iter().chain(&report.sizes);
         api::NodeStatus {
-            node: Some(node(self.entry(self.me))),
+            node: Some(self.node(self.me)),
+            replacements: self
+                .replacements
+                .all()
+                .iter()
+                .map(|latest| u64::from(latest.incarnation.number))
+                .sum(),
             pid: std::process::id(),
             serving: report.serving,
             lane_leader: report.lane_leader,
@@ -270,8 +283,15 @@ impl Gateway {
         time::timeout(QUERY_TIMEOUT, answer).await.ok()?.ok()
     }
 
-    fn entry(&self, name: NodeId) -> &NodeEntry {
-        self.cluster.node(name).expect("a node of this cluster")
+    fn node(&self, name: NodeId) -> api::Node {
+        self.locate(self.cluster.node(name).expect("a node of this cluster"))
+    }
+
+    fn locate(&self, listed: &NodeEntry) -> api::Node {
+        match self.replacements.of(listed.name) {
+            Some(latest) => node(&latest.node, latest.incarnation.number),
+            None => node(listed, 0),
+        }
     }
 }
 
@@ -279,11 +299,11 @@ fn busy_key((key, writes_per_second): &(Blob, u32)) -> api::BusyKey {
     api::BusyKey { key: key.to_vec().into(), writes_per_second: *writes_per_second }
 }
 
-fn node(entry: &NodeEntry) -> api::Node {
+fn node(entry: &NodeEntry, replacements: u32) -> api::Node {
     let (group, Zone(zone)) = match entry.name {
         NodeId::Sequencer(lane, zone) => (Group::Lane(lane.0.into()), zone),
         NodeId::Replica(partition, zone) => (Group::Partition(partition.0.into()), zone),
     };
     let (name, address) = (entry.name.to_string(), entry.api.clone());
-    api::Node { name, address, group: Some(group), zone: zone.into() }
+    api::Node { name, address, group: Some(group), zone: zone.into(), replacements }
 }

@@ -140,7 +140,8 @@ fn known_host(gateway: &Gateway, call: &Parts) -> Result<(), Denial> {
     let known = call.version == Version::HTTP_2
         || host.parse::<IpAddr>().is_ok()
         || is("localhost")
-        || gateway.cluster.nodes.iter().any(|node| is(address::host_of(&node.api)));
+        || gateway.cluster.nodes.iter().any(|node| is(address::host_of(&node.api)))
+        || gateway.replacements.all().iter().any(|moved| is(address::host_of(&moved.node.api)));
     known.then_some(()).ok_or_else(|| {
         let names = "an IP address, `localhost` or a host in its cluster file";
         denial("foreign_origin", format!("without TLS, a cluster answers only to {names}"))

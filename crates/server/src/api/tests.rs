@@ -37,7 +37,7 @@ struct Fixture {
 
 pub fn gateway(name: &str, reactor: &Reactor) -> Gateway {
     let cluster = ClusterFile::local(Topology { partitions: 1, lanes: 1 }, 7000).unwrap();
-    Gateway::new(cluster.into(), name.parse().unwrap(), reactor.inbox())
+    Gateway::new(cluster.into(), name.parse().unwrap(), Default::default(), reactor.inbox())
 }
 
 /// A node whose core gives these answers, round and round.

@@ -45,6 +45,17 @@ impl Identity {
         Identity::new(me, roots.into(), chain, key, root_hash).map_err(unusable(&own))
     }
 
+    /// Fails if clients that reach `me` at `host` would refuse its certificate.
+    pub fn check_host(certs: &Certs, me: NodeId, host: &str) -> Result<(), CertsError> {
+        let own = certs.node(me);
+        let der = CertificateDer::from_pem_slice(read(&own)?.as_bytes()).map_err(unusable(&own))?;
+        let parsed = ParsedCertificate::try_from(&der).map_err(unusable(&own))?;
+        let name = ServerName::try_from(host).map_err(unusable(&own))?;
+        verify_server_name(&parsed, &name).map_err(|_| {
+            unusable(&own)(format!("it is not for {host}: run `lockstep certs --host {host}`"))
+        })
+    }
+
     fn new(
         me: NodeId,
         roots: Arc<RootCertStore>,

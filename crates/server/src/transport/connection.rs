@@ -10,6 +10,7 @@ use std::{
 
 use lockstep_model::{NodeId, Time, codec, message::Message};
 use mio::net::TcpStream;
+use serde::{Deserialize, Serialize};
 use socket2::{SockRef, TcpKeepalive};
 
 use super::{
@@ -17,6 +18,7 @@ use super::{
     hello::{self, Hello},
     tls::Tls,
 };
+use crate::roster::{Incarnation, Replacement, Roster};
 
 /// Unacknowledged data ends a connection after this long. Left alone, TCP would back off for
 /// minutes, and a healed network would stay silent.
@@ -27,6 +29,14 @@ const DIAL_TIMEOUT: Duration = Duration::from_secs(1);
 const HELLO_TIMEOUT: Duration = Duration::from_secs(10);
 /// Reads in one turn, so that one fast sender cannot starve the core.
 const READS_PER_TURN: usize = 32;
+
+/// What follows the hello.
+#[derive(Serialize, Deserialize)]
+pub enum Item {
+    Message(Message),
+    /// All that the sender knows of: first on a connection, and again when it learns of another.
+    Replacements(Vec<Replacement>),
+}
 
 /// Why a connection ended.
 pub enum Ended {
@@ -61,6 +71,8 @@ pub struct Connection {
     pub remote: SocketAddr,
     /// Who was dialled, or who said hello.
     pub peer: Option<NodeId>,
+    /// Which machine of that name said hello.
+    incarnation: Option<Incarnation>,
     pub dialled: bool,
     pub outbox: Outbox,
     pub heard_at: Option<Time>,
@@ -74,12 +86,17 @@ pub struct Connection {
 
 impl Connection {
     /// Messages follow the hello without waiting for the reply, which saves a round trip.
-    pub fn dial(remote: SocketAddr, peer: NodeId, me: &Hello, now: Time) -> io::Result<Connection> {
+    pub fn dial(
+        remote: SocketAddr,
+        peer: NodeId,
+        me: &Hello,
+        roster: &Roster,
+        now: Time,
+    ) -> io::Result<Connection> {
         let fresh = Connection::accept(TcpStream::connect(remote)?, remote, now)?;
         let mut connection =
             Connection { peer: Some(peer), dialled: true, stage: Stage::Dialling, ..fresh };
-        connection.outbox.push(&me.addressed_to(peer));
-        connection.outbox.close_frame();
+        connection.say_hello(peer, me, roster);
         Ok(connection)
     }
 
@@ -94,6 +111,7 @@ impl Connection {
             tls: None,
             remote,
             peer: None,
+            incarnation: None,
             dialled: false,
             outbox: Outbox::default(),
             heard_at: None,
@@ -103,6 +121,24 @@ impl Connection {
             writable: false,
             partial: Partial::default(),
         })
+    }
+
+    fn say_hello(&mut self, to: NodeId, me: &Hello, roster: &Roster) {
+        self.outbox.push(&me.addressed_to(to));
+        self.outbox.close_frame();
+        self.outbox.push(&Item::Replacements(roster.known.all()));
+    }
+
+    /// Whether the other side has lost its name to another machine. It is told so and not heard.
+    pub fn is_superseded(&self, roster: &Roster) -> bool {
+        self.peer
+            .zip(self.incarnation)
+            .is_some_and(|(peer, its)| its < roster.known.incarnation(peer))
+    }
+
+    /// Whether messages may be queued: this side has said hello.
+    pub fn is_open(&self) -> bool {
+        self.peer.is_some()
     }
 
     /// When to give up, if it has still not said hello.
@@ -150,6 +186,7 @@ impl Connection {
         &mut self,
         now: Time,
         me: &Hello,
+        roster: &mut Roster,
         scratch: &mut [u8],
         deliver: &mut impl FnMut(NodeId, Message),
     ) -> Result<bool, Ended> {
@@ -166,7 +203,7 @@ impl Connection {
                 None => &scratch[..count],
             };
             let mut partial = std::mem::take(&mut self.partial);
-            partial.feed(fresh, |bytes| self.consume(now, me, bytes, deliver))?;
+            partial.feed(fresh, |bytes| self.consume(now, me, roster, bytes, deliver))?;
             self.partial = partial;
             // A short read has emptied the socket. Asking again would double the system calls.
             if count < scratch.len() && !self.closing {
@@ -180,6 +217,7 @@ impl Connection {
         &mut self,
         now: Time,
         me: &Hello,
+        roster: &mut Roster,
         bytes: &mut &[u8],
         deliver: &mut impl FnMut(NodeId, Message),
     ) -> Result<(), Ended> {
@@ -189,7 +227,7 @@ impl Connection {
             let Some(payload) = frame::take(bytes, hello::MAX_BYTES).map_err(stranger)? else {
                 return Ok(());
             };
-            let from = me.check(payload).map_err(Ended::Refused)?;
+            let (from, incarnation) = me.check(payload).map_err(Ended::Refused)?;
             if self.tls.as_ref().is_some_and(|tls| !tls.is_of(from)) {
                 return Err(Ended::Refused(format!("it is not {from}, by its certificate")));
             }
@@ -197,17 +235,26 @@ impl Connection {
                 return Err(Ended::Refused(format!("{from} answered at another node's address")));
             }
             if !self.dialled {
-                self.outbox.push(&me.addressed_to(from));
-                self.outbox.close_frame();
+                self.say_hello(from, me, roster);
             }
+            self.incarnation = Some(incarnation);
             self.stage = Stage::Greeted;
         }
         self.heard_at = Some(now);
         let from = self.peer.expect("it has said hello");
+        let mut superseded = self.is_superseded(roster);
         while let Some(mut payload) = frame::take(bytes, frame::MAX_PAYLOAD_BYTES)? {
             while !payload.is_empty() {
-                let message = codec::take(&mut payload);
-                deliver(from, message.map_err(|error| Ended::Refused(error.to_string()))?);
+                match codec::take(&mut payload)
+                    .map_err(|error| Ended::Refused(error.to_string()))?
+                {
+                    Item::Message(_) if superseded => {}
+                    Item::Message(message) => deliver(from, message),
+                    Item::Replacements(heard) => {
+                        roster.learn(heard);
+                        superseded = self.is_superseded(roster);
+                    }
+                }
             }
         }
         Ok(())

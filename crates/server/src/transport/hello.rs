@@ -7,7 +7,7 @@ use lockstep_model::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::ClusterFile;
+use crate::{ClusterFile, roster::Incarnation};
 
 pub const MAX_BYTES: usize = 256;
 
@@ -19,18 +19,20 @@ pub struct Hello {
     topology: Topology,
     request_ttl_s: u64,
     from: NodeId,
+    incarnation: Incarnation,
     to: NodeId,
 }
 
 impl Hello {
     /// What `me` would say to itself.
-    pub fn new(cluster: &ClusterFile, me: NodeId) -> Hello {
+    pub fn new(cluster: &ClusterFile, me: NodeId, incarnation: Incarnation) -> Hello {
         Hello {
             version: FORMAT_VERSION,
             cluster: cluster.id.clone(),
             topology: cluster.topology(),
             request_ttl_s: cluster.settings().request_ttl.as_secs(),
             from: me,
+            incarnation,
             to: me,
         }
     }
@@ -40,13 +42,13 @@ impl Hello {
     }
 
     /// Who sent `payload`, or why this node will not talk to it.
-    pub fn check(&self, payload: &[u8]) -> Result<NodeId, String> {
+    pub fn check(&self, payload: &[u8]) -> Result<(NodeId, Incarnation), String> {
         let stranger = |_| "it is not a Lockstep node".to_string();
         let version: u32 = codec::decode(payload).map_err(stranger)?;
         if version != self.version {
             return Err(format!("it has format version {version}, and this node {}", self.version));
         }
-        let Hello { cluster, topology, request_ttl_s, from, to, .. } =
+        let Hello { cluster, topology, request_ttl_s, from, incarnation, to, .. } =
             codec::decode(payload).map_err(stranger)?;
         if cluster != self.cluster {
             Err(format!("it is {from} of another cluster, {cluster:?}"))
@@ -57,7 +59,7 @@ impl Hello {
         } else if from == to || !topology.contains(from) {
             Err(format!("it claims to be {from}"))
         } else {
-            Ok(from)
+            Ok((from, incarnation))
         }
     }
 }

@@ -9,13 +9,14 @@
 mod connection;
 mod frame;
 mod hello;
+mod news;
 #[cfg(test)]
 mod tests;
 mod tls;
 
 use std::{io, mem, sync::Arc, time::Duration};
 
-use connection::{Connection, Ended};
+use connection::{Connection, Ended, Item};
 use frame::Outbox;
 use hello::Hello;
 use lockstep_model::{HashMap, NodeId, Time, message::Message};
@@ -24,9 +25,10 @@ use slab::Slab;
 use tls::Tls;
 
 use crate::{
-    ClusterFile,
+    ClusterFile, NodeError,
     address::Address,
     reactor::{self, Reactor},
+    roster::Roster,
     security::{Gossip, Identity},
 };
 
@@ -69,6 +71,7 @@ pub struct Transport {
     me: NodeId,
     hello: Hello,
     cluster: Arc<ClusterFile>,
+    roster: Roster,
     registry: Registry,
     listener: TcpListener,
     connections: Slab<Connection>,
@@ -78,6 +81,7 @@ pub struct Transport {
     to_read: Vec<usize>,
     /// No dial is due and no connection overdue before this.
     chores_at: Time,
+    ask_at: Time,
     complain_at: Time,
     accept_at: Time,
     scratch: Vec<u8>,
@@ -90,6 +94,7 @@ impl Transport {
     pub fn new(
         cluster: Arc<ClusterFile>,
         me: NodeId,
+        roster: Roster,
         listener: std::net::TcpListener,
         reactor: &Reactor,
     ) -> io::Result<Transport> {
@@ -97,8 +102,9 @@ impl Transport {
         reactor.registry().register(&mut listener, LISTENER, Interest::READABLE)?;
         Ok(Transport {
             me,
-            hello: Hello::new(&cluster, me),
+            hello: Hello::new(&cluster, me, roster.mine),
             cluster,
+            roster,
             registry: reactor.registry().try_clone()?,
             listener,
             connections: Slab::new(),
@@ -106,6 +112,7 @@ impl Transport {
             to_write: Vec::new(),
             to_read: Vec::new(),
             chores_at: NEVER,
+            ask_at: Time::default(),
             complain_at: Time::default(),
             accept_at: Time::default(),
             scratch: vec![0; SCRATCH_BYTES],
@@ -131,7 +138,7 @@ impl Transport {
         reactor: &mut Reactor,
         deadline: Time,
         mut deliver: impl FnMut(Time, NodeId, Message),
-    ) -> io::Result<Time> {
+    ) -> Result<Time, NodeError> {
         let deadline = if self.to_read.is_empty() { deadline } else { Time::default() };
         let deadline = deadline.min(self.gossip.as_ref().map_or(NEVER, Gossip::deadline));
         let (now, events) = reactor.wait(deadline.min(self.chores_at))?;
@@ -154,7 +161,7 @@ impl Transport {
         self.to_read.sort_unstable();
         self.to_read.dedup();
         for key in mem::take(&mut self.to_read) {
-            self.read(now, key, &mut deliver);
+            self.read(now, key, &mut deliver)?;
         }
         if called {
             self.accept(now);
@@ -166,7 +173,7 @@ impl Transport {
     pub fn send(&mut self, now: Time, messages: impl Iterator<Item = (NodeId, Message)>) {
         let gossip = self.gossip.as_mut().map(|gossip| gossip.speak(now));
         for (to, message) in messages.chain(gossip.into_iter().flatten()) {
-            let peer = peer_entry(&mut self.peers, &self.cluster, to);
+            let peer = peer_entry(&mut self.peers, &self.cluster, &self.roster, to);
             let outbox = match peer.active {
                 Some(key) => {
                     let outbox = &mut self.connections[key].outbox;
@@ -180,7 +187,7 @@ impl Transport {
                     &mut peer.waiting
                 }
             };
-            match outbox.push(&message) {
+            match outbox.push(&Item::Message(message)) {
                 true => self.traffic.messages_sent += 1,
                 false => self.traffic.messages_dropped += 1,
             }
@@ -196,35 +203,52 @@ impl Transport {
         }
     }
 
-    fn read(&mut self, now: Time, key: usize, deliver: &mut impl FnMut(Time, NodeId, Message)) {
-        let Some(connection) = self.connections.get_mut(key) else { return };
+    fn read(
+        &mut self,
+        now: Time,
+        key: usize,
+        deliver: &mut impl FnMut(Time, NodeId, Message),
+    ) -> Result<(), NodeError> {
+        let Some(connection) = self.connections.get_mut(key) else { return Ok(()) };
         let was_greeted = connection.heard_at.is_some();
-        let result = connection.read(now, &self.hello, &mut self.scratch, &mut |from, message| {
-            self.traffic.messages_received += 1;
-            match (message, &mut self.gossip) {
-                (Message::Tokens(tokens), Some(gossip)) => gossip.hear(from, tokens),
-                (message, _) => deliver(now, from, message),
-            }
-        });
+        let result = connection.read(
+            now,
+            &self.hello,
+            &mut self.roster,
+            &mut self.scratch,
+            &mut |from, message| {
+                self.traffic.messages_received += 1;
+                match (message, &mut self.gossip) {
+                    (Message::Tokens(tokens), Some(gossip)) => gossip.hear(from, tokens),
+                    (message, _) => deliver(now, from, message),
+                }
+            },
+        );
         match result {
             Ok(true) => self.to_read.push(key),
             Ok(false) => {}
-            Err(ended) => return self.close(now, key, ended),
+            Err(ended) => self.close(now, key, ended),
         }
-        if connection.tls.is_some() && connection.has_unsent() {
+        self.spread_news(now)?;
+        let Some(connection) = self.connections.get(key) else { return Ok(()) };
+        let superseded = connection.is_superseded(&self.roster);
+        if (superseded || connection.tls.is_some()) && connection.has_unsent() {
             self.to_write.push(key);
         }
-        if let (Some(from), true) = (connection.peer, connection.heard_at == Some(now)) {
+        if let (Some(from), true) =
+            (connection.peer, !superseded && connection.heard_at == Some(now))
+        {
             if !was_greeted {
                 self.greeted(now, key, from);
             }
             self.choose(now, key, from);
         }
+        Ok(())
     }
 
     fn greeted(&mut self, now: Time, key: usize, from: NodeId) {
         self.to_write.push(key);
-        let peer = peer_entry(&mut self.peers, &self.cluster, from);
+        let peer = peer_entry(&mut self.peers, &self.cluster, &self.roster, from);
         peer.backoff = Duration::ZERO;
         if !self.connections[key].dialled
             && let Some(abandoned) = peer.accepted.replace(key)
@@ -236,7 +260,7 @@ impl Transport {
     /// Decides whether to send on `key`, on which `from` has just spoken. Two nodes that dial each
     /// other at once have two connections, and settle on one because the greater follows the lesser.
     fn choose(&mut self, now: Time, key: usize, from: NodeId) {
-        let peer = peer_entry(&mut self.peers, &self.cluster, from);
+        let peer = peer_entry(&mut self.peers, &self.cluster, &self.roster, from);
         let heard_at = peer.active.and_then(|active| self.connections[active].heard_at);
         if self.me > from || heard_at.is_none_or(|heard_at| now - heard_at >= SILENCE) {
             peer.active = Some(key);
@@ -293,10 +317,12 @@ impl Transport {
     }
 
     fn dial(&mut self, now: Time, to: NodeId) {
-        let remote = peer_entry(&mut self.peers, &self.cluster, to).address.current(now);
-        let dialled =
-            remote.map(|remote| self.register(Connection::dial(remote, to, &self.hello, now)?));
-        let peer = peer_entry(&mut self.peers, &self.cluster, to);
+        let remote =
+            peer_entry(&mut self.peers, &self.cluster, &self.roster, to).address.current(now);
+        let dialled = remote.map(|remote| {
+            self.register(Connection::dial(remote, to, &self.hello, &self.roster, now)?)
+        });
+        let peer = peer_entry(&mut self.peers, &self.cluster, &self.roster, to);
         match dialled {
             Some(Ok(key)) => {
                 peer.active = Some(key);
@@ -341,6 +367,9 @@ impl Transport {
         for key in keys.map(|(key, _)| key).collect::<Vec<_>>() {
             self.close(now, key, io::Error::from(io::ErrorKind::TimedOut).into());
         }
+        if self.peers.values().any(|peer| peer.wants_dial() && peer.backoff == LONGEST_BACKOFF) {
+            self.ask_around(now);
+        }
         let due = self.peers.iter().filter(|(_, peer)| peer.wants_dial() && peer.dial_at <= now);
         for to in due.map(|(&to, _)| to).collect::<Vec<_>>() {
             self.dial(now, to);
@@ -373,10 +402,13 @@ impl Peer {
 fn peer_entry<'a>(
     peers: &'a mut HashMap<NodeId, Peer>,
     cluster: &ClusterFile,
+    roster: &Roster,
     name: NodeId,
 ) -> &'a mut Peer {
     peers.entry(name).or_insert_with(|| Peer {
-        address: Address::new(&cluster.node(name).expect("a node of this cluster").peer),
+        address: Address::new(
+            &roster.known.locate(cluster.node(name).expect("a node of this cluster")).peer,
+        ),
         active: None,
         accepted: None,
         waiting: Outbox::default(),

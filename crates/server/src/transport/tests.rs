@@ -4,6 +4,7 @@ use std::{io::Write, net, time::Instant};
 
 use bytes::Bytes;
 use lockstep_model::Topology;
+use tempfile::TempDir;
 
 use super::*;
 use crate::{Certs, address};
@@ -15,14 +16,34 @@ struct End {
     reactor: Reactor,
     transport: Transport,
     heard: Vec<Message>,
+    folder: TempDir,
 }
 
 impl End {
     fn new(cluster: &ClusterFile, index: usize, listener: net::TcpListener) -> End {
-        let reactor = Reactor::new().unwrap();
-        let name = cluster.nodes[index].name;
-        let transport = Transport::new(cluster.clone().into(), name, listener, &reactor).unwrap();
-        End { reactor, transport, heard: Vec::new() }
+        End::in_folder(cluster, index, listener, TempDir::new().unwrap())
+    }
+
+    fn in_folder(
+        cluster: &ClusterFile,
+        index: usize,
+        listener: net::TcpListener,
+        folder: TempDir,
+    ) -> End {
+        let (reactor, name) = (Reactor::new().unwrap(), cluster.nodes[index].name);
+        let roster = Roster::load(folder.path(), name).unwrap();
+        let transport =
+            Transport::new(cluster.clone().into(), name, roster, listener, &reactor).unwrap();
+        End { reactor, transport, heard: Vec::new(), folder }
+    }
+
+    /// A new machine that takes the name of node `index`.
+    fn replacing(cluster: &ClusterFile, index: usize) -> End {
+        let (listener, folder) = (address::listen_anywhere(), TempDir::new().unwrap());
+        let mut node = cluster.nodes[index].clone();
+        node.peer = listener.local_addr().unwrap().to_string();
+        Roster::load(folder.path(), node.name).unwrap().claim(node, 0).unwrap();
+        End::in_folder(cluster, index, listener, folder)
     }
 
     /// Gives it the certificate of the node at `index`.
@@ -37,10 +58,15 @@ impl End {
     }
 
     fn turn(&mut self) {
+        self.try_turn().unwrap();
+    }
+
+    fn try_turn(&mut self) -> Result<(), NodeError> {
         let deadline = self.reactor.now() + Duration::from_micros(200);
         let hear = |_, _, message| self.heard.push(message);
-        let now = self.transport.receive(&mut self.reactor, deadline, hear).unwrap();
+        let now = self.transport.receive(&mut self.reactor, deadline, hear)?;
         self.transport.send(now, std::iter::empty());
+        Ok(())
     }
 }
 
@@ -197,4 +223,73 @@ fn silent_callers_are_kept_few_and_keep_no_peer_out() {
     b.say(a.transport.me, note(1, 10));
     turn_until(&mut a, &mut b, |a, _| !a.heard.is_empty());
     assert!(a.transport.connections.len() <= cluster.nodes.len() + SPARE_STRANGERS);
+}
+
+/// `old` speaks to `peer`, who must not hear it, until it learns that it has been replaced.
+fn assert_turned_away(old: &mut End, peer: &mut End) {
+    let started = Instant::now();
+    peer.heard.clear();
+    let error = loop {
+        assert!(started.elapsed() < PATIENCE);
+        old.say(peer.transport.me, note(0, 10));
+        peer.turn();
+        if let Err(error) = old.try_turn() {
+            break error;
+        }
+    };
+    peer.turn();
+    assert!(matches!(error, NodeError::Replaced { .. }), "{error}");
+    assert!(peer.heard.is_empty());
+}
+
+#[test]
+fn whoever_hears_from_someone_who_met_the_replacement_is_deaf_to_the_old_machine() {
+    let (cluster, [first, second, third]) = cluster();
+    let mut old = End::new(&cluster, 0, first);
+    let (mut witness, mut distant) = (End::new(&cluster, 1, second), End::new(&cluster, 2, third));
+    old.say(distant.transport.me, note(1, 10));
+    turn_until(&mut old, &mut distant, |_, distant| distant.heard.len() == 1);
+    witness.say(distant.transport.me, note(2, 10));
+    turn_until(&mut witness, &mut distant, |_, distant| distant.heard.len() == 2);
+
+    let mut out_of_reach = cluster.clone();
+    for index in [0, 2] {
+        out_of_reach.nodes[index].peer = "127.0.0.1:1".into();
+    }
+    let mut new = End::replacing(&out_of_reach, 0);
+    new.say(witness.transport.me, note(3, 10));
+    turn_until(&mut new, &mut witness, |_, witness| witness.heard.len() == 1);
+    witness.say(distant.transport.me, note(4, 10));
+    turn_until(&mut witness, &mut distant, |_, distant| distant.heard.len() == 3);
+
+    assert_turned_away(&mut old, &mut distant);
+    distant.say(new.transport.me, note(5, 10));
+    turn_until(&mut distant, &mut new, |_, new| new.heard == [note(5, 10)]);
+}
+
+#[test]
+fn a_restarted_peer_still_turns_the_old_machine_away() {
+    let (cluster, [first, second]) = cluster();
+    let mut peer = End::new(&cluster, 1, second.try_clone().unwrap());
+    let mut out_of_reach = cluster.clone();
+    out_of_reach.nodes[0].peer = "127.0.0.1:1".into();
+    let mut new = End::replacing(&out_of_reach, 0);
+    new.say(peer.transport.me, note(1, 10));
+    turn_until(&mut new, &mut peer, |_, peer| peer.heard.len() == 1);
+    drop((new, peer.transport));
+
+    let mut peer = End::in_folder(&cluster, 1, second, peer.folder);
+    assert_turned_away(&mut End::new(&cluster, 0, first), &mut peer);
+}
+
+#[test]
+fn of_two_machines_that_claim_a_name_at_once_the_lesser_stops() {
+    let (cluster, [_, second]) = cluster();
+    let mut peer = End::new(&cluster, 1, second);
+    let mut rivals = [(); 2].map(|()| End::replacing(&cluster, 0));
+    rivals.sort_by_key(|rival| rival.transport.roster.mine);
+    let [lesser, greater] = &mut rivals;
+    greater.say(peer.transport.me, note(1, 10));
+    turn_until(greater, &mut peer, |_, peer| peer.heard.len() == 1);
+    assert_turned_away(lesser, &mut peer);
 }

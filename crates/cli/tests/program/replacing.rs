@@ -1,0 +1,121 @@
+//! A machine is given up for dead and replaced under load, and then comes back to life.
+
+use std::fs;
+
+use rustix::process::{Pid, Signal, kill_process};
+use serde_json::Value;
+
+use crate::{
+    harness::{Site, eventually},
+    load::under_load,
+};
+
+const UP: &str = "up --dir shop --partitions 2 --lanes 2 --port PORT";
+const REPLACED: &str = "has been replaced by the machine at 127.0.0.2";
+
+/// The `spare`th pair of ports that `up` leaves free.
+fn replace(site: &Site, name: &str, dir: &str, spare: u16) -> String {
+    let port = site.port + 26 + 2 * spare;
+    format!("replace {name} --host 127.0.0.2 --port {port} --cluster shop/cluster.toml --dir {dir}")
+}
+
+fn name_of_first(site: &Site, is_wanted: impl Fn(&Value) -> bool) -> String {
+    let mut found = None;
+    eventually(|| {
+        let status = site.json(0, "status");
+        found = status["nodes"].as_array().unwrap().iter().find(|node| is_wanted(node)).cloned();
+        found.is_some()
+    });
+    found.unwrap()["name"].as_str().unwrap().into()
+}
+
+fn sibling(name: &str, steps: u8) -> String {
+    let (group, zone) = name.rsplit_once('-').unwrap();
+    format!("{group}-{}", (zone.parse::<u8>().unwrap() + steps) % 3)
+}
+
+fn replace_the_first_that(is_wanted: impl Fn(&Value) -> bool) {
+    let site = Site::new();
+    let _up = site.up(UP);
+    let (name, _new, _sleeper) = under_load(&site, || {
+        let name = name_of_first(&site, is_wanted);
+        let command = replace(&site, &name, "new", 0);
+        site.expect_error(&command, "is answering");
+        assert!(!site.path("new").exists());
+
+        site.signal("rep-1-2", Signal::KILL);
+        let old = Pid::from_raw(site.node(&name)["pid"].as_i64().unwrap() as i32).unwrap();
+        kill_process(old, Signal::STOP).unwrap();
+        let new = site.spawn(&command);
+        site.await_serving(&name);
+
+        kill_process(old, Signal::CONT).unwrap();
+        let log = site.path(&format!("shop/logs/{name}.log"));
+        eventually(|| fs::read_to_string(&log).unwrap().contains(REPLACED));
+        eventually(|| rustix::process::test_kill_process(old).is_err());
+        site.expect_error(&format!("node --dir shop --name {name}"), REPLACED);
+
+        // This one slept through it all, and has only the old cluster file.
+        let sleeper = site.spawn("node --dir shop --name rep-1-2");
+        eventually(|| {
+            fs::read_to_string(site.path("shop/rep-1-2/roster")).is_ok_and(|it| it.contains(&name))
+        });
+
+        new.stop(Signal::KILL);
+        let new = site.spawn(&command);
+        site.await_serving(&name);
+        (name, new, sleeper)
+    });
+
+    // With a sibling gone, a lane has no majority unless the new machine counts.
+    site.signal(&sibling(&name, 1), Signal::KILL);
+    site.expect(0, "put k v --timeout 120");
+}
+
+#[test]
+fn a_replica_is_replaced() {
+    replace_the_first_that(|node| node["name"] == "rep-0-1");
+}
+
+#[test]
+fn a_lane_leader_is_replaced() {
+    replace_the_first_that(|node| node["lane_leader"] == true);
+}
+
+#[test]
+fn the_leader_of_the_epoch_log_is_replaced() {
+    replace_the_first_that(|node| node["epoch_leader"] == true);
+}
+
+#[test]
+fn a_client_keeps_trading_while_every_sequencer_that_it_knew_is_replaced() {
+    let site = Site::new();
+    let _up = site.up("up --dir shop --partitions 2 --lanes 1 --port PORT");
+    let _nodes = under_load(&site, || {
+        [0, 1, 2].map(|zone| {
+            let name = format!("seq-0-{zone}");
+            site.signal(&name, Signal::KILL);
+            let new = site.spawn(&replace(&site, &name, "new", zone));
+            site.await_serving(&name);
+            new
+        })
+    });
+    // An old machine that never heard the news is told, though all whom it would talk to have moved.
+    let (code, log) = site.watch(site.command("node --dir shop --name seq-0-0")).end();
+    assert!(code == Some(1) && log.contains(REPLACED), "{log}");
+}
+
+#[test]
+fn a_node_that_moved_within_the_folder_of_up_is_restarted_by_up() {
+    let site = Site::new();
+    let up = site.up("up --dir shop --port PORT");
+    site.expect(0, "put k v");
+    site.signal("seq-0-1", Signal::KILL);
+    eventually(|| site.node("seq-0-1")["reachable"] == false);
+    let new = site.spawn(&replace(&site, "seq-0-1", "shop", 0));
+    site.await_serving("seq-0-1");
+    assert!(new.stop(Signal::TERM) && up.stop(Signal::TERM));
+
+    let _up = site.up("up --dir shop");
+    assert_eq!(site.expect(0, "get k").out, "v\n");
+}

@@ -1,0 +1,39 @@
+//! Small text files that are replaced whole, and end with a checksum of the rest.
+
+use std::{
+    fs::{self, File},
+    io::{self, Write},
+    path::Path,
+};
+
+use crate::files;
+
+/// The file's text, or `None` if there is no such file. Damage is [`io::ErrorKind::InvalidData`].
+pub fn read(path: &Path) -> io::Result<Option<String>> {
+    let stored = match fs::read(path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
+        result => result?,
+    };
+    let damaged = || io::Error::new(io::ErrorKind::InvalidData, "it fails its checksum");
+    Ok(Some(unseal(&stored).ok_or_else(damaged)?.into()))
+}
+
+pub(crate) fn unseal(stored: &[u8]) -> Option<&str> {
+    let stored = str::from_utf8(stored).ok()?;
+    let (text, _) = stored.rsplit_once("checksum: ")?;
+    (seal(text) == stored).then_some(text)
+}
+
+/// Durable on return. A crash leaves the old text or the new, and perhaps a file `PATH.new`.
+pub fn write(path: &Path, text: &str) -> io::Result<()> {
+    let new = path.with_extension("new");
+    let mut file = File::create(&new)?;
+    file.write_all(seal(text).as_bytes())?;
+    file.sync_all()?;
+    fs::rename(new, path)?;
+    files::sync_dir(path.parent().expect("a file is in a directory"))
+}
+
+fn seal(text: &str) -> String {
+    format!("{text}checksum: {:08x}\n", crc32fast::hash(text.as_bytes()))
+}
