@@ -14,7 +14,7 @@ pub enum Fault {
     #[error("stored data is corrupt: {0}")]
     Corrupt(String),
     /// The disk is full or failing. The node must stop.
-    #[error("the disk failed: {0}")]
+    #[error("the disk failed: {0}. Free some space or repair it, and start the node again")]
     Disk(String),
     /// Two nodes hold different histories, so a majority of some group has lost data. The node
     /// must stop.

@@ -9,7 +9,7 @@ use std::{
     time::Duration,
 };
 
-use rustix::process::{Resource, getrlimit};
+use rustix::process::{Resource, Signal, getrlimit};
 use tokio::{
     net::TcpListener,
     runtime::{self, Handle},
@@ -76,7 +76,8 @@ impl Server {
                 commands.post(command);
             });
         }
-        Ok(())
+        // Left alone, it would kill the node without a word. Caught, it makes the write fail.
+        signal(SignalKind::from_raw(Signal::XFSZ.as_raw())).map(drop)
     }
 }
 

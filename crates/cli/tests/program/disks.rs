@@ -1,0 +1,151 @@
+//! One node's disk fills up, fails or rots under load. Nobody else notices, and the node comes back.
+
+use std::{fs, process::Command};
+
+use lockstep_server::ClusterFile;
+use rustix::process::{Pid, Resource, Rlimit, Signal, prlimit};
+
+use crate::{
+    harness::{Running, Site, eventually},
+    load::under_load,
+};
+
+const UP: &str = "up --dir shop --partitions 2 --lanes 1 --port PORT";
+const SEQUENCER: &str = "seq-0-0";
+const REPLICA: &str = "rep-0-0";
+
+fn kill(site: &Site, name: &str) {
+    let pid = Pid::from_raw(site.node(name)["pid"].as_i64().unwrap() as i32).unwrap();
+    site.signal(name, Signal::KILL);
+    eventually(|| rustix::process::test_kill_process(pid).is_err());
+}
+
+/// A replica writes nothing but checkpoints, so the next one started is to take many.
+fn checkpoint_often(site: &Site) {
+    let path = site.path("shop/cluster.toml");
+    let mut file = ClusterFile::load(&path).unwrap();
+    file.settings.checkpoint_interval_s = Some(1);
+    file.save(&path).unwrap();
+}
+
+fn start_on_a_sick_disk(site: &Site, name: &str) -> Running {
+    let (source, library) = ("tests/program/sick_disk.c", site.path("sick_disk.so"));
+    let compiled =
+        Command::new("cc").args(["-shared", "-fPIC", source, "-o"]).arg(&library).status();
+    assert!(compiled.unwrap().success());
+    let mut node = site.command(&format!("node --dir shop --name {name}"));
+    node.env("LD_PRELOAD", library);
+    site.watch(node)
+}
+
+/// `strike` breaks the disk of the node that it is given, which must stop and give this `reason`.
+fn stops_and_comes_back(name: &str, reason: &str, strike: impl FnOnce(&Site, &Running)) {
+    let site = Site::new();
+    let _up = site.up(UP);
+    kill(&site, name);
+    checkpoint_often(&site);
+    let node = start_on_a_sick_disk(&site, name);
+    site.await_serving(name);
+
+    let _node = under_load(&site, || {
+        strike(&site, &node);
+        let (code, log) = node.end();
+        let last_words = log.lines().last().unwrap_or_default();
+        assert_eq!(code, Some(1), "{log}");
+        for part in ["the disk failed", name, reason, "start the node again"] {
+            assert!(last_words.contains(part), "{log}");
+        }
+        let node = site.spawn(&format!("node --dir shop --name {name}"));
+        site.await_serving(name);
+        node
+    });
+}
+
+fn fill(site: &Site, _: &Running) {
+    fs::write(site.path("disk-full"), "").unwrap();
+}
+
+fn fail_syncs(site: &Site, _: &Running) {
+    fs::write(site.path("syncs-fail"), "").unwrap();
+}
+
+fn limit_file_size(_: &Site, node: &Running) {
+    let limit = Rlimit { current: Some(100), maximum: Some(100) };
+    prlimit(Some(Pid::from_child(&node.0)), Resource::Fsize, limit).unwrap();
+}
+
+#[test]
+fn a_full_disk_stops_a_sequencer() {
+    stops_and_comes_back(SEQUENCER, "No space left", fill);
+}
+
+#[test]
+fn a_full_disk_stops_a_replica() {
+    stops_and_comes_back(REPLICA, "No space left", fill);
+}
+
+#[test]
+fn a_failed_sync_stops_a_sequencer() {
+    stops_and_comes_back(SEQUENCER, "Input/output error", fail_syncs);
+}
+
+#[test]
+fn a_failed_sync_stops_a_replica() {
+    stops_and_comes_back(REPLICA, "Input/output error", fail_syncs);
+}
+
+#[test]
+fn a_limit_on_file_size_stops_a_sequencer() {
+    stops_and_comes_back(SEQUENCER, "File too large", limit_file_size);
+}
+
+#[test]
+fn a_limit_on_file_size_stops_a_replica() {
+    stops_and_comes_back(REPLICA, "File too large", limit_file_size);
+}
+
+/// Flips a bit early in each of the node's files of this kind. In a table that is a block of rows,
+/// so the store still opens, and the damage is met while serving.
+fn rots_and_is_fetched_again(name: &str, extension: &str) {
+    let site = Site::new();
+    let _up = site.up(UP);
+    kill(&site, name);
+    checkpoint_often(&site);
+    let healthy = site.spawn(&format!("node --dir shop --name {name}"));
+    site.await_serving(name);
+
+    let node = under_load(&site, || {
+        let loaded = site.node(name)["epoch"].as_u64().unwrap();
+        eventually(|| {
+            name == SEQUENCER || site.node(name)["durable_epoch"].as_u64() > Some(loaded)
+        });
+        healthy.stop(Signal::KILL);
+        for file in fs::read_dir(site.path(&format!("shop/{name}/data"))).unwrap() {
+            let path = file.unwrap().path();
+            if path.extension().is_some_and(|it| it == extension) {
+                let mut bytes = fs::read(&path).unwrap();
+                bytes.iter_mut().skip(40).take(1).for_each(|byte| *byte ^= 1);
+                fs::write(&path, bytes).unwrap();
+            }
+        }
+        let node = site.watch(site.command(&format!("node --dir shop --name {name}")));
+        site.await_serving(name);
+        node
+    });
+    site.signal(name, Signal::TERM);
+    let (code, log) = node.end();
+    assert!(
+        code == Some(0) && log.contains("corrupt") && log.contains("discards its data"),
+        "{log}"
+    );
+}
+
+#[test]
+fn a_sequencer_discards_a_corrupt_log() {
+    rots_and_is_fetched_again(SEQUENCER, "log");
+}
+
+#[test]
+fn a_replica_discards_corrupt_tables() {
+    rots_and_is_fetched_again(REPLICA, "sst");
+}

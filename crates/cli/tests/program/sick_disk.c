@@ -1,0 +1,27 @@
+// Preloaded into a node, to make its disk fail once a file appears in its working directory:
+// `syncs-fail` or `disk-full`. Neither can be had from the kernel without privileges.
+
+#define _GNU_SOURCE
+#include <errno.h>
+#include <sys/stat.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+static int fails(int fd, const char *trigger, int error) {
+    struct stat file;
+    if (fstat(fd, &file) != 0 || !S_ISREG(file.st_mode) || access(trigger, F_OK) != 0) return 0;
+    errno = error;
+    return 1;
+}
+
+int fsync(int fd) { return fails(fd, "syncs-fail", EIO) ? -1 : syscall(SYS_fsync, fd); }
+
+int fdatasync(int fd) { return fails(fd, "syncs-fail", EIO) ? -1 : syscall(SYS_fdatasync, fd); }
+
+ssize_t write(int fd, const void *bytes, size_t count) {
+    return fails(fd, "disk-full", ENOSPC) ? -1 : syscall(SYS_write, fd, bytes, count);
+}
+
+ssize_t pwrite64(int fd, const void *bytes, size_t count, off64_t at) {
+    return fails(fd, "disk-full", ENOSPC) ? -1 : syscall(SYS_pwrite64, fd, bytes, count, at);
+}
