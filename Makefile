@@ -4,7 +4,7 @@
 export PATH := $(PATH):$(HOME)/.cargo/bin
 SELECT := --release --workspace --locked
 
-.PHONY: build checker test chaos demo sim planted
+.PHONY: build checker test chaos fuzz demo sim planted
 
 build:
 	@scripts/setup.sh
@@ -31,6 +31,9 @@ chaos: build checker
 	bin/checker run --seed 5 --lanes 2 --partitions 2 --rounds 2
 	bin/checker run --seed 6 --lanes 1 --partitions 1
 	bin/checker run --seed 7 --lanes 3 --partitions 2
+
+fuzz: build
+	@scripts/fuzz.sh
 
 demo: build
 	@scripts/demo.sh

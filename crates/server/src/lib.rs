@@ -33,6 +33,12 @@ pub use node::{
 pub use security::{Certs, CertsError};
 pub use vitals::resident_bytes;
 
+/// Ways in for the targets in `fuzz/`.
+#[cfg(fuzzing)]
+pub mod fuzz {
+    pub use crate::{api::fuzz::*, transport::fuzz::*};
+}
+
 /// 64 bits that the operating system's randomness decides.
 fn entropy() -> u64 {
     use std::hash::{BuildHasher, RandomState};

@@ -10,6 +10,8 @@ mod convert;
 #[cfg(test)]
 mod defence_tests;
 mod deploy;
+#[cfg(any(test, fuzzing))]
+pub mod fuzz;
 mod gateway;
 mod grpc;
 mod guard;

@@ -213,7 +213,7 @@ impl Connection {
         Ok(true)
     }
 
-    fn consume(
+    pub fn consume(
         &mut self,
         now: Time,
         me: &Hello,

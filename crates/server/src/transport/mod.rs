@@ -8,6 +8,8 @@
 
 mod connection;
 mod frame;
+#[cfg(any(test, fuzzing))]
+pub mod fuzz;
 mod hello;
 mod news;
 #[cfg(test)]

@@ -59,7 +59,8 @@ impl LogStore {
         LogStore::open_with(dir, SEGMENT_BYTES)
     }
 
-    fn open_with(
+    /// Small segments let a test turn them over often.
+    pub fn open_with(
         dir: &Path,
         segment_bytes: u64,
     ) -> Result<(LogStore, StoredLog, StoredLog), Fault> {

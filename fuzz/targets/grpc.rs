@@ -1,0 +1,45 @@
+//! A pipeline's message, through decoding and sealing to execution and the answer. A transaction
+//! that made a replica panic would be in the log for good, so admission must let none through.
+
+#![no_main]
+
+use std::cell::RefCell;
+
+use lockstep_fuzz::{module, workspace};
+use lockstep_model::{
+    Position, Runtime, Verdict,
+    catalog::{Catalog, Module},
+    evaluate,
+    txn::Op,
+};
+use lockstep_procedure::Sandbox;
+use lockstep_server::fuzz;
+
+thread_local! {
+    static MARKETPLACE: RefCell<(Sandbox, Module)> = RefCell::new((
+        Sandbox::new(),
+        module(include_bytes!("../../examples/marketplace/marketplace.wasm")),
+    ));
+}
+
+libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
+    for txn in fuzz::grpc(bytes) {
+        let (at, mut rows) = (Position::default(), workspace(&txn.footprint.accesses));
+        MARKETPLACE.with_borrow_mut(|(sandbox, marketplace)| match &txn.op {
+            Op::Deploy { .. } => {}
+            Op::Call { procedure, args, .. } => {
+                _ = sandbox.call(marketplace, procedure, args, &mut rows)
+            }
+            _ => {
+                let ran = evaluate(&txn, at, false, None, &mut rows, &Catalog::default(), sandbox);
+                if let (Verdict::Decided(at, outcome), _) = ran {
+                    fuzz::render(at, outcome);
+                }
+            }
+        });
+        for (key, _) in rows.take_changes() {
+            let mut declared = txn.footprint.accesses.iter();
+            assert!(declared.any(|access| access.write && access.covers(&key)), "wrote {key}");
+        }
+    }
+});

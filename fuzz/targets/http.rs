@@ -1,0 +1,7 @@
+//! `METHOD URI BODY`, through routing and JSON to the core's queue.
+
+#![no_main]
+
+libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
+    assert_ne!(lockstep_server::fuzz::http(bytes), Some(500));
+});

@@ -1,0 +1,8 @@
+//! A caller at the peer port. Frames get sound checksums, or nothing behind them would be reached.
+
+#![no_main]
+
+libfuzzer_sys::fuzz_target!(|input: (bool, u8, Vec<&[u8]>, &[u8])| {
+    let (greets, piece_bytes, payloads, noise) = input;
+    lockstep_server::fuzz::peer(greets, &payloads, noise, usize::from(piece_bytes) + 1);
+});
