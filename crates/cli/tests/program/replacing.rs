@@ -119,3 +119,26 @@ fn a_node_that_moved_within_the_folder_of_up_is_restarted_by_up() {
     let _up = site.up("up --dir shop");
     assert_eq!(site.expect(0, "get k").out, "v\n");
 }
+
+#[test]
+fn in_a_secure_cluster_the_new_machine_needs_a_certificate_for_its_host() {
+    let site = Site::new();
+    let _up = site.up("up --dir shop --secure --port PORT");
+    let admin = "--ca shop/certs/ca.pem --token-file shop/certs/root.token";
+    let node = || site.json(0, &format!("status {admin}"))["nodes"][1].clone();
+    kill_process(Pid::from_raw(node()["pid"].as_i64().unwrap() as i32).unwrap(), Signal::KILL)
+        .unwrap();
+    eventually(|| node()["reachable"] == false);
+    let start = || {
+        let mut command = site.command(&replace(&site, "seq-0-1", "new", 0));
+        let token = fs::read_to_string(site.path("shop/certs/root.token")).unwrap();
+        command.env("LOCKSTEP_CA", "shop/certs/ca.pem").env("LOCKSTEP_TOKEN", token);
+        site.watch(command)
+    };
+
+    let (code, log) = start().end();
+    assert!(code == Some(1) && log.contains("lockstep certs --host 127.0.0.2"), "{log}");
+    site.expect(0, "certs --cluster shop/cluster.toml --host 127.0.0.2");
+    let _new = start();
+    eventually(|| node()["serving"] == true);
+}
