@@ -45,6 +45,8 @@ pub struct Running {
     /// The slices up to here, and this parcel, are said to be gone.
     gone_through: Epoch,
     gone_parcel: Option<ParcelId>,
+    /// The partition's mark: what others need no longer keep for it.
+    released: Mark,
     /// Waiting their turn or a cold row, with the sequencer that sent each.
     scouts: VecDeque<(NodeId, Scout)>,
 }
@@ -68,6 +70,7 @@ impl Running {
             next_watch: now,
             gone_through: Epoch(0),
             gone_parcel: None,
+            released: Mark::default(),
             scouts: VecDeque::new(),
         }
     }
@@ -104,6 +107,14 @@ impl Running {
         self.intake.has_caught_up(self.scheduler.ledger.complete().0)
     }
 
+    /// Whether it still needs something that others are free to drop. It may yet get it, but a copy
+    /// of its state might never catch up.
+    fn is_left_behind(&self) -> bool {
+        let mut open = self.scheduler.ledger.sums().open();
+        self.admitted() < self.released.through
+            || open.any(|(epoch, _)| self.released.covers(epoch))
+    }
+
     /// Why it is not serving, if it is not.
     pub fn impediment(&self, now: Time) -> Option<String> {
         let (admitted, unfinished) = (self.admitted(), self.scheduler.unfinished());
@@ -114,6 +125,7 @@ impl Running {
             Some(lag) if !self.intake.is_current(admitted, now) => {
                 Some(format!("replaying: {lag} epochs behind"))
             }
+            Some(_) if self.is_left_behind() => Some("left behind by its siblings".into()),
             Some(_) if unfinished >= MOST_UNFINISHED / 4 || !self.has_caught_up() => {
                 Some(format!("catching up: {unfinished} tasks are waiting"))
             }
@@ -130,7 +142,12 @@ impl Running {
         let now = context.now;
         match message {
             Message::Down(Down::Feed(feed)) => self.intake.receive(from.zone(), feed, now),
-            Message::Down(Down::Marks(marks)) => self.scheduler.performer.kept.trim(&marks),
+            Message::Down(Down::Marks(marks)) => {
+                self.scheduler.performer.kept.trim(&marks);
+                if let Some(own) = marks.get(context.partition.index()) {
+                    self.released = self.released.union(own);
+                }
+            }
             Message::Down(Down::Gone(through)) if self.intake.received() < through => {
                 context.counters.count(Event::SlicesGone);
                 self.gone_through = through;
@@ -156,7 +173,11 @@ impl Running {
             Message::Sibling(Sibling::WantState { session }) => {
                 self.suspect_disk(from, session, now);
                 let in_touch = self.intake.lag(self.admitted(), now).is_some();
-                if in_touch && !self.audit.is_mute(now) && !self.is_stranded() {
+                if in_touch
+                    && !self.audit.is_mute(now)
+                    && !self.is_stranded()
+                    && !self.is_left_behind()
+                {
                     self.donor.want_state(from, session, context);
                 }
             }
