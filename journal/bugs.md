@@ -19,6 +19,11 @@ failed on every seed.
 | A rotten row stopped a partition. Two replicas disagreed and went mute, and the third could not settle it because it needed one of them as its donor. | 728, 1308, 1794: no recovery | A replica under suspicion adds up its stored rows. The one that fails discards its state. |
 | A late copy of a request for state made a restarted donor offer a second checkpoint in the same session, and the fetcher mixed the two. The hash check caught it, at the price of the whole fetch. | 3418: corruption that nobody had caused | Rows are asked for by checkpoint. |
 | **An id got two different answers.** A copy that had missed its deadline was answered from the record, which by then was of a later use of the id. | 6427, 14401, and 5 of 30,000 | An expired copy answers nothing. |
+| **A partition was lost with one disk.** Feeders work out marks apart. One let a parcel go that replica A lacked; another, not knowing, counted A towards its majority and left B behind. Only C could replay, and then its disk was destroyed. | 6457, 30570, of some 40,000 | A replica is left behind only as far as the other two have both finished. One that is left behind neither serves nor donates. |
+
+The last fix leaves a narrow case that no seed has reached: both of the two report the same epoch as open,
+one of those reports is stale, and the feeders cannot hear each other for longer than the replay window.
+Marks agreed through the lane's log would close it.
 
 Two checks were wrong as first written, and were corrected:
 
