@@ -65,8 +65,12 @@ pub fn evaluate(
         Err(Halt::Undeclared(access)) => {
             let verb = if access.write { "wrote" } else { "read" };
             let noun = if access.prefix { "prefix" } else { "key" };
+            let culprit = match &txn.op {
+                Op::Call { module, procedure, .. } => format!("`{module}.{procedure}`"),
+                _ => "the transaction".into(),
+            };
             let message = format!(
-                "the procedure {verb} the {noun} `{}`: declare it, or set `discover`",
+                "{culprit} {verb} the {noun} `{}`: declare it, or set `discover`",
                 access.key
             );
             Err(Abort::new(AbortCode::UndeclaredKey, message))

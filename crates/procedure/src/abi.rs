@@ -105,8 +105,14 @@ struct Guest<'a> {
 
 // Rows.
 impl Guest<'_> {
+    #[inline]
+    fn at(&mut self, key: Handle) -> &mut Call {
+        self.call.last_key = key;
+        self.call
+    }
+
     fn get(&mut self, key: Handle) -> Result<Handle> {
-        let Call { workspace, strings, owed_fuel, .. } = self.call;
+        let Call { workspace, strings, owed_fuel, .. } = self.at(key);
         match workspace.get(row_key(strings.get(key)?, owed_fuel))? {
             Some(value) => strings.add(value.clone()),
             None => Ok(NONE),
@@ -114,24 +120,24 @@ impl Guest<'_> {
     }
 
     fn put(&mut self, key: Handle, value: Handle) -> Result<()> {
-        let Call { workspace, strings, owed_fuel, .. } = self.call;
+        let Call { workspace, strings, owed_fuel, .. } = self.at(key);
         let value = if value == NONE { None } else { Some(strings.get(value)?.clone()) };
         Ok(workspace.set(row_key(strings.get(key)?, owed_fuel), value)?)
     }
 
     fn get_number(&mut self, key: Handle, absent: i64) -> Result<i64> {
-        let Call { workspace, strings, owed_fuel, .. } = self.call;
+        let Call { workspace, strings, owed_fuel, .. } = self.at(key);
         Ok(workspace.get_number(row_key(strings.get(key)?, owed_fuel))?.unwrap_or(absent))
     }
 
     fn add(&mut self, key: Handle, amount: i64) -> Result<i64> {
-        let Call { workspace, strings, owed_fuel, .. } = self.call;
+        let Call { workspace, strings, owed_fuel, .. } = self.at(key);
         Ok(workspace.add(row_key(strings.get(key)?, owed_fuel), amount)?)
     }
 
     /// Returns the handle of the number of rows. Each row's key and value have the next two.
     fn scan(&mut self, prefix: Handle) -> Result<Handle> {
-        let Call { workspace, strings, owed_fuel, .. } = self.call;
+        let Call { workspace, strings, owed_fuel, .. } = self.at(prefix);
         let prefix = row_key(strings.get(prefix)?, owed_fuel);
         let rows = workspace.scan(prefix)?;
         let passed_fuel = 2 + prefix.len() / COPIED_BYTES_PER_FUEL;

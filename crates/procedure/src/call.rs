@@ -20,7 +20,7 @@ const KEPT_HANDLES: usize = 1024;
 pub type Result<T> = std::result::Result<T, Box<Stop>>;
 
 pub enum Stop {
-    /// To be reported as it is.
+    /// The procedure's own abort, or a complaint of the rows, which names its key.
     Halt(Halt),
     /// To be reported after the procedure's name.
     Failed(AbortCode, String),
@@ -60,6 +60,8 @@ pub struct Call {
     pub scratch: Vec<u8>,
     /// Fuel that the running host function has used and not yet paid.
     pub owed_fuel: usize,
+    /// The key or prefix that was used last, to tell where a failure happened.
+    pub last_key: Handle,
 }
 
 impl Call {
@@ -72,6 +74,7 @@ impl Call {
         self.scratch.clear();
         self.scratch.shrink_to(lockstep_model::limits::KEY_BYTES);
         self.owed_fuel = 0;
+        self.last_key = NONE;
     }
 }
 

@@ -64,15 +64,24 @@ impl Runtime for Sandbox {
         (result, self.fuel_used) = program.run(procedure, args.len() as u32, &mut self.call);
         let call = self.call.as_mut().expect("the call has ended");
         mem::swap(&mut call.workspace, workspace);
+        let result = result.map_err(|stop| explain(*stop, &module.info.name, procedure, call));
         call.clear();
-
-        result.map_err(|stop| match *stop {
-            Stop::Halt(halt) => halt,
-            Stop::Failed(code, reason) => {
-                Halt::abort(code, format!("`{}.{procedure}` {reason}", module.info.name))
-            }
-        })
+        result
     }
+}
+
+/// Makes a failure name the procedure, the reason and the key.
+#[cold]
+fn explain(stop: Stop, module: &Blob, procedure: &Blob, call: &Call) -> Halt {
+    let (code, reason) = match (stop, call.strings.get(call.last_key)) {
+        (Stop::Failed(code, reason), Ok(key)) => (code, format!("{reason} (last key: `{key}`)")),
+        (Stop::Failed(code, reason), Err(_)) => (code, reason),
+        (Stop::Halt(Halt::Abort(abort)), _) if abort.code != AbortCode::Rejected => {
+            (abort.code, format!("failed: {}", abort.message))
+        }
+        (Stop::Halt(halt), _) => return halt,
+    };
+    Halt::abort(code, format!("`{module}.{procedure}` {reason}"))
 }
 
 fn load<'a>(cache: &'a mut Vec<(Digest, Box<Compiled>)>, module: &Module) -> &'a mut Compiled {

@@ -73,3 +73,22 @@ fn a_failed_assemblyscript_assertion_gives_its_message_and_place() {
     let message = World::new(&code.unwrap()).aborts("f", "", AbortCode::Trap);
     assert_eq!(message, "`m.f` trapped: no at a:3:7");
 }
+
+#[test]
+fn a_failure_names_the_procedure_the_reason_and_the_key() {
+    let fail = |world: &mut World, code| world.aborts("f {a}/1 {a}/2", "{a}/*", code);
+    let get = |key| format!("(drop (call $get (i32.const {key})))");
+    let mut world = procedure("", &format!("{} {} unreachable", get(1), get(2)));
+    let message = fail(&mut world, AbortCode::Trap);
+    assert!(message.starts_with("`m.f` trapped: ") && message.contains("unreachable"), "{message}");
+    assert!(message.ends_with(" (last key: `{a}/2`)"), "{message}");
+
+    // The same sandbox, which must not remember that key.
+    world.module = procedure("", "unreachable").module;
+    assert!(!fail(&mut world, AbortCode::Trap).contains("key"));
+
+    let mut world = procedure("", "(drop (call $add (i32.const 1) (i64.const 1))) (i32.const 0)");
+    world.rows.insert("{a}/1".into(), "many".into());
+    let message = fail(&mut world, AbortCode::NotANumber);
+    assert_eq!(message, "`m.f` failed: `{a}/1` holds `many`, not a number");
+}
