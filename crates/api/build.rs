@@ -1,9 +1,14 @@
+use std::{env, fs, path::Path};
+
+use prost::Message;
+
 fn main() -> Result<(), Box<dyn std::error::Error>> {
     println!("cargo::rerun-if-changed=../../proto");
     let files = protox::compile(
         ["lockstep/v1/lockstep.proto", "lockstep/v1/tokens.proto"],
         ["../../proto"],
     )?;
+    fs::write(Path::new(&env::var("OUT_DIR")?).join("descriptors.bin"), files.encode_to_vec())?;
     tonic_prost_build::configure().bytes(".").btree_map(".").compile_fds(files)?;
     Ok(())
 }

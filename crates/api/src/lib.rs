@@ -7,3 +7,6 @@ pub const MAX_MESSAGE_BYTES: usize = 32 << 20;
 
 /// What a node says, with `UNAUTHENTICATED`, of a token that is not in force there.
 pub const BAD_TOKEN: &str = "the token is unknown or revoked";
+
+/// The proto files as an encoded `FileDescriptorSet`, for reflection.
+pub const DESCRIPTORS: &[u8] = tonic::include_file_descriptor_set!("descriptors");

@@ -5,6 +5,7 @@ mod certs;
 mod connect;
 mod exit;
 mod huge_pages;
+mod new;
 mod node;
 mod output;
 mod plan;
@@ -14,6 +15,7 @@ mod status;
 mod targets;
 mod token;
 mod transact;
+mod trial;
 mod up;
 mod verify;
 
@@ -54,6 +56,8 @@ enum Command {
     Status(status::Args),
     Targets(targets::Args),
     Verify(verify::Args),
+    New(new::Args),
+    Try(trial::Args),
     Deploy(transact::Deploy),
     Call(transact::Call),
     Get(transact::Get),
@@ -81,6 +85,8 @@ fn run(command: Command) -> anyhow::Result<Exit> {
         Command::Status(args) => block_on(status::run(args)),
         Command::Targets(args) => block_on(targets::run(args)),
         Command::Verify(args) => block_on(verify::run(args)),
+        Command::New(args) => new::run(args),
+        Command::Try(args) => trial::run(args),
         Command::Deploy(args) => block_on(args.run()),
         Command::Call(args) => block_on(args.run()),
         Command::Get(args) => block_on(args.run()),

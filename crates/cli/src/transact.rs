@@ -244,7 +244,7 @@ fn say_bytes(line: &[u8]) {
 }
 
 /// Text as it is, and anything that would upset a table escaped.
-fn legible(bytes: &[u8]) -> String {
+pub fn legible(bytes: &[u8]) -> String {
     match str::from_utf8(bytes) {
         Ok(text) if !text.contains(char::is_control) => text.into(),
         _ => bytes.escape_ascii().to_string(),

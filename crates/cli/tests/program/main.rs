@@ -5,6 +5,7 @@ mod harness;
 mod load;
 mod mistakes;
 mod monitoring;
+mod procedures;
 mod replacing;
 mod rolling;
 mod secure_shop;

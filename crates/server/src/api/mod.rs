@@ -21,6 +21,7 @@ mod mailbox;
 mod metrics;
 mod pipeline;
 mod serve;
+mod standard;
 #[cfg(test)]
 mod tests;
 pub mod tokens;

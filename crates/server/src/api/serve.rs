@@ -20,7 +20,7 @@ use tokio::{
 use super::{
     Command, Gateway,
     connection::{Connection, Limits, Site},
-    grpc, http, tokens,
+    grpc, http, standard, tokens,
 };
 use crate::threads;
 
@@ -55,6 +55,7 @@ impl Server {
         let gateway = Arc::new(gateway);
         let router = http::routes(gateway.clone()).merge(grpc::routes(gateway.clone()));
         let router = router.merge(tokens::routes(gateway.clone()));
+        let router = router.merge(standard::routes(gateway.clone()));
         let site = Arc::new(Site { gateway: gateway.clone(), router, limits });
 
         let handles: Vec<_> = workers.iter().map(|worker| worker.handle.clone()).collect();

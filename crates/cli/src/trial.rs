@@ -1,0 +1,172 @@
+//! `lockstep try`: one call of a procedure, with no cluster.
+//!
+//! It runs in the replicas' own sandbox, twice. The first run may touch anything, as in
+//! reconnaissance, and so finds the keys. The second declares exactly those, as a caller would, so
+//! its outcome and its fuel are the ones that a cluster with these rows gives.
+
+use std::{collections::BTreeMap, ffi::OsString, fs, os::unix::ffi::OsStrExt, path::PathBuf};
+
+use anyhow::{Context, bail};
+use lockstep_model::{
+    Abort, Blob, Digest, Halt, Position, Runtime, Workspace,
+    catalog::{Module, ModuleInfo},
+    txn::{Access, Draft, Op},
+};
+use lockstep_procedure::{Sandbox, limits::CALL_FUEL};
+use lockstep_server::data_json;
+use serde_json::{Value, json};
+
+use crate::{
+    exit::Exit,
+    output::{at_most, say, table},
+    transact::legible,
+};
+
+const LINES_PER_LIST: usize = 40;
+
+/// Run a procedure here, with no cluster, and show what it does
+#[derive(clap::Args)]
+#[command(after_help = "\
+A key that is not set does not exist. The keys listed are those that this run touched: other rows
+or arguments may lead to others. Exits 3 if the procedure aborts.
+
+Example:
+  lockstep try examples/marketplace/marketplace.wasm transfer alice bob 30 \\
+      --set '{alice}/coins=100' --set '{bob}/coins=0'")]
+pub struct Args {
+    /// The module's .wasm file
+    module: PathBuf,
+    procedure: String,
+    #[arg(value_name = "ARG", allow_negative_numbers = true)]
+    args: Vec<OsString>,
+    /// A row that exists beforehand. The key ends at the first =
+    #[arg(long, value_name = "KEY=VALUE", value_parser = row)]
+    set: Vec<(Blob, Blob)>,
+    /// Print one JSON object, for scripts
+    #[arg(long)]
+    json: bool,
+}
+
+fn row(text: &str) -> Result<(Blob, Blob), &'static str> {
+    let (key, value) = text.split_once('=').ok_or("write it as in '{alice}/coins=100'")?;
+    Ok((key.into(), value.into()))
+}
+
+struct Trial {
+    outcome: Result<Blob, Abort>,
+    touched: Vec<Access>,
+    /// Each written key, and its new value unless it was deleted.
+    changes: Vec<(Blob, Option<Blob>)>,
+    fuel: u64,
+}
+
+pub fn run(Args { module: file, procedure, args, set, json }: Args) -> anyhow::Result<Exit> {
+    let code = fs::read(&file).with_context(|| format!("cannot read {}", file.display()))?;
+    lockstep_procedure::validate(&code).with_context(|| file.display().to_string())?;
+    let name = file.file_stem().unwrap_or_default().as_bytes().into();
+    let info = ModuleInfo {
+        name,
+        version: 1,
+        digest: Digest::of(&[&code]),
+        deployed: Position::default(),
+    };
+    // `lockstep call` takes MODULE.PROCEDURE, so people will type that here too.
+    let procedure = procedure.strip_prefix(&format!("{}.", info.name)).unwrap_or(&procedure);
+    let args: Vec<Blob> = args.iter().map(|arg| arg.as_bytes().into()).collect();
+    let rows = set.into_iter().collect();
+
+    let trial = Trial::run(&Module { info, code: code.into() }, &procedure.into(), &args, &rows)?;
+    if json {
+        say(trial.json());
+    } else {
+        table(trial.lines(&rows));
+    }
+    Ok(if trial.outcome.is_ok() { Exit::Done } else { Exit::Aborted })
+}
+
+impl Trial {
+    fn run(
+        module: &Module,
+        procedure: &Blob,
+        args: &[Blob],
+        rows: &BTreeMap<Blob, Blob>,
+    ) -> anyhow::Result<Trial> {
+        let (mut sandbox, mut open) = (Sandbox::new(), Workspace::scouting());
+        for (key, value) in rows {
+            open.give_row(key.clone(), value.clone());
+        }
+        _ = sandbox.call(module, procedure, args, &mut open);
+        let touched = open.take_touched();
+        let draft = Draft { id: None, accesses: touched.clone(), op: Op::Read };
+        draft.seal(0).context("it touches more than a call can declare")?;
+
+        let mut declared = Workspace::default();
+        for access in &touched {
+            if access.prefix {
+                let under = rows.iter().filter(|(key, _)| access.covers(key));
+                declared.declare_prefix(access, under.map(|(k, v)| (k.clone(), v.clone())));
+            } else {
+                declared.declare_key(access, rows.get(&access.key).cloned());
+            }
+        }
+        let (outcome, changes) = match sandbox.call(module, procedure, args, &mut declared) {
+            Ok(result) => (Ok(result), declared.take_changes().collect()),
+            Err(Halt::Abort(abort)) => (Err(abort), Vec::new()),
+            Err(Halt::Undeclared(Access { key, .. })) => {
+                bail!("it touches too many rows to follow, `{key}` among them: try a smaller call")
+            }
+        };
+        Ok(Trial { outcome, touched, changes, fuel: sandbox.fuel_used() })
+    }
+
+    fn lines(&self, before: &BTreeMap<Blob, Blob>) -> Vec<String> {
+        let mut lines = match &self.outcome {
+            Ok(result) if result.is_empty() => vec!["outcome\tcommitted".into()],
+            Ok(result) => vec!["outcome\tcommitted".into(), format!("result\t{}", legible(result))],
+            Err(Abort { code, message }) => {
+                vec![format!("outcome\taborted ({}): {message}", <&str>::from(code))]
+            }
+        };
+        let flag = |access: &Access| {
+            let verb = if access.write { "write" } else { "read" };
+            let suffix = if access.prefix { "-prefix" } else { "" };
+            format!("declare\t--{verb}{suffix} '{}'", legible(&access.key).replace('\'', r"'\''"))
+        };
+        let shown = |value: Option<&Blob>| value.map_or("(absent)".into(), Blob::to_string);
+        let change = |(key, after): &(Blob, Option<Blob>)| {
+            let (before, after) = (shown(before.get(key)), shown(after.as_ref()));
+            format!("change\t{}: {before} -> {after}", legible(key))
+        };
+        lines.extend(at_most(LINES_PER_LIST, self.touched.iter().map(flag).collect()));
+        lines.extend(at_most(LINES_PER_LIST, self.changes.iter().map(change).collect()));
+        lines.push(format!("fuel\t{} of {CALL_FUEL}", self.fuel));
+        lines
+    }
+
+    /// In the words of the HTTP API, so that `declare` can be pasted into a call.
+    fn json(&self) -> Value {
+        let mut object = match &self.outcome {
+            Ok(result) => json!({"status": "committed", "result": data_json(result)}),
+            Err(Abort { code, message }) => {
+                let reason = json!({"code": <&str>::from(code), "message": message});
+                json!({"status": "aborted", "reason": reason})
+            }
+        };
+        let keys = |write, prefix| -> Value {
+            let alike = |access: &&Access| (access.write, access.prefix) == (write, prefix);
+            self.touched.iter().filter(alike).map(|access| data_json(&access.key)).collect()
+        };
+        object["declare"] = json!({
+            "reads": keys(false, false),
+            "writes": keys(true, false),
+            "read_prefixes": keys(false, true),
+        });
+        let mutation = |(key, value): &(Blob, Option<Blob>)| match value {
+            Some(value) => json!({"key": data_json(key), "put": data_json(value)}),
+            None => json!({"key": data_json(key), "delete": true}),
+        };
+        object["mutations"] = self.changes.iter().map(mutation).collect();
+        object["fuel"] = self.fuel.into();
+        object
+    }
+}

@@ -1,0 +1,97 @@
+//! Runs the shared cases through the Rust client. `clients/README.md` describes its lines.
+
+use std::{env, fs, io, time::Duration};
+
+use futures::future::join_all;
+use lockstep_client::{Answer, Call, Client, Error, Read, Request, Update};
+use serde_json::{Value, json};
+
+#[tokio::main]
+async fn main() {
+    let client = match Client::connect(&env::args().nth(1).expect("give an endpoint")).await {
+        Ok(client) => client,
+        Err(error) => return println!("{}", json!({"error": error.to_string()})),
+    };
+    println!("{{}}");
+    for line in io::stdin().lines() {
+        let requests: Vec<Value> = serde_json::from_str(&line.unwrap()).unwrap();
+        println!("{}", json!(join_all(requests.iter().map(|each| run(&client, each))).await));
+    }
+}
+
+async fn run(client: &Client, fields: &Value) -> Value {
+    let list = |name: &str| fields[name].as_array().into_iter().flatten();
+    let texts = |name: &str| list(name).map(text);
+    let mut request: Request = match text(&fields["op"]) {
+        "deploy" => {
+            let code = fs::read(text(&fields["file"])).unwrap();
+            return match client.deploy(text(&fields["name"]), code).await {
+                Ok(done) => json!({"status": "committed", "version": done.modules[0].version}),
+                Err(Error::NotCommitted(answer)) => describe(&answer),
+                Err(error) => panic!("{error}"),
+            };
+        }
+        "look_up" => Request::look_up(text(&fields["id"])),
+        "read" => {
+            texts("prefixes").fold(texts("keys").fold(Read::new(), Read::key), Read::prefix).into()
+        }
+        "update" => list("checks").chain(list("mutations")).fold(Update::new(), extend).into(),
+        _ => {
+            let mut call = texts("args").fold(Call::new(text(&fields["procedure"])), Call::arg);
+            call = texts("writes").fold(call, Call::write);
+            call = texts("write_prefixes").fold(call, Call::write_prefix);
+            call = texts("reads").fold(call, Call::read);
+            call = texts("read_prefixes").fold(call, Call::read_prefix);
+            if fields["discover"] == true { call.discover() } else { call }.into()
+        }
+    };
+    request = request.timeout(Duration::from_millis(fields["timeout_ms"].as_u64().unwrap()));
+    request = request.id(fields["id"].as_str().unwrap_or_default()).identified();
+    let saved_only = fields["saved_only"] == true;
+    let id = String::from_utf8_lossy(request.get_id().unwrap_or_default()).into_owned();
+    match client.execute(if saved_only { request.saved_only() } else { request }).await {
+        Answer::Committed(_) if saved_only => json!({"status": "saved"}),
+        answer => {
+            let mut described = describe(&answer);
+            described["id"] = id.into();
+            described
+        }
+    }
+}
+
+fn extend(update: Update, step: &Value) -> Update {
+    let (key, number) = (text(&step[1]), || step[2].as_i64().unwrap());
+    match text(&step[0]) {
+        "exists" => update.exists(key),
+        "absent" => update.absent(key),
+        "equals" => update.equals(key, text(&step[2])),
+        "at_least" => update.at_least(key, number()),
+        "at_most" => update.at_most(key, number()),
+        "put" => update.put(key, text(&step[2])),
+        "delete" => update.delete(key),
+        _ => update.add(key, number()),
+    }
+}
+
+fn describe(answer: &Answer) -> Value {
+    let status = answer.status().as_str_name().trim_start_matches("STATUS_").to_lowercase();
+    let position = answer.position().map(|at| (at.epoch.0, at.index));
+    let mut object = json!({"status": status, "position": position});
+    if let Some(reason) = answer.reason() {
+        object["code"] = json!(reason.code);
+        object["message"] = json!(reason.message);
+        object["retryable"] = json!(reason.retryable);
+    }
+    if let Answer::Committed(committed) = answer {
+        let utf8 = |bytes| String::from_utf8_lossy(bytes);
+        object["result"] = json!(utf8(&committed.result));
+        object["rows"] =
+            committed.rows.iter().map(|row| json!([utf8(&row.key), utf8(&row.value)])).collect();
+        object["found"] = json!(committed.found.as_deref().map(describe));
+    }
+    object
+}
+
+fn text(value: &Value) -> &str {
+    value.as_str().expect("a string")
+}
