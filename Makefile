@@ -3,8 +3,9 @@
 
 export PATH := $(PATH):$(HOME)/.cargo/bin
 SELECT := --release --workspace --locked
+PYTHON := target/python/bin/python -m
 
-.PHONY: build checker test chaos fuzz demo sim planted
+.PHONY: build checker test test-clients chaos fuzz demo sim planted
 
 build:
 	@scripts/setup.sh
@@ -23,6 +24,16 @@ test: build checker
 	cd crates/console/browser && npm ci --no-audit --no-fund --loglevel=error && npm test
 	cd checker && ! gofmt -l . | grep . && go vet ./... && go test ./...
 	bin/checker run --seed 1 --lanes 1 --partitions 2
+	@$(MAKE) --no-print-directory test-clients
+
+# The three clients, the API's descriptions and the documents' examples, against real clusters.
+test-clients: build
+	@scripts/setup.sh curl go node python
+	cargo build $(SELECT) --examples
+	clients/generate.sh --check
+	cd clients/go && ! gofmt -l . | grep . && go vet ./... && go test ./...
+	$(PYTHON) ruff format --check && $(PYTHON) ruff check && $(PYTHON) mypy
+	$(PYTHON) pytest
 
 chaos: build checker
 	bin/checker run --seed 2 --lanes 2 --partitions 3 --rounds 2

@@ -1,8 +1,9 @@
 #!/bin/sh
 # Installs what the build needs and this machine lacks: a C++ compiler and libclang for RocksDB,
-# Rust, and what is named as arguments: go, prometheus, chromium, or Rust components. Does nothing
-# if all is there.
+# Rust, and what is named as arguments: chromium, curl, go, node, prometheus, python or a Rust
+# component. Does nothing if all is there.
 set -eu
+cd "$(dirname "$0")/.."
 
 have() { command -v "$1" >/dev/null; }
 exists() { for path; do [ -e "$path" ] && return; done; return 1; }
@@ -37,11 +38,23 @@ if ! have cargo; then
     curl --proto '=https' -sSf https://sh.rustup.rs | sh -s -- -y --profile minimal --no-modify-path
 fi
 
+# Python's packages go in a virtual environment, which remembers what it was made from.
+python_environment() {
+    cmp -s tests/requirements.txt target/python/requirements.txt && return
+    python3 -c 'import ensurepip' 2>/dev/null || apt_install python3-venv ca-certificates
+    python3 -m venv --clear target/python
+    target/python/bin/pip install --quiet --disable-pip-version-check -r tests/requirements.txt
+    cp tests/requirements.txt target/python/
+}
+
 for tool; do
     case $tool in
-    go) have go || apt_install golang-go ;;
     prometheus) { have prometheus && have promtool; } || apt_install prometheus ;;
     chromium) [ -n "${CHROMIUM:-}" ] || have chromium || apt_install chromium fonts-dejavu-core ;;
+    go) have go || apt_install golang-go ca-certificates ;;
+    node) have npm || apt_install nodejs npm ca-certificates ;;
+    python) python_environment ;;
+    curl) have curl || apt_install curl ;;
     *) cargo "${tool#rust}" --version >/dev/null 2>&1 || rustup component add "$tool" ;;
     esac
 done

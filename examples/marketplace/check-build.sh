@@ -3,15 +3,7 @@
 set -eu
 cd "$(dirname "$0")"
 
-if ! command -v npm >/dev/null; then
-    sudo=$([ "$(id -u)" = 0 ] || echo sudo)
-    if ! command -v apt-get >/dev/null; then
-        echo "building the marketplace needs Node.js 20 and npm: install them and run this again" >&2
-        exit 1
-    fi
-    $sudo apt-get update -qq
-    $sudo apt-get install -y -qq nodejs npm
-fi
+../../scripts/setup.sh node
 npm ci --no-audit --no-fund --loglevel=error
 
 built=$(mktemp -d)

@@ -1,0 +1,146 @@
+// Package lockstep is the Go client of Lockstep.
+//
+// Every write carries an id, so the client may send it as often as it likes: again after a
+// failure, or to a second sequencer when the first goes quiet. A request that did not commit, or is
+// not known to have, gives an [*Error].
+//
+// Keys, arguments and ids are strings, which may hold any bytes.
+package lockstep
+
+import (
+	"context"
+	"errors"
+
+	"lockstep/internal/pb"
+)
+
+// A Client talks to every sequencer of one cluster. Many goroutines may use it at once.
+type Client struct {
+	routes *routes
+}
+
+// Connect finds the cluster from HOST:PORT of any of its nodes, or several joined by commas.
+func Connect(ctx context.Context, endpoints string, config Config) (*Client, error) {
+	dial, err := config.dialer()
+	if err != nil {
+		return nil, err
+	}
+	cluster, err := describe(ctx, endpoints, dial)
+	if err != nil {
+		return nil, err
+	}
+	routes, err := openRoutes(cluster, dial)
+	if err != nil {
+		return nil, err
+	}
+	return &Client{routes}, nil
+}
+
+// Close closes the connections. Requests that are still in flight end as unknown.
+func (c *Client) Close() error {
+	return c.routes.close()
+}
+
+// An Option changes one request.
+type Option func(*pb.Request)
+
+// WithID sets the id under which the request takes effect at most once. Start it with the {tag} of
+// one of the request's keys, and no other partition is involved. A write gets a fresh id otherwise.
+func WithID(id string) Option {
+	return func(request *pb.Request) { request.Id = []byte(id) }
+}
+
+// Execute runs one transaction, and returns nil only if it committed.
+//
+// It keeps trying until the deadline of ctx: ten seconds if there is none, and five minutes at
+// most. Cancelling ctx does not withdraw the request.
+func (c *Client) Execute(ctx context.Context, op Operation, options ...Option) (*Committed, error) {
+	request := build(op, options)
+	answer := deliver(ctx, c.routes, request)
+	if answer.Status != pb.Status_STATUS_COMMITTED {
+		return nil, failure(answer, request.Id)
+	}
+	return committed(answer), nil
+}
+
+// Save is like Execute, but returns as soon as the request is durable and ordered, at or before the
+// position. It may yet abort. Execute it under the same id to learn its outcome.
+func (c *Client) Save(ctx context.Context, op Operation, options ...Option) (Position, error) {
+	request := build(op, options)
+	request.SavedOnly = true
+	answer := deliver(ctx, c.routes, request)
+	if answer.Status == pb.Status_STATUS_SAVED || answer.Status == pb.Status_STATUS_COMMITTED {
+		return position(answer.Position), nil
+	}
+	return Position{}, failure(answer, request.Id)
+}
+
+// Get reads one key.
+func (c *Client) Get(ctx context.Context, key string) (value []byte, exists bool, err error) {
+	read, err := c.Execute(ctx, Read{Keys: []string{key}})
+	if err != nil || len(read.Rows) == 0 {
+		return nil, false, err
+	}
+	return read.Rows[0].Value, true, nil
+}
+
+// LookUp returns the outcome on record for a request id, or nil if it has not run so far.
+func (c *Client) LookUp(ctx context.Context, id string) (*Outcome, error) {
+	request := &pb.Request{Id: []byte(id), Operation: &pb.Request_LookUp{LookUp: &pb.LookUp{}}}
+	answer := deliver(ctx, c.routes, request)
+	switch found := answer.Found; {
+	case answer.Status != pb.Status_STATUS_COMMITTED:
+		return nil, failure(answer, request.Id)
+	case found == nil:
+		return nil, nil
+	case found.Status == pb.Status_STATUS_COMMITTED:
+		return &Outcome{Committed: committed(found)}, nil
+	default:
+		return &Outcome{Aborted: failure(found, request.Id)}, nil
+	}
+}
+
+// Modules lists the current version of each module.
+func (c *Client) Modules(ctx context.Context) ([]Module, error) {
+	list := &pb.Request_ListModules{ListModules: &pb.ListModules{}}
+	return c.modules(ctx, &pb.Request{Operation: list})
+}
+
+// Deploy makes code the current version of a module, unless it is that already.
+func (c *Client) Deploy(ctx context.Context, name string, code []byte) (Module, error) {
+	modules, err := c.Modules(ctx)
+	if err != nil {
+		return Module{}, err
+	}
+	// Naming the version keeps a late copy from undoing a newer deploy. The current version is
+	// tried first, since that commits only if it has this very code.
+	version := uint32(1)
+	for _, module := range modules {
+		if module.Name == name {
+			version = module.Version
+		}
+	}
+	deploy := func(version uint32) ([]Module, error) {
+		op := &pb.Request_Deploy{Deploy: &pb.Deploy{Name: name, Code: code, Version: version}}
+		return c.modules(ctx, &pb.Request{Operation: op})
+	}
+	if modules, err = deploy(version); errors.Is(err, ErrAborted) {
+		modules, err = deploy(version + 1)
+	}
+	if err != nil {
+		return Module{}, err
+	}
+	return modules[0], nil
+}
+
+func (c *Client) modules(ctx context.Context, request *pb.Request) ([]Module, error) {
+	answer := deliver(ctx, c.routes, request)
+	if answer.Status != pb.Status_STATUS_COMMITTED {
+		return nil, failure(answer, nil)
+	}
+	modules := make([]Module, len(answer.Modules))
+	for i, module := range answer.Modules {
+		modules[i] = Module{module.Name, module.Version, module.Digest, position(module.Deployed)}
+	}
+	return modules, nil
+}

@@ -1,0 +1,119 @@
+// Reaching nodes: TLS, the token, and finding the cluster from any of them.
+
+package lockstep
+
+import (
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"fmt"
+	"os"
+	"strings"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/backoff"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/keepalive"
+
+	"lockstep/internal/pb"
+)
+
+const (
+	describeTimeout = 5 * time.Second
+	maxMessageBytes = 32 << 20
+)
+
+// Config says how to reach a secure cluster. What is left empty comes from the environment.
+type Config struct {
+	// CA is the path of the cluster's CA certificate, and turns TLS on. Default: $LOCKSTEP_CA.
+	CA string
+	// Token is sent with every call, and never without TLS. Default: $LOCKSTEP_TOKEN.
+	Token string
+}
+
+type dialer func(address string) (*grpc.ClientConn, error)
+
+func (config Config) dialer() (dialer, error) {
+	if config.CA == "" {
+		config.CA = os.Getenv("LOCKSTEP_CA")
+	}
+	if config.Token == "" {
+		config.Token = os.Getenv("LOCKSTEP_TOKEN")
+	}
+	transport := insecure.NewCredentials()
+	if config.CA != "" {
+		pem, err := os.ReadFile(config.CA)
+		if err != nil {
+			return nil, fmt.Errorf("lockstep: cannot read the CA certificate: %w", err)
+		}
+		roots := x509.NewCertPool()
+		if !roots.AppendCertsFromPEM(pem) {
+			return nil, fmt.Errorf("lockstep: %s is not a certificate in PEM", config.CA)
+		}
+		transport = credentials.NewTLS(&tls.Config{RootCAs: roots, MinVersion: tls.VersionTLS13})
+	}
+
+	reconnect := backoff.DefaultConfig
+	reconnect.BaseDelay, reconnect.MaxDelay = 100*time.Millisecond, time.Second
+	options := []grpc.DialOption{
+		grpc.WithTransportCredentials(transport),
+		grpc.WithConnectParams(grpc.ConnectParams{Backoff: reconnect, MinConnectTimeout: 3 * time.Second}),
+		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: 10 * time.Second}),
+		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(maxMessageBytes)),
+	}
+	if token := strings.TrimSpace(config.Token); token != "" && config.CA != "" {
+		options = append(options, grpc.WithPerRPCCredentials(bearer(token)))
+	}
+	return func(address string) (*grpc.ClientConn, error) {
+		return grpc.NewClient("passthrough:///"+address, options...)
+	}, nil
+}
+
+type bearer string
+
+func (token bearer) GetRequestMetadata(context.Context, ...string) (map[string]string, error) {
+	return map[string]string{"authorization": "Bearer " + string(token)}, nil
+}
+
+func (bearer) RequireTransportSecurity() bool { return true }
+
+// describe asks all the endpoints at once, and believes the first to answer.
+func describe(ctx context.Context, endpoints string, dial dialer) (*pb.Cluster, error) {
+	ctx, cancel := context.WithTimeout(ctx, describeTimeout)
+	defer cancel()
+	type reply struct {
+		cluster *pb.Cluster
+		err     error
+	}
+	addresses := strings.Split(endpoints, ",")
+	replies := make(chan reply, len(addresses))
+	for _, address := range addresses {
+		go func(address string) {
+			conn, err := dial(strings.TrimSpace(address))
+			if err != nil {
+				replies <- reply{nil, err}
+				return
+			}
+			defer conn.Close()
+			cluster, err := pb.NewLockstepClient(conn).Describe(ctx, &pb.DescribeRequest{})
+			replies <- reply{cluster, err}
+		}(address)
+	}
+	var why *pb.Answer
+	for range addresses {
+		reply := <-replies
+		if reply.err == nil {
+			return reply.cluster, nil
+		}
+		if why.GetStatus() != pb.Status_STATUS_REFUSED {
+			why = answerFor(reply.err)
+		}
+	}
+	if why.Status != pb.Status_STATUS_REFUSED {
+		message := fmt.Sprintf("cannot reach a cluster at %s: %s", endpoints, why.Reason.Message)
+		why = verdict(pb.Status_STATUS_REFUSED, "unreachable", message, true)
+	}
+	return nil, failure(why, nil)
+}

@@ -1,0 +1,115 @@
+// Stories that a real cluster cannot be made to tell on cue. ../cases.json has the rest.
+
+package lockstep
+
+import (
+	"context"
+	"errors"
+	"net"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"lockstep/internal/pb"
+)
+
+var (
+	commit   = &pb.Answer{Status: pb.Status_STATUS_COMMITTED}
+	saved    = &pb.Answer{Status: pb.Status_STATUS_SAVED}
+	noLeader = verdict(pb.Status_STATUS_REFUSED, "no_leader", "", true)
+	hotKey   = verdict(pb.Status_STATUS_REFUSED, "hot_key", "", true)
+	// These two stand for no answer at all.
+	silence, crash = &pb.Answer{}, &pb.Answer{}
+)
+
+// script is three sequencers, which give the nth copy to arrive at any of them the nth answer.
+type script struct {
+	pb.UnimplementedLockstepServer
+	cluster *pb.Cluster
+	answers []*pb.Answer
+	mu      sync.Mutex
+	ids     []string
+}
+
+func (s *script) Describe(context.Context, *pb.DescribeRequest) (*pb.Cluster, error) {
+	return s.cluster, nil
+}
+
+func (s *script) GetStatus(context.Context, *pb.StatusRequest) (*pb.NodeStatus, error) {
+	return &pb.NodeStatus{Serving: true}, nil
+}
+
+func (s *script) Execute(ctx context.Context, request *pb.Request) (*pb.Answer, error) {
+	s.mu.Lock()
+	s.ids = append(s.ids, string(request.Id))
+	answer := commit
+	if len(s.ids) <= len(s.answers) {
+		answer = s.answers[len(s.ids)-1]
+	}
+	s.mu.Unlock()
+	if answer == silence {
+		<-ctx.Done()
+	}
+	if answer == silence || answer == crash {
+		return nil, status.Error(codes.Unavailable, "gone")
+	}
+	return answer, nil
+}
+
+func serve(t *testing.T, answers []*pb.Answer) *script {
+	s := &script{cluster: &pb.Cluster{}, answers: answers}
+	server := grpc.NewServer()
+	pb.RegisterLockstepServer(server, s)
+	t.Cleanup(server.Stop)
+	for zone := uint32(0); zone < 3; zone++ {
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		if err != nil {
+			t.Fatal(err)
+		}
+		node := &pb.Node{Address: listener.Addr().String(), Group: &pb.Node_Lane{}, Zone: zone}
+		s.cluster.Nodes = append(s.cluster.Nodes, node)
+		defer func() { go server.Serve(listener) }()
+	}
+	return s
+}
+
+func TestTheAnswerIsTheMostThatAllCopiesAllow(t *testing.T) {
+	for story, c := range map[string]struct {
+		answers []*pb.Answer
+		want    error
+	}{
+		"a hedge rescues a silent copy":               {[]*pb.Answer{silence, commit}, nil},
+		"a passing refusal is retried":                {[]*pb.Answer{noLeader, crash, commit}, nil},
+		"overload is not retried":                     {[]*pb.Answer{hotKey, hotKey, hotKey}, ErrRefused},
+		"a refused hedge leaves a silent copy unsure": {[]*pb.Answer{silence, hotKey, hotKey}, ErrUnknown},
+		"a refusal does not undo a lost connection":   {[]*pb.Answer{crash, hotKey, hotKey, hotKey}, ErrUnknown},
+		"a refusal does not undo a save":              {[]*pb.Answer{saved, hotKey, hotKey, hotKey}, ErrSaved},
+	} {
+		t.Run(story, func(t *testing.T) {
+			s := serve(t, c.answers)
+			client, err := Connect(context.Background(), s.cluster.Nodes[0].Address, Config{})
+			if err != nil {
+				t.Fatal(err)
+			}
+			defer client.Close()
+			ctx, cancel := context.WithTimeout(context.Background(), 3*time.Second)
+			defer cancel()
+			_, err = client.Execute(ctx, Call{Writes: []string{"{bob}/coins", "{drop}"}})
+			if !errors.Is(err, c.want) {
+				t.Errorf("got %v, want %v", err, c.want)
+			}
+			s.mu.Lock()
+			defer s.mu.Unlock()
+			for _, id := range s.ids {
+				if id != s.ids[0] || !strings.HasPrefix(id, "{bob}") {
+					t.Errorf("the copies had the ids %q", s.ids)
+				}
+			}
+		})
+	}
+}

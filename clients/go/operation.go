@@ -1,0 +1,176 @@
+// The operations, and the ids that make writes safe to repeat.
+
+package lockstep
+
+import (
+	"crypto/rand"
+	"encoding/base64"
+	"strings"
+
+	"google.golang.org/protobuf/proto"
+
+	"lockstep/internal/pb"
+)
+
+const maxIDBytes = 256
+
+// An Operation is a [Read], an [Update] or a [Call].
+type Operation interface {
+	// encode also gives the key beside which an id belongs, and whether one is needed.
+	encode() (request *pb.Request, firstKey string, writes bool)
+}
+
+// A Read returns the rows that exist, all from one point in the order.
+type Read struct {
+	Keys []string
+	// Each prefix must contain a whole {tag}.
+	Prefixes []string
+}
+
+// An Update applies its mutations in order if all its checks hold, and otherwise aborts.
+type Update struct {
+	Checks    []Check
+	Mutations []Mutation
+}
+
+// A Call runs a deployed procedure. If it declares no keys, reconnaissance finds them.
+type Call struct {
+	// Procedure is MODULE.PROCEDURE.
+	Procedure string
+	Args      []string
+	// What it may touch. What is written may also be read. The first written key places the
+	// request's id, so do not start with a hot one.
+	Writes, WritePrefixes, Reads, ReadPrefixes []string
+	// Discover lets reconnaissance add to the declared keys.
+	Discover bool
+}
+
+// A Check is a condition of an [Update]. Numbers are decimal text, and a missing key counts as 0.
+type Check struct{ check *pb.Check }
+
+// A Mutation is a change made by an [Update].
+type Mutation struct{ mutation *pb.Mutation }
+
+// Exists holds if the key exists.
+func Exists(key string) Check {
+	return Check{&pb.Check{Key: []byte(key), Condition: &pb.Check_Exists{Exists: true}}}
+}
+
+// Absent holds if the key does not exist.
+func Absent(key string) Check {
+	return Check{&pb.Check{Key: []byte(key), Condition: &pb.Check_Exists{Exists: false}}}
+}
+
+// Equals holds if the key exists with this value.
+func Equals(key string, value []byte) Check {
+	return Check{&pb.Check{Key: []byte(key), Condition: &pb.Check_Equals{Equals: value}}}
+}
+
+// AtLeast holds if the key's number is n or more.
+func AtLeast(key string, n int64) Check {
+	return Check{&pb.Check{Key: []byte(key), Condition: &pb.Check_AtLeast{AtLeast: n}}}
+}
+
+// AtMost holds if the key's number is n or less.
+func AtMost(key string, n int64) Check {
+	return Check{&pb.Check{Key: []byte(key), Condition: &pb.Check_AtMost{AtMost: n}}}
+}
+
+// Put sets the key.
+func Put(key string, value []byte) Mutation {
+	return Mutation{&pb.Mutation{Key: []byte(key), Change: &pb.Mutation_Put{Put: value}}}
+}
+
+// Delete removes the key, if it exists.
+func Delete(key string) Mutation {
+	return Mutation{&pb.Mutation{Key: []byte(key), Change: &pb.Mutation_Delete{Delete: true}}}
+}
+
+// Add adds to the key's number, and aborts on overflow.
+func Add(key string, n int64) Mutation {
+	return Mutation{&pb.Mutation{Key: []byte(key), Change: &pb.Mutation_Add{Add: n}}}
+}
+
+func (r Read) encode() (*pb.Request, string, bool) {
+	read := &pb.Read{Keys: asBytes(r.Keys), Prefixes: asBytes(r.Prefixes)}
+	return &pb.Request{Operation: &pb.Request_Read{Read: read}}, "", false
+}
+
+func (u Update) encode() (*pb.Request, string, bool) {
+	update, keys := &pb.Update{}, []string{}
+	for _, c := range u.Checks {
+		update.Checks, keys = append(update.Checks, c.check), append(keys, string(c.check.GetKey()))
+	}
+	for _, m := range u.Mutations {
+		update.Mutations = append(update.Mutations, m.mutation)
+		keys = append(keys, string(m.mutation.GetKey()))
+	}
+	// Copied, because a losing copy may still be encoded after the caller has reused its values.
+	update = proto.Clone(update).(*pb.Update)
+	return &pb.Request{Operation: &pb.Request_Update{Update: update}}, first(keys), len(u.Mutations) > 0
+}
+
+func (c Call) encode() (*pb.Request, string, bool) {
+	call := &pb.Call{
+		Procedure:     c.Procedure,
+		Args:          asBytes(c.Args),
+		Reads:         asBytes(c.Reads),
+		Writes:        asBytes(c.Writes),
+		ReadPrefixes:  asBytes(c.ReadPrefixes),
+		WritePrefixes: asBytes(c.WritePrefixes),
+		Discover:      c.Discover,
+	}
+	readsOnly := !c.Discover && len(c.Writes)+len(c.WritePrefixes) == 0 &&
+		len(c.Reads)+len(c.ReadPrefixes) > 0
+	firstKey := first(c.Writes, c.WritePrefixes, c.Reads, c.ReadPrefixes)
+	return &pb.Request{Operation: &pb.Request_Call{Call: call}}, firstKey, !readsOnly
+}
+
+func build(op Operation, options []Option) *pb.Request {
+	request, firstKey, writes := op.encode()
+	for _, option := range options {
+		option(request)
+	}
+	if writes && len(request.Id) == 0 {
+		request.Id = []byte(NewID(firstKey))
+	}
+	return request
+}
+
+// NewID returns a fresh request id that lives in the same partition as key.
+func NewID(key string) string {
+	var random [12]byte
+	if _, err := rand.Read(random[:]); err != nil {
+		panic(err)
+	}
+	id := base64.RawURLEncoding.EncodeToString(random[:])
+	if tagged := "{" + tagOf(key) + "}" + id; key != "" && len(tagged) <= maxIDBytes {
+		return tagged
+	}
+	return id
+}
+
+func tagOf(key string) string {
+	_, rest, _ := strings.Cut(key, "{")
+	if tag, _, closed := strings.Cut(rest, "}"); closed && tag != "" {
+		return tag
+	}
+	return key
+}
+
+func first(lists ...[]string) string {
+	for _, list := range lists {
+		if len(list) > 0 {
+			return list[0]
+		}
+	}
+	return ""
+}
+
+func asBytes(list []string) [][]byte {
+	converted := make([][]byte, len(list))
+	for i, item := range list {
+		converted[i] = []byte(item)
+	}
+	return converted
+}

@@ -1,0 +1,99 @@
+"""What a request came to. The cases ask different things of the caller, so they are types."""
+
+from dataclasses import dataclass
+
+from .v1 import lockstep_pb2 as pb
+
+
+@dataclass(frozen=True, order=True)
+class Position:
+    """A place in the one total order. Positions compare as they are ordered."""
+
+    epoch: int
+    index: int
+
+
+@dataclass(frozen=True)
+class Committed:
+    """All of the transaction's writes took effect."""
+
+    position: Position
+    result: bytes
+    """What a call returned."""
+    rows: dict[bytes, bytes]
+    """What a read found, in key order."""
+
+
+@dataclass(frozen=True)
+class Module:
+    """One version of some deployed procedures."""
+
+    name: str
+    version: int
+    digest: str
+    deployed: Position
+
+
+@dataclass(eq=False)
+class Error(Exception):
+    """Any answer but a commit."""
+
+    code: str
+    """For programs. docs/api.md lists them."""
+    message: str
+    retryable: bool
+    """Whether the same request may succeed later."""
+    id: bytes | None
+    """The request's id. Pass it as `id` to send the request again."""
+    position: Position | None
+    """Set if it was aborted or saved."""
+
+    def __str__(self) -> str:
+        return f"{self.code}: {self.message}"
+
+
+class Aborted(Error):
+    """It ran and changed nothing."""
+
+
+class Refused(Error):
+    """Every copy that was sent has had no effect, and never will."""
+
+
+class Unknown(Error):
+    """It may have taken effect, or may yet. Send it again with the same id."""
+
+
+class Saved(Unknown):
+    """It is durable and will run, but its outcome did not come in time."""
+
+
+def position(at: pb.Position) -> Position:
+    return Position(at.epoch, at.index)
+
+
+def committed(answer: pb.Answer) -> Committed:
+    rows = {row.key: row.value for row in answer.rows}
+    return Committed(position(answer.position), answer.result, rows)
+
+
+def module(info: pb.Module) -> Module:
+    return Module(info.name, info.version, info.digest, position(info.deployed))
+
+
+def failure(answer: pb.Answer, id: bytes = b"") -> Error:
+    at = position(answer.position) if answer.HasField("position") else None
+    if answer.status == pb.STATUS_SAVED:
+        return Saved("timeout", "no outcome came in time", True, id or None, at)
+    kind = {pb.STATUS_ABORTED: Aborted, pb.STATUS_REFUSED: Refused}.get(answer.status, Unknown)
+    return kind(answer.reason.code, answer.reason.message, answer.reason.retryable, id or None, at)
+
+
+def verdict(status: pb.Status, code: str, message: str, *, retryable: bool = True) -> pb.Answer:
+    """An answer that the client gives itself."""
+    reason = pb.Reason(code=code, message=message, retryable=retryable)
+    return pb.Answer(status=status, reason=reason)
+
+
+def is_outcome(answer: pb.Answer) -> bool:
+    return answer.status in (pb.STATUS_COMMITTED, pb.STATUS_ABORTED)

@@ -1,0 +1,121 @@
+"""The client's methods."""
+
+from pathlib import Path
+from typing import Self
+
+from ._answer import (
+    Aborted,
+    Committed,
+    Error,
+    Module,
+    Position,
+    committed,
+    failure,
+    module,
+    position,
+)
+from ._deliver import deliver
+from ._node import Access, describe
+from ._operation import Data, Operation, Read, build, encode
+from ._routes import Routes
+from .v1 import lockstep_pb2 as pb
+
+TIMEOUT_S = 10.0
+
+
+async def connect(
+    endpoints: str, *, ca: str | Path | None = None, token: str | None = None
+) -> "Client":
+    """Finds the cluster from HOST:PORT of any of its nodes, or several joined by commas.
+
+    `ca` is the path of a secure cluster's CA certificate, and turns TLS on. It defaults to
+    $LOCKSTEP_CA, and `token` to $LOCKSTEP_TOKEN.
+    """
+    access = Access(ca, token)
+    return Client(Routes(await describe(endpoints, access), access))
+
+
+class Client:
+    """Talks to every sequencer of one cluster. Many tasks of one event loop may use it at once.
+
+    A request is tried for `timeout` seconds, five minutes at most. Cancelling its task does not
+    withdraw it, so give it an id of your own if you may cancel it.
+    """
+
+    def __init__(self, routes: Routes) -> None:
+        """Use `connect`."""
+        self._routes = routes
+
+    async def __aenter__(self) -> Self:
+        return self
+
+    async def __aexit__(self, *_: object) -> None:
+        await self.close()
+
+    async def close(self) -> None:
+        """Closes the connections. Requests that are still in flight end as unknown."""
+        await self._routes.close()
+
+    async def execute(
+        self, operation: Operation, *, id: Data | None = None, timeout: float = TIMEOUT_S
+    ) -> Committed:
+        """Runs one transaction, and raises an `Error` unless it committed.
+
+        It takes effect at most once under `id`. Start that with the {tag} of one of its keys, and
+        no other partition is involved. A write gets a fresh id otherwise.
+        """
+        return committed(await self._commit(build(operation, id), timeout))
+
+    async def save(
+        self, operation: Operation, *, id: Data | None = None, timeout: float = TIMEOUT_S
+    ) -> Position:
+        """Returns as soon as the request is durable and ordered, at or before this position.
+
+        It may yet abort. Execute it under the same id to learn its outcome.
+        """
+        request = build(operation, id)
+        request.saved_only = True
+        answer = await deliver(self._routes, request, timeout)
+        if answer.status not in (pb.STATUS_SAVED, pb.STATUS_COMMITTED):
+            raise failure(answer, request.id)
+        return position(answer.position)
+
+    async def get(self, key: Data, *, timeout: float = TIMEOUT_S) -> bytes | None:
+        """Reads one key."""
+        return (await self.execute(Read([key]), timeout=timeout)).rows.get(encode(key))
+
+    async def look_up(self, id: Data, *, timeout: float = TIMEOUT_S) -> Committed | Error | None:
+        """The commit or the `Aborted` on record for an id, or None if it has not run so far."""
+        answer = await self._commit(pb.Request(id=encode(id), look_up=pb.LookUp()), timeout)
+        if not answer.HasField("found"):
+            return None
+        if answer.found.status == pb.STATUS_COMMITTED:
+            return committed(answer.found)
+        return failure(answer.found, encode(id))
+
+    async def modules(self, *, timeout: float = TIMEOUT_S) -> dict[str, Module]:
+        """The current version of each module, by name."""
+        answer = await self._commit(pb.Request(list_modules=pb.ListModules()), timeout)
+        return {info.name: module(info) for info in answer.modules}
+
+    async def deploy(self, name: str, code: bytes, *, timeout: float = TIMEOUT_S) -> Module:
+        """Makes `code` the current version of a module, unless it is that already."""
+
+        async def deploy_as(version: int) -> Module:
+            request = pb.Request(deploy=pb.Deploy(name=name, code=code, version=version))
+            return module((await self._commit(request, timeout)).modules[0])
+
+        # Naming the version keeps a late copy from undoing a newer deploy. The current version is
+        # tried first, since that commits only if it has this very code.
+        current = (await self.modules(timeout=timeout)).get(name)
+        version = current.version if current else 1
+        try:
+            return await deploy_as(version)
+        except Aborted:
+            return await deploy_as(version + 1)
+
+    async def _commit(self, request: pb.Request, timeout_s: float) -> pb.Answer:
+        answer = await deliver(self._routes, request, timeout_s)
+        if answer.status != pb.STATUS_COMMITTED:
+            raise failure(answer, request.id)
+        return answer

@@ -1,0 +1,112 @@
+"""Which sequencer gets a request.
+
+A new request goes to the lane leader that owes the fewest answers. A sequencer that owes answers
+and has sent nothing at all for a while is quiet, and is a last resort until it speaks again.
+"""
+
+import asyncio
+import random
+from collections.abc import Collection
+from dataclasses import dataclass
+from time import monotonic
+
+import grpc
+
+from ._answer import is_outcome, verdict
+from ._node import Access, Node, answer_for
+from .v1 import lockstep_pb2 as pb
+
+# A sequencer is quiet after twice the usual wait, within these bounds.
+QUIET_MIN_S = 0.03
+QUIET_MAX_S = 1.0
+STATUS_INTERVAL_S = 0.5
+STATUS_TIMEOUT_S = 2.0
+
+
+@dataclass(eq=False)
+class Route:
+    node: Node
+    lane: int
+    zone: int
+    leader: bool = False
+    behind: bool = False
+    quiet: bool = False
+    owed: int = 0
+    silent_since: float = 0
+    """When it last answered, or began to owe."""
+
+    def cost(self, last: "Route | None") -> tuple[object, ...]:
+        """Whatever ailed the last route tried may ail its lane, or its zone."""
+        shared = last and (self.lane == last.lane, self.zone == last.zone)
+        return (self.quiet, self.behind, shared, not self.leader, self.owed)
+
+    async def watch(self) -> None:
+        while True:
+            try:
+                status = await self.node.status(STATUS_TIMEOUT_S)
+                self.leader, self.behind, self.quiet = status.lane_leader, not status.serving, False
+            except grpc.aio.AioRpcError:
+                self.leader, self.behind = False, True
+            await asyncio.sleep(STATUS_INTERVAL_S)
+
+
+class Routes:
+    def __init__(self, cluster: pb.Cluster, access: Access) -> None:
+        sequencers = [node for node in cluster.nodes if node.HasField("lane")]
+        # Ties go to the first, so clients that are mostly idle would all choose the same lane.
+        random.shuffle(sequencers)
+        self._all = [Route(Node(node.address, access), node.lane, node.zone) for node in sequencers]
+        self._watchers = [asyncio.create_task(route.watch()) for route in self._all]
+        # A moving average of the time from sending a copy to its outcome.
+        self._usual_wait_s = 0.0
+        self.open = True
+
+    @property
+    def quiet_after_s(self) -> float:
+        return min(max(2 * self._usual_wait_s, QUIET_MIN_S), QUIET_MAX_S)
+
+    def pick(self, out: Collection[Route], last: Route | None) -> Route | None:
+        """The route for the next copy. While others are out, only one that may rescue it."""
+        for route in out:
+            route.quiet |= monotonic() - route.silent_since >= self.quiet_after_s
+        if not all(route.quiet or route.behind for route in out):
+            return None
+        # A call that fails leaves doubt, so none is made without a connection.
+        ranked = sorted(self._all, key=lambda route: route.cost(last))
+        best = next((route for route in ranked if route not in out and route.node.connected), None)
+        return None if out and best and (best.quiet or best.behind) else best
+
+    def send(self, route: Route, copy: pb.Request) -> asyncio.Task[pb.Answer]:
+        def settle(_: object) -> None:
+            route.owed -= 1
+
+        # Counted now and not when the task starts, so that the next pick sees it.
+        route.owed += 1
+        if route.owed == 1:
+            route.silent_since = monotonic()
+        task = asyncio.create_task(self._ask(route, copy))
+        task.add_done_callback(settle)
+        return task
+
+    async def _ask(self, route: Route, copy: pb.Request) -> pb.Answer:
+        sent = monotonic()
+        try:
+            answer = await route.node.execute(copy)
+        except grpc.aio.AioRpcError as error:
+            return answer_for(error)
+        except (asyncio.CancelledError, grpc.aio.UsageError):
+            if self.open:
+                raise
+            return verdict(pb.STATUS_UNKNOWN, "closed", "the client was closed")
+        route.silent_since, route.quiet = monotonic(), False
+        if is_outcome(answer):
+            # One straggler must not make the client slow to notice the next.
+            wait_s = min(monotonic() - sent, 2 * self.quiet_after_s)
+            self._usual_wait_s += (wait_s - self._usual_wait_s) / 16
+        return answer
+
+    async def close(self) -> None:
+        self.open = False
+        for watcher in self._watchers:
+            watcher.cancel()
+        await asyncio.gather(*(route.node.close() for route in self._all))

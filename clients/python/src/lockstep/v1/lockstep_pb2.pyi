@@ -1,0 +1,329 @@
+from google.protobuf.internal import containers as _containers
+from google.protobuf.internal import enum_type_wrapper as _enum_type_wrapper
+from google.protobuf import descriptor as _descriptor
+from google.protobuf import message as _message
+from collections.abc import Iterable as _Iterable, Mapping as _Mapping
+from typing import ClassVar as _ClassVar, Optional as _Optional, Union as _Union
+
+DESCRIPTOR: _descriptor.FileDescriptor
+
+class Status(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
+    __slots__ = ()
+    STATUS_UNKNOWN: _ClassVar[Status]
+    STATUS_SAVED: _ClassVar[Status]
+    STATUS_COMMITTED: _ClassVar[Status]
+    STATUS_ABORTED: _ClassVar[Status]
+    STATUS_REFUSED: _ClassVar[Status]
+STATUS_UNKNOWN: Status
+STATUS_SAVED: Status
+STATUS_COMMITTED: Status
+STATUS_ABORTED: Status
+STATUS_REFUSED: Status
+
+class Requests(_message.Message):
+    __slots__ = ("requests",)
+    REQUESTS_FIELD_NUMBER: _ClassVar[int]
+    requests: _containers.RepeatedCompositeFieldContainer[Request]
+    def __init__(self, requests: _Optional[_Iterable[_Union[Request, _Mapping]]] = ...) -> None: ...
+
+class Answers(_message.Message):
+    __slots__ = ("answers",)
+    ANSWERS_FIELD_NUMBER: _ClassVar[int]
+    answers: _containers.RepeatedCompositeFieldContainer[Answer]
+    def __init__(self, answers: _Optional[_Iterable[_Union[Answer, _Mapping]]] = ...) -> None: ...
+
+class Request(_message.Message):
+    __slots__ = ("sequence", "id", "saved_only", "timeout_ms", "read", "update", "call", "deploy", "list_modules", "look_up")
+    SEQUENCE_FIELD_NUMBER: _ClassVar[int]
+    ID_FIELD_NUMBER: _ClassVar[int]
+    SAVED_ONLY_FIELD_NUMBER: _ClassVar[int]
+    TIMEOUT_MS_FIELD_NUMBER: _ClassVar[int]
+    READ_FIELD_NUMBER: _ClassVar[int]
+    UPDATE_FIELD_NUMBER: _ClassVar[int]
+    CALL_FIELD_NUMBER: _ClassVar[int]
+    DEPLOY_FIELD_NUMBER: _ClassVar[int]
+    LIST_MODULES_FIELD_NUMBER: _ClassVar[int]
+    LOOK_UP_FIELD_NUMBER: _ClassVar[int]
+    sequence: int
+    id: bytes
+    saved_only: bool
+    timeout_ms: int
+    read: Read
+    update: Update
+    call: Call
+    deploy: Deploy
+    list_modules: ListModules
+    look_up: LookUp
+    def __init__(self, sequence: _Optional[int] = ..., id: _Optional[bytes] = ..., saved_only: _Optional[bool] = ..., timeout_ms: _Optional[int] = ..., read: _Optional[_Union[Read, _Mapping]] = ..., update: _Optional[_Union[Update, _Mapping]] = ..., call: _Optional[_Union[Call, _Mapping]] = ..., deploy: _Optional[_Union[Deploy, _Mapping]] = ..., list_modules: _Optional[_Union[ListModules, _Mapping]] = ..., look_up: _Optional[_Union[LookUp, _Mapping]] = ...) -> None: ...
+
+class Read(_message.Message):
+    __slots__ = ("keys", "prefixes")
+    KEYS_FIELD_NUMBER: _ClassVar[int]
+    PREFIXES_FIELD_NUMBER: _ClassVar[int]
+    keys: _containers.RepeatedScalarFieldContainer[bytes]
+    prefixes: _containers.RepeatedScalarFieldContainer[bytes]
+    def __init__(self, keys: _Optional[_Iterable[bytes]] = ..., prefixes: _Optional[_Iterable[bytes]] = ...) -> None: ...
+
+class Update(_message.Message):
+    __slots__ = ("checks", "mutations")
+    CHECKS_FIELD_NUMBER: _ClassVar[int]
+    MUTATIONS_FIELD_NUMBER: _ClassVar[int]
+    checks: _containers.RepeatedCompositeFieldContainer[Check]
+    mutations: _containers.RepeatedCompositeFieldContainer[Mutation]
+    def __init__(self, checks: _Optional[_Iterable[_Union[Check, _Mapping]]] = ..., mutations: _Optional[_Iterable[_Union[Mutation, _Mapping]]] = ...) -> None: ...
+
+class Check(_message.Message):
+    __slots__ = ("key", "exists", "equals", "at_least", "at_most")
+    KEY_FIELD_NUMBER: _ClassVar[int]
+    EXISTS_FIELD_NUMBER: _ClassVar[int]
+    EQUALS_FIELD_NUMBER: _ClassVar[int]
+    AT_LEAST_FIELD_NUMBER: _ClassVar[int]
+    AT_MOST_FIELD_NUMBER: _ClassVar[int]
+    key: bytes
+    exists: bool
+    equals: bytes
+    at_least: int
+    at_most: int
+    def __init__(self, key: _Optional[bytes] = ..., exists: _Optional[bool] = ..., equals: _Optional[bytes] = ..., at_least: _Optional[int] = ..., at_most: _Optional[int] = ...) -> None: ...
+
+class Mutation(_message.Message):
+    __slots__ = ("key", "put", "delete", "add")
+    KEY_FIELD_NUMBER: _ClassVar[int]
+    PUT_FIELD_NUMBER: _ClassVar[int]
+    DELETE_FIELD_NUMBER: _ClassVar[int]
+    ADD_FIELD_NUMBER: _ClassVar[int]
+    key: bytes
+    put: bytes
+    delete: bool
+    add: int
+    def __init__(self, key: _Optional[bytes] = ..., put: _Optional[bytes] = ..., delete: _Optional[bool] = ..., add: _Optional[int] = ...) -> None: ...
+
+class Call(_message.Message):
+    __slots__ = ("procedure", "args", "reads", "writes", "read_prefixes", "write_prefixes", "discover")
+    PROCEDURE_FIELD_NUMBER: _ClassVar[int]
+    ARGS_FIELD_NUMBER: _ClassVar[int]
+    READS_FIELD_NUMBER: _ClassVar[int]
+    WRITES_FIELD_NUMBER: _ClassVar[int]
+    READ_PREFIXES_FIELD_NUMBER: _ClassVar[int]
+    WRITE_PREFIXES_FIELD_NUMBER: _ClassVar[int]
+    DISCOVER_FIELD_NUMBER: _ClassVar[int]
+    procedure: str
+    args: _containers.RepeatedScalarFieldContainer[bytes]
+    reads: _containers.RepeatedScalarFieldContainer[bytes]
+    writes: _containers.RepeatedScalarFieldContainer[bytes]
+    read_prefixes: _containers.RepeatedScalarFieldContainer[bytes]
+    write_prefixes: _containers.RepeatedScalarFieldContainer[bytes]
+    discover: bool
+    def __init__(self, procedure: _Optional[str] = ..., args: _Optional[_Iterable[bytes]] = ..., reads: _Optional[_Iterable[bytes]] = ..., writes: _Optional[_Iterable[bytes]] = ..., read_prefixes: _Optional[_Iterable[bytes]] = ..., write_prefixes: _Optional[_Iterable[bytes]] = ..., discover: _Optional[bool] = ...) -> None: ...
+
+class Deploy(_message.Message):
+    __slots__ = ("name", "code", "version")
+    NAME_FIELD_NUMBER: _ClassVar[int]
+    CODE_FIELD_NUMBER: _ClassVar[int]
+    VERSION_FIELD_NUMBER: _ClassVar[int]
+    name: str
+    code: bytes
+    version: int
+    def __init__(self, name: _Optional[str] = ..., code: _Optional[bytes] = ..., version: _Optional[int] = ...) -> None: ...
+
+class ListModules(_message.Message):
+    __slots__ = ()
+    def __init__(self) -> None: ...
+
+class LookUp(_message.Message):
+    __slots__ = ()
+    def __init__(self) -> None: ...
+
+class Position(_message.Message):
+    __slots__ = ("epoch", "index")
+    EPOCH_FIELD_NUMBER: _ClassVar[int]
+    INDEX_FIELD_NUMBER: _ClassVar[int]
+    epoch: int
+    index: int
+    def __init__(self, epoch: _Optional[int] = ..., index: _Optional[int] = ...) -> None: ...
+
+class Answer(_message.Message):
+    __slots__ = ("sequence", "status", "position", "reason", "result", "rows", "modules", "found")
+    SEQUENCE_FIELD_NUMBER: _ClassVar[int]
+    STATUS_FIELD_NUMBER: _ClassVar[int]
+    POSITION_FIELD_NUMBER: _ClassVar[int]
+    REASON_FIELD_NUMBER: _ClassVar[int]
+    RESULT_FIELD_NUMBER: _ClassVar[int]
+    ROWS_FIELD_NUMBER: _ClassVar[int]
+    MODULES_FIELD_NUMBER: _ClassVar[int]
+    FOUND_FIELD_NUMBER: _ClassVar[int]
+    sequence: int
+    status: Status
+    position: Position
+    reason: Reason
+    result: bytes
+    rows: _containers.RepeatedCompositeFieldContainer[Row]
+    modules: _containers.RepeatedCompositeFieldContainer[Module]
+    found: Answer
+    def __init__(self, sequence: _Optional[int] = ..., status: _Optional[_Union[Status, str]] = ..., position: _Optional[_Union[Position, _Mapping]] = ..., reason: _Optional[_Union[Reason, _Mapping]] = ..., result: _Optional[bytes] = ..., rows: _Optional[_Iterable[_Union[Row, _Mapping]]] = ..., modules: _Optional[_Iterable[_Union[Module, _Mapping]]] = ..., found: _Optional[_Union[Answer, _Mapping]] = ...) -> None: ...
+
+class Reason(_message.Message):
+    __slots__ = ("code", "message", "retryable")
+    CODE_FIELD_NUMBER: _ClassVar[int]
+    MESSAGE_FIELD_NUMBER: _ClassVar[int]
+    RETRYABLE_FIELD_NUMBER: _ClassVar[int]
+    code: str
+    message: str
+    retryable: bool
+    def __init__(self, code: _Optional[str] = ..., message: _Optional[str] = ..., retryable: _Optional[bool] = ...) -> None: ...
+
+class Row(_message.Message):
+    __slots__ = ("key", "value")
+    KEY_FIELD_NUMBER: _ClassVar[int]
+    VALUE_FIELD_NUMBER: _ClassVar[int]
+    key: bytes
+    value: bytes
+    def __init__(self, key: _Optional[bytes] = ..., value: _Optional[bytes] = ...) -> None: ...
+
+class Module(_message.Message):
+    __slots__ = ("name", "version", "digest", "deployed")
+    NAME_FIELD_NUMBER: _ClassVar[int]
+    VERSION_FIELD_NUMBER: _ClassVar[int]
+    DIGEST_FIELD_NUMBER: _ClassVar[int]
+    DEPLOYED_FIELD_NUMBER: _ClassVar[int]
+    name: str
+    version: int
+    digest: str
+    deployed: Position
+    def __init__(self, name: _Optional[str] = ..., version: _Optional[int] = ..., digest: _Optional[str] = ..., deployed: _Optional[_Union[Position, _Mapping]] = ...) -> None: ...
+
+class DescribeRequest(_message.Message):
+    __slots__ = ()
+    def __init__(self) -> None: ...
+
+class Cluster(_message.Message):
+    __slots__ = ("id", "partitions", "lanes", "nodes")
+    ID_FIELD_NUMBER: _ClassVar[int]
+    PARTITIONS_FIELD_NUMBER: _ClassVar[int]
+    LANES_FIELD_NUMBER: _ClassVar[int]
+    NODES_FIELD_NUMBER: _ClassVar[int]
+    id: str
+    partitions: int
+    lanes: int
+    nodes: _containers.RepeatedCompositeFieldContainer[Node]
+    def __init__(self, id: _Optional[str] = ..., partitions: _Optional[int] = ..., lanes: _Optional[int] = ..., nodes: _Optional[_Iterable[_Union[Node, _Mapping]]] = ...) -> None: ...
+
+class Node(_message.Message):
+    __slots__ = ("name", "address", "lane", "partition", "zone", "replacements")
+    NAME_FIELD_NUMBER: _ClassVar[int]
+    ADDRESS_FIELD_NUMBER: _ClassVar[int]
+    LANE_FIELD_NUMBER: _ClassVar[int]
+    PARTITION_FIELD_NUMBER: _ClassVar[int]
+    ZONE_FIELD_NUMBER: _ClassVar[int]
+    REPLACEMENTS_FIELD_NUMBER: _ClassVar[int]
+    name: str
+    address: str
+    lane: int
+    partition: int
+    zone: int
+    replacements: int
+    def __init__(self, name: _Optional[str] = ..., address: _Optional[str] = ..., lane: _Optional[int] = ..., partition: _Optional[int] = ..., zone: _Optional[int] = ..., replacements: _Optional[int] = ...) -> None: ...
+
+class StatusRequest(_message.Message):
+    __slots__ = ()
+    def __init__(self) -> None: ...
+
+class NodeStatus(_message.Message):
+    __slots__ = ("node", "pid", "serving", "lane_leader", "epoch_leader", "epoch", "durable_epoch", "cpu_seconds", "resident_bytes", "notes", "counters", "lane_voter", "epoch_voter", "lag_epochs", "load", "busiest_keys", "replacements")
+    class CountersEntry(_message.Message):
+        __slots__ = ("key", "value")
+        KEY_FIELD_NUMBER: _ClassVar[int]
+        VALUE_FIELD_NUMBER: _ClassVar[int]
+        key: str
+        value: int
+        def __init__(self, key: _Optional[str] = ..., value: _Optional[int] = ...) -> None: ...
+    NODE_FIELD_NUMBER: _ClassVar[int]
+    PID_FIELD_NUMBER: _ClassVar[int]
+    SERVING_FIELD_NUMBER: _ClassVar[int]
+    LANE_LEADER_FIELD_NUMBER: _ClassVar[int]
+    EPOCH_LEADER_FIELD_NUMBER: _ClassVar[int]
+    EPOCH_FIELD_NUMBER: _ClassVar[int]
+    DURABLE_EPOCH_FIELD_NUMBER: _ClassVar[int]
+    CPU_SECONDS_FIELD_NUMBER: _ClassVar[int]
+    RESIDENT_BYTES_FIELD_NUMBER: _ClassVar[int]
+    NOTES_FIELD_NUMBER: _ClassVar[int]
+    COUNTERS_FIELD_NUMBER: _ClassVar[int]
+    LANE_VOTER_FIELD_NUMBER: _ClassVar[int]
+    EPOCH_VOTER_FIELD_NUMBER: _ClassVar[int]
+    LAG_EPOCHS_FIELD_NUMBER: _ClassVar[int]
+    LOAD_FIELD_NUMBER: _ClassVar[int]
+    BUSIEST_KEYS_FIELD_NUMBER: _ClassVar[int]
+    REPLACEMENTS_FIELD_NUMBER: _ClassVar[int]
+    node: Node
+    pid: int
+    serving: bool
+    lane_leader: bool
+    epoch_leader: bool
+    epoch: int
+    durable_epoch: int
+    cpu_seconds: float
+    resident_bytes: int
+    notes: _containers.RepeatedScalarFieldContainer[str]
+    counters: _containers.ScalarMap[str, int]
+    lane_voter: bool
+    epoch_voter: bool
+    lag_epochs: int
+    load: Load
+    busiest_keys: _containers.RepeatedCompositeFieldContainer[BusyKey]
+    replacements: int
+    def __init__(self, node: _Optional[_Union[Node, _Mapping]] = ..., pid: _Optional[int] = ..., serving: _Optional[bool] = ..., lane_leader: _Optional[bool] = ..., epoch_leader: _Optional[bool] = ..., epoch: _Optional[int] = ..., durable_epoch: _Optional[int] = ..., cpu_seconds: _Optional[float] = ..., resident_bytes: _Optional[int] = ..., notes: _Optional[_Iterable[str]] = ..., counters: _Optional[_Mapping[str, int]] = ..., lane_voter: _Optional[bool] = ..., epoch_voter: _Optional[bool] = ..., lag_epochs: _Optional[int] = ..., load: _Optional[_Union[Load, _Mapping]] = ..., busiest_keys: _Optional[_Iterable[_Union[BusyKey, _Mapping]]] = ..., replacements: _Optional[int] = ...) -> None: ...
+
+class Load(_message.Message):
+    __slots__ = ("busy_share", "cpu_cores", "log_sync_ms", "per_second", "waits")
+    class PerSecondEntry(_message.Message):
+        __slots__ = ("key", "value")
+        KEY_FIELD_NUMBER: _ClassVar[int]
+        VALUE_FIELD_NUMBER: _ClassVar[int]
+        key: str
+        value: float
+        def __init__(self, key: _Optional[str] = ..., value: _Optional[float] = ...) -> None: ...
+    BUSY_SHARE_FIELD_NUMBER: _ClassVar[int]
+    CPU_CORES_FIELD_NUMBER: _ClassVar[int]
+    LOG_SYNC_MS_FIELD_NUMBER: _ClassVar[int]
+    PER_SECOND_FIELD_NUMBER: _ClassVar[int]
+    WAITS_FIELD_NUMBER: _ClassVar[int]
+    busy_share: float
+    cpu_cores: float
+    log_sync_ms: float
+    per_second: _containers.ScalarMap[str, float]
+    waits: _containers.RepeatedCompositeFieldContainer[WaitRange]
+    def __init__(self, busy_share: _Optional[float] = ..., cpu_cores: _Optional[float] = ..., log_sync_ms: _Optional[float] = ..., per_second: _Optional[_Mapping[str, float]] = ..., waits: _Optional[_Iterable[_Union[WaitRange, _Mapping]]] = ...) -> None: ...
+
+class WaitRange(_message.Message):
+    __slots__ = ("above_ms", "up_to_ms", "count")
+    ABOVE_MS_FIELD_NUMBER: _ClassVar[int]
+    UP_TO_MS_FIELD_NUMBER: _ClassVar[int]
+    COUNT_FIELD_NUMBER: _ClassVar[int]
+    above_ms: int
+    up_to_ms: int
+    count: int
+    def __init__(self, above_ms: _Optional[int] = ..., up_to_ms: _Optional[int] = ..., count: _Optional[int] = ...) -> None: ...
+
+class BusyKey(_message.Message):
+    __slots__ = ("key", "writes_per_second")
+    KEY_FIELD_NUMBER: _ClassVar[int]
+    WRITES_PER_SECOND_FIELD_NUMBER: _ClassVar[int]
+    key: bytes
+    writes_per_second: int
+    def __init__(self, key: _Optional[bytes] = ..., writes_per_second: _Optional[int] = ...) -> None: ...
+
+class HashRequest(_message.Message):
+    __slots__ = ("epoch",)
+    EPOCH_FIELD_NUMBER: _ClassVar[int]
+    epoch: int
+    def __init__(self, epoch: _Optional[int] = ...) -> None: ...
+
+class Hash(_message.Message):
+    __slots__ = ("partition", "epoch", "hash")
+    PARTITION_FIELD_NUMBER: _ClassVar[int]
+    EPOCH_FIELD_NUMBER: _ClassVar[int]
+    HASH_FIELD_NUMBER: _ClassVar[int]
+    partition: int
+    epoch: int
+    hash: str
+    def __init__(self, partition: _Optional[int] = ..., epoch: _Optional[int] = ..., hash: _Optional[str] = ...) -> None: ...

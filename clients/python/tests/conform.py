@@ -1,0 +1,75 @@
+"""Runs the shared cases through the Python client. clients/README.md describes its lines."""
+
+import asyncio
+import json
+import sys
+from dataclasses import astuple
+from pathlib import Path
+from typing import Any
+
+import lockstep
+
+Json = dict[str, Any]
+
+
+async def main() -> None:
+    try:
+        client = await lockstep.connect(sys.argv[1])
+    except lockstep.Error as error:
+        print(json.dumps({"error": str(error)}))
+        return
+    print("{}", flush=True)
+    async with client:
+        while line := await asyncio.to_thread(sys.stdin.readline):
+            answers = await asyncio.gather(*(run(client, **each) for each in json.loads(line)))
+            print(json.dumps(answers), flush=True)
+
+
+async def run(
+    client: lockstep.Client,
+    op: str,
+    timeout_ms: int,
+    id: str | None = None,
+    saved_only: bool = False,
+    **fields: Any,
+) -> Json:
+    timeout = timeout_ms / 1000
+    try:
+        if op == "deploy":
+            code = Path(fields["file"]).read_bytes()
+            module = await client.deploy(fields["name"], code, timeout=timeout)
+            return {"status": "committed", "version": module.version}
+        if op == "look_up":
+            found = await client.look_up(id or "", timeout=timeout)
+            return {"status": "committed", "found": found and describe(found)}
+        if saved_only:
+            await client.save(operation(op, fields), id=id, timeout=timeout)
+            return {"status": "saved"}
+        return describe(await client.execute(operation(op, fields), id=id, timeout=timeout))
+    except lockstep.Error as error:
+        return describe(error)
+
+
+def operation(op: str, fields: Json) -> lockstep.Operation:
+    if op == "read":
+        return lockstep.Read(**fields)
+    if op == "call":
+        return lockstep.Call(**fields)
+    update = lockstep.Update()
+    for verb, *arguments in fields.get("checks", []) + fields.get("mutations", []):
+        getattr(update, verb)(*arguments)
+    return update
+
+
+def describe(answer: lockstep.Committed | lockstep.Error) -> Json:
+    position = answer.position and astuple(answer.position)
+    head = {"status": type(answer).__name__.lower(), "position": position}
+    if isinstance(answer, lockstep.Committed):
+        rows = [(key.decode(), value.decode()) for key, value in answer.rows.items()]
+        return {**head, "result": answer.result.decode(), "rows": rows}
+    reason = {"code": answer.code, "message": answer.message, "retryable": answer.retryable}
+    return {**head, **reason, "id": (answer.id or b"").decode()}
+
+
+if __name__ == "__main__":
+    asyncio.run(main())

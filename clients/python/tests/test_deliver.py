@@ -1,0 +1,107 @@
+"""Stories that a real cluster cannot be made to tell on cue. ../../cases.json has the rest."""
+
+import asyncio
+from collections.abc import AsyncIterator
+from contextlib import asynccontextmanager
+from typing import Any
+
+import grpc
+import pytest
+
+import lockstep
+from lockstep.v1 import lockstep_pb2 as pb
+
+COMMIT = pb.Answer(status=pb.STATUS_COMMITTED)
+SAVED = pb.Answer(status=pb.STATUS_SAVED)
+NO_LEADER = pb.Answer(status=pb.STATUS_REFUSED, reason=pb.Reason(code="no_leader", retryable=True))
+HOT_KEY = pb.Answer(status=pb.STATUS_REFUSED, reason=pb.Reason(code="hot_key", retryable=True))
+SILENCE, CRASH = "silence", "crash"
+CLAIM = lockstep.Call("shop.claim", writes=["{bob}/coins", "{drop}"])
+
+STORIES = {
+    "a hedge rescues a silent copy": ([SILENCE, COMMIT], lockstep.Committed),
+    "a passing refusal is retried": ([NO_LEADER, CRASH, COMMIT], lockstep.Committed),
+    "overload is not retried": ([HOT_KEY] * 3, lockstep.Refused),
+    "a refused hedge leaves a silent copy unsure": ([SILENCE] + [HOT_KEY] * 2, lockstep.Unknown),
+    "a refusal does not undo a lost connection": ([CRASH] + [HOT_KEY] * 3, lockstep.Unknown),
+    "a refusal does not undo a save": ([SAVED] + [HOT_KEY] * 3, lockstep.Saved),
+}
+
+
+@asynccontextmanager
+async def scripted(
+    answers: list[pb.Answer | str], ids: list[bytes]
+) -> AsyncIterator[lockstep.Client]:
+    """A client of three sequencers, which give the nth copy to reach any of them the nth answer."""
+    script = iter(answers)
+
+    async def execute(request: bytes, context: Any) -> bytes:
+        ids.append(pb.Request.FromString(request).id)
+        answer = next(script, COMMIT)
+        if isinstance(answer, pb.Answer):
+            return answer.SerializeToString()
+        if answer == SILENCE:
+            await asyncio.Event().wait()
+        raise await context.abort(grpc.StatusCode.UNAVAILABLE, "gone")
+
+    async def describe(request: bytes, context: Any) -> bytes:
+        return pb.Cluster(nodes=nodes).SerializeToString()
+
+    async def status(request: bytes, context: Any) -> bytes:
+        return pb.NodeStatus(serving=True).SerializeToString()
+
+    calls = {"Execute": execute, "Describe": describe, "GetStatus": status}
+    handlers: dict[str, grpc.RpcMethodHandler[bytes, bytes]] = {
+        name: grpc.unary_unary_rpc_method_handler(call) for name, call in calls.items()
+    }
+    server = grpc.aio.server(
+        handlers=[grpc.method_handlers_generic_handler("lockstep.v1.Lockstep", handlers)]
+    )
+    ports = [server.add_insecure_port("127.0.0.1:0") for _ in range(3)]
+    nodes = [pb.Node(address=f"127.0.0.1:{port}", lane=0, zone=z) for z, port in enumerate(ports)]
+    await server.start()
+    try:
+        async with await lockstep.connect(nodes[0].address) as client:
+            yield client
+    finally:
+        await server.stop(None)
+
+
+@pytest.mark.parametrize(("answers", "expected"), STORIES.values(), ids=STORIES.keys())
+def test_the_answer_is_the_most_that_all_copies_allow(
+    answers: list[pb.Answer | str], expected: type
+) -> None:
+    async def story() -> object:
+        async with scripted(answers, ids) as client:
+            try:
+                return await client.execute(CLAIM, timeout=3)
+            except lockstep.Error as error:
+                return error
+
+    ids: list[bytes] = []
+    assert type(asyncio.run(story())) is expected
+    assert len(set(ids)) == 1 and ids[0].startswith(b"{bob}")
+
+
+def test_closing_leaves_a_request_in_flight_unknown_and_refuses_the_next() -> None:
+    async def story() -> None:
+        ids: list[bytes] = []
+        async with scripted([SILENCE] * 3, ids) as client:
+            claim = asyncio.create_task(client.execute(CLAIM))
+            while not ids:
+                await asyncio.sleep(0.01)
+        with pytest.raises(lockstep.Unknown):
+            await claim
+        with pytest.raises(lockstep.Refused):
+            await client.execute(CLAIM)
+
+    asyncio.run(story())
+
+
+def test_one_bare_key_is_not_taken_for_a_list_of_letters() -> None:
+    async def story() -> None:
+        async with scripted([], []) as client:
+            await client.execute(lockstep.Read("{ann}/coins"))  # type: ignore[arg-type]
+
+    with pytest.raises(TypeError, match="give a list"):
+        asyncio.run(story())

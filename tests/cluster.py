@@ -1,0 +1,113 @@
+"""A real cluster in a temporary folder, on ports that nobody else is using."""
+
+import json
+import os
+import random
+import signal
+import socket
+import subprocess
+import tempfile
+import time
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+from pathlib import Path
+from typing import Any
+
+ROOT = Path(__file__).parent.parent
+LOCKSTEP = ROOT / "target/release/lockstep"
+# Only there so that a broken test ends.
+PATIENCE_S = 120
+PORTS = 64
+
+Json = dict[str, Any]
+
+
+class Cluster:
+    def __init__(self, folder: Path, port: int) -> None:
+        self.folder, self.port = folder, port
+        self.endpoint = f"127.0.0.1:{port}"
+        self.env = {name: value for name, value in os.environ.items() if "LOCKSTEP" not in name}
+        self.env["LOCKSTEP_ENDPOINT"] = self.endpoint
+        self.nodes: dict[str, Json] = {}
+        self.paused: list[str] = []
+        self.killed: list[str] = []
+        self.processes: list[subprocess.Popen[str]] = []
+
+    def run(self, *arguments: str) -> str:
+        command = [str(LOCKSTEP), *arguments]
+        return subprocess.check_output(command, env=self.env, text=True, timeout=PATIENCE_S)
+
+    def spawn(self, *arguments: str) -> "subprocess.Popen[str]":
+        command = [str(LOCKSTEP), *arguments, "--dir", str(self.folder)]
+        self.processes.append(subprocess.Popen(command, stdout=subprocess.PIPE, text=True))
+        return self.processes[-1]
+
+    def pause(self, name: str) -> None:
+        self.paused.append(self._signal(name, signal.SIGSTOP))
+
+    def kill(self, name: str) -> None:
+        name = self._signal(name, signal.SIGKILL)
+        self.killed.append(name)
+        eventually(lambda: is_free(int(self.nodes[name]["address"].rpartition(":")[2])))
+
+    def heal(self) -> None:
+        """Resumes and restarts nodes, and waits until all are serving."""
+        while self.paused:
+            self._signal(self.paused.pop(), signal.SIGCONT)
+        while self.killed:
+            self.spawn("node", "--name", self.killed.pop())
+        eventually(self._is_whole)
+
+    def _is_whole(self) -> bool:
+        nodes = json.loads(self.run("status", "--json"))["nodes"]
+        self.nodes = {node["name"]: node for node in nodes}
+        return all(node["serving"] for node in nodes) and any(node["lane_leader"] for node in nodes)
+
+    def _signal(self, name: str, number: signal.Signals) -> str:
+        if name == "leader":
+            name = next(name for name, node in self.nodes.items() if node["lane_leader"])
+        os.kill(self.nodes[name]["pid"], number)
+        return name
+
+
+@contextmanager
+def running(*flags: str) -> Iterator[Cluster]:
+    with tempfile.TemporaryDirectory() as folder:
+        cluster = Cluster(Path(folder, "cluster"), free_ports())
+        try:
+            up = cluster.spawn("up", "--port", str(cluster.port), *flags)
+            assert up.stdout and up.stdout.readline().startswith("ready")
+            if "--secure" in flags:
+                cluster.env["LOCKSTEP_CA"] = str(cluster.folder / "certs/ca.pem")
+                cluster.env["LOCKSTEP_TOKEN"] = (
+                    (cluster.folder / "certs/root.token").read_text().strip()
+                )
+            cluster.heal()
+            yield cluster
+        finally:
+            for name in cluster.paused:
+                os.kill(cluster.nodes[name]["pid"], signal.SIGCONT)
+            for process in cluster.processes:
+                process.terminate()
+            for process in cluster.processes:
+                process.communicate(timeout=PATIENCE_S)
+
+
+def eventually(holds: Callable[[], bool]) -> None:
+    deadline = time.monotonic() + PATIENCE_S
+    while not holds():
+        assert time.monotonic() < deadline, "it never happened"
+        time.sleep(0.05)
+
+
+def free_ports() -> int:
+    starts = random.sample(range(30_000, 32_700, PORTS), 32)
+    return next(start for start in starts if all(map(is_free, range(start, start + PORTS))))
+
+
+def is_free(port: int) -> bool:
+    try:
+        socket.create_server(("127.0.0.1", port)).close()
+    except OSError:
+        return False
+    return True

@@ -1,0 +1,150 @@
+"""Every client passes every case of clients/cases.json, which clients/README.md explains."""
+
+import json
+import subprocess
+import sys
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from typing import Any
+
+import pytest
+
+from cluster import ROOT, Cluster, Json, running
+from wildcard import matches
+
+CASES: dict[str, list[Json]] = json.loads((ROOT / "clients/cases.json").read_text())
+COMMANDS = {
+    "rust": ["target/release/examples/conform"],
+    "go": ["target/go/conform"],
+    "python": [sys.executable, "clients/python/tests/conform.py"],
+}
+# Less than any client takes to give up on a connection, so only a hedge gets round a paused node.
+TIMEOUT_MS = 9000
+
+
+@pytest.fixture(scope="module", params=COMMANDS)
+def command(request: pytest.FixtureRequest) -> list[str]:
+    if request.param == "go":
+        build = ["go", "build", "-race", "-o", "../../target/go/conform", "./internal/conform"]
+        subprocess.check_call(build, cwd=ROOT / "clients/go")
+    return COMMANDS[request.param]
+
+
+@pytest.fixture(scope="module")
+def open_cluster(command: list[str]) -> Iterator[Cluster]:
+    """Each client has clusters of its own, so that every case finds its keys unused."""
+    with running("--partitions", "2", "--lanes", "1") as cluster:
+        yield cluster
+
+
+@pytest.fixture(scope="module")
+def secure_cluster(command: list[str]) -> Iterator[Cluster]:
+    with running("--partitions", "2", "--lanes", "1", "--secure") as cluster:
+        yield cluster
+
+
+class Story:
+    """One client process, taken through the steps of one case."""
+
+    def __init__(self, cluster: Cluster, command: list[str]) -> None:
+        self.cluster, self.command = cluster, command
+        self.client: subprocess.Popen[str] | None = None
+        self.known: Json = {}
+        self.connect(cluster.endpoint, {})
+
+    def take(self, step: Json) -> None:
+        if "send" in step:
+            self.send(step)
+        if "connect" in step:
+            addresses = [self.cluster.nodes[name]["address"] for name in step["connect"]]
+            self.connect(",".join(addresses), step)
+        if "lockstep" in step:
+            self.known["output"] = self.cluster.run(*step["lockstep"].split())
+        for name in step.get("pause", []):
+            self.cluster.pause(name)
+        for name in step.get("kill", []):
+            self.cluster.kill(name)
+        if "heal" in step:
+            self.cluster.heal()
+
+    def connect(self, endpoints: str, step: Json) -> None:
+        self.close()
+        env = (
+            self.cluster.env
+            | {"PYTHONPATH": "clients/python/src"}
+            | self.filled(step.get("env", {}))
+        )
+        pipe = subprocess.PIPE
+        self.client = subprocess.Popen(
+            [*self.command, endpoints], cwd=ROOT, env=env, stdin=pipe, stdout=pipe, text=True
+        )
+        error = self.hear().get("error")
+        assert fits(step.get("error"), error), error
+
+    def send(self, step: Json) -> None:
+        request = {"timeout_ms": TIMEOUT_MS} | self.filled(step["send"])
+        requests = [request] * step.get("times", 1)
+        expected = self.filled(step.get("expect", {"status": "committed"}))
+        answers = self.ask(requests)
+        # Each fault strikes in mid-stream, and lasts until a whole batch has been sent under it.
+        with ThreadPoolExecutor(1) as meanwhile:
+            for fault in step.get("during", []):
+                struck = meanwhile.submit(self.take, fault)
+                while not struck.done():
+                    answers += self.ask(requests)
+                struck.result()
+                answers += self.ask(requests)
+        for answer in answers:
+            assert fits(expected, answer), f"{request} gave {answer}, and not {expected}"
+        self.known |= answers[-1] | {"sent": len(answers)}
+
+    def ask(self, requests: list[Json]) -> list[Json]:
+        assert self.client and self.client.stdin
+        print(json.dumps(requests), file=self.client.stdin, flush=True)
+        answers: list[Json] = self.hear()
+        assert len(answers) == len(requests)
+        return answers
+
+    def hear(self) -> Any:
+        assert self.client and self.client.stdout
+        return json.loads(self.client.stdout.readline())
+
+    def filled(self, value: Json) -> Json:
+        text = json.dumps(value).replace("$sent", str(self.known.get("sent")))
+        for name in ("id", "position", "output"):
+            text = text.replace(f'"${name}"', json.dumps(self.known.get(name)))
+        filled: Json = json.loads(text)
+        return filled
+
+    def close(self) -> None:
+        if self.client:
+            self.client.communicate()
+            assert self.client.returncode == 0
+
+
+def fits(expected: Any, actual: Any) -> bool:
+    if isinstance(expected, dict) and isinstance(actual, dict):
+        return all(name in actual and fits(value, actual[name]) for name, value in expected.items())
+    if isinstance(expected, str) and isinstance(actual, str):
+        return matches(expected, actual)
+    return bool(expected == actual)
+
+
+def tell(case: str, cluster: Cluster, command: list[str]) -> None:
+    story = Story(cluster, command)
+    try:
+        for step in CASES[case]:
+            story.take(step)
+    finally:
+        cluster.heal()
+        story.close()
+
+
+@pytest.mark.parametrize("case", [case for case in CASES if not case.startswith("secure:")])
+def test_open(case: str, open_cluster: Cluster, command: list[str]) -> None:
+    tell(case, open_cluster, command)
+
+
+@pytest.mark.parametrize("case", CASES)
+def test_secure(case: str, secure_cluster: Cluster, command: list[str]) -> None:
+    tell(case, secure_cluster, command)
