@@ -94,6 +94,7 @@ func (c *client) once(op operation) Answer {
 
 // persist repeats a request until it has an outcome, or the load gives up.
 func (c *client) persist(op operation) Answer {
+	op.request.SavedOnly = false // or it might be answered saved for ever
 	for {
 		answer := c.once(op)
 		hopeless := answer.Status == Refused && (answer.Reason == nil || !answer.Reason.Retryable)
