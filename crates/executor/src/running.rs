@@ -4,7 +4,7 @@ use std::{collections::VecDeque, time::Duration};
 
 use lockstep_model::{
     Epoch, Event, NodeId, StateHash, Time, Zone,
-    message::{Down, Mark, Message, Relayed, Scout, Sibling, Trouble},
+    message::{Down, Mark, Message, Relayed, Scout, Sibling, Trouble, Up},
     slice::ParcelId,
     store::Fault,
 };
@@ -312,7 +312,7 @@ impl Running {
             admitted += self.scheduler.admit(&feed, *now, replaying, &mut **runtime, counters);
         }
         let most = TASKS_PER_TURN.max(2 * admitted);
-        self.scheduler.run_ready(most, &mut *context.runtime, &mut context.counters);
+        self.scheduler.run_ready(most, context.now, &mut *context.runtime, &mut context.counters);
         if self.scheduler.has_ready() || (self.intake.has_backlog() && self.has_room(context)) {
             context.wake_by(context.now);
         }
@@ -372,6 +372,11 @@ impl Running {
                         .filter(|tags| !tags.is_empty())
                         .map(Trouble::Stuck)
                 };
+            if let Some(cycle) =
+                self.scheduler.cycles.take(now).filter(|_| trouble != Some(Trouble::Unavailable))
+            {
+                context.send(self.intake.feeder(), Up::Cycle(cycle));
+            }
             self.intake.set_trouble(trouble);
             self.scheduler.expire(&mut context.counters);
             self.donor.forget_abandoned(now);

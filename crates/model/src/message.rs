@@ -1,5 +1,7 @@
 //! What nodes say to each other. Any message may be lost, repeated or delayed.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -138,6 +140,8 @@ pub enum Order {
         after: Epoch,
     },
     Pulse(Pulse),
+    /// To the epoch leader: the longest [`Up::Cycle`] that the sender has heard lately.
+    Cycle(Duration),
 }
 
 /// What a sequencer tells all the others, ten times a second and whenever trouble changes.
@@ -193,6 +197,8 @@ pub struct Feed {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Up {
+    /// How long contended loans take to come back. Epochs should be no shorter.
+    Cycle(Duration),
     /// Subscribes to slices, or keeps the subscription alive and makes room for more.
     Pull { received: Stamp, admitted: Epoch, rewind: bool, trouble: Option<Trouble> },
     /// The replica's checkpoint, or with `durable` unset the one that it is fetching.

@@ -214,7 +214,8 @@ impl Sequencer {
                 cutter.hear_cut(lane, cut, forward, context)
             }
             (Order::Fence { nonce }, Some(cutter)) => cutter.hear_fence(from_lane, nonce),
-            (Order::Cut { .. } | Order::Fence { .. }, None) => {}
+            (Order::Cycle(cycle), Some(cutter)) => cutter.hear_cycle(cycle, context),
+            (Order::Cut { .. } | Order::Fence { .. } | Order::Cycle(_), None) => {}
             (Order::Epochs { records, oldest, from_leader }, _) => {
                 let observe = |record: &_, context: &mut _| self.lane.observe(record, context);
                 self.chain.receive(from, records, (oldest, from_leader), context, observe);
@@ -290,6 +291,9 @@ impl Sequencer {
             return;
         }
         self.next_trouble_check = context.now + TROUBLE_INTERVAL;
+        if let Some((cycle, leader)) = self.feeder.longest_cycle.take().zip(self.chain.leader()) {
+            context.send(leader, Order::Cycle(cycle));
+        }
         let troubles = self.feeder.troubles(context.now);
         if !regular && troubles == self.troubles {
             return context.wake_by(self.next_trouble_check);

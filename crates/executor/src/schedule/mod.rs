@@ -5,6 +5,7 @@
 //! them all. Tasks that conflict therefore run in log order, and the rest in any order, which gives
 //! the same state as the serial run.
 
+mod cycles;
 mod inbox;
 mod kept;
 mod ledger;
@@ -17,6 +18,7 @@ use std::{
     time::Duration,
 };
 
+use cycles::Cycles;
 pub use inbox::Holding;
 use inbox::Inbox;
 pub use kept::Kept;
@@ -51,6 +53,7 @@ pub struct TaskId(usize);
 pub struct Scheduler {
     pub performer: Performer,
     pub ledger: Ledger,
+    pub cycles: Cycles,
     admitted: Stamp,
     time: LogTime,
     tasks: Slab<Queued>,
@@ -69,6 +72,8 @@ struct Queued {
     since: Time,
     locks: Vec<(Name, Mode)>,
     ungranted: usize,
+    /// When it got its last lock, if it had to wait for that.
+    granted: Option<Time>,
     lent: bool,
 }
 
@@ -79,6 +84,7 @@ impl Scheduler {
         let mut scheduler = Scheduler {
             performer: Performer::new(state, Inbox::restore(summary.holdings), summary.kept),
             ledger: Ledger::new(summary.sums),
+            cycles: Cycles::default(),
             admitted: summary.admitted,
             time: summary.time,
             tasks: Slab::new(),
@@ -162,12 +168,18 @@ impl Scheduler {
     }
 
     /// Attempts up to `most` of the tasks that hold their locks.
-    pub fn run_ready(&mut self, most: usize, runtime: &mut dyn Runtime, counters: &mut Counters) {
+    pub fn run_ready(
+        &mut self,
+        most: usize,
+        now: Time,
+        runtime: &mut dyn Runtime,
+        counters: &mut Counters,
+    ) {
         for _ in 0..most {
             let Some(id) = self.ready.pop_front() else { break };
             let Queued { task, lent, .. } = &mut self.tasks[id.0];
             match self.performer.attempt(task, lent, runtime, counters) {
-                Ok(change) => self.finish(id, change),
+                Ok(change) => self.finish(id, change, now),
                 Err(Need::Parcel(parcel)) => self.performer.inbox.wake_when_here(parcel, id),
                 Err(Need::Load(load)) => {
                     self.request(load).push(id);
@@ -279,6 +291,7 @@ impl Scheduler {
             since: now,
             locks,
             ungranted,
+            granted: None,
             lent,
         });
         if ungranted == 0 {
@@ -301,14 +314,20 @@ impl Scheduler {
         }
     }
 
-    fn finish(&mut self, id: TaskId, change: StateHash) {
-        let Queued { task, locks, .. } = self.tasks.remove(id.0);
+    fn finish(&mut self, id: TaskId, change: StateHash, now: Time) {
+        let Queued { task, locks, granted, .. } = self.tasks.remove(id.0);
+        if let (Work::Lend(lend), Some(granted)) = (&task.work, granted)
+            && lend.returns()
+        {
+            self.cycles.add(now - granted);
+        }
         self.ledger.finish_task(task.epoch, change);
         for (name, mode) in locks {
             self.locks.release(name, mode, |next| {
                 let queued = &mut self.tasks[next.0];
                 queued.ungranted -= 1;
                 if queued.ungranted == 0 {
+                    queued.granted = Some(now);
                     self.ready.push_back(next);
                 }
             });

@@ -21,6 +21,9 @@ use crate::{
 const IDLE_INTERVAL: Duration = Duration::from_millis(100);
 /// The most that log time moves in one epoch, whatever the leader's clock does.
 const LONGEST_STEP: Duration = Duration::from_secs(1);
+/// The most that an epoch is stretched for a contended loan's sake, and how long that takes to fade.
+const LONGEST_STRETCH: Duration = Duration::from_millis(10);
+const STRETCH_FADES_IN: Duration = Duration::from_secs(1);
 const MOST_UNCOMMITTED: u64 = 16;
 /// After a takeover only the newest epochs are announced. Whoever lacks more asks.
 const MOST_ANNOUNCED: usize = 32;
@@ -32,6 +35,8 @@ pub struct Cutter {
     releasable: Vec<Epoch>,
     fences: Vec<(LaneId, u64)>,
     reign: Option<Reign>,
+    /// When epochs will be back to their usual length.
+    stretched_until: Time,
     /// The horizon that the log has been trimmed to.
     trimmed: Epoch,
 }
@@ -56,6 +61,7 @@ impl Cutter {
             releasable: vec![Epoch(0); lanes],
             fences: Vec::new(),
             reign: None,
+            stretched_until: context.now,
             trimmed: Epoch(0),
         })
     }
@@ -73,6 +79,13 @@ impl Cutter {
 
     pub fn hear_releasable(&mut self, lane: LaneId, epoch: Epoch) {
         self.releasable[lane.index()] = self.releasable[lane.index()].max(epoch);
+    }
+
+    /// Stretches epochs to the time that a contended loan takes to come back.
+    pub fn hear_cycle(&mut self, cycle: Duration, context: &Context) {
+        let stretch = cycle.saturating_sub(context.settings.epoch_interval).min(LONGEST_STRETCH);
+        let fades_in = STRETCH_FADES_IN.mul_f64(stretch.div_duration_f64(LONGEST_STRETCH));
+        self.stretched_until = self.stretched_until.max(context.now + fades_in);
     }
 
     pub fn hear_fence(&mut self, lane: LaneId, nonce: u64) {
@@ -117,7 +130,10 @@ impl Cutter {
             generation_of(cut.term) == last.generations[lane] && cut.index > old.index
         };
         let has_news = (0..self.cuts.len()).any(moves) || !self.fences.is_empty();
-        let interval = if has_news { context.settings.epoch_interval } else { IDLE_INTERVAL };
+        let stretch = LONGEST_STRETCH
+            .mul_f64((self.stretched_until - now).div_duration_f64(STRETCH_FADES_IN));
+        let interval =
+            if has_news { context.settings.epoch_interval + stretch } else { IDLE_INTERVAL };
         let uncommitted = self.group.log().last().index - reign.announced;
         if !context.is_due(reign.cut_at + interval)
             || (uncommitted >= MOST_UNCOMMITTED && reign.cut_at != Time::default())

@@ -30,6 +30,8 @@ pub struct Feeder {
     /// For every partition of the cluster.
     marks: Vec<Mark>,
     next_marks: Time,
+    /// Since the epoch leader was last told.
+    pub longest_cycle: Option<Duration>,
     /// For a leader: the pass that it is writing or waiting to see assembled.
     pass: Option<Pass>,
 }
@@ -56,6 +58,7 @@ impl Feeder {
                 .collect(),
             marks: vec![Mark::default(); context.topology.partitions.into()],
             next_marks: context.now,
+            longest_cycle: None,
             pass: None,
         }
     }
@@ -95,6 +98,7 @@ impl Feeder {
                     .get_or_insert_with(|| Subscriber::new(NodeId::Replica(partition, zone)));
                 subscriber.pulled(received, admitted, trouble, context.now);
             }
+            Up::Cycle(cycle) => self.longest_cycle = self.longest_cycle.max(Some(cycle)),
             Up::Checkpoint { mark, durable } => {
                 fed.reports.hear(zone, mark, durable, context.now);
                 if let Some(mark) = fed.reports.mark(&self.marks[partition.index()], context) {

@@ -1,0 +1,37 @@
+//! How long a contended loan takes to go out, be used and come back.
+//!
+//! A key that is lent in every epoch makes one such trip an epoch. If the trip takes longer than
+//! an epoch, its queue grows without end. So replicas time the trips of loans that had to wait for
+//! their turn, and the epoch leader stretches epochs to fit.
+
+use std::time::Duration;
+
+use lockstep_model::Time;
+
+const PERIOD: Duration = Duration::from_millis(40);
+/// Fewer trips than this in a period are chance meetings, not a queue.
+const LEAST_TRIPS: u32 = 3;
+
+#[derive(Default)]
+pub struct Cycles {
+    total: Duration,
+    trips: u32,
+    period_ends: Time,
+}
+
+impl Cycles {
+    pub fn add(&mut self, trip: Duration) {
+        self.total += trip;
+        self.trips += 1;
+    }
+
+    /// The mean trip, if a period with a queue has just ended.
+    pub fn take(&mut self, now: Time) -> Option<Duration> {
+        if now < self.period_ends {
+            return None;
+        }
+        let ended =
+            std::mem::replace(self, Cycles { period_ends: now + PERIOD, ..Cycles::default() });
+        (ended.trips >= LEAST_TRIPS).then(|| ended.total / ended.trips)
+    }
+}
