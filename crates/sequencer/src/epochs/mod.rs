@@ -2,6 +2,8 @@
 
 mod chain;
 mod cutter;
+mod every_lane;
 
 pub use chain::Chain;
 pub use cutter::Cutter;
+pub use every_lane::EveryLane;
