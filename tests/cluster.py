@@ -28,6 +28,7 @@ class Cluster:
         self.endpoint = f"127.0.0.1:{port}"
         self.env = {name: value for name, value in os.environ.items() if "LOCKSTEP" not in name}
         self.env["LOCKSTEP_ENDPOINT"] = self.endpoint
+        self.spare_ports = iter(range(port + PORTS - 2, port, -2))
         self.nodes: dict[str, Json] = {}
         self.paused: list[str] = []
         self.killed: list[str] = []
@@ -39,7 +40,9 @@ class Cluster:
 
     def spawn(self, *arguments: str) -> "subprocess.Popen[str]":
         command = [str(LOCKSTEP), *arguments, "--dir", str(self.folder)]
-        self.processes.append(subprocess.Popen(command, stdout=subprocess.PIPE, text=True))
+        self.processes.append(
+            subprocess.Popen(command, env=self.env, stdout=subprocess.PIPE, text=True)
+        )
         return self.processes[-1]
 
     def pause(self, name: str) -> None:
@@ -49,6 +52,13 @@ class Cluster:
         name = self._signal(name, signal.SIGKILL)
         self.killed.append(name)
         eventually(lambda: is_free(int(self.nodes[name]["address"].rpartition(":")[2])))
+
+    def replace(self, name: str) -> None:
+        """Kills a node, and gives its name to a new one at another port."""
+        self.kill(name)
+        port = str(next(self.spare_ports))
+        self.spawn("replace", self.killed.pop(), "--host", "127.0.0.1", "--port", port)
+        self.heal()
 
     def heal(self) -> None:
         """Resumes and restarts nodes, and waits until all are serving."""

@@ -3,6 +3,7 @@
 import json
 import subprocess
 import sys
+import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any
@@ -64,6 +65,9 @@ class Story:
             self.cluster.pause(name)
         for name in step.get("kill", []):
             self.cluster.kill(name)
+        for name in step.get("replace", []):
+            self.cluster.replace(name)
+        time.sleep(step.get("wait_s", 0))
         if "heal" in step:
             self.cluster.heal()
 

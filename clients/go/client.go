@@ -37,8 +37,8 @@ func Connect(ctx context.Context, endpoints string, config Config) (*Client, err
 }
 
 // Close closes the connections. Requests that are still in flight end as unknown.
-func (c *Client) Close() error {
-	return c.routes.close()
+func (c *Client) Close() {
+	c.routes.close()
 }
 
 // An Option changes one request.

@@ -71,7 +71,8 @@ func serve(t *testing.T, answers []*pb.Answer) *script {
 		if err != nil {
 			t.Fatal(err)
 		}
-		node := &pb.Node{Address: listener.Addr().String(), Group: &pb.Node_Lane{}, Zone: zone}
+		address := listener.Addr().String()
+		node := &pb.Node{Name: address, Address: address, Group: &pb.Node_Lane{}, Zone: zone}
 		s.cluster.Nodes = append(s.cluster.Nodes, node)
 		defer func() { go server.Serve(listener) }()
 	}

@@ -7,7 +7,6 @@ package lockstep
 
 import (
 	"context"
-	"math/rand"
 	"sync"
 	"time"
 
@@ -27,9 +26,9 @@ const (
 )
 
 type route struct {
-	lane, zone uint32
-	conn       *grpc.ClientConn
-	stub       pb.LockstepClient
+	node *pb.Node
+	conn *grpc.ClientConn
+	stub pb.LockstepClient
 
 	// These are guarded by routes.mu.
 	leader, behind, quiet bool
@@ -39,61 +38,84 @@ type route struct {
 }
 
 type routes struct {
-	all []*route
+	dial dialer
 	// open is done once the client is closed.
 	open context.Context
 	stop context.CancelFunc
 
 	mu sync.Mutex
+	// By name. The random order of a map spreads clients that are mostly idle over the lanes.
+	all map[string]*route
+	// How many replacements of machines all has followed.
+	replacements uint64
 	// A moving average of the time from sending a copy to its outcome.
 	usualWait time.Duration
 }
 
 func openRoutes(cluster *pb.Cluster, dial dialer) (*routes, error) {
-	rs := &routes{}
+	rs := &routes{dial: dial, all: map[string]*route{}}
 	rs.open, rs.stop = context.WithCancel(context.Background())
-	for _, node := range cluster.Nodes {
-		if _, isSequencer := node.Group.(*pb.Node_Lane); !isSequencer {
-			continue
-		}
-		conn, err := dial(node.Address)
-		if err != nil {
-			_ = rs.close()
-			return nil, err
-		}
-		r := &route{lane: node.GetLane(), zone: node.Zone, conn: conn, stub: pb.NewLockstepClient(conn)}
-		rs.all = append(rs.all, r)
-		go rs.watch(r)
+	if err := rs.follow(cluster); err != nil {
+		rs.close()
+		return nil, err
 	}
-	// Ties go to the first, so clients that are mostly idle would all choose the same lane.
-	shuffle := rand.New(rand.NewSource(time.Now().UnixNano())).Shuffle
-	shuffle(len(rs.all), func(i, j int) { rs.all[i], rs.all[j] = rs.all[j], rs.all[i] })
 	return rs, nil
 }
 
-func (rs *routes) close() (err error) {
-	rs.stop()
-	for _, r := range rs.all {
-		if failed := r.conn.Close(); failed != nil {
-			err = failed
+// follow connects to each sequencer that is new, or has passed to another machine.
+func (rs *routes) follow(cluster *pb.Cluster) error {
+	rs.mu.Lock()
+	defer rs.mu.Unlock()
+	var replacements uint64
+	for _, node := range cluster.Nodes {
+		replacements += uint64(node.Replacements)
+		_, isSequencer := node.Group.(*pb.Node_Lane)
+		old := rs.all[node.Name]
+		if !isSequencer || rs.open.Err() != nil || old != nil && old.node.Replacements >= node.Replacements {
+			continue
 		}
+		conn, err := rs.dial(node.Address)
+		if err != nil {
+			return err
+		}
+		if old != nil {
+			old.conn.Close()
+		}
+		rs.all[node.Name] = &route{node: node, conn: conn, stub: pb.NewLockstepClient(conn)}
+		go rs.watch(rs.all[node.Name])
 	}
-	return err
+	rs.replacements = replacements
+	return nil
+}
+
+func (rs *routes) close() {
+	rs.stop()
+	rs.mu.Lock()
+	defer rs.mu.Unlock()
+	for _, r := range rs.all {
+		r.conn.Close()
+	}
 }
 
 // watch learns whether a sequencer leads and serves, and keeps its connection open.
 func (rs *routes) watch(r *route) {
-	for {
+	for r.conn.GetState() != connectivity.Shutdown {
 		ctx, cancel := context.WithTimeout(rs.open, statusTimeout)
 		status, err := r.stub.GetStatus(ctx, &pb.StatusRequest{})
-		cancel()
 		rs.mu.Lock()
 		r.leader, r.behind = status.GetLaneLeader(), !status.GetServing()
 		r.quiet = r.quiet && err != nil
+		moved := status.GetReplacements() > rs.replacements
 		rs.mu.Unlock()
+		// If this fails, the next status leads here again.
+		if moved {
+			if cluster, err := r.stub.Describe(ctx, &pb.DescribeRequest{}); err == nil {
+				_ = rs.follow(cluster)
+			}
+		}
+		cancel()
 		select {
 		case <-rs.open.Done():
-			return
 		case <-time.After(statusInterval):
 		}
 	}
@@ -133,7 +155,8 @@ func (rs *routes) pick(out map[*route]bool, last *route) *route {
 
 // cost ranks a route. Whatever ailed the last one tried may ail its lane, or its zone.
 func (r *route) cost(last *route) (cost int64) {
-	sameLane, sameZone := last != nil && r.lane == last.lane, last != nil && r.zone == last.zone
+	sameLane := last != nil && r.node.GetLane() == last.node.GetLane()
+	sameZone := last != nil && r.node.Zone == last.node.Zone
 	for _, flaw := range [...]bool{r.quiet, r.behind, sameLane, sameZone, !r.leader} {
 		if cost <<= 1; flaw {
 			cost++
@@ -149,6 +172,7 @@ func (rs *routes) settle(r *route, answer *pb.Answer, wait time.Duration) {
 	r.owed--
 	if answer != nil {
 		r.silentSince, r.quiet = time.Now(), false
+		r.behind = r.behind || answer.Reason.GetCode() == "draining"
 	}
 	if isOutcome(answer) {
 		// One straggler must not make the client slow to notice the next.

@@ -58,7 +58,10 @@ async def scripted(
         handlers=[grpc.method_handlers_generic_handler("lockstep.v1.Lockstep", handlers)]
     )
     ports = [server.add_insecure_port("127.0.0.1:0") for _ in range(3)]
-    nodes = [pb.Node(address=f"127.0.0.1:{port}", lane=0, zone=z) for z, port in enumerate(ports)]
+    nodes = [
+        pb.Node(name=f"seq-0-{z}", address=f"127.0.0.1:{port}", lane=0, zone=z)
+        for z, port in enumerate(ports)
+    ]
     await server.start()
     try:
         async with await lockstep.connect(nodes[0].address) as client:

@@ -40,7 +40,7 @@ func main() {
 	for {
 		var requests []request
 		if err = in.Decode(&requests); err == io.EOF {
-			check(client.Close())
+			client.Close()
 			return
 		}
 		check(err)

@@ -25,9 +25,8 @@ STATUS_TIMEOUT_S = 2.0
 
 @dataclass(eq=False)
 class Route:
+    info: pb.Node
     node: Node
-    lane: int
-    zone: int
     leader: bool = False
     behind: bool = False
     quiet: bool = False
@@ -37,29 +36,45 @@ class Route:
 
     def cost(self, last: "Route | None") -> tuple[object, ...]:
         """Whatever ailed the last route tried may ail its lane, or its zone."""
-        shared = last and (self.lane == last.lane, self.zone == last.zone)
+        shared = last and (self.info.lane == last.info.lane, self.info.zone == last.info.zone)
         return (self.quiet, self.behind, shared, not self.leader, self.owed)
-
-    async def watch(self) -> None:
-        while True:
-            try:
-                status = await self.node.status(STATUS_TIMEOUT_S)
-                self.leader, self.behind, self.quiet = status.lane_leader, not status.serving, False
-            except grpc.aio.AioRpcError:
-                self.leader, self.behind = False, True
-            await asyncio.sleep(STATUS_INTERVAL_S)
 
 
 class Routes:
     def __init__(self, cluster: pb.Cluster, access: Access) -> None:
-        sequencers = [node for node in cluster.nodes if node.HasField("lane")]
-        # Ties go to the first, so clients that are mostly idle would all choose the same lane.
-        random.shuffle(sequencers)
-        self._all = [Route(Node(node.address, access), node.lane, node.zone) for node in sequencers]
-        self._watchers = [asyncio.create_task(route.watch()) for route in self._all]
+        self._access = access
+        self._all: dict[str, Route] = {}
+        self._watchers: set[asyncio.Task[None]] = set()
+        # How many replacements of machines have been followed.
+        self._replacements = 0
         # A moving average of the time from sending a copy to its outcome.
         self._usual_wait_s = 0.0
         self.open = True
+        self._follow(cluster)
+
+    def _follow(self, cluster: pb.Cluster) -> None:
+        """Connects to each sequencer that is new, or has passed to another machine."""
+        self._replacements = sum(info.replacements for info in cluster.nodes)
+        # Ties go to the first, so clients that are mostly idle would all choose the same lane.
+        for info in random.sample(list(cluster.nodes), len(cluster.nodes)):
+            old = self._all.get(info.name)
+            if info.HasField("lane") and (not old or old.info.replacements < info.replacements):
+                self._all[info.name] = route = Route(info, Node(info.address, self._access))
+                self._watchers.add(watcher := asyncio.create_task(self._watch(route)))
+                watcher.add_done_callback(self._watchers.discard)
+
+    async def _watch(self, route: Route) -> None:
+        while self._all[route.info.name] is route:
+            try:
+                status = await route.node.status(STATUS_TIMEOUT_S)
+                route.leader, route.behind = status.lane_leader, not status.serving
+                route.quiet = False
+                if status.replacements > self._replacements:
+                    self._follow(await route.node.describe(STATUS_TIMEOUT_S))
+            except grpc.aio.AioRpcError:
+                route.leader, route.behind = False, True
+            await asyncio.sleep(STATUS_INTERVAL_S)
+        await route.node.close()
 
     @property
     def quiet_after_s(self) -> float:
@@ -72,7 +87,7 @@ class Routes:
         if not all(route.quiet or route.behind for route in out):
             return None
         # A call that fails leaves doubt, so none is made without a connection.
-        ranked = sorted(self._all, key=lambda route: route.cost(last))
+        ranked = sorted(self._all.values(), key=lambda route: route.cost(last))
         best = next((route for route in ranked if route not in out and route.node.connected), None)
         return None if out and best and (best.quiet or best.behind) else best
 
@@ -95,10 +110,12 @@ class Routes:
         except grpc.aio.AioRpcError as error:
             return answer_for(error)
         except (asyncio.CancelledError, grpc.aio.UsageError):
-            if self.open:
+            # Closing a channel cancels its calls, which must not pass for this task's cancellation.
+            if (task := asyncio.current_task()) and task.cancelling():
                 raise
-            return verdict(pb.STATUS_UNKNOWN, "closed", "the client was closed")
+            return verdict(pb.STATUS_UNKNOWN, "disconnected", "the connection was closed")
         route.silent_since, route.quiet = monotonic(), False
+        route.behind |= answer.reason.code == "draining"
         if is_outcome(answer):
             # One straggler must not make the client slow to notice the next.
             wait_s = min(monotonic() - sent, 2 * self.quiet_after_s)
@@ -109,4 +126,4 @@ class Routes:
         self.open = False
         for watcher in self._watchers:
             watcher.cancel()
-        await asyncio.gather(*(route.node.close() for route in self._all))
+        await asyncio.gather(*(route.node.close() for route in self._all.values()))
