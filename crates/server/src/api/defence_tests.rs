@@ -1,4 +1,4 @@
-//! Web pages and slow clients, against the API of an open node.
+//! Web pages, slow clients and revoked callers, against the API alone.
 
 use std::{
     io::{Read, Write},
@@ -6,7 +6,9 @@ use std::{
     time::Duration,
 };
 
-use super::{connection::Limits, tests::gateway, *};
+use futures::{StreamExt, stream};
+
+use super::{connection::Limits, pipeline::Pipeline, tests::gateway, *};
 use crate::{address, reactor::Reactor};
 
 const MOMENT: Duration = Duration::from_millis(100);
@@ -90,4 +92,18 @@ fn a_crowd_of_silent_strangers_pushes_out_only_its_own() {
     assert!(last_words(send(LAST)).starts_with("HTTP/1.1 200"));
     regular.write_all(LAST.as_bytes()).unwrap();
     assert!(last_words(regular).contains("HTTP/1.1 200"));
+}
+
+#[tokio::test]
+async fn revocation_wakes_and_ends_a_pipeline_on_which_nothing_is_happening() {
+    let gateway = Arc::new(gateway("seq-0-0", &Reactor::new().unwrap()));
+    let client = Client { number: 0, grant: gateway.anyone.clone() };
+    let pipeline = Pipeline::new(gateway.clone(), client, stream::pending());
+    let listening = tokio::spawn(pipeline.collect::<Vec<_>>());
+    tokio::task::yield_now().await;
+    assert!(!listening.is_finished());
+
+    gateway.anyone.revoke();
+    let heard = tokio::time::timeout(Duration::from_secs(60), listening).await.unwrap().unwrap();
+    assert!(matches!(&heard[..], [Err(end)] if end.code() == tonic::Code::Unauthenticated));
 }

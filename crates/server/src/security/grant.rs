@@ -110,7 +110,7 @@ impl Grant {
         _ = self.alive.acquire().await;
     }
 
-    pub(super) fn revoke(&self) {
+    pub fn revoke(&self) {
         self.alive.close();
     }
 
