@@ -55,7 +55,9 @@ async fn a_request_outlives_its_sequencer() {
     for _ in 0..20 {
         client.execute(write()).await.committed().unwrap();
     }
-    assert!(!cluster.ids_seen_by("seq-0-0").is_empty());
+    let (lost, committed) = (cluster.ids_seen_by("seq-0-0"), cluster.ids_seen_by("seq-0-2"));
+    assert!(!lost.is_empty());
+    assert!(lost.iter().all(|id| committed.contains(id)), "a retry keeps its id");
 }
 
 #[tokio::test]
