@@ -7,7 +7,7 @@ command -v cargo-fuzz >/dev/null || cargo install cargo-fuzz --locked
 # No target reaches RocksDB, so link the copy that `make build` left rather than compile another.
 ROCKSDB_LIB_DIR=$(dirname "$(ls -t "$PWD"/target/release/build/librocksdb-sys-*/out/librocksdb.a | head -1)")
 export ROCKSDB_LIB_DIR ROCKSDB_STATIC=1
-# The code has no `unsafe`, so a sanitizer would only slow it down.
+# Lockstep has no `unsafe` of its own, so a sanitizer would find little and cost much.
 cargo fuzz build --sanitizer none --codegen-units 16
 programs=fuzz/target/$(rustc --print host-tuple)/release
 
@@ -22,7 +22,7 @@ fuzz() {
     local log=fuzz/artifacts/$1.log verdict=clean
     mkdir -p "fuzz/corpus/$1"
     [ ! -d "fuzz/seeds/$1" ] || cp "fuzz/seeds/$1"/* "fuzz/corpus/$1"
-    "$programs/$1" "fuzz/corpus/$1" -artifact_prefix="fuzz/artifacts/$1-" -timeout=30 \
+    "$programs/$1" "fuzz/corpus/$1" -artifact_prefix="fuzz/artifacts/$1-" -timeout=30 -len_control=10 \
         -max_total_time="${FUZZ_SECONDS:-180}" -print_final_stats=1 >"$log" 2>&1 || verdict="FAILED, see $log"
     echo "$1: $(awk '/number_of_executed_units/ { print $2 }' "$log") runs, $verdict"
     [ "$verdict" = clean ]

@@ -22,10 +22,13 @@ static CONFIG: LazyLock<Config> = LazyLock::new(|| {
         max_instructions: 300,
         allow_start_export: true,
         exceptions_enabled: false,
+        extended_const_enabled: false,
         gc_enabled: false,
         memory64_enabled: false,
+        multi_value_enabled: false,
         relaxed_simd_enabled: false,
         simd_enabled: false,
+        tail_call_enabled: false,
         threads_enabled: false,
         ..Config::default()
     }
