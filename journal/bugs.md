@@ -32,6 +32,16 @@ Two checks were wrong as first written, and were corrected:
 - Only the replica with the rotten row was allowed to report corruption. But a sibling that fetches from it
   rightly does too (seed 246). No other partition may.
 
+## Found around real processes
+
+| Bug | What found it | Fix |
+|---|---|---|
+| A replaced machine that came back never stopped, if all the nodes that it talks to had been replaced too. | the test that replaces every sequencer of a lane, before `replace` was released | A node that cannot reach a peer asks others for news. |
+| A limit on file size killed a node by SIGXFSZ, without a word. | writing the tests of failing disks | The signal is caught, so the write fails and the node says why. |
+| The test of a request that outlives its sequencer passed even if the retry had a new id, and so could take effect twice. | breaking the client's failover in four ways, of which the test caught three | It compares the ids. |
+
+Fuzzing has found none so far: see [its entry](11-fuzzing.md).
+
 ## Planted, to test the simulator
 
 `make planted` plants 22 bugs. One survived 3,000 seeds at first: a slow load that brings back an old value.
