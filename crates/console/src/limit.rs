@@ -1,7 +1,8 @@
 //! What limits throughput, in one sentence.
 //!
 //! Each node does its real work on one thread, and each request waits for two log syncs. So the
-//! limit is a full event loop or a slow disk, and with neither it is the clients.
+//! limit is a full event loop or a slow disk. Failing those, admission may be holding requests back,
+//! and otherwise it is the clients.
 
 use lockstep_client::{NodeReport, api::node::Group};
 
@@ -26,8 +27,12 @@ pub fn limit(reports: &[NodeReport], hot_keys: &[HotKey]) -> String {
     };
     let (name, percent, sync_ms) = (&node.name, load.busy_share * 100.0, disk.log_sync_ms);
     if load.busy_share < SATURATED {
+        let parked: f64 = loads().filter_map(|(_, load)| load.per_second.get("parked")).sum();
         return match sync_ms >= SLOW_SYNC_MS {
             true => format!("the disk of {}: a log sync takes {sync_ms:.0} ms", slow.name),
+            false if parked >= 1.0 => {
+                format!("admission, which parks {parked:.0} requests a second: the notes say why")
+            }
             false => format!(
                 "nothing yet: the busiest node is {name} at {percent:.0}%, \
                  and the slowest log syncs in {sync_ms:.1} ms"

@@ -7,7 +7,6 @@ use lockstep_client::{Call, Client, Request};
 use tokio::time;
 
 const MARKETPLACE: &[u8] = include_bytes!("../../../../examples/marketplace/marketplace.wasm");
-const FANS: u32 = 1000;
 const TICK: Duration = Duration::from_millis(5);
 const TICKS_PER_SECOND: u32 = 200;
 const SECONDS_IN_STOCK: u32 = 10;
@@ -28,7 +27,7 @@ impl Sale {
         let sale = Sale { client, name: format!("sword{epoch}"), claims_per_second };
 
         sale.client.deploy("marketplace", MARKETPLACE).await?;
-        let wallets = (0..FANS).map(|fan| sale.client.put(format!("{{fan{fan}}}/coins"), "1000"));
+        let wallets = (0..sale.fans()).map(|fan| sale.client.put(format!("{{fan{fan}}}/coins"), "1000"));
         for answer in join_all(wallets).await {
             answer.committed()?;
         }
@@ -38,7 +37,7 @@ impl Sale {
     }
 
     pub fn request_id(&self, claim: u32) -> String {
-        format!("{{fan{}}}{}-{claim}", claim % FANS, self.name)
+        format!("{{fan{}}}{}-{claim}", claim % self.fans(), self.name)
     }
 
     /// The console shows how the claims fare, so their answers are not looked at here.
@@ -48,7 +47,7 @@ impl Sale {
             if claim.is_multiple_of(self.claims_per_second / TICKS_PER_SECOND) {
                 ticks.tick().await;
             }
-            let (fan, item) = (format!("fan{}", claim % FANS), format!("{}-{claim}", self.name));
+            let (fan, item) = (format!("fan{}", claim % self.fans()), format!("{}-{claim}", self.name));
             let call = Call::new("marketplace.claim").arg(&fan).arg(&self.name).arg(&item);
             let call = call.write(format!("{{{fan}}}/coins")).write(format!("{{{fan}}}/i/{item}"));
             let request = Request::from(call.write(self.key())).id(self.request_id(claim));
@@ -58,6 +57,11 @@ impl Sale {
 
     fn key(&self) -> String {
         format!("{{drop:{}}}", self.name)
+    }
+
+    /// Each claims once a second.
+    fn fans(&self) -> u32 {
+        self.claims_per_second
     }
 
     fn stock(&self) -> u32 {

@@ -83,7 +83,8 @@ fn prometheus_scrapes_a_cluster_fills_every_panel_and_notices_a_dead_node() {
     for target in panels.iter().flat_map(|panel| panel["targets"].as_array().unwrap()) {
         let expression = target["expr"].as_str().unwrap();
         let expression = expression.replace("$cluster", ".+").replace("$__rate_interval", "1m");
-        assert!(!query(port, &expression).is_empty(), "{expression} shows nothing");
+        let has_number = |series: &Value| series["value"][1] != "NaN";
+        assert!(query(port, &expression).iter().any(has_number), "{expression} shows nothing");
     }
 
     site.signal("rep-0-1", Signal::KILL);

@@ -134,7 +134,7 @@ impl Scrape {
 
         // The last range also holds whatever took longer still.
         let mut bounds = WAIT_BOUNDS_MS.map(|millis| f64::from(millis) / 1000.0);
-        bounds[bounds.len() - 1] = f64::MAX;
+        bounds[bounds.len() - 1] = f64::INFINITY;
         let buckets: Vec<_> = bounds.into_iter().zip(totals.waits).collect();
         let (sum, count) = (totals.waited.as_secs_f64(), totals.waits.iter().sum());
         let help = "From a request's arrival to its answer, without refusals";
