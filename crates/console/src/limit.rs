@@ -1,18 +1,25 @@
 //! What limits throughput, in one sentence.
 //!
 //! Each node does its real work on one thread, and each request waits for two log syncs. So the
-//! limit is a full event loop or a slow disk. Failing those, admission may be holding requests back,
-//! and otherwise it is the clients.
+//! limit is a machine short of cores, a full event loop or a slow disk. Failing those, admission may
+//! be holding requests back, and otherwise it is the clients.
 
 use lockstep_client::{NodeReport, api::node::Group};
 
-use crate::traffic::HotKey;
+use crate::{groups::counter, traffic::HotKey};
 
 const SATURATED: f64 = 0.85;
+const STARVED_PERCENT: u64 = 20;
 /// Two of these in a row leave little of 25 ms.
 const SLOW_SYNC_MS: f64 = 10.0;
 
 pub fn limit(reports: &[NodeReport], hot_keys: &[HotKey]) -> String {
+    let starving = reports.iter().filter_map(|report| {
+        Some((counter(report.status.as_ref().ok()?, "starved_percent"), &report.node.name))
+    });
+    if let Some((percent @ STARVED_PERCENT.., name)) = starving.max() {
+        return format!("the machine of {name}: it waits for a core {percent}% of the time");
+    }
     // A node that is catching up is meant to be busy, and nobody waits for it.
     let loads = || {
         reports.iter().filter_map(|report| {
@@ -38,10 +45,6 @@ pub fn limit(reports: &[NodeReport], hot_keys: &[HotKey]) -> String {
                  and the slowest log syncs in {sync_ms:.1} ms"
             ),
         };
-    }
-    if load.cpu_cores < load.busy_share / 2.0 {
-        let cores = load.cpu_cores;
-        return format!("the machine of {name}: it always has work, yet gets {cores:.1} cores");
     }
     let Some(Group::Partition(partition)) = node.group else {
         return format!("sequencer {name}, {percent:.0}% busy: it needs more lanes beside it");

@@ -36,6 +36,9 @@ pub struct Vitals {
     /// How things stood when the present window began.
     start: (Time, Totals, Counters, f64),
     load: api::Load,
+    /// The time spent waiting for a core when the window began, and its share of the last one.
+    starved: Duration,
+    starved_percent: u64,
     /// Free, and in all.
     disk_bytes: Option<(u64, u64)>,
 }
@@ -44,7 +47,8 @@ impl Vitals {
     pub fn new(folder: PathBuf, reactor: &Reactor) -> Vitals {
         let totals = Totals { busy: reactor.busy(), ..Totals::default() };
         let start = (reactor.now(), totals.clone(), Counters::default(), cpu_seconds());
-        Vitals { folder, totals, start, load: api::Load::default(), disk_bytes: None }
+        let (load, starved) = (api::Load::default(), starved());
+        Vitals { folder, totals, start, load, starved, starved_percent: 0, disk_bytes: None }
     }
 
     pub fn synced(&mut self, took: Duration) {
@@ -90,18 +94,28 @@ impl Vitals {
             waits: ranges.filter(|range| range.count > 0).collect(),
         };
         self.start = (now, new.clone(), counters, cpu_seconds);
+        let before = std::mem::replace(&mut self.starved, starved());
+        self.starved_percent =
+            (self.starved.saturating_sub(before).as_secs_f64() * 100.0 / seconds) as u64;
         let disk = rustix::fs::statvfs(&self.folder).ok();
         self.disk_bytes =
             disk.map(|disk| (disk.f_bavail * disk.f_frsize, disk.f_blocks * disk.f_frsize));
     }
 
     pub fn add_to(&self, mut report: Report, reactor: &Reactor) -> Report {
+        report.sizes.push(("starved_percent", self.starved_percent));
         if let Some((free, all)) = self.disk_bytes {
             report.sizes.extend([("disk_free_bytes", free), ("disk_size_bytes", all)]);
         }
         let totals = Totals { busy: reactor.busy(), ..self.totals.clone() };
         Report { load: Some(self.load.clone()), totals: Some(totals), ..report }
     }
+}
+
+/// How long this thread has had work but no core. 0 where the kernel does not say.
+fn starved() -> Duration {
+    let times = fs::read_to_string("/proc/thread-self/schedstat").unwrap_or_default();
+    Duration::from_nanos(times.split(' ').nth(1).and_then(|field| field.parse().ok()).unwrap_or(0))
 }
 
 pub fn cpu_seconds() -> f64 {

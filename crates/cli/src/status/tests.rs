@@ -103,7 +103,7 @@ fn the_limit_is_traced_to_admission_a_disk_a_partition_a_key_or_a_crowded_machin
     }
     fleet.shows(&["the hot key `swords`", "swords (60000/s"]);
 
-    fleet.load(&replica).cpu_cores = 0.3;
+    fleet.node(&replica).counters.insert("starved_percent".into(), 45);
     fleet.shows(&[&format!("the machine of {replica}")]);
 }
 

@@ -27,7 +27,8 @@ impl Sale {
         let sale = Sale { client, name: format!("sword{epoch}"), claims_per_second };
 
         sale.client.deploy("marketplace", MARKETPLACE).await?;
-        let wallets = (0..sale.fans()).map(|fan| sale.client.put(format!("{{fan{fan}}}/coins"), "1000"));
+        let wallets =
+            (0..sale.fans()).map(|fan| sale.client.put(format!("{{fan{fan}}}/coins"), "1000"));
         for answer in join_all(wallets).await {
             answer.committed()?;
         }
@@ -47,7 +48,8 @@ impl Sale {
             if claim.is_multiple_of(self.claims_per_second / TICKS_PER_SECOND) {
                 ticks.tick().await;
             }
-            let (fan, item) = (format!("fan{}", claim % self.fans()), format!("{}-{claim}", self.name));
+            let (fan, item) =
+                (format!("fan{}", claim % self.fans()), format!("{}-{claim}", self.name));
             let call = Call::new("marketplace.claim").arg(&fan).arg(&self.name).arg(&item);
             let call = call.write(format!("{{{fan}}}/coins")).write(format!("{{{fan}}}/i/{item}"));
             let request = Request::from(call.write(self.key())).id(self.request_id(claim));
