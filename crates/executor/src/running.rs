@@ -3,7 +3,7 @@
 use std::{collections::VecDeque, time::Duration};
 
 use lockstep_model::{
-    Epoch, Event, NodeId, StateHash, Time, Variant, Zone,
+    Epoch, Event, NodeId, StateHash, Time, Zone,
     message::{Down, Mark, Message, Relayed, Scout, Sibling, Trouble, Up},
     slice::ParcelId,
     store::Fault,
@@ -338,14 +338,7 @@ impl Running {
             return;
         }
         let feeder = self.intake.feeder();
-        if context.settings.variant == Variant::Direct {
-            for (to, parcels) in outgoing.parcels {
-                let message = Message::Parcels(vec![(to, parcels.into())]);
-                Zone::ALL
-                    .into_iter()
-                    .for_each(|zone| context.send(NodeId::Replica(to, zone), message.clone()));
-            }
-        } else if !outgoing.parcels.is_empty() {
+        if !outgoing.parcels.is_empty() {
             let parcels = outgoing.parcels.into_iter().map(|(to, parcels)| (to, parcels.into()));
             context.send(feeder, Message::Parcels(parcels.collect()));
         }

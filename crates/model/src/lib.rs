@@ -30,7 +30,7 @@ pub use hash::{Digest, StateHash};
 pub use ids::{Epoch, LaneId, NodeId, PartitionId, Position, Zone};
 pub use outcome::{Abort, AbortCode, Outcome, Output, Verdict};
 pub use placement::{Slot, Topology, tag_of};
-pub use settings::{Settings, Variant};
+pub use settings::Settings;
 pub use time::{LogTime, Time};
 pub use workspace::{Change, Halt, Workspace};
 

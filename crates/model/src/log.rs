@@ -17,8 +17,6 @@ use crate::{
 pub enum LaneEntry {
     Batch(Batch),
     Stash(Stash),
-    /// Without an epoch log: the lane's share of this epoch ends here.
-    Close(Epoch, Zone),
 }
 
 /// Transactions that one sequencer accepted together. Their *ordinals* count from 0 through the

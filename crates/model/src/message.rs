@@ -140,8 +140,6 @@ pub enum Order {
         after: Epoch,
     },
     Pulse(Pulse),
-    /// Without an epoch log: the sender's lane has committed its share of these epochs.
-    Closed(Vec<(Epoch, Cut)>),
     /// To the epoch leader: the longest [`Up::Cycle`] that the sender has heard lately.
     Cycle(Duration),
 }

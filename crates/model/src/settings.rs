@@ -31,25 +31,6 @@ pub struct Settings {
     pub fetch_chunk_bytes: usize,
     /// Untrimmed log in one lane. Beyond it, the lane refuses new requests.
     pub log_bytes: usize,
-    pub variant: Variant,
-}
-
-/// Designs that are being measured against the default. Only their speed has been tested.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, strum::EnumString)]
-#[strum(serialize_all = "kebab-case")]
-pub enum Variant {
-    #[default]
-    Default,
-    /// No bundles: every crossing transaction has its own loans and returns.
-    Unbundled,
-    /// Parcels go straight to the receiver's replicas.
-    Direct,
-    /// No epoch log: every lane closes every epoch, and an epoch waits for them all.
-    EveryLane,
-    /// Requests enter the log even if they name a partition or key that is stuck.
-    Unparked,
-    /// Epochs keep their length whatever loans take.
-    Unstretched,
 }
 
 impl Default for Settings {
@@ -66,7 +47,6 @@ impl Default for Settings {
             replay_epochs: 4000,
             fetch_chunk_bytes: 4 << 20,
             log_bytes: 3 << 30,
-            variant: Variant::Default,
         }
     }
 }

@@ -52,8 +52,6 @@ pub struct Lend {
     pub request: Option<Digest>,
     /// Whether only one transaction uses the loan.
     pub sole: bool,
-    /// Without bundles: the index of the transaction that it is for.
-    pub index: Option<u32>,
 }
 
 /// Where a hosted transaction finds each of its rows.

@@ -107,9 +107,7 @@ impl Lane {
         self.group.poll(context);
         let covered = chain.head().cuts[context.lane.index()].entry;
         self.pass_on_parts(covered.index, context);
-        if context.settings.variant != lockstep_model::Variant::EveryLane {
-            self.report_cut(covered, chain, context);
-        }
+        self.report_cut(covered, chain, context);
 
         let trimmable = chain.oldest().cuts[context.lane.index()].entry;
         if self.group.log().id_at(trimmable.index) == Some(trimmable) {
@@ -175,7 +173,7 @@ fn part_for(lane: LaneId, whole: &Part, topology: Topology) -> Part {
             Some(LaneEntry::Batch(Batch { locals, crossing: batch.crossing.clone(), ..*batch }))
         }
         Some(LaneEntry::Stash(stash)) if feeds(stash.partition) => whole.content.clone(),
-        Some(LaneEntry::Stash(_) | LaneEntry::Close(..)) | None => None,
+        Some(LaneEntry::Stash(_)) | None => None,
     };
     Part { content, ..*whole }
 }

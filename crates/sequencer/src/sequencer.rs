@@ -3,7 +3,7 @@
 use std::{collections::VecDeque, time::Duration};
 
 use lockstep_model::{
-    Counters, LaneId, NodeId, PartitionId, Settings, Time, Topology, Variant,
+    Counters, LaneId, NodeId, PartitionId, Settings, Time, Topology,
     message::{Message, Order, Pulse, Relayed, Trouble},
     store::{Fault, LogId},
 };
@@ -12,7 +12,7 @@ use crate::{
     Boot, Effects, Status,
     assemble::Assembler,
     context::Context,
-    epochs::{Chain, Cutter, EveryLane},
+    epochs::{Chain, Cutter},
     feed::{Feeder, Router},
     gateway::{Gateway, Outlook, Submission, Token},
     lane::Lane,
@@ -31,7 +31,6 @@ pub struct Sequencer {
     lane: Lane,
     cutter: Option<Cutter>,
     chain: Chain,
-    every_lane: EveryLane,
     assembler: Assembler,
     feeder: Feeder,
     router: Router,
@@ -65,7 +64,6 @@ impl Sequencer {
             lane: Lane::new(boot.lane_log, boot.trust_disk, &mut context),
             cutter: Cutter::new(boot.epoch_log, boot.trust_disk, &context),
             chain: Chain::new(topology),
-            every_lane: EveryLane::default(),
             assembler: Assembler::new(topology, now),
             feeder: Feeder::new(&context),
             router: Router::default(),
@@ -222,13 +220,10 @@ impl Sequencer {
                 let observe = |record: &_, context: &mut _| self.lane.observe(record, context);
                 self.chain.receive(from, records, (oldest, from_leader), context, observe);
             }
-            (Order::Closed(closed), _) => self.every_lane.hear(from_lane, closed, context),
             (Order::WantEpochs { after }, _) => self.chain.send_after(from, after, context),
             (Order::Pulse(Pulse { head, releasable, marks, troubles }), cutter) => {
                 self.chain.hear_of(from, head, context);
-                if context.settings.variant != Variant::Unparked {
-                    self.gateway.hear_troubles(from, troubles, context.now);
-                }
+                self.gateway.hear_troubles(from, troubles, context.now);
                 marks
                     .into_iter()
                     .for_each(|(partition, mark)| self.feeder.hear_mark(partition, mark));
@@ -242,9 +237,6 @@ impl Sequencer {
     /// Lets each part act, in the order in which a transaction passes through them.
     fn turn(&mut self) {
         let Sequencer { context, chain, assembler, feeder, lane, .. } = self;
-        if context.settings.variant == Variant::EveryLane {
-            self.every_lane.poll(lane, context);
-        }
         lane.poll(chain, context);
         if let Some(cutter) = &mut self.cutter {
             cutter.poll(chain, context);

@@ -144,8 +144,6 @@ impl ClusterFile {
             checkpoint_interval: seconds(tuning.checkpoint_interval_s, default.checkpoint_interval),
             request_ttl: seconds(tuning.request_ttl_s, default.request_ttl),
             cache_bytes: tuning.cache_mb.map_or(default.cache_bytes, |mb| (mb << 20) as usize),
-            variant: std::env::var("LOCKSTEP_VARIANT")
-                .map_or(default.variant, |name| name.parse().expect("a variant")),
             ..default
         }
     }

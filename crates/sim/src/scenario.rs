@@ -114,7 +114,6 @@ fn settings(dice: &mut Dice, bulky: bool) -> Settings {
     let mut millis = |least, most| Duration::from_millis(dice.spread(least, most));
     let least_chunk_bytes = if bulky { 64 << 10 } else { 64 };
     Settings {
-        variant: lockstep_model::Variant::Default,
         epoch_interval: millis(2, 20),
         request_ttl: millis(500, 6000),
         copy_lifetime: millis(300, 4000),

@@ -46,14 +46,7 @@ impl Task {
             let numbered = section.encoded_txns().zip(0..);
             numbered.map(move |(txn, n)| run(first.plus(n), Borrowing::default(), txn))
         });
-        let mut crossing: Vec<Work> = lends.chain(hosted).collect();
-        if matches!(crossing.first(), Some(Work::Lend(Lend { index: Some(_), .. }))) {
-            crossing.sort_by_cached_key(|work| match work {
-                Work::Lend(lend) => lend.index,
-                Work::Run(run) => Some(run.seat.index),
-            });
-        }
-        crossing.into_iter().chain(locals).map(|work| Task {
+        lends.chain(hosted).chain(locals).map(|work| Task {
             epoch: slice.epoch,
             time: slice.time,
             work,

@@ -9,7 +9,7 @@ mod plan;
 use std::{collections::BTreeMap, time::Duration};
 
 use lockstep_model::{
-    Epoch, Event, LaneId, PartitionId, Time, Topology, Variant,
+    Epoch, Event, LaneId, PartitionId, Time, Topology,
     codec::{self, Raw},
     log::{self, Batch, BatchId, EpochRecord, LaneEntry, Offsets, Part, Section, Stash},
     slice::{Borrowing, Seat, Slice},
@@ -103,7 +103,6 @@ impl Assembler {
                 match entry {
                     LaneEntry::Batch(batch) => batches.push(batch),
                     LaneEntry::Stash(stash) => stashes.push(stash),
-                    LaneEntry::Close(..) => {}
                 }
             }
         }
@@ -112,13 +111,7 @@ impl Assembler {
         let own_batches = log::order(&batches).filter(|(batch, _)| own(batch));
         Some(Assembled {
             epoch: record.epoch,
-            slices: slice(
-                record,
-                &batches,
-                context.topology,
-                context.lane,
-                context.settings.variant,
-            ),
+            slices: slice(record, &batches, context.topology, context.lane),
             own_batches: own_batches.map(|(batch, offsets)| (batch.id, offsets)).collect(),
             stashes,
         })
@@ -131,7 +124,6 @@ fn slice(
     batches: &[Batch],
     topology: Topology,
     lane: LaneId,
-    variant: Variant,
 ) -> Vec<(PartitionId, Slice)> {
     let mut drafts = BTreeMap::<PartitionId, Draft>::new();
     let mut crossing: Vec<(Seat, Footprint, &[u8])> = Vec::new();
@@ -161,13 +153,7 @@ fn slice(
     }
 
     let footprints: Vec<&Footprint> = crossing.iter().map(|(_, footprint, _)| footprint).collect();
-    let plan = match variant {
-        Variant::Unbundled => {
-            let indexes: Vec<u32> = crossing.iter().map(|(seat, ..)| seat.index).collect();
-            plan::plan_unbundled(&footprints, &indexes, topology)
-        }
-        _ => plan::plan(&footprints, topology),
-    };
+    let plan = plan::plan(&footprints, topology);
     for (home, lend) in plan.lends.iter().filter(|(home, _)| topology.feeder_of(*home) == lane) {
         codec::append(&mut drafts.entry(*home).or_default().lends, lend);
     }

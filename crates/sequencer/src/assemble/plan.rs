@@ -47,31 +47,6 @@ pub fn plan(txns: &[&Footprint], topology: Topology) -> Plan {
     arrange_loans(txns, &units, &uses, hosts)
 }
 
-/// Plans each transaction as if it were alone, hosted where its busiest key is.
-pub fn plan_unbundled(txns: &[&Footprint], indexes: &[u32], topology: Topology) -> Plan {
-    let (units, uses) = find_units(txns, topology);
-    let mut whole = Plan { hosts: Vec::new(), lends: Vec::new() };
-    for ((txn, used), &index) in txns.iter().zip(&uses).zip(indexes) {
-        let (own_units, own_uses) = find_units(&[txn], topology);
-        let busiest = used
-            .iter()
-            .map(|&unit| &units[unit])
-            .filter(|unit| unit.users > 1)
-            .max_by_key(|unit| unit.users);
-        let hosts =
-            busiest.map_or_else(|| choose_hosts(&own_units, &own_uses), |unit| vec![unit.home]);
-        let (mut alone, first) =
-            (arrange_loans(&[txn], &own_units, &own_uses, hosts), whole.lends.len() as u32);
-        for (_, lend) in &mut alone.lends {
-            (lend.loan.0, lend.index) = (lend.loan.0 + first, Some(index));
-        }
-        alone.hosts[0].1.loans.iter_mut().for_each(|used| used.loan.0 += first);
-        whole.lends.append(&mut alone.lends);
-        whole.hosts.append(&mut alone.hosts);
-    }
-    whole
-}
-
 fn find_units(txns: &[&Footprint], topology: Topology) -> (Vec<Unit>, Vec<Uses>) {
     let prefixes = txns.iter().flat_map(|txn| &txn.accesses).filter(|access| access.prefix);
     let scanned: HashMap<&[u8], ()> = prefixes.map(|access| (tag_of(&access.key), ())).collect();
@@ -180,10 +155,7 @@ fn arrange_loans(
             let number = existing.unwrap_or(lends.len());
             let loan = LoanNumber(number as u32);
             if number == lends.len() {
-                lends.push((
-                    home,
-                    Lend { loan, host, accesses: Vec::new(), request: None, sole, index: None },
-                ));
+                lends.push((home, Lend { loan, host, accesses: Vec::new(), request: None, sole }));
                 users.push(0);
             }
             let (lend, access) = (&mut lends[number].1, txn.accesses.get(place));

@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use lockstep_model::{
-    Epoch, Event, LaneId, Time, Variant, codec,
+    Epoch, Event, LaneId, Time, codec,
     log::{Cut, EpochRecord},
     message::Order,
     store::{LogId, StoredLog},
@@ -55,17 +55,15 @@ impl Cutter {
     /// `None` if this sequencer is not a member.
     pub fn new(stored: StoredLog, trusted: bool, context: &Context) -> Option<Cutter> {
         let (members, lanes) = (context.topology.epoch_members(), context.topology.lanes.into());
-        (members.contains(&context.me) && context.settings.variant != Variant::EveryLane).then(
-            || Cutter {
-                group: Group::new(LogId::Epochs, members, 0, (stored, trusted), context),
-                cuts: vec![Cut::default(); lanes],
-                releasable: vec![Epoch(0); lanes],
-                fences: Vec::new(),
-                reign: None,
-                stretched_until: context.now,
-                trimmed: Epoch(0),
-            },
-        )
+        members.contains(&context.me).then(|| Cutter {
+            group: Group::new(LogId::Epochs, members, 0, (stored, trusted), context),
+            cuts: vec![Cut::default(); lanes],
+            releasable: vec![Epoch(0); lanes],
+            fences: Vec::new(),
+            reign: None,
+            stretched_until: context.now,
+            trimmed: Epoch(0),
+        })
     }
 
     pub fn hear_cut(&mut self, lane: LaneId, cut: Cut, forward: bool, context: &mut Context) {
@@ -85,9 +83,6 @@ impl Cutter {
 
     /// Stretches epochs to the time that a contended loan takes to come back.
     pub fn hear_cycle(&mut self, cycle: Duration, context: &Context) {
-        if context.settings.variant == Variant::Unstretched {
-            return;
-        }
         let stretch = cycle.saturating_sub(context.settings.epoch_interval).min(LONGEST_STRETCH);
         let fades_in = STRETCH_FADES_IN.mul_f64(stretch.div_duration_f64(LONGEST_STRETCH));
         self.stretched_until = self.stretched_until.max(context.now + fades_in);

@@ -2,8 +2,6 @@
 
 mod chain;
 mod cutter;
-mod every_lane;
 
 pub use chain::Chain;
 pub use cutter::Cutter;
-pub use every_lane::EveryLane;
