@@ -21,9 +21,9 @@ failed on every seed.
 | **An id got two different answers.** A copy that had missed its deadline was answered from the record, which by then was of a later use of the id. | 6427, 14401, and 5 of 30,000 | An expired copy answers nothing. |
 | **A partition was lost with one disk.** Feeders work out marks apart. One let a parcel go that replica A lacked; another, not knowing, counted A towards its majority and left B behind. Only C could replay, and then its disk was destroyed. | 6457, 30570, of some 40,000 | A replica is left behind only as far as the other two have both finished. One that is left behind neither serves nor donates. |
 
-The last fix leaves a narrow case that no seed has reached: both of the two report the same epoch as open,
-one of those reports is stale, and the feeders cannot hear each other for longer than the replay window.
-Marks agreed through the lane's log would close it.
+The last fix left a narrow case that no seed reached, in which feeders that cannot hear each other still
+rely on different pairs. So it was replaced: a lane's leader now works out the marks and writes them to the
+lane's log, and they take effect with their epoch.
 
 Two checks were wrong as first written, and were corrected:
 

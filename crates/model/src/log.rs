@@ -8,15 +8,18 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Digest, Epoch, LaneId, LogTime, NodeId, PartitionId, Topology, Zone, codec,
+    message::Mark,
     slice::Slice,
     store::{Entry, EntryId},
 };
 
-/// An entry of a lane's log. A new leader's first entry is empty, and holds neither.
+/// An entry of a lane's log. A new leader's first entry is empty, and holds none of these.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum LaneEntry {
     Batch(Batch),
     Stash(Stash),
+    /// The mark of every partition that the lane feeds.
+    Marks(Vec<(PartitionId, Mark)>),
 }
 
 /// Transactions that one sequencer accepted together. Their *ordinals* count from 0 through the

@@ -120,11 +120,13 @@ pub enum Order {
         first: u64,
         last: u64,
     },
-    /// To the epoch leader, or with `forward` to any member of the epoch log.
+    /// To the epoch leader, or with `forward` to any member of the epoch log. `idle` says that
+    /// the lane has only been keeping house.
     Cut {
         lane: LaneId,
         cut: Cut,
         forward: bool,
+        idle: bool,
     },
     /// Asks the epoch leader to start a new generation of the sender's lane.
     Fence {
@@ -150,8 +152,6 @@ pub struct Pulse {
     pub head: Epoch,
     /// The partitions that the sender's lane feeds do not need the log up to here.
     pub releasable: Epoch,
-    /// Sent only now and then.
-    pub marks: Vec<(PartitionId, Mark)>,
     pub troubles: Vec<(PartitionId, Trouble)>,
 }
 

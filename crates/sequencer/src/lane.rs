@@ -65,13 +65,13 @@ impl Lane {
         let taken = self.taken.entry((batch.id.origin, batch.id.boot)).or_default();
         if batch.id.number > *taken {
             *taken = batch.id.number;
+            self.group.set_busy(context.now);
             self.append(&LaneEntry::Batch(batch), context);
         }
     }
 
     /// Only a leader may.
     pub fn append(&mut self, entry: &LaneEntry, context: &mut Context) {
-        self.group.set_busy(context.now);
         self.group.propose(codec::encode(entry).into(), context);
     }
 
@@ -146,15 +146,16 @@ impl Lane {
             self.covered = (covered.index, now + RESEND_CUT_AFTER);
         }
         let (lane, cut) = (context.lane, Cut { entry, leader: context.me.zone() });
+        let idle = self.group.is_idle();
         let is_new = std::mem::replace(&mut self.reported, entry) != entry;
         if context.is_due(self.covered.1) {
             self.covered.1 = now + RESEND_CUT_AFTER / 2;
             context.wake_by(self.covered.1);
             for member in context.topology.epoch_members() {
-                context.send(member, Order::Cut { lane, cut, forward: true });
+                context.send(member, Order::Cut { lane, cut, forward: true, idle });
             }
         } else if is_new && let Some(leader) = chain.leader() {
-            context.send(leader, Order::Cut { lane, cut, forward: false });
+            context.send(leader, Order::Cut { lane, cut, forward: false, idle });
         }
     }
 
@@ -173,6 +174,7 @@ fn part_for(lane: LaneId, whole: &Part, topology: Topology) -> Part {
             Some(LaneEntry::Batch(Batch { locals, crossing: batch.crossing.clone(), ..*batch }))
         }
         Some(LaneEntry::Stash(stash)) if feeds(stash.partition) => whole.content.clone(),
+        Some(LaneEntry::Marks(_)) => whole.content.clone(),
         Some(LaneEntry::Stash(_)) | None => None,
     };
     Part { content, ..*whole }

@@ -21,7 +21,6 @@ use crate::{
 const PULSE_INTERVAL: Duration = Duration::from_millis(100);
 /// How often to look for a change in the replicas' troubles, while they have work.
 const TROUBLE_INTERVAL: Duration = Duration::from_millis(10);
-const PULSES_PER_MARKS: u64 = 5;
 /// Epochs assembled in one turn, so that a replay does not starve heartbeats.
 const EPOCHS_PER_TURN: usize = 16;
 
@@ -34,7 +33,6 @@ pub struct Sequencer {
     assembler: Assembler,
     feeder: Feeder,
     router: Router,
-    pulses: u64,
     next_pulse: Time,
     next_trouble_check: Time,
     troubles: Vec<(PartitionId, Trouble)>,
@@ -67,7 +65,6 @@ impl Sequencer {
             assembler: Assembler::new(topology, now),
             feeder: Feeder::new(&context),
             router: Router::default(),
-            pulses: 0,
             next_pulse: now,
             next_trouble_check: now,
             troubles: Vec::new(),
@@ -210,8 +207,8 @@ impl Sequencer {
             (Order::WantParts { first, last }, _) => {
                 self.lane.send_parts(from, first, last, context)
             }
-            (Order::Cut { lane, cut, forward }, Some(cutter)) => {
-                cutter.hear_cut(lane, cut, forward, context)
+            (Order::Cut { lane, cut, forward, idle }, Some(cutter)) => {
+                cutter.hear_cut(lane, cut, (forward, idle), context)
             }
             (Order::Fence { nonce }, Some(cutter)) => cutter.hear_fence(from_lane, nonce),
             (Order::Cycle(cycle), Some(cutter)) => cutter.hear_cycle(cycle, context),
@@ -221,12 +218,9 @@ impl Sequencer {
                 self.chain.receive(from, records, (oldest, from_leader), context, observe);
             }
             (Order::WantEpochs { after }, _) => self.chain.send_after(from, after, context),
-            (Order::Pulse(Pulse { head, releasable, marks, troubles }), cutter) => {
+            (Order::Pulse(Pulse { head, releasable, troubles }), cutter) => {
                 self.chain.hear_of(from, head, context);
                 self.gateway.hear_troubles(from, troubles, context.now);
-                marks
-                    .into_iter()
-                    .for_each(|(partition, mark)| self.feeder.hear_mark(partition, mark));
                 if let Some(cutter) = cutter {
                     cutter.hear_releasable(from_lane, releasable);
                 }
@@ -248,6 +242,7 @@ impl Sequencer {
         for turn in 1..=EPOCHS_PER_TURN {
             let Some(assembled) = assembler.next(chain, context) else { break };
             feeder.shelve(assembled.slices, assembled.stashes, context);
+            feeder.apply_marks(assembled.epoch, assembled.marks);
             self.gateway.hear_epoch(assembled.epoch, assembled.own_batches, context);
             if turn == EPOCHS_PER_TURN {
                 context.wake_by(context.now);
@@ -258,6 +253,7 @@ impl Sequencer {
         feeder.feed(chain, assembler.done(), head, context);
         self.router.flush(feeder, context);
         if head == Some(assembler.done()) {
+            feeder.propose_marks(lane, chain.head().cuts[context.lane.index()].entry, context);
             feeder.stash(lane, assembler.done(), context);
         }
 
@@ -298,14 +294,11 @@ impl Sequencer {
         if !regular && troubles == self.troubles {
             return context.wake_by(self.next_trouble_check);
         }
-        self.pulses += u64::from(regular);
         (self.troubles, self.next_pulse) =
             (troubles, if regular { context.now + PULSE_INTERVAL } else { self.next_pulse });
-        let with_marks = regular && self.pulses.is_multiple_of(PULSES_PER_MARKS);
         let pulse = Pulse {
             head: self.chain.head().epoch,
             releasable: self.feeder.releasable(self.assembler.done()),
-            marks: if with_marks { self.feeder.own_marks() } else { Vec::new() },
             troubles: self.troubles.clone(),
         };
         for node in self.context.topology.sequencers() {

@@ -12,6 +12,7 @@ use lockstep_model::{
     Epoch, Event, LaneId, PartitionId, Time, Topology,
     codec::{self, Raw},
     log::{self, Batch, BatchId, EpochRecord, LaneEntry, Offsets, Part, Section, Stash},
+    message::Mark,
     slice::{Borrowing, Seat, Slice},
     txn::Footprint,
 };
@@ -38,6 +39,7 @@ pub struct Assembled {
     /// The batches that this sequencer sent and that have not missed their deadline.
     pub own_batches: Vec<(BatchId, Offsets)>,
     pub stashes: Vec<Stash>,
+    pub marks: Vec<(PartitionId, Mark)>,
 }
 
 #[derive(Default)]
@@ -97,12 +99,13 @@ impl Assembler {
             return None;
         }
 
-        let (mut batches, mut stashes) = (Vec::new(), Vec::new());
+        let (mut batches, mut stashes, mut marks) = (Vec::new(), Vec::new(), Vec::new());
         for lane in record.lane_order() {
             for entry in self.parts[lane.index()].take(record.cuts[lane.index()].entry) {
                 match entry {
                     LaneEntry::Batch(batch) => batches.push(batch),
                     LaneEntry::Stash(stash) => stashes.push(stash),
+                    LaneEntry::Marks(new) => marks.extend(new),
                 }
             }
         }
@@ -114,6 +117,7 @@ impl Assembler {
             slices: slice(record, &batches, context.topology, context.lane),
             own_batches: own_batches.map(|(batch, offsets)| (batch.id, offsets)).collect(),
             stashes,
+            marks,
         })
     }
 }

@@ -128,6 +128,10 @@ impl Group {
         self.standing != Standing::Sound && now - self.led_at >= FENCE_AFTER
     }
 
+    pub fn is_idle(&self) -> bool {
+        self.timer.idle
+    }
+
     /// Notes that there is work, so that a failure should be noticed quickly.
     pub fn set_busy(&mut self, now: Time) {
         self.busy_at = now;

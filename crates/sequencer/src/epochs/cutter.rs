@@ -66,14 +66,23 @@ impl Cutter {
         })
     }
 
-    pub fn hear_cut(&mut self, lane: LaneId, cut: Cut, forward: bool, context: &mut Context) {
+    pub fn hear_cut(
+        &mut self,
+        lane: LaneId,
+        cut: Cut,
+        (forward, idle): (bool, bool),
+        context: &mut Context,
+    ) {
+        if !idle {
+            self.group.set_busy(context.now);
+        }
         let best = &mut self.cuts[lane.index()];
         if (cut.entry.term, cut.entry.index) > (best.entry.term, best.entry.index) {
             *best = cut;
         }
         if let Some(leader) = self.group.leader().filter(|&leader| forward && leader != context.me)
         {
-            context.send(leader, Order::Cut { lane, cut, forward: false });
+            context.send(leader, Order::Cut { lane, cut, forward: false, idle });
         }
     }
 
@@ -157,9 +166,6 @@ impl Cutter {
         for (lane, nonce) in self.fences.drain(..) {
             record.generations[lane.index()] = last.generations[lane.index()] + 1;
             record.fences.push(nonce);
-        }
-        if has_news {
-            self.group.set_busy(now);
         }
         context.counters.count(Event::EpochCut);
         self.group.propose(codec::encode(&record).into(), context);

@@ -2,6 +2,9 @@
 //!
 //! The mark never passes what a majority has stored, so losing one replica leaves a sibling that
 //! can replay. It also waits for the third replica, but only so far: a dead one pins nothing.
+//!
+//! That holds only if each mark is judged against the one before, so marks go through the lane's log
+//! and take effect with their epoch. Feeders that judged apart could each rely on a different pair.
 
 use std::time::Duration;
 
@@ -51,13 +54,7 @@ impl Reports {
         reports.sort_by_key(|report| std::cmp::Reverse((counts(report), report.mark.through)));
         let majority = reports.get(1).filter(|second| counts(second))?.mark.through;
 
-        // If only one of the two has finished an epoch, the other may lack a parcel that another
-        // feeder's mark has let go. Leaving the third behind as well would leave just one.
-        let (first, second) = (&reports[0].mark, &reports[1].mark);
-        let open = first.open.iter().chain(&second.open);
-        let disputed = open.filter(|&&epoch| first.covers(epoch) != second.covers(epoch));
-        let agreed = disputed.map(|epoch| epoch.back(1)).fold(majority, Epoch::min);
-        let least = agreed.back(context.settings.replay_epochs);
+        let least = majority.back(context.settings.replay_epochs);
         let through = match reports.get(2) {
             Some(third) if third.is_recovering(now) => third.mark.through.min(majority),
             Some(third) => third.mark.through.clamp(least, majority),

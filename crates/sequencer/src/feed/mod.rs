@@ -13,6 +13,7 @@ use lockstep_model::{
     log::{LaneEntry, Stash},
     message::{Down, Mark, Trouble, Up},
     slice::Slice,
+    store::EntryId,
 };
 use marks::Reports;
 pub use router::Router;
@@ -30,6 +31,10 @@ pub struct Feeder {
     /// For every partition of the cluster.
     marks: Vec<Mark>,
     next_marks: Time,
+    /// The epoch that holds this lane's newest marks.
+    marked_in: Epoch,
+    /// For a leader: the entry in which it last proposed marks, and when it may again.
+    proposed_marks: (EntryId, Time),
     /// Since the epoch leader was last told.
     pub longest_cycle: Option<Duration>,
     /// For a leader: the pass that it is writing or waiting to see assembled.
@@ -58,6 +63,8 @@ impl Feeder {
                 .collect(),
             marks: vec![Mark::default(); context.topology.partitions.into()],
             next_marks: context.now,
+            marked_in: Epoch(0),
+            proposed_marks: (EntryId::default(), context.now),
             longest_cycle: None,
             pass: None,
         }
@@ -99,36 +106,51 @@ impl Feeder {
                 subscriber.pulled(received, admitted, trouble, context.now);
             }
             Up::Cycle(cycle) => self.longest_cycle = self.longest_cycle.max(Some(cycle)),
-            Up::Checkpoint { mark, durable } => {
-                fed.reports.hear(zone, mark, durable, context.now);
-                if let Some(mark) = fed.reports.mark(&self.marks[partition.index()], context) {
-                    self.hear_mark(partition, mark);
-                }
+            Up::Checkpoint { mark, durable } => fed.reports.hear(zone, mark, durable, context.now),
+        }
+    }
+
+    /// Writes new marks to the log, if this sequencer leads. It must have assembled every epoch, up
+    /// to the lane's entry `covered`: each mark rests on the one before, so none may be unknown.
+    pub fn propose_marks(&mut self, lane: &mut Lane, covered: EntryId, context: &mut Context) {
+        let (term, (last, next)) = (lane.group.term(), self.proposed_marks);
+        let knows_all = covered.term == term && (last.term != term || last.index <= covered.index);
+        if !lane.group.is_leader()
+            || !knows_all
+            || self.partitions.is_empty()
+            || !context.is_due(next)
+        {
+            return;
+        }
+        let marks = self.partitions.iter().map(|(&partition, fed)| {
+            let current = &self.marks[partition.index()];
+            (
+                partition,
+                fed.reports
+                    .mark(current, context)
+                    .map_or(current.clone(), |new| new.union(current)),
+            )
+        });
+        lane.append(&LaneEntry::Marks(marks.collect()), context);
+        self.proposed_marks = (lane.group.log().last(), context.now + marks_interval(context));
+    }
+
+    /// Takes in the marks, of any lanes, that an epoch holds.
+    pub fn apply_marks(&mut self, epoch: Epoch, marks: Vec<(PartitionId, Mark)>) {
+        for (partition, mark) in marks {
+            if let Some(fed) = self.partitions.get_mut(&partition) {
+                fed.shelf.trim(mark.through);
+                self.marked_in = epoch;
             }
+            self.marks[partition.index()] = mark;
         }
     }
 
-    pub fn hear_mark(&mut self, partition: PartitionId, mark: Mark) {
-        let known = &mut self.marks[partition.index()];
-        *known = known.union(&mark);
-        if let Some(fed) = self.partitions.get_mut(&partition) {
-            fed.shelf.trim(known.through);
-        }
-    }
-
-    pub fn own_marks(&self) -> Vec<(PartitionId, Mark)> {
-        self.partitions
-            .keys()
-            .map(|&partition| (partition, self.marks[partition.index()].clone()))
-            .collect()
-    }
-
-    /// The epoch up to which this lane's partitions can do without the log.
+    /// The epoch up to which this lane's partitions can do without the log. The newest marks stay in
+    /// it, for a sequencer that restarts.
     pub fn releasable(&self, assembled: Epoch) -> Epoch {
-        self.partitions
-            .keys()
-            .map(|&partition| self.released_by(partition))
-            .fold(assembled, Epoch::min)
+        let released = self.partitions.keys().map(|&partition| self.released_by(partition));
+        released.min().map_or(assembled, |least| least.min(self.marked_in.back(1)))
     }
 
     /// The replicas of a partition that subscribe here.
@@ -168,8 +190,7 @@ impl Feeder {
     ) {
         let send_marks = context.now >= self.next_marks;
         if send_marks {
-            self.next_marks =
-                context.now + MARKS_INTERVAL.min(context.settings.checkpoint_interval);
+            self.next_marks = context.now + marks_interval(context);
         }
         for fed in self.partitions.values_mut() {
             for seat in &mut fed.subscribers {
@@ -213,4 +234,8 @@ impl Feeder {
     fn fed(&mut self, partition: PartitionId) -> &mut Fed {
         self.partitions.get_mut(&partition).expect("assembled for this lane")
     }
+}
+
+fn marks_interval(context: &Context) -> Duration {
+    MARKS_INTERVAL.min(context.settings.checkpoint_interval)
 }
