@@ -379,6 +379,7 @@ impl Running {
             }
             self.intake.set_trouble(trouble);
             self.scheduler.expire(&mut context.counters);
+            self.scheduler.performer.inbox.renewals.forget_old(now);
             self.donor.forget_abandoned(now);
         }
         if self.scheduler.unfinished() > 0 || self.intake.is_troubled() {

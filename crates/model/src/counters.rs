@@ -43,6 +43,7 @@ pub enum Event {
     Executed,
     Queued,
     Lent,
+    Renewed,
     Hosted,
     Loaded,
     Evicted,

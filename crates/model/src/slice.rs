@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use crate::{
-    Change, Digest, Epoch, LogTime, PartitionId,
+    Blob, Change, Digest, Epoch, LogTime, PartitionId,
     log::{BatchId, Section},
     txn::{Access, Record},
 };
@@ -89,6 +89,28 @@ pub struct Parcel {
     /// In key order.
     pub rows: Vec<Change>,
     pub record: Option<Record>,
+}
+
+/// A loan told ahead of its turn: its rows, except keys that the host holds under earlier loans.
+/// It travels like a parcel, under [`ParcelId::renewal`], but replicas need not send the same.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Renewal {
+    pub parcel: Parcel,
+    pub inherited: Vec<(Blob, ParcelId)>,
+}
+
+impl ParcelId {
+    const RENEWAL: u32 = 1 << 31;
+
+    pub fn renewal(self) -> ParcelId {
+        ParcelId { loan: LoanNumber(self.loan.0 | ParcelId::RENEWAL), ..self }
+    }
+
+    /// If this names a renewal, the loan that it is for.
+    pub fn renewed(self) -> Option<ParcelId> {
+        let loan = LoanNumber(self.loan.0 & !ParcelId::RENEWAL);
+        (loan != self.loan).then_some(ParcelId { loan, ..self })
+    }
 }
 
 impl Slice {

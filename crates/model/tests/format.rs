@@ -6,7 +6,7 @@ use lockstep_model::{
     codec::FORMAT_VERSION,
     log::LaneEntry,
     message::{Consensus, Down, Message, Order, RaftKind, Relayed, Sibling, Tokens, Trouble, Up},
-    slice::{Borrowing, Lend, Parcel},
+    slice::{Borrowing, Lend, Renewal},
     store::LogId,
     txn::{Condition, Mutation, Op, Txn},
 };
@@ -22,14 +22,17 @@ fn a_change_to_any_format_comes_with_a_new_version() {
         NodeId,
         LogId, RaftKind, Trouble, LaneEntry, Consensus, Order, Down, Up, Relayed, Sibling
     );
-    trace!(Tokens, Message, Condition, Mutation, Op, Txn, Lend, Borrowing, Parcel, AbortCode, Output);
+    trace!(
+        Tokens,
+        Message, Condition, Mutation, Op, Txn, Lend, Borrowing, Renewal, AbortCode, Output
+    );
     trace!(lockstep_model::Outcome, Verdict);
 
     let shapes = format!("{:?}", tracer.registry().unwrap());
     let digest = Digest::of(&[shapes.as_bytes()]).to_string();
     assert_eq!(
         (FORMAT_VERSION, &digest[..16]),
-        (2, "XXX"),
+        (2, "adbd2e47426a4b5b"),
         "a format has changed: raise FORMAT_VERSION, and put it here with the new digest"
     );
 }

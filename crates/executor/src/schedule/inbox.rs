@@ -13,7 +13,7 @@ use lockstep_model::{
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use super::TaskId;
+use super::{TaskId, renewals::Renewals};
 
 const PATIENCE: Duration = Duration::from_millis(40);
 const LONGEST_PATIENCE: Duration = Duration::from_millis(400);
@@ -25,6 +25,9 @@ const MOST_WANTED_AT_ONCE: usize = 8192;
 pub struct Inbox {
     awaited: BTreeMap<ParcelId, Awaited>,
     here: BTreeMap<ParcelId, Holding>,
+    pub renewals: Renewals,
+    /// Tasks whose parcel has come.
+    pub woken: Vec<TaskId>,
 }
 
 struct Awaited {
@@ -48,7 +51,7 @@ pub type Wanted = BTreeMap<(PartitionId, u32), Vec<ParcelId>>;
 
 impl Inbox {
     pub fn restore(here: Vec<(ParcelId, Holding)>) -> Inbox {
-        Inbox { awaited: BTreeMap::new(), here: here.into_iter().collect() }
+        Inbox { here: here.into_iter().collect(), ..Inbox::default() }
     }
 
     /// What a checkpoint must hold.
@@ -71,21 +74,35 @@ impl Inbox {
         self.awaited.get_mut(&id).expect("expected at admission").waiters.push(task);
     }
 
-    /// Takes in a run of parcels, and tells `wake` of the tasks that were waiting for them.
-    pub fn receive(&mut self, parcels: &[u8], admitted: Epoch, mut wake: impl FnMut(TaskId)) {
-        for (id, parcel) in codec::each::<(ParcelId, &[u8])>(parcels) {
-            match self.awaited.remove(&id) {
-                Some(awaited) => awaited.waiters.into_iter().for_each(&mut wake),
-                None if id.epoch > admitted && self.here.len() < MOST_EARLY => {}
-                None => continue,
+    /// Takes in a run of parcels.
+    pub fn receive(&mut self, parcels: &[u8], admitted: Epoch) {
+        const ENCODED: &str = "a replica encoded this";
+        for (sent_as, bytes) in codec::each::<(ParcelId, &[u8])>(parcels) {
+            let id = sent_as.renewed().unwrap_or(sent_as);
+            let is_early = id.epoch > admitted && self.here.len() < MOST_EARLY;
+            if !is_early && !self.awaits(id) {
+                continue;
             }
-            self.here.entry(id).or_insert_with(|| Holding {
-                parcel: codec::decode(parcel).expect("a replica encoded this"),
-                changed_keys: SmallVec::new(),
-                changed_record: false,
-                finished_users: 0,
-            });
+            let parcel = match id == sent_as {
+                true => Some(codec::decode(bytes).expect(ENCODED)),
+                false => self.renewals.resolve(id, codec::decode(bytes).expect(ENCODED)),
+            };
+            if let Some(parcel) = parcel {
+                self.deliver(id, parcel);
+            }
         }
+    }
+
+    #[inline]
+    fn deliver(&mut self, id: ParcelId, parcel: Parcel) {
+        self.woken.extend(self.awaited.remove(&id).into_iter().flat_map(|awaited| awaited.waiters));
+        let changed_keys = SmallVec::new();
+        self.here.entry(id).or_insert(Holding {
+            parcel,
+            changed_keys,
+            changed_record: false,
+            finished_users: 0,
+        });
     }
 
     #[inline]
@@ -105,10 +122,23 @@ impl Inbox {
         if holding.finished_users < used.users {
             return None;
         }
-        let Holding { mut parcel, changed_keys, changed_record, .. } = self.here.remove(&id)?;
-        parcel.rows.retain(|(key, _)| changed_keys.binary_search(key).is_ok());
-        parcel.record.take_if(|_| !changed_record);
-        used.returns.then_some(parcel)
+        let Holding { parcel, changed_keys, changed_record, .. } = self.here.remove(&id)?;
+        if !used.returns {
+            return None;
+        }
+        let rows = parcel.rows.iter().filter(|(key, _)| changed_keys.binary_search(key).is_ok());
+        let changes = Parcel {
+            rows: rows.cloned().collect(),
+            record: parcel.record.filter(|_| changed_record),
+        };
+        for (heir, renewal) in self.renewals.spend(id, parcel.rows) {
+            // One that is not awaited has been overtaken by the loan itself, or is too early to keep.
+            if let Some(parcel) = self.renewals.resolve(heir, renewal).filter(|_| self.awaits(heir))
+            {
+                self.deliver(heir, parcel);
+            }
+        }
+        Some(changes)
     }
 
     pub fn awaits(&self, id: ParcelId) -> bool {

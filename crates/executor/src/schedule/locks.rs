@@ -40,6 +40,8 @@ struct Queue {
     /// How many hold the lock in each mode.
     held: [u32; 4],
     waiting: VecDeque<(TaskId, Mode)>,
+    /// The last task to join, if it asked for the lock exclusively.
+    last_writer: Option<TaskId>,
 }
 
 impl Mode {
@@ -90,17 +92,18 @@ impl Locks {
         self.queues.get(name).is_none_or(|queue| queue.is_open_to(mode))
     }
 
-    /// Joins the queue, and returns whether the lock is granted at once.
+    /// Joins the queue. Unless the lock is granted at once, gives the task just ahead, if that writes.
     #[inline]
-    pub fn acquire(&mut self, name: Name, mode: Mode, task: TaskId) -> bool {
+    pub fn acquire(&mut self, name: Name, mode: Mode, task: TaskId) -> Result<(), Option<TaskId>> {
         let queue = self.queues.entry(name).or_default();
-        let granted = queue.is_open_to(mode);
-        if granted {
+        let ahead =
+            std::mem::replace(&mut queue.last_writer, (mode == Mode::Exclusive).then_some(task));
+        if queue.is_open_to(mode) {
             queue.held[mode as usize] += 1;
-        } else {
-            queue.waiting.push_back((task, mode));
+            return Ok(());
         }
-        granted
+        queue.waiting.push_back((task, mode));
+        Err(ahead)
     }
 
     /// Gives up a lock, and tells `grant` of each task that now gets it.
@@ -142,8 +145,9 @@ mod tests {
     fn readers_share_but_never_overtake_a_writer() {
         let (mut locks, sword) = (Locks::default(), Name::Key("sword".into()));
         let modes = [Mode::Shared, Mode::Shared, Mode::Exclusive, Mode::Shared, Mode::Shared];
-        let granted: Vec<bool> =
-            (0..5).map(|task| locks.acquire(sword.clone(), modes[task], TaskId(task))).collect();
+        let granted: Vec<bool> = (0..5)
+            .map(|task| locks.acquire(sword.clone(), modes[task], TaskId(task)).is_ok())
+            .collect();
         assert_eq!(granted, [true, true, false, false, false]);
 
         assert_eq!(release(&mut locks, &sword, Mode::Shared), []);
@@ -157,9 +161,9 @@ mod tests {
     #[test]
     fn a_scan_waits_for_writers_in_its_tag_who_do_not_wait_for_each_other() {
         let (mut locks, alice) = (Locks::default(), Name::Tag("alice".into()));
-        assert!(locks.acquire(alice.clone(), Mode::IntendExclusive, TaskId(0)));
-        assert!(locks.acquire(alice.clone(), Mode::IntendExclusive, TaskId(1)));
-        assert!(!locks.acquire(alice.clone(), Mode::Shared, TaskId(2)));
+        assert!(locks.acquire(alice.clone(), Mode::IntendExclusive, TaskId(0)).is_ok());
+        assert!(locks.acquire(alice.clone(), Mode::IntendExclusive, TaskId(1)).is_ok());
+        assert!(locks.acquire(alice.clone(), Mode::Shared, TaskId(2)).is_err());
         assert!(!locks.is_free(&alice, Mode::IntendExclusive));
 
         assert_eq!(release(&mut locks, &alice, Mode::IntendExclusive), []);

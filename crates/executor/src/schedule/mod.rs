@@ -11,6 +11,7 @@ mod kept;
 mod ledger;
 mod locks;
 mod perform;
+mod renewals;
 mod task;
 
 use std::{
@@ -34,6 +35,7 @@ use lockstep_model::{
 };
 use perform::{Need, Performer};
 use slab::Slab;
+use smallvec::SmallVec;
 pub use task::Task;
 use task::Work;
 
@@ -74,6 +76,8 @@ struct Queued {
     ungranted: usize,
     /// When it got its last lock, if it had to wait for that.
     granted: Option<Time>,
+    /// Whether its host was told not to wait for it.
+    renewed: bool,
     lent: bool,
 }
 
@@ -95,7 +99,7 @@ impl Scheduler {
             new_loads: Vec::new(),
         };
         for task in summary.tasks {
-            scheduler.enqueue(task, false, now, true);
+            scheduler.enqueue(task, false, now, true, &mut Counters::default());
         }
         scheduler
     }
@@ -126,7 +130,7 @@ impl Scheduler {
     }
 
     pub fn has_ready(&self) -> bool {
-        !self.ready.is_empty()
+        !self.ready.is_empty() || !self.performer.inbox.woken.is_empty()
     }
 
     /// Admits the next slices, running what it can. Returns the number of tasks.
@@ -158,7 +162,7 @@ impl Scheduler {
                     }
                     unfinished += 1;
                     counters.count(Event::Queued);
-                    self.enqueue(task, lent, now, replaying);
+                    self.enqueue(task, lent, now, replaying, counters);
                 }
             }
             self.ledger.admit(slice.epoch, slice.time, change, unfinished);
@@ -176,6 +180,7 @@ impl Scheduler {
         counters: &mut Counters,
     ) {
         for _ in 0..most {
+            self.ready.extend(self.performer.inbox.woken.drain(..));
             let Some(id) = self.ready.pop_front() else { break };
             let Queued { task, lent, .. } = &mut self.tasks[id.0];
             match self.performer.attempt(task, lent, runtime, counters) {
@@ -194,7 +199,7 @@ impl Scheduler {
     }
 
     pub fn receive_parcels(&mut self, parcels: &[u8]) {
-        self.performer.inbox.receive(parcels, self.admitted.epoch, |id| self.ready.push_back(id));
+        self.performer.inbox.receive(parcels, self.admitted.epoch);
     }
 
     /// Makes sure that a load is under way, and gives the list of those who wait for it.
@@ -269,7 +274,14 @@ impl Scheduler {
         free
     }
 
-    fn enqueue(&mut self, task: Task, lent: bool, now: Time, replaying: bool) {
+    fn enqueue(
+        &mut self,
+        task: Task,
+        lent: bool,
+        now: Time,
+        replaying: bool,
+        counters: &mut Counters,
+    ) {
         let inbox = &mut self.performer.inbox;
         let mut expect =
             |loan, from| inbox.expect(ParcelId { epoch: task.epoch, loan }, from, now, replaying);
@@ -282,8 +294,15 @@ impl Scheduler {
         }
 
         let (id, locks) = (TaskId(self.tasks.vacant_key()), task.locks());
-        let refused = |(name, mode): &&(Name, Mode)| !self.locks.acquire(name.clone(), *mode, id);
-        let ungranted = locks.iter().filter(refused).count();
+        let mut blocked = SmallVec::<[(&Name, Option<TaskId>); 4]>::new();
+        for (name, mode) in &locks {
+            blocked.extend(
+                self.locks.acquire(name.clone(), *mode, id).err().map(|ahead| (name, ahead)),
+            );
+        }
+        let (ungranted, renewed) = (blocked.len(), self.renew(&task, &blocked));
+        drop(blocked);
+        counters.add(Event::Renewed, usize::from(renewed));
         self.queued_so_far += 1;
         self.tasks.insert(Queued {
             task,
@@ -292,6 +311,7 @@ impl Scheduler {
             locks,
             ungranted,
             granted: None,
+            renewed,
             lent,
         });
         if ungranted == 0 {
@@ -300,6 +320,17 @@ impl Scheduler {
         if !lent {
             self.prefetch(id);
         }
+    }
+
+    /// Renews a loan if all that it waits for are keys that are lent to the same host just before it.
+    fn renew(&mut self, task: &Task, blocked: &[(&Name, Option<TaskId>)]) -> bool {
+        let Some(lend) = task.renewable().filter(|_| !blocked.is_empty()) else { return false };
+        let inherited = blocked.iter().map(|&(name, ahead)| {
+            let (Name::Key(key), ahead) = (name, &self.tasks[ahead?.0].task) else { return None };
+            let earlier = ahead.renewable().filter(|earlier| earlier.host == lend.host)?;
+            Some((key.clone(), ParcelId { epoch: ahead.epoch, loan: earlier.loan }))
+        });
+        inherited.collect::<Option<_>>().is_some_and(|keys| self.performer.renew(task, lend, keys))
     }
 
     /// Starts loading a task's cold keys while it waits for other things.
@@ -315,9 +346,10 @@ impl Scheduler {
     }
 
     fn finish(&mut self, id: TaskId, change: StateHash, now: Time) {
-        let Queued { task, locks, granted, .. } = self.tasks.remove(id.0);
+        let Queued { task, locks, granted, renewed, .. } = self.tasks.remove(id.0);
         if let (Work::Lend(lend), Some(granted)) = (&task.work, granted)
             && lend.returns()
+            && !renewed
         {
             self.cycles.add(now - granted);
         }

@@ -3,11 +3,11 @@
 use std::collections::BTreeMap;
 
 use lockstep_model::{
-    Counters, Event, NodeId, PartitionId, Position, Runtime, StateHash, Verdict, Workspace,
+    Blob, Counters, Event, NodeId, PartitionId, Position, Runtime, StateHash, Verdict, Workspace,
     codec::{self, Raw},
     evaluate,
-    slice::{Lend, Parcel, ParcelId, Seat},
-    txn::Op,
+    slice::{Lend, Parcel, ParcelId, Renewal, Seat},
+    txn::{Access, Op},
 };
 
 use super::{
@@ -151,6 +151,32 @@ impl Performer {
         let id = ParcelId { epoch: task.epoch, loan: lend.loan };
         self.send(lend.host, id, &Parcel { rows, record });
         Ok(())
+    }
+
+    /// Tells the host of a loan that only waits for `inherited` keys, which that host has. Returns
+    /// whether it could, for which the other rows must be in the cache.
+    pub fn renew(&mut self, task: &Task, lend: &Lend, inherited: Vec<(Blob, ParcelId)>) -> bool {
+        let mut parcel = Parcel {
+            rows: Vec::new(),
+            record: lend.request.and_then(|id| self.state.records.get(id, task.time)),
+        };
+        for Access { key, .. } in lend
+            .accesses
+            .iter()
+            .filter(|access| inherited.iter().all(|(key, _)| *key != access.key))
+        {
+            let Ok(value) = self.state.cache.get(key) else { return false };
+            parcel.rows.extend(value.map(|value| (key.clone(), Some(value.into()))));
+        }
+        let (id, renewal) = (
+            ParcelId { epoch: task.epoch, loan: lend.loan },
+            codec::encode(&Renewal { parcel, inherited }),
+        );
+        codec::append(
+            self.outgoing.parcels.entry(lend.host).or_default(),
+            &(id.renewal(), Raw(&renewal)),
+        );
+        true
     }
 
     fn take_back(&mut self, task: &Task, lend: &Lend) -> Result<StateHash, Need> {

@@ -4,7 +4,7 @@
 //! tasks as they were admitted, and a restart simply admits them again.
 
 use lockstep_model::{
-    Digest, Epoch, LogTime, codec,
+    Digest, Epoch, LogTime, codec, limits,
     slice::{Borrowing, Lend, ParcelId, Seat, Slice},
     tag_of,
     txn::{Access, Txn},
@@ -100,6 +100,14 @@ impl Task {
             same
         });
         locks
+    }
+
+    /// Its loan, if that names few enough keys that it is never cut short, and no prefix.
+    pub fn renewable(&self) -> Option<&Lend> {
+        const MOST_KEYS: usize = limits::TXN_BYTES / limits::VALUE_BYTES / 2;
+        let Work::Lend(lend) = &self.work else { return None };
+        (lend.accesses.len() <= MOST_KEYS && lend.accesses.iter().all(|access| !access.prefix))
+            .then_some(lend)
     }
 
     pub fn own_request(&self) -> Option<Digest> {

@@ -70,7 +70,7 @@ impl Router {
         for (id, parcel) in codec::each::<(ParcelId, &[u8])>(run) {
             let copy = fingerprint(parcel);
             match self.seen.iter().find_map(|seen| seen.get(&(to, id))) {
-                Some(&first) if first == copy => {}
+                Some(&first) if first == copy || id.renewed().is_some() => {}
                 Some(_) => {
                     tracing::error!(partition = %to, ?id, "two replicas sent different parcels");
                     context.counters.count(Event::CopiesDiffered);

@@ -1,0 +1,65 @@
+//! Letting a key stay with its host.
+//!
+//! A bot's wallet is lent to a drop's partition in every epoch. Going home in between would take six
+//! hops, during which the whole drop waits. So when a home sees a loan queue right behind an earlier
+//! loan to the same host, it says at once: "that key is whatever you leave it as". The host can then
+//! put the later loan together by itself.
+//!
+//! A renewal is only a short cut. The loan itself still follows, with the same content, so a renewal
+//! can be lost or forgotten, and neither checkpoints nor replays know of them.
+
+use std::time::Duration;
+
+use lockstep_model::{
+    Change, HashMap, Time,
+    slice::{Parcel, ParcelId, Renewal},
+};
+
+const REMEMBER_FOR: Duration = Duration::from_millis(60);
+
+/// The host's side. Each pair of maps is for this period and the one before.
+#[derive(Default)]
+pub struct Renewals {
+    /// What finished loans were left as.
+    spent: [HashMap<ParcelId, Vec<Change>>; 2],
+    /// By the unfinished loan that they wait for.
+    waiting: [HashMap<ParcelId, Vec<(ParcelId, Renewal)>>; 2],
+    period_ends: Time,
+}
+
+impl Renewals {
+    /// The loan that a renewal stands for, if all that it inherits from have finished.
+    pub fn resolve(&mut self, id: ParcelId, mut renewal: Renewal) -> Option<Parcel> {
+        while let Some((key, earlier)) = renewal.inherited.last() {
+            let Some(left) = self.spent.iter().find_map(|spent| spent.get(earlier)) else {
+                self.waiting[0].entry(*earlier).or_default().push((id, renewal));
+                return None;
+            };
+            renewal
+                .parcel
+                .rows
+                .extend(left.iter().find(|row| row.0 == *key && row.1.is_some()).cloned());
+            renewal.inherited.pop();
+        }
+        renewal.parcel.rows.sort_unstable_by(|a, b| a.0.cmp(&b.0));
+        Some(renewal.parcel)
+    }
+
+    /// Notes what a loan was left as, and gives the renewals that were waiting for it.
+    #[inline]
+    pub fn spend(&mut self, id: ParcelId, rows: Vec<Change>) -> Vec<(ParcelId, Renewal)> {
+        self.spent[0].insert(id, rows);
+        let waiting = self.waiting.iter_mut().filter(|waiting| !waiting.is_empty());
+        waiting.filter_map(|waiting| waiting.remove(&id)).flatten().collect()
+    }
+
+    pub fn forget_old(&mut self, now: Time) {
+        if now >= self.period_ends {
+            self.period_ends = now + REMEMBER_FOR;
+            self.spent.swap(0, 1);
+            self.waiting.swap(0, 1);
+            self.spent[0].clear();
+            self.waiting[0].clear();
+        }
+    }
+}
