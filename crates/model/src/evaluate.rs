@@ -3,7 +3,7 @@
 use crate::{
     Abort, AbortCode, Blob, Halt, Outcome, Output, Position, Verdict, Workspace,
     catalog::{Catalog, Module},
-    codec,
+    codec, limits,
     txn::{Check, Condition, Mutation, Op, Record, Txn},
 };
 
@@ -52,16 +52,21 @@ pub fn evaluate(
         return (Verdict::Decided(prior.position, outcome), None);
     }
 
+    if txn.op.discovers() {
+        workspace.note_undeclared();
+    }
     let result = run(&txn.op, position, workspace, catalog, runtime);
-    if result.is_err() {
+    let mut wanted = workspace.take_touched();
+    if result.is_err() || !wanted.is_empty() {
         workspace.discard_changes();
+    }
+    if !wanted.is_empty() {
+        wanted.truncate(limits::KEYS);
+        return (Verdict::Stale(wanted), None);
     }
     let outcome: Outcome = match result {
         Ok(output) => Ok(output),
         Err(Halt::Abort(abort)) => Err(abort),
-        Err(Halt::Undeclared(access)) if txn.op.discovers() => {
-            return (Verdict::Stale(access), None);
-        }
         Err(Halt::Undeclared(access)) => {
             let verb = if access.write { "wrote" } else { "read" };
             let noun = if access.prefix { "prefix" } else { "key" };

@@ -10,8 +10,8 @@ use crate::{Blob, Position, Row, catalog::ModuleInfo, limits, txn::Access};
 pub enum Verdict {
     /// The final answer. For a repeated request it is that of the first copy, position included.
     Decided(Position, Outcome),
-    /// Reconnaissance was out of date: the call wanted this too. Nothing was written or recorded.
-    Stale(Access),
+    /// Reconnaissance was out of date: the call wanted these too. Nothing was written or recorded.
+    Stale(Vec<Access>),
     /// The copy reached the order after its deadline. Nothing was written or recorded.
     Expired,
     /// The id belongs to a different request. Nothing was written or recorded.

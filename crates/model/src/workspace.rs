@@ -38,8 +38,10 @@ pub struct Workspace {
     writable: Prefixes,
     read: Size,
     written: Size,
-    /// Set during reconnaissance, where an undeclared key is noted here and reads as absent.
+    /// If set, an undeclared key is noted here and reads as absent.
     touched: Option<Vec<Access>>,
+    /// Whether declared keys are noted too.
+    scouting: bool,
 }
 
 #[derive(Debug)]
@@ -58,12 +60,17 @@ impl Workspace {
         self.readable.0.clear();
         self.writable.0.clear();
         (self.read, self.written) = Default::default();
-        self.touched = None;
+        (self.touched, self.scouting) = (None, false);
     }
 
     /// A workspace for reconnaissance, in which nothing is undeclared.
     pub fn scouting() -> Workspace {
-        Workspace { touched: Some(Vec::new()), ..Workspace::default() }
+        Workspace { touched: Some(Vec::new()), scouting: true, ..Workspace::default() }
+    }
+
+    /// Lets a run go on past undeclared keys, to learn all that it wants.
+    pub(crate) fn note_undeclared(&mut self) {
+        self.touched = Some(Vec::new());
     }
 
     /// Declares one key and gives its value. Returns whether the key is new here.
@@ -195,7 +202,7 @@ impl Workspace {
         self.cells.drain(..).filter(|cell| cell.changed).map(|cell| (cell.key, cell.value))
     }
 
-    /// What a reconnaissance run touched.
+    /// The accesses that were noted.
     pub fn take_touched(&mut self) -> Vec<Access> {
         let mut touched = self.touched.take().unwrap_or_default();
         Access::normalize(&mut touched);
@@ -232,7 +239,7 @@ impl Workspace {
 
     #[inline]
     fn touch(&mut self, allowed: bool, access: impl FnOnce() -> Access) -> Result<(), Halt> {
-        if allowed && self.touched.is_none() {
+        if allowed && !self.scouting {
             return Ok(());
         }
         let access = access();

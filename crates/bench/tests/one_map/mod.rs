@@ -154,7 +154,7 @@ impl State {
         let (position, outcome) = match verdict {
             Verdict::Decided(position, outcome) => (position, outcome),
             Verdict::Stale(wanted) => {
-                txn.footprint.accesses.push(wanted);
+                txn.footprint.accesses.extend(wanted);
                 Access::normalize(&mut txn.footprint.accesses);
                 return self.run(txn);
             }

@@ -363,8 +363,7 @@ impl Gateway {
                     return self.finish(slot, Answer::Refused(Refusal::Stale), context);
                 }
                 self.admission.leave(&request.submission);
-                request.stage = Stage::Scouting;
-                recon.start(handle.slot, context);
+                self.end_scouting(slot, context);
             }
         }
     }

@@ -2,7 +2,8 @@
 //!
 //! A scout runs the procedure on replicas, outside the order, and the call is then submitted with
 //! the keys that it touched. Only the *set of keys* is validated: if the real run wants another, it
-//! is stale, changes nothing, and the call goes round again with all the keys seen so far.
+//! is stale and changes nothing. It is also the freshest of scouts, so the call goes straight round
+//! again with all the keys seen so far.
 
 use lockstep_model::{
     Event, NodeId, PartitionId, Time, Zone, limits,
@@ -39,7 +40,6 @@ impl Recon {
             Scout { leg: 0, module, procedure, args, known: Vec::new(), touched: Vec::new() };
         // Any partition can make the first run, and one that the call needs anyway is up.
         let partition = self.txn.footprint.partitions(context.topology)[0];
-        self.legs = 0;
         self.send(request, scout, partition, context);
     }
 
@@ -54,14 +54,14 @@ impl Recon {
     }
 
     /// Notes a stale run, and returns whether to try again.
-    pub fn went_stale(&mut self, wanted: Access) -> bool {
-        self.declare(vec![wanted]);
+    pub fn went_stale(&mut self, wanted: Vec<Access>) -> bool {
+        self.declare(wanted);
         self.stale_runs += 1;
         self.stale_runs < MOST_STALE_RUNS
     }
 
     /// Ends the trip, with these added to what is declared.
-    pub fn declare(&mut self, mut accesses: Vec<Access>) {
+    fn declare(&mut self, mut accesses: Vec<Access>) {
         accesses.extend_from_slice(&self.txn.footprint.accesses);
         Access::normalize(&mut accesses);
         if accesses.len() <= limits::KEYS {
