@@ -12,7 +12,7 @@ from time import monotonic
 
 from ._answer import is_outcome, verdict
 from ._node import MAX_MESSAGE_BYTES
-from ._routes import Route, Routes
+from ._routes import QUIET_MIN_S, Route, Routes
 from .v1 import lockstep_pb2 as pb
 
 MAX_COPIES = 3
@@ -30,21 +30,38 @@ async def deliver(routes: Routes, request: pb.Request, timeout_s: float) -> pb.A
     if request.ByteSize() > MAX_MESSAGE_BYTES // 2:
         message = "the request is too large: split it up"
         return verdict(pb.STATUS_REFUSED, "invalid", message, retryable=False)
-    deadline = monotonic() + min(timeout_s, TIMEOUT_MAX_S)
+    timeout_s = min(timeout_s, TIMEOUT_MAX_S)
+    deadline = monotonic() + timeout_s
+    try:
+        async with asyncio.timeout(timeout_s):
+            await routes.room.acquire()
+    except TimeoutError:
+        return verdict(pb.STATUS_REFUSED, "client_full", "too many requests are in flight")
+    try:
+        return await pursue(routes, request, deadline)
+    finally:
+        routes.room.release()
+
+
+async def pursue(routes: Routes, request: pb.Request, deadline: float) -> pb.Answer:
     out: dict[asyncio.Task[pb.Answer], Route] = {}
     heard: dict[pb.Status, pb.Answer] = {}
-    last, final, back_off_s = None, False, BACK_OFF_MIN_S
+    last, final, stalled, back_off_s = None, False, False, BACK_OFF_MIN_S
 
     def may_retry() -> bool:
         return not final and routes.open and monotonic() < deadline
 
     try:
         while may_retry() or (out and monotonic() < deadline + GRACE_S):
-            if may_retry() and len(out) < MAX_COPIES and (route := routes.pick(out.values(), last)):
+            may_send = may_retry() and len(out) < MAX_COPIES and not (out and stalled)
+            if may_send and (route := routes.pick(out.values(), last)):
                 out[routes.send(route, copy_of(request, deadline))] = last = route
             if out:
                 wait_s = min(routes.quiet_after_s, deadline + GRACE_S - monotonic())
+                due = monotonic() + wait_s
                 ended, _ = await asyncio.wait(out, timeout=wait_s, return_when="FIRST_COMPLETED")
+                # After a stall of this process, answers may be waiting unread: the silence is ours.
+                stalled = monotonic() - due > QUIET_MIN_S / 2
                 if not ended:
                     continue
                 for task in ended:

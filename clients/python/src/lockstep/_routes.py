@@ -19,6 +19,8 @@ from .v1 import lockstep_pb2 as pb
 # A sequencer is quiet after twice the usual wait, within these bounds.
 QUIET_MIN_S = 0.03
 QUIET_MAX_S = 1.0
+# More would only lengthen the turns of the event loop. The rest wait, at no cost, for room.
+MAX_IN_FLIGHT = 512
 STATUS_INTERVAL_S = 0.5
 STATUS_TIMEOUT_S = 2.0
 
@@ -49,6 +51,7 @@ class Routes:
         self._replacements = 0
         # A moving average of the time from sending a copy to its outcome.
         self._usual_wait_s = 0.0
+        self.room = asyncio.Semaphore(MAX_IN_FLIGHT)
         self.open = True
         self._follow(cluster)
 
