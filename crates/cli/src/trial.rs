@@ -36,7 +36,9 @@ Example:
 pub struct Args {
     /// The module's .wasm file
     module: PathBuf,
+    /// One of the functions that it exports
     procedure: String,
+    /// Its arguments
     #[arg(value_name = "ARG", allow_negative_numbers = true)]
     args: Vec<OsString>,
     /// A row that exists beforehand. The key ends at the first =
@@ -130,15 +132,19 @@ impl Trial {
         let flag = |access: &Access| {
             let verb = if access.write { "write" } else { "read" };
             let suffix = if access.prefix { "-prefix" } else { "" };
-            format!("declare\t--{verb}{suffix} '{}'", legible(&access.key).replace('\'', r"'\''"))
+            format!("--{verb}{suffix} '{}'", legible(&access.key).replace('\'', r"'\''"))
         };
         let shown = |value: Option<&Blob>| value.map_or("(absent)".into(), Blob::to_string);
         let change = |(key, after): &(Blob, Option<Blob>)| {
             let (before, after) = (shown(before.get(key)), shown(after.as_ref()));
-            format!("change\t{}: {before} -> {after}", legible(key))
+            format!("{}: {before} -> {after}", legible(key))
         };
-        lines.extend(at_most(LINES_PER_LIST, self.touched.iter().map(flag).collect()));
-        lines.extend(at_most(LINES_PER_LIST, self.changes.iter().map(change).collect()));
+        let mut list = |label: &str, items| {
+            let items = at_most(LINES_PER_LIST, items).into_iter();
+            lines.extend(items.map(|item| format!("{label}\t{item}")));
+        };
+        list("declare", self.touched.iter().map(flag).collect());
+        list("change", self.changes.iter().map(change).collect());
         lines.push(format!("fuel\t{} of {CALL_FUEL}", self.fuel));
         lines
     }
