@@ -46,3 +46,66 @@ Fuzzing has found none so far: see [its entry](11-fuzzing.md).
 
 `make planted` plants 22 bugs. One survived 3,000 seeds at first: a slow load that brings back an old value.
 It needs one read to outlast a whole checkpoint, and a slow disk slowed both alike. So single jobs now stall.
+
+## 100,000 seeds
+
+`lockstep-sim --seeds 0..100000 --threads 12`, on a shared machine, with the fixes above. Two earlier sweeps
+failed: 5 of 30,000 seeds, and 2 of some 40,000. Later changes to the cores need a run of their own.
+
+```
+faults injected
+          67141 crash                             65614 drain
+          66195 ambush                            67182 power_cut
+          66698 zone_down                         65215 majority_down
+          66714 partition_down                    66750 pause
+          66018 group_paused                      66126 clock_jump
+          65728 isolation                         65608 one_way
+          66961 split                             67021 cut_links
+          66832 slow_links                        66359 slow_disk
+          66316 disk_failure                      55230 empty_disk
+          55373 old_disk                          66051 amnesia
+          50930 corruption                        10627 silent_rot
+seen from outside
+     3194630719 message_sent                  137542300 message_lost
+       36634171 message_repeated               14551952 message_held
+          41108 torn_tail                         56941 disk_failed
+          40805 corruption_found                   1922 rot_repaired
+         178099 damage_repaired                98874035 answer_checked
+      371408936 verdict_checked               254768296 hash_checked
+       28978293 epoch                          12166081 repeat_answered
+        1787991 id_reused                        284841 id_forgotten
+         504864 copy_expired                    3740743 run_stale
+           3824 too_large                        731992 module_deployed
+counted by the nodes
+       38867221 committed                       4699081 aborted
+       10187820 saved                          31967112 refused
+        8194049 unknown                        35188696 parked
+        4696767 resubmitted                    27439606 scout_leg
+        3422961 stale_run                        298473 expired_copy
+              0 copies_differed                 4974657 campaigned
+         809290 elected                          157422 resigned
+         431934 wound_back                        47656 fenced
+          36057 entries_overwritten              223174 log_reset
+       34693560 log_trimmed                    29025471 epoch_cut
+        4081857 epochs_pulled                    572216 epochs_skipped
+       11227527 parts_pulled                    3408530 stashed
+        1782586 stash_restored                209539467 executed
+      187264649 queued                         90277949 lent
+       78571504 hosted                         24390427 loaded
+       14754218 evicted                         1382837 shed
+       17664302 records_expired                67319421 parcels_wanted
+        4612457 parcels_resent                    33785 parcels_gone
+       51765453 checkpointed                   11004352 checkpointed_mid_epoch
+         252223 restored_mid_epoch              3352639 feeder_changed
+         435193 slices_gone                      217711 fetch_started
+           4877 fetch_abandoned                  191115 fetch_finished
+       18931687 fetched_rows                   15272805 fetch_kept_rows
+         405396 donated                           18663 scrubbed
+       14627998 hashes_agreed                      5644 hashes_differed
+
+100000 seeds passed (5000 played twice, alike) and 0 failed: 565834 simulated seconds in 1132s
+
+real	18m51.717s
+user	196m0.432s
+sys	5m32.053s
+```
