@@ -100,7 +100,9 @@ impl Sequencer {
             (Message::Verdicts { origin, verdicts }, _) if origin == context.me => {
                 self.gateway.hear_verdicts(&verdicts, context);
             }
-            (message @ Message::Verdicts { origin, .. }, _) => context.send(origin, message),
+            (Message::Verdicts { origin, verdicts }, _) => {
+                self.router.pass_on_verdicts(origin, &verdicts)
+            }
             (Message::Relay { to, body, .. }, _) if to == context.me => {
                 if let Relayed::Scout(scout) = *body {
                     self.gateway.hear_scout(scout, context);

@@ -5,6 +5,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
+use indexmap::IndexMap;
 use lockstep_model::{
     Blob, Change, Epoch, PartitionId, Time, Workspace, codec,
     slice::{LoanUse, Parcel, ParcelId},
@@ -21,10 +22,13 @@ const LONGEST_PATIENCE: Duration = Duration::from_millis(400);
 const MOST_EARLY: usize = 100_000;
 const MOST_WANTED_AT_ONCE: usize = 8192;
 
+/// Iterates in an order that depends only on what was done to it, so that a seed replays.
+type Map<T> = IndexMap<ParcelId, T, foldhash::fast::RandomState>;
+
 #[derive(Default)]
 pub struct Inbox {
-    awaited: BTreeMap<ParcelId, Awaited>,
-    here: BTreeMap<ParcelId, Holding>,
+    awaited: Map<Awaited>,
+    here: Map<Holding>,
     pub renewals: Renewals,
     /// Tasks whose parcel has come.
     pub woken: Vec<TaskId>,
@@ -56,7 +60,7 @@ impl Inbox {
 
     /// What a checkpoint must hold.
     pub fn holdings(&self, admitted: Epoch) -> Vec<(ParcelId, Holding)> {
-        let in_use = self.here.iter().take_while(|(id, _)| id.epoch <= admitted);
+        let in_use = self.here.iter().filter(|(id, _)| id.epoch <= admitted);
         in_use.map(|(&id, holding)| (id, holding.clone())).collect()
     }
 
@@ -95,7 +99,8 @@ impl Inbox {
 
     #[inline]
     fn deliver(&mut self, id: ParcelId, parcel: Parcel) {
-        self.woken.extend(self.awaited.remove(&id).into_iter().flat_map(|awaited| awaited.waiters));
+        self.woken
+            .extend(self.awaited.swap_remove(&id).into_iter().flat_map(|awaited| awaited.waiters));
         let changed_keys = SmallVec::new();
         self.here.entry(id).or_insert(Holding {
             parcel,
@@ -111,7 +116,7 @@ impl Inbox {
     }
 
     pub fn discard(&mut self, id: ParcelId) -> Parcel {
-        self.here.remove(&id).expect("the parcel is here").parcel
+        self.here.swap_remove(&id).expect("the parcel is here").parcel
     }
 
     /// Notes that one user of a loan has finished. After the last, gives what to return, if anything.
@@ -122,7 +127,7 @@ impl Inbox {
         if holding.finished_users < used.users {
             return None;
         }
-        let Holding { parcel, changed_keys, changed_record, .. } = self.here.remove(&id)?;
+        let Holding { parcel, changed_keys, changed_record, .. } = self.here.swap_remove(&id)?;
         if !used.returns {
             return None;
         }
@@ -148,8 +153,10 @@ impl Inbox {
     /// The parcels that it is time to ask for.
     pub fn take_overdue(&mut self, now: Time) -> Wanted {
         let mut wanted = Wanted::new();
-        let overdue = self.awaited.iter_mut().filter(|(_, awaited)| awaited.due <= now);
-        for (&id, awaited) in overdue.take(MOST_WANTED_AT_ONCE) {
+        let mut overdue: Vec<_> =
+            self.awaited.iter_mut().filter(|(_, awaited)| awaited.due <= now).collect();
+        overdue.sort_unstable_by_key(|(id, _)| **id);
+        for (&id, awaited) in overdue.into_iter().take(MOST_WANTED_AT_ONCE) {
             wanted.entry((awaited.from, awaited.attempts)).or_default().push(id);
             awaited.attempts += 1;
             awaited.due = now + (PATIENCE * awaited.attempts.div_ceil(3)).min(LONGEST_PATIENCE);

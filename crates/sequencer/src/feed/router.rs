@@ -4,12 +4,15 @@
 //! Each parcel goes to all three sequencers that feed its receiver, and each of those passes on the
 //! first copy that it gets. So the fastest replica of the sender serves all of the receiver's, and
 //! the later copies are only compared with it.
+//!
+//! Messages cost more than bytes, so while there is traffic, what arrives is gathered and passed on
+//! at a pace that falls with the number of peers. Verdicts go the same way.
 
 use std::{collections::BTreeMap, time::Duration};
 
 use bytes::Bytes;
 use lockstep_model::{
-    Event, HashMap, LaneId, NodeId, PartitionId, Time, Zone,
+    Event, HashMap, LaneId, NodeId, PartitionId, Time, Topology, Zone,
     codec::{self, Raw},
     message::{Message, fingerprint},
     slice::ParcelId,
@@ -21,8 +24,14 @@ use crate::context::Context;
 /// A copy that comes later than this may be passed on again, which is harmless.
 const REMEMBER_FOR: Duration = Duration::from_millis(100);
 
+/// Allows 40,000 messages a second to all peers together.
+const PAUSE_PER_PEER: Duration = Duration::from_micros(25);
+
 #[derive(Default)]
 pub struct Router {
+    /// By the sequencer that has the callers.
+    verdicts: BTreeMap<NodeId, Vec<u8>>,
+    next_flush: Time,
     outbound: BTreeMap<LaneId, Vec<(PartitionId, Bytes)>>,
     inbound: BTreeMap<PartitionId, Vec<u8>>,
     /// The fingerprints of parcels passed on in this period, and in the one before.
@@ -47,10 +56,29 @@ impl Router {
         }
     }
 
+    pub fn pass_on_verdicts(&mut self, origin: NodeId, verdicts: &[u8]) {
+        self.verdicts.entry(origin).or_default().extend_from_slice(verdicts);
+    }
+
     pub fn flush(&mut self, feeder: &Feeder, context: &mut Context) {
+        let is_empty =
+            self.verdicts.is_empty() && self.outbound.is_empty() && self.inbound.is_empty();
+        if is_empty || !context.is_due(self.next_flush) {
+            return;
+        }
+        let Topology { lanes, partitions } = context.topology;
+        self.next_flush = context.now + PAUSE_PER_PEER * u32::from(3 * lanes + partitions / lanes);
+
+        for (origin, verdicts) in std::mem::take(&mut self.verdicts) {
+            context.send(origin, Message::Verdicts { origin, verdicts: verdicts.into() });
+        }
         for (lane, parcels) in std::mem::take(&mut self.outbound) {
-            for zone in Zone::ALL {
-                context.send(NodeId::Sequencer(lane, zone), Message::Parcels(parcels.clone()));
+            for node in Zone::ALL.map(|zone| NodeId::Sequencer(lane, zone)) {
+                if node == context.me {
+                    parcels.iter().for_each(|(to, run)| self.accept(*to, run, context));
+                } else {
+                    context.send(node, Message::Parcels(parcels.clone()));
+                }
             }
         }
         for (partition, run) in std::mem::take(&mut self.inbound) {
