@@ -59,7 +59,13 @@ impl Running {
         let first_checkpoint = context.settings.checkpoint_interval.mul_f64(context.random.f64());
         Running {
             intake: Intake::new(context.feeding_lane(), context.me.zone(), summary.admitted, now),
-            scheduler: Scheduler::restore(summary, records, context.random.u64(..), now),
+            scheduler: Scheduler::restore(
+                summary,
+                records,
+                &context.settings,
+                context.random.u64(..),
+                now,
+            ),
             audit: Audit::new(context.siblings(), now),
             donor: Donor::default(),
             scrub: Scrub::Unneeded,
@@ -296,16 +302,14 @@ impl Running {
         self.scheduler.admitted().epoch
     }
 
-    fn has_room(&self, context: &Context) -> bool {
-        let journal_bytes = self.scheduler.performer.state.cache.journal_bytes();
-        self.scheduler.unfinished() < MOST_UNFINISHED
-            && journal_bytes <= 4 * context.settings.checkpoint_bytes
+    fn has_room(&self) -> bool {
+        self.scheduler.unfinished() < MOST_UNFINISHED && self.scheduler.has_room()
     }
 
     /// New slices come before queued tasks, so that the queue of a hot key delays no other key.
     fn execute(&mut self, context: &mut Context) {
         let mut admitted = 0;
-        while admitted < TASKS_PER_TURN && self.has_room(context) {
+        while admitted < TASKS_PER_TURN && self.has_room() {
             let Some(feed) = self.intake.pop() else { break };
             let replaying = !self.intake.is_current(feed.after, context.now);
             let Context { now, runtime, counters, .. } = context;
@@ -313,7 +317,7 @@ impl Running {
         }
         let most = TASKS_PER_TURN.max(2 * admitted);
         self.scheduler.run_ready(most, context.now, &mut *context.runtime, &mut context.counters);
-        if self.scheduler.has_ready() || (self.intake.has_backlog() && self.has_room(context)) {
+        if self.scheduler.has_ready() || (self.intake.has_backlog() && self.has_room()) {
             context.wake_by(context.now);
         }
     }

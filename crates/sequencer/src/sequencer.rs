@@ -194,9 +194,13 @@ impl Sequencer {
             horizon: self.chain.oldest().epoch,
             log_bytes: self.lane.group.log().bytes() as u64,
             pending: self.gateway.pending() as u64,
-            parked: self.gateway.parked as u64,
+            parked: self.gateway.parking.total() as u64,
             busiest_keys: self.gateway.busiest.keys(now),
-            notes: impediments.into_iter().flatten().chain(self.gateway.notes(now)).collect(),
+            notes: impediments
+                .into_iter()
+                .flatten()
+                .chain(self.gateway.parking.notes(now))
+                .collect(),
             counters: self.context.counters.clone(),
         }
     }

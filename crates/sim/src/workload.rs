@@ -220,7 +220,7 @@ impl Workload {
 
     fn mutation(&mut self) -> Mutation {
         match self.dice.between(0, 19) {
-            0 => Mutation::Put(self.key(), vec![b'z'; self.dice.spread(1, 1000) as usize].into()),
+            0 => Mutation::Put(self.key(), vec![b'z'; self.dice.spread(1, 8000) as usize].into()),
             1..4 => Mutation::Delete(self.key()),
             4..10 => Mutation::Put(self.key(), self.number()),
             _ => Mutation::Add(self.key(), self.dice.between(1, 9) as i64),

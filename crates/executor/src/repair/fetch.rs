@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use lockstep_model::{
-    Blob, Change, Event, NodeId, Row, Slot, StateHash, Time,
+    Blob, Change, Event, NodeId, Row, StateHash, Time,
     message::{Mark, Sibling, fingerprint},
     store::Fault,
 };
@@ -23,8 +23,8 @@ use crate::{
 };
 
 /// Ranges fetched side by side. Each has one request or job at a time, which is the throttle.
-pub const STREAMS: usize = 3;
-const BOUNDS: [&[u8]; STREAMS + 1] = [b"", &[0x16], &[0x2c], layout::SUMMARY];
+pub const STREAMS: usize = 4;
+const BOUNDS: [&[u8]; STREAMS + 1] = [b"", &[0x20], &[0x40], &[0x60], layout::SUMMARY];
 
 const RESEND_AFTER: Duration = Duration::from_millis(700);
 const GIVE_UP_AFTER: Duration = Duration::from_secs(4);
@@ -48,7 +48,7 @@ pub struct Fetch {
     stage: Stage,
     received_bytes: u64,
     /// By stream. Rows are spread evenly over the slots, so this tells how far the fetch is.
-    slots_done: [u16; STREAMS],
+    steps_done: [u16; STREAMS],
 }
 
 #[derive(PartialEq)]
@@ -105,7 +105,7 @@ impl Seeker {
             streams: std::array::from_fn(|_| Stream::AtDisk),
             stage: Stage::Marking,
             received_bytes: 0,
-            slots_done: [0; STREAMS],
+            steps_done: [0; STREAMS],
         })
     }
 }
@@ -130,8 +130,8 @@ impl Fetch {
 
     pub fn progress(&self) -> String {
         let (donor, megabytes) = (self.donor, self.received_bytes >> 20);
-        let slots: u32 = self.slots_done.into_iter().map(u32::from).sum();
-        let percent = slots * 100 / u32::from(Slot::COUNT);
+        let steps: u32 = self.steps_done.into_iter().map(u32::from).sum();
+        let percent = steps * 100 / u32::from(layout::STEPS);
         format!("fetching state from {donor}: {percent}% done, {megabytes} MiB received")
     }
 
@@ -201,8 +201,8 @@ impl Fetch {
         // The sort is stable, so the donor's row comes before the deletion of the one it replaces.
         writes.sort_by(|a, b| a.0.cmp(&b.0));
         writes.dedup_by(|next, kept| next.0 == kept.0);
-        self.slots_done[stream] =
-            layout::slots_before(&until).saturating_sub(layout::slots_before(BOUNDS[stream]));
+        self.steps_done[stream] =
+            layout::steps_before(&until).saturating_sub(layout::steps_before(BOUNDS[stream]));
         self.patch(stream, writes, until, context);
     }
 

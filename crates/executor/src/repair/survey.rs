@@ -43,7 +43,14 @@ pub struct Donation {
 /// What a stored row adds to the state hash. Nonsense adds nothing, and fails the final check.
 pub fn weight_of(key: &[u8], value: &[u8]) -> StateHash {
     match layout::user_key(key) {
-        Some(key) => StateHash::of_row(key, value),
+        Some(user_key) => {
+            // A large value cancels its stub, so that neither can go missing unnoticed.
+            let mut weight = StateHash::of_row(user_key, value);
+            if key[0] & layout::LARGE != 0 {
+                weight -= StateHash::of_row(user_key, layout::STUB);
+            }
+            weight
+        }
         None => hash_of_chunk(value).unwrap_or_default(),
     }
 }
@@ -51,7 +58,7 @@ pub fn weight_of(key: &[u8], value: &[u8]) -> StateHash {
 /// Tells stored rows apart. For a user's row the weight does, which saves hashing it twice.
 fn digest_of(key: &[u8], value: &[u8]) -> Digest {
     match layout::user_key(key) {
-        Some(key) => Digest(StateHash::of_row(key, value).0.to_le_bytes()),
+        Some(_) => Digest(weight_of(key, value).0.to_le_bytes()),
         None => Digest::of(&[key, value]),
     }
 }

@@ -27,7 +27,7 @@ use ledger::Ledger;
 pub use ledger::{NoHash, Sums};
 use locks::{Locks, Mode, Name};
 use lockstep_model::{
-    Counters, Event, HashMap, LogTime, Runtime, StateHash, Time,
+    Counters, Event, HashMap, LogTime, Runtime, Settings, StateHash, Time,
     log::Stamp,
     message::{Feed, fingerprint},
     slice::ParcelId,
@@ -66,6 +66,8 @@ pub struct Scheduler {
     /// Loads that are running or about to, and who waits for each.
     loading: HashMap<Load, Vec<TaskId>>,
     new_loads: Vec<Load>,
+    /// With this much waiting for a checkpoint, nothing runs: a small call can write megabytes.
+    most_journal_bytes: usize,
 }
 
 struct Queued {
@@ -83,7 +85,13 @@ struct Queued {
 
 impl Scheduler {
     /// Carries on from a checkpoint.
-    pub fn restore(summary: Summary, records: Records, seed: u64, now: Time) -> Scheduler {
+    pub fn restore(
+        summary: Summary,
+        records: Records,
+        settings: &Settings,
+        seed: u64,
+        now: Time,
+    ) -> Scheduler {
         let state = State { cache: Cache::new(seed), records, catalog: summary.catalog };
         let mut scheduler = Scheduler {
             performer: Performer::new(state, Inbox::restore(summary.holdings), summary.kept),
@@ -97,6 +105,7 @@ impl Scheduler {
             ready: VecDeque::new(),
             loading: HashMap::default(),
             new_loads: Vec::new(),
+            most_journal_bytes: 2 * settings.checkpoint_bytes,
         };
         for task in summary.tasks {
             scheduler.enqueue(task, false, now, true, &mut Counters::default());
@@ -130,7 +139,11 @@ impl Scheduler {
     }
 
     pub fn has_ready(&self) -> bool {
-        !self.ready.is_empty() || !self.performer.inbox.woken.is_empty()
+        self.has_room() && !(self.ready.is_empty() && self.performer.inbox.woken.is_empty())
+    }
+
+    pub fn has_room(&self) -> bool {
+        self.performer.state.cache.journal_bytes() <= self.most_journal_bytes
     }
 
     /// Admits the next slices, running what it can. Returns the number of tasks.
@@ -153,7 +166,9 @@ impl Scheduler {
                 self.warm(&group);
                 for task in group.drain(..) {
                     let mut lent = false;
-                    if self.is_free(&task)
+                    // Deploys take no locks, so only running them at once keeps them in order.
+                    if (self.has_room() || task.is_deploy())
+                        && self.is_free(&task)
                         && let Ok(done) =
                             self.performer.attempt(&task, &mut lent, runtime, counters)
                     {
@@ -181,7 +196,8 @@ impl Scheduler {
     ) {
         for _ in 0..most {
             self.ready.extend(self.performer.inbox.woken.drain(..));
-            let Some(id) = self.ready.pop_front() else { break };
+            let has_room = self.has_room();
+            let Some(id) = self.ready.pop_front_if(|_| has_room) else { break };
             let Queued { task, lent, .. } = &mut self.tasks[id.0];
             match self.performer.attempt(task, lent, runtime, counters) {
                 Ok(change) => self.finish(id, change, now),

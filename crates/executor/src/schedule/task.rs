@@ -102,6 +102,10 @@ impl Task {
         locks
     }
 
+    pub fn is_deploy(&self) -> bool {
+        matches!(&self.work, Work::Run(run) if run.txn.footprint.everywhere)
+    }
+
     /// Its loan, if that names few enough keys that it is never cut short, and no prefix.
     pub fn renewable(&self) -> Option<&Lend> {
         const MOST_KEYS: usize = limits::TXN_BYTES / limits::VALUE_BYTES / 2;

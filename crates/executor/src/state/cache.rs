@@ -132,7 +132,9 @@ impl Cache {
         let row = PackedRow { key: &key, value: value.as_deref(), generation };
         let group = self.touch(tag_of(&key)).expect("a key is gathered before it is written");
         let (before, place) = (group.rows.bytes(), group.rows.locate(&key));
-        match group.rows.at(&place) {
+        let old = group.rows.at(&place);
+        let was_large = old.and_then(|old| old.value).is_some_and(layout::is_large);
+        match old {
             Some(PackedRow { value: Some(old), .. }) => *hash -= StateHash::of_row(&key, old),
             Some(_) => {}
             None => assert!(group.covered.contains(&key), "{key} is cold"),
@@ -150,7 +152,7 @@ impl Cache {
         if let Some(value) = &value {
             *hash += StateHash::of_row(&key, value);
         }
-        self.journal.push(row);
+        self.journal.push(row, was_large);
     }
 
     /// Notes that loads are starting. Each must come back through [`Cache::fill`].

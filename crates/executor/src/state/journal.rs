@@ -28,10 +28,21 @@ impl Journal {
         self.bytes
     }
 
+    /// `was_large` is whether the value that this replaces stands apart.
     #[inline]
-    pub fn push(&mut self, row: PackedRow) {
+    pub fn push(&mut self, row: PackedRow, was_large: bool) {
         self.stored_key.clear();
         layout::push_row_key(&mut self.stored_key, row.key);
+        let large = row.value.filter(|value| layout::is_large(value));
+        self.append(PackedRow { value: large.map(|_| layout::STUB).or(row.value), ..row });
+        if large.is_some() || was_large {
+            self.stored_key[0] |= layout::LARGE;
+            self.append(PackedRow { value: large, ..row });
+        }
+    }
+
+    #[inline]
+    fn append(&mut self, row: PackedRow) {
         let row = PackedRow { key: &self.stored_key, ..row };
         let pile = &mut self.piles[usize::from(row.key[0])];
         let start = pile.len();

@@ -1,12 +1,24 @@
 //! The keys of the state store. Rows come first, by slot and then by tag, so that one tag's rows
-//! are neighbours. Request records and the checkpoint's summary follow.
+//! are neighbours. Large values, request records and the checkpoint's summary follow.
+//!
+//! A large value stands apart, and leaves a stub among the rows. Otherwise every read of a cold
+//! wallet would drag its neighbours' bulk through memory, once for each file that it looks in.
 
 use lockstep_model::{Blob, LogTime, Slot, tag_of};
 
-pub const RECORDS: &[u8] = b"R";
-pub const SUMMARY: &[u8] = b"S";
+/// Set in the first byte of a row's key, it gives the key of the row's large value.
+pub const LARGE: u8 = 0x40;
+pub const RECORDS: &[u8] = &[0x80];
+pub const SUMMARY: &[u8] = &[0x81];
+pub const STUB: &[u8] = b"\xff\0large";
 
-const _: () = assert!(((Slot::COUNT - 1) >> 8) < RECORDS[0] as u16);
+const _: () = assert!(((Slot::COUNT - 1) >> 8) < LARGE as u16);
+
+/// A value that looks like a stub stands apart too, so that a stub is never mistaken.
+#[inline]
+pub fn is_large(value: &[u8]) -> bool {
+    value.len() > 1024 || value == STUB
+}
 
 /// Appends what the stored keys of all rows with this tag start with.
 #[inline]
@@ -28,11 +40,13 @@ pub fn user_key(stored: &[u8]) -> Option<&[u8]> {
     (high < RECORDS[0]).then(|| rest.get(usize::from(u16::from_be_bytes(length))..))?
 }
 
-/// How many slots lie wholly before a place in the store.
-pub fn slots_before(place: &[u8]) -> u16 {
+/// How much of the store lies before a place in it, in steps of which there are [`STEPS`].
+pub fn steps_before(place: &[u8]) -> u16 {
     let byte = |index: usize| place.get(index).copied().unwrap_or(0);
-    u16::from_be_bytes([byte(0), byte(1)]).min(Slot::COUNT)
+    u16::from_be_bytes([byte(0), byte(1)]).min(STEPS)
 }
+
+pub const STEPS: u16 = 2 * Slot::COUNT;
 
 /// The key of the records that expire at one time, from some offset in their bucket.
 pub fn chunk_key(expiry: LogTime, offset: u32) -> Blob {

@@ -1,7 +1,7 @@
 //! Reading cold rows from the state store, away from the executor's thread.
 
 use lockstep_model::{
-    Blob, Row,
+    Blob, Row, limits,
     store::{Fault, View},
     tag_of,
 };
@@ -11,7 +11,7 @@ use super::layout;
 /// A tag's first load reads this much. That is all of a typical tag, after which the cache also
 /// knows which keys do *not* exist, and a new key costs no read.
 const TAG_BYTES: usize = 4 << 10;
-const PREFIX_BYTES: usize = 1 << 20;
+const PREFIX_BYTES: usize = 4 << 20;
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum Load {
@@ -45,28 +45,41 @@ impl Load {
         let mut tag = Vec::new();
         layout::push_tag(&mut tag, self.tag());
         let stored = |key: &[u8]| [&tag, key].concat();
+        // A checkpoint may land between reading a stub and its value. The key has been written then,
+        // so the cache has its row, and will ignore whatever is loaded for it.
+        let resolve = |key: &[u8], value: Blob| match *value == *layout::STUB {
+            true => store.get(&[&[tag[0] | layout::LARGE], &tag[1..], key].concat()),
+            false => Ok(Some(value)),
+        };
         let (from, to, mut room) = match &self {
             Load::Key(key) => {
-                let rows = store.get(&stored(key))?.map(|value| (key.clone(), value));
-                return Ok(Loaded { load: self, rows: Vec::from_iter(rows), stopped_at: None });
+                let value =
+                    store.get(&stored(key))?.map(|value| resolve(key, value)).transpose()?;
+                let rows = Vec::from_iter(value.flatten().map(|value| (key.clone(), value)));
+                return Ok(Loaded { load: self, rows, stopped_at: None });
             }
             Load::Tag(_) => (tag.clone(), layout::after_prefix(&tag), TAG_BYTES),
             Load::Prefix { prefix, from } => {
                 (stored(from), layout::after_prefix(&stored(prefix)), PREFIX_BYTES)
             }
         };
-        let (mut rows, mut stopped_at) = (Vec::new(), None);
+        let (mut found, mut stopped_at) = (Vec::new(), None);
         store.scan(&from, &to, &mut |key, value| {
             let key = Blob::from(&key[tag.len()..]);
-            match room.checked_sub(key.len() + value.len()) {
+            let bytes = if value == layout::STUB { limits::VALUE_BYTES } else { value.len() };
+            match room.checked_sub(key.len() + bytes) {
                 Some(left) => {
                     room = left;
-                    rows.push((key, value.into()));
+                    found.push((key, Blob::from(value)));
                 }
                 None => stopped_at = Some(key),
             }
             stopped_at.is_none()
         })?;
+        let mut rows = Vec::with_capacity(found.len());
+        for (key, value) in found {
+            rows.extend(resolve(&key, value)?.map(|value| (key, value)));
+        }
         Ok(Loaded { load: self, rows, stopped_at })
     }
 }

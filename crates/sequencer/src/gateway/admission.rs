@@ -37,7 +37,7 @@ pub struct Admission {
 }
 
 /// What stands in a request's way. Requests with the same obstacle share a bounded place to wait.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Obstacle {
     Unavailable(PartitionId),
     Stuck(PartitionId, u64),
@@ -63,8 +63,8 @@ impl Admission {
     }
 
     /// How many requests may wait behind one obstacle.
-    pub fn parking_room(&self) -> u32 {
-        4 * self.key_window
+    pub fn parking_room(&self) -> usize {
+        4 * self.key_window as usize
     }
 
     #[inline]

@@ -9,20 +9,22 @@
 mod admission;
 mod busiest;
 mod flights;
+mod parking;
 mod recon;
 mod submission;
 
-use std::{collections::VecDeque, time::Duration};
+use std::time::Duration;
 
 use admission::{Admission, Obstacle};
 use busiest::Busiest;
 pub use flights::Target;
 use flights::{Builder, Flights};
 use lockstep_model::{
-    Epoch, Event, HashMap, LogTime, NodeId, PartitionId, Position, Time, Verdict, codec,
+    Epoch, Event, LaneId, LogTime, NodeId, PartitionId, Position, Time, Verdict, codec,
     log::{BatchId, Offsets},
     message::{Scout, Trouble, fingerprint},
 };
+use parking::{Parking, Queue};
 use recon::Recon;
 use slab::Slab;
 pub use submission::{Answer, Refusal, Submission, Token, Wait};
@@ -37,24 +39,19 @@ const SWEEP_INTERVAL: Duration = Duration::from_millis(5);
 const EXPIRY_INTERVAL: Duration = Duration::from_millis(25);
 /// A scout that takes longer is given up on, and the run in the order finds the keys instead.
 const SCOUT_PATIENCE: Duration = Duration::from_millis(100);
-const NOTE_LIFETIME: Duration = Duration::from_secs(2);
-const MOST_NOTES: usize = 8;
 
 pub struct Gateway {
     requests: Slab<Request>,
     request_bytes: usize,
     last_serial: u32,
-    /// Not yet admitted, oldest first. Those that stay are *parked*.
-    waiting: VecDeque<Handle>,
+    /// For the next batch to admit or park, oldest first.
+    arrivals: Vec<Handle>,
+    pub parking: Parking,
     admission: Admission,
     flights: Flights,
     next_batch: Time,
     next_sweep: Time,
     next_expiry: Time,
-    /// Recent obstacles, described, and when each was last met.
-    notes: Vec<(Obstacle, String, Time)>,
-    /// How many stayed in `waiting` at the last look.
-    pub parked: usize,
     pub busiest: Busiest,
     /// Whether new submissions are refused.
     pub draining: bool,
@@ -107,14 +104,13 @@ impl Gateway {
             requests: Slab::new(),
             request_bytes: 0,
             last_serial: 0,
-            waiting: VecDeque::new(),
+            arrivals: Vec::new(),
+            parking: Parking::default(),
             admission: Admission::new(context.topology),
             flights: Flights::new(context),
             next_batch: context.now,
             next_sweep: context.now,
             next_expiry: context.now,
-            notes: Vec::new(),
-            parked: 0,
             busiest: Busiest::new(context.boot, context.now),
             draining: false,
         }
@@ -122,11 +118,6 @@ impl Gateway {
 
     pub fn pending(&self) -> usize {
         self.requests.len()
-    }
-
-    pub fn notes(&self, now: Time) -> impl Iterator<Item = String> {
-        let recent = self.notes.iter().filter(move |(_, _, at)| now - *at < NOTE_LIFETIME);
-        recent.map(|(_, what, _)| format!("parking requests: {what}"))
     }
 
     /// `log_time` is that of the newest epoch known, however old.
@@ -142,6 +133,14 @@ impl Gateway {
         }
         if self.requests.len() >= MOST_REQUESTS || self.request_bytes >= MOST_REQUEST_BYTES {
             return reply(token, Answer::Refused(Refusal::Overloaded), context);
+        }
+        // A flood is mostly refused, so that is made cheap.
+        if !self.parking.is_empty()
+            && let Some(obstacle) = self.admission.obstacle(&submission)
+            && self.parking.count(obstacle) >= self.admission.parking_room()
+        {
+            self.busiest.see(&submission, context.now);
+            return reply(token, Answer::Refused(obstacle.refusal()), context);
         }
         self.last_serial = self.last_serial.wrapping_add(1);
         self.next_expiry = self.next_expiry.min(context.now + submission.timeout);
@@ -251,7 +250,7 @@ impl Gateway {
 
     /// Whether [`Gateway::poll`] has anything to do now.
     pub fn is_due(&self, context: &mut Context) -> bool {
-        let batch = !self.waiting.is_empty() && context.is_due(self.next_batch);
+        let batch = self.has_waiting() && context.is_due(self.next_batch);
         batch
             || (!self.requests.is_empty() && context.is_due(self.next_sweep.min(self.next_expiry)))
     }
@@ -268,69 +267,100 @@ impl Gateway {
             self.next_expiry = now + EXPIRY_INTERVAL;
             self.expire(context);
         }
-        if !self.waiting.is_empty() && now >= self.next_batch {
+        if self.has_waiting() && now >= self.next_batch {
             self.next_batch = now + context.settings.epoch_interval / 2;
             self.send_batches(outlook, context);
         }
         self.is_due(context);
     }
 
-    /// Admits what can be admitted, in order of arrival, and parks or refuses the rest.
+    fn has_waiting(&self) -> bool {
+        !self.arrivals.is_empty() || !self.parking.is_empty()
+    }
+
+    /// Admits what can be admitted, the parked first, and parks or refuses the rest.
     fn send_batches(&mut self, outlook: &Outlook, context: &mut Context) {
-        let (now, lane) = (context.now, self.flights.choose_lane(&outlook.targets, context));
-        let route = lane.filter(|_| outlook.log_time.is_some());
+        let lane = self
+            .flights
+            .choose_lane(&outlook.targets, context)
+            .filter(|_| outlook.log_time.is_some());
         let mut builder = Builder::default();
-        let mut parked: HashMap<Obstacle, u32> = HashMap::default();
-
-        for _ in 0..self.waiting.len() {
-            let handle = self.waiting.pop_front().expect("counted");
-            let Some(request) = find(&mut self.requests, handle) else { continue };
-            let Stage::Waiting(blocked) = request.stage else { unreachable!("it is in the queue") };
-            if outlook.log_time > Some(request.deadline) {
-                let answer = request.last_answer();
-                self.finish(handle.slot as usize, answer, context);
-                continue;
-            }
-            let obstacle = match route {
-                None => Some(Obstacle::NoLeader),
-                Some(_) if outlook.log_is_full => Some(Obstacle::LogFull),
-                Some(_) => self.admission.obstacle(&request.submission),
-            };
-            let Some(obstacle) = obstacle else {
-                self.admission.enter(&request.submission);
-                builder.add(handle, &request.submission, request.deadline, request.live_copies);
-                request.stage = Stage::Sent(self.flights.next_number());
-                (request.copies, request.live_copies) =
-                    (request.copies + 1, request.live_copies + 1);
-                if let Some(lane) = route.filter(|_| builder.is_full()) {
-                    self.flights.propose(
-                        std::mem::take(&mut builder),
-                        lane,
-                        &outlook.targets,
-                        context,
-                    );
+        for queue in self.parking.queues() {
+            // While the first in a queue is held up by the same thing, so are those behind it.
+            while let Some(handle) = self.parking.first(queue) {
+                let held_by = self.consider(handle, lane, outlook, &mut builder, context);
+                if held_by == Some(queue.obstacle) {
+                    break;
                 }
-                continue;
-            };
-
-            let ahead = parked.entry(obstacle).or_default();
-            if *ahead == 0 {
-                note(&mut self.notes, obstacle, &request.submission, now);
-            }
-            *ahead += 1;
-            context.counters.add(Event::Parked, usize::from(blocked.is_none()));
-            let since = blocked.map_or(now, |(_, since)| since);
-            request.stage = Stage::Waiting(Some((obstacle, since)));
-            let no_room = *ahead > self.admission.parking_room() && obstacle != Obstacle::NoLeader;
-            if request.live_copies == 0 && (no_room || now - since > obstacle.patience()) {
-                self.finish(handle.slot as usize, Answer::Refused(obstacle.refusal()), context);
-            } else {
-                self.waiting.push_back(handle);
+                self.parking.leave(queue);
+                self.park(handle, held_by, context);
             }
         }
-        self.parked = self.waiting.len();
-        if let Some(lane) = route.filter(|_| !builder.is_empty()) {
+        for handle in std::mem::take(&mut self.arrivals) {
+            let held_by = self.consider(handle, lane, outlook, &mut builder, context);
+            context.counters.add(Event::Parked, usize::from(held_by.is_some()));
+            self.park(handle, held_by, context);
+        }
+        if let Some(lane) = lane.filter(|_| !builder.is_empty()) {
             self.flights.propose(builder, lane, &outlook.targets, context);
+        }
+    }
+
+    /// Admits a request, or answers it if it has waited long enough, or says what it must wait for.
+    #[inline]
+    fn consider(
+        &mut self,
+        handle: Handle,
+        lane: Option<LaneId>,
+        outlook: &Outlook,
+        builder: &mut Builder,
+        context: &mut Context,
+    ) -> Option<Obstacle> {
+        let request = find(&mut self.requests, handle)?;
+        let Stage::Waiting(blocked) = request.stage else { unreachable!("it is in a queue") };
+        let obstacle = match lane {
+            None => Some(Obstacle::NoLeader),
+            Some(_) if outlook.log_is_full => Some(Obstacle::LogFull),
+            Some(_) => self.admission.obstacle(&request.submission),
+        };
+        let mut gives_up = outlook.log_time > Some(request.deadline);
+        if let Some(obstacle) = obstacle {
+            let since = blocked.map_or(context.now, |(_, since)| since);
+            request.stage = Stage::Waiting(Some((obstacle, since)));
+            gives_up |= request.live_copies == 0 && context.now - since > obstacle.patience();
+        }
+        if gives_up {
+            let answer = request.last_answer();
+            self.finish(handle.slot as usize, answer, context);
+            return None;
+        }
+        if let (None, Some(lane)) = (obstacle, lane) {
+            self.admission.enter(&request.submission);
+            builder.add(handle, &request.submission, request.deadline, request.live_copies);
+            request.stage = Stage::Sent(self.flights.next_number());
+            (request.copies, request.live_copies) = (request.copies + 1, request.live_copies + 1);
+            if builder.is_full() {
+                self.flights.propose(std::mem::take(builder), lane, &outlook.targets, context);
+            }
+        }
+        obstacle
+    }
+
+    fn park(&mut self, handle: Handle, obstacle: Option<Obstacle>, context: &mut Context) {
+        let Some(obstacle) = obstacle else { return };
+        let request = &self.requests[handle.slot as usize];
+        let has_room = obstacle == Obstacle::NoLeader
+            || self.parking.count(obstacle) < self.admission.parking_room();
+        let refusable = request.live_copies == 0;
+        if refusable && !has_room {
+            self.finish(handle.slot as usize, Answer::Refused(obstacle.refusal()), context);
+        } else {
+            self.parking.enter(
+                Queue { obstacle, refusable },
+                handle,
+                &request.submission,
+                context.now,
+            );
         }
     }
 
@@ -424,7 +454,7 @@ impl Gateway {
     fn enqueue(&mut self, slot: usize) {
         let request = &mut self.requests[slot];
         request.stage = Stage::Waiting(None);
-        self.waiting.push_back(Handle { slot: slot as u32, serial: request.serial });
+        self.arrivals.push(Handle { slot: slot as u32, serial: request.serial });
     }
 
     #[inline]
@@ -473,18 +503,4 @@ fn reply(token: Token, answer: Answer, context: &mut Context) {
         Answer::Unknown => Event::Unknown,
     });
     context.effects.answers.push((token, answer));
-}
-
-fn note(
-    notes: &mut Vec<(Obstacle, String, Time)>,
-    obstacle: Obstacle,
-    submission: &Submission,
-    now: Time,
-) {
-    notes.retain(|(_, _, at)| now - *at < NOTE_LIFETIME);
-    if let Some(known) = notes.iter_mut().find(|(known, ..)| *known == obstacle) {
-        known.2 = now;
-    } else if notes.len() < MOST_NOTES {
-        notes.push((obstacle, obstacle.describe(submission), now));
-    }
 }

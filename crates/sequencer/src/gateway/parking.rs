@@ -1,0 +1,79 @@
+//! Requests that wait for an obstacle to clear. They hold no locks and are in no log.
+//!
+//! Each obstacle has a queue of its own, and only its head is looked at. So a flood on one key costs
+//! the other requests nothing, however many are parked behind it.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
+};
+
+use lockstep_model::Time;
+
+use super::{Handle, Obstacle, Submission};
+
+const NOTE_LIFETIME: Duration = Duration::from_secs(2);
+const MOST_NOTES: usize = 8;
+
+/// Those who may be refused queue apart from those who may not, who stay much longer.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Queue {
+    pub obstacle: Obstacle,
+    pub refusable: bool,
+}
+
+#[derive(Default)]
+pub struct Parking {
+    /// None is empty.
+    queues: BTreeMap<Queue, VecDeque<Handle>>,
+    /// Recent obstacles, described, and when each was last met.
+    notes: Vec<(Obstacle, String, Time)>,
+}
+
+impl Parking {
+    pub fn is_empty(&self) -> bool {
+        self.queues.is_empty()
+    }
+
+    pub fn total(&self) -> usize {
+        self.queues.values().map(VecDeque::len).sum()
+    }
+
+    /// How many of those that an obstacle holds up may be refused.
+    pub fn count(&self, obstacle: Obstacle) -> usize {
+        self.queues.get(&Queue { obstacle, refusable: true }).map_or(0, VecDeque::len)
+    }
+
+    pub fn queues(&self) -> Vec<Queue> {
+        self.queues.keys().copied().collect()
+    }
+
+    pub fn first(&self, queue: Queue) -> Option<Handle> {
+        self.queues.get(&queue)?.front().copied()
+    }
+
+    pub fn enter(&mut self, queue: Queue, handle: Handle, submission: &Submission, now: Time) {
+        self.queues.entry(queue).or_default().push_back(handle);
+        let obstacle = queue.obstacle;
+        self.notes.retain(|(_, _, at)| now - *at < NOTE_LIFETIME);
+        if let Some(known) = self.notes.iter_mut().find(|(known, ..)| *known == obstacle) {
+            known.2 = now;
+        } else if self.notes.len() < MOST_NOTES {
+            self.notes.push((obstacle, obstacle.describe(submission), now));
+        }
+    }
+
+    /// Takes the first request out of a queue.
+    pub fn leave(&mut self, queue: Queue) {
+        let handles = self.queues.get_mut(&queue).expect("it has a first");
+        handles.pop_front();
+        if handles.is_empty() {
+            self.queues.remove(&queue);
+        }
+    }
+
+    pub fn notes(&self, now: Time) -> impl Iterator<Item = String> {
+        let recent = self.notes.iter().filter(move |(_, _, at)| now - *at < NOTE_LIFETIME);
+        recent.map(|(_, what, _)| format!("parking requests: {what}"))
+    }
+}
