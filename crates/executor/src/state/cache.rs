@@ -170,8 +170,8 @@ impl Cache {
 
         let at = self.find(load.tag()).unwrap_or_else(|| self.create(load.tag()));
         let group = &mut self.groups[at];
+        let before = group.bytes();
         let Coverage::Ranges(ranges) = &mut group.covered else { return };
-        self.bytes -= group.rows.bytes();
         let absent = match &load {
             Load::Key(key) if rows.is_empty() => Some((key.clone(), None)),
             _ => None,
@@ -184,7 +184,6 @@ impl Cache {
                 group.rows.set(place, Some(row));
             }
         }
-        self.bytes += group.rows.bytes();
         match load {
             Load::Key(_) => {}
             Load::Tag(_) => match stopped_at {
@@ -196,6 +195,7 @@ impl Cache {
                 cover(ranges, from..end);
             }
         }
+        self.bytes = self.bytes + group.bytes() - before;
     }
 
     /// Takes the writes since the last checkpoint, for the next.
@@ -228,18 +228,15 @@ impl Cache {
             if !recent && pin == Pin::Nothing && group.generation <= settled {
                 let group = self.groups.remove(self.hand);
                 self.index.remove(self.hasher.hash_one(&group.tag[..]), self.hand as u32);
-                self.bytes -= size_of::<Group>() + group.rows.bytes();
+                self.bytes -= group.bytes();
                 counters.count(Event::Evicted);
-            } else if group.rows.is_large()
-                && group.rows.bytes() > limit / 8
-                && group.forgot <= settled
-                && pin != Pin::Everything
+            } else if group.outgrows(limit / 8) && group.forgot <= settled && pin != Pin::Everything
             {
                 // A tag that is always in use must not grow without bound.
-                self.bytes -= group.rows.bytes();
+                self.bytes -= group.bytes();
                 group.rows.retain(|row| row.generation > settled || is_locked(row.key));
                 group.covered = Coverage::Ranges(Vec::new());
-                self.bytes += group.rows.bytes();
+                self.bytes += group.bytes();
                 counters.count(Event::Shed);
             }
         }
@@ -276,12 +273,29 @@ impl Cache {
             recent: true,
         });
         self.index.insert(self.hasher.hash_one(tag), at as u32);
-        self.bytes += size_of::<Group>();
+        self.bytes += self.groups[at].bytes();
         at
     }
 }
 
+impl Group {
+    fn bytes(&self) -> usize {
+        size_of::<Group>() + self.tag.heap_bytes() + self.rows.bytes() + self.covered.bytes()
+    }
+
+    /// Whether it is worth emptying while still in use. Reads that find nothing grow it too.
+    fn outgrows(&self, bytes: usize) -> bool {
+        (self.rows.is_large() && self.rows.bytes() > bytes) || self.covered.bytes() > bytes
+    }
+}
+
 impl Coverage {
+    fn bytes(&self) -> usize {
+        let Coverage::Ranges(ranges) = self else { return 0 };
+        let ends = ranges.iter().flat_map(|range| [&range.start, &range.end]);
+        ends.map(|end| size_of::<Blob>() + end.heap_bytes()).sum()
+    }
+
     /// The first key from `key` on that is not covered.
     #[inline]
     fn first_gap(&self, key: &Blob) -> Option<Blob> {
@@ -305,4 +319,45 @@ fn cover(ranges: &mut Vec<Range<Blob>>, new: Range<Blob>) {
         }
         touches
     });
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const LIMIT: usize = 64 << 10;
+
+    fn finish_load(cache: &mut Cache, load: Load, stopped_at: Option<Blob>) {
+        let started = cache.start_loads(1);
+        cache.fill(Loaded { load, rows: Vec::new(), stopped_at }, started);
+    }
+
+    fn evict(cache: &mut Cache) {
+        cache.evict(LIMIT, |_| Pin::Nothing, |_| false, &mut Counters::default());
+    }
+
+    #[test]
+    fn long_keys_that_do_not_exist_count_against_the_limit() {
+        let mut cache = Cache::new(1);
+        for number in 0..1000 {
+            finish_load(&mut cache, Load::Tag(format!("{number:01000}").into()), None);
+            evict(&mut cache);
+        }
+        assert!(cache.groups.len() * 1000 < 2 * LIMIT, "{} tags", cache.groups.len());
+    }
+
+    #[test]
+    fn a_busy_tag_does_not_remember_every_empty_prefix_for_ever() {
+        let mut cache = Cache::new(1);
+        finish_load(&mut cache, Load::Tag("shop".into()), Some("{shop}/a".into()));
+        let prefix = |number| Blob::from(format!("{{shop}}/order/{number:0100}/"));
+        for number in 0..2000 {
+            let load = cache.scan(&prefix(number), |_, _| true).unwrap_err();
+            finish_load(&mut cache, load, None);
+            cache.scan(&prefix(number), |_, _| true).unwrap();
+            evict(&mut cache);
+        }
+        let known = (0..2000).filter(|&number| cache.scan(&prefix(number), |_, _| true).is_ok());
+        assert!(known.count() * 200 < LIMIT);
+    }
 }
