@@ -1,7 +1,9 @@
 //! One leg of a reconnaissance: run the procedure outside the order, on whatever is here now, to
 //! learn which keys it touches. Nothing that it reads or decides is ever given as an answer.
 
-use lockstep_model::{Epoch, PartitionId, Position, Runtime, Topology, Workspace, message::Scout};
+use lockstep_model::{
+    Epoch, PartitionId, Position, Runtime, Topology, Workspace, limits::Size, message::Scout,
+};
 
 use crate::state::{Load, State};
 
@@ -16,6 +18,8 @@ pub fn advance(
     runtime: &mut dyn Runtime,
 ) -> Result<(), Load> {
     let mut workspace = Workspace::default();
+    let mut size = Size::default();
+    scout.known.iter().flat_map(|(_, rows)| rows).for_each(|(key, value)| size.add(key, value));
     for run in 0..MOST_RUNS {
         let own = scout.missing().filter(|access| topology.partition_of(&access.key) == partition);
         let own: Vec<_> = own.cloned().collect();
@@ -23,9 +27,14 @@ pub fn advance(
             break;
         }
         for access in own {
+            if size.too_large() {
+                break;
+            }
             workspace.reset();
             state.gather(&access, &mut workspace)?;
-            scout.known.push((access, workspace.rows()));
+            let rows = workspace.rows();
+            rows.iter().for_each(|(key, value)| size.add(key, value));
+            scout.known.push((access, rows));
         }
 
         let mut view = Workspace::scouting();
@@ -34,14 +43,61 @@ pub fn advance(
         }
         let latest = Position { epoch: Epoch(u64::MAX), index: 0 };
         match state.catalog.find(&scout.module, latest) {
-            Some(module) if !view.overfull() => {
+            Some(module) if !size.too_large() => {
                 // Whether it commits or aborts, only the keys matter.
                 let _ = runtime.call(module, &scout.procedure, &scout.args, &mut view);
                 scout.touched = view.take_touched();
             }
-            // The run in the order will abort, and say why.
+            // The run in the order will abort and say why, or else find the remaining keys.
             _ => scout.touched = scout.known.iter().map(|(access, _)| access.clone()).collect(),
         }
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use lockstep_model::{
+        Blob, Halt, Settings, StateHash,
+        catalog::{Catalog, Module},
+        limits::{TXN_BYTES, VALUE_BYTES},
+        txn::Access,
+    };
+
+    use super::*;
+    use crate::state::{Cache, Loaded, Records};
+
+    struct NeverRuns;
+
+    impl Runtime for NeverRuns {
+        fn call(
+            &mut self,
+            _: &Module,
+            _: &Blob,
+            _: &[Blob],
+            _: &mut Workspace,
+        ) -> Result<Blob, Halt> {
+            panic!("no module is deployed")
+        }
+    }
+
+    #[test]
+    fn a_scout_stops_gathering_once_it_has_more_than_a_transaction_may_read() {
+        let key = Blob::from(format!("{{a}}{}", "x".repeat(200)));
+        let rows = vec![(key.clone(), vec![0; VALUE_BYTES].into())];
+        let mut cache = Cache::new(1);
+        let started = cache.start_loads(1);
+        cache.fill(Loaded { load: Load::Tag("a".into()), rows, stopped_at: None }, started);
+        let records = Records::new(&Settings::default(), StateHash::default());
+        let mut state = State { cache, records, catalog: Catalog::default() };
+
+        // Each of these prefixes holds the one row.
+        let touched = (3..200).map(|end| Access::read(&key[..end]).as_prefix()).collect();
+        let (module, procedure, args, known) = Default::default();
+        let mut scout = Scout { leg: 0, module, procedure, args, known, touched };
+        let place = (Topology { partitions: 1, lanes: 1 }, PartitionId(0));
+        advance(&mut scout, &mut state, place, &mut NeverRuns).unwrap();
+        assert!(scout.known.len() <= TXN_BYTES / VALUE_BYTES, "{}", scout.known.len());
+        assert!(scout.missing().next().is_none(), "its trip is over");
+    }
 }
