@@ -17,6 +17,11 @@ use super::{
 };
 use crate::state::{Load, State};
 
+/// A slice runs in one go, and a request of a few bytes can have a verdict of megabytes. So beyond
+/// this much in one turn, large verdicts are dropped, and their gateways send the requests again.
+const MOST_LARGE_VERDICT_BYTES: usize = 128 << 20;
+const LARGE_VERDICT_BYTES: usize = 4 << 10;
+
 /// What a task needs before it can finish.
 pub enum Need {
     Load(Load),
@@ -34,6 +39,7 @@ impl From<Load> for Need {
 pub struct Outgoing {
     pub verdicts: BTreeMap<NodeId, Vec<u8>>,
     pub parcels: BTreeMap<PartitionId, Vec<u8>>,
+    large_verdict_bytes: usize,
 }
 
 /// Everything that tasks work on.
@@ -210,7 +216,40 @@ impl Performer {
     fn report(&mut self, seat: &Seat, verdict: &Verdict) {
         self.encoded.clear();
         codec::append(&mut self.encoded, verdict);
+        if self.encoded.len() > LARGE_VERDICT_BYTES {
+            self.outgoing.large_verdict_bytes += self.encoded.len();
+            if self.outgoing.large_verdict_bytes > MOST_LARGE_VERDICT_BYTES {
+                return;
+            }
+        }
         let item = (seat.batch.boot, seat.batch.number, seat.ordinal, Raw(&self.encoded));
         codec::append(self.outgoing.verdicts.entry(seat.batch.origin).or_default(), &item);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use lockstep_model::{LaneId, Output, Settings, Zone, limits, log::BatchId};
+
+    use super::*;
+    use crate::state::{Cache, Records};
+
+    #[test]
+    fn a_slice_of_huge_reads_does_not_pile_up_its_verdicts_or_crowd_out_small_ones() {
+        let records = Records::new(&Settings::default(), StateHash::default());
+        let state = State { cache: Cache::new(1), records, catalog: Default::default() };
+        let mut performer = Performer::new(state, Inbox::default(), Kept::default());
+        let origin = NodeId::Sequencer(LaneId(0), Zone(0));
+        let batch = BatchId { origin, boot: 1, number: 1 };
+        let seat = Seat { index: 0, batch, ordinal: 0, expired: false };
+        let value = Output::Value(vec![0; limits::RESULT_BYTES].into());
+        let huge = Verdict::Decided(Position::default(), Ok(value));
+
+        (0..80).for_each(|count| performer.report(&seat.plus(count), &huge));
+        performer.report(&seat.plus(80), &Verdict::Expired);
+
+        let run = &performer.outgoing.verdicts[&origin];
+        assert!(run.len() <= 256 << 20, "{} bytes", run.len());
+        assert_eq!(codec::each::<(u64, u64, u32, &[u8])>(run).last().unwrap().2, 80);
     }
 }
