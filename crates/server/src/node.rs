@@ -117,7 +117,8 @@ pub fn run_node(cluster: &ClusterFile, options: &NodeOptions) -> Result<(), Node
     server.stop_on_signals()?;
 
     let mut node = Node { name, cluster, folder, reactor, transport, commands };
-    let mut trust_disk = options.trust_disk;
+    // The operator vouched for the data that was there, not for what is left once it is discarded.
+    let mut trust_disk = options.trust_disk && !node.folder.was_emptied();
     loop {
         let result = match name {
             NodeId::Sequencer(..) => sequencer::run(&mut node, trust_disk),

@@ -20,6 +20,7 @@ const IDENTITY: &str = "identity";
 const NEW_IDENTITY: &str = "identity.new";
 const DATA: &str = "data";
 const DISCARDED: &str = "discarded";
+const MOST_ROTTED_BYTES: usize = 3;
 
 /// Everything that stored data depends on, and so can never change under it.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -37,7 +38,9 @@ pub enum FolderError {
     InUse(PathBuf),
     #[error("{0} is not empty and is not a Lockstep node's folder: use an empty one")]
     Foreign(PathBuf),
-    #[error("{0} has a damaged identity file: empty the folder, and the node will catch up")]
+    #[error(
+        "{0} has a damaged identity file: undo any edit of it, or else empty the folder, and the node will catch up"
+    )]
     Damaged(PathBuf),
     #[error("{path} {problem}: its {field} is {found}, not {expected}; {advice}")]
     Mismatch {
@@ -57,6 +60,7 @@ pub enum FolderError {
 pub struct Folder {
     path: PathBuf,
     _lock: File,
+    emptied: bool,
 }
 
 #[derive(PartialEq)]
@@ -71,12 +75,13 @@ impl Folder {
     /// Opens the folder, or creates it if it is missing or empty.
     pub fn open(path: &Path, identity: &Identity) -> Result<Folder, FolderError> {
         files::create_dir(path).map_err(io_error(path))?;
-        let folder = Folder::lock(path)?;
+        let mut folder = Folder::lock(path)?;
         let claim = folder.claim(identity)?;
         if claim == Claim::Rotted {
             tracing::error!(?path, "the identity file is corrupt: discarding the data");
             folder.finish_discarding().map_err(io_error(path))?;
             folder.discard_data()?;
+            folder.emptied = true;
         }
         if claim != Claim::Ours {
             folder.write_identity(identity).map_err(io_error(path))?;
@@ -91,6 +96,11 @@ impl Folder {
             Folder::lock(path)?.claim(identity)?;
         }
         Ok(())
+    }
+
+    /// Whether opening it discarded the data.
+    pub fn was_emptied(&self) -> bool {
+        self.emptied
     }
 
     /// Where the node's store lives.
@@ -114,7 +124,7 @@ impl Folder {
     fn lock(path: &Path) -> Result<Folder, FolderError> {
         let lock = File::open(path).map_err(io_error(path))?;
         match lock.try_lock() {
-            Ok(()) => Ok(Folder { path: path.into(), _lock: lock }),
+            Ok(()) => Ok(Folder { path: path.into(), _lock: lock, emptied: false }),
             Err(TryLockError::WouldBlock) => Err(FolderError::InUse(path.into())),
             Err(TryLockError::Error(error)) => Err(FolderError::Io(path.into(), error)),
         }
@@ -180,10 +190,12 @@ impl Identity {
         self.fields().map(|field| format!("{}: {}\n", field.name, field.value))
     }
 
-    /// Whether damaged bytes were an identity file. A stranger's folder must never be emptied.
+    /// Whether damaged bytes were this very identity. Another's file, or one that a person has edited
+    /// to match, differs throughout its checksum, and its folder must never be emptied.
     fn resembles(&self, stored: &[u8]) -> bool {
-        let stored = String::from_utf8_lossy(stored);
-        self.lines().iter().any(|line| stored.contains(line.trim_end()))
+        let own = sealed::seal(&self.lines().concat());
+        let differing = own.bytes().zip(stored).filter(|(own, stored)| own != *stored).count();
+        own.len() == stored.len() && differing <= MOST_ROTTED_BYTES
     }
 
     fn compare(&self, stored: &[u8], path: &Path) -> Result<(), FolderError> {
@@ -285,6 +297,23 @@ mod tests {
         }
         fs::write(root.path().join(IDENTITY), "somebody else's file").unwrap();
         assert!(refusal(root.path(), &identity()).contains("damaged"));
+    }
+
+    #[test]
+    fn an_identity_that_was_edited_or_is_another_nodes_costs_no_data() {
+        let root = tempfile::tempdir().unwrap();
+        let row = Folder::open(root.path(), &identity()).unwrap().data_dir().join("row");
+        fs::write(&row, "precious").unwrap();
+        let good = fs::read_to_string(root.path().join(IDENTITY)).unwrap();
+
+        // Told that the folder has another ttl, a person changes it there too, and on every node.
+        let longer = Identity { request_ttl: Duration::from_secs(900), ..identity() };
+        fs::write(root.path().join(IDENTITY), good.replace("600000", "900000")).unwrap();
+        assert!(refusal(root.path(), &longer).contains("damaged"));
+
+        let stranger = Identity { cluster: "another".into(), ..identity() };
+        assert!(refusal(root.path(), &stranger).contains("damaged"));
+        assert!(row.exists());
     }
 
     #[test]

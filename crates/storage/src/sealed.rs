@@ -34,6 +34,6 @@ pub fn write(path: &Path, text: &str) -> io::Result<()> {
     files::sync_dir(path.parent().expect("a file is in a directory"))
 }
 
-fn seal(text: &str) -> String {
+pub(crate) fn seal(text: &str) -> String {
     format!("{text}checksum: {:08x}\n", crc32fast::hash(text.as_bytes()))
 }

@@ -149,3 +149,25 @@ fn a_sequencer_discards_a_corrupt_log() {
 fn a_replica_discards_corrupt_tables() {
     rots_and_is_fetched_again(REPLICA, "sst");
 }
+
+#[test]
+fn a_disk_is_not_trusted_once_the_node_itself_has_emptied_it() {
+    let site = Site::new();
+    assert!(site.up(UP).stop(Signal::TERM));
+    let path = site.path(&format!("shop/{SEQUENCER}/identity"));
+    let mut identity = fs::read(&path).unwrap();
+    identity[0] ^= 1;
+    fs::write(&path, identity).unwrap();
+
+    // It has no witness, so only the flag could let it vote.
+    let _node = site.spawn(&format!("node --dir shop --name {SEQUENCER} --trust-disk"));
+    let cluster = ClusterFile::load(&site.path("shop/cluster.toml")).unwrap();
+    let api = &cluster.node(SEQUENCER.parse().unwrap()).unwrap().api;
+    let mut status = String::new();
+    eventually(|| {
+        let output = site.command(&format!("status --json --endpoint {api}")).output().unwrap();
+        status = String::from_utf8(output.stdout).unwrap();
+        status.contains("its lane has no leader")
+    });
+    assert!(status.contains("cannot tell whether its disk is old"), "{status}");
+}
