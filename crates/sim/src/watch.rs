@@ -40,7 +40,8 @@ impl World {
             }
             // A feed from a stash names an epoch behind the horizon, whose hash its sender lacks.
             Message::Down(Down::Feed(feed)) if feed.through.hash == Digest::default() => {
-                assert!(feed.through.epoch <= self.head(), "{from} feeds an unknown epoch");
+                let (epoch, horizon) = (feed.through.epoch, self.ledger.head().horizon);
+                assert!(epoch == Epoch(0) || epoch < horizon, "{from} feeds {epoch} with no hash");
             }
             Message::Down(Down::Feed(feed)) => self.release(feed.through),
             Message::Down(Down::Forked) => panic!("{from} tells {to} that their histories differ"),
