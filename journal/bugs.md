@@ -42,6 +42,47 @@ Two checks were wrong as first written, and were corrected:
 
 Fuzzing has found none so far: see [its entry](11-fuzzing.md).
 
+## Found by reading
+
+Someone who had written none of the code read it for ways to lose data, or to stop a node with a request.
+Each of these was then reproduced, and each fix has a test.
+
+| Bug | Fix |
+|---|---|
+| **800 small reads killed a partition for good.** Each had an id and found 8 MB, which its record keeps. The offsets of one bucket of records overflowed at 4 GiB, and a replica that replayed them panicked too. | A read with an id is admitted by what it may find. The same burst now leaves 2.3 GB. See below. |
+| **Editing the identity file emptied the node.** The edit fails the checksum and passed for rot, as did any other node's rotted file. Someone who changed a setting that way on every node would have lost everything. | Only a file within three bytes of the node's own counts as rotted. |
+| **`--trust-disk` let an empty log vote,** if the node had just discarded its data over a rotted identity file. | The flag lapses then, as it does for a corrupt log. |
+| All the verdicts of a slice were held at once: 8 MB for each of up to 12,288 reads from one sequencer. | Beyond 128 MiB in a turn, large verdicts are dropped and their requests sent again. |
+| The cache counted neither long tags nor the ranges that it knew to be empty, so reads of nothing could grow it without bound. | It counts both, and sheds a tag for its ranges too. |
+| A scout gathered everything that a procedure touched, up to 8 MB for each key or prefix. | It stops at what a transaction may read. |
+
+These are open. The first was reproduced, and the rest only traced through the code.
+
+- Some 260 such reads still fill a partition's records, and it refuses everything until they expire.
+- Calls are admitted as if their results were small. About 1,100 in one burst that each return 4 MiB
+  overflow a bucket as the reads did, and so can reads whose timeouts are short enough to leave admission's
+  window early. The cure is a limit on what a record keeps, which would change the API.
+- A loan that two transactions share has no limit on its size. Over 1 GiB, under one tag, it fits in no frame
+  and its host waits for ever.
+- A value that holds the address of a later log record, by segment and offset, can make a recycled segment
+  look corrupt. It takes a writer who means harm.
+- The Rust client retries for up to 300 s whatever `request_ttl_s` is. With a shorter one, a retry can take
+  effect again.
+
+## Changed tests, checked by someone who did not write the change
+
+| Change | Verdict |
+|---|---|
+| The checker deals `trusted-majority` and not `bare-majority`. | **Weaker, and rightly listed as a promise not kept.** The old fault cannot be passed safely: to two members, an old disk and a paused third that holds an ack look just like a good disk and a dead third. Only a witness outside the group can tell them apart, as the epoch log does for a lane while it has its own majority. The new fault can fail, but shows only that an operator can restore service. |
+| The checker asks for the outcome when it repeats a saved-only request. | Sound. Such a request may be answered *saved* every time, so the old loop need never end. First attempts are still saved-only, and half of those that are saved are never repeated, so a loss still shows. |
+| `whoever_dawdles_…` sends all of HTTP/2's preface. | Sound: half of it is a bad request and not a slow one. With only the limit under test set, each case fails if the node never hangs up. The old test was never committed, so this rests on [its description](09-security.md). |
+| `any_flipped_byte_of_the_identity_…` expects the data discarded. | As strict for rot, and it can fail. But the new behaviour had two bugs that it did not look for: see above. |
+| The simulator accepts a feed without a hash. | The old check was wrong, but the new one was looser than need be: it would have passed a feeder that never sent a hash. It now demands that the epoch is behind the horizon. |
+| The simulator lets a sibling report rot. | Sound. The excuse lasts for the run, but only in that partition, and a wrong hash or verdict from a sibling still fails. |
+| `a_request_outlives_its_sequencer` compares ids. | Only stricter. Some id must have been lost, so it cannot pass on nothing. |
+| The test that replaces every sequencer bounds its last wait. | Sound. It turns a hang into a failure after the usual 120 s, and still demands the exit code and the reason. The old test was never committed. |
+| Fuzzing uses portable dispatch and a hundredth of the fuel. | Both alarms were the harness's, and neither setting reaches the program that ships. It is weaker, as [its entry](11-fuzzing.md) says: the shipped dispatch and slow instructions are left to the ordinary tests. |
+
 ## Planted, to test the simulator
 
 `make planted` plants 22 bugs. One survived 3,000 seeds at first: a slow load that brings back an old value.
