@@ -5,7 +5,7 @@ export PATH := $(PATH):$(HOME)/.cargo/bin
 SELECT := --release --workspace --locked
 PYTHON := target/python/bin/python -m
 
-.PHONY: build checker test test-clients chaos fuzz demo sim planted
+.PHONY: build checker test test-clients chaos fuzz demo compare sim planted
 
 build:
 	@scripts/setup.sh
@@ -48,6 +48,11 @@ fuzz: build
 
 demo: build
 	@scripts/demo.sh
+
+# PostgreSQL and Lockstep on the same cores. `scripts/compare/run --help` lists the FLAGS.
+compare: build
+	@scripts/setup.sh postgres
+	@scripts/compare/run $(FLAGS)
 
 # The simulator needs neither RocksDB nor the server, so these two build it alone.
 SEEDS ?= 0..10000

@@ -1,7 +1,7 @@
 #!/bin/sh
 # Installs what the build needs and this machine lacks: a C++ compiler and libclang for RocksDB,
-# Rust, and what is named as arguments: chromium, curl, go, node, prometheus, python or a Rust
-# component. Does nothing if all is there.
+# Rust, and what is named as arguments: chromium, curl, go, node, postgres, prometheus, python or
+# a Rust component. Does nothing if all is there.
 set -eu
 cd "$(dirname "$0")/.."
 
@@ -53,6 +53,7 @@ for tool; do
     chromium) [ -n "${CHROMIUM:-}" ] || have chromium || apt_install chromium fonts-dejavu-core ;;
     go) have go || apt_install golang-go ca-certificates ;;
     node) have npm || apt_install nodejs npm ca-certificates ;;
+    postgres) have initdb || exists /usr/lib/postgresql/*/bin/initdb || apt_install postgresql ;;
     python) python_environment ;;
     curl) have curl || apt_install curl ;;
     *) cargo "${tool#rust}" --version >/dev/null 2>&1 || rustup component add "$tool" ;;
