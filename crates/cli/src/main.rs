@@ -4,7 +4,7 @@ mod bench;
 mod certs;
 mod connect;
 mod exit;
-mod huge_pages;
+mod memory;
 mod new;
 mod node;
 mod output;
@@ -25,9 +25,6 @@ use clap::{Parser, Subcommand};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 use crate::exit::Exit;
-
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 const EXAMPLES: &str = "\
 Examples:
@@ -68,7 +65,7 @@ enum Command {
 
 fn main() -> ExitCode {
     abort_on_panic();
-    huge_pages::when_large();
+    memory::tune();
     let command = Cli::parse().command;
     raise_open_file_limit();
     run(command).unwrap_or_else(|error| Exit::report(&error)).into()

@@ -6,7 +6,7 @@
 
 use std::collections::{VecDeque, hash_map::Entry};
 
-use lockstep_model::{Blob, Digest, HashMap, slice::ParcelId};
+use lockstep_model::{Blob, Digest, HashMap, message::fingerprint, slice::ParcelId};
 
 use super::TaskId;
 use crate::state::Pin;
@@ -30,9 +30,31 @@ pub enum Mode {
     Exclusive,
 }
 
-#[derive(Default)]
 pub struct Locks {
     queues: HashMap<Name, Queue>,
+    /// How many queues there are for tags and requests with each quick hash. Most tasks find all
+    /// theirs at zero, and need not look further.
+    sieve: Vec<u32>,
+}
+
+const SIEVE_CELLS: usize = 1 << 14;
+
+impl Default for Locks {
+    fn default() -> Locks {
+        Locks { queues: HashMap::default(), sieve: vec![0; SIEVE_CELLS] }
+    }
+}
+
+impl Name {
+    /// Whoever locks a key locks its tag, so keys need no cell.
+    #[inline]
+    fn cell(&self) -> Option<usize> {
+        match self {
+            Name::Tag(tag) => Some(fingerprint(tag) as usize % SIEVE_CELLS),
+            Name::Request(id) => Some(id.short() as usize % SIEVE_CELLS),
+            Name::Key(_) | Name::Loan(_) => None,
+        }
+    }
 }
 
 #[derive(Default)]
@@ -86,6 +108,17 @@ impl Locks {
         self.queues.is_empty()
     }
 
+    /// True only if nothing of these tags, nor this request, is locked.
+    #[inline]
+    pub fn are_untouched<'a>(
+        &self,
+        tags: impl Iterator<Item = &'a [u8]>,
+        request: Option<Digest>,
+    ) -> bool {
+        let mut hashes = tags.map(fingerprint).chain(request.map(Digest::short));
+        hashes.all(|hash| self.sieve[hash as usize % SIEVE_CELLS] == 0)
+    }
+
     /// Whether a request would be granted at once.
     #[inline]
     pub fn is_free(&self, name: &Name, mode: Mode) -> bool {
@@ -95,7 +128,10 @@ impl Locks {
     /// Joins the queue. Unless the lock is granted at once, gives the task just ahead, if that writes.
     #[inline]
     pub fn acquire(&mut self, name: Name, mode: Mode, task: TaskId) -> Result<(), Option<TaskId>> {
-        let queue = self.queues.entry(name).or_default();
+        let queue = self.queues.entry(name).or_insert_with_key(|name| {
+            name.cell().inspect(|&cell| self.sieve[cell] += 1);
+            Queue::default()
+        });
         let ahead =
             std::mem::replace(&mut queue.last_writer, (mode == Mode::Exclusive).then_some(task));
         if queue.is_open_to(mode) {
@@ -118,7 +154,7 @@ impl Locks {
             grant(task);
         }
         if queue.held == [0; 4] {
-            entry.remove();
+            entry.remove_entry().0.cell().inspect(|&cell| self.sieve[cell] -= 1);
         }
     }
 

@@ -284,7 +284,11 @@ impl Scheduler {
     #[inline]
     fn is_free(&self, task: &Task) -> bool {
         let mut free = true;
-        if !self.locks.is_empty() {
+        let borrows = matches!(&task.work, Work::Run(run) if !run.borrowing.loans.is_empty());
+        let tags = task.own_accesses().map(|access| tag_of(&access.key));
+        if !self.locks.is_empty()
+            && (borrows || !self.locks.are_untouched(tags, task.own_request()))
+        {
             task.for_each_lock(|name, mode| free = free && self.locks.is_free(&name, mode));
         }
         free

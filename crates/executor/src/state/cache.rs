@@ -31,6 +31,8 @@ pub struct Cache {
     index: Index<u32>,
     hasher: foldhash::fast::FixedState,
     bytes: usize,
+    /// A tag's keys tend to be used one after another.
+    last_used: usize,
     /// Where eviction looks next.
     hand: usize,
     /// The checkpoint that will store what is written now.
@@ -67,6 +69,7 @@ impl Cache {
             index: Index::new(),
             hasher: foldhash::fast::FixedState::with_seed(seed),
             bytes: 0,
+            last_used: 0,
             hand: 0,
             current: Generation(1),
             durable: Generation(0),
@@ -257,8 +260,10 @@ impl Cache {
 
     #[inline]
     fn touch(&mut self, tag: &[u8]) -> Result<&mut Group, Load> {
-        let at = self.find(tag).ok_or_else(|| Load::Tag(tag.into()))?;
-        let group = &mut self.groups[at];
+        if self.groups.get(self.last_used).is_none_or(|group| *group.tag != *tag) {
+            self.last_used = self.find(tag).ok_or_else(|| Load::Tag(tag.into()))?;
+        }
+        let group = &mut self.groups[self.last_used];
         group.recent = true;
         Ok(group)
     }
