@@ -40,7 +40,7 @@ Two checks were wrong as first written, and were corrected:
 | A limit on file size killed a node by SIGXFSZ, without a word. | writing the tests of failing disks | The signal is caught, so the write fails and the node says why. |
 | The test of a request that outlives its sequencer passed even if the retry had a new id, and so could take effect twice. | breaking the client's failover in four ways, of which the test caught three | It compares the ids. |
 
-Fuzzing has found none so far: see [its entry](11-fuzzing.md).
+Fuzzing has found none so far: see [its entry](fuzzing.md).
 
 ## Found by reading
 
@@ -75,13 +75,13 @@ These are open. The first was reproduced, and the rest only traced through the c
 |---|---|
 | The checker deals `trusted-majority` and not `bare-majority`. | **Weaker, and rightly listed as a promise not kept.** The old fault cannot be passed safely: to two members, an old disk and a paused third that holds an ack look just like a good disk and a dead third. Only a witness outside the group can tell them apart, as the epoch log does for a lane while it has its own majority. The new fault can fail, but shows only that an operator can restore service. |
 | The checker asks for the outcome when it repeats a saved-only request. | Sound. Such a request may be answered *saved* every time, so the old loop need never end. First attempts are still saved-only, and half of those that are saved are never repeated, so a loss still shows. |
-| `whoever_dawdles_…` sends all of HTTP/2's preface. | Sound: half of it is a bad request and not a slow one. With only the limit under test set, each case fails if the node never hangs up. The old test was never committed, so this rests on [its description](09-security.md). |
+| `whoever_dawdles_…` sends all of HTTP/2's preface. | Sound: half of it is a bad request and not a slow one. With only the limit under test set, each case fails if the node never hangs up. The old test was never committed, so this rests on [its description](security.md). |
 | `any_flipped_byte_of_the_identity_…` expects the data discarded. | As strict for rot, and it can fail. But the new behaviour had two bugs that it did not look for: see above. |
 | The simulator accepts a feed without a hash. | The old check was wrong, but the new one was looser than need be: it would have passed a feeder that never sent a hash. It now demands that the epoch is behind the horizon. |
 | The simulator lets a sibling report rot. | Sound. The excuse lasts for the run, but only in that partition, and a wrong hash or verdict from a sibling still fails. |
 | `a_request_outlives_its_sequencer` compares ids. | Only stricter. Some id must have been lost, so it cannot pass on nothing. |
 | The test that replaces every sequencer bounds its last wait. | Sound. It turns a hang into a failure after the usual 120 s, and still demands the exit code and the reason. The old test was never committed. |
-| Fuzzing uses portable dispatch and a hundredth of the fuel. | Both alarms were the harness's, and neither setting reaches the program that ships. It is weaker, as [its entry](11-fuzzing.md) says: the shipped dispatch and slow instructions are left to the ordinary tests. |
+| Fuzzing uses portable dispatch and a hundredth of the fuel. | Both alarms were the harness's, and neither setting reaches the program that ships. It is weaker, as [its entry](fuzzing.md) says: the shipped dispatch and slow instructions are left to the ordinary tests. |
 
 ## Planted, to test the simulator
 

@@ -1,4 +1,4 @@
-//! Measures the stores on the marketplace's pattern of writes, for `journal/03-storage.md`.
+//! Measures the stores on the marketplace's pattern of writes, for `journal/storage.md`.
 //!
 //! `disks DIR state ITEM_BYTES` or `disks DIR log WRITE_BYTES`. `DIR` must not exist yet.
 

@@ -3,7 +3,7 @@
 //! A checkpoint arrives sorted and must be atomic and durable, which is exactly what a table file
 //! is. So each commit writes one such file and has RocksDB ingest it: there is no write-ahead log
 //! and no memtable. The executor caches rows itself, so RocksDB gets only a small cache, which also
-//! bounds its indexes and filters. `journal/03-storage.md` has the measurements.
+//! bounds its indexes and filters. `journal/storage.md` has the measurements.
 
 use std::{
     fs::{self, File},

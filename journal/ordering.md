@@ -15,7 +15,7 @@ sequencer writes to every scheduler each epoch, saturated a core at 200 partitio
 | Many logs, waiting for each one every epoch (Calvin, Fauna) | no second log | any lane's election, or lost majority, stops everyone |
 | Many logs, and a small log of cuts (Scalog) | a silent lane adds nothing | two commits in a row: 4 more hops and an fsync |
 
-We took the third. [The stragglers entry](10-stragglers.md) measures it against the second.
+We took the third. [The stragglers entry](stragglers.md) measures it against the second.
 
 ## Decisions inside it
 
@@ -31,7 +31,7 @@ lane, so a sequencer can pick the right parts from whatever it was sent, by anyo
 client, would have made curl fail after every election.
 
 **The retained log stays in memory**, so the protocol never waits for a read. That is bounded only
-because a dead partition cannot hold back trimming: see [recovery](09-recovery.md).
+because a dead partition cannot hold back trimming: see [recovery](recovery.md).
 
 **Raft is never ticked.** The library's timeouts are random and counted in ticks. Ours are ranked, back
 off, and slow down when idle, so `consensus/timer.rs` calls `campaign` and `ping` itself.

@@ -28,4 +28,4 @@ that it needed, because its replica may be behind.
 
 A call that discovers is never answered `saved`: its run may be stale, and then nothing was saved.
 
-The figures under contention are in [hot keys](11-hot-keys.md).
+The figures under contention are in [hot keys](hot-keys.md).

@@ -1,0 +1,51 @@
+# Recovery
+
+## A checkpoint in the middle of an epoch
+
+**The problem.** The plan was to keep each epoch's writes apart, and checkpoint only complete epochs. But
+one transaction that waits on a dead partition leaves its epoch incomplete on a healthy one, for as long
+as the outage lasts. That partition would take no checkpoint, its write sets would grow, and it would pin
+every lane's log.
+
+**The choice.** There is one version of every row, and a task changes the state in a single step as it
+finishes. A checkpoint is the state as it stands, plus the unfinished tasks. The hash at an epoch still
+exists, because the hash is a sum: each epoch adds up what its own tasks changed. It also removed a
+look-up in several write sets from every read. In one benchmark run, 4 of a replica's 7 checkpoints had
+unfinished tasks, so the path is an everyday one and not a rare one.
+
+## A dead partition and the log
+
+Replicas write no log, so a partition that is down needs the lanes' logs from its checkpoint on.
+
+| Option | Why not |
+|---|---|
+| Keep the log, and refuse everything when it is full | one partition of 200 stops all the others |
+| Each feeder writes the slices to a file of its own | replacing the feeders one by one loses them |
+| **The lane's leader writes the slices into the log again** | chosen: as durable as the log, and nothing new to replicate |
+
+Little is ordered for a partition once it is parked, so the stash stays the size of one checkpoint interval.
+
+## Old disks
+
+The plan had a member with an empty disk rejoin under a new identity, as a learner. An *old* disk needed a
+check against witnesses anyway, and that check turned out to cover empty ones: the witnesses' best log is a
+floor, and the member supports no candidate below it. So membership never changes.
+
+Two wrong guesses, both found on paper:
+
+- *One round of all the peers is enough.* A leader can count the forgotten acknowledgement, commit without
+  its own disk, crash, and then testify without the entry. So there are two rounds, from the same lives.
+- *Three witnesses of four are enough.* The fourth may be a leader that holds the forgotten acknowledgement
+  and later gets one of the three. So they must first move to a new generation of terms, and must have been
+  checked themselves.
+
+The price is in [the guarantees](../docs/guarantees.md#where-it-needs-an-operator). We looked for a way to tell
+an old disk from a good one without a peer. A counter of starts, or the files' inode numbers, catch a restored
+copy but not a restored snapshot of a running machine, so we did not use them.
+
+## Fetching state
+
+Copying the donor's files would be quickest for an empty replica, but cannot resume from another donor, and
+sends 10 GB to a replica that lacks 60 MB. Instead the fetcher sends the digests of its rows, range by range,
+and gets back the rows that differ. One mechanism then covers empty, old and half-fetched stores.
+
