@@ -55,7 +55,10 @@ pub fn evaluate(
     if txn.op.discovers() {
         workspace.note_undeclared();
     }
-    let result = run(&txn.op, position, workspace, catalog, runtime);
+    let mut result = run(&txn.op, position, workspace, catalog, runtime);
+    if request.is_some() {
+        result = result.and_then(fit_record);
+    }
     let mut wanted = workspace.take_touched();
     if result.is_err() || !wanted.is_empty() {
         workspace.discard_changes();
@@ -119,6 +122,25 @@ fn run(
         Op::ListModules => Ok(Output::Modules(catalog.list(position))),
         Op::Deploy { .. } | Op::LookUp => unreachable!("these touch no rows"),
     }
+}
+
+/// Admission sees only the request, and one of a few bytes can have an output of megabytes.
+fn fit_record(output: Output) -> Result<Output, Halt> {
+    let bytes = match &output {
+        Output::Value(value) => value.len(),
+        Output::Rows(rows) => rows.iter().map(|(key, value)| key.len() + value.len()).sum(),
+        Output::Modules(_) | Output::Record(_) => codec::encode_blob(&output).len(),
+    };
+    if bytes <= limits::RECORDED_BYTES {
+        return Ok(output);
+    }
+    let message = format!(
+        "it returned {bytes} bytes, and a request that has an id, writes or discovers its keys can \
+         return at most {}: send a read without an id, or declare a read-only call's keys and \
+         give it no id",
+        limits::RECORDED_BYTES
+    );
+    Err(Halt::abort(AbortCode::TooLarge, message))
 }
 
 fn apply_check(Check { key, condition }: &Check, workspace: &mut Workspace) -> Result<(), Halt> {

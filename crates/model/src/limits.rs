@@ -16,6 +16,8 @@ pub const TXN_BYTES: usize = 8 << 20;
 pub const TXN_ROWS: usize = 16_384;
 /// What a procedure returns.
 pub const RESULT_BYTES: usize = 4 << 20;
+/// What a transaction returns if it has a request record, which keeps that in memory for minutes.
+pub const RECORDED_BYTES: usize = 64 << 10;
 /// The message of an abort. Longer ones are cut.
 pub const MESSAGE_BYTES: usize = 512;
 

@@ -201,32 +201,3 @@ impl Obstacle {
 fn cell(key: u64, row: usize) -> usize {
     (key >> (32 * row)) as usize % SKETCH_WIDTH
 }
-
-#[cfg(test)]
-mod tests {
-    use lockstep_model::{
-        limits,
-        txn::{Access, Draft, Op},
-    };
-
-    use super::*;
-    use crate::Wait;
-
-    #[test]
-    fn reads_with_ids_are_admitted_by_what_their_records_may_hold() {
-        let topology = Topology { partitions: 1, lanes: 1 };
-        let admitted = |id: Option<&str>| {
-            let accesses = vec![Access::read("{a}").as_prefix()];
-            let txn = Draft { id: id.map(Into::into), accesses, op: Op::Read }.seal(0).unwrap();
-            let submission = Submission::new(&txn, topology, Wait::Saved, Duration::ZERO, 0);
-            let (mut admission, mut count) = (Admission::new(topology), 0);
-            while admission.obstacle(&submission).is_none() {
-                admission.enter(&submission);
-                count += 1;
-            }
-            count
-        };
-        assert!(admitted(Some("id")) * limits::TXN_BYTES < 1 << 30);
-        assert!(admitted(None) > 10_000);
-    }
-}

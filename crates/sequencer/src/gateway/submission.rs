@@ -3,15 +3,9 @@
 use std::time::Duration;
 
 use lockstep_model::{
-    Outcome, PartitionId, Position, Topology, codec, limits,
-    message::fingerprint,
-    tag_of,
-    txn::{Op, Txn},
+    Outcome, PartitionId, Position, Topology, codec, message::fingerprint, tag_of, txn::Txn,
 };
 use smallvec::SmallVec;
-
-/// A partition's window then holds reads that can leave under a gigabyte of records.
-const RECORDED_BYTES_PER_WEIGHT: usize = 64 << 10;
 
 /// The driver's name for a caller who is waiting for an answer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -34,8 +28,6 @@ pub struct Submission {
     pub(super) written: SmallVec<[u64; 4]>,
     pub(super) tags: SmallVec<[u64; 2]>,
     pub(super) discovers: bool,
-    /// The most rows, in bytes, that the record of its id may have to keep.
-    recorded_bytes: usize,
     pub(super) wait: Wait,
     pub(super) timeout: Duration,
     pub(super) client: u64,
@@ -96,7 +88,6 @@ impl Submission {
             written: written.map(|access| fingerprint(&access.key)).collect(),
             tags,
             discovers: txn.op.discovers(),
-            recorded_bytes: recorded_bytes(txn),
             wait,
             timeout,
             client,
@@ -109,20 +100,7 @@ impl Submission {
 
     /// What it counts for in admission: about how many ordinary trades it costs.
     pub(super) fn weight(&self) -> u32 {
-        1 + (self.encoded.len() / 1024 + self.recorded_bytes / RECORDED_BYTES_PER_WEIGHT) as u32
-    }
-}
-
-/// A read with an id is a few bytes long, and its replicas keep all that it finds for minutes.
-fn recorded_bytes(Txn { footprint, op }: &Txn) -> usize {
-    match (op, footprint.request) {
-        (Op::Read, Some(_)) if footprint.accesses.iter().any(|access| access.prefix) => {
-            limits::TXN_BYTES
-        }
-        (Op::Read, Some(_)) => {
-            limits::TXN_BYTES.min(footprint.accesses.len() * limits::VALUE_BYTES)
-        }
-        _ => 0,
+        1 + (self.encoded.len() / 1024) as u32
     }
 }
 
