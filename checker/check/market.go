@@ -81,6 +81,9 @@ func market(r *record, v *Verdict) {
 		}
 		start, told := count(rows), map[string]int{}
 		for _, t := range w.ran() {
+			if t.Purpose == Audit && t.Request.ID != "" && t.outcome.Code() == "too_large" {
+				continue // The replay holds this to the exact size of the market.
+			}
 			if t.Purpose == Audit || t.Purpose == Final {
 				audits++
 				if flaw := count(t.outcome.Rows).flawSince(start, w.Name); flaw != "" {

@@ -3,8 +3,10 @@
 package history
 
 import (
+	"encoding/base64"
 	"encoding/json"
 	"fmt"
+	"strings"
 )
 
 type Kind string
@@ -129,6 +131,17 @@ type Reason struct {
 type Row struct {
 	Key   string `json:"key"`
 	Value string `json:"value"`
+}
+
+// FillerBytes is what package load sends, in base64 and after a space, with a value that starts with `~`.
+const FillerBytes = 24 << 10
+
+// Bytes is the row's size in the database.
+func (r Row) Bytes() int {
+	if strings.HasPrefix(r.Value, "~") {
+		return len(r.Key) + len(r.Value) + 1 + base64.StdEncoding.EncodedLen(FillerBytes)
+	}
+	return len(r.Key) + len(r.Value)
 }
 
 type Module struct {

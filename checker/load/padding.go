@@ -13,10 +13,8 @@ import (
 	. "lockstep/checker/history"
 )
 
-const fillerBytes = 24 << 10
-
 func pad(value string) string {
-	filler := make([]byte, fillerBytes)
+	filler := make([]byte, FillerBytes)
 	rand.New(rand.NewSource(int64(crc32.ChecksumIEEE([]byte(value))))).Read(filler)
 	return value + " " + base64.StdEncoding.EncodeToString(filler)
 }

@@ -1,7 +1,7 @@
 // Package model is the database as its documents describe it: one map, one transaction at a time.
 //
-// It knows nothing of positions, ids or time. Where several reasons to abort hold at once the
-// documents do not say which is given, so any of them is accepted.
+// It knows nothing of positions, repeats or time. Where several reasons to abort hold at once, any
+// of them is accepted.
 package model
 
 import (
@@ -42,10 +42,24 @@ func Run(state State, request Request) Effect {
 	default:
 		panic("no model of " + request.Kind)
 	}
+	if !t.aborted() && (request.ID != "" || request.Discovers() || len(request.Writes) > 0) {
+		t.require(t.returnedBytes() <= recordedBytes, "too_large")
+	}
 	if t.aborted() {
 		return Effect{Aborts: t.Aborts}
 	}
 	return t.Effect
+}
+
+// recordedBytes is the most that a request may return if it leaves a record.
+const recordedBytes = 64 << 10
+
+func (e Effect) returnedBytes() int {
+	bytes := len(e.Result)
+	for _, row := range e.Rows {
+		bytes += row.Bytes()
+	}
+	return bytes
 }
 
 // Explains tells whether the answer is the one that the request must get.
