@@ -69,6 +69,9 @@ and the file is corrupt. A thread keeps the next file ready, zero-filled or recy
 metadata to commit. Both logs share the files and the sync. An idle log would pin the other's dead
 segments for ever, so it is copied forward once that frees 16 times what it costs.
 
+Addresses are scrambled with a random salt that never leaves the node's disk. With a constant, a client
+could put a future address in a value, and make all three members' logs look corrupt.
+
 Side by side, at the same moment on the same busy disk, 10,000 synced writes paced at 1 ms:
 
 | Bytes a write | Ours: p50, p99, max (ms) | `raft-engine`: p50, p99, max (ms) |

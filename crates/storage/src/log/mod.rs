@@ -9,6 +9,7 @@ mod janitor;
 mod record;
 mod recovery;
 mod retained;
+mod salt;
 #[cfg(test)]
 mod tests;
 
@@ -26,6 +27,7 @@ use self::{
     janitor::{Chore, Janitor},
     record::{Opening, Record},
     recovery::FIRST_SEGMENT,
+    salt::Salt,
 };
 use crate::files::{self, disk_fault};
 
@@ -33,6 +35,7 @@ const SEGMENT_BYTES: u64 = 8 << 20;
 
 pub struct LogStore {
     dir: PathBuf,
+    salt: Salt,
     contents: Contents,
     /// The newest segment, and how much it can take without growing.
     file: File,
@@ -65,10 +68,11 @@ impl LogStore {
         segment_bytes: u64,
     ) -> Result<(LogStore, StoredLog, StoredLog), Fault> {
         files::create_dir(dir).map_err(disk_fault(dir))?;
-        let (contents, file) = recovery::recover(dir)?;
+        let (salt, contents, file) = recovery::recover(dir)?;
         let [lane, epochs] = contents.logs.each_ref().map(|log| log.to_stored());
         let mut store = LogStore {
             dir: dir.into(),
+            salt,
             contents,
             capacity_bytes: file.metadata().map_err(disk_fault(dir))?.len().min(segment_bytes),
             file,
@@ -125,7 +129,7 @@ impl LogStore {
         writes: &[LogWrite],
     ) -> io::Result<()> {
         let record = Record { opening, writes: writes.into() };
-        record.encode(number, offset, &mut self.buffer);
+        record.encode(self.salt, number, offset, &mut self.buffer);
         self.file.write_all_at(&self.buffer, offset)?;
         self.file.sync_data()?;
         self.contents.absorb(&record, number, offset + self.buffer.len() as u64);

@@ -4,11 +4,14 @@
 //! Each record begins with its own address: the segment's number and its offset there. A record is
 //! synced before the next is begun, so a crash can tear only the last one. If a later address
 //! appears anywhere after a bad record, that record was once durable, and the file is corrupt.
+//! Addresses are scrambled by a [`Salt`], so that nobody's data can pass for one.
 
 use std::borrow::Cow;
 
 use lockstep_model::{codec, store::LogWrite};
 use serde::{Deserialize, Serialize};
+
+use super::salt::Salt;
 
 /// The address, the body's length, and the body's CRC-32.
 const HEADER_BYTES: usize = 16 + 8 + 4;
@@ -33,12 +36,12 @@ pub struct Opening {
 
 impl Record<'_> {
     /// Replaces the contents of `out`.
-    pub fn encode(&self, segment: u64, offset: u64, out: &mut Vec<u8>) {
+    pub fn encode(&self, salt: Salt, segment: u64, offset: u64, out: &mut Vec<u8>) {
         out.clear();
         out.resize(HEADER_BYTES, 0);
         codec::append(out, self);
         let (header, body) = out.split_at_mut(HEADER_BYTES);
-        header[..16].copy_from_slice(&address(segment, offset));
+        header[..16].copy_from_slice(&salt.address(segment, offset));
         header[16..24].copy_from_slice(&(body.len() as u64).to_le_bytes());
         header[24..].copy_from_slice(&crc32fast::hash(body).to_le_bytes());
     }
@@ -51,9 +54,9 @@ pub struct Parsed {
     pub last: std::ops::Range<usize>,
 }
 
-pub fn parse(segment: u64, file: &[u8]) -> Result<Parsed, String> {
+pub fn parse(salt: Salt, segment: u64, file: &[u8]) -> Result<Parsed, String> {
     let mut parsed = Parsed { records: Vec::new(), last: 0..0 };
-    while let Some(body) = body_at(segment, file, parsed.last.end) {
+    while let Some(body) = body_at(salt, segment, file, parsed.last.end) {
         let at = parsed.last.end;
         let record = codec::decode(body).map_err(|error| format!("at byte {at}: {error}"))?;
         parsed.records.push(record);
@@ -61,23 +64,17 @@ pub fn parse(segment: u64, file: &[u8]) -> Result<Parsed, String> {
     }
     let end = parsed.last.end;
     let mut rest = file.windows(16).enumerate().skip(end + 1);
-    if rest.any(|(at, bytes)| *bytes == address(segment, at as u64)) {
+    if rest.any(|(at, bytes)| *bytes == salt.address(segment, at as u64)) {
         return Err(format!("the record at byte {end} is damaged, and is not the last"));
     }
     Ok(parsed)
 }
 
-fn body_at(segment: u64, file: &[u8], offset: usize) -> Option<&[u8]> {
-    let rest = file[offset..].strip_prefix(&address(segment, offset as u64))?;
+fn body_at(salt: Salt, segment: u64, file: &[u8], offset: usize) -> Option<&[u8]> {
+    let rest = file[offset..].strip_prefix(&salt.address(segment, offset as u64))?;
     let (length, rest) = rest.split_first_chunk()?;
     let (checksum, rest) = rest.split_first_chunk()?;
     let body = rest.get(..usize::try_from(u64::from_le_bytes(*length)).ok()?)?;
     // A header torn after its address is all zeros, and zero is the checksum of nothing.
     (!body.is_empty() && crc32fast::hash(body) == u32::from_le_bytes(*checksum)).then_some(body)
-}
-
-/// Scrambled, so that a pair of small numbers in someone's data does not look like an address.
-fn address(segment: u64, offset: u64) -> [u8; 16] {
-    let plain = u128::from(segment) << 64 | u128::from(offset);
-    (plain ^ u128::from_le_bytes(*b"lockstep-raftlog")).to_le_bytes()
 }

@@ -12,14 +12,15 @@ use std::{
 
 use lockstep_model::{codec::FORMAT_VERSION, store::Fault};
 
-use super::{contents::Contents, janitor::segment_path, record};
+use super::{contents::Contents, janitor::segment_path, record, salt::Salt};
 use crate::files::{self, disk_fault};
 
 pub const FIRST_SEGMENT: u64 = 1;
 
 /// What `dir` holds, all of it durable, and the file to write next. A new log has no segments.
-pub fn recover(dir: &Path) -> Result<(Contents, File), Fault> {
+pub fn recover(dir: &Path) -> Result<(Salt, Contents, File), Fault> {
     let numbers = segment_numbers(dir).map_err(disk_fault(dir))?;
+    let salt = Salt::open(dir, numbers.is_empty())?;
     let mut contents = Contents::default();
     let mut last_record = (0, Vec::new());
     for (position, &number) in numbers.iter().enumerate() {
@@ -29,7 +30,7 @@ pub fn recover(dir: &Path) -> Result<(Contents, File), Fault> {
             return Err(corrupt("the segment before it is missing"));
         }
         let file = fs::read(&path).map_err(disk_fault(&path))?;
-        let parsed = record::parse(number, &file).map_err(|why| corrupt(&why))?;
+        let parsed = record::parse(salt, number, &file).map_err(|why| corrupt(&why))?;
         let Some(opening) = parsed.records.first().and_then(|record| record.opening.as_ref())
         else {
             let spare = position + 1 == numbers.len() && (position > 0 || number == FIRST_SEGMENT);
@@ -63,7 +64,7 @@ pub fn recover(dir: &Path) -> Result<(Contents, File), Fault> {
         files::sync_dir(dir)?;
         Ok(file)
     };
-    Ok((contents, reopen().map_err(disk_fault(&path))?))
+    Ok((salt, contents, reopen().map_err(disk_fault(&path))?))
 }
 
 fn segment_numbers(dir: &Path) -> io::Result<Vec<u64>> {

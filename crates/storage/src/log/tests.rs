@@ -107,12 +107,13 @@ proptest! {
         if rng.bool() {
             (number, offset, opening) = (number + 1, 0, Some(store.contents.opening()));
         }
+        let salt = store.salt;
         drop(store);
 
         // Any part of the write may miss the disk, even its beginning.
         let mut bytes = Vec::new();
         let writes = vec![any_write(&logs, rng)].into();
-        Record { opening, writes }.encode(number, offset, &mut bytes);
+        Record { opening, writes }.encode(salt, number, offset, &mut bytes);
         let from = rng.usize(..bytes.len());
         let missed = from..rng.usize(from + 1..=bytes.len());
         bytes[missed].iter_mut().for_each(|byte| *byte = !*byte);
@@ -175,6 +176,38 @@ fn an_idle_log_does_not_stop_the_busy_one_from_freeing_the_disk() {
     drop(store);
     assert!(segment_files(dir.path()).len() < 20);
     assert_eq!(open(dir.path()).unwrap().1[1].entries, idle.entries);
+}
+
+#[test]
+fn a_value_that_forges_addresses_does_not_make_a_recycled_segment_look_corrupt() {
+    // A writer who knows the format, and has a log of his own to learn a salt from.
+    let own = tempfile::tempdir().unwrap();
+    let guess = open(own.path()).unwrap().0.salt;
+    let reopens_after_forgery = |knows_the_salt: bool| {
+        let (dir, rng) = (tempfile::tempdir().unwrap(), &mut Rng::with_seed(1));
+        let (mut store, _) = open(dir.path()).unwrap();
+        let salt = if knows_the_salt { store.salt } else { guess };
+        let mut write = append(LogId::Lane, 1..2, rng);
+        write.entries[0].data = vec![0xAA; 400].into();
+        store.write(&[write]).unwrap();
+        drop(store);
+
+        // The first segment becomes the spare. The value in it names a place in its next life.
+        let mut bytes = fs::read(janitor::segment_path(dir.path(), 1)).unwrap();
+        let at = bytes.windows(32).position(|run| run == [0xAA; 32]).unwrap();
+        bytes[at..at + 16].copy_from_slice(&salt.address(2, at as u64));
+        fs::write(janitor::segment_path(dir.path(), 2), bytes).unwrap();
+        open(dir.path()).is_ok()
+    };
+    assert!(!reopens_after_forgery(true), "only the salt stands in the way");
+    assert!(reopens_after_forgery(false));
+}
+
+#[test]
+fn a_log_without_its_salt_is_corrupt_and_not_empty() {
+    let (dir, _) = used_store(&mut Rng::with_seed(1));
+    fs::remove_file(dir.path().join("salt")).unwrap();
+    assert!(matches!(open(dir.path()), Err(Fault::Corrupt(why)) if why.contains("salt")));
 }
 
 #[test]
