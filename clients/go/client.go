@@ -52,8 +52,8 @@ func WithID(id string) Option {
 
 // Execute runs one transaction, and returns nil only if it committed.
 //
-// It keeps trying until the deadline of ctx: ten seconds if there is none, and five minutes at
-// most. Cancelling ctx does not withdraw the request.
+// It keeps trying until the deadline of ctx: ten seconds if there is none, and at most five minutes
+// or half of the cluster's request_ttl_s. Cancelling ctx does not withdraw the request.
 func (c *Client) Execute(ctx context.Context, op Operation, options ...Option) (*Committed, error) {
 	request := build(op, options)
 	answer := deliver(ctx, c.routes, request)

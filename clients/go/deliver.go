@@ -25,8 +25,7 @@ const (
 	backOffMax = 500 * time.Millisecond
 
 	timeoutDefault = 10 * time.Second
-	// Retries must end well before the record of a first attempt can expire.
-	timeoutMax = 5 * time.Minute
+	timeoutMax     = 5 * time.Minute
 	// Sequencers answer up to this long before the deadline, since what they say beats a guess.
 	grace = 100 * time.Millisecond
 )
@@ -39,14 +38,23 @@ type reply struct {
 	answer *pb.Answer
 }
 
+// longestTimeout ends retries well before the record of a first attempt can expire.
+func longestTimeout(cluster *pb.Cluster) time.Duration {
+	if cluster.RequestTtlS == 0 {
+		return timeoutMax
+	}
+	return clamp(time.Duration(cluster.RequestTtlS)*time.Second/2, 0, timeoutMax)
+}
+
 func deliver(ctx context.Context, rs *routes, request *pb.Request) *pb.Answer {
 	if proto.Size(request) > maxMessageBytes/2 {
 		return verdict(pb.Status_STATUS_REFUSED, "invalid", "the request is too large: split it up", false)
 	}
 	timeout := timeoutDefault
 	if deadline, ok := ctx.Deadline(); ok {
-		timeout = clamp(time.Until(deadline), 0, timeoutMax)
+		timeout = time.Until(deadline)
 	}
+	timeout = clamp(timeout, 0, rs.longestTimeout)
 	// Returning cancels the copies that lost.
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()

@@ -61,8 +61,8 @@ func (s *script) Execute(ctx context.Context, request *pb.Request) (*pb.Answer, 
 	return answer, nil
 }
 
-func serve(t *testing.T, answers []*pb.Answer) *script {
-	s := &script{cluster: &pb.Cluster{}, answers: answers}
+func serve(t *testing.T, requestTTLSeconds uint32, answers []*pb.Answer) *script {
+	s := &script{cluster: &pb.Cluster{RequestTtlS: requestTTLSeconds}, answers: answers}
 	server := grpc.NewServer()
 	pb.RegisterLockstepServer(server, s)
 	t.Cleanup(server.Stop)
@@ -92,7 +92,7 @@ func TestTheAnswerIsTheMostThatAllCopiesAllow(t *testing.T) {
 		"a refusal does not undo a save":              {[]*pb.Answer{saved, hotKey, hotKey, hotKey}, ErrSaved},
 	} {
 		t.Run(story, func(t *testing.T) {
-			s := serve(t, c.answers)
+			s := serve(t, 600, c.answers)
 			client, err := Connect(context.Background(), s.cluster.Nodes[0].Address, Config{})
 			if err != nil {
 				t.Fatal(err)
@@ -112,5 +112,28 @@ func TestTheAnswerIsTheMostThatAllCopiesAllow(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+func TestRetriesEndBeforeTheClusterCanForgetTheID(t *testing.T) {
+	s := serve(t, 4, []*pb.Answer{silence, silence, silence})
+	client, err := Connect(context.Background(), s.cluster.Nodes[0].Address, Config{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer client.Close()
+	ctx, cancel := context.WithTimeout(context.Background(), time.Minute)
+	defer cancel()
+	_, err = client.Execute(ctx, Call{Writes: []string{"{bob}/coins"}})
+	if !errors.Is(err, ErrUnknown) || ctx.Err() != nil {
+		t.Errorf("got %v, and the caller's own deadline says %v", err, ctx.Err())
+	}
+}
+
+func TestWhatCannotWriteGetsNoID(t *testing.T) {
+	for _, op := range []Operation{Read{Keys: []string{"a"}}, Call{ReadPrefixes: []string{"{a}"}}} {
+		if id := build(op, nil).Id; len(id) > 0 {
+			t.Errorf("%v got the id %q", op, id)
+		}
 	}
 }

@@ -38,7 +38,8 @@ type route struct {
 }
 
 type routes struct {
-	dial dialer
+	dial           dialer
+	longestTimeout time.Duration
 	// open is done once the client is closed.
 	open context.Context
 	stop context.CancelFunc
@@ -53,7 +54,7 @@ type routes struct {
 }
 
 func openRoutes(cluster *pb.Cluster, dial dialer) (*routes, error) {
-	rs := &routes{dial: dial, all: map[string]*route{}}
+	rs := &routes{dial: dial, longestTimeout: longestTimeout(cluster), all: map[string]*route{}}
 	rs.open, rs.stop = context.WithCancel(context.Background())
 	if err := rs.follow(cluster); err != nil {
 		rs.close()

@@ -30,7 +30,7 @@ STORIES = {
 
 @asynccontextmanager
 async def scripted(
-    answers: list[pb.Answer | str], ids: list[bytes]
+    answers: list[pb.Answer | str], ids: list[bytes], request_ttl_s: int = 600
 ) -> AsyncIterator[lockstep.Client]:
     """A client of three sequencers, which give the nth copy to reach any of them the nth answer."""
     script = iter(answers)
@@ -45,7 +45,7 @@ async def scripted(
         raise await context.abort(grpc.StatusCode.UNAVAILABLE, "gone")
 
     async def describe(request: bytes, context: Any) -> bytes:
-        return pb.Cluster(nodes=nodes).SerializeToString()
+        return pb.Cluster(nodes=nodes, request_ttl_s=request_ttl_s).SerializeToString()
 
     async def status(request: bytes, context: Any) -> bytes:
         return pb.NodeStatus(serving=True).SerializeToString()
@@ -84,6 +84,26 @@ def test_the_answer_is_the_most_that_all_copies_allow(
     ids: list[bytes] = []
     assert type(asyncio.run(story())) is expected
     assert len(set(ids)) == 1 and ids[0].startswith(b"{bob}")
+
+
+def test_retries_end_before_the_cluster_can_forget_the_id() -> None:
+    async def story() -> None:
+        async with scripted([SILENCE] * 3, [], request_ttl_s=4) as client, asyncio.timeout(60):
+            await client.execute(CLAIM, timeout=300)
+
+    with pytest.raises(lockstep.Unknown):
+        asyncio.run(story())
+
+
+def test_what_cannot_write_gets_no_id() -> None:
+    async def story() -> None:
+        async with scripted([], ids) as client:
+            await client.execute(lockstep.Read(["a"]))
+            await client.execute(lockstep.Call("shop.view", read_prefixes=["{a}"]))
+
+    ids: list[bytes] = []
+    asyncio.run(story())
+    assert set(ids) == {b""}
 
 
 def test_closing_leaves_a_request_in_flight_unknown_and_refuses_the_next() -> None:

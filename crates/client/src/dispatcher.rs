@@ -41,7 +41,6 @@ const BACK_OFF_MIN: Duration = Duration::from_millis(5);
 const BACK_OFF_MAX: Duration = Duration::from_millis(500);
 /// Sequencers answer at the deadline, and what they say then is better than a guess.
 const GRACE: Duration = Duration::from_millis(100);
-/// Retries must end well before the record of a first attempt can expire.
 const TIMEOUT_MAX: Duration = Duration::from_secs(300);
 const SERVER_TIMEOUT_MAX_MS: u128 = 60_000;
 /// New requests share a route in runs of this many, since messages cost more than bytes.
@@ -55,6 +54,7 @@ struct Dispatcher {
     agenda: BinaryHeap<Reverse<(Instant, u64)>>,
     next_sequence: u64,
     default_timeout: Duration,
+    longest_timeout: Duration,
     /// A moving average of the time from sending a copy to its outcome.
     usual_wait: Duration,
     /// In requests submitted.
@@ -80,7 +80,7 @@ pub(crate) async fn run(
             routes.push(Route::new(node.name.clone(), lane, node.zone));
         }
     }
-    let mut dispatcher = Dispatcher::new(routes, default_timeout);
+    let mut dispatcher = Dispatcher::new(routes, default_timeout, longest_timeout(&nodes.cluster));
     let mut ticks = tokio::time::interval(TICK);
     ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
     let (mut batch, mut open, mut last_tick) = (Vec::new(), true, Instant::now());
@@ -116,8 +116,16 @@ pub(crate) async fn run(
     }
 }
 
+/// Retries must end well before the record of a first attempt can expire.
+fn longest_timeout(cluster: &api::Cluster) -> Duration {
+    match cluster.request_ttl_s {
+        0 => TIMEOUT_MAX,
+        ttl_s => TIMEOUT_MAX.min(Duration::from_secs(ttl_s.into()) / 2),
+    }
+}
+
 impl Dispatcher {
-    fn new(routes: Vec<Route>, default_timeout: Duration) -> Dispatcher {
+    fn new(routes: Vec<Route>, default_timeout: Duration, longest_timeout: Duration) -> Dispatcher {
         Dispatcher {
             routes,
             denials: BTreeMap::new(),
@@ -125,6 +133,7 @@ impl Dispatcher {
             agenda: BinaryHeap::new(),
             next_sequence: 0,
             default_timeout,
+            longest_timeout,
             usual_wait: Duration::ZERO,
             hedge_credit: 0,
             stalled: false,
@@ -155,7 +164,7 @@ impl Dispatcher {
                 continue;
             }
             let timeout = submission.request.timeout.unwrap_or(self.default_timeout);
-            let pending = Pending::new(submission, self.now + timeout.min(TIMEOUT_MAX));
+            let pending = Pending::new(submission, self.now + timeout.min(self.longest_timeout));
             self.next_sequence += 1;
             self.hedge_credit = (self.hedge_credit + 1).min(HEDGES_SAVED * REQUESTS_PER_HEDGE);
             self.pending.insert(self.next_sequence, pending);

@@ -74,7 +74,8 @@ impl Request {
         self
     }
 
-    /// Sets how long the request is tried for: at most five minutes, half the life of its record.
+    /// Sets how long the request is tried for: at most five minutes, and at most half of the
+    /// cluster's `request_ttl_s`.
     pub fn timeout(mut self, timeout: Duration) -> Request {
         self.timeout = Some(timeout);
         self

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use fake::{Cluster, Manner, TIMEOUT_SHORT};
 use futures::future::join_all;
-use lockstep_client::{Answer, Options, Request, Update};
+use lockstep_client::{Answer, Call, Options, Read, Request, Update};
 use lockstep_model::PartitionId;
 
 fn write() -> Request {
@@ -85,6 +85,24 @@ async fn a_refusal_of_one_copy_proves_nothing_about_another() {
         let answer = client.execute(write().timeout(TIMEOUT_SHORT)).await;
         assert!(matches!(answer, Answer::Unknown(_)), "{answer}");
     }
+}
+
+#[tokio::test]
+async fn retries_end_before_the_cluster_can_forget_the_id() {
+    let cluster = Cluster::remembering_ids_for(2, 1).await;
+    let client = cluster.client(Options::default()).await;
+    cluster.set_all(Manner::Silent);
+    let answer = client.execute(write().timeout(Duration::from_secs(300)));
+    let answer = tokio::time::timeout(Duration::from_secs(60), answer).await.expect("it gives up");
+    assert!(matches!(answer, Answer::Unknown(_)), "{answer}");
+}
+
+#[test]
+fn what_cannot_write_gets_no_id_and_so_may_return_much() {
+    let has_id = |request: Request| request.identified().get_id().is_some();
+    let view = || Call::new("shop.view").read("{ann}/coins").read_prefix("{ann}/i/");
+    assert!(!has_id(Read::new().key("a").prefix("{b}").into()) && !has_id(view().into()));
+    assert!(has_id(view().discover().into()) && has_id(view().write("c").into()));
 }
 
 #[tokio::test]

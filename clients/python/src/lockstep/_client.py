@@ -38,8 +38,9 @@ async def connect(
 class Client:
     """Talks to every sequencer of one cluster. Many tasks of one event loop may use it at once.
 
-    A request is tried for `timeout` seconds, five minutes at most. Cancelling its task does not
-    withdraw it, so give it an id of your own if you may cancel it.
+    A request is tried for `timeout` seconds, and at most five minutes or half of the cluster's
+    `request_ttl_s`. Cancelling its task does not withdraw it, so give it an id of your own if you
+    may cancel it.
     """
 
     def __init__(self, routes: Routes) -> None:

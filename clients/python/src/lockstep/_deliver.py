@@ -18,8 +18,6 @@ from .v1 import lockstep_pb2 as pb
 MAX_COPIES = 3
 BACK_OFF_MIN_S = 0.005
 BACK_OFF_MAX_S = 0.5
-# Retries must end well before the record of a first attempt can expire.
-TIMEOUT_MAX_S = 300
 # Sequencers answer at the deadline, and what they say then is better than a guess.
 GRACE_S = 0.1
 # With these the cluster is protecting itself, and a retry would only add to the load.
@@ -30,7 +28,7 @@ async def deliver(routes: Routes, request: pb.Request, timeout_s: float) -> pb.A
     if request.ByteSize() > MAX_MESSAGE_BYTES // 2:
         message = "the request is too large: split it up"
         return verdict(pb.STATUS_REFUSED, "invalid", message, retryable=False)
-    timeout_s = min(timeout_s, TIMEOUT_MAX_S)
+    timeout_s = min(timeout_s, routes.longest_timeout_s)
     deadline = monotonic() + timeout_s
     try:
         async with asyncio.timeout(timeout_s):

@@ -23,6 +23,7 @@ QUIET_MAX_S = 1.0
 MAX_IN_FLIGHT = 512
 STATUS_INTERVAL_S = 0.5
 STATUS_TIMEOUT_S = 2.0
+TIMEOUT_MAX_S = 300
 
 
 @dataclass(eq=False)
@@ -52,6 +53,8 @@ class Routes:
         # A moving average of the time from sending a copy to its outcome.
         self._usual_wait_s = 0.0
         self.room = asyncio.Semaphore(MAX_IN_FLIGHT)
+        # Retries must end well before the record of a first attempt can expire.
+        self.longest_timeout_s = min(cluster.request_ttl_s / 2 or TIMEOUT_MAX_S, TIMEOUT_MAX_S)
         self.open = True
         self._follow(cluster)
 

@@ -60,7 +60,16 @@ async fn listen() -> TcpListener {
 
 impl Cluster {
     pub async fn start(lanes: u16) -> Cluster {
-        let mut cluster = api::Cluster { partitions: 1, lanes: lanes.into(), ..Default::default() };
+        Cluster::remembering_ids_for(600, lanes).await
+    }
+
+    pub async fn remembering_ids_for(request_ttl_s: u32, lanes: u16) -> Cluster {
+        let mut cluster = api::Cluster {
+            partitions: 1,
+            lanes: lanes.into(),
+            request_ttl_s,
+            ..Default::default()
+        };
         let mut listeners = Vec::new();
         for id in (Topology { partitions: 1, lanes }).nodes() {
             let listener = listen().await;

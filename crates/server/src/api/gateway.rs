@@ -200,6 +200,7 @@ impl Gateway {
             partitions: self.cluster.partitions.into(),
             lanes: self.cluster.lanes.into(),
             nodes: self.cluster.nodes.iter().map(|listed| self.locate(listed)).collect(),
+            request_ttl_s: self.cluster.settings().request_ttl.as_secs() as u32,
         }
     }
 

@@ -235,9 +235,17 @@ fn node(node: &api::Node) -> Value {
     json!({"name": node.name, "role": role, group: number, "zone": node.zone, "address": node.address})
 }
 
-pub fn cluster(api::Cluster { id, partitions, lanes, nodes }: &api::Cluster) -> Value {
+pub fn cluster(
+    api::Cluster { id, partitions, lanes, nodes, request_ttl_s }: &api::Cluster,
+) -> Value {
     let nodes: Vec<_> = nodes.iter().map(node).collect();
-    json!({"id": id, "partitions": partitions, "lanes": lanes, "nodes": nodes})
+    json!({
+        "id": id,
+        "partitions": partitions,
+        "lanes": lanes,
+        "request_ttl_s": request_ttl_s,
+        "nodes": nodes,
+    })
 }
 
 fn load(load: &api::Load) -> Value {

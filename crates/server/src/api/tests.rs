@@ -220,7 +220,8 @@ async fn every_single_grpc_call_is_routed() {
     let mut client = LockstepClient::connect(format!("http://{}", node.address)).await.unwrap();
     let answer = client.execute(read(5, "k")).await.unwrap().into_inner();
     assert_eq!((answer.sequence, answer.status()), (5, api::Status::Saved));
-    assert_eq!(client.describe(api::DescribeRequest {}).await.unwrap().get_ref().nodes.len(), 6);
+    let cluster = client.describe(api::DescribeRequest {}).await.unwrap().into_inner();
+    assert_eq!((cluster.nodes.len(), cluster.request_ttl_s), (6, 600));
     let status = client.get_status(api::StatusRequest {}).await.unwrap().into_inner();
     assert_eq!(status.node.unwrap().name, "seq-0-1");
     let no_hash = client.get_hash(api::HashRequest { epoch: 1 }).await.unwrap_err();
