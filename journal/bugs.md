@@ -49,25 +49,29 @@ Each of these was then reproduced, and each fix has a test.
 
 | Bug | Fix |
 |---|---|
-| **800 small reads killed a partition for good.** Each had an id and found 8 MB, which its record keeps. The offsets of one bucket of records overflowed at 4 GiB, and a replica that replayed them panicked too. | A read with an id is admitted by what it may find. The same burst now leaves 2.3 GB. See below. |
+| **800 small reads killed a partition for good.** Each had an id and found 8 MB, which its record keeps. The offsets of one bucket of records overflowed at 4 GiB, and a replica that replayed them panicked too. | At first, a read with an id was admitted by what it might find, and the same burst left 2.3 GB. See below. |
 | **Editing the identity file emptied the node.** The edit fails the checksum and passed for rot, as did any other node's rotted file. Someone who changed a setting that way on every node would have lost everything. | Only a file within three bytes of the node's own counts as rotted. |
 | **`--trust-disk` let an empty log vote,** if the node had just discarded its data over a rotted identity file. | The flag lapses then, as it does for a corrupt log. |
 | All the verdicts of a slice were held at once: 8 MB for each of up to 12,288 reads from one sequencer. | Beyond 128 MiB in a turn, large verdicts are dropped and their requests sent again. |
 | The cache counted neither long tags nor the ranges that it knew to be empty, so reads of nothing could grow it without bound. | It counts both, and sheds a tag for its ranges too. |
 | A scout gathered everything that a procedure touched, up to 8 MB for each key or prefix. | It stops at what a transaction may read. |
 
-These are open. The first was reproduced, and the rest only traced through the code.
+The reader left these to someone else. The first was reproduced, and the rest traced through the code.
 
-- Some 260 such reads still fill a partition's records, and it refuses everything until they expire.
-- Calls are admitted as if their results were small. About 1,100 in one burst that each return 4 MiB
-  overflow a bucket as the reads did, and so can reads whose timeouts are short enough to leave admission's
-  window early. The cure is a limit on what a record keeps, which would change the API.
-- A loan that two transactions share has no limit on its size. Over 1 GiB, under one tag, it fits in no frame
-  and its host waits for ever.
-- A value that holds the address of a later log record, by segment and offset, can make a recycled segment
-  look corrupt. It takes a writer who means harm.
-- The Rust client retries for up to 300 s whatever `request_ttl_s` is. With a shorter one, a retry can take
-  effect again.
+| Bug | Fix |
+|---|---|
+| Some 260 such reads still shut a partition until their records expired, and about 1,100 calls that each returned 4 MiB would overflow a bucket as the reads had. | A request with a record may return 64 KiB, and beyond that aborts with `too_large`. Weighing reads at admission was then needless, and is gone. The checker's model learnt the limit, since some of its reads with ids pass it. |
+| **A value could make all three logs of a lane look corrupt.** It had only to hold the address of a later record, by segment and offset, and wait for its segment to be recycled. | Each log scrambles its addresses with a random salt that never leaves its disk. |
+| **A client's retry could take effect twice.** All three clients retried for up to 300 s, whatever `request_ttl_s` was. | Describe gives it, and they give up after half of it. |
+
+Two are open, and stated under [known limits](../docs/api.md#known-limits). Neither has been reproduced.
+
+- A loan that transactions share has no limit on its size. Over 1 GiB, under one tag, it fits in no frame
+  and its host waits for ever. Admission cannot cure it: the prefix and the keys may come through different
+  sequencers, and weighing each key as 256 KiB would throttle every ordinary trade. The cure is to send a
+  parcel in pieces.
+- A bucket of records still overflows at 4 GiB. That now takes some 65,000 of the largest records in 300 ms
+  of log time, by default, before admission hears that the partition is full.
 
 ## Changed tests, checked by someone who did not write the change
 
@@ -78,6 +82,8 @@ These are open. The first was reproduced, and the rest only traced through the c
 | `whoever_dawdles_…` sends all of HTTP/2's preface. | Sound: half of it is a bad request and not a slow one. With only the limit under test set, each case fails if the node never hangs up. The old test was never committed, so this rests on [its description](security.md). |
 | `any_flipped_byte_of_the_identity_…` expects the data discarded. | As strict for rot, and it can fail. But the new behaviour had two bugs that it did not look for: see above. |
 | The simulator accepts a feed without a hash. | The old check was wrong, but the new one was looser than need be: it would have passed a feeder that never sent a hash. It now demands that the epoch is behind the horizon. |
+| The simulator demands that a feed without a hash is behind the horizon. | Sound, and only stricter, since the horizon never passes the head. Epoch 0 is rightly excused, as it has no hash. A feeder planted to send no hashes fails it at once. It uses the newest horizon, so a feeder whose own is older has that much slack. |
+| `a_disk_is_not_trusted_…` asks the sequencer's own port. | Sound. Only that node runs, and what the test waits for and what it asserts come from one status. With the fix taken out, it fails at the assertion. The old test was never committed. |
 | The simulator lets a sibling report rot. | Sound. The excuse lasts for the run, but only in that partition, and a wrong hash or verdict from a sibling still fails. |
 | `a_request_outlives_its_sequencer` compares ids. | Only stricter. Some id must have been lost, so it cannot pass on nothing. |
 | The test that replaces every sequencer bounds its last wait. | Sound. It turns a hang into a failure after the usual 120 s, and still demands the exit code and the reason. The old test was never committed. |
