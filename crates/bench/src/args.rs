@@ -109,6 +109,9 @@ pub struct Args {
     /// Seconds for which each step of loading and checking waits for a cluster that is down.
     #[arg(long, default_value_t = 120, value_parser = clap::value_parser!(u64).range(1..=480), help_heading = GENERATOR)]
     pub patience: u64,
+    /// Count the trades that name this partition as a class of their own, `apart`.
+    #[arg(long, value_name = "PARTITION", help_heading = GENERATOR)]
+    pub apart: Option<u16>,
     /// Let the check pass with this many replicas dead, if each partition has two to compare.
     #[arg(long, default_value_t = 0, value_name = "REPLICAS", help_heading = GENERATOR)]
     pub allow_dead: usize,

@@ -284,6 +284,9 @@ impl Generator<'_> {
             Answer::Unknown(why) => (Ending::Failed, Some(format!("unknown: {}", why.code))),
         };
         let partitions = self.stage.partitions_of(&self.flights[ticket.flight].op);
+        let apart = class == Class::Trade
+            && partitions.iter().any(|named| Some(named.0) == self.stage.args.apart);
+        let class = if apart { Class::Apart } else { class };
         self.samples.push(Sample { class, second, partitions, ending, reason });
     }
 

@@ -1,6 +1,6 @@
 //! The result, as one JSON object or as a table. `docs/benchmark.md` explains each field.
 
-use std::{collections::BTreeMap, fmt};
+use std::{collections::BTreeMap, fmt, time::Duration};
 
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use serde::Serialize;
@@ -50,6 +50,8 @@ pub(crate) struct Summary {
     pub committed: u64,
     aborted: u64,
     failed: u64,
+    /// Failed, or waited more than 100 ms.
+    held_up: u64,
     p50_ms: f64,
     p99_ms: f64,
     p999_ms: f64,
@@ -82,6 +84,7 @@ fn summary<const DIGITS: u8>(waits: &Waits<DIGITS>) -> Summary {
         committed: waits.committed(),
         aborted: waits.aborted,
         failed: waits.failed,
+        held_up: waits.slower_than(Duration::from_millis(100)),
         p50_ms: waits.permille_ms(500),
         p99_ms: waits.permille_ms(990),
         p999_ms: waits.permille_ms(999),
@@ -159,8 +162,9 @@ impl fmt::Display for Report {
             "p50", "p99", "p99.9", "max", "second"
         )?;
         for (class, report) in self.classes.iter().filter(|(_, report)| report.all.sent > 0) {
-            let Summary { sent, committed, aborted, failed, p50_ms, p99_ms, p999_ms, max_ms } =
-                report.all;
+            let Summary {
+                sent, committed, aborted, failed, p50_ms, p99_ms, p999_ms, max_ms, ..
+            } = report.all;
             write!(f, "{class:<8} {sent:>10} {committed:>10} {aborted:>8} {failed:>8}")?;
             for wait in [p50_ms, p99_ms, p999_ms, max_ms, report.worst_second_p99_ms] {
                 write!(f, " {:>7}", Ms(wait))?;

@@ -98,6 +98,11 @@ impl<const DIGITS: u8, const UNIT_US: u64> Waits<DIGITS, UNIT_US> {
         self.histogram.len() + self.failed
     }
 
+    /// How many waited longer than this, the failed among them.
+    pub fn slower_than(&self, wait: Duration) -> u64 {
+        self.sent() - self.histogram.count_between(0, wait.as_micros() as u64)
+    }
+
     pub fn committed(&self) -> u64 {
         self.histogram.len() - self.aborted
     }

@@ -315,7 +315,9 @@ impl Running {
             let Context { now, runtime, counters, .. } = context;
             admitted += self.scheduler.admit(&feed, *now, replaying, &mut **runtime, counters);
         }
-        let most = TASKS_PER_TURN.max(2 * admitted);
+        // A replay must not admit faster than it finishes. Otherwise short turns matter more.
+        let replaying = !self.intake.is_current(self.admitted(), context.now);
+        let most = if replaying { TASKS_PER_TURN.max(2 * admitted) } else { TASKS_PER_TURN };
         self.scheduler.run_ready(most, context.now, &mut *context.runtime, &mut context.counters);
         if self.scheduler.has_ready() || (self.intake.has_backlog() && self.has_room()) {
             context.wake_by(context.now);

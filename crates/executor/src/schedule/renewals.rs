@@ -15,7 +15,10 @@ use lockstep_model::{
     slice::{Parcel, ParcelId, Renewal},
 };
 
-const REMEMBER_FOR: Duration = Duration::from_millis(60);
+/// A renewal comes about when its loan is first needed. But under a backlog it then waits long, and
+/// that is when falling back on the round trip would hurt most.
+const KEEP_SPENT: Duration = Duration::from_millis(60);
+const KEEP_WAITING: Duration = Duration::from_secs(1);
 
 /// The host's side. Each pair of maps is for this period and the one before.
 #[derive(Default)]
@@ -24,7 +27,7 @@ pub struct Renewals {
     spent: [HashMap<ParcelId, Vec<Change>>; 2],
     /// By the unfinished loan that they wait for.
     waiting: [HashMap<ParcelId, Vec<(ParcelId, Renewal)>>; 2],
-    period_ends: Time,
+    period_ends: [Time; 2],
 }
 
 impl Renewals {
@@ -54,12 +57,20 @@ impl Renewals {
     }
 
     pub fn forget_old(&mut self, now: Time) {
-        if now >= self.period_ends {
-            self.period_ends = now + REMEMBER_FOR;
-            self.spent.swap(0, 1);
-            self.waiting.swap(0, 1);
-            self.spent[0].clear();
-            self.waiting[0].clear();
-        }
+        age(&mut self.spent, &mut self.period_ends[0], KEEP_SPENT, now);
+        age(&mut self.waiting, &mut self.period_ends[1], KEEP_WAITING, now);
+    }
+}
+
+fn age<T>(
+    maps: &mut [HashMap<ParcelId, T>; 2],
+    period_ends: &mut Time,
+    period: Duration,
+    now: Time,
+) {
+    if now >= *period_ends {
+        *period_ends = now + period;
+        maps.swap(0, 1);
+        maps[0].clear();
     }
 }

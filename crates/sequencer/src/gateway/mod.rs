@@ -137,7 +137,7 @@ impl Gateway {
         // A flood is mostly refused, so that is made cheap.
         if !self.parking.is_empty()
             && let Some(obstacle) = self.admission.obstacle(&submission)
-            && self.parking.count(obstacle) >= self.admission.parking_room()
+            && self.parking.is_full(obstacle, self.admission.parking_room(), context.now)
         {
             self.busiest.see(&submission, context.now);
             return reply(token, Answer::Refused(obstacle.refusal()), context);
@@ -349,10 +349,8 @@ impl Gateway {
     fn park(&mut self, handle: Handle, obstacle: Option<Obstacle>, context: &mut Context) {
         let Some(obstacle) = obstacle else { return };
         let request = &self.requests[handle.slot as usize];
-        let has_room = obstacle == Obstacle::NoLeader
-            || self.parking.count(obstacle) < self.admission.parking_room();
         let refusable = request.live_copies == 0;
-        if refusable && !has_room {
+        if refusable && self.parking.is_full(obstacle, self.admission.parking_room(), context.now) {
             self.finish(handle.slot as usize, Answer::Refused(obstacle.refusal()), context);
         } else {
             self.parking.enter(

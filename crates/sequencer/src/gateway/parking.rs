@@ -13,6 +13,10 @@ use lockstep_model::Time;
 use super::{Handle, Obstacle, Submission};
 
 const NOTE_LIFETIME: Duration = Duration::from_secs(2);
+/// A queue that has not emptied in this long is not sitting out a failover. It only adds delay, so
+/// it shrinks, and callers are refused at once.
+const STANDING_AFTER: Duration = Duration::from_millis(400);
+const STANDING_SHRINKS_BY: usize = 16;
 const MOST_NOTES: usize = 8;
 
 /// Those who may be refused queue apart from those who may not, who stay much longer.
@@ -24,8 +28,8 @@ pub struct Queue {
 
 #[derive(Default)]
 pub struct Parking {
-    /// None is empty.
-    queues: BTreeMap<Queue, VecDeque<Handle>>,
+    /// None is empty. Each has the time since which that is so.
+    queues: BTreeMap<Queue, (VecDeque<Handle>, Time)>,
     /// Recent obstacles, described, and when each was last met.
     notes: Vec<(Obstacle, String, Time)>,
 }
@@ -36,12 +40,16 @@ impl Parking {
     }
 
     pub fn total(&self) -> usize {
-        self.queues.values().map(VecDeque::len).sum()
+        self.queues.values().map(|(handles, _)| handles.len()).sum()
     }
 
-    /// How many of those that an obstacle holds up may be refused.
-    pub fn count(&self, obstacle: Obstacle) -> usize {
-        self.queues.get(&Queue { obstacle, refusable: true }).map_or(0, VecDeque::len)
+    /// Whether a request that may be refused should be, given `room` for so many behind each obstacle.
+    pub fn is_full(&self, obstacle: Obstacle, room: usize, now: Time) -> bool {
+        let queue = self.queues.get(&Queue { obstacle, refusable: true });
+        queue.filter(|_| obstacle != Obstacle::NoLeader).is_some_and(|(handles, since)| {
+            handles.len()
+                >= if now - *since > STANDING_AFTER { room / STANDING_SHRINKS_BY } else { room }
+        })
     }
 
     pub fn queues(&self) -> Vec<Queue> {
@@ -49,11 +57,11 @@ impl Parking {
     }
 
     pub fn first(&self, queue: Queue) -> Option<Handle> {
-        self.queues.get(&queue)?.front().copied()
+        self.queues.get(&queue)?.0.front().copied()
     }
 
     pub fn enter(&mut self, queue: Queue, handle: Handle, submission: &Submission, now: Time) {
-        self.queues.entry(queue).or_default().push_back(handle);
+        self.queues.entry(queue).or_insert_with(|| (VecDeque::new(), now)).0.push_back(handle);
         let obstacle = queue.obstacle;
         self.notes.retain(|(_, _, at)| now - *at < NOTE_LIFETIME);
         if let Some(known) = self.notes.iter_mut().find(|(known, ..)| *known == obstacle) {
@@ -65,7 +73,7 @@ impl Parking {
 
     /// Takes the first request out of a queue.
     pub fn leave(&mut self, queue: Queue) {
-        let handles = self.queues.get_mut(&queue).expect("it has a first");
+        let (handles, _) = self.queues.get_mut(&queue).expect("it has a first");
         handles.pop_front();
         if handles.is_empty() {
             self.queues.remove(&queue);
