@@ -30,8 +30,9 @@ pub struct Lane {
     taken: HashMap<(NodeId, u64), u64>,
     taken_term: u64,
     reported: EntryId,
-    /// The index that epochs had covered when it last moved, and when to resend if it stays.
-    covered: (u64, Time),
+    /// The last index that epochs cover, and when to send the cut again if that stays.
+    covered_index: u64,
+    resend_cut_at: Time,
     /// This life's request for a fence, until it is granted, and when it may be sent again.
     fence: Option<(u64, Time)>,
 }
@@ -41,11 +42,12 @@ impl Lane {
         let members = Zone::ALL.map(|zone| NodeId::Sequencer(context.lane, zone)).to_vec();
         let preferred = context.lane.index() % members.len();
         Lane {
-            group: Group::new(LogId::Lane, members, preferred, (stored, trusted), context),
+            group: Group::new(LogId::Lane, members, preferred, stored, trusted, context),
             taken: HashMap::default(),
             taken_term: 0,
             reported: EntryId::default(),
-            covered: (0, context.now),
+            covered_index: 0,
+            resend_cut_at: context.now,
             fence: Some((context.boot, context.now)),
         }
     }
@@ -139,18 +141,18 @@ impl Lane {
         let Some(entry) =
             self.group.committed_as_leader().filter(|entry| entry.index > covered.index)
         else {
-            self.covered = (covered.index, now + RESEND_CUT_AFTER);
+            (self.covered_index, self.resend_cut_at) = (covered.index, now + RESEND_CUT_AFTER);
             return;
         };
-        if covered.index != self.covered.0 || self.reported.index <= covered.index {
-            self.covered = (covered.index, now + RESEND_CUT_AFTER);
+        if covered.index != self.covered_index || self.reported.index <= covered.index {
+            (self.covered_index, self.resend_cut_at) = (covered.index, now + RESEND_CUT_AFTER);
         }
         let (lane, cut) = (context.lane, Cut { entry, leader: context.me.zone() });
         let idle = self.group.is_idle();
         let is_new = std::mem::replace(&mut self.reported, entry) != entry;
-        if context.is_due(self.covered.1) {
-            self.covered.1 = now + RESEND_CUT_AFTER / 2;
-            context.wake_by(self.covered.1);
+        if context.is_due(self.resend_cut_at) {
+            self.resend_cut_at = now + RESEND_CUT_AFTER / 2;
+            context.wake_by(self.resend_cut_at);
             for member in context.topology.epoch_members() {
                 context.send(member, Order::Cut { lane, cut, forward: true, idle });
             }

@@ -14,7 +14,7 @@ use crate::{
     context::Context,
     epochs::{Chain, Cutter},
     feed::{Feeder, Router},
-    gateway::{Gateway, Outlook, Submission, Token},
+    gateway::{Gateway, Leader, Outlook, Submission, Token},
     lane::Lane,
 };
 
@@ -214,14 +214,14 @@ impl Sequencer {
                 self.lane.send_parts(from, first, last, context)
             }
             (Order::Cut { lane, cut, forward, idle }, Some(cutter)) => {
-                cutter.hear_cut(lane, cut, (forward, idle), context)
+                cutter.hear_cut(lane, cut, forward, idle, context)
             }
             (Order::Fence { nonce }, Some(cutter)) => cutter.hear_fence(from_lane, nonce),
             (Order::Cycle(cycle), Some(cutter)) => cutter.hear_cycle(cycle, context),
             (Order::Cut { .. } | Order::Fence { .. } | Order::Cycle(_), None) => {}
             (Order::Epochs { records, oldest, from_leader }, _) => {
                 let observe = |record: &_, context: &mut _| self.lane.observe(record, context);
-                self.chain.receive(from, records, (oldest, from_leader), context, observe);
+                self.chain.receive(from, records, oldest, from_leader, context, observe);
             }
             (Order::WantEpochs { after }, _) => self.chain.send_after(from, after, context),
             (Order::Pulse(Pulse { head, releasable, troubles }), cutter) => {
@@ -273,13 +273,17 @@ impl Sequencer {
     /// Its own lane's leader is known from Raft, the others' from the cuts that they report.
     fn outlook(&self) -> Outlook {
         let (head, group) = (self.chain.head(), &self.lane.group);
-        let target = |lane: LaneId| match head.cuts[lane.index()] {
-            _ if lane == self.context.lane => group.leader().map(|leader| (leader, group.term())),
-            cut => (cut.entry.term > 0)
-                .then_some((NodeId::Sequencer(lane, cut.leader), cut.entry.term)),
+        let leader = |lane: LaneId| match head.cuts[lane.index()] {
+            _ if lane == self.context.lane => {
+                group.leader().map(|node| Leader { node, term: group.term() })
+            }
+            cut => {
+                let (node, term) = (NodeId::Sequencer(lane, cut.leader), cut.entry.term);
+                (term > 0).then_some(Leader { node, term })
+            }
         };
         Outlook {
-            targets: self.context.topology.all_lanes().map(target).collect(),
+            leaders: self.context.topology.all_lanes().map(leader).collect(),
             log_time: self.chain.is_in_touch(self.context.now).then_some(head.time),
             log_is_full: self.lane.is_full(&self.context),
         }
@@ -300,8 +304,10 @@ impl Sequencer {
         if !regular && troubles == self.troubles {
             return context.wake_by(self.next_trouble_check);
         }
-        (self.troubles, self.next_pulse) =
-            (troubles, if regular { context.now + PULSE_INTERVAL } else { self.next_pulse });
+        self.troubles = troubles;
+        if regular {
+            self.next_pulse = context.now + PULSE_INTERVAL;
+        }
         let pulse = Pulse {
             head: self.chain.head().epoch,
             releasable: self.feeder.releasable(self.assembler.done()),

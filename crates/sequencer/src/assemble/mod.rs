@@ -91,9 +91,9 @@ impl Assembler {
         };
         let mut complete = true;
         for lane in context.topology.all_lanes() {
-            let span = (before.cuts[lane.index()].entry, record.cuts[lane.index()]);
+            let (from, to) = (before.cuts[lane.index()].entry, record.cuts[lane.index()]);
             let newest = chain.head().cuts[lane.index()].entry.index;
-            complete &= self.parts[lane.index()].has_all(lane, span, newest, context);
+            complete &= self.parts[lane.index()].has_all(lane, from, to, newest, context);
         }
         if !complete {
             return None;

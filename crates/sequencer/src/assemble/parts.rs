@@ -46,7 +46,8 @@ impl Parts {
     pub fn has_all(
         &mut self,
         lane: LaneId,
-        (from, to): (EntryId, Cut),
+        from: EntryId,
+        to: Cut,
         newest: u64,
         context: &mut Context,
     ) -> bool {

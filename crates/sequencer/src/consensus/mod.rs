@@ -1,10 +1,12 @@
 //! One member of a Raft group. A lane and the epoch log are each such a group.
 //!
 //! The library does the replication and counts the votes. This adds what it leaves out: fast,
-//! ranked elections (`timer`), and safety when a disk comes back old or empty (`witness`).
+//! ranked elections (`timer`), and safety when a disk comes back old or empty (`witness` has the reasoning,
+//! and `rejoin` acts on it).
 
 mod durable;
 mod log;
+mod rejoin;
 mod timer;
 mod wire;
 mod witness;
@@ -14,14 +16,14 @@ use std::time::Duration;
 use durable::DurableRaft;
 use lockstep_model::{
     Event, NodeId, Time,
-    message::{Consensus, RaftKind, RaftMessage, Testimony},
+    message::{Consensus, RaftKind, RaftMessage},
     store::{EntryId, LogId, StoredLog},
 };
 pub use log::Log;
 use raft::{INVALID_ID, StateRole};
 use timer::Timer;
-use witness::{FENCE_AFTER, Inquiry, Standing};
 pub use witness::{Finding, first_term_of, generation_of};
+use witness::{Inquiry, Standing};
 
 use crate::context::Context;
 
@@ -37,7 +39,7 @@ pub struct Group {
     timer: Timer,
     /// When the group last had a leader that this member could follow, or when it started.
     led_at: Time,
-    /// The term and role at the last look.
+    /// The term at the last look, and whether this member led in it.
     seen: (u64, bool),
     /// By seat, for a leader: when each member was last heard from, and its last probe's boot.
     heard: Vec<Time>,
@@ -53,7 +55,8 @@ impl Group {
         id: LogId,
         members: Vec<NodeId>,
         preferred: usize,
-        (stored, trusted): (StoredLog, bool),
+        stored: StoredLog,
+        trusted: bool,
         context: &Context,
     ) -> Group {
         let (now, seats) = (context.now, members.len());
@@ -104,30 +107,6 @@ impl Group {
         self.raft.appended_from.take()
     }
 
-    /// Why this member cannot vote freely, if it cannot.
-    pub fn impediment(&self) -> Option<String> {
-        let silent = self
-            .inquiry
-            .silent()
-            .map(|peer| self.raft.members[self.seat_of_peer(peer)].to_string());
-        match self.standing {
-            Standing::Sound => None,
-            Standing::Below(_) => Some("catching up before it votes".into()),
-            Standing::Unchecked if self.inquiry.majority_lost => {
-                Some("a majority has lost its disks: this needs an operator".into())
-            }
-            Standing::Unchecked => Some(format!(
-                "cannot tell whether its disk is old until it hears from {} (if that is gone for good, replace it; see also `node --trust-disk`)",
-                silent.collect::<Vec<_>>().join(", ")
-            )),
-        }
-    }
-
-    /// Whether only a fence can let this member vote again.
-    pub fn needs_fence(&self, now: Time) -> bool {
-        self.standing != Standing::Sound && now - self.led_at >= FENCE_AFTER
-    }
-
     pub fn is_idle(&self) -> bool {
         self.timer.idle
     }
@@ -162,38 +141,6 @@ impl Group {
         self.settle(context);
     }
 
-    /// Leaves the terms of earlier generations behind. What was committed in them may be replaced,
-    /// unless a floor protects it.
-    pub fn enter_generation(&mut self, generation: u32, context: &mut Context) {
-        if generation > generation_of(self.term()) {
-            self.raft.restart_in(first_term_of(generation), context);
-            self.timer.lose_leader(context.now);
-            self.settle(context);
-        }
-    }
-
-    /// Joins in, as one who has voted in every term that it might have.
-    pub fn accept(&mut self, Finding { term, floor }: Finding, context: &mut Context) {
-        self.standing = match self.standing {
-            Standing::Sound => return,
-            // Each finding is enough by itself, and a dead leader's tail may never be reached.
-            Standing::Below(earlier) => Standing::Below(earlier.min(floor)),
-            Standing::Unchecked => {
-                self.enter_generation(generation_of(term), context);
-                let raft = &mut self.raft.node.raft;
-                raft.become_follower(term.max(raft.term), INVALID_ID);
-                if raft.vote == INVALID_ID {
-                    raft.vote = raft.id;
-                }
-                context.counters.add(Event::WoundBack, usize::from(self.last() < floor));
-                self.timer.wait(context.now);
-                Standing::Below(floor)
-            }
-        };
-        self.led_at = context.now;
-        self.settle(context);
-    }
-
     pub fn receive(&mut self, from: NodeId, message: Consensus, context: &mut Context) {
         let Some(seat) = self.raft.members.iter().position(|&member| member == from) else {
             return;
@@ -202,18 +149,10 @@ impl Group {
             Consensus::Raft(_) if self.standing == Standing::Unchecked => {}
             Consensus::Raft(message) => self.step(seat, message, context),
             Consensus::Probe { boot, round, fence } => {
-                self.testify(seat, (boot, round), fence, context)
+                self.testify(seat, boot, round, fence, context)
             }
             Consensus::Testimony { boot, round, testimony } if self.standing != Standing::Sound => {
-                let (peer, blank) = (seat - usize::from(seat > self.seat), self.term() == 0);
-                if let Some(found) =
-                    self.inquiry.hear(peer, (boot, round), testimony, blank, context.now)
-                {
-                    self.accept(found, context);
-                } else if self.inquiry.founding && blank {
-                    self.raft.restart_in(1, context);
-                    self.seen = (1, false);
-                }
+                self.hear_testimony(seat, boot, round, testimony, context)
             }
             Consensus::Resign { term } if term == self.term() => {
                 self.timer.lose_leader(context.now)
@@ -225,18 +164,7 @@ impl Group {
     pub fn poll(&mut self, context: &mut Context) {
         let now = context.now;
         if self.standing != Standing::Sound {
-            if context.is_due(self.inquiry.next_probe) {
-                let probe =
-                    self.inquiry.probe(self.raft.id == LogId::Epochs && self.needs_fence(now), now);
-                for peer in self.inquiry.silent() {
-                    self.raft.send(
-                        self.raft.members[self.seat_of_peer(peer)],
-                        probe.clone(),
-                        context,
-                    );
-                }
-                context.wake_by(self.inquiry.next_probe);
-            }
+            self.probe(context);
         } else if self.retired {
             if self.is_leader() {
                 tracing::info!(log = ?self.raft.id, term = self.term(), "handing over");
@@ -272,7 +200,8 @@ impl Group {
         let in_touch = self.heard.iter().filter(|&&heard| now - heard < patience).count();
         let slow = !overslept && self.raft.disk_delay(now) > SLOWEST_DISK.max(patience);
         if in_touch <= self.heard.len() / 2 || slow {
-            tracing::warn!(log = ?self.raft.id, term = self.term(), "resigning: no majority is in touch, or the disk is slow");
+            let (log, term) = (self.raft.id, self.term());
+            tracing::warn!(?log, term, "resigning: no majority is in touch, or the disk is slow");
             return self.resign(context);
         }
         self.timer.idle = now - self.busy_at >= IDLE_AFTER;
@@ -287,11 +216,7 @@ impl Group {
         context.counters.count(Event::Resigned);
         self.raft.node.raft.become_follower(term, INVALID_ID);
         for peer in 0..self.heard.len() - 1 {
-            self.raft.send(
-                self.raft.members[self.seat_of_peer(peer)],
-                Consensus::Resign { term },
-                context,
-            );
+            self.raft.send(self.peer(peer), Consensus::Resign { term }, context);
         }
         self.settle(context);
         context.wake_by(self.timer.campaign_at);
@@ -336,39 +261,6 @@ impl Group {
         self.settle(context);
     }
 
-    fn testify(
-        &mut self,
-        seat: usize,
-        (boot, round): (u64, u64),
-        fence: Option<u64>,
-        context: &mut Context,
-    ) {
-        if std::mem::replace(&mut self.boots[seat], boot) != boot {
-            self.forget_progress(seat as u64 + 1);
-        }
-        if let Some(term) = fence.filter(|&term| term > self.term()) {
-            context.counters.count(Event::Fenced);
-            self.enter_generation(generation_of(term), context);
-        }
-        let sound = self.standing == Standing::Sound;
-        let testimony =
-            Testimony { boot: context.boot, term: self.term(), last: self.last(), sound };
-        let reply = Consensus::Testimony { boot, round, testimony };
-        self.raft.send_when_synced(self.raft.members[seat], reply, context);
-    }
-
-    /// Raft assumes that a follower keeps what it acknowledged. This one may not have.
-    fn forget_progress(&mut self, member: u64) {
-        let next = self.log().last().index + 1;
-        if self.is_leader()
-            && let Some(progress) = self.raft.node.raft.mut_prs().get_mut(member)
-        {
-            progress.matched = 0;
-            progress.become_probe();
-            progress.next_idx = next;
-        }
-    }
-
     /// Carries out Raft's output, and takes note of what has changed.
     fn settle(&mut self, context: &mut Context) {
         let (now, (term, led)) = (context.now, self.seen);
@@ -399,7 +291,8 @@ impl Group {
         (last.term, last.index)
     }
 
-    fn seat_of_peer(&self, peer: usize) -> usize {
-        peer + usize::from(peer >= self.seat)
+    /// Peers are numbered like seats, with this member left out.
+    fn peer(&self, number: usize) -> NodeId {
+        self.raft.members[number + usize::from(number >= self.seat)]
     }
 }

@@ -101,7 +101,8 @@ impl Inquiry {
     pub fn hear(
         &mut self,
         peer: usize,
-        (boot, round): (u64, u64),
+        boot: u64,
+        round: u64,
         testimony: Testimony,
         blank: bool,
         now: Time,

@@ -65,12 +65,13 @@ impl Chain {
         self.current_at.is_some_and(|at| now - at < OUT_OF_TOUCH_AFTER)
     }
 
-    /// Takes in records, and tells `observe` of each new one.
+    /// Takes in an [`Order::Epochs`], and tells `observe` of each new record.
     pub fn receive(
         &mut self,
         from: NodeId,
         records: Vec<EpochRecord>,
-        (mut oldest, from_leader): (bool, bool),
+        mut oldest: bool,
+        from_leader: bool,
         context: &mut Context,
         mut observe: impl FnMut(&EpochRecord, &mut Context),
     ) {

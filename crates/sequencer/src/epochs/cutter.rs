@@ -56,7 +56,7 @@ impl Cutter {
     pub fn new(stored: StoredLog, trusted: bool, context: &Context) -> Option<Cutter> {
         let (members, lanes) = (context.topology.epoch_members(), context.topology.lanes.into());
         members.contains(&context.me).then(|| Cutter {
-            group: Group::new(LogId::Epochs, members, 0, (stored, trusted), context),
+            group: Group::new(LogId::Epochs, members, 0, stored, trusted, context),
             cuts: vec![Cut::default(); lanes],
             releasable: vec![Epoch(0); lanes],
             fences: Vec::new(),
@@ -70,7 +70,8 @@ impl Cutter {
         &mut self,
         lane: LaneId,
         cut: Cut,
-        (forward, idle): (bool, bool),
+        forward: bool,
+        idle: bool,
         context: &mut Context,
     ) {
         if !idle {

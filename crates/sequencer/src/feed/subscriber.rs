@@ -26,12 +26,18 @@ pub struct Subscriber {
     cursor: Epoch,
     /// What the replica last said that it has.
     received: Stamp,
-    /// The last epoch, the size and the sending time of each feed that has not been admitted.
-    outstanding: VecDeque<(Epoch, usize, Time)>,
+    outstanding: VecDeque<Outstanding>,
     outstanding_bytes: usize,
     trouble: Option<Trouble>,
     heard: Time,
     next_heartbeat: Time,
+}
+
+/// A feed that has been sent and not admitted.
+struct Outstanding {
+    through: Epoch,
+    bytes: usize,
+    sent: Time,
 }
 
 impl Subscriber {
@@ -57,8 +63,8 @@ impl Subscriber {
     ) {
         (self.received, self.trouble, self.heard) = (received, trouble, now);
         self.cursor = self.cursor.max(received.epoch);
-        while let Some((_, bytes, _)) = self.outstanding.pop_front_if(|feed| feed.0 <= admitted) {
-            self.outstanding_bytes -= bytes;
+        while let Some(feed) = self.outstanding.pop_front_if(|feed| feed.through <= admitted) {
+            self.outstanding_bytes -= feed.bytes;
         }
     }
 
@@ -71,7 +77,7 @@ impl Subscriber {
     }
 
     pub fn trouble(&self, now: Time) -> Option<&Trouble> {
-        let late = self.outstanding.front().is_some_and(|feed| now - feed.2 > UNAVAILABLE_AFTER);
+        let late = self.outstanding.front().is_some_and(|feed| now - feed.sent > UNAVAILABLE_AFTER);
         if late { Some(&Trouble::Unavailable) } else { self.trouble.as_ref() }
     }
 
@@ -121,7 +127,11 @@ impl Subscriber {
             };
             let through = chain.stamp_of(epoch).unwrap_or(Stamp { epoch, hash: Digest::default() });
             if !slices.is_empty() {
-                self.outstanding.push_back((epoch, bytes, context.now));
+                self.outstanding.push_back(Outstanding {
+                    through: epoch,
+                    bytes,
+                    sent: context.now,
+                });
                 self.outstanding_bytes += bytes;
             }
             context.send(

@@ -22,8 +22,12 @@ const SUSPECT_FOR: Duration = Duration::from_millis(250);
 const COMPARE_FOR: Duration = Duration::from_millis(200);
 const FORGET_AFTER: Duration = Duration::from_secs(10);
 
-/// A lane's leader and its term, if known.
-pub type Target = Option<(NodeId, u64)>;
+/// A lane's leader.
+#[derive(Clone, Copy)]
+pub struct Leader {
+    pub node: NodeId,
+    pub term: u64,
+}
 
 pub struct Flights {
     by_number: BTreeMap<u64, Flight>,
@@ -45,9 +49,15 @@ pub struct Flight {
     written_off: bool,
     /// The most times that any of its requests has been sent before.
     retries: u32,
-    /// By ordinal: the request, and the fingerprint of its first verdict.
-    pub members: Vec<(Handle, Option<u64>)>,
+    /// By ordinal.
+    pub members: Vec<Member>,
     pub unanswered: usize,
+}
+
+pub struct Member {
+    pub handle: Handle,
+    /// Its fingerprint, once it has come.
+    pub first_verdict: Option<u64>,
 }
 
 /// A batch that is being filled.
@@ -105,10 +115,10 @@ impl Flights {
     }
 
     /// This sequencer's own lane if all is well with it, or else the next of which that is true.
-    pub fn choose_lane(&self, targets: &[Target], context: &Context) -> Option<LaneId> {
+    pub fn choose_lane(&self, leaders: &[Option<Leader>], context: &Context) -> Option<LaneId> {
         let lanes = (0..context.topology.lanes)
             .map(|step| LaneId((context.lane.0 + step) % context.topology.lanes));
-        let led = lanes.filter(|lane| targets[lane.index()].is_some());
+        let led = lanes.filter(|lane| leaders[lane.index()].is_some());
         led.min_by_key(|lane| self.suspect_until[lane.index()].max(context.now))
     }
 
@@ -116,7 +126,7 @@ impl Flights {
         &mut self,
         builder: Builder,
         lane: LaneId,
-        targets: &[Target],
+        leaders: &[Option<Leader>],
         context: &mut Context,
     ) {
         self.last_number += 1;
@@ -135,7 +145,8 @@ impl Flights {
                 count: handles.len() as u32,
                 txns: txns.into(),
             };
-            members.extend(handles.into_iter().map(|handle| (handle, None)));
+            members
+                .extend(handles.into_iter().map(|handle| Member { handle, first_verdict: None }));
             match partition {
                 None => batch.crossing = section,
                 Some(partition) => {
@@ -144,9 +155,9 @@ impl Flights {
                 }
             }
         }
-        let (leader, term) =
-            targets[lane.index()].expect("the lane was chosen for having a leader");
-        context.send(leader, Order::Propose { term, batch });
+        let Leader { node, term } =
+            leaders[lane.index()].expect("the lane was chosen for having a leader");
+        context.send(node, Order::Propose { term, batch });
         let (sent, retries, unanswered) = (context.now, builder.retries, members.len());
         let flight = Flight {
             lane,
@@ -180,7 +191,7 @@ impl Flights {
 
     /// The unanswered requests of batches that seem to be lost, each with its batch's number. Such a
     /// batch may still turn up, which the request's record makes harmless.
-    pub fn write_off(&mut self, targets: &[Target], now: Time) -> Vec<(Handle, u64)> {
+    pub fn write_off(&mut self, leaders: &[Option<Leader>], now: Time) -> Vec<(Handle, u64)> {
         self.by_number.retain(|_, flight| match flight.unanswered {
             0 => now - flight.sent < COMPARE_FOR,
             _ => !flight.written_off || now - flight.sent < FORGET_AFTER,
@@ -190,7 +201,8 @@ impl Flights {
             self.by_number.iter_mut().filter(|(_, f)| f.unanswered > 0 && !f.written_off)
         {
             let backoff = 1 << flight.retries.min(3);
-            let deposed = targets[flight.lane.index()].is_none_or(|(_, term)| term != flight.term);
+            let deposed =
+                leaders[flight.lane.index()].is_none_or(|leader| leader.term != flight.term);
             let overdue =
                 self.progress_at - flight.sent > LEAST_PATIENCE.max(4 * self.usual_delay) * backoff;
             flight.written_off = match flight.covered {
@@ -201,8 +213,9 @@ impl Flights {
                 if !flight.covered && !deposed {
                     self.suspect_until[flight.lane.index()] = now + SUSPECT_FOR;
                 }
-                let unanswered = flight.members.iter().filter(|(_, verdict)| verdict.is_none());
-                lost.extend(unanswered.map(|&(handle, _)| (handle, number)));
+                let unanswered =
+                    flight.members.iter().filter(|member| member.first_verdict.is_none());
+                lost.extend(unanswered.map(|member| (member.handle, number)));
             }
         }
         lost

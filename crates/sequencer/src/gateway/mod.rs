@@ -11,29 +11,26 @@ mod busiest;
 mod flights;
 mod parking;
 mod recon;
+mod request;
 mod submission;
+mod verdicts;
 
 use std::time::Duration;
 
 use admission::{Admission, Obstacle};
 use busiest::Busiest;
-pub use flights::Target;
+pub use flights::Leader;
 use flights::{Builder, Flights};
 use lockstep_model::{
-    Epoch, Event, LaneId, LogTime, NodeId, PartitionId, Position, Time, Verdict, codec,
-    log::{BatchId, Offsets},
-    message::{Scout, Trouble, fingerprint},
+    Event, LaneId, LogTime, NodeId, PartitionId, Time,
+    message::{Scout, Trouble},
 };
 use parking::{Parking, Queue};
-use recon::Recon;
-use slab::Slab;
+use request::{Handle, Request, Requests, Stage};
 pub use submission::{Answer, Refusal, Submission, Token, Wait};
 
 use crate::context::Context;
 
-/// Beyond either, a submission is refused on arrival.
-const MOST_REQUESTS: usize = 100_000;
-const MOST_REQUEST_BYTES: usize = 512 << 20;
 const SWEEP_INTERVAL: Duration = Duration::from_millis(5);
 /// Looking at every request is slow, so timeouts within one sweep of each other end together.
 const EXPIRY_INTERVAL: Duration = Duration::from_millis(25);
@@ -41,9 +38,7 @@ const EXPIRY_INTERVAL: Duration = Duration::from_millis(25);
 const SCOUT_PATIENCE: Duration = Duration::from_millis(100);
 
 pub struct Gateway {
-    requests: Slab<Request>,
-    request_bytes: usize,
-    last_serial: u32,
+    requests: Requests,
     /// For the next batch to admit or park, oldest first.
     arrivals: Vec<Handle>,
     pub parking: Parking,
@@ -59,51 +54,17 @@ pub struct Gateway {
 
 /// Where a batch can go, and what it needs to know.
 pub struct Outlook {
-    /// By lane.
-    pub targets: Vec<Target>,
+    /// By lane, where known.
+    pub leaders: Vec<Option<Leader>>,
     /// The newest epoch's time, if this sequencer is in touch with the epoch log.
     pub log_time: Option<LogTime>,
     pub log_is_full: bool,
 }
 
-/// Finds a request, or nothing once it has been answered.
-#[derive(Clone, Copy)]
-pub struct Handle {
-    slot: u32,
-    serial: u32,
-}
-
-struct Request {
-    serial: u32,
-    /// Taken by the answer. After "saved" the request stays, to keep its place in the windows.
-    token: Option<Token>,
-    submission: Submission,
-    expires: Time,
-    /// No copy may run later, however often it is sent, or it could outlive the record of its id.
-    deadline: LogTime,
-    stage: Stage,
-    /// Copies sent, and those among them that are not known to have done nothing.
-    copies: u32,
-    live_copies: u32,
-    saved: Option<Position>,
-    recon: Option<Box<Recon>>,
-}
-
-#[derive(Clone, Copy, PartialEq)]
-enum Stage {
-    Scouting,
-    /// With the last obstacle met, and when the first was.
-    Waiting(Option<(Obstacle, Time)>),
-    /// Admitted, and in the batch with this number.
-    Sent(u64),
-}
-
 impl Gateway {
     pub fn new(context: &Context) -> Gateway {
         Gateway {
-            requests: Slab::new(),
-            request_bytes: 0,
-            last_serial: 0,
+            requests: Requests::default(),
             arrivals: Vec::new(),
             parking: Parking::default(),
             admission: Admission::new(context.topology),
@@ -131,7 +92,7 @@ impl Gateway {
         if self.draining {
             return reply(token, Answer::Refused(Refusal::Draining), context);
         }
-        if self.requests.len() >= MOST_REQUESTS || self.request_bytes >= MOST_REQUEST_BYTES {
+        if self.requests.is_full() {
             return reply(token, Answer::Refused(Refusal::Overloaded), context);
         }
         // A flood is mostly refused, so that is made cheap.
@@ -142,21 +103,8 @@ impl Gateway {
             self.busiest.see(&submission, context.now);
             return reply(token, Answer::Refused(obstacle.refusal()), context);
         }
-        self.last_serial = self.last_serial.wrapping_add(1);
         self.next_expiry = self.next_expiry.min(context.now + submission.timeout);
-        self.request_bytes += submission.encoded.len();
-        let slot = self.requests.insert(Request {
-            serial: self.last_serial,
-            token: Some(token),
-            expires: context.now + submission.timeout,
-            deadline: log_time + context.settings.copy_lifetime,
-            stage: Stage::Scouting,
-            copies: 0,
-            live_copies: 0,
-            saved: None,
-            recon: submission.discovers.then(|| Box::new(Recon::new(&submission))),
-            submission,
-        });
+        let slot = self.requests.insert(token, submission, log_time, context);
         match &mut self.requests[slot].recon {
             Some(recon) => recon.start(slot as u32, context),
             None => {
@@ -178,73 +126,12 @@ impl Gateway {
     pub fn hear_scout(&mut self, scout: Scout, context: &mut Context) {
         let slot = scout.leg as u32;
         let recon = self.requests.get_mut(slot as usize).and_then(|request| request.recon.as_mut());
-        let Some(recon) = recon.filter(|recon| recon.leg.is_some_and(|(leg, _)| leg == scout.leg))
+        let Some(recon) = recon.filter(|recon| recon.leg.is_some_and(|leg| leg.name == scout.leg))
         else {
             return;
         };
         if recon.arrived(slot, scout, context) {
             self.end_scouting(slot as usize, context);
-        }
-    }
-
-    /// Takes note of an epoch. The requests in the batches that it covers are now saved.
-    pub fn hear_epoch(
-        &mut self,
-        epoch: Epoch,
-        batches: Vec<(BatchId, Offsets)>,
-        context: &mut Context,
-    ) {
-        self.flights.note_epoch(context.now);
-        for (id, offsets) in batches {
-            let Some(flight) = (id.boot == context.boot)
-                .then(|| self.flights.cover(id.number, context.now))
-                .flatten()
-            else {
-                continue;
-            };
-            for (&(handle, _), ordinal) in flight.members.iter().zip(0..) {
-                // A run that may turn out stale promises nothing.
-                let Some(request) = find(&mut self.requests, handle).filter(|r| r.recon.is_none())
-                else {
-                    continue;
-                };
-                let position = *request
-                    .saved
-                    .get_or_insert(Position { epoch, index: offsets.index_of(ordinal) });
-                if let Some(token) =
-                    request.token.take_if(|_| request.submission.wait == Wait::Saved)
-                {
-                    reply(token, Answer::Saved(position), context);
-                }
-            }
-        }
-    }
-
-    pub fn hear_verdicts(&mut self, verdicts: &[u8], context: &mut Context) {
-        for (boot, number, ordinal, verdict) in codec::each::<(u64, u64, u32, &[u8])>(verdicts) {
-            let Some(flight) = self.flights.get(number).filter(|_| boot == context.boot) else {
-                continue;
-            };
-            let ((handle, first), copy) =
-                (&mut flight.members[ordinal as usize], fingerprint(verdict));
-            match *first {
-                Some(first) if first == copy => {}
-                Some(_) => {
-                    tracing::error!(number, ordinal, "two replicas gave different verdicts");
-                    context.counters.count(Event::CopiesDiffered);
-                }
-                None => {
-                    *first = Some(copy);
-                    flight.unanswered -= 1;
-                    let handle = *handle;
-                    self.decide(
-                        handle,
-                        number,
-                        codec::decode(verdict).expect("a replica encoded this"),
-                        context,
-                    );
-                }
-            }
         }
     }
 
@@ -259,7 +146,7 @@ impl Gateway {
         let now = context.now;
         if now >= self.next_sweep {
             self.next_sweep = now + SWEEP_INTERVAL;
-            for (handle, number) in self.flights.write_off(&outlook.targets, now) {
+            for (handle, number) in self.flights.write_off(&outlook.leaders, now) {
                 self.retry(handle, number, context);
             }
         }
@@ -282,7 +169,7 @@ impl Gateway {
     fn send_batches(&mut self, outlook: &Outlook, context: &mut Context) {
         let lane = self
             .flights
-            .choose_lane(&outlook.targets, context)
+            .choose_lane(&outlook.leaders, context)
             .filter(|_| outlook.log_time.is_some());
         let mut builder = Builder::default();
         for queue in self.parking.queues() {
@@ -302,7 +189,7 @@ impl Gateway {
             self.park(handle, held_by, context);
         }
         if let Some(lane) = lane.filter(|_| !builder.is_empty()) {
-            self.flights.propose(builder, lane, &outlook.targets, context);
+            self.flights.propose(builder, lane, &outlook.leaders, context);
         }
     }
 
@@ -316,7 +203,7 @@ impl Gateway {
         builder: &mut Builder,
         context: &mut Context,
     ) -> Option<Obstacle> {
-        let request = find(&mut self.requests, handle)?;
+        let request = self.requests.find(handle)?;
         let Stage::Waiting(blocked) = request.stage else { unreachable!("it is in a queue") };
         let obstacle = match lane {
             None => Some(Obstacle::NoLeader),
@@ -340,7 +227,7 @@ impl Gateway {
             request.stage = Stage::Sent(self.flights.next_number());
             (request.copies, request.live_copies) = (request.copies + 1, request.live_copies + 1);
             if builder.is_full() {
-                self.flights.propose(std::mem::take(builder), lane, &outlook.targets, context);
+                self.flights.propose(std::mem::take(builder), lane, &outlook.leaders, context);
             }
         }
         obstacle
@@ -362,44 +249,9 @@ impl Gateway {
         }
     }
 
-    #[inline]
-    fn decide(&mut self, handle: Handle, number: u64, verdict: Verdict, context: &mut Context) {
-        let Some(request) = find(&mut self.requests, handle) else { return };
-        let slot = handle.slot as usize;
-        match verdict {
-            Verdict::Decided(position, outcome) => {
-                self.finish(slot, Answer::Decided(position, outcome), context)
-            }
-            // Another copy could still run, once the other request's record has expired.
-            Verdict::IdReused if request.live_copies > 1 => {
-                self.finish(slot, Answer::Unknown, context)
-            }
-            Verdict::IdReused => self.finish(slot, Answer::Refused(Refusal::IdReused), context),
-            Verdict::Expired => {
-                context.counters.count(Event::ExpiredCopy);
-                request.live_copies -= 1;
-                self.retry(handle, number, context);
-            }
-            Verdict::Stale(wanted) => {
-                context.counters.count(Event::StaleRun);
-                request.live_copies -= 1;
-                if request.stage != Stage::Sent(number) {
-                    return;
-                }
-                let recon = request.recon.as_mut().expect("only reconnaissance goes stale");
-                if !recon.went_stale(wanted) && request.live_copies == 0 {
-                    return self.finish(slot, Answer::Refused(Refusal::Stale), context);
-                }
-                self.admission.leave(&request.submission);
-                self.end_scouting(slot, context);
-            }
-        }
-    }
-
     /// Sends a request round again, unless it has moved on from that batch.
     fn retry(&mut self, handle: Handle, number: u64, context: &mut Context) {
-        let Some(request) =
-            find(&mut self.requests, handle).filter(|r| r.stage == Stage::Sent(number))
+        let Some(request) = self.requests.find(handle).filter(|r| r.stage == Stage::Sent(number))
         else {
             return;
         };
@@ -416,7 +268,7 @@ impl Gateway {
         let now = context.now;
         let slow_scout = |request: &Request| {
             let leg = request.recon.as_ref().and_then(|recon| recon.leg);
-            leg.is_some_and(|(_, started)| now - started > SCOUT_PATIENCE)
+            leg.is_some_and(|leg| now - leg.started > SCOUT_PATIENCE)
         };
         let late = self
             .requests
@@ -441,54 +293,27 @@ impl Gateway {
         let recon = request.recon.as_mut().expect("it was scouting");
         recon.leg = None;
         let submission = recon.resubmit(&request.submission, context);
-        self.request_bytes =
-            self.request_bytes + submission.encoded.len() - request.submission.encoded.len();
         self.busiest.see(&submission, context.now);
-        request.submission = submission;
+        self.requests.replace_submission(slot, submission);
         self.enqueue(slot);
     }
 
     #[inline]
     fn enqueue(&mut self, slot: usize) {
-        let request = &mut self.requests[slot];
-        request.stage = Stage::Waiting(None);
-        self.arrivals.push(Handle { slot: slot as u32, serial: request.serial });
+        self.requests[slot].stage = Stage::Waiting(None);
+        self.arrivals.push(self.requests.handle(slot));
     }
 
     #[inline]
     fn finish(&mut self, slot: usize, answer: Answer, context: &mut Context) {
         let request = self.requests.remove(slot);
-        self.request_bytes -= request.submission.encoded.len();
         if let Stage::Sent(_) = request.stage {
             self.admission.leave(&request.submission);
         }
         if let Some(token) = request.token {
             reply(token, answer, context);
         }
-        if self.requests.is_empty() {
-            self.requests.clear();
-        }
     }
-}
-
-impl Request {
-    /// What can be said of it when its time is up.
-    fn last_answer(&self) -> Answer {
-        match (self.saved, self.live_copies, self.stage) {
-            (Some(position), ..) => Answer::Saved(position),
-            (None, 1.., _) => Answer::Unknown,
-            (None, 0, Stage::Waiting(Some((obstacle, _)))) => Answer::Refused(obstacle.refusal()),
-            (None, 0, _) if self.recon.is_some() && self.copies > 0 => {
-                Answer::Refused(Refusal::Stale)
-            }
-            (None, 0, _) => Answer::Refused(Refusal::Overloaded),
-        }
-    }
-}
-
-#[inline]
-fn find(requests: &mut Slab<Request>, handle: Handle) -> Option<&mut Request> {
-    requests.get_mut(handle.slot as usize).filter(|request| request.serial == handle.serial)
 }
 
 #[inline]

@@ -30,8 +30,14 @@ pub struct Queue {
 pub struct Parking {
     /// None is empty. Each has the time since which that is so.
     queues: BTreeMap<Queue, (VecDeque<Handle>, Time)>,
-    /// Recent obstacles, described, and when each was last met.
-    notes: Vec<(Obstacle, String, Time)>,
+    notes: Vec<Note>,
+}
+
+/// A recent obstacle, for a person.
+struct Note {
+    obstacle: Obstacle,
+    description: String,
+    last_met: Time,
 }
 
 impl Parking {
@@ -63,11 +69,12 @@ impl Parking {
     pub fn enter(&mut self, queue: Queue, handle: Handle, submission: &Submission, now: Time) {
         self.queues.entry(queue).or_insert_with(|| (VecDeque::new(), now)).0.push_back(handle);
         let obstacle = queue.obstacle;
-        self.notes.retain(|(_, _, at)| now - *at < NOTE_LIFETIME);
-        if let Some(known) = self.notes.iter_mut().find(|(known, ..)| *known == obstacle) {
-            known.2 = now;
+        self.notes.retain(|note| now - note.last_met < NOTE_LIFETIME);
+        if let Some(known) = self.notes.iter_mut().find(|note| note.obstacle == obstacle) {
+            known.last_met = now;
         } else if self.notes.len() < MOST_NOTES {
-            self.notes.push((obstacle, obstacle.describe(submission), now));
+            let description = obstacle.describe(submission);
+            self.notes.push(Note { obstacle, description, last_met: now });
         }
     }
 
@@ -81,7 +88,7 @@ impl Parking {
     }
 
     pub fn notes(&self, now: Time) -> impl Iterator<Item = String> {
-        let recent = self.notes.iter().filter(move |(_, _, at)| now - *at < NOTE_LIFETIME);
-        recent.map(|(_, what, _)| format!("parking requests: {what}"))
+        let recent = self.notes.iter().filter(move |note| now - note.last_met < NOTE_LIFETIME);
+        recent.map(|note| format!("parking requests: {}", note.description))
     }
 }

@@ -22,8 +22,15 @@ pub struct Recon {
     txn: Txn,
     stale_runs: u32,
     legs: u32,
-    /// The leg that is under way, and when it started.
-    pub leg: Option<(u64, Time)>,
+    /// The leg that is under way.
+    pub leg: Option<Leg>,
+}
+
+#[derive(Clone, Copy)]
+pub struct Leg {
+    /// Random in its high half, and the request's slot in its low half.
+    pub name: u64,
+    pub started: Time,
 }
 
 impl Recon {
@@ -84,7 +91,8 @@ impl Recon {
         context: &mut Context,
     ) {
         scout.leg = u64::from(context.random.u32(..)) << 32 | u64::from(request);
-        (self.leg, self.legs) = (Some((scout.leg, context.now)), self.legs + 1);
+        self.leg = Some(Leg { name: scout.leg, started: context.now });
+        self.legs += 1;
         context.counters.count(Event::ScoutLeg);
         for via in Zone::ALL {
             let (from, to) = (context.me, NodeId::Replica(partition, via));

@@ -1,0 +1,103 @@
+//! What comes back for a batch: first the epoch that covers it, which makes its requests *saved*,
+//! and then three copies of each verdict. The first is acted on, and the others are compared with it.
+
+use lockstep_model::{
+    Epoch, Event, Position, Verdict, codec,
+    log::{BatchId, Offsets},
+    message::fingerprint,
+};
+
+use super::{Answer, Gateway, Handle, Refusal, Stage, Wait, flights::Member, reply};
+use crate::context::Context;
+
+impl Gateway {
+    /// Takes note of an epoch. The requests in the batches that it covers are now saved.
+    pub fn hear_epoch(
+        &mut self,
+        epoch: Epoch,
+        batches: Vec<(BatchId, Offsets)>,
+        context: &mut Context,
+    ) {
+        self.flights.note_epoch(context.now);
+        for (id, offsets) in batches {
+            let Some(flight) = (id.boot == context.boot)
+                .then(|| self.flights.cover(id.number, context.now))
+                .flatten()
+            else {
+                continue;
+            };
+            for (&Member { handle, .. }, ordinal) in flight.members.iter().zip(0..) {
+                // A run that may turn out stale promises nothing.
+                let Some(request) = self.requests.find(handle).filter(|r| r.recon.is_none()) else {
+                    continue;
+                };
+                let position = *request
+                    .saved
+                    .get_or_insert(Position { epoch, index: offsets.index_of(ordinal) });
+                if let Some(token) =
+                    request.token.take_if(|_| request.submission.wait == Wait::Saved)
+                {
+                    reply(token, Answer::Saved(position), context);
+                }
+            }
+        }
+    }
+
+    pub fn hear_verdicts(&mut self, verdicts: &[u8], context: &mut Context) {
+        for (boot, number, ordinal, verdict) in codec::each::<(u64, u64, u32, &[u8])>(verdicts) {
+            let Some(flight) = self.flights.get(number).filter(|_| boot == context.boot) else {
+                continue;
+            };
+            let Member { handle, first_verdict } = &mut flight.members[ordinal as usize];
+            let copy = fingerprint(verdict);
+            match *first_verdict {
+                Some(first) if first == copy => {}
+                Some(_) => {
+                    tracing::error!(number, ordinal, "two replicas gave different verdicts");
+                    context.counters.count(Event::CopiesDiffered);
+                }
+                None => {
+                    *first_verdict = Some(copy);
+                    flight.unanswered -= 1;
+                    let handle = *handle;
+                    let verdict = codec::decode(verdict).expect("a replica encoded this");
+                    self.decide(handle, number, verdict, context);
+                }
+            }
+        }
+    }
+
+    #[inline]
+    fn decide(&mut self, handle: Handle, number: u64, verdict: Verdict, context: &mut Context) {
+        let Some(request) = self.requests.find(handle) else { return };
+        let slot = handle.slot as usize;
+        match verdict {
+            Verdict::Decided(position, outcome) => {
+                self.finish(slot, Answer::Decided(position, outcome), context)
+            }
+            // Another copy could still run, once the other request's record has expired.
+            Verdict::IdReused if request.live_copies > 1 => {
+                self.finish(slot, Answer::Unknown, context)
+            }
+            Verdict::IdReused => self.finish(slot, Answer::Refused(Refusal::IdReused), context),
+            Verdict::Expired => {
+                context.counters.count(Event::ExpiredCopy);
+                request.live_copies -= 1;
+                self.retry(handle, number, context);
+            }
+            Verdict::Stale(wanted) => {
+                context.counters.count(Event::StaleRun);
+                request.live_copies -= 1;
+                if request.stage != Stage::Sent(number) {
+                    return;
+                }
+                let recon = request.recon.as_mut().expect("only reconnaissance goes stale");
+                if !recon.went_stale(wanted) && request.live_copies == 0 {
+                    return self.finish(slot, Answer::Refused(Refusal::Stale), context);
+                }
+                self.admission.leave(&request.submission);
+                self.end_scouting(slot, context);
+            }
+        }
+    }
+}
