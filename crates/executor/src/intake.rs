@@ -11,7 +11,7 @@ use lockstep_model::{
     message::{Feed, Trouble, Up},
 };
 
-use crate::replica::Context;
+use crate::context::Context;
 
 /// A feeder sends something at least every 100 ms.
 const QUIET_AFTER: Duration = Duration::from_millis(220);

@@ -8,6 +8,7 @@
 //! [`Replica::poll`] once, and carries out the [`Effects`].
 
 mod checkpoint;
+mod context;
 mod intake;
 mod job;
 mod repair;

@@ -3,18 +3,17 @@
 
 use std::time::Duration;
 
-use bytes::Bytes;
 use lockstep_model::{
-    Counters, Epoch, Event, LaneId, NodeId, PartitionId, Runtime, Settings, StateHash, Time,
-    Topology, Zone,
+    Counters, Epoch, Event, NodeId, Runtime, Settings, StateHash, Time, Topology, Zone,
     message::{Mark, Message, Sibling, Up},
     store::Fault,
 };
 
 use crate::{
     Effects, Status,
-    job::{Done, Job, Product, Work},
-    repair::{Fetch, Seeker},
+    context::Context,
+    job::{Done, Product, Work},
+    repair::{Fetch, Offer, Seeker},
     running::Running,
     schedule::NoHash,
 };
@@ -27,7 +26,7 @@ pub struct Replica {
     /// Set while a donor is wanted.
     seeker: Option<Seeker>,
     /// An offer that waits for the running jobs to end.
-    offer: Option<(NodeId, (u64, Bytes))>,
+    offer: Option<Offer>,
     reported: Option<(Mark, Time)>,
     draining: bool,
     fault: Option<Fault>,
@@ -39,21 +38,6 @@ enum Phase {
     /// A fetch has left the store a mixture of two states.
     Stateless,
     Fetching(Box<Fetch>),
-}
-
-/// What every part of a replica needs: who it is, the time, and a way to ask for effects.
-pub(crate) struct Context {
-    pub me: NodeId,
-    pub partition: PartitionId,
-    pub topology: Topology,
-    pub settings: Settings,
-    pub now: Time,
-    pub runtime: Box<dyn Runtime>,
-    pub random: fastrand::Rng,
-    pub counters: Counters,
-    effects: Effects,
-    running_jobs: usize,
-    wake: Time,
 }
 
 impl Replica {
@@ -97,13 +81,13 @@ impl Replica {
         context.now = now;
         match (&mut self.phase, message) {
             (_, Message::Sibling(Sibling::Offer { session, summary })) => {
-                self.offer = Some((from, (session, summary)));
+                self.offer = Some(Offer { donor: from, session, summary });
             }
             (
                 Phase::Fetching(fetch),
-                Message::Sibling(Sibling::Rows { session, from: start, until, rows, kept }),
+                Message::Sibling(Sibling::Rows { session: ticket, from: start, until, rows, kept }),
             ) if from == fetch.donor => {
-                fetch.receive(session, (start, until), rows, kept, context);
+                fetch.receive(ticket, start..until, rows, kept, context);
             }
             (Phase::Running(running), message) => {
                 let result = running.receive(from, message, context);
@@ -197,7 +181,7 @@ impl Replica {
                 let (impediment, performer) =
                     (running.impediment(now), &running.scheduler.performer);
                 status.serving = impediment.is_none() && !self.draining;
-                status.complete = running.scheduler.ledger.complete().0;
+                status.complete = running.scheduler.ledger.complete();
                 status.checkpointed = running.mark.through;
                 status.lag_epochs = running.lag_epochs(now);
                 status.hash_disputes = running.audit.notes().count() as u64;
@@ -224,8 +208,8 @@ impl Replica {
             return;
         }
         let seeker = self.seeker.get_or_insert_with(|| Seeker::new(context));
-        if let Some((donor, offer)) = self.offer.take_if(|_| context.running_jobs == 0)
-            && let Some(fetch) = seeker.accept(donor, offer, context)
+        if let Some(offer) = self.offer.take_if(|_| context.running_jobs == 0)
+            && let Some(fetch) = seeker.accept(offer, context)
         {
             (self.phase, self.seeker) = (Phase::Fetching(Box::new(fetch)), None);
         } else {
@@ -256,28 +240,5 @@ impl Replica {
 
     fn note(&mut self, result: Result<(), Fault>) {
         self.fault = self.fault.take().or(result.err());
-    }
-}
-
-impl Context {
-    pub fn send(&mut self, to: NodeId, message: impl Into<Message>) {
-        self.effects.messages.push((to, message.into()));
-    }
-
-    pub fn start(&mut self, work: Work) {
-        self.running_jobs += 1;
-        self.effects.jobs.push(Job(work));
-    }
-
-    pub fn wake_by(&mut self, time: Time) {
-        self.wake = self.wake.min(time);
-    }
-
-    pub fn siblings(&self) -> [NodeId; 2] {
-        [1, 2].map(|steps| NodeId::Replica(self.partition, self.me.zone().plus(steps)))
-    }
-
-    pub fn feeding_lane(&self) -> LaneId {
-        self.topology.feeder_of(self.partition)
     }
 }

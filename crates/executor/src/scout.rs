@@ -14,7 +14,8 @@ const MOST_RUNS: usize = 16;
 pub fn advance(
     scout: &mut Scout,
     state: &mut State,
-    (topology, partition): (Topology, PartitionId),
+    topology: Topology,
+    partition: PartitionId,
     runtime: &mut dyn Runtime,
 ) -> Result<(), Load> {
     let mut workspace = Workspace::default();
@@ -95,8 +96,8 @@ mod tests {
         let touched = (3..200).map(|end| Access::read(&key[..end]).as_prefix()).collect();
         let (module, procedure, args, known) = Default::default();
         let mut scout = Scout { leg: 0, module, procedure, args, known, touched };
-        let place = (Topology { partitions: 1, lanes: 1 }, PartitionId(0));
-        advance(&mut scout, &mut state, place, &mut NeverRuns).unwrap();
+        let topology = Topology { partitions: 1, lanes: 1 };
+        advance(&mut scout, &mut state, topology, PartitionId(0), &mut NeverRuns).unwrap();
         assert!(scout.known.len() <= TXN_BYTES / VALUE_BYTES, "{}", scout.known.len());
         assert!(scout.missing().next().is_none(), "its trip is over");
     }

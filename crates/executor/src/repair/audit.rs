@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use lockstep_model::{Epoch, Event, NodeId, StateHash, Time, message::Sibling, store::Fault};
 
-use crate::{replica::Context, schedule::NoHash};
+use crate::{context::Context, schedule::NoHash};
 
 const INTERVAL: Duration = Duration::from_millis(500);
 const DISPUTE_INTERVAL: Duration = Duration::from_millis(50);
@@ -59,7 +59,8 @@ impl Audit {
     pub fn compare(
         &mut self,
         from: NodeId,
-        (epoch, theirs): (Epoch, StateHash),
+        epoch: Epoch,
+        theirs: StateHash,
         mine: Result<StateHash, NoHash>,
         context: &mut Context,
     ) -> Result<(), Fault> {
@@ -108,7 +109,7 @@ impl Audit {
         self.siblings.iter_mut().find_map(comparable)
     }
 
-    pub fn poll(&mut self, (complete, hash): (Epoch, StateHash), context: &mut Context) {
+    pub fn poll(&mut self, complete: Epoch, hash: StateHash, context: &mut Context) {
         if context.now >= self.next {
             let open = self.disputes().filter(|(_, dispute)| !dispute.won);
             let newest = open.map(|(_, dispute)| dispute.epoch).max();

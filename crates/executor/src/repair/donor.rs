@@ -1,6 +1,6 @@
 //! Serving a state fetch, from a snapshot of a fresh checkpoint. Execution goes on meanwhile.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, ops::Range, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use lockstep_model::{Blob, Digest, Event, NodeId, Time, message::Sibling, store::View};
@@ -9,7 +9,7 @@ use super::{
     Donation,
     fetch::{STREAMS, ticket_for},
 };
-use crate::{job::Work, replica::Context};
+use crate::{context::Context, job::Work};
 
 /// A snapshot pins disk space, so it is let go when its fetcher has been silent this long.
 const ABANDONED_AFTER: Duration = Duration::from_secs(15);
@@ -82,28 +82,22 @@ impl Donor {
 
     pub fn want_rows(
         &mut self,
-        (to, ticket): (NodeId, u64),
-        range: (Blob, Blob),
+        to: NodeId,
+        ticket: u64,
+        range: Range<Blob>,
         have: Vec<Digest>,
         context: &mut Context,
     ) {
-        let session = self.sessions.get_mut(&to).filter(|session| matches!(session.stage, Stage::Offered { ticket: offered, .. } if offered == ticket));
-        let Some(Session { stage: Stage::Offered { view, .. }, heard, served, .. }) = session
-        else {
+        let Some(session) = self.sessions.get_mut(&to) else { return };
+        let Stage::Offered { view, ticket: offered, .. } = &session.stage else { return };
+        if *offered != ticket {
             return;
-        };
-        (*heard, *served) = (context.now, true);
+        }
+        (session.heard, session.served) = (context.now, true);
         if self.scans < 2 * STREAMS {
             self.scans += 1;
             let (view, chunk_bytes) = (view.clone(), context.settings.fetch_chunk_bytes);
-            context.start(Work::Donate(Donation {
-                to,
-                session: ticket,
-                view,
-                range,
-                have,
-                chunk_bytes,
-            }));
+            context.start(Work::Donate(Donation { to, ticket, view, range, have, chunk_bytes }));
         }
     }
 

@@ -5,7 +5,7 @@
 //! the other sibling with what it has. The store is marked unusable before the first change, and
 //! gets the donor's summary only once its rows add up to the donor's state hash.
 
-use std::time::Duration;
+use std::{ops::Range, time::Duration};
 
 use bytes::Bytes;
 use lockstep_model::{
@@ -17,8 +17,8 @@ use lockstep_model::{
 use super::survey::{Survey, weight_of};
 use crate::{
     checkpoint::{FETCHING, Summary},
+    context::Context,
     job::Work,
-    replica::Context,
     state::layout,
 };
 
@@ -36,9 +36,16 @@ pub struct Seeker {
     next: Time,
 }
 
+/// A sibling's reply to a [`Seeker`].
+pub struct Offer {
+    pub donor: NodeId,
+    pub session: u64,
+    pub summary: Bytes,
+}
+
 pub struct Fetch {
     pub donor: NodeId,
-    session: u64,
+    ticket: u64,
     summary: Bytes,
     mark: Mark,
     expected: StateHash,
@@ -84,12 +91,8 @@ impl Seeker {
     }
 
     /// Starts fetching, if this is the offer that was asked for. No job may be running.
-    pub fn accept(
-        &self,
-        donor: NodeId,
-        (session, summary): (u64, Bytes),
-        context: &mut Context,
-    ) -> Option<Fetch> {
+    pub fn accept(&self, offer: Offer, context: &mut Context) -> Option<Fetch> {
+        let Offer { donor, session, summary } = offer;
         let decoded = Summary::decode(&summary).ok().filter(|_| session == self.session)?;
         tracing::warn!(%donor, epoch = %decoded.admitted.epoch, "fetching a sibling's state");
         context.counters.count(Event::FetchStarted);
@@ -97,7 +100,7 @@ impl Seeker {
         context.start(Work::Patch { stream: 0, writes, survey: None });
         Some(Fetch {
             donor,
-            session: ticket_for(&summary),
+            ticket: ticket_for(&summary),
             summary,
             mark: decoded.mark(),
             expected: decoded.stored_hash(),
@@ -149,7 +152,7 @@ impl Fetch {
                 }
             }
             (Stage::Copying, Some(survey)) => {
-                context.send(self.donor, request(self.session, &survey));
+                context.send(self.donor, request(self.ticket, &survey));
                 let (first_asked, asked) = (context.now, context.now);
                 self.streams[stream] = Stream::Asking { survey, first_asked, asked };
             }
@@ -167,14 +170,14 @@ impl Fetch {
     /// Takes the donor's rows for `from..until`.
     pub fn receive(
         &mut self,
-        session: u64,
-        (from, until): (Blob, Blob),
+        ticket: u64,
+        Range { start: from, end: until }: Range<Blob>,
         rows: Vec<Row>,
         kept: Vec<bool>,
         context: &mut Context,
     ) {
         let asked = |s: &Stream| matches!(s, Stream::Asking { survey, .. } if survey.from == from);
-        let Some(stream) = self.streams.iter().position(asked).filter(|_| session == self.session)
+        let Some(stream) = self.streams.iter().position(asked).filter(|_| ticket == self.ticket)
         else {
             return;
         };
@@ -211,7 +214,7 @@ impl Fetch {
             let Stream::Asking { survey, asked, .. } = stream else { continue };
             if context.now - *asked >= RESEND_AFTER {
                 *asked = context.now;
-                context.send(self.donor, request(self.session, survey));
+                context.send(self.donor, request(self.ticket, survey));
             }
             context.wake_by(*asked + RESEND_AFTER);
         }
@@ -245,7 +248,7 @@ pub fn ticket_for(summary: &[u8]) -> u64 {
     fingerprint(summary)
 }
 
-fn request(session: u64, survey: &Survey) -> Sibling {
+fn request(ticket: u64, survey: &Survey) -> Sibling {
     let have = survey.rows.iter().map(|row| row.digest).collect();
-    Sibling::WantRows { session, from: survey.from.clone(), to: survey.to.clone(), have }
+    Sibling::WantRows { session: ticket, from: survey.from.clone(), to: survey.to.clone(), have }
 }

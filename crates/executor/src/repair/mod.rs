@@ -8,6 +8,6 @@ mod survey;
 
 pub use audit::Audit;
 pub use donor::Donor;
-pub use fetch::{Fetch, Seeker};
+pub use fetch::{Fetch, Offer, Seeker};
 pub use scrub::{Scrub, scrub};
 pub use survey::{Donation, Survey};

@@ -1,7 +1,7 @@
 //! The two disk scans of a state fetch. The fetcher surveys a range of its own store and sends the
 //! rows' digests; the donor scans the same range and sends only the rows that are not among them.
 
-use std::sync::Arc;
+use std::{ops::Range, sync::Arc};
 
 use lockstep_model::{
     Blob, Digest, HashMap, NodeId, StateHash,
@@ -33,9 +33,9 @@ pub struct Surveyed {
 
 pub struct Donation {
     pub to: NodeId,
-    pub session: u64,
+    pub ticket: u64,
     pub view: Arc<dyn View>,
-    pub range: (Blob, Blob),
+    pub range: Range<Blob>,
     pub have: Vec<Digest>,
     pub chunk_bytes: usize,
 }
@@ -84,7 +84,8 @@ impl Survey {
 
 impl Donation {
     pub fn run(self) -> Result<Sibling, Fault> {
-        let Donation { session, view, range: (from, to), have, chunk_bytes, .. } = self;
+        let Donation { ticket, view, range, have, chunk_bytes, .. } = self;
+        let Range { start: from, end: to } = range;
         let places: HashMap<Digest, usize> = have.iter().copied().zip(0..).collect();
         let (mut rows, mut kept) = (Vec::new(), vec![false; have.len()]);
         let (mut until, mut sent) = (to.clone(), 0);
@@ -102,6 +103,6 @@ impl Donation {
             }
             true
         })?;
-        Ok(Sibling::Rows { session, from, until, rows, kept })
+        Ok(Sibling::Rows { session: ticket, from, until, rows, kept })
     }
 }

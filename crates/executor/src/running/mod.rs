@@ -1,21 +1,27 @@
 //! A replica that has state: it takes in slices, executes them, and looks after itself.
+//!
+//! This is its turn, and the jobs that it starts. `messages` takes in what arrives between turns, and
+//! `health` judges what it is fit for.
+
+mod health;
+mod messages;
 
 use std::{collections::VecDeque, time::Duration};
 
 use lockstep_model::{
-    Epoch, Event, NodeId, StateHash, Time, Zone,
-    message::{Down, Mark, Message, Relayed, Scout, Sibling, Trouble, Up},
+    Epoch, Event, NodeId, Time, Zone,
+    message::{Mark, Message, Relayed, Scout, Trouble, Up},
     slice::ParcelId,
     store::Fault,
 };
 
 use crate::{
     checkpoint::{Checkpoint, Summary},
+    context::Context,
     intake::Intake,
     job::{Product, Work},
     repair::{Audit, Donor, Scrub},
-    replica::Context,
-    schedule::{NoHash, Scheduler},
+    schedule::Scheduler,
     scout,
     state::Records,
 };
@@ -25,7 +31,6 @@ const TASKS_PER_TURN: usize = 256;
 /// No more is admitted while this many are unfinished.
 const MOST_UNFINISHED: usize = 100_000;
 const LOADS_PER_JOB: usize = 16;
-const MOST_SCOUTS: usize = 1024;
 /// How often to look for late parcels and stuck tasks, while there may be any.
 const WATCH_INTERVAL: Duration = Duration::from_millis(15);
 
@@ -81,164 +86,12 @@ impl Running {
         }
     }
 
-    /// Whether it still lacks something that is gone. Only then may a fetch overwrite its
-    /// checkpoint, which could otherwise be one of the two that the partition's mark rests on.
-    pub fn is_stranded(&self) -> bool {
-        self.intake.received() < self.gone_through
-            || self.gone_parcel.is_some_and(|id| self.scheduler.performer.inbox.awaits(id))
-    }
-
     pub fn want_checkpoint(&mut self) {
         self.checkpoint_wanted = true;
     }
 
     pub fn owes_checkpoint(&self) -> bool {
         self.checkpoint_wanted || self.checkpointing
-    }
-
-    pub fn lag_epochs(&self, now: Time) -> u64 {
-        let unfinished = self.admitted().0 - self.scheduler.ledger.complete().0.0;
-        unfinished + self.intake.lag(self.admitted(), now).unwrap_or(0)
-    }
-
-    /// A hash from an old disk is true of its epoch, but would pass for the partition's newest.
-    pub fn hash_at(&self, epoch: Epoch, now: Time) -> Result<StateHash, NoHash> {
-        if !self.has_caught_up() || self.audit.is_mute(now) {
-            return Err(NoHash::NotServing);
-        }
-        self.scheduler.ledger.hash_at(epoch)
-    }
-
-    fn has_caught_up(&self) -> bool {
-        self.intake.has_caught_up(self.scheduler.ledger.complete().0)
-    }
-
-    /// Whether it still needs something that others are free to drop. It may yet get it, but a copy
-    /// of its state might never catch up.
-    fn is_left_behind(&self) -> bool {
-        let mut open = self.scheduler.ledger.sums().open();
-        self.admitted() < self.released.through
-            || open.any(|(epoch, _)| self.released.covers(epoch))
-    }
-
-    /// Why it is not serving, if it is not.
-    pub fn impediment(&self, now: Time) -> Option<String> {
-        let (admitted, unfinished) = (self.admitted(), self.scheduler.unfinished());
-        match self.intake.lag(admitted, now) {
-            _ if self.audit.is_mute(now) => Some("mute until its hash is confirmed".into()),
-            _ if self.is_stranded() => Some("too far behind to replay: looking for a donor".into()),
-            None => Some("no feeder is in touch".into()),
-            Some(lag) if !self.intake.is_current(admitted, now) => {
-                Some(format!("replaying: {lag} epochs behind"))
-            }
-            Some(_) if self.is_left_behind() => Some("left behind by its siblings".into()),
-            Some(_) if unfinished >= MOST_UNFINISHED / 4 || !self.has_caught_up() => {
-                Some(format!("catching up: {unfinished} tasks are waiting"))
-            }
-            Some(_) => None,
-        }
-    }
-
-    pub fn receive(
-        &mut self,
-        from: NodeId,
-        message: Message,
-        context: &mut Context,
-    ) -> Result<(), Fault> {
-        let now = context.now;
-        match message {
-            Message::Down(Down::Feed(feed)) => self.intake.receive(from.zone(), feed, now),
-            Message::Down(Down::Marks(marks)) => {
-                self.scheduler.performer.kept.trim(&marks);
-                if let Some(own) = marks.get(context.partition.index()) {
-                    self.released = self.released.union(own);
-                }
-            }
-            Message::Down(Down::Gone(through)) if self.intake.received() < through => {
-                context.counters.count(Event::SlicesGone);
-                self.gone_through = through;
-            }
-            Message::Down(Down::Forked) => {
-                return Err(Fault::Fork(format!("{from} has another history than this replica")));
-            }
-            Message::Parcels(parcels) => {
-                parcels.iter().for_each(|(_, parcels)| self.scheduler.receive_parcels(parcels));
-            }
-            Message::Relay { from, via, body, .. } => {
-                self.receive_relayed(from, via, *body, context)
-            }
-            Message::Sibling(Sibling::Hash(epoch, hash)) => {
-                let mine = self.scheduler.ledger.hash_at(epoch);
-                self.audit.compare(from, (epoch, hash), mine, context)?;
-            }
-            Message::Sibling(Sibling::WantHash(epoch)) => {
-                if let Ok(hash) = self.scheduler.ledger.hash_at(epoch) {
-                    context.send(from, Sibling::Hash(epoch, hash));
-                }
-            }
-            Message::Sibling(Sibling::WantState { session }) => {
-                self.suspect_disk(from, session, now);
-                let in_touch = self.intake.lag(self.admitted(), now).is_some();
-                if in_touch
-                    && !self.audit.is_mute(now)
-                    && !self.is_stranded()
-                    && !self.is_left_behind()
-                {
-                    self.donor.want_state(from, session, context);
-                }
-            }
-            Message::Sibling(Sibling::WantRows { session, from: start, to, have }) => {
-                self.donor.want_rows((from, session), (start, to), have, context);
-            }
-            _ => {}
-        }
-        Ok(())
-    }
-
-    /// A sibling wants state. If this replica is mute, or the sibling's last fetch came to nothing,
-    /// the fault may be in this one's disk.
-    fn suspect_disk(&mut self, from: NodeId, session: u64, now: Time) {
-        let suspect = self.audit.is_mute(now) || self.donor.has_served_before(from, session);
-        match self.scrub {
-            Scrub::Unneeded if suspect => self.scrub = Scrub::Wanted,
-            Scrub::Passed if !suspect => self.scrub = Scrub::Unneeded,
-            // The sibling has given up the state that it was arguing from.
-            Scrub::Passed => self.audit.drop_dispute(from),
-            _ => {}
-        }
-    }
-
-    fn receive_relayed(&mut self, from: NodeId, via: Zone, body: Relayed, context: &mut Context) {
-        match (body, from) {
-            (Relayed::Parcels { parcels, gone }, _) => {
-                self.scheduler.receive_parcels(&parcels);
-                if gone.is_some_and(|id| self.scheduler.performer.inbox.awaits(id)) {
-                    context.counters.count(Event::ParcelsGone);
-                    self.gone_parcel = gone;
-                }
-            }
-            _ if self.audit.is_mute(context.now) => {}
-            (Relayed::WantParcels(wanted), NodeId::Replica(partition, _)) => {
-                let (parcels, gone) = self.scheduler.performer.kept.find(partition, &wanted);
-                if gone.is_some() || !parcels.is_empty() {
-                    context.counters.count(Event::ParcelsResent);
-                    self.relay(
-                        from,
-                        via,
-                        Relayed::Parcels { parcels: parcels.into(), gone },
-                        context,
-                    );
-                }
-            }
-            (Relayed::Scout(scout), _) => {
-                if self.intake.is_current(self.admitted(), context.now)
-                    && self.scouts.len() < MOST_SCOUTS
-                {
-                    self.scouts.push_back((from, scout));
-                }
-            }
-            (Relayed::WantParcels(_), NodeId::Sequencer(..)) => {}
-        }
     }
 
     pub fn finished(&mut self, product: Product, context: &mut Context) {
@@ -284,11 +137,11 @@ impl Running {
         self.watch(context);
         self.intake.poll(self.admitted(), context);
 
-        let complete = self.scheduler.ledger.complete();
-        while let Some((from, theirs)) = self.audit.take_comparable(complete.0) {
-            self.audit.compare(from, theirs, self.scheduler.ledger.hash_at(theirs.0), context)?;
+        let ledger = &self.scheduler.ledger;
+        while let Some((from, (epoch, theirs))) = self.audit.take_comparable(ledger.complete()) {
+            self.audit.compare(from, epoch, theirs, ledger.hash_at(epoch), context)?;
         }
-        self.audit.poll(complete, context);
+        self.audit.poll(ledger.complete(), ledger.complete_hash(), context);
 
         if !winding_down {
             self.start_loads(context);
@@ -326,9 +179,9 @@ impl Running {
 
     fn run_scouts(&mut self, context: &mut Context) {
         for (to, mut scout) in std::mem::take(&mut self.scouts) {
-            let (state, place) =
-                (&mut self.scheduler.performer.state, (context.topology, context.partition));
-            match scout::advance(&mut scout, state, place, &mut *context.runtime) {
+            let (topology, partition) = (context.topology, context.partition);
+            let state = &mut self.scheduler.performer.state;
+            match scout::advance(&mut scout, state, topology, partition, &mut *context.runtime) {
                 Ok(()) => self.relay(to, to.zone(), Relayed::Scout(scout), context),
                 Err(load) => {
                     self.scheduler.request(load);
@@ -367,17 +220,7 @@ impl Running {
                 self.relay(NodeId::Replica(from, zone), via, Relayed::WantParcels(wanted), context);
             }
 
-            let full =
-                self.scheduler.performer.state.records.bytes() > context.settings.record_bytes;
-            let trouble =
-                if full || self.audit.is_mute(now) || !self.intake.is_current(self.admitted(), now)
-                {
-                    Some(Trouble::Unavailable)
-                } else {
-                    Some(self.scheduler.stuck_tags(now))
-                        .filter(|tags| !tags.is_empty())
-                        .map(Trouble::Stuck)
-                };
+            let trouble = self.trouble(context);
             if let Some(cycle) =
                 self.scheduler.cycles.take(now).filter(|_| trouble != Some(Trouble::Unavailable))
             {

@@ -71,8 +71,14 @@ impl Ledger {
         &self.sums
     }
 
-    pub fn complete(&self) -> (Epoch, StateHash) {
-        (self.sums.complete, self.sums.hash)
+    /// Every task up to this epoch has finished.
+    pub fn complete(&self) -> Epoch {
+        self.sums.complete
+    }
+
+    /// The hash at that epoch.
+    pub fn complete_hash(&self) -> StateHash {
+        self.sums.hash
     }
 
     pub fn hash_at(&self, epoch: Epoch) -> Result<StateHash, NoHash> {

@@ -9,6 +9,7 @@ mod cycles;
 mod inbox;
 mod kept;
 mod ledger;
+mod loads;
 mod locks;
 mod perform;
 mod renewals;
@@ -30,7 +31,6 @@ use lockstep_model::{
     Counters, Event, HashMap, LogTime, Runtime, Settings, StateHash, Time,
     log::Stamp,
     message::{Feed, fingerprint},
-    slice::ParcelId,
     tag_of,
 };
 use perform::{Need, Performer};
@@ -41,7 +41,7 @@ use task::Work;
 
 use crate::{
     checkpoint::Summary,
-    state::{Cache, Generation, Load, Loaded, Records, State},
+    state::{Cache, Load, Records, State},
 };
 
 /// A task that has waited this long is stuck, and sequencers park what would queue behind it.
@@ -107,8 +107,9 @@ impl Scheduler {
             new_loads: Vec::new(),
             most_journal_bytes: 2 * settings.checkpoint_bytes,
         };
+        let (lent, replaying) = (false, true);
         for task in summary.tasks {
-            scheduler.enqueue(task, false, now, true, &mut Counters::default());
+            scheduler.enqueue(task, lent, now, replaying, &mut Counters::default());
         }
         scheduler
     }
@@ -218,38 +219,12 @@ impl Scheduler {
         self.performer.inbox.receive(parcels, self.admitted.epoch);
     }
 
-    /// Makes sure that a load is under way, and gives the list of those who wait for it.
-    pub fn request(&mut self, load: Load) -> &mut Vec<TaskId> {
-        self.loading.entry(load).or_insert_with_key(|load| {
-            self.new_loads.push(load.clone());
-            Vec::new()
-        })
-    }
-
-    pub fn take_loads(&mut self) -> Option<(Vec<Load>, Generation)> {
-        let loads = std::mem::take(&mut self.new_loads);
-        let cache = &mut self.performer.state.cache;
-        (!loads.is_empty()).then(|| cache.start_loads(loads.len())).map(|started| (loads, started))
-    }
-
-    pub fn loaded(&mut self, loaded: Loaded, started: Generation) {
-        self.ready.extend(self.loading.remove(&loaded.load).expect("the load was requested"));
-        self.performer.state.cache.fill(loaded, started);
-    }
-
-    /// Makes room in the cache, keeping what queued tasks need.
-    pub fn evict(&mut self, cache_bytes: usize, counters: &mut Counters) {
-        let is_locked = |key: &[u8]| !self.locks.is_free(&Name::Key(key.into()), Mode::Exclusive);
-        let cache = &mut self.performer.state.cache;
-        cache.evict(cache_bytes, |tag| self.locks.pin_of(tag), is_locked, counters);
-    }
-
     /// Drops the request records and module code that no task can need any more.
     pub fn expire(&mut self, counters: &mut Counters) {
         let State { records, catalog, .. } = &mut self.performer.state;
         let open = self.ledger.sums().open().map(|(_, time)| time);
         counters.add(Event::RecordsExpired, records.expire(self.time, open));
-        catalog.prune(self.ledger.complete().0);
+        catalog.prune(self.ledger.complete());
     }
 
     /// The tags that stuck tasks write, as sorted fingerprints. If there are too many, those with
@@ -271,14 +246,6 @@ impl Scheduler {
         tags.truncate(MOST_STUCK_TAGS);
         tags.sort_unstable();
         tags
-    }
-
-    fn warm(&self, tasks: &[Task]) {
-        let State { cache, records, .. } = &self.performer.state;
-        let mut last = None;
-        let tags = tasks.iter().flat_map(Task::own_accesses).map(|access| tag_of(&access.key));
-        cache.warm(tags.filter(|&tag| last.replace(tag) != Some(tag)));
-        records.warm(tasks.iter().filter_map(Task::own_request));
     }
 
     #[inline]
@@ -303,8 +270,7 @@ impl Scheduler {
         counters: &mut Counters,
     ) {
         let inbox = &mut self.performer.inbox;
-        let mut expect =
-            |loan, from| inbox.expect(ParcelId { epoch: task.epoch, loan }, from, now, replaying);
+        let mut expect = |loan, from| inbox.expect(task.parcel(loan), from, now, replaying);
         match &task.work {
             Work::Run(run) => {
                 run.borrowing.loans.iter().for_each(|used| expect(used.loan, used.home))
@@ -339,29 +305,6 @@ impl Scheduler {
         }
         if !lent {
             self.prefetch(id);
-        }
-    }
-
-    /// Renews a loan if all that it waits for are keys that are lent to the same host just before it.
-    fn renew(&mut self, task: &Task, blocked: &[(&Name, Option<TaskId>)]) -> bool {
-        let Some(lend) = task.renewable().filter(|_| !blocked.is_empty()) else { return false };
-        let inherited = blocked.iter().map(|&(name, ahead)| {
-            let (Name::Key(key), ahead) = (name, &self.tasks[ahead?.0].task) else { return None };
-            let earlier = ahead.renewable().filter(|earlier| earlier.host == lend.host)?;
-            Some((key.clone(), ParcelId { epoch: ahead.epoch, loan: earlier.loan }))
-        });
-        inherited.collect::<Option<_>>().is_some_and(|keys| self.performer.renew(task, lend, keys))
-    }
-
-    /// Starts loading a task's cold keys while it waits for other things.
-    fn prefetch(&mut self, id: TaskId) {
-        let cache = &mut self.performer.state.cache;
-        let cold = self.tasks[id.0].task.own_accesses().filter_map(|access| match access.prefix {
-            true => cache.scan(&access.key, |_, _| false).err(),
-            false => cache.get(&access.key).err(),
-        });
-        for load in cold.collect::<Vec<_>>() {
-            self.request(load);
         }
     }
 

@@ -3,11 +3,11 @@
 use std::collections::BTreeMap;
 
 use lockstep_model::{
-    Blob, Counters, Event, NodeId, PartitionId, Position, Runtime, StateHash, Verdict, Workspace,
+    Counters, Event, NodeId, PartitionId, Position, Runtime, StateHash, Verdict, Workspace,
     codec::{self, Raw},
     evaluate,
-    slice::{Lend, Parcel, ParcelId, Renewal, Seat},
-    txn::{Access, Op},
+    slice::{Lend, Parcel, ParcelId, Seat},
+    txn::Op,
 };
 
 use super::{
@@ -96,7 +96,7 @@ impl Performer {
         let Run { seat, borrowing, txn } = run;
         let Performer { state, inbox, workspace, .. } = self;
         let position = Position { epoch: task.epoch, index: seat.index };
-        let loan = |index: usize| ParcelId { epoch: task.epoch, loan: borrowing.loans[index].loan };
+        let loan = |index: usize| task.parcel(borrowing.loans[index].loan);
         let mut change = StateHash::default();
         if let Op::Deploy { name, version, code } = &txn.op {
             let verdict = state.catalog.deploy(name, *version, code, position, &mut change);
@@ -154,35 +154,9 @@ impl Performer {
         }
         let rows = workspace.rows().into_iter().map(|(key, value)| (key, Some(value))).collect();
         let record = lend.request.and_then(|id| state.records.get(id, task.time));
-        let id = ParcelId { epoch: task.epoch, loan: lend.loan };
+        let id = task.parcel(lend.loan);
         self.send(lend.host, id, &Parcel { rows, record });
         Ok(())
-    }
-
-    /// Tells the host of a loan that only waits for `inherited` keys, which that host has. Returns
-    /// whether it could, for which the other rows must be in the cache.
-    pub fn renew(&mut self, task: &Task, lend: &Lend, inherited: Vec<(Blob, ParcelId)>) -> bool {
-        let mut parcel = Parcel {
-            rows: Vec::new(),
-            record: lend.request.and_then(|id| self.state.records.get(id, task.time)),
-        };
-        for Access { key, .. } in lend
-            .accesses
-            .iter()
-            .filter(|access| inherited.iter().all(|(key, _)| *key != access.key))
-        {
-            let Ok(value) = self.state.cache.get(key) else { return false };
-            parcel.rows.extend(value.map(|value| (key.clone(), Some(value.into()))));
-        }
-        let (id, renewal) = (
-            ParcelId { epoch: task.epoch, loan: lend.loan },
-            codec::encode(&Renewal { parcel, inherited }),
-        );
-        codec::append(
-            self.outgoing.parcels.entry(lend.host).or_default(),
-            &(id.renewal(), Raw(&renewal)),
-        );
-        true
     }
 
     fn take_back(&mut self, task: &Task, lend: &Lend) -> Result<StateHash, Need> {
@@ -190,7 +164,7 @@ impl Performer {
         if !lend.returns() {
             return Ok(change);
         }
-        let id = ParcelId { epoch: task.epoch, loan: lend.loan };
+        let id = task.parcel(lend.loan);
         // The old values must be here, to take them out of the hash.
         for (key, _) in self.inbox.get(id).ok_or(Need::Parcel(id))?.rows() {
             self.state.cache.get(key)?;

@@ -11,9 +11,13 @@
 use std::time::Duration;
 
 use lockstep_model::{
-    Change, HashMap, Time,
-    slice::{Parcel, ParcelId, Renewal},
+    Blob, Change, HashMap, Time,
+    codec::{self, Raw},
+    slice::{Lend, Parcel, ParcelId, Renewal},
+    txn::Access,
 };
+
+use super::{Scheduler, Task, TaskId, locks::Name};
 
 /// A renewal comes about when its loan is first needed. But under a backlog it then waits long, and
 /// that is when falling back on the round trip would hurt most.
@@ -72,5 +76,36 @@ fn age<T>(
         *period_ends = now + period;
         maps.swap(0, 1);
         maps[0].clear();
+    }
+}
+
+/// The home's side.
+impl Scheduler {
+    /// Renews a loan if all that it waits for are keys that are lent to the same host just before it.
+    pub(super) fn renew(&mut self, task: &Task, blocked: &[(&Name, Option<TaskId>)]) -> bool {
+        let Some(lend) = task.renewable().filter(|_| !blocked.is_empty()) else { return false };
+        let inherited = blocked.iter().map(|&(name, ahead)| {
+            let (Name::Key(key), ahead) = (name, &self.tasks[ahead?.0].task) else { return None };
+            let earlier = ahead.renewable().filter(|earlier| earlier.host == lend.host)?;
+            Some((key.clone(), ahead.parcel(earlier.loan)))
+        });
+        inherited.collect::<Option<_>>().is_some_and(|keys| self.send_renewal(task, lend, keys))
+    }
+
+    /// Tells the host of a loan that only waits for `inherited` keys, which that host has. Returns
+    /// whether it could, for which the other rows must be in the cache.
+    fn send_renewal(&mut self, task: &Task, lend: &Lend, inherited: Vec<(Blob, ParcelId)>) -> bool {
+        let state = &mut self.performer.state;
+        let record = lend.request.and_then(|id| state.records.get(id, task.time));
+        let mut parcel = Parcel { rows: Vec::new(), record };
+        let is_at_home = |access: &&Access| inherited.iter().all(|(key, _)| *key != access.key);
+        for Access { key, .. } in lend.accesses.iter().filter(is_at_home) {
+            let Ok(value) = state.cache.get(key) else { return false };
+            parcel.rows.extend(value.map(|value| (key.clone(), Some(value.into()))));
+        }
+        let renewal = codec::encode(&Renewal { parcel, inherited });
+        let run = self.performer.outgoing.parcels.entry(lend.host).or_default();
+        codec::append(run, &(task.parcel(lend.loan).renewal(), Raw(&renewal)));
+        true
     }
 }

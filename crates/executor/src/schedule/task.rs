@@ -5,7 +5,7 @@
 
 use lockstep_model::{
     Digest, Epoch, LogTime, codec, limits,
-    slice::{Borrowing, Lend, ParcelId, Seat, Slice},
+    slice::{Borrowing, Lend, LoanNumber, ParcelId, Seat, Slice},
     tag_of,
     txn::{Access, Txn},
 };
@@ -53,6 +53,12 @@ impl Task {
         })
     }
 
+    /// The name of one of its loans, and of that loan's return.
+    #[inline]
+    pub fn parcel(&self, loan: LoanNumber) -> ParcelId {
+        ParcelId { epoch: self.epoch, loan }
+    }
+
     /// Its accesses to this partition's own keys.
     #[inline]
     pub fn own_accesses(&self) -> impl Iterator<Item = &Access> {
@@ -81,7 +87,7 @@ impl Task {
         }
         if let Work::Run(run) = &self.work {
             for used in run.borrowing.loans.iter().filter(|used| used.users > 1) {
-                let id = ParcelId { epoch: self.epoch, loan: used.loan };
+                let id = self.parcel(used.loan);
                 visit(Name::Loan(id), Mode::of(used.write));
             }
         }

@@ -1,0 +1,47 @@
+//! What every part of a replica needs: who it is, the time, and a way to ask for effects.
+
+use lockstep_model::{
+    Counters, LaneId, NodeId, PartitionId, Runtime, Settings, Time, Topology, message::Message,
+};
+
+use crate::{
+    Effects,
+    job::{Job, Work},
+};
+
+pub struct Context {
+    pub me: NodeId,
+    pub partition: PartitionId,
+    pub topology: Topology,
+    pub settings: Settings,
+    pub now: Time,
+    pub runtime: Box<dyn Runtime>,
+    pub random: fastrand::Rng,
+    pub counters: Counters,
+    pub effects: Effects,
+    pub running_jobs: usize,
+    pub wake: Time,
+}
+
+impl Context {
+    pub fn send(&mut self, to: NodeId, message: impl Into<Message>) {
+        self.effects.messages.push((to, message.into()));
+    }
+
+    pub fn start(&mut self, work: Work) {
+        self.running_jobs += 1;
+        self.effects.jobs.push(Job(work));
+    }
+
+    pub fn wake_by(&mut self, time: Time) {
+        self.wake = self.wake.min(time);
+    }
+
+    pub fn siblings(&self) -> [NodeId; 2] {
+        [1, 2].map(|steps| NodeId::Replica(self.partition, self.me.zone().plus(steps)))
+    }
+
+    pub fn feeding_lane(&self) -> LaneId {
+        self.topology.feeder_of(self.partition)
+    }
+}

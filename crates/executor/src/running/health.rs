@@ -1,0 +1,75 @@
+//! What a running replica is fit for: to serve, to be given more work, to give its state to a
+//! sibling, or only to fetch another's.
+
+use lockstep_model::{Epoch, StateHash, Time, message::Trouble};
+
+use super::{MOST_UNFINISHED, Running};
+use crate::{context::Context, schedule::NoHash};
+
+impl Running {
+    /// Whether it still lacks something that is gone. Only then may a fetch overwrite its
+    /// checkpoint, which could otherwise be one of the two that the partition's mark rests on.
+    pub fn is_stranded(&self) -> bool {
+        self.intake.received() < self.gone_through
+            || self.gone_parcel.is_some_and(|id| self.scheduler.performer.inbox.awaits(id))
+    }
+
+    pub fn lag_epochs(&self, now: Time) -> u64 {
+        let unfinished = self.admitted().0 - self.scheduler.ledger.complete().0;
+        unfinished + self.intake.lag(self.admitted(), now).unwrap_or(0)
+    }
+
+    /// A hash from an old disk is true of its epoch, but would pass for the partition's newest.
+    pub fn hash_at(&self, epoch: Epoch, now: Time) -> Result<StateHash, NoHash> {
+        if !self.has_caught_up() || self.audit.is_mute(now) {
+            return Err(NoHash::NotServing);
+        }
+        self.scheduler.ledger.hash_at(epoch)
+    }
+
+    /// Why it is not serving, if it is not.
+    pub fn impediment(&self, now: Time) -> Option<String> {
+        let (admitted, unfinished) = (self.admitted(), self.scheduler.unfinished());
+        match self.intake.lag(admitted, now) {
+            _ if self.audit.is_mute(now) => Some("mute until its hash is confirmed".into()),
+            _ if self.is_stranded() => Some("too far behind to replay: looking for a donor".into()),
+            None => Some("no feeder is in touch".into()),
+            Some(lag) if !self.intake.is_current(admitted, now) => {
+                Some(format!("replaying: {lag} epochs behind"))
+            }
+            Some(_) if self.is_left_behind() => Some("left behind by its siblings".into()),
+            Some(_) if unfinished >= MOST_UNFINISHED / 4 || !self.has_caught_up() => {
+                Some(format!("catching up: {unfinished} tasks are waiting"))
+            }
+            Some(_) => None,
+        }
+    }
+
+    /// Why sequencers should hold back requests, if they should.
+    pub(super) fn trouble(&self, context: &Context) -> Option<Trouble> {
+        let now = context.now;
+        let full = self.scheduler.performer.state.records.bytes() > context.settings.record_bytes;
+        if full || self.audit.is_mute(now) || !self.intake.is_current(self.admitted(), now) {
+            return Some(Trouble::Unavailable);
+        }
+        let stuck = self.scheduler.stuck_tags(now);
+        (!stuck.is_empty()).then_some(Trouble::Stuck(stuck))
+    }
+
+    pub(super) fn is_fit_to_donate(&self, now: Time) -> bool {
+        let in_touch = self.intake.lag(self.admitted(), now).is_some();
+        in_touch && !self.audit.is_mute(now) && !self.is_stranded() && !self.is_left_behind()
+    }
+
+    fn has_caught_up(&self) -> bool {
+        self.intake.has_caught_up(self.scheduler.ledger.complete())
+    }
+
+    /// Whether it still needs something that others are free to drop. It may yet get it, but a copy
+    /// of its state might never catch up.
+    fn is_left_behind(&self) -> bool {
+        let mut open = self.scheduler.ledger.sums().open();
+        self.admitted() < self.released.through
+            || open.any(|(epoch, _)| self.released.covers(epoch))
+    }
+}
