@@ -10,3 +10,13 @@ pub const BAD_TOKEN: &str = "the token is unknown or revoked";
 
 /// The proto files as an encoded `FileDescriptorSet`, for reflection.
 pub const DESCRIPTORS: &[u8] = tonic::include_file_descriptor_set!("descriptors");
+
+impl node::Group {
+    /// The words that JSON and metrics use: its members' role, its own kind, and its number.
+    pub fn labels(self) -> (&'static str, &'static str, u32) {
+        match self {
+            node::Group::Lane(lane) => ("sequencer", "lane", lane),
+            node::Group::Partition(partition) => ("replica", "partition", partition),
+        }
+    }
+}

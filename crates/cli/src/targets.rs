@@ -1,7 +1,7 @@
 //! `lockstep targets`: tells Prometheus where the nodes are, with the labels that the alerts in
 //! `ops/` use. The labels belong to the target, so they are there even while the node is down.
 
-use lockstep_client::api::{Node, node::Group};
+use lockstep_client::api::Node;
 use serde_json::{Value, json};
 
 use crate::{connect::Connection, exit::Exit, output::say};
@@ -22,10 +22,7 @@ pub async fn run(args: Args) -> anyhow::Result<Exit> {
     let client = args.connection.open().await?;
     let (cluster, seats) = (client.cluster(), client.topology().epoch_members());
     let target = |node: &Node| {
-        let (role, group, number) = match node.group? {
-            Group::Lane(lane) => ("sequencer", "lane", lane),
-            Group::Partition(partition) => ("replica", "partition", partition),
-        };
+        let (role, group, number) = node.group?.labels();
         let mut labels = json!({
             "cluster": cluster.id,
             "node": node.name,

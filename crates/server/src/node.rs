@@ -12,7 +12,6 @@ use std::{
 
 use lockstep_model::{NodeId, store::Fault};
 use lockstep_storage::{Folder, FolderError, Identity};
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 use crate::{
     Certs, CertsError, ClusterFile, NodeEntry, address,
@@ -94,9 +93,6 @@ pub fn run_node(cluster: &ClusterFile, options: &NodeOptions) -> Result<(), Node
     let [api, peers] = claim_ports(cluster, options)?;
     let tls = protect(options, [&api, &peers])?;
     let folder = Folder::open(&options.folder, &identity(cluster, name))?;
-    // The usual soft limit of 1024 is less than a large cluster's peers and tables.
-    let most = getrlimit(Resource::Nofile).maximum;
-    _ = setrlimit(Resource::Nofile, Rlimit { current: most, maximum: most });
 
     tracing::info!("{name} of cluster {} serves clients at {}", cluster.id, api.local_addr()?);
     let cluster = Arc::new(cluster.clone());

@@ -75,11 +75,7 @@ fn to_json(NodeReport { node, status }: &NodeReport) -> Value {
         "notes": known.map(|status| &status.notes),
         "counters": known.map(|status| &status.counters),
     });
-    let (role, group, number) = match node.group {
-        Some(Group::Lane(lane)) => ("sequencer", "lane", lane),
-        Some(Group::Partition(partition)) => ("replica", "partition", partition),
-        None => return object,
-    };
+    let Some((role, group, number)) = node.group.map(Group::labels) else { return object };
     object["role"] = role.into();
     object[group] = number.into();
     object

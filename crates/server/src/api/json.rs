@@ -5,9 +5,7 @@ use std::{fmt, marker::PhantomData};
 
 use base64::{Engine, prelude::BASE64_STANDARD};
 use bytes::Bytes;
-use lockstep_api::{
-    self as api, check::Condition, mutation::Change, node::Group, request::Operation,
-};
+use lockstep_api::{self as api, check::Condition, mutation::Change, request::Operation};
 use serde::{Deserialize, Deserializer, de};
 use serde_json::{Value, json};
 
@@ -228,10 +226,7 @@ fn module(api::Module { name, version, digest, deployed }: &api::Module) -> Valu
 }
 
 fn node(node: &api::Node) -> Value {
-    let (role, group, number) = match node.group.expect("every node is in a group") {
-        Group::Lane(lane) => ("sequencer", "lane", lane),
-        Group::Partition(partition) => ("replica", "partition", partition),
-    };
+    let (role, group, number) = node.group.expect("every node is in a group").labels();
     json!({"name": node.name, "role": role, group: number, "zone": node.zone, "address": node.address})
 }
 
@@ -249,14 +244,17 @@ pub fn cluster(
 }
 
 fn load(load: &api::Load) -> Value {
-    let range = |range: &api::WaitRange| json!({"above_ms": range.above_ms, "up_to_ms": range.up_to_ms, "count": range.count});
     json!({
         "busy_share": load.busy_share,
         "cpu_cores": load.cpu_cores,
         "log_sync_ms": load.log_sync_ms,
         "per_second": load.per_second,
-        "waits": load.waits.iter().map(range).collect::<Value>(),
+        "waits": load.waits.iter().map(wait_range).collect::<Value>(),
     })
+}
+
+fn wait_range(range: &api::WaitRange) -> Value {
+    json!({"above_ms": range.above_ms, "up_to_ms": range.up_to_ms, "count": range.count})
 }
 
 fn busy_key(busy: &api::BusyKey) -> Value {

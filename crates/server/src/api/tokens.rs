@@ -234,6 +234,8 @@ async fn http_revoke(
 }
 
 pub fn list_json(list: &api::TokenList) -> Value {
-    let token = |api::Token { name, role, procedures, read }: &api::Token| json!({"name": name, "role": role, "procedures": procedures, "read": read});
+    fn token(api::Token { name, role, procedures, read }: &api::Token) -> Value {
+        json!({"name": name, "role": role, "procedures": procedures, "read": read})
+    }
     json!({"tokens": list.tokens.iter().map(token).collect::<Vec<_>>(), "version": list.version})
 }
