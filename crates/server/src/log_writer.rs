@@ -22,12 +22,14 @@ const GROUP_BYTES: usize = 16 << 20;
 /// Dropping it closes the store.
 pub struct LogWriter(Option<(Sender<Vec<LogWrite>>, JoinHandle<()>)>);
 
+/// A group that has become durable.
+pub struct Synced {
+    pub writes: usize,
+    pub took: Duration,
+}
+
 impl LogWriter {
-    /// `synced` gets the number of writes in each group that has become durable, and the time taken.
-    pub fn start(
-        mut store: LogStore,
-        synced: Arc<Inbox<Result<(usize, Duration), Fault>>>,
-    ) -> LogWriter {
+    pub fn start(mut store: LogStore, synced: Arc<Inbox<Result<Synced, Fault>>>) -> LogWriter {
         let (sender, queue) = crossbeam_channel::unbounded::<Vec<LogWrite>>();
         let thread = threads::spawn("log", move || {
             for mut group in &queue {
@@ -39,14 +41,18 @@ impl LogWriter {
                     group.extend(more);
                 }
                 let started = Instant::now();
-                synced.post(store.write(&group).map(|()| (group.len(), started.elapsed())));
+                let result = store.write(&group);
+                synced
+                    .post(result.map(|()| Synced { writes: group.len(), took: started.elapsed() }));
             }
         });
         LogWriter(Some((sender, thread)))
     }
 
     pub fn write(&self, writes: &mut Vec<LogWrite>) {
-        if let (Some((sender, _)), false) = (&self.0, writes.is_empty()) {
+        if let Some((sender, _)) = &self.0
+            && !writes.is_empty()
+        {
             sender.send(mem::take(writes)).expect("the thread outlives its sender");
         }
     }
@@ -97,7 +103,7 @@ mod tests {
         let mut reported = 0;
         while reported < entries.len() {
             reactor.wait(Time { micros: u64::MAX }).unwrap();
-            reported += synced.take().into_iter().map(|group| group.unwrap().0).sum::<usize>();
+            reported += synced.take().into_iter().map(|group| group.unwrap().writes).sum::<usize>();
         }
         drop(writer);
         assert_eq!((reported, synced.take().len()), (entries.len(), 0));

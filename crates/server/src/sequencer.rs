@@ -7,7 +7,7 @@ use crate::{
     NodeError,
     api::{Command, Report, Waiters},
     drain::Drain,
-    log_writer::LogWriter,
+    log_writer::{LogWriter, Synced},
     node::Node,
     vitals::Vitals,
 };
@@ -29,7 +29,7 @@ pub fn run(node: &mut Node, trust_disk: bool) -> Result<(), NodeError> {
             core.receive(now, from, message);
         })?;
         for group in synced.take() {
-            let (writes, took) = group?;
+            let Synced { writes, took } = group?;
             core.synced(writes);
             vitals.synced(took);
         }

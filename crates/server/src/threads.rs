@@ -1,4 +1,4 @@
-//! A node's helper threads. The core waits for what they do, so a node that has lost one would hang
+//! A node's other threads. The core waits for what they do, so a node that has lost one would hang
 //! while looking alive. A panic in any of them therefore ends the process.
 
 use std::{

@@ -33,8 +33,7 @@ pub struct Totals {
 pub struct Vitals {
     folder: PathBuf,
     totals: Totals,
-    /// How things stood when the present window began.
-    start: (Time, Totals, Counters, f64),
+    start: Start,
     load: api::Load,
     /// The time spent waiting for a core when the window began, and its share of the last one.
     starved: Duration,
@@ -43,10 +42,23 @@ pub struct Vitals {
     disk_bytes: Option<(u64, u64)>,
 }
 
+/// How things stood when the present window began.
+struct Start {
+    time: Time,
+    totals: Totals,
+    counters: Counters,
+    cpu_seconds: f64,
+}
+
 impl Vitals {
     pub fn new(folder: PathBuf, reactor: &Reactor) -> Vitals {
         let totals = Totals { busy: reactor.busy(), ..Totals::default() };
-        let start = (reactor.now(), totals.clone(), Counters::default(), cpu_seconds());
+        let start = Start {
+            time: reactor.now(),
+            totals: totals.clone(),
+            counters: Counters::default(),
+            cpu_seconds: cpu_seconds(),
+        };
         let (load, starved) = (api::Load::default(), starved());
         Vitals { folder, totals, start, load, starved, starved_percent: 0, disk_bytes: None }
     }
@@ -70,14 +82,14 @@ impl Vitals {
 
     /// Closes the window if it is over. Only then are the core's `counters` asked for.
     pub fn tick(&mut self, now: Time, reactor: &Reactor, counters: impl FnOnce() -> Counters) {
-        let (began, old, old_counters, old_cpu_seconds) = &self.start;
-        if now - *began < WINDOW {
+        let (start, old) = (&self.start, &self.start.totals);
+        if now - start.time < WINDOW {
             return;
         }
         self.totals.busy = reactor.busy();
         let (new, counters, cpu_seconds) = (&self.totals, counters(), cpu_seconds());
-        let seconds = (now - *began).as_secs_f64();
-        let rates = counters.iter().zip(old_counters.iter()).filter(|(new, old)| new.1 > old.1);
+        let seconds = (now - start.time).as_secs_f64();
+        let rates = counters.iter().zip(start.counters.iter()).filter(|(new, old)| new.1 > old.1);
         let ranges = (0..WAIT_BOUNDS_MS.len()).map(|range| api::WaitRange {
             above_ms: range.checked_sub(1).map_or(0, |below| WAIT_BOUNDS_MS[below]),
             up_to_ms: WAIT_BOUNDS_MS[range],
@@ -85,7 +97,7 @@ impl Vitals {
         });
         self.load = api::Load {
             busy_share: (new.busy.saturating_sub(old.busy).as_secs_f64() / seconds).min(1.0),
-            cpu_cores: (cpu_seconds - old_cpu_seconds) / seconds,
+            cpu_cores: (cpu_seconds - start.cpu_seconds) / seconds,
             log_sync_ms: (new.syncing - old.syncing).as_secs_f64() * 1000.0
                 / (new.syncs - old.syncs).max(1) as f64,
             per_second: rates
@@ -93,7 +105,7 @@ impl Vitals {
                 .collect(),
             waits: ranges.filter(|range| range.count > 0).collect(),
         };
-        self.start = (now, new.clone(), counters, cpu_seconds);
+        self.start = Start { time: now, totals: new.clone(), counters, cpu_seconds };
         let before = std::mem::replace(&mut self.starved, starved());
         self.starved_percent =
             (self.starved.saturating_sub(before).as_secs_f64() * 100.0 / seconds) as u64;
@@ -141,7 +153,7 @@ mod tests {
     fn the_load_tells_of_the_last_window_alone_and_leaves_refusals_out_of_the_waits() {
         let reactor = Reactor::new().unwrap();
         let (mut vitals, mut counters) = (Vitals::new(".".into(), &reactor), Counters::default());
-        let (began, ms) = (vitals.start.0, Duration::from_millis);
+        let (began, ms) = (vitals.start.time, Duration::from_millis);
         vitals.synced(ms(500));
         vitals.answered(ms(400), &Answer::Unknown);
         counters.add(Event::Committed, 1000);

@@ -21,14 +21,21 @@ pub struct Records {
     settings: Settings,
     /// By expiry, in steps.
     buckets: BTreeMap<u32, Bucket>,
-    /// A bucket's step and an offset in it. An id has at most one entry, its newest.
-    index: Index<(u32, u32)>,
+    /// An id has at most one entry, its newest.
+    index: Index<Place>,
     /// The hash of every record that has been dropped.
     retired: StateHash,
     /// Chunks for the next checkpoint to delete.
     dropped: Vec<Blob>,
     bytes: usize,
     encoded: Vec<u8>,
+}
+
+/// Where a record is: its bucket's step, and its offset there.
+#[derive(Clone, Copy, PartialEq, Eq)]
+struct Place {
+    step: u32,
+    offset: u32,
 }
 
 #[derive(Default)]
@@ -72,7 +79,7 @@ impl Records {
     #[inline]
     pub fn get(&self, id: Digest, time: LogTime) -> Option<Record> {
         let place = self.find(id)?;
-        let live = self.buckets[&place.0].expiry > time;
+        let live = self.buckets[&place.step].expiry > time;
         live.then(|| codec::decode(self.at(place)).expect("records are encoded here"))
     }
 
@@ -118,7 +125,7 @@ impl Records {
             while !rest.is_empty() {
                 let offset = (bucket.data.len() - rest.len()) as u32;
                 let record = codec::take(&mut rest).expect("records are encoded here");
-                self.index.remove(id_of(record).short(), (step, offset));
+                self.index.remove(id_of(record).short(), Place { step, offset });
                 self.bytes -= record.len() + INDEX_BYTES;
             }
             self.retired += bucket.hash;
@@ -154,7 +161,7 @@ impl Records {
         let offset = u32::try_from(bucket.data.len()).expect("admission bounds the records");
         codec::append(&mut bucket.data, &Raw(record));
         bucket.hash += hash;
-        self.index.insert(id.short(), (step, offset));
+        self.index.insert(id.short(), Place { step, offset });
         self.bytes += record.len() + INDEX_BYTES;
         hash
     }
@@ -165,11 +172,11 @@ impl Records {
     }
 
     #[inline]
-    fn find(&self, id: Digest) -> Option<(u32, u32)> {
+    fn find(&self, id: Digest) -> Option<Place> {
         self.index.find(id.short(), |place| id_of(self.at(place)) == id)
     }
 
-    fn at(&self, (step, offset): (u32, u32)) -> &[u8] {
+    fn at(&self, Place { step, offset }: Place) -> &[u8] {
         codec::decode(&self.buckets[&step].data[offset as usize..]).expect("an indexed record")
     }
 }

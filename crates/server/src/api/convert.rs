@@ -34,13 +34,13 @@ pub fn timeout(request: &api::Request) -> Duration {
 
 pub fn transaction(request: &api::Request) -> Result<Txn, Invalid> {
     let mut accesses = Vec::new();
-    let mut declare = |keys: &[Bytes], prefix, write| {
-        accesses.extend(keys.iter().map(|key| Access { key: blob(key), prefix, write }));
+    let mut declare = |keys: &[Bytes], access: fn(Blob) -> Access| {
+        accesses.extend(keys.iter().map(blob).map(access));
     };
     let op = match &request.operation {
         Some(Operation::Read(read)) => {
-            declare(&read.keys, false, false);
-            declare(&read.prefixes, true, false);
+            declare(&read.keys, Access::read);
+            declare(&read.prefixes, |prefix| Access::read(prefix).as_prefix());
             Op::Read
         }
         Some(Operation::Update(update)) => Op::Update {
@@ -52,10 +52,10 @@ pub fn transaction(request: &api::Request) -> Result<Txn, Invalid> {
                 let name = Blob::from(&*call.procedure);
                 return Err(Invalid(format!("write the procedure `{name}` as MODULE.PROCEDURE")));
             };
-            declare(&call.writes, false, true);
-            declare(&call.reads, false, false);
-            declare(&call.write_prefixes, true, true);
-            declare(&call.read_prefixes, true, false);
+            declare(&call.writes, Access::write);
+            declare(&call.reads, Access::read);
+            declare(&call.write_prefixes, |prefix| Access::write(prefix).as_prefix());
+            declare(&call.read_prefixes, |prefix| Access::read(prefix).as_prefix());
             Op::Call {
                 module: module.into(),
                 procedure: procedure.into(),

@@ -80,22 +80,30 @@ impl IntoResponse for Reply {
 }
 
 /// A connection's way to run transactions.
-struct Caller(Arc<Gateway>, Client);
+struct Caller {
+    gateway: Arc<Gateway>,
+    client: Client,
+}
 
 impl FromRequestParts<Arc<Gateway>> for Caller {
     type Rejection = Reply;
     async fn from_request_parts(parts: &mut Parts, gateway: &Arc<Gateway>) -> Result<Self, Reply> {
-        Ok(Caller(gateway.clone(), parts.extensions.remove().expect("the guard has admitted it")))
+        let client = parts.extensions.remove().expect("the guard has admitted it");
+        Ok(Caller { gateway: gateway.clone(), client })
     }
 }
 
 impl Caller {
+    async fn execute(&self, request: api::Request) -> api::Answer {
+        self.gateway.execute(request, &self.client).await
+    }
+
     async fn run(&self, options: Options, operation: Operation) -> api::Answer {
         let Options { id, saved_only, timeout_ms } = options;
         let operation = Some(operation);
         let request =
             api::Request { sequence: 0, id: id.into(), saved_only, timeout_ms, operation };
-        self.0.execute(request, &self.1).await
+        self.execute(request).await
     }
 }
 
@@ -175,7 +183,7 @@ where
     let request = serde_json::from_slice::<T>(&body).map(T::into).map_err(|error| {
         Reply::invalid(StatusCode::BAD_REQUEST, format!("cannot read the JSON body: {error}"))
     })?;
-    Ok(Reply::from(&caller.0.execute(request, &caller.1).await))
+    Ok(Reply::from(&caller.execute(request).await))
 }
 
 async fn get_key(caller: Caller, uri: Uri, Params(patience): Params<Patience>) -> Reply {
@@ -220,7 +228,7 @@ async fn look_up(caller: Caller, uri: Uri, Params(patience): Params<Patience>) -
         operation: Some(Operation::LookUp(api::LookUp {})),
         ..Default::default()
     };
-    let answer = caller.0.execute(request, &caller.1).await;
+    let answer = caller.execute(request).await;
     found_or_not(&answer, answer.found.is_some())
 }
 

@@ -12,6 +12,7 @@ mod frame;
 pub mod fuzz;
 mod hello;
 mod news;
+mod peer;
 #[cfg(test)]
 mod tests;
 mod tls;
@@ -23,12 +24,12 @@ use frame::Outbox;
 use hello::Hello;
 use lockstep_model::{HashMap, NodeId, Time, message::Message};
 use mio::{Interest, Registry, Token, net::TcpListener};
+use peer::{LONGEST_BACKOFF, Peer, peer_entry};
 use slab::Slab;
 use tls::Tls;
 
 use crate::{
     ClusterFile, NodeError,
-    address::Address,
     reactor::{self, Reactor},
     roster::Roster,
     security::{Gossip, Identity},
@@ -36,8 +37,6 @@ use crate::{
 
 const LISTENER: Token = Token(usize::MAX - 1);
 const NEVER: Time = Time { micros: u64::MAX };
-const FIRST_BACKOFF: Duration = Duration::from_millis(10);
-const LONGEST_BACKOFF: Duration = Duration::from_millis(80);
 /// A connection that has been silent this long gives way to one that speaks.
 const SILENCE: Duration = Duration::from_millis(200);
 const COMPLAINT_INTERVAL: Duration = Duration::from_secs(5);
@@ -55,18 +54,6 @@ pub struct Traffic {
     pub messages_sent: u64,
     pub messages_dropped: u64,
     pub connections_refused: u64,
-}
-
-struct Peer {
-    address: Address,
-    /// The connection to send on. Any other is only read.
-    active: Option<usize>,
-    /// The newest connection that the peer opened. It opens one only when it has none.
-    accepted: Option<usize>,
-    /// What was sent while there was no connection.
-    waiting: Outbox,
-    dial_at: Time,
-    backoff: Duration,
 }
 
 pub struct Transport {
@@ -237,8 +224,9 @@ impl Transport {
         if (superseded || connection.tls.is_some()) && connection.has_unsent() {
             self.to_write.push(key);
         }
-        if let (Some(from), true) =
-            (connection.peer, !superseded && connection.heard_at == Some(now))
+        if let Some(from) = connection.peer
+            && !superseded
+            && connection.heard_at == Some(now)
         {
             if !was_greeted {
                 self.greeted(now, key, from);
@@ -388,33 +376,4 @@ impl Transport {
             tracing::warn!("{complaint}");
         }
     }
-}
-
-impl Peer {
-    fn wants_dial(&self) -> bool {
-        self.active.is_none() && !self.waiting.is_empty()
-    }
-
-    fn back_off(&mut self, now: Time) {
-        self.dial_at = now + self.backoff;
-        self.backoff = (self.backoff * 2).clamp(FIRST_BACKOFF, LONGEST_BACKOFF);
-    }
-}
-
-fn peer_entry<'a>(
-    peers: &'a mut HashMap<NodeId, Peer>,
-    cluster: &ClusterFile,
-    roster: &Roster,
-    name: NodeId,
-) -> &'a mut Peer {
-    peers.entry(name).or_insert_with(|| Peer {
-        address: Address::new(
-            &roster.known.locate(cluster.node(name).expect("a node of this cluster")).peer,
-        ),
-        active: None,
-        accepted: None,
-        waiting: Outbox::default(),
-        dial_at: Time::default(),
-        backoff: Duration::ZERO,
-    })
 }
