@@ -15,7 +15,7 @@ use lockstep_storage::{Folder, FolderError, Identity};
 
 use crate::{
     Certs, CertsError, ClusterFile, NodeEntry, address,
-    api::{Command, Gateway, Server},
+    api::{Command, Frontend, Server},
     reactor::{Inbox, Reactor},
     replica,
     roster::Roster,
@@ -99,17 +99,17 @@ pub fn run_node(cluster: &ClusterFile, options: &NodeOptions) -> Result<(), Node
     let reactor = Reactor::new()?;
     let commands = reactor.inbox();
     let roster = Roster::load(&options.folder, name)?;
-    let mut gateway = Gateway::new(cluster.clone(), name, roster.known.clone(), commands.clone());
+    let mut frontend = Frontend::new(cluster.clone(), name, roster.known.clone(), commands.clone());
     let mut transport = Transport::new(cluster.clone(), name, roster, peers, &reactor)?;
     if let Some(tls) = tls {
         let keyring = Keyring::open(&options.folder, &tls, reactor.inbox());
-        gateway.secure(&tls, keyring.clone());
+        frontend.secure(&tls, keyring.clone());
         transport.secure(tls, Some(Gossip::new(keyring, name, cluster.topology())));
     }
     if let Protection::Secure(certs) = &options.protection {
-        gateway.ca = Some(certs.ca());
+        frontend.ca = Some(certs.ca());
     }
-    let server = Server::start(api, gateway)?;
+    let server = Server::start(api, frontend)?;
     server.stop_on_signals()?;
 
     let mut node = Node { name, cluster, folder, reactor, transport, commands };

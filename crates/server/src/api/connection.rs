@@ -36,7 +36,7 @@ use tokio::{
 };
 use tower::{BoxError, ServiceExt, service_fn};
 
-use super::{Client, Gateway, guard};
+use super::{Client, Frontend, guard};
 
 const STREAMS_PER_CONNECTION: u32 = 4096;
 const STREAM_WINDOW_BYTES: u32 = 2 << 20;
@@ -73,7 +73,7 @@ impl Default for Limits {
 
 /// What all connections are served with.
 pub struct Site {
-    pub gateway: Arc<Gateway>,
+    pub frontend: Arc<Frontend>,
     pub router: Router,
     pub limits: Limits,
 }
@@ -112,7 +112,7 @@ impl Connection {
         socket.set_tcp_keepalive(&TcpKeepalive::new().with_time(IDLE_BEFORE_PROBE))?;
         socket.set_tcp_user_timeout(Some(UNREAD_TIMEOUT))?;
         let (stream, mut first) = (TcpStream::from_std(stream)?, [0]);
-        if let Some(tls) = &self.site.gateway.tls
+        if let Some(tls) = &self.site.frontend.tls
             && stream.peek(&mut first).await? > 0
             && first == [TLS_HANDSHAKE]
         {
@@ -146,9 +146,9 @@ impl Connection {
     }
 
     async fn call(self: Arc<Self>, request: Request<Body>, encrypted: bool) -> Response {
-        let Site { gateway, router, limits, .. } = &*self.site;
+        let Site { frontend, router, limits, .. } = &*self.site;
         let (mut head, mut body) = request.into_parts();
-        match guard::admit(gateway, &head, encrypted) {
+        match guard::admit(frontend, &head, encrypted) {
             Ok(Some(grant)) => {
                 self.known.store(true, Relaxed);
                 head.extensions.insert(Client { number: self.number, grant });

@@ -11,10 +11,10 @@ use axum::{
 };
 use lockstep_console::Watch;
 
-use super::{Gateway, convert, guard, json};
+use super::{Frontend, convert, guard, json};
 
-pub fn routes(gateway: &Gateway) -> Router<Arc<Gateway>> {
-    let watch = Arc::new(Watch::new(gateway.own_address(), gateway.ca.clone()));
+pub fn routes(frontend: &Frontend) -> Router<Arc<Frontend>> {
+    let watch = Arc::new(Watch::new(frontend.own_address(), frontend.ca.clone()));
     lockstep_console::page().route("/v1/overview", get(overview)).with_state(watch)
 }
 

@@ -8,7 +8,7 @@ use std::{
 
 use futures::{StreamExt, stream};
 
-use super::{connection::Limits, pipeline::Pipeline, tests::gateway, *};
+use super::{connection::Limits, pipeline::Pipeline, tests::frontend, *};
 use crate::{address, reactor::Reactor};
 
 const MOMENT: Duration = Duration::from_millis(100);
@@ -22,7 +22,7 @@ const LAST: &str = "GET /v1/cluster HTTP/1.1\r\nConnection: close\r\n\r\n";
 fn node(limits: Limits) -> impl Fn(&str) -> TcpStream {
     let (reactor, listener) = (Reactor::new().unwrap(), address::listen_anywhere());
     let address = listener.local_addr().unwrap();
-    let server = Server::start_with(listener, gateway("seq-0-0", &reactor), limits).unwrap();
+    let server = Server::start_with(listener, frontend("seq-0-0", &reactor), limits).unwrap();
     move |text| {
         let _alive = (&server, &reactor);
         let mut stream = TcpStream::connect(address).unwrap();
@@ -96,14 +96,14 @@ fn a_crowd_of_silent_strangers_pushes_out_only_its_own() {
 
 #[tokio::test]
 async fn revocation_wakes_and_ends_a_pipeline_on_which_nothing_is_happening() {
-    let gateway = Arc::new(gateway("seq-0-0", &Reactor::new().unwrap()));
-    let client = Client { number: 0, grant: gateway.anyone.clone() };
-    let pipeline = Pipeline::new(gateway.clone(), client, stream::pending());
+    let frontend = Arc::new(frontend("seq-0-0", &Reactor::new().unwrap()));
+    let client = Client { number: 0, grant: frontend.anyone.clone() };
+    let pipeline = Pipeline::new(frontend.clone(), client, stream::pending());
     let listening = tokio::spawn(pipeline.collect::<Vec<_>>());
     tokio::task::yield_now().await;
     assert!(!listening.is_finished());
 
-    gateway.anyone.revoke();
+    frontend.anyone.revoke();
     let heard = tokio::time::timeout(Duration::from_secs(60), listening).await.unwrap().unwrap();
     assert!(matches!(&heard[..], [Err(end)] if end.code() == tonic::Code::Unauthenticated));
 }

@@ -12,10 +12,10 @@ use lockstep_model::{
 };
 use lockstep_sequencer::{Answer, Wait};
 
-use super::{Client, Gateway, convert};
+use super::{Client, Frontend, convert};
 
 /// `request` is a deploy that has passed [`convert::transaction`].
-pub async fn deploy(gateway: &Gateway, request: api::Request, client: &Client) -> api::Answer {
+pub async fn deploy(frontend: &Frontend, request: api::Request, client: &Client) -> api::Answer {
     let deadline = Instant::now() + convert::timeout(&request);
     let Some(Operation::Deploy(api::Deploy { name, code, version })) = request.operation else {
         unreachable!("routed as a deploy")
@@ -32,7 +32,7 @@ pub async fn deploy(gateway: &Gateway, request: api::Request, client: &Client) -
     let run = |op, wait| {
         let txn = Draft { id: None, accesses: Vec::new(), op }.seal(0).expect("it passed before");
         let timeout = deadline.saturating_duration_since(Instant::now());
-        gateway.submit_one(gateway.submission(&txn, wait, timeout, client.number))
+        frontend.submit_one(frontend.submission(&txn, wait, timeout, client.number))
     };
     if version > 0 {
         let wait = if request.saved_only { Wait::Saved } else { Wait::Outcome };

@@ -11,15 +11,15 @@ use lockstep_sequencer::{Answer, Refusal};
 use tokio::runtime::{self, Runtime};
 use tower::ServiceExt;
 
-use super::{Client, Command, Gateway, convert, http, json, wire};
+use super::{Client, Command, Frontend, convert, http, json, wire};
 use crate::{ClusterFile, reactor::Reactor};
 
-static NODE: LazyLock<(Arc<Gateway>, Router, Runtime)> = LazyLock::new(|| {
+static NODE: LazyLock<(Arc<Frontend>, Router, Runtime)> = LazyLock::new(|| {
     let cluster = ClusterFile::local(Topology { partitions: 7, lanes: 1 }, 7000).unwrap();
     let (name, commands) = (cluster.nodes[0].name, Reactor::new().unwrap().inbox());
-    let gateway = Arc::new(Gateway::new(cluster.into(), name, Default::default(), commands));
+    let frontend = Arc::new(Frontend::new(cluster.into(), name, Default::default(), commands));
     let runtime = runtime::Builder::new_current_thread().enable_time().build().unwrap();
-    (gateway.clone(), http::routes(gateway), runtime)
+    (frontend.clone(), http::routes(frontend), runtime)
 });
 
 fn client() -> Client {
@@ -47,7 +47,7 @@ pub fn render(at: Position, outcome: lockstep_model::Outcome) {
 
 /// Takes `METHOD URI BODY`, and returns the reply's code. The core refuses whatever reaches it.
 pub fn http(bytes: &[u8]) -> Option<u16> {
-    let (gateway, router, runtime) = &*NODE;
+    let (frontend, router, runtime) = &*NODE;
     let mut parts = bytes.splitn(3, |&byte| byte == b' ');
     let request = Request::builder().method(parts.next()?).uri(parts.next()?).extension(client());
     let request = request.body(Body::from(parts.next().unwrap_or_default().to_vec())).ok()?;
@@ -57,7 +57,7 @@ pub fn http(bytes: &[u8]) -> Option<u16> {
             if let Some(reply) = poll_immediate(&mut reply).await {
                 return Some(reply.status().as_u16());
             }
-            for command in gateway.commands.take() {
+            for command in frontend.commands.take() {
                 let Command::Submit(batch) = command else { continue };
                 for (ticket, _) in batch.submissions {
                     batch.mailbox.put(ticket, Answer::Refused(Refusal::Overloaded));

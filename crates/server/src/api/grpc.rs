@@ -18,27 +18,27 @@ use tonic::{Status, Streaming, server::Grpc};
 use tower::service_fn;
 
 use super::{
-    Client, Gateway,
+    Client, Frontend,
     pipeline::Pipeline,
     wire::{self, Undecoded},
 };
 
-pub fn routes(gateway: Arc<Gateway>) -> Router {
-    Router::new().route(&format!("/{SERVICE_NAME}/{{method}}"), post(call)).with_state(gateway)
+pub fn routes(frontend: Arc<Frontend>) -> Router {
+    Router::new().route(&format!("/{SERVICE_NAME}/{{method}}"), post(call)).with_state(frontend)
 }
 
 async fn call(
-    State(gateway): State<Arc<Gateway>>,
+    State(frontend): State<Arc<Frontend>>,
     Extension(client): Extension<Client>,
     Path(method): Path<String>,
     request: Request,
 ) -> Response {
-    let (gateway, client) = (&gateway, &client);
+    let (frontend, client) = (&frontend, &client);
     match method.as_str() {
         "Execute" => {
             let execute = |encoded| async move {
                 Ok(match wire::request(encoded) {
-                    Ok(request) => gateway.execute(request, client).await,
+                    Ok(request) => frontend.execute(request, client).await,
                     Err(refusal) => *refusal,
                 })
             };
@@ -46,15 +46,15 @@ async fn call(
         }
         "Pipeline" => {
             let open = |request: tonic::Request<Streaming<Bytes>>| async move {
-                Ok(Pipeline::new(gateway.clone(), client.clone(), request.into_inner()).into())
+                Ok(Pipeline::new(frontend.clone(), client.clone(), request.into_inner()).into())
             };
             grpc().streaming(service_fn(open), request).await.into_response()
         }
-        "Describe" => unary(request, |_| async { Ok(gateway.describe()) }).await,
-        "GetStatus" => unary(request, |_| async { Ok(gateway.status().await) }).await,
+        "Describe" => unary(request, |_| async { Ok(frontend.describe()) }).await,
+        "GetStatus" => unary(request, |_| async { Ok(frontend.status().await) }).await,
         "GetHash" => {
             let hash = |encoded| async move {
-                gateway
+                frontend
                     .hash(api::HashRequest::decode(encoded).map_err(wire::malformed)?.epoch)
                     .await
             };

@@ -1,7 +1,7 @@
 //! What every call passes before it is routed: where it comes from, and whose token it has.
 //!
 //! A path that is not named here needs a token that may read, so a new route is closed until
-//! someone opens it. Transactions pass with any token, and are judged one by one in the gateway.
+//! someone opens it. Transactions pass with any token, and are judged one by one in the frontend.
 
 use std::{net::IpAddr, sync::Arc};
 
@@ -12,7 +12,7 @@ use axum::{
 use lockstep_api::{self as api, BAD_TOKEN};
 use tonic::{Code, Status};
 
-use super::{Gateway, convert, json};
+use super::{Frontend, convert, json};
 use crate::{
     address,
     security::{Grant, Role},
@@ -56,7 +56,7 @@ fn need(path: &str) -> Need {
 
 /// The caller's grant. Only a call that needs none can pass without.
 pub fn admit(
-    gateway: &Gateway,
+    frontend: &Frontend,
     call: &Parts,
     encrypted: bool,
 ) -> Result<Option<Arc<Grant>>, Denial> {
@@ -65,11 +65,11 @@ pub fn admit(
     if need != Need::Encryption {
         same_origin(call)?;
     }
-    let Some(keyring) = &gateway.keyring else {
+    let Some(keyring) = &frontend.keyring else {
         if need != Need::Nothing {
-            known_host(gateway, call)?;
+            known_host(frontend, call)?;
         }
-        return Ok(Some(gateway.anyone.clone()));
+        return Ok(Some(frontend.anyone.clone()));
     };
     if !encrypted && need != Need::Nothing {
         let message = "this cluster is secure: use TLS, with LOCKSTEP_CA set to its ca.pem";
@@ -96,8 +96,8 @@ pub fn admit(
 }
 
 /// Whether a transaction may go on. Its call may have been admitted long before.
-pub fn permit(gateway: &Gateway, grant: &Grant, request: &api::Request) -> Result<(), Denial> {
-    if gateway.keyring.as_ref().is_some_and(|keyring| !keyring.is_confirmed()) {
+pub fn permit(frontend: &Frontend, grant: &Grant, request: &api::Request) -> Result<(), Denial> {
+    if frontend.keyring.as_ref().is_some_and(|keyring| !keyring.is_confirmed()) {
         return Err(Denial::unconfirmed());
     }
     if grant.is_revoked() {
@@ -134,14 +134,14 @@ fn same_origin(call: &Parts) -> Result<(), Denial> {
 
 /// Against DNS rebinding, where a page points its own name at this machine and so becomes its own
 /// origin. TLS rules that out, and so does plain HTTP/2, which no browser speaks.
-fn known_host(gateway: &Gateway, call: &Parts) -> Result<(), Denial> {
+fn known_host(frontend: &Frontend, call: &Parts) -> Result<(), Denial> {
     let Some(host) = authority(call).map(address::host_of) else { return Ok(()) };
     let is = |name: &str| name.eq_ignore_ascii_case(host);
     let known = call.version == Version::HTTP_2
         || host.parse::<IpAddr>().is_ok()
         || is("localhost")
-        || gateway.cluster.nodes.iter().any(|node| is(address::host_of(&node.api)))
-        || gateway.replacements.all().iter().any(|moved| is(address::host_of(&moved.node.api)));
+        || frontend.cluster.nodes.iter().any(|node| is(address::host_of(&node.api)))
+        || frontend.replacements.all().iter().any(|moved| is(address::host_of(&moved.node.api)));
     known.then_some(()).ok_or_else(|| {
         let names = "an IP address, `localhost` or a host in its cluster file";
         denial("foreign_origin", format!("without TLS, a cluster answers only to {names}"))

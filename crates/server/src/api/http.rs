@@ -16,12 +16,12 @@ use lockstep_model::txn::Invalid;
 use serde::{Deserialize, de::DeserializeOwned};
 use serde_json::{Value, json};
 
-use super::{Client, Gateway, convert, json, metrics};
+use super::{Client, Frontend, convert, json, metrics};
 
-type Shared = State<Arc<Gateway>>;
+type Shared = State<Arc<Frontend>>;
 type Handled = Result<Reply, Reply>;
 
-pub fn routes(gateway: Arc<Gateway>) -> Router {
+pub fn routes(frontend: Arc<Frontend>) -> Router {
     Router::new()
         .route("/v1/call", post(execute::<json::Call>))
         .route("/v1/read", post(execute::<json::Read>))
@@ -33,7 +33,7 @@ pub fn routes(gateway: Arc<Gateway>) -> Router {
         .route("/v1/cluster", get(cluster))
         .route("/v1/status", get(status))
         .route("/v1/hash", get(hash))
-        .merge(super::console::routes(&gateway))
+        .merge(super::console::routes(&frontend))
         .route("/healthz", get("ok\n"))
         .route("/readyz", get(ready))
         .route("/metrics", get(scrape))
@@ -42,7 +42,7 @@ pub fn routes(gateway: Arc<Gateway>) -> Router {
             no_route(StatusCode::METHOD_NOT_ALLOWED, method, uri)
         })
         .layer(DefaultBodyLimit::max(api::MAX_MESSAGE_BYTES))
-        .with_state(gateway)
+        .with_state(frontend)
 }
 
 struct Reply(StatusCode, Value);
@@ -81,21 +81,24 @@ impl IntoResponse for Reply {
 
 /// A connection's way to run transactions.
 struct Caller {
-    gateway: Arc<Gateway>,
+    frontend: Arc<Frontend>,
     client: Client,
 }
 
-impl FromRequestParts<Arc<Gateway>> for Caller {
+impl FromRequestParts<Arc<Frontend>> for Caller {
     type Rejection = Reply;
-    async fn from_request_parts(parts: &mut Parts, gateway: &Arc<Gateway>) -> Result<Self, Reply> {
+    async fn from_request_parts(
+        parts: &mut Parts,
+        frontend: &Arc<Frontend>,
+    ) -> Result<Self, Reply> {
         let client = parts.extensions.remove().expect("the guard has admitted it");
-        Ok(Caller { gateway: gateway.clone(), client })
+        Ok(Caller { frontend: frontend.clone(), client })
     }
 }
 
 impl Caller {
     async fn execute(&self, request: api::Request) -> api::Answer {
-        self.gateway.execute(request, &self.client).await
+        self.frontend.execute(request, &self.client).await
     }
 
     async fn run(&self, options: Options, operation: Operation) -> api::Answer {
@@ -239,16 +242,16 @@ fn found_or_not(answer: &api::Answer, found: bool) -> Reply {
     }
 }
 
-async fn cluster(gateway: Shared) -> Reply {
-    Reply(StatusCode::OK, json::cluster(&gateway.describe()))
+async fn cluster(frontend: Shared) -> Reply {
+    Reply(StatusCode::OK, json::cluster(&frontend.describe()))
 }
 
-async fn status(gateway: Shared) -> Reply {
-    Reply(StatusCode::OK, json::status(&gateway.status().await))
+async fn status(frontend: Shared) -> Reply {
+    Reply(StatusCode::OK, json::status(&frontend.status().await))
 }
 
-async fn hash(gateway: Shared, Params(at): Params<AtEpoch>) -> Handled {
-    let api::Hash { partition, epoch, hash } = gateway.hash(at.epoch).await.map_err(|error| {
+async fn hash(frontend: Shared, Params(at): Params<AtEpoch>) -> Handled {
+    let api::Hash { partition, epoch, hash } = frontend.hash(at.epoch).await.map_err(|error| {
         let (http, code, retryable) = match error.code() {
             tonic::Code::FailedPrecondition => {
                 (StatusCode::MISDIRECTED_REQUEST, "not_a_replica", false)
@@ -264,8 +267,8 @@ async fn hash(gateway: Shared, Params(at): Params<AtEpoch>) -> Handled {
     Ok(Reply(StatusCode::OK, json!({"partition": partition, "epoch": epoch, "hash": hash})))
 }
 
-async fn ready(gateway: Shared, known: Option<Extension<Client>>) -> (StatusCode, String) {
-    match gateway.report().await {
+async fn ready(frontend: Shared, known: Option<Extension<Client>>) -> (StatusCode, String) {
+    match frontend.report().await {
         report if report.serving => (StatusCode::OK, "ok\n".into()),
         _ if known.is_none() => (StatusCode::SERVICE_UNAVAILABLE, "not serving\n".into()),
         report => {
@@ -274,8 +277,8 @@ async fn ready(gateway: Shared, known: Option<Extension<Client>>) -> (StatusCode
     }
 }
 
-async fn scrape(gateway: Shared) -> impl IntoResponse {
-    let text = metrics::render(gateway.report().await, gateway.is_sequencer());
+async fn scrape(frontend: Shared) -> impl IntoResponse {
+    let text = metrics::render(frontend.report().await, frontend.is_sequencer());
     ([(CONTENT_TYPE, "application/openmetrics-text; version=1.0.0; charset=utf-8")], text)
 }
 

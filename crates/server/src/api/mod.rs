@@ -10,9 +10,9 @@ mod convert;
 #[cfg(test)]
 mod defence_tests;
 mod deploy;
+mod frontend;
 #[cfg(any(test, fuzzing))]
 pub mod fuzz;
-mod gateway;
 mod grpc;
 mod guard;
 mod http;
@@ -29,7 +29,7 @@ mod wire;
 
 use std::sync::Arc;
 
-pub use gateway::{Batch, Command, Gateway, Report};
+pub use frontend::{Batch, Command, Frontend, Report};
 pub use mailbox::Waiters;
 pub use serve::Server;
 

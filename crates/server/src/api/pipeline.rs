@@ -20,8 +20,8 @@ use prost::Message;
 use tonic::Status;
 
 use super::{
-    Batch, Client, Gateway, convert,
-    gateway::Route,
+    Batch, Client, Frontend, convert,
+    frontend::Route,
     mailbox::{Mailbox, Ticket},
     wire,
 };
@@ -35,7 +35,7 @@ const BATCH_REQUESTS: usize = 512;
 const MESSAGE_BYTES: usize = 1 << 20;
 
 pub struct Pipeline<Input> {
-    gateway: Arc<Gateway>,
+    frontend: Arc<Frontend>,
     client: Client,
     revocation: BoxFuture<'static, ()>,
     /// Until the client has finished sending.
@@ -52,10 +52,10 @@ pub struct Pipeline<Input> {
 }
 
 impl<Input: Stream<Item = Result<Bytes, Status>> + Unpin> Pipeline<Input> {
-    pub fn new(gateway: Arc<Gateway>, client: Client, input: Input) -> Self {
+    pub fn new(frontend: Arc<Frontend>, client: Client, input: Input) -> Self {
         let grant = client.grant.clone();
         Pipeline {
-            gateway,
+            frontend,
             client,
             revocation: Box::pin(async move { grant.revoked().await }),
             input: Some(input),
@@ -115,16 +115,16 @@ impl<Input: Stream<Item = Result<Bytes, Status>> + Unpin> Pipeline<Input> {
                 }
             };
             let sequence = request.sequence;
-            match self.gateway.route(&request, &self.client) {
+            match self.frontend.route(&request, &self.client) {
                 Route::Submit(submission) => {
                     self.in_flight += 1;
                     self.in_flight_bytes += request_bytes;
                     submissions.push((Ticket { sequence, request_bytes, received }, submission));
                 }
                 Route::Deploy => {
-                    let (gateway, client) = (self.gateway.clone(), self.client.clone());
+                    let (frontend, client) = (self.frontend.clone(), self.client.clone());
                     self.deploys
-                        .push(Box::pin(async move { gateway.execute(request, &client).await }));
+                        .push(Box::pin(async move { frontend.execute(request, &client).await }));
                 }
                 Route::Refuse(answer) => answers.push(api::Answer { sequence, ..*answer }),
             }
@@ -133,7 +133,7 @@ impl<Input: Stream<Item = Result<Bytes, Status>> + Unpin> Pipeline<Input> {
             context.waker().wake_by_ref();
         }
         if !submissions.is_empty() {
-            self.gateway.submit(Batch { mailbox: self.mailbox.clone(), submissions });
+            self.frontend.submit(Batch { mailbox: self.mailbox.clone(), submissions });
         }
     }
 

@@ -18,7 +18,7 @@ use tokio::{
 };
 
 use super::{
-    Command, Gateway,
+    Command, Frontend,
     connection::{Connection, Limits, Site},
     grpc, http, standard, tokens,
 };
@@ -29,7 +29,7 @@ const ACCEPT_RETRY: Duration = Duration::from_millis(100);
 
 /// Serves until it is dropped.
 pub struct Server {
-    gateway: Arc<Gateway>,
+    frontend: Arc<Frontend>,
     workers: Vec<Worker>,
 }
 
@@ -40,29 +40,29 @@ struct Worker {
 }
 
 impl Server {
-    pub fn start(listener: net::TcpListener, gateway: Gateway) -> io::Result<Server> {
-        Server::start_with(listener, gateway, Limits::default())
+    pub fn start(listener: net::TcpListener, frontend: Frontend) -> io::Result<Server> {
+        Server::start_with(listener, frontend, Limits::default())
     }
 
     pub(super) fn start_with(
         listener: net::TcpListener,
-        gateway: Gateway,
+        frontend: Frontend,
         limits: Limits,
     ) -> io::Result<Server> {
         let cores = thread::available_parallelism().map_or(1, usize::from);
-        let count = if gateway.is_sequencer() { (cores / 2).clamp(1, MOST_WORKERS) } else { 1 };
+        let count = if frontend.is_sequencer() { (cores / 2).clamp(1, MOST_WORKERS) } else { 1 };
         let workers = (0..count).map(|_| Worker::start()).collect::<io::Result<Vec<_>>>()?;
-        let gateway = Arc::new(gateway);
-        let router = http::routes(gateway.clone()).merge(grpc::routes(gateway.clone()));
-        let router = router.merge(tokens::routes(gateway.clone()));
-        let router = router.merge(standard::routes(gateway.clone()));
-        let site = Arc::new(Site { gateway: gateway.clone(), router, limits });
+        let frontend = Arc::new(frontend);
+        let router = http::routes(frontend.clone()).merge(grpc::routes(frontend.clone()));
+        let router = router.merge(tokens::routes(frontend.clone()));
+        let router = router.merge(standard::routes(frontend.clone()));
+        let site = Arc::new(Site { frontend: frontend.clone(), router, limits });
 
         let handles: Vec<_> = workers.iter().map(|worker| worker.handle.clone()).collect();
         let _context = workers[0].handle.enter();
         tokio::spawn(accept(TcpListener::from_std(listener)?, site, handles));
-        tokio::spawn(tokens::refresh(gateway.clone()));
-        Ok(Server { gateway, workers })
+        tokio::spawn(tokens::refresh(frontend.clone()));
+        Ok(Server { frontend, workers })
     }
 
     /// Turns SIGINT into [`Command::Stop`], and SIGTERM into [`Command::Drain`].
@@ -71,7 +71,7 @@ impl Server {
         for (kind, command) in
             [(SignalKind::interrupt(), Command::Stop), (SignalKind::terminate(), Command::Drain)]
         {
-            let (mut signals, commands) = (signal(kind)?, self.gateway.commands.clone());
+            let (mut signals, commands) = (signal(kind)?, self.frontend.commands.clone());
             tokio::spawn(async move {
                 signals.recv().await;
                 commands.post(command);

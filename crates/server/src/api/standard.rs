@@ -12,18 +12,18 @@ use tonic_health::pb::{
     health_server::HealthServer,
 };
 
-use super::Gateway;
+use super::Frontend;
 
 const OPENAPI: &str = include_str!("../../../../docs/openapi.json");
 const WATCH_INTERVAL: Duration = Duration::from_millis(250);
 
-pub fn routes(gateway: Arc<Gateway>) -> Router {
+pub fn routes(frontend: Arc<Frontend>) -> Router {
     let reflection = || {
         tonic_reflection::server::Builder::configure()
             .register_encoded_file_descriptor_set(api::DESCRIPTORS)
             .register_encoded_file_descriptor_set(pb::FILE_DESCRIPTOR_SET)
     };
-    let health = HealthServer::new(Health(gateway));
+    let health = HealthServer::new(Health(frontend));
     let v1 = reflection().build_v1().expect("valid descriptors");
     // Many tools still speak only this one.
     let v1alpha = reflection().build_v1alpha().expect("valid descriptors");
@@ -40,7 +40,7 @@ fn path_of<Service: NamedService>(_: &Service) -> String {
 
 /// Says what `/readyz` says, for the whole server and for its one service alike.
 #[derive(Clone)]
-struct Health(Arc<Gateway>);
+struct Health(Arc<Frontend>);
 
 impl Health {
     async fn of(&self, service: &str) -> ServingStatus {

@@ -35,17 +35,17 @@ struct Fixture {
     _server: Server,
 }
 
-pub fn gateway(name: &str, reactor: &Reactor) -> Gateway {
+pub fn frontend(name: &str, reactor: &Reactor) -> Frontend {
     let cluster = ClusterFile::local(Topology { partitions: 1, lanes: 1 }, 7000).unwrap();
-    Gateway::new(cluster.into(), name.parse().unwrap(), Default::default(), reactor.inbox())
+    Frontend::new(cluster.into(), name.parse().unwrap(), Default::default(), reactor.inbox())
 }
 
 /// A node whose core gives these answers, round and round.
 fn node(name: &str, answers: Vec<Answer>) -> Fixture {
     let mut reactor = Reactor::new().unwrap();
-    let gateway = gateway(name, &reactor);
+    let frontend = frontend(name, &reactor);
     let (submitted, stopped) = (Arc::new(AtomicUsize::new(0)), Arc::new(AtomicBool::new(false)));
-    let (commands, count, stop) = (gateway.commands.clone(), submitted.clone(), stopped.clone());
+    let (commands, count, stop) = (frontend.commands.clone(), submitted.clone(), stopped.clone());
     thread::spawn(move || {
         while !stop.load(SeqCst) {
             reactor.wait(reactor.now() + Duration::from_millis(100)).unwrap();
@@ -60,7 +60,7 @@ fn node(name: &str, answers: Vec<Answer>) -> Fixture {
     });
     let listener = address::listen_anywhere();
     let address = listener.local_addr().unwrap().to_string();
-    Fixture { address, submitted, stopped, _server: Server::start(listener, gateway).unwrap() }
+    Fixture { address, submitted, stopped, _server: Server::start(listener, frontend).unwrap() }
 }
 
 impl Fixture {
@@ -230,15 +230,18 @@ async fn every_single_grpc_call_is_routed() {
 
 #[test]
 fn a_pipeline_stops_reading_while_its_window_is_full() {
-    let gateway = Arc::new(gateway("seq-0-0", &Reactor::new().unwrap()));
+    let frontend = Arc::new(frontend("seq-0-0", &Reactor::new().unwrap()));
     let flood = stream::repeat_with(|| {
         Ok(api::Requests { requests: vec![read(0, "k"); 1000] }.encode_to_vec().into())
     });
-    let mut pipeline =
-        Pipeline::new(gateway.clone(), Client { number: 0, grant: gateway.anyone.clone() }, flood);
+    let mut pipeline = Pipeline::new(
+        frontend.clone(),
+        Client { number: 0, grant: frontend.anyone.clone() },
+        flood,
+    );
     let mut run = || {
         (0..1000).for_each(|_| _ = pipeline.next().now_or_never());
-        let batches = gateway.commands.take().into_iter().map(|command| match command {
+        let batches = frontend.commands.take().into_iter().map(|command| match command {
             Command::Submit(batch) => batch,
             _ => panic!("a pipeline only submits"),
         });

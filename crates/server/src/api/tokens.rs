@@ -25,7 +25,7 @@ use serde_json::{Value, json};
 use tokio::time::{Instant, sleep_until};
 use tonic::{Code, Status};
 
-use super::{Client, Gateway, convert, grpc, guard::Denial, wire};
+use super::{Client, Frontend, convert, grpc, guard::Denial, wire};
 use crate::security::{self, Keyring, Rights, Table};
 
 const TIMEOUT: Duration = Duration::from_secs(10);
@@ -35,17 +35,17 @@ const MOST_BYTES: usize = 64 << 10;
 /// Counted by admission like a connection, and the number of none.
 const OWN_NUMBER: u64 = u64::MAX;
 
-pub fn routes(gateway: Arc<Gateway>) -> Router {
+pub fn routes(frontend: Arc<Frontend>) -> Router {
     Router::new()
         .route(&format!("/{}/{{method}}", api::tokens_server::SERVICE_NAME), post(grpc_call))
         .route("/v1/tokens", get(http_list).post(http_create))
         .route("/v1/tokens/{name}", delete(http_revoke))
-        .with_state(gateway)
+        .with_state(frontend)
 }
 
 /// A sequencer may die between committing a change and telling anyone. The others find it here.
-pub async fn refresh(gateway: Arc<Gateway>) {
-    let Ok(desk) = Desk::new(&gateway) else { return };
+pub async fn refresh(frontend: Arc<Frontend>) {
+    let Ok(desk) = Desk::new(&frontend) else { return };
     loop {
         let next = Instant::now() + REFRESH_INTERVAL;
         _ = desk.read(next).await;
@@ -54,24 +54,24 @@ pub async fn refresh(gateway: Arc<Gateway>) {
 }
 
 struct Desk<'a> {
-    gateway: &'a Gateway,
+    frontend: &'a Frontend,
     keyring: &'a Keyring,
 }
 
 impl<'a> Desk<'a> {
-    fn new(gateway: &'a Gateway) -> Result<Desk<'a>, Denial> {
+    fn new(frontend: &'a Frontend) -> Result<Desk<'a>, Denial> {
         let wrong_node = |code, message: &str| Denial {
             http: StatusCode::MISDIRECTED_REQUEST,
             grpc: Code::FailedPrecondition,
             code,
             message: message.into(),
         };
-        match &gateway.keyring {
+        match &frontend.keyring {
             None => Err(wrong_node("not_secure", "this cluster is open, and has no tokens")),
-            Some(_) if !gateway.is_sequencer() => {
+            Some(_) if !frontend.is_sequencer() => {
                 Err(wrong_node("not_a_sequencer", "this is a replica: ask a sequencer"))
             }
-            Some(keyring) => Ok(Desk { gateway, keyring }),
+            Some(keyring) => Ok(Desk { frontend, keyring }),
         }
     }
 
@@ -157,8 +157,8 @@ impl<'a> Desk<'a> {
     async fn run(&self, op: Op, deadline: Instant) -> Answer {
         let txn = Txn::on_tokens(op, convert::nonce());
         let timeout = deadline.saturating_duration_since(Instant::now());
-        let submission = self.gateway.submission(&txn, Wait::Outcome, timeout, OWN_NUMBER);
-        self.gateway.submit_one(submission).await
+        let submission = self.frontend.submission(&txn, Wait::Outcome, timeout, OWN_NUMBER);
+        self.frontend.submit_one(submission).await
     }
 }
 
@@ -176,12 +176,12 @@ fn unavailable(answer: Answer) -> Denial {
 }
 
 async fn grpc_call(
-    State(gateway): State<Arc<Gateway>>,
+    State(frontend): State<Arc<Frontend>>,
     Extension(client): Extension<Client>,
     Path(method): Path<String>,
     request: Request,
 ) -> Response {
-    let (desk, client) = (&|| Desk::new(&gateway), &client);
+    let (desk, client) = (&|| Desk::new(&frontend), &client);
     let token = |encoded: Bytes| match encoded.len() {
         ..=MOST_BYTES => api::Token::decode(encoded).map_err(wire::malformed),
         _ => Err(Status::invalid_argument("the message is too large for a token")),
@@ -213,24 +213,24 @@ struct Wanted {
 
 type Reply = Result<Json<Value>, Denial>;
 
-async fn http_create(gateway: State<Arc<Gateway>>, by: Extension<Client>, body: Bytes) -> Reply {
+async fn http_create(frontend: State<Arc<Frontend>>, by: Extension<Client>, body: Bytes) -> Reply {
     let Wanted { name, role, procedures, read } = serde_json::from_slice(&body)
         .map_err(|error| invalid(format!("cannot read the JSON body: {error}")))?;
     let wanted = api::Token { name, role, procedures, read };
-    let api::NewToken { secret, version } = Desk::new(&gateway)?.create(&by, wanted).await?;
+    let api::NewToken { secret, version } = Desk::new(&frontend)?.create(&by, wanted).await?;
     Ok(Json(json!({"secret": secret, "version": version})))
 }
 
-async fn http_list(gateway: State<Arc<Gateway>>) -> Reply {
-    Ok(Json(list_json(&Desk::new(&gateway)?.list())))
+async fn http_list(frontend: State<Arc<Frontend>>) -> Reply {
+    Ok(Json(list_json(&Desk::new(&frontend)?.list())))
 }
 
 async fn http_revoke(
-    gateway: State<Arc<Gateway>>,
+    frontend: State<Arc<Frontend>>,
     by: Extension<Client>,
     Path(name): Path<String>,
 ) -> Reply {
-    Ok(Json(list_json(&Desk::new(&gateway)?.revoke(&by, &name).await?)))
+    Ok(Json(list_json(&Desk::new(&frontend)?.revoke(&by, &name).await?)))
 }
 
 pub fn list_json(list: &api::TokenList) -> Value {

@@ -93,7 +93,7 @@ pub(super) enum Route {
     Refuse(Box<api::Answer>),
 }
 
-pub struct Gateway {
+pub struct Frontend {
     me: NodeId,
     pub(super) cluster: Arc<ClusterFile>,
     /// Both are set in a secure cluster. In an open one, every caller has the grant `anyone`.
@@ -106,15 +106,15 @@ pub struct Gateway {
     pub(super) commands: Arc<Inbox<Command>>,
 }
 
-impl Gateway {
+impl Frontend {
     pub fn new(
         cluster: Arc<ClusterFile>,
         me: NodeId,
         replacements: Replacements,
         commands: Arc<Inbox<Command>>,
-    ) -> Gateway {
+    ) -> Frontend {
         let anyone = Arc::new(Grant::new("anyone", Rights::ADMIN));
-        Gateway { me, cluster, replacements, tls: None, keyring: None, ca: None, anyone, commands }
+        Frontend { me, cluster, replacements, tls: None, keyring: None, ca: None, anyone, commands }
     }
 
     pub fn secure(&mut self, identity: &Identity, keyring: Arc<Keyring>) {
