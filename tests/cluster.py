@@ -18,6 +18,7 @@ LOCKSTEP = ROOT / "target/release/lockstep"
 # Only there so that a broken test ends.
 PATIENCE_S = 120
 PORTS = 64
+BLOCKS = range(20_000, 32_768 - PORTS, PORTS)
 
 Json = dict[str, Any]
 
@@ -82,8 +83,8 @@ class Cluster:
 
 @contextmanager
 def running(*flags: str) -> Iterator[Cluster]:
-    with tempfile.TemporaryDirectory() as folder:
-        cluster = Cluster(Path(folder, "cluster"), free_ports())
+    with claimed_ports() as port, tempfile.TemporaryDirectory() as folder:
+        cluster = Cluster(Path(folder, "cluster"), port)
         try:
             up = cluster.spawn("up", "--port", str(cluster.port), *flags)
             assert up.stdout and up.stdout.readline().startswith("ready")
@@ -110,9 +111,19 @@ def eventually(holds: Callable[[], bool]) -> None:
         time.sleep(0.05)
 
 
-def free_ports() -> int:
-    starts = random.sample(range(30_000, 32_700, PORTS), 32)
-    return next(start for start in starts if all(map(is_free, range(start, start + PORTS))))
+@contextmanager
+def claimed_ports() -> Iterator[int]:
+    """The first of a block of ports. crates/cli/tests/program/ports.rs explains the claim."""
+    for first in random.sample(BLOCKS, len(BLOCKS)):
+        with socket.socket(type=socket.SOCK_DGRAM) as claim:
+            try:
+                claim.bind(("127.0.0.1", first))
+            except OSError:
+                continue
+            if all(map(is_free, range(first, first + PORTS))):
+                yield first
+                return
+    raise RuntimeError("no block of ports is free")
 
 
 def is_free(port: int) -> bool:

@@ -2,6 +2,7 @@
 // PATH, and SCREENSHOTS a folder to put pictures in.
 
 import { execFileSync, spawn } from "node:child_process";
+import { createSocket } from "node:dgram";
 import { once } from "node:events";
 import { mkdtempSync, rmSync } from "node:fs";
 import { createServer } from "node:net";
@@ -12,7 +13,8 @@ import { fileURLToPath } from "node:url";
 import { chromium } from "playwright-core";
 
 const LOCKSTEP = fileURLToPath(new URL("../../../target/release/lockstep", import.meta.url));
-const PORTS = 32;
+const PORTS = 64;
+const BLOCKS = 199;
 /** Only there so that a broken test ends. */
 const PATIENCE_MS = 120_000;
 
@@ -23,16 +25,21 @@ function isFree(port) {
   });
 }
 
-async function freePorts() {
+/** The first of a block of ports, held until exit. crates/cli/tests/program/ports.rs explains how. */
+async function claimPorts() {
   for (;;) {
-    const first = 20_000 + Math.floor(Math.random() * 10_000);
-    const free = await Promise.all(Array.from({ length: PORTS }, (_, offset) => isFree(first + offset)));
-    if (free.every(Boolean)) return first;
+    const first = 20_000 + PORTS * Math.floor(Math.random() * BLOCKS);
+    const claim = createSocket("udp4").unref().bind(first, "127.0.0.1");
+    if (await once(claim, "listening").catch(() => false)) {
+      const free = await Promise.all(Array.from({ length: PORTS }, (_, offset) => isFree(first + offset)));
+      if (free.every(Boolean)) return first;
+    }
+    claim.close();
   }
 }
 
 export async function startCluster(...flags) {
-  const [dir, port] = [mkdtempSync(join(tmpdir(), "lockstep-")), await freePorts()];
+  const [dir, port] = [mkdtempSync(join(tmpdir(), "lockstep-")), await claimPorts()];
   const args = ["up", "--dir", dir, "--partitions", "2", "--lanes", "1", "--port", port, ...flags];
   const up = spawn(LOCKSTEP, args, { stdio: ["ignore", "pipe", "inherit"] });
   const ended = once(up, "exit");

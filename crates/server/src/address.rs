@@ -41,10 +41,10 @@ pub fn listen(address: &str) -> io::Result<TcpListener> {
     Ok(socket.into())
 }
 
-/// A listener on a free port below the range that outgoing connections take theirs from.
+/// A listener on a free port below those that outgoing connections and tests of clusters take.
 #[cfg(test)]
 pub fn listen_anywhere() -> TcpListener {
-    let attempt = |_| listen(&format!("127.0.0.1:{}", fastrand::u16(20_000..32_768))).ok();
+    let attempt = |_| listen(&format!("127.0.0.1:{}", fastrand::u16(15_000..20_000))).ok();
     (0..1000).find_map(attempt).expect("a free port")
 }
 

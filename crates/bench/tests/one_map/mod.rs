@@ -58,7 +58,7 @@ impl OneMap {
         let mut cluster = api::Cluster { partitions: PARTITIONS, lanes: 1, ..Default::default() };
         let mut listeners = Vec::new();
         while listeners.len() < PARTITIONS as usize {
-            let address = format!("127.0.0.1:{}", fastrand::u16(20_000..32_000));
+            let address = format!("127.0.0.1:{}", fastrand::u16(15_000..20_000));
             let Ok(listener) = TcpListener::bind(&address).await else { continue };
             let node = |group| api::Node { address: address.clone(), group, ..Default::default() };
             cluster.nodes.extend(vec![node(Some(Group::Partition(listeners.len() as u32))); 3]);

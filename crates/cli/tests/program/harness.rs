@@ -2,10 +2,10 @@
 
 use std::{
     io::{BufRead, BufReader, read_to_string},
-    net::TcpListener,
+    net::UdpSocket,
     path::PathBuf,
     process::{Child, Command, Stdio},
-    sync::{LazyLock, Mutex, mpsc},
+    sync::mpsc,
     thread,
     time::{Duration, Instant},
 };
@@ -15,6 +15,8 @@ use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 use tempfile::TempDir;
 
+use crate::ports;
+
 /// Only there so that a broken test ends.
 const PATIENCE: Duration = Duration::from_secs(120);
 const PORTS: u16 = 32;
@@ -22,6 +24,7 @@ const PORTS: u16 = 32;
 pub struct Site {
     root: TempDir,
     pub port: u16,
+    _claim: UdpSocket,
     /// Given to every command.
     pub env: Vec<(&'static str, String)>,
 }
@@ -38,13 +41,8 @@ pub struct Running(pub Child);
 
 impl Site {
     pub fn new() -> Site {
-        static NEXT: LazyLock<Mutex<u16>> = LazyLock::new(|| fastrand::u16(20_000..30_000).into());
-        let mut next = NEXT.lock().unwrap();
-        while !(*next..*next + PORTS).all(is_free) {
-            *next += PORTS;
-        }
-        *next += PORTS;
-        Site { root: tempfile::tempdir().unwrap(), port: *next - PORTS, env: Vec::new() }
+        let (port, _claim) = ports::claim();
+        Site { root: tempfile::tempdir().unwrap(), port, _claim, env: Vec::new() }
     }
 
     pub fn path(&self, relative: &str) -> PathBuf {
@@ -141,7 +139,7 @@ impl Site {
     }
 
     pub fn ports_are_free(&self) -> bool {
-        (self.port..self.port + PORTS).all(is_free)
+        (self.port..self.port + PORTS).all(ports::can_listen)
     }
 }
 
@@ -174,8 +172,4 @@ pub fn eventually(mut holds: impl FnMut() -> bool) {
         assert!(Instant::now() < deadline, "it never happened");
         thread::sleep(Duration::from_millis(50));
     }
-}
-
-fn is_free(port: u16) -> bool {
-    TcpListener::bind(("127.0.0.1", port)).is_ok()
 }

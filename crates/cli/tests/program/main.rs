@@ -5,6 +5,7 @@ mod harness;
 mod load;
 mod mistakes;
 mod monitoring;
+mod ports;
 mod procedures;
 mod replacing;
 mod rolling;

@@ -51,7 +51,7 @@ pub struct Cluster {
 
 async fn listen() -> TcpListener {
     loop {
-        if let Ok(listener) = TcpListener::bind(("127.0.0.1", fastrand::u16(20_000..32_000))).await
+        if let Ok(listener) = TcpListener::bind(("127.0.0.1", fastrand::u16(15_000..20_000))).await
         {
             return listener;
         }
