@@ -114,14 +114,6 @@ impl ParcelId {
 }
 
 impl Slice {
-    pub fn empty(epoch: Epoch, time: LogTime) -> Slice {
-        Slice { epoch, time, lends: Bytes::new(), hosted: Bytes::new(), locals: Vec::new() }
-    }
-
-    pub fn is_empty(&self) -> bool {
-        self.lends.is_empty() && self.hosted.is_empty() && self.locals.is_empty()
-    }
-
     pub fn bytes(&self) -> usize {
         let locals: usize = self.locals.iter().map(|(_, section)| section.txns.len() + 64).sum();
         self.lends.len() + self.hosted.len() + locals + 64
