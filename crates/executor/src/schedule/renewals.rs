@@ -11,7 +11,7 @@
 use std::time::Duration;
 
 use lockstep_model::{
-    Blob, Change, HashMap, Time,
+    Blob, Change, Recent, Time,
     codec::{self, Raw},
     slice::{Lend, Parcel, ParcelId, Renewal},
     txn::Access,
@@ -24,22 +24,21 @@ use super::{Scheduler, Task, TaskId, locks::Name};
 const KEEP_SPENT: Duration = Duration::from_millis(60);
 const KEEP_WAITING: Duration = Duration::from_secs(1);
 
-/// The host's side. Each pair of maps is for this period and the one before.
+/// The host's side.
 #[derive(Default)]
 pub struct Renewals {
     /// What finished loans were left as.
-    spent: [HashMap<ParcelId, Vec<Change>>; 2],
+    spent: Recent<ParcelId, Vec<Change>>,
     /// By the unfinished loan that they wait for.
-    waiting: [HashMap<ParcelId, Vec<(ParcelId, Renewal)>>; 2],
-    period_ends: [Time; 2],
+    waiting: Recent<ParcelId, Vec<(ParcelId, Renewal)>>,
 }
 
 impl Renewals {
     /// The loan that a renewal stands for, if all that it inherits from have finished.
     pub fn resolve(&mut self, id: ParcelId, mut renewal: Renewal) -> Option<Parcel> {
         while let Some((key, earlier)) = renewal.inherited.last() {
-            let Some(left) = self.spent.iter().find_map(|spent| spent.get(earlier)) else {
-                self.waiting[0].entry(*earlier).or_default().push((id, renewal));
+            let Some(left) = self.spent.get(earlier) else {
+                self.waiting.this_period().entry(*earlier).or_default().push((id, renewal));
                 return None;
             };
             renewal
@@ -55,27 +54,13 @@ impl Renewals {
     /// Notes what a loan was left as, and gives the renewals that were waiting for it.
     #[inline]
     pub fn spend(&mut self, id: ParcelId, rows: Vec<Change>) -> Vec<(ParcelId, Renewal)> {
-        self.spent[0].insert(id, rows);
-        let waiting = self.waiting.iter_mut().filter(|waiting| !waiting.is_empty());
-        waiting.filter_map(|waiting| waiting.remove(&id)).flatten().collect()
+        self.spent.this_period().insert(id, rows);
+        self.waiting.remove(&id).flatten().collect()
     }
 
     pub fn forget_old(&mut self, now: Time) {
-        age(&mut self.spent, &mut self.period_ends[0], KEEP_SPENT, now);
-        age(&mut self.waiting, &mut self.period_ends[1], KEEP_WAITING, now);
-    }
-}
-
-fn age<T>(
-    maps: &mut [HashMap<ParcelId, T>; 2],
-    period_ends: &mut Time,
-    period: Duration,
-    now: Time,
-) {
-    if now >= *period_ends {
-        *period_ends = now + period;
-        maps.swap(0, 1);
-        maps[0].clear();
+        self.spent.age(KEEP_SPENT, now);
+        self.waiting.age(KEEP_WAITING, now);
     }
 }
 

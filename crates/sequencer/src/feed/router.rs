@@ -12,7 +12,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use bytes::Bytes;
 use lockstep_model::{
-    Event, HashMap, LaneId, NodeId, PartitionId, Time, Topology, Zone,
+    Event, LaneId, NodeId, PartitionId, Recent, Time, Topology, Zone,
     codec::{self, Raw},
     message::{Message, fingerprint},
     slice::ParcelId,
@@ -34,9 +34,8 @@ pub struct Router {
     next_flush: Time,
     outbound: BTreeMap<LaneId, Vec<(PartitionId, Bytes)>>,
     inbound: BTreeMap<PartitionId, Vec<u8>>,
-    /// The fingerprints of parcels passed on in this period, and in the one before.
-    seen: [HashMap<(PartitionId, ParcelId), u64>; 2],
-    period_ends: Time,
+    /// The fingerprints of parcels passed on.
+    seen: Recent<(PartitionId, ParcelId), u64>,
 }
 
 impl Router {
@@ -87,24 +86,20 @@ impl Router {
                 context.send(replica, Message::Parcels(vec![(partition, run.clone())]));
             }
         }
-        if context.now >= self.period_ends {
-            self.period_ends = context.now + REMEMBER_FOR;
-            self.seen.swap(0, 1);
-            self.seen[0].clear();
-        }
+        self.seen.age(REMEMBER_FOR, context.now);
     }
 
     fn accept(&mut self, to: PartitionId, run: &[u8], context: &mut Context) {
         for (id, parcel) in codec::each::<(ParcelId, &[u8])>(run) {
             let copy = fingerprint(parcel);
-            match self.seen.iter().find_map(|seen| seen.get(&(to, id))) {
+            match self.seen.get(&(to, id)) {
                 Some(&first) if first == copy || id.renewed().is_some() => {}
                 Some(_) => {
                     tracing::error!(partition = %to, ?id, "two replicas sent different parcels");
                     context.counters.count(Event::CopiesDiffered);
                 }
                 None => {
-                    self.seen[0].insert((to, id), copy);
+                    self.seen.this_period().insert((to, id), copy);
                     codec::append(self.inbound.entry(to).or_default(), &(id, Raw(parcel)));
                 }
             }

@@ -28,9 +28,15 @@ pub struct Queue {
 
 #[derive(Default)]
 pub struct Parking {
-    /// None is empty. Each has the time since which that is so.
-    queues: BTreeMap<Queue, (VecDeque<Handle>, Time)>,
+    queues: BTreeMap<Queue, Parked>,
     notes: Vec<Note>,
+}
+
+struct Parked {
+    /// Never empty.
+    handles: VecDeque<Handle>,
+    /// When the queue was last empty.
+    since: Time,
 }
 
 /// A recent obstacle, for a person.
@@ -46,15 +52,15 @@ impl Parking {
     }
 
     pub fn total(&self) -> usize {
-        self.queues.values().map(|(handles, _)| handles.len()).sum()
+        self.queues.values().map(|parked| parked.handles.len()).sum()
     }
 
     /// Whether a request that may be refused should be, given `room` for so many behind each obstacle.
     pub fn is_full(&self, obstacle: Obstacle, room: usize, now: Time) -> bool {
         let queue = self.queues.get(&Queue { obstacle, refusable: true });
-        queue.filter(|_| obstacle != Obstacle::NoLeader).is_some_and(|(handles, since)| {
-            handles.len()
-                >= if now - *since > STANDING_AFTER { room / STANDING_SHRINKS_BY } else { room }
+        queue.filter(|_| obstacle != Obstacle::NoLeader).is_some_and(|parked| {
+            let standing = now - parked.since > STANDING_AFTER;
+            parked.handles.len() >= if standing { room / STANDING_SHRINKS_BY } else { room }
         })
     }
 
@@ -63,11 +69,12 @@ impl Parking {
     }
 
     pub fn first(&self, queue: Queue) -> Option<Handle> {
-        self.queues.get(&queue)?.0.front().copied()
+        self.queues.get(&queue)?.handles.front().copied()
     }
 
     pub fn enter(&mut self, queue: Queue, handle: Handle, submission: &Submission, now: Time) {
-        self.queues.entry(queue).or_insert_with(|| (VecDeque::new(), now)).0.push_back(handle);
+        let empty = Parked { handles: VecDeque::new(), since: now };
+        self.queues.entry(queue).or_insert(empty).handles.push_back(handle);
         let obstacle = queue.obstacle;
         self.notes.retain(|note| now - note.last_met < NOTE_LIFETIME);
         if let Some(known) = self.notes.iter_mut().find(|note| note.obstacle == obstacle) {
@@ -80,7 +87,7 @@ impl Parking {
 
     /// Takes the first request out of a queue.
     pub fn leave(&mut self, queue: Queue) {
-        let (handles, _) = self.queues.get_mut(&queue).expect("it has a first");
+        let Parked { handles, .. } = self.queues.get_mut(&queue).expect("it has a first");
         handles.pop_front();
         if handles.is_empty() {
             self.queues.remove(&queue);
