@@ -47,6 +47,15 @@ const SERVER_TIMEOUT_MAX_MS: u128 = 60_000;
 /// New requests share a route in runs of this many, since messages cost more than bytes.
 const RUN: usize = 128;
 
+/// Why a request is looked at again.
+#[derive(Clone, Copy, PartialEq)]
+enum Occasion {
+    /// Its time on the agenda has come.
+    Due,
+    /// Its sequencer has gone quiet, or is stopping.
+    RouteFailed,
+}
+
 struct Dispatcher {
     routes: Vec<Route>,
     /// The routes that have refused the token since they were last open, and their words.
@@ -284,7 +293,7 @@ impl Dispatcher {
         } else if draining && pending.copies.is_empty() && pending.retries == 0 {
             // The others are not to blame, so there is nothing to wait for.
             pending.retries += 1;
-            self.review(sequence, false);
+            self.review(sequence, Occasion::RouteFailed);
         } else if pending.copies.iter().all(|&copy| self.routes[copy].is_quiet()) {
             self.back_off(sequence);
         }
@@ -310,7 +319,7 @@ impl Dispatcher {
         }
         for route in stranding {
             for sequence in self.waiting_on(route) {
-                self.review(sequence, false);
+                self.review(sequence, Occasion::RouteFailed);
             }
         }
     }
@@ -321,13 +330,14 @@ impl Dispatcher {
         {
             self.agenda.pop();
             if self.pending.get(&sequence).is_some_and(|pending| pending.review_at == at) {
-                self.review(sequence, true);
+                self.review(sequence, Occasion::Due);
             }
         }
     }
 
     /// Ends, retries or hedges a request, or leaves it for later.
-    fn review(&mut self, sequence: u64, slow: bool) {
+    fn review(&mut self, sequence: u64, occasion: Occasion) {
+        let slow = occasion == Occasion::Due;
         let pending = &self.pending[&sequence];
         let copies = &pending.copies;
         let grace = if copies.is_empty() { Duration::ZERO } else { GRACE };

@@ -14,6 +14,14 @@ use smallvec::SmallVec;
 
 type Id = SmallVec<[u8; 40]>;
 
+// Each operation's field in `api::Request`.
+const READ: u32 = 5;
+const UPDATE: u32 = 6;
+const CALL: u32 = 7;
+const DEPLOY: u32 = 8;
+const LIST_MODULES: u32 = 9;
+const LOOK_UP: u32 = 10;
+
 /// A transaction, ready to send. Made from a [`Read`], an [`Update`] or a [`Call`].
 #[derive(Clone, Debug, Default)]
 pub struct Request {
@@ -51,16 +59,16 @@ impl Request {
     }
 
     pub fn list_modules() -> Request {
-        Request::new(9, Vec::new())
+        Request::new(LIST_MODULES, Vec::new())
     }
 
     pub fn look_up(id: impl AsRef<[u8]>) -> Request {
-        Request::new(10, Vec::new()).id(id)
+        Request::new(LOOK_UP, Vec::new()).id(id)
     }
 
     /// Creates exactly this version. [`Client::deploy`](crate::Client::deploy) finds the next one.
     pub fn deploy(name: &str, code: Bytes, version: u32) -> Request {
-        Request::new(8, api::Deploy { name: name.into(), code, version }.encode_to_vec())
+        Request::new(DEPLOY, api::Deploy { name: name.into(), code, version }.encode_to_vec())
     }
 
     /// Sets the id under which the request takes effect at most once. Start it with the `{tag}` of
@@ -158,7 +166,7 @@ fn owned(bytes: impl AsRef<[u8]>) -> Bytes {
 
 impl Read {
     pub fn new() -> Read {
-        Read(Request::new(5, Vec::new()))
+        Read(Request::new(READ, Vec::new()))
     }
 
     pub fn key(mut self, key: impl AsRef<[u8]>) -> Read {
@@ -175,7 +183,7 @@ impl Read {
 
 impl Update {
     pub fn new() -> Update {
-        Update(Request::new(6, Vec::new()))
+        Update(Request::new(UPDATE, Vec::new()))
     }
 
     pub fn exists(self, key: impl AsRef<[u8]>) -> Update {
@@ -230,7 +238,7 @@ impl Call {
     pub fn new(procedure: &str) -> Call {
         let mut body = Vec::with_capacity(192);
         append(&mut body, 1, procedure.as_bytes());
-        Call { request: Request::new(7, body), declares: false }
+        Call { request: Request::new(CALL, body), declares: false }
     }
 
     pub fn arg(mut self, arg: impl AsRef<[u8]>) -> Call {
@@ -308,9 +316,9 @@ impl From<Call> for Request {
 impl From<Operation> for Request {
     fn from(operation: Operation) -> Request {
         match operation {
-            Operation::Read(read) => Request::new(5, read.encode_to_vec()),
+            Operation::Read(read) => Request::new(READ, read.encode_to_vec()),
             Operation::Update(update) => {
-                let mut request = Request::new(6, update.encode_to_vec());
+                let mut request = Request::new(UPDATE, update.encode_to_vec());
                 update.checks.iter().for_each(|check| request.touch(&check.key, false));
                 update.mutations.iter().for_each(|mutation| request.touch(&mutation.key, true));
                 request
@@ -325,7 +333,7 @@ impl From<Operation> for Request {
             }
             Operation::Deploy(deploy) => Request::deploy(&deploy.name, deploy.code, deploy.version),
             Operation::ListModules(_) => Request::list_modules(),
-            Operation::LookUp(_) => Request::new(10, Vec::new()),
+            Operation::LookUp(_) => Request::new(LOOK_UP, Vec::new()),
         }
     }
 }
