@@ -49,3 +49,22 @@ Copying the donor's files would be quickest for an empty replica, but cannot res
 sends 10 GB to a replica that lacks 60 MB. Instead the fetcher sends the digests of its rows, range by range,
 and gets back the rows that differ. One mechanism then covers empty, old and half-fetched stores.
 
+Measured on separate machines: one partition of 200,000 players and 10 GB, each replica on one core with
+4 GiB, a round trip of 2 to 3 ms, 2,000 trades/s, one run ([by second](../docs/figures/recovery-10-gb.csv)).
+To be 30 minutes behind, the replica missed 3.6M trades, made at 30,000 a second.
+
+| | Target | Measured |
+|---|---|---|
+| 3.6M trades behind, serves again | 2 min | 66 s. It received 822,570 rows and kept 578,353, the bulk among them |
+| empty, serves again | 5 min | 122 s |
+| p99 over the 300 s that hold both | 25 ms | **33.6 ms**; median 13.0; worst second 64; nothing failed |
+
+The p99 misses. In the quiet seconds at the end it was 14 to 19 ms. The donor hashes 10 GB on the core that also
+executes, and the third replica was compacting, so the first answer of two busy replicas is late too. We did not
+try to slow the fetch, which has time to spare, nor measure this on one machine, where the network costs 7 ms less.
+
+**The first attempt killed two of the three replicas.** Loading players is a small call that writes 5 MB, and the
+bound on unstored writes was looked at only between feeds. Now nothing runs while the journal is full. The survivor
+then had a median wait of 4.5 s, at 86% of its core. Each player's 50 KB shared a block with the wallet, so a cold
+wallet dragged such a block through memory from every file that it looked in. Values over 1 KB now stand apart in the
+store, and the same load had a median of 13 ms and a p99 of 25.0. We changed both at once.
