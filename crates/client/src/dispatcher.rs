@@ -12,7 +12,7 @@ use std::{
 };
 
 use lockstep_api::{self as api, node::Group};
-use lockstep_model::{HashMap, Topology};
+use lockstep_model::HashMap;
 use tokio::{
     sync::{Semaphore, mpsc},
     task::JoinSet,
@@ -26,7 +26,6 @@ use crate::{
     nodes::Nodes,
     pending::{MAX_COPIES, Pending, Submission},
     routes::{self, Route},
-    throttle::Throttle,
 };
 
 const TICK: Duration = Duration::from_millis(4);
@@ -62,7 +61,6 @@ struct Dispatcher {
     denials: BTreeMap<usize, String>,
     pending: HashMap<u64, Pending>,
     agenda: BinaryHeap<Reverse<(Instant, u64)>>,
-    throttle: Throttle,
     next_sequence: u64,
     default_timeout: Duration,
     longest_timeout: Duration,
@@ -91,7 +89,7 @@ pub(crate) async fn run(
             routes.push(Route::new(node.name.clone(), lane, node.zone));
         }
     }
-    let mut dispatcher = Dispatcher::new(routes, default_timeout, &nodes.cluster);
+    let mut dispatcher = Dispatcher::new(routes, default_timeout, longest_timeout(&nodes.cluster));
     let mut ticks = tokio::time::interval(TICK);
     ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
     let (mut batch, mut open, mut last_tick) = (Vec::new(), true, Instant::now());
@@ -136,9 +134,7 @@ fn longest_timeout(cluster: &api::Cluster) -> Duration {
 }
 
 impl Dispatcher {
-    fn new(routes: Vec<Route>, default_timeout: Duration, cluster: &api::Cluster) -> Dispatcher {
-        let topology =
-            Topology { partitions: cluster.partitions.max(1) as u16, lanes: cluster.lanes as u16 };
+    fn new(routes: Vec<Route>, default_timeout: Duration, longest_timeout: Duration) -> Dispatcher {
         Dispatcher {
             routes,
             denials: BTreeMap::new(),
@@ -146,8 +142,7 @@ impl Dispatcher {
             agenda: BinaryHeap::new(),
             next_sequence: 0,
             default_timeout,
-            longest_timeout: longest_timeout(cluster),
-            throttle: Throttle::new(topology, Instant::now()),
+            longest_timeout,
             usual_wait: Duration::ZERO,
             hedge_credit: 0,
             stalled: false,
@@ -175,10 +170,6 @@ impl Dispatcher {
                 // It would break the stream for every other request on it.
                 let message = format!("a request of {size} bytes is too large; split it up");
                 self.end(submission, Answer::Refused(reason("invalid", message, false)));
-                continue;
-            }
-            if let Some(why) = self.throttle.refusal(&submission.request, self.now) {
-                self.end(submission, Answer::Refused(why));
                 continue;
             }
             let timeout = submission.request.timeout.unwrap_or(self.default_timeout);
@@ -268,7 +259,6 @@ impl Dispatcher {
     fn on_answer(&mut self, route: usize, sequence: u64, answer: Answer) {
         if let Answer::Committed(_) | Answer::Aborted(..) = answer {
             let Some(pending) = self.pending.remove(&sequence) else { return };
-            self.throttle.note_served(&pending.submission.request);
             if let Some((last_route, sent_at)) = pending.last_sent
                 && last_route == route
             {
@@ -282,9 +272,6 @@ impl Dispatcher {
         let draining = matches!(&answer, Answer::Refused(reason) if reason.code == "draining");
         self.routes[route].serving &= !draining;
         let Some(pending) = self.pending.get_mut(&sequence) else { return };
-        if let Answer::Refused(reason) = &answer {
-            self.throttle.note_refused(&pending.submission.request, &reason.code);
-        }
         pending.copy_ended(route, answer);
         let satisfied = pending.saved.is_some() && pending.submission.request.saved_only;
         let last_word = pending.shed || self.now >= pending.deadline;

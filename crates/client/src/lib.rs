@@ -28,7 +28,6 @@ mod nodes;
 mod pending;
 mod request;
 mod routes;
-mod throttle;
 mod tokens;
 
 use std::{sync::Arc, time::Duration};

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use lockstep_api::{self as api, check::Condition, mutation::Change, request::Operation};
-use lockstep_model::{PartitionId, Slot, Topology, limits, message::fingerprint, tag_of};
+use lockstep_model::{limits, tag_of};
 use prost::{Message, encoding};
 use smallvec::SmallVec;
 
@@ -32,8 +32,6 @@ pub struct Request {
     /// The tag of the first key, where a generated id is placed.
     tag: Id,
     writes: bool,
-    /// The fingerprints of its first few written keys.
-    pub(crate) written: SmallVec<[u64; 4]>,
     pub(crate) saved_only: bool,
     pub(crate) timeout: Option<Duration>,
 }
@@ -114,11 +112,6 @@ impl Request {
         (!self.id.is_empty()).then_some(&self.id)
     }
 
-    /// The partition of its first key.
-    pub(crate) fn home(&self, topology: Topology) -> PartitionId {
-        topology.partition_of_slot(Slot::of_tag(&self.tag))
-    }
-
     pub(crate) fn size_bytes(&self) -> usize {
         self.body.len() + self.id.len()
     }
@@ -141,9 +134,6 @@ impl Request {
 
     fn touch(&mut self, key: &[u8], write: bool) {
         self.writes |= write;
-        if write && self.written.len() < 8 {
-            self.written.push(fingerprint(key));
-        }
         if self.tag.is_empty() {
             self.tag.extend_from_slice(tag_of(key));
         }
