@@ -24,7 +24,7 @@ run, three hops home. With the host busy a share *u* of the time, an epoch must 
 |---|---|---|
 | epochs of 5 ms | 34,600 | 69 ms |
 | epochs stretch to the loans' round trip, by up to 10 ms | 40,300 | 103 ms |
-| and **renewals** | 54,000 in the first run; all 60,000 in four of six later ones | 45 to 120 ms |
+| and **renewals** | 54,000 in the first run; all 60,000 in three of five later ones | 45 to 120 ms |
 
 We expected stretching to be enough, and it was not: a longer epoch has a longer run, which lengthens the trip.
 
@@ -35,7 +35,7 @@ a hint, and recovery did not change at all. Stretching stays, for keys that some
 
 What is left is the host's core. A claim costs it about 10 µs, a quarter of that in the procedure, and the machine's
 network takes more. At 60,000 a second it was 67 to 77% busy, and when it falls behind, up to 1.2% of claims are refused.
-The same goes for a fee wallet in 60,000 trades/s: p99 86, 311 and 314 ms in three runs. On one machine, with a whole
+The same goes for a fee wallet in 60,000 trades/s: p99 34, 86, 311 and 314 ms in four runs. On one machine, with a whole
 core to itself, the host tops out at about 110,000 claims/s.
 
 ## Loans sent direct against through the sequencers
@@ -70,4 +70,9 @@ claims were refused in every run. The other trades suffered all the same:
 |---|---|---|
 | one list of parked requests, all looked at for each batch (600,000/s, under a profiler) | 36 ms | 76 ms |
 | a queue for each obstacle, and refusal on arrival | 17 ms | 48 to 50 ms |
-FLOODROW
+| and the client refuses locally, sending a fifth more than is served (`495f6be`) | 30 ms | 69 ms |
+
+We expected the client's throttle to win, since a sequencer must read a request to refuse it. It did save a third of the
+sequencers' CPU. But its share swung from one second to the next, commits fell from 110,000 to 80,000 a second, and a burst
+was no better, so it is gone. The target of 25 ms is **missed**. Trades share the sequencers' one thread with 275,000 claims
+a second each; refusing on the API's threads, before a request is sealed, is the next thing to try.

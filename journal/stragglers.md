@@ -15,8 +15,7 @@ The rival has no epoch log. Each lane's leader closes every epoch in its own log
 | a lane's majority paused for 2 s: worst second's p99 | 2,114 ms | 13 ms |
 
 We expected the second commit to cost 3 ms or more on a real network. It cost 1, because parts travel meanwhile and
-epochs are cut on demand. A paused leader showed that little only when clients happened to favour the other lane; in
-mid-drop it costs 40 to 60 ms.
+epochs are cut on demand. In mid-drop, a paused lane leader costs more: 38 to 50 ms at p99.
 
 ## Parking
 
@@ -36,6 +35,20 @@ would rather wait 2 s must try again.
 
 ## Timeouts
 
-The first follower in rank waits 40 ms, each later one a third more, and two elections in six seconds double it. The lane
+The first follower in rank waits 40 ms, each later one a third more, and repeated elections double it. The lane
 leader that could send but not hear was the worst case: followers still get heartbeats, so it must notice for itself and
 resign, and its callers hear nothing meanwhile.
+
+## Overload
+
+A burst of 2 s at four to five times capacity. With one partition and cores to spare (capacity about 155,000 trades/s),
+141,000 and 147,000 committed in the two seconds, and p99 was 14 ms in the second after next. With sequencers and replicas
+confined to the same 4 cores (capacity 100,000), reading and refusing took the replicas' processor:
+
+| | Commits a second, over the burst and the second after | Back to normal after |
+|---|---|---|
+| up to 16,384 parked for 400 ms | 95,000, but with a median wait of 1.2 s | 2 s |
+| a queue that stands for 400 ms shrinks to a sixteenth (kept) | 58,000 | 3 s |
+
+The first keeps its commits by leaving requests unread in the client, which is not a prompt refusal. Neither meets both
+aims where roles share cores. We did not time the refusals themselves.
