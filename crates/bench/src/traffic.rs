@@ -147,7 +147,7 @@ impl Drawer<'_> {
             Class::List => self.relist()?,
             Class::Swap => Op::Swap((0..self.args.swap_legs).map(|_| self.leg()).collect()),
             Class::Large => Op::Trade { deal: self.large_sale()?, fee: false },
-            Class::Repeat | Class::Apart => unreachable!("repeats follow other requests"),
+            Class::Repeat | Class::Apart => unreachable!("these are drawn as other classes"),
         })
     }
 

@@ -19,9 +19,9 @@ use lockstep_model::{
 
 use super::{Scheduler, Task, TaskId, locks::Name};
 
-/// A renewal comes about when its loan is first needed. But under a backlog it then waits long, and
-/// that is when falling back on the round trip would hurt most.
+/// A renewal arrives within a few hops of the loan that it inherits from finishing, or before.
 const KEEP_SPENT: Duration = Duration::from_millis(60);
+/// Under a backlog a renewal waits long, and that is when falling back on the round trip hurts most.
 const KEEP_WAITING: Duration = Duration::from_secs(1);
 
 /// The host's side.
