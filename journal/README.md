@@ -1,0 +1,20 @@
+# Journal
+
+One file for each decision: the problem, the options with their numbers, the choice, and the wrong guesses.
+
+| | |
+|---|---|
+| [ordering](ordering.md) | lanes and an epoch log; log time; where a request id lives |
+| [procedure runtime](procedure-runtime.md) | a WebAssembly sandbox with nothing to restore |
+| [storage](storage.md) | checkpoints by ingestion, and why the log is our own |
+| [reconnaissance](reconnaissance.md) | scouts, and validating keys and not values |
+| [driver](driver.md) | sockets, timers and the API's cost |
+| [client and benchmark](client-and-benchmark.md) | when to hedge, and counting honestly |
+| [first version](first-version.md) | `v0.1.0` and its figures |
+| [recovery](recovery.md) | checkpoints in mid-epoch, dead partitions, old disks, fetching state |
+| [replacing machines](replacing-machines.md) | one name, one live process |
+| [bugs](bugs.md), [fuzzing](fuzzing.md), [the latest check](final-check.md) | what was wrong, and what found it |
+| [hot keys](hot-keys.md) | bundles, renewals, direct loans, floods |
+| [stragglers](stragglers.md) | the epoch log against waiting for every lane; parking; overload |
+| [speed](speed.md) | each bottleneck, epochs and lanes, and where the design ends |
+| [security](security.md), [on call](on-call.md), [building on it](building-on-it.md) | tokens, the console, the clients |
