@@ -171,12 +171,36 @@ func (l *Load) Finish() {
 		return
 	}
 	for partition := 0; partition < l.partitions; partition++ {
-		if err := Await(func() error { return l.compareHashes(partition, 0, l.newestEpoch.Load()) }); err != nil {
+		compare := func() error {
+			err := l.compareHashes(partition, 0, l.newestEpoch.Load())
+			if err != nil {
+				l.followReplacements()
+			}
+			return err
+		}
+		if err := Await(compare); err != nil {
 			l.recorder.Incident("could not compare the hashes of partition %d: %v", partition, err)
 			return
 		}
 	}
 	l.recorder.Record(Event{End: &End{Partitions: l.partitions}})
+}
+
+// followReplacements learns where the replicas are now, since a replaced one may have a new address.
+// No client may be running.
+func (l *Load) followReplacements() {
+	var cluster struct{ Nodes []Node }
+	sequencer := l.sequencers[int(l.unique())%len(l.sequencers)]
+	if Get(sequencer.Address, "/v1/cluster", &cluster) != nil {
+		return
+	}
+	for _, node := range cluster.Nodes {
+		for i := range l.replicas {
+			if l.replicas[i].Name == node.Name {
+				l.replicas[i].Address = node.Address
+			}
+		}
+	}
 }
 
 func (l *Load) persistAll(ops []operation) {
