@@ -25,6 +25,9 @@ The last fix left a narrow case that no seed reached, in which feeders that cann
 rely on different pairs. So it was replaced: a lane's leader now works out the marks and writes them to the
 lane's log, and they take effect with their epoch.
 
+One more came later, from a fix. Once a replica ran nothing while its journal was full, deploys could queue too.
+They take no locks, so they lost their order (seed 97). A deploy now always runs at once.
+
 Two checks were wrong as first written, and were corrected:
 
 - A feed from a stash names an epoch behind the horizon, and has no hash for it. The check now demands only
@@ -36,6 +39,9 @@ Two checks were wrong as first written, and were corrected:
 
 | Bug | What found it | Fix |
 |---|---|---|
+| A replica with an old or empty disk answered `/v1/hash` before it had caught up, in its first 400 ms. | the checker's `caught-up` | It is not serving until it has. |
+| One flipped bit in the identity file stopped a node at every start. | the checker's flipped bits | The node discards its data and catches up. |
+| Two replicas with 4 GiB ran out of memory while 10 GB were loaded. | [the run of recovery](recovery.md) | Nothing runs while the journal is full. |
 | A replaced machine that came back never stopped, if all the nodes that it talks to had been replaced too. | the test that replaces every sequencer of a lane, before `replace` was released | A node that cannot reach a peer asks others for news. |
 | A limit on file size killed a node by SIGXFSZ, without a word. | writing the tests of failing disks | The signal is caught, so the write fails and the node says why. |
 | The test of a request that outlives its sequencer passed even if the retry had a new id, and so could take effect twice. | breaking the client's failover in four ways, of which the test caught three | It compares the ids. |
@@ -88,6 +94,9 @@ Two are open, and stated under [known limits](../docs/api.md#known-limits). Neit
 | `a_request_outlives_its_sequencer` compares ids. | Only stricter. Some id must have been lost, so it cannot pass on nothing. |
 | The test that replaces every sequencer bounds its last wait. | Sound. It turns a hang into a failure after the usual 120 s, and still demands the exit code and the reason. The old test was never committed. |
 | Fuzzing uses portable dispatch and a hundredth of the fuel. | Both alarms were the harness's, and neither setting reaches the program that ships. It is weaker, as [its entry](fuzzing.md) says: the shipped dispatch and slow instructions are left to the ordinary tests. |
+| Tests claim a block of ports for their whole life. | Sound, by reading. A port was checked and let go, so another test could take it. Faults, assertions, limits and seeds are untouched. |
+| The bug in trimming is planted anew. | Sound, by reading. The code that the old one replaced is gone. The new one is the same fault, trims no further, and is caught by seed 5. |
+| The checker follows a replica to a new address. | Sound, by reading. The old one could never pass after such a replacement. Three replicas must still agree, by the same deadline. One that has moved is compared only at the end. |
 
 ## Planted, to test the simulator
 
@@ -96,63 +105,61 @@ It needs one read to outlast a whole checkpoint, and a slow disk slowed both ali
 
 ## 100,000 seeds
 
-`lockstep-sim --seeds 0..100000 --threads 12`, on a shared machine, with the fixes above. Two earlier sweeps
-failed: 5 of 30,000 seeds, and 2 of some 40,000. Later changes to the cores need a run of their own.
+`lockstep-sim --seeds 200000..300000`, on `e5baa7a` and a shared machine. Seeds 0 to 100,000 had passed on earlier
+code, after two sweeps that failed: 5 of 30,000 seeds, and 2 of some 40,000. Later changes to the cores need a run
+of their own.
 
 ```
 faults injected
-          67141 crash                             65614 drain
-          66195 ambush                            67182 power_cut
-          66698 zone_down                         65215 majority_down
-          66714 partition_down                    66750 pause
-          66018 group_paused                      66126 clock_jump
-          65728 isolation                         65608 one_way
-          66961 split                             67021 cut_links
-          66832 slow_links                        66359 slow_disk
-          66316 disk_failure                      55230 empty_disk
-          55373 old_disk                          66051 amnesia
-          50930 corruption                        10627 silent_rot
+          67200 crash                             66516 drain
+          66459 ambush                            66753 power_cut
+          66116 zone_down                         67160 majority_down
+          66870 partition_down                    66654 pause
+          66486 group_paused                      66066 clock_jump
+          66152 isolation                         65948 one_way
+          66313 split                             66270 cut_links
+          66523 slow_links                        66232 slow_disk
+          65716 disk_failure                      55313 empty_disk
+          56472 old_disk                          66555 amnesia
+          51378 corruption                        10551 silent_rot
 seen from outside
-     3194630719 message_sent                  137542300 message_lost
-       36634171 message_repeated               14551952 message_held
-          41108 torn_tail                         56941 disk_failed
-          40805 corruption_found                   1922 rot_repaired
-         178099 damage_repaired                98874035 answer_checked
-      371408936 verdict_checked               254768296 hash_checked
-       28978293 epoch                          12166081 repeat_answered
-        1787991 id_reused                        284841 id_forgotten
-         504864 copy_expired                    3740743 run_stale
-           3824 too_large                        731992 module_deployed
+     3281758450 message_sent                  139011947 message_lost
+       37846513 message_repeated               14812469 message_held
+          43809 torn_tail                         56785 disk_failed
+          41222 corruption_found                   2035 rot_repaired
+         180370 damage_repaired                99722969 answer_checked
+      381234922 verdict_checked               282774939 hash_checked
+       32354918 epoch                          12327038 repeat_answered
+        1801815 id_reused                        288229 id_forgotten
+         524682 copy_expired                    4517178 run_stale
+           6597 too_large                        731075 module_deployed
 counted by the nodes
-       38867221 committed                       4699081 aborted
-       10187820 saved                          31967112 refused
-        8194049 unknown                        35188696 parked
-        4696767 resubmitted                    27439606 scout_leg
-        3422961 stale_run                        298473 expired_copy
-              0 copies_differed                 4974657 campaigned
-         809290 elected                          157422 resigned
-         431934 wound_back                        47656 fenced
-          36057 entries_overwritten              223174 log_reset
-       34693560 log_trimmed                    29025471 epoch_cut
-        4081857 epochs_pulled                    572216 epochs_skipped
-       11227527 parts_pulled                    3408530 stashed
-        1782586 stash_restored                209539467 executed
-      187264649 queued                         90277949 lent
-       78571504 hosted                         24390427 loaded
-       14754218 evicted                         1382837 shed
-       17664302 records_expired                67319421 parcels_wanted
-        4612457 parcels_resent                    33785 parcels_gone
-       51765453 checkpointed                   11004352 checkpointed_mid_epoch
-         252223 restored_mid_epoch              3352639 feeder_changed
-         435193 slices_gone                      217711 fetch_started
-           4877 fetch_abandoned                  191115 fetch_finished
-       18931687 fetched_rows                   15272805 fetch_kept_rows
-         405396 donated                           18663 scrubbed
-       14627998 hashes_agreed                      5644 hashes_differed
+       39303070 committed                       4705144 aborted
+       10222964 saved                          32140188 refused
+        8402026 unknown                        35421352 parked
+        4760311 resubmitted                    20183770 scout_leg
+        4165040 stale_run                        311534 expired_copy
+              0 copies_differed                 4974450 campaigned
+         807706 elected                          156827 resigned
+         447704 wound_back                        48155 fenced
+          40718 entries_overwritten              197512 log_reset
+       30727722 log_trimmed                    32404597 epoch_cut
+        4310546 epochs_pulled                    535296 epochs_skipped
+       13125138 parts_pulled                    4195030 stashed
+         672679 stash_restored                215156309 executed
+      194965599 queued                         93288839 lent
+         837752 renewed                        81527969 hosted
+       25977493 loaded                         15077899 evicted
+        2163640 shed                           17893185 records_expired
+       67803276 parcels_wanted                  4482155 parcels_resent
+          23398 parcels_gone                   52649766 checkpointed
+       11290020 checkpointed_mid_epoch           245345 restored_mid_epoch
+        3348406 feeder_changed                   393371 slices_gone
+         192219 fetch_started                      4507 fetch_abandoned
+         168072 fetch_finished                 17006420 fetched_rows
+       12764449 fetch_kept_rows                  351702 donated
+          13157 scrubbed                       14829132 hashes_agreed
+           6063 hashes_differed
 
-100000 seeds passed (5000 played twice, alike) and 0 failed: 565834 simulated seconds in 1132s
-
-real	18m51.717s
-user	196m0.432s
-sys	5m32.053s
+100000 seeds passed (5000 played twice, alike) and 0 failed: 570181 simulated seconds in 529s
 ```
