@@ -48,6 +48,27 @@ Two checks were wrong as first written, and were corrected:
 
 Fuzzing has found none so far: see [its entry](fuzzing.md).
 
+## On separate machines, with power cuts
+
+16 partitions and 2 lanes, each node on its own virtual machine. `checker load --seconds 210 --seed 11` recorded its
+clients beside 16,000 trades and 5,000 claims a second. A power cut drops whatever has not been synced. In turn:
+
+1. power cuts of a sequencer, of a replica, of two of a lane's three, and then of all 54 for some 11 s;
+2. a zone cut off for 8 s, and one lane's sequencers cut off from the other's, one way, for 6 s;
+3. a sequencer's disk and a replica's at 20 operations a second, for 10 s;
+4. a sequencer's machine and a replica's destroyed, and replaced.
+
+| Run | Build | Result |
+|---|---|---|
+| 1 | an early one | Every answer was right, in 254,106 attempts. But `hashes` and `incidents` **failed**: the new replica ran a newer build, whose messages had changed under the same format version. The version is now 2, and a test fails if the format changes without it. |
+| 2 | a late one | **Void.** We started a cluster under the id of one whose processes were still running, and their pulses moved its horizon. Ids must differ. A sequencer could also ignore a pulse from beyond its own head, and does not yet. |
+| 3 | `e5baa7a` | Every answer was right, in 242,245 attempts. `hashes` and `incidents` **failed**, because the checker asked for the replaced replica at its old address. So did the benchmark's check. Asked by hand, all 48 replicas agreed. |
+| 4 | `e5baa7a` | With the checker corrected, and the same seeds and faults: **all 14 checks pass** on 240,296 attempts, and the benchmark's on 3.9 million commits. `majority` and `caught-up` had nothing to judge. |
+
+In run 4, nothing failed outside two of the faults, and the worst second's p99 was otherwise 117 ms. Claims went on
+failing for some 3 s after the power came back to all. And **the one-way cut between the lanes stopped checkout for
+all of its 6 s**, in each of runs 1, 3 and 4. We have not looked for a way round it.
+
 ## Found by reading
 
 Someone who had written none of the code read it for ways to lose data, or to stop a node with a request.
