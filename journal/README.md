@@ -11,7 +11,8 @@ One file for each decision: the problem, the options with their numbers, the cho
 | [driver](driver.md) | sockets, timers and the API's cost |
 | [client and benchmark](client-and-benchmark.md) | when to hedge, and counting honestly |
 | [first version](first-version.md) | `v0.1.0` and its figures |
-| [recovery](recovery.md) | checkpoints in mid-epoch, dead partitions, old disks, fetching state |
+| [recovery](recovery.md) | checkpoints in mid-epoch, dead partitions, fetching state |
+| [old disks](old-disks.md) | witnesses, and the one case that no protocol can tell apart |
 | [replacing machines](replacing-machines.md) | one name, one live process |
 | [bugs](bugs.md), [fuzzing](fuzzing.md), [the latest check](final-check.md) | what was wrong, and what found it |
 | [hot keys](hot-keys.md) | bundles, renewals, direct loans, floods |

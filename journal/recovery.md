@@ -25,24 +25,6 @@ Replicas write no log, so a partition that is down needs the lanes' logs from it
 
 Little is ordered for a partition once it is parked, so the stash stays the size of one checkpoint interval.
 
-## Old disks
-
-The plan had a member with an empty disk rejoin under a new identity, as a learner. An *old* disk needed a
-check against witnesses anyway, and that check turned out to cover empty ones: the witnesses' best log is a
-floor, and the member supports no candidate below it. So membership never changes.
-
-Two wrong guesses, both found on paper:
-
-- *One round of all the peers is enough.* A leader can count the forgotten acknowledgement, commit without
-  its own disk, crash, and then testify without the entry. So there are two rounds, from the same lives.
-- *Three witnesses of four are enough.* The fourth may be a leader that holds the forgotten acknowledgement
-  and later gets one of the three. So they must first move to a new generation of terms, and must have been
-  checked themselves.
-
-The price is in [the guarantees](../docs/guarantees.md#where-it-needs-an-operator). We looked for a way to tell
-an old disk from a good one without a peer. A counter of starts, or the files' inode numbers, catch a restored
-copy but not a restored snapshot of a running machine, so we did not use them.
-
 ## Fetching state
 
 Copying the donor's files would be quickest for an empty replica, but cannot resume from another donor, and

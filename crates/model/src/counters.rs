@@ -28,6 +28,8 @@ pub enum Event {
     Resigned,
     /// A restarted member found that its log lacked something that its witnesses had.
     WoundBack,
+    /// A restarted member's machine vouched for its disk.
+    Recalled,
     Fenced,
     EntriesOverwritten,
     LogReset,

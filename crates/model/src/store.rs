@@ -91,6 +91,22 @@ pub struct StoredLog {
     pub entries: Vec<Entry>,
 }
 
+/// A bound on what a member of a Raft group may have forgotten.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Finding {
+    /// It has voted in no later term.
+    pub term: u64,
+    /// A log that ends at or after this term and index holds all that it has acknowledged.
+    pub floor: (u64, u64),
+}
+
+/// What a sequencer has promised in each of its groups, if it knows.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Promises {
+    pub lane: Option<Finding>,
+    pub epochs: Option<Finding>,
+}
+
 /// One atomic change to a Raft log. Its parts apply in the order of the fields.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LogWrite {

@@ -10,11 +10,11 @@ use lockstep_model::{
     Event, HashMap, LaneId, NodeId, Time, Topology, Zone, codec,
     log::{Batch, Cut, EpochRecord, LaneEntry, Part},
     message::Order,
-    store::{Entry, EntryId, LogId, StoredLog},
+    store::{Entry, EntryId, Finding, LogId, StoredLog},
 };
 
 use crate::{
-    consensus::{Finding, Group, first_term_of},
+    consensus::{Group, first_term_of},
     context::Context,
     epochs::Chain,
 };

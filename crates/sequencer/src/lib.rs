@@ -20,7 +20,7 @@ pub use gateway::{Answer, Refusal, Submission, Token, Wait};
 use lockstep_model::{
     Blob, Counters, Epoch, NodeId,
     message::Message,
-    store::{LogWrite, StoredLog},
+    store::{LogWrite, Promises, StoredLog},
 };
 pub use sequencer::Sequencer;
 
@@ -29,6 +29,8 @@ pub use sequencer::Sequencer;
 pub struct Boot {
     pub lane_log: StoredLog,
     pub epoch_log: StoredLog,
+    /// The last [`Sequencer::promised`] of the process before, if the machine still knows.
+    pub promised: Promises,
     /// The operator's word that this disk is not an old copy, so it may vote without witnesses.
     pub trust_disk: bool,
     /// Random, and different at every start.

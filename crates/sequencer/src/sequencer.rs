@@ -5,7 +5,7 @@ use std::{collections::VecDeque, time::Duration};
 use lockstep_model::{
     Counters, LaneId, NodeId, PartitionId, Settings, Time, Topology,
     message::{Message, Order, Pulse, Relayed, Trouble},
-    store::{Fault, LogId},
+    store::{Fault, LogId, Promises},
 };
 
 use crate::{
@@ -57,10 +57,16 @@ impl Sequencer {
             wake: now,
             fault: None,
         };
+        let mut lane = Lane::new(boot.lane_log, boot.trust_disk, &mut context);
+        lane.group.recall(boot.promised.lane, &mut context);
+        let mut cutter = Cutter::new(boot.epoch_log, boot.trust_disk, &context);
+        if let Some(cutter) = &mut cutter {
+            cutter.group.recall(boot.promised.epochs, &mut context);
+        }
         Sequencer {
             gateway: Gateway::new(&context),
-            lane: Lane::new(boot.lane_log, boot.trust_disk, &mut context),
-            cutter: Cutter::new(boot.epoch_log, boot.trust_disk, &context),
+            lane,
+            cutter,
             chain: Chain::new(topology),
             assembler: Assembler::new(topology, now),
             feeder: Feeder::new(&context),
@@ -170,6 +176,13 @@ impl Sequencer {
         effects.writes.append(&mut self.context.effects.writes);
         effects.answers.append(&mut self.context.effects.answers);
         Ok(self.context.wake)
+    }
+
+    /// A bound on what the effects so far promise. A driver that can keep it where no restore of a
+    /// disk reaches does so after every poll, before it sends any message or answer.
+    pub fn promised(&self) -> Promises {
+        let epochs = self.cutter.as_ref().and_then(|cutter| cutter.group.promised());
+        Promises { lane: self.lane.group.promised(), epochs }
     }
 
     pub fn status(&self, now: Time) -> Status {

@@ -15,6 +15,7 @@ mod cluster_file;
 mod drain;
 mod jobs;
 mod log_writer;
+mod memento;
 mod node;
 mod reactor;
 mod replica;

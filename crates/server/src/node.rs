@@ -18,7 +18,7 @@ use crate::{
     api::{Command, Frontend, Server},
     reactor::{Inbox, Reactor},
     replica,
-    roster::Roster,
+    roster::{Replacements, Roster},
     security::{self, Gossip, Keyring},
     sequencer,
     transport::Transport,
@@ -80,6 +80,7 @@ pub enum NodeError {
 pub struct Node {
     pub name: NodeId,
     pub cluster: Arc<ClusterFile>,
+    pub known: Replacements,
     pub folder: Folder,
     pub reactor: Reactor,
     pub transport: Transport,
@@ -99,7 +100,8 @@ pub fn run_node(cluster: &ClusterFile, options: &NodeOptions) -> Result<(), Node
     let reactor = Reactor::new()?;
     let commands = reactor.inbox();
     let roster = Roster::load(&options.folder, name)?;
-    let mut frontend = Frontend::new(cluster.clone(), name, roster.known.clone(), commands.clone());
+    let known = roster.known.clone();
+    let mut frontend = Frontend::new(cluster.clone(), name, known.clone(), commands.clone());
     let mut transport = Transport::new(cluster.clone(), name, roster, peers, &reactor)?;
     if let Some(tls) = tls {
         let keyring = Keyring::open(&options.folder, &tls, reactor.inbox());
@@ -112,7 +114,7 @@ pub fn run_node(cluster: &ClusterFile, options: &NodeOptions) -> Result<(), Node
     let server = Server::start(api, frontend)?;
     server.stop_on_signals()?;
 
-    let mut node = Node { name, cluster, folder, reactor, transport, commands };
+    let mut node = Node { name, cluster, known, folder, reactor, transport, commands };
     // The operator vouched for the data that was there, not for what is left once it is discarded.
     let mut trust_disk = options.trust_disk && !node.folder.was_emptied();
     loop {

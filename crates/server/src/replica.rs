@@ -17,7 +17,7 @@ use crate::{
 };
 
 pub fn run(node: &mut Node) -> Result<(), NodeError> {
-    let Node { name, cluster, folder, reactor, transport, commands } = node;
+    let Node { name, cluster, folder, reactor, transport, commands, .. } = node;
     let store: Arc<dyn StateStore> = Arc::new(RocksStore::open(&folder.data_dir())?);
     let finished = reactor.inbox();
     let run = move |job: Job| job.run(&store);

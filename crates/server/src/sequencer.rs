@@ -8,16 +8,26 @@ use crate::{
     api::{Command, Report, Waiters},
     drain::Drain,
     log_writer::{LogWriter, Synced},
+    memento::{Memento, SHARED_MEMORY},
     node::Node,
     vitals::Vitals,
 };
 
 pub fn run(node: &mut Node, trust_disk: bool) -> Result<(), NodeError> {
-    let Node { name, cluster, folder, reactor, transport, commands } = node;
+    let Node { name, cluster, known, folder, reactor, transport, commands } = node;
     let (store, lane_log, epoch_log) = LogStore::open(&folder.data_dir())?;
     let synced = reactor.inbox();
     let log = LogWriter::start(store, synced.clone());
-    let boot = Boot { lane_log, epoch_log, trust_disk, seed: crate::entropy() };
+    let entry = cluster.node(*name).expect("it is running");
+    let (mut memento, promised) =
+        Memento::open(SHARED_MEMORY.as_ref(), &cluster.id, entry, known.clone())
+            .inspect_err(|error| {
+                tracing::warn!("{SHARED_MEMORY}: {error}; a restart will need witnesses")
+            })
+            .ok()
+            .unzip();
+    let promised = promised.unwrap_or_default();
+    let boot = Boot { lane_log, epoch_log, promised, trust_disk, seed: crate::entropy() };
     let mut deadline = reactor.now();
     let mut core = Sequencer::new(*name, cluster.topology(), cluster.settings(), boot, deadline);
     let mut waiters = Waiters::default();
@@ -51,6 +61,9 @@ pub fn run(node: &mut Node, trust_disk: bool) -> Result<(), NodeError> {
         deadline = core.poll(now, &mut effects)?;
         // The disk is the slowest, so it starts first.
         log.write(&mut effects.writes);
+        if let Some(memento) = &mut memento {
+            memento.keep(core.promised())?;
+        }
         waiters.answer(effects.answers.drain(..), |wait, answer| vitals.answered(wait, answer));
         transport.send(now, effects.messages.drain(..));
         vitals.tick(now, reactor, || core.status(now).counters);

@@ -37,7 +37,8 @@ impl World {
             NodeId::Sequencer(..) => {
                 let read = |log| self.machine(node).log_disk.durable.log(log).clone();
                 let (lane_log, epoch_log) = (read(LogId::Lane), read(LogId::Epochs));
-                let boot = Boot { lane_log, epoch_log, trust_disk: false, seed };
+                let promised = self.machine(node).promised;
+                let boot = Boot { lane_log, epoch_log, promised, trust_disk: false, seed };
                 Core::Sequencer(Sequencer::new(node, topology, settings, boot, zero).into())
             }
             NodeId::Replica(..) => {
@@ -122,6 +123,8 @@ impl World {
         }
         let mut effects = lockstep_sequencer::Effects::default();
         let next = sequencer.poll(time, &mut effects)?;
+        let promised = sequencer.promised();
+        self.machine_mut(node).promised = promised;
 
         if !effects.writes.is_empty() {
             self.spring_ambush(node);

@@ -3,7 +3,7 @@
 //! Each fault lasts a given time, and faults may overlap freely. The exception is destroying data:
 //! the promises assume that a majority of each group keeps its own, so see `can_damage`.
 
-use lockstep_model::NodeId;
+use lockstep_model::{NodeId, store::Promises};
 use lockstep_sequencer::Answer;
 use tracing::info;
 
@@ -15,8 +15,21 @@ use crate::{
 };
 
 impl World {
-    /// Cuts a node's power. Of its unsynced writes, a random prefix survives.
+    /// Ends a node's process, and more often than not cuts its machine's power too.
     pub fn crash(&mut self, node: NodeId, down_us: Micros) {
+        self.kill(node, down_us);
+        if self.dice.percent(60) {
+            self.reboot(node);
+        }
+    }
+
+    /// Clears the memory of a machine whose process has ended.
+    pub fn reboot(&mut self, node: NodeId) {
+        self.machine_mut(node).promised = Promises::default();
+    }
+
+    /// Ends a node's process. Of its unsynced writes, a random prefix survives.
+    pub fn kill(&mut self, node: NodeId, down_us: Micros) {
         let (now, down_us) = (self.now, if self.healed { MS } else { down_us });
         self.inspect_node(node);
         let _tracing = self.tracing_as(node);
@@ -93,10 +106,10 @@ impl World {
         spares(&group_of(node)) && spares(&self.epoch_members)
     }
 
-    /// Crashes a node, which comes back with the disks of `backup`.
+    /// Kills a node, which comes back with the disks of `backup`.
     pub fn restore(&mut self, node: NodeId, backup: Backup, down_us: Micros) {
         assert!(self.can_damage(node), "destroying {node}'s disk is outside the promises");
-        self.crash(node, down_us);
+        self.kill(node, down_us);
         let _tracing = self.tracing_as(node);
         info!("gets an older disk, or an empty one");
         let machine = self.machine_mut(node);

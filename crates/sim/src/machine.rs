@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use lockstep_executor::{Done, Replica};
-use lockstep_model::{Counters, Epoch, NodeId, Time, log::Cut, message::Message};
+use lockstep_model::{Counters, Epoch, NodeId, Time, log::Cut, message::Message, store::Promises};
 use lockstep_sequencer::{Sequencer, Submission, Token};
 
 use crate::{
@@ -17,6 +17,8 @@ pub struct Machine {
     pub process: Option<Process>,
     /// How many processes have ended here. Events meant for one never reach the next.
     pub life: u32,
+    /// In memory that outlives a process, but not a reboot.
+    pub promised: Promises,
     pub log_disk: LogDisk,
     pub state_disk: Arc<StateDisk>,
     /// Copies of the disks from earlier moments.
@@ -100,6 +102,7 @@ impl Machine {
             id,
             process: None,
             life: 0,
+            promised: Promises::default(),
             log_disk: LogDisk::default(),
             state_disk: Arc::default(),
             backups: vec![Backup::default()],

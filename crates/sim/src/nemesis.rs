@@ -148,11 +148,11 @@ impl World {
                 let defect = Defect::CommitFails { applied: self.dice.percent(50) };
                 self.machine(node).state_disk.state().defect.get_or_insert(defect);
             }
-            Incident::EmptyDisk => self.restore(node, Backup::default(), span_us / 4),
+            Incident::EmptyDisk => self.swap_disk(node, Backup::default(), span_us / 4),
             Incident::OldDisk => {
                 let index = self.index(node);
                 let backup = self.dice.pick(&self.machines[index].backups);
-                self.restore(node, backup, span_us / 4);
+                self.swap_disk(node, backup, span_us / 4);
             }
             Incident::Amnesia => {
                 let (knowing, ignorant) = self.divide_group(node);
@@ -173,7 +173,14 @@ impl World {
         if !self.healed && self.can_damage(victim) {
             let span_us = self.dice.between(200 * MS, 1500 * MS);
             knowing.iter().for_each(|&node| self.pause(node, span_us));
-            self.restore(victim, backup, MS);
+            self.swap_disk(victim, backup, MS);
+        }
+    }
+
+    fn swap_disk(&mut self, node: NodeId, backup: Backup, down_us: Micros) {
+        self.restore(node, backup, down_us);
+        if self.dice.percent(60) {
+            self.reboot(node);
         }
     }
 

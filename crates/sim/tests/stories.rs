@@ -116,7 +116,26 @@ fn a_prompt_restart_replays_and_a_late_one_fetches_state() {
 }
 
 #[test]
+fn a_majority_whose_processes_restart_serves_while_a_zone_stays_dead() {
+    for topology in [SMALL, WIDE] {
+        let mut world = running(topology);
+        let via = NodeId::Sequencer(LaneId(0), Zone(0));
+        assert!(committed(&ask(&mut world, via, put("sword", "alice"), SECOND)));
+        for node in topology.nodes() {
+            world.kill(node, if node.zone() == Zone(2) { 600 * SECOND } else { 100 * MS });
+        }
+        world.run_for(3 * SECOND);
+        assert_eq!(value_of(&mut world, via, "sword"), "alice");
+        world.settle();
+    }
+}
+
+#[test]
 fn an_old_disk_does_not_vote_while_the_only_peer_that_knows_better_is_paused() {
+    [true, false].into_iter().for_each(old_disk_does_not_vote);
+}
+
+fn old_disk_does_not_vote(rebooted: bool) {
     let mut world = running(SMALL);
     let knowing = world.lane_leader(LaneId(0)).unwrap();
     let [forgetful, ignorant] =
@@ -128,6 +147,9 @@ fn an_old_disk_does_not_vote_while_the_only_peer_that_knows_better_is_paused() {
     assert!(committed(&ask(&mut world, knowing, put("sword", "bob"), SECOND)));
     world.pause(knowing, 5 * SECOND);
     world.restore(forgetful, old_disk, MS);
+    if rebooted {
+        world.reboot(forgetful);
+    }
     world.run_for(SECOND);
 
     // The two are a majority, and both believe that the sword is Alice's.
@@ -145,6 +167,7 @@ fn every_machine_can_be_replaced_by_an_empty_one_in_turn() {
     let mut world = running(WIDE);
     for node in WIDE.nodes() {
         world.restore(node, Backup::default(), 10 * MS);
+        world.reboot(node);
         world.demand("it is whole again", |world| WIDE.nodes().all(|node| world.is_whole(node)));
     }
     world.settle();

@@ -19,12 +19,15 @@ pub struct DurableRaft {
     pub members: Vec<NodeId>,
     pub node: RawNode<Log>,
     unsynced: VecDeque<Unsynced>,
+    /// The [`Log::rank`] of what is durable.
+    pub synced_last: (u64, u64),
     /// The lowest index that has been written since the owner last asked.
     pub appended_from: Option<u64>,
 }
 
 struct Unsynced {
     since: Time,
+    last: (u64, u64),
     /// The last of Raft's batches that is durable once this write is.
     batch: Option<u64>,
     held: Vec<(NodeId, Consensus)>,
@@ -33,7 +36,15 @@ struct Unsynced {
 impl DurableRaft {
     pub fn new(id: LogId, members: Vec<NodeId>, seat: usize, stored: StoredLog) -> DurableRaft {
         let node = start(seat as u64 + 1, Log::new(stored, members.len()));
-        DurableRaft { id, members, node, unsynced: VecDeque::new(), appended_from: None }
+        let synced_last = node.store().rank();
+        DurableRaft {
+            id,
+            members,
+            node,
+            unsynced: VecDeque::new(),
+            synced_last,
+            appended_from: None,
+        }
     }
 
     /// Starts Raft afresh on the same log in a later term, forgetting what it took to be committed.
@@ -97,6 +108,7 @@ impl DurableRaft {
     /// The oldest write has synced.
     pub fn synced(&mut self, context: &mut Context) {
         let write = self.unsynced.pop_front().expect("a write was outstanding");
+        self.synced_last = write.last;
         if let Some(batch) = write.batch {
             self.node.on_persist_ready(batch);
         }
@@ -156,7 +168,8 @@ impl DurableRaft {
     }
 
     fn write(&mut self, write: LogWrite, context: &mut Context) {
-        self.unsynced.push_back(Unsynced { since: context.now, batch: None, held: Vec::new() });
+        let (since, last) = (context.now, self.node.store().rank());
+        self.unsynced.push_back(Unsynced { since, last, batch: None, held: Vec::new() });
         context.write(write);
     }
 

@@ -39,6 +39,12 @@ impl Log {
         self.entries.back().map_or(self.base, |&(id, _)| id)
     }
 
+    /// The term and index of the last entry, which is how Raft compares logs.
+    pub fn rank(&self) -> (u64, u64) {
+        let last = self.last();
+        (last.term, last.index)
+    }
+
     pub fn bytes(&self) -> usize {
         self.bytes
     }

@@ -22,8 +22,8 @@ use lockstep_model::{
 pub use log::Log;
 use raft::{INVALID_ID, StateRole};
 use timer::Timer;
-pub use witness::{Finding, first_term_of, generation_of};
 use witness::{Inquiry, Standing};
+pub use witness::{first_term_of, generation_of};
 
 use crate::context::Context;
 
@@ -280,15 +280,13 @@ impl Group {
             self.timer.wait(now);
         }
         self.raft.flush(self.timer.idle, context);
-        if matches!(self.standing, Standing::Below(floor) if self.last() >= floor) {
+        if matches!(self.standing, Standing::Below(floor) if self.raft.synced_last >= floor) {
             self.standing = Standing::Sound;
         }
     }
 
-    /// The term and index of the last entry, which is how Raft compares logs.
     fn last(&self) -> (u64, u64) {
-        let last = self.log().last();
-        (last.term, last.index)
+        self.log().rank()
     }
 
     /// Peers are numbered like seats, with this member left out.

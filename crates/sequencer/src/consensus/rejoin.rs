@@ -6,13 +6,13 @@
 use lockstep_model::{
     Event, Time,
     message::{Consensus, Testimony},
-    store::LogId,
+    store::{Finding, LogId},
 };
 use raft::INVALID_ID;
 
 use super::{
     Group,
-    witness::{FENCE_AFTER, Finding, Standing, first_term_of, generation_of},
+    witness::{FENCE_AFTER, Standing, first_term_of, generation_of},
 };
 use crate::context::Context;
 
@@ -31,6 +31,25 @@ impl Group {
                  (if that is gone for good, replace it; see also `node --trust-disk`)",
                 silent.collect::<Vec<_>>().join(", ")
             )),
+        }
+    }
+
+    /// A bound on all that this member has promised so far, in this life and before.
+    pub fn promised(&self) -> Option<Finding> {
+        let floor = match self.standing {
+            Standing::Unchecked => return None,
+            Standing::Below(floor) => floor,
+            Standing::Sound => self.raft.synced_last,
+        };
+        Some(Finding { term: self.term(), floor })
+    }
+
+    /// Takes the word of its machine, which noted what the last process [`Group::promised`]. A disk
+    /// that falls short of that is old, and is left to the peers.
+    pub fn recall(&mut self, noted: Option<Finding>, context: &mut Context) {
+        if let Some(finding) = noted.filter(|finding| finding.floor <= self.last()) {
+            context.counters.count(Event::Recalled);
+            self.accept(finding, context);
         }
     }
 

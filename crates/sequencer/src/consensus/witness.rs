@@ -12,12 +12,16 @@
 //! *fence* it, by moving to a new generation of terms before they testify. That takes enough sound
 //! witnesses to meet every majority: three of four, in the epoch log. A lane has too few, and is
 //! fenced by the epoch log instead, which knows all that was ever acknowledged to a client.
+//!
+//! The member's own machine is a witness too, if only the process has died. The driver notes each
+//! promise in memory before it is sent, and a disk that is no older than that note needs no other.
 
 use std::time::Duration;
 
 use lockstep_model::{
     Time,
     message::{Consensus, Testimony},
+    store::Finding,
 };
 
 const RESEND_AFTER: Duration = Duration::from_millis(25);
@@ -40,13 +44,6 @@ pub enum Standing {
     /// Follows, and votes only for a log that ends at or after this term and index.
     Below((u64, u64)),
     Sound,
-}
-
-/// What witnesses have established.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Finding {
-    pub term: u64,
-    pub floor: (u64, u64),
 }
 
 pub struct Inquiry {

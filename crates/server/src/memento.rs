@@ -1,0 +1,160 @@
+//! A note of what a sequencer has promised, kept in the machine's memory.
+//!
+//! It outlives the process but not the kernel, and no restore of a disk brings an older one back. So
+//! it can tell the next process that its disk has forgotten nothing, when the peers that would
+//! otherwise have to say so are dead. Losing it is always safe.
+
+use std::{
+    fs::{self, File},
+    io::{self, Read},
+    os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt},
+    path::{Path, PathBuf},
+};
+
+use lockstep_model::{Digest, codec, store::Promises};
+use rustix::fs::OFlags;
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    NodeEntry,
+    roster::{Replacement, Replacements},
+};
+
+pub const SHARED_MEMORY: &str = "/dev/shm";
+const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
+
+pub struct Memento {
+    file: File,
+    known: Replacements,
+    note: Note,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct Note {
+    /// The kernel's boot and the node's address. A note from any other is void.
+    writer: String,
+    /// Ignoring a replaced machine is a promise too.
+    replacements: Vec<Replacement>,
+    promises: Promises,
+}
+
+impl Memento {
+    /// Also returns what the last process promised, as far as its note still counts.
+    pub fn open(
+        dir: &Path,
+        cluster_id: &str,
+        node: &NodeEntry,
+        known: Replacements,
+    ) -> io::Result<(Memento, Promises)> {
+        let mut file = open_private(&path_of(dir, cluster_id, node))?;
+        let mut stored = Vec::new();
+        file.read_to_end(&mut stored)?;
+
+        let writer = format!("{}{}", fs::read_to_string(BOOT_ID)?, node.peer);
+        let mut note = Note { writer, replacements: known.all(), promises: Promises::default() };
+        if let Ok((old, checksum)) = codec::decode::<(Note, Digest)>(&stored)
+            && checksum == old.checksum()
+            && (&old.writer, &old.replacements) == (&note.writer, &note.replacements)
+        {
+            note.promises = old.promises;
+        }
+        let (promises, memento) = (note.promises, Memento { file, known, note });
+        memento.write()?;
+        Ok((memento, promises))
+    }
+
+    /// Must come before the promises are sent. If it fails, they must never be.
+    pub fn keep(&mut self, promises: Promises) -> io::Result<()> {
+        let replacements = self.known.all();
+        if (promises, &replacements) == (self.note.promises, &self.note.replacements) {
+            return Ok(());
+        }
+        (self.note.promises, self.note.replacements) = (promises, replacements);
+        self.write()
+    }
+
+    fn write(&self) -> io::Result<()> {
+        self.file.write_all_at(&codec::encode(&(&self.note, self.note.checksum())), 0)
+    }
+}
+
+impl Note {
+    fn checksum(&self) -> Digest {
+        Digest::of(&[&codec::encode(self)])
+    }
+}
+
+fn path_of(dir: &Path, cluster_id: &str, node: &NodeEntry) -> PathBuf {
+    dir.join(format!("lockstep-{}-{}", cluster_id.replace('/', "_"), node.name))
+}
+
+/// Anyone may create files in shared memory, so only one of this user's own will do.
+fn open_private(path: &Path) -> io::Result<File> {
+    let file = File::options()
+        .read(true)
+        .write(true)
+        .create(true)
+        .truncate(false)
+        .mode(0o600)
+        .custom_flags(OFlags::NOFOLLOW.bits().cast_signed())
+        .open(path)?;
+    if file.metadata()?.uid() != rustix::process::geteuid().as_raw() {
+        return Err(io::Error::other(format!("{} is another user's", path.display())));
+    }
+    Ok(file)
+}
+
+#[cfg(test)]
+mod tests {
+    use lockstep_model::{Topology, store::Finding};
+
+    use super::*;
+    use crate::{ClusterFile, roster::Roster};
+
+    const PROMISED: Promises =
+        Promises { lane: Some(Finding { term: 7, floor: (6, 1000) }), epochs: None };
+
+    fn nodes() -> Vec<NodeEntry> {
+        ClusterFile::local(Topology { partitions: 1, lanes: 1 }, 7000).unwrap().nodes
+    }
+
+    fn reopen(dir: &Path, node: &NodeEntry, known: Replacements) -> Promises {
+        let (mut memento, promises) = Memento::open(dir, "shop", node, known).unwrap();
+        memento.keep(PROMISED).unwrap();
+        promises
+    }
+
+    #[test]
+    fn a_note_counts_for_the_next_process_unless_it_is_torn_or_from_another_address() {
+        let (dir, node) = (tempfile::tempdir().unwrap(), &nodes()[0]);
+        let reopen = |node| reopen(dir.path(), node, Replacements::default());
+        assert_eq!(reopen(node), Promises::default());
+        assert_eq!(reopen(node), PROMISED);
+
+        let path = path_of(dir.path(), "shop", node);
+        let whole = fs::read(&path).unwrap();
+        for at in 0..whole.len() {
+            let mut torn = whole.clone();
+            torn[at] ^= 1;
+            fs::write(&path, torn).unwrap();
+            assert_eq!(reopen(node), Promises::default(), "byte {at}");
+        }
+        let moved = NodeEntry { peer: "127.0.0.1:9".into(), ..node.clone() };
+        assert_eq!(reopen(&moved), Promises::default());
+        assert_eq!(reopen(node), Promises::default());
+    }
+
+    #[test]
+    fn a_note_does_not_vouch_for_a_folder_that_has_forgotten_a_replacement() {
+        let (dir, nodes) = (tempfile::tempdir().unwrap(), nodes());
+        let mut roster = Roster::load(dir.path(), nodes[1].name).unwrap();
+        let (mut memento, _) =
+            Memento::open(dir.path(), "shop", &nodes[0], roster.known.clone()).unwrap();
+        memento.keep(PROMISED).unwrap();
+        roster.claim(nodes[1].clone(), 0).unwrap();
+        memento.keep(PROMISED).unwrap();
+
+        assert_eq!(reopen(dir.path(), &nodes[0], roster.known), PROMISED);
+        assert_eq!(reopen(dir.path(), &nodes[0], Replacements::default()), Promises::default());
+    }
+}
