@@ -51,5 +51,5 @@ fn run(sandbox: &mut Sandbox, module: &Module, procedure: &str) -> Effect {
     Access::normalize(&mut accesses);
     let mut workspace = workspace(&accesses);
     let result = sandbox.call(module, &procedure.into(), &args, &mut workspace);
-    (result, workspace.take_changes().collect(), sandbox.fuel_used())
+    (result, workspace.take_changes(), sandbox.fuel_used())
 }

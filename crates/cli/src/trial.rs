@@ -112,7 +112,7 @@ impl Trial {
             }
         }
         let (outcome, changes) = match sandbox.call(module, procedure, args, &mut declared) {
-            Ok(result) => (Ok(result), declared.take_changes().collect()),
+            Ok(result) => (Ok(result), declared.take_changes()),
             Err(Halt::Abort(abort)) => (Err(abort), Vec::new()),
             Err(Halt::Undeclared(Access { key, .. })) => {
                 bail!("it touches too many rows to follow, `{key}` among them: try a smaller call")

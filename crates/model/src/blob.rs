@@ -1,12 +1,12 @@
 //! Byte strings for keys, values and arguments.
 
-use std::{borrow::Borrow, fmt, hash, ops::Deref};
+use std::{borrow::Borrow, cmp::Ordering, fmt, hash, ops::Deref};
 
 use hipstr::HipByt;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
 /// An immutable byte string that is cheap to clone. Up to 23 bytes need no allocation.
-#[derive(Clone, Default, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Default, Eq)]
 pub struct Blob(HipByt<'static>);
 
 /// A key and its value.
@@ -17,12 +17,63 @@ impl Blob {
     /// refusing longer text bounds the time that padding with zeros could take.
     #[inline]
     pub fn to_number(&self) -> Option<i64> {
-        if self.len() > 20 { None } else { str::from_utf8(self).ok()?.parse().ok() }
+        match self.len() {
+            // Too short to overflow.
+            1..=18 if self[0].is_ascii_digit() => self.iter().try_fold(0, |number, &byte| {
+                byte.is_ascii_digit().then(|| number * 10 + i64::from(byte - b'0'))
+            }),
+            ..=20 => str::from_utf8(self).ok()?.parse().ok(),
+            _ => None,
+        }
     }
 
     /// The bytes that this blob holds outside itself.
     pub fn heap_bytes(&self) -> usize {
         if self.0.is_inline() { 0 } else { self.len() + 48 }
+    }
+}
+
+/// The usual order of byte strings. Keys are so short that a call of `memcmp` costs more than the
+/// comparing, and a trade compares some fifty.
+#[inline(always)]
+pub fn compare(a: &[u8], b: &[u8]) -> Ordering {
+    let common = a.len().min(b.len());
+    let (a_part, b_part) = (&a[..common], &b[..common]);
+    let by_content = match (a_part.last_chunk(), b_part.last_chunk()) {
+        (Some(a_last), Some(b_last)) => {
+            // The last word overlaps the others, unless the length is a multiple of eight.
+            let mut words = a_part.as_chunks().0.iter().zip(b_part.as_chunks().0);
+            let (a, b) = words.find(|(a, b)| a != b).unwrap_or((a_last, b_last));
+            u64::from_be_bytes(*a).cmp(&u64::from_be_bytes(*b))
+        }
+        _ => a_part.iter().cmp(b_part),
+    };
+    by_content.then(a.len().cmp(&b.len()))
+}
+
+#[inline(always)]
+pub fn equal(a: &[u8], b: &[u8]) -> bool {
+    a.len() == b.len() && compare(a, b).is_eq()
+}
+
+impl Ord for Blob {
+    #[inline]
+    fn cmp(&self, other: &Blob) -> Ordering {
+        compare(self, other)
+    }
+}
+
+impl PartialOrd for Blob {
+    #[inline]
+    fn partial_cmp(&self, other: &Blob) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
+
+impl PartialEq for Blob {
+    #[inline]
+    fn eq(&self, other: &Blob) -> bool {
+        equal(self, other)
     }
 }
 
@@ -108,5 +159,29 @@ impl<'de> Deserialize<'de> for Blob {
             }
         }
         deserializer.deserialize_bytes(Visitor)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::{collection::vec, prelude::*};
+
+    use super::*;
+
+    proptest! {
+        #[test]
+        fn the_order_is_that_of_slices(
+            common in vec(any::<u8>(), 0..30),
+            ends in [vec(0..2u8, 0..10), vec(0..2u8, 0..10)],
+        ) {
+            let [a, b] = ends.map(|end| [&common[..], &end].concat());
+            prop_assert_eq!((compare(&a, &b), equal(&a, &b)), (a.cmp(&b), a == b));
+        }
+
+        #[test]
+        fn numbers_are_read_as_the_standard_library_reads_them(text in "[-+ ]?[0-9]{0,19}[0-9a]?") {
+            let expected = text.parse().ok().filter(|_| text.len() <= 20);
+            prop_assert_eq!(Blob::from(&*text).to_number(), expected);
+        }
     }
 }

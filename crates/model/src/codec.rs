@@ -8,7 +8,7 @@ use crate::Blob;
 
 /// The version of every format and of the engine's behaviour. Nodes and folders of another
 /// version are refused.
-pub const FORMAT_VERSION: u32 = 2;
+pub const FORMAT_VERSION: u32 = 3;
 
 #[derive(Debug, thiserror::Error)]
 #[error("malformed data: {0}")]
@@ -81,7 +81,13 @@ impl postcard::ser_flavors::Flavor for Append<'_> {
 
     #[inline]
     fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
-        self.0.extend_from_slice(bytes);
+        // Numbers and lengths come this way too, and `memcpy` is slow on a byte or two.
+        match *bytes {
+            [only] => self.0.push(only),
+            [a, b] => self.0.extend_from_slice(&[a, b]),
+            [a, b, c] => self.0.extend_from_slice(&[a, b, c]),
+            _ => self.0.extend_from_slice(bytes),
+        }
         Ok(())
     }
 

@@ -6,6 +6,10 @@ use std::{
 };
 
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::{xxh3_128, xxh3_128_with_seed};
+
+/// Keeps rows apart from records.
+const ROW_SEED: u64 = 1;
 
 /// The first 128 bits of a BLAKE3 hash.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -54,21 +58,25 @@ impl fmt::Debug for Digest {
     }
 }
 
-/// The sum of the digests of everything in a partition: its rows, every request record it has
+/// The sum of the hashes of everything in a partition: its rows, every request record it has
 /// made, and every module version. A sum can be updated one row at a time, in any order.
+///
+/// It is there to catch accidents. A forger can make a 128-bit sum come out right whatever the hash,
+/// so a cryptographic one would buy nothing for the seven that each trade needs.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct StateHash(pub u128);
 
 impl StateHash {
     #[inline]
     pub fn of_row(key: &[u8], value: &[u8]) -> StateHash {
-        Digest::of(&[b"k", &(key.len() as u16).to_le_bytes(), key, value]).into()
+        let parts = [xxh3_128(key), xxh3_128(value)].map(u128::to_le_bytes);
+        StateHash(xxh3_128_with_seed(parts.as_flattened(), ROW_SEED))
     }
 
     /// `record` is an encoded [`Record`](crate::txn::Record).
     #[inline]
     pub fn of_record(record: &[u8]) -> StateHash {
-        Digest::of(&[b"r", record]).into()
+        StateHash(xxh3_128(record))
     }
 
     pub fn of_module(name: &[u8], version: u32, code: Digest) -> StateHash {

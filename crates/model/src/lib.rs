@@ -4,7 +4,7 @@
 //! crate defines both sides of it: what is in the log ([`txn`], [`log`]) and what one transaction
 //! does ([`evaluate()`]). It also holds what the nodes say to each other ([`message`]).
 
-mod blob;
+pub mod blob;
 pub mod catalog;
 pub mod codec;
 mod counters;

@@ -23,6 +23,8 @@ pub struct Slice {
     /// A run of ([`Seat`], [`Borrowing`], [`Raw`](crate::codec::Raw) transaction): the crossing
     /// transactions hosted here.
     pub hosted: Bytes,
+    /// How many those two runs hold together.
+    pub crossing: u32,
     /// The local transactions, with the seat of each section's first.
     pub locals: Vec<(Seat, Section)>,
 }
@@ -114,6 +116,11 @@ impl ParcelId {
 }
 
 impl Slice {
+    /// How many loans and transactions it holds.
+    pub fn tasks(&self) -> u32 {
+        self.crossing + self.locals.iter().map(|(_, section)| section.count).sum::<u32>()
+    }
+
     pub fn bytes(&self) -> usize {
         let locals: usize = self.locals.iter().map(|(_, section)| section.txns.len() + 64).sum();
         self.lends.len() + self.hosted.len() + locals + 64

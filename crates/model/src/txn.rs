@@ -8,7 +8,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use crate::{Blob, Digest, PartitionId, Position, Slot, Topology, codec, limits, placement};
+use crate::{Blob, Digest, PartitionId, Position, Slot, Topology, blob, codec, limits, placement};
 
 /// The row that holds a secure cluster's tokens. No draft and no procedure can name it, and no
 /// prefix covers it, since it has no `{tag}`. Only [`Txn::on_tokens`] reaches it.
@@ -143,7 +143,7 @@ impl Access {
 
     #[inline]
     pub fn covers(&self, key: &[u8]) -> bool {
-        if self.prefix { key.starts_with(&self.key) } else { *self.key == *key }
+        if self.prefix { key.starts_with(&self.key) } else { blob::equal(&self.key, key) }
     }
 
     pub fn validate(&self) -> Result<(), Invalid> {

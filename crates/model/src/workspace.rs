@@ -7,7 +7,7 @@
 use std::{collections::BTreeMap, ops::Bound};
 
 use crate::{
-    Abort, AbortCode, Blob, Row,
+    Abort, AbortCode, Blob, Row, blob,
     limits::{self, Size},
     txn::Access,
 };
@@ -190,16 +190,21 @@ impl Workspace {
         self.cells.len() + self.created.len()
     }
 
-    /// Takes the writes of a transaction that committed, in key order.
+    /// The writes of a transaction that committed, in key order.
     #[inline]
-    pub fn take_changes(&mut self) -> impl Iterator<Item = Change> {
+    pub fn changes(&mut self) -> impl Iterator<Item = (&Blob, Option<&Blob>)> {
         if !self.created.is_empty() {
             for (key, value) in std::mem::take(&mut self.created) {
                 self.cells.push(Cell { key, value, writable: false, changed: true });
             }
             self.cells.sort_by(|a, b| a.key.cmp(&b.key));
         }
-        self.cells.drain(..).filter(|cell| cell.changed).map(|cell| (cell.key, cell.value))
+        self.cells.iter().filter(|cell| cell.changed).map(|cell| (&cell.key, cell.value.as_ref()))
+    }
+
+    /// The same, to keep.
+    pub fn take_changes(&mut self) -> Vec<Change> {
+        self.changes().map(|(key, value)| (key.clone(), value.cloned())).collect()
     }
 
     /// The accesses that were noted.
@@ -219,7 +224,7 @@ impl Workspace {
     }
 
     fn rows_under(&self, prefix: &[u8]) -> Vec<Row> {
-        let start = self.cells.partition_point(|cell| *cell.key < *prefix);
+        let start = self.cells.partition_point(|cell| blob::compare(&cell.key, prefix).is_lt());
         let cells = self.cells[start..].iter().take_while(|cell| cell.key.starts_with(prefix));
         let mut rows: Vec<Row> = cells.filter_map(Cell::row).collect();
         if !self.created.is_empty() {
@@ -234,7 +239,7 @@ impl Workspace {
 
     #[inline]
     fn find(&self, key: &[u8]) -> Result<usize, usize> {
-        self.cells.binary_search_by(|cell| cell.key[..].cmp(key))
+        self.cells.binary_search_by(|cell| blob::compare(&cell.key, key))
     }
 
     #[inline]
@@ -330,7 +335,6 @@ mod tests {
         assert_eq!(workspace.get(b"{a}/3"), Ok(Some(&"new".into())));
         let rows = ["{a}/1", "{a}/2", "{a}/3"].map(|key| (Blob::from(key), Blob::from("new")));
         assert_eq!(workspace.scan(b"{a}/").unwrap(), rows);
-        let changes: Vec<Change> = workspace.take_changes().collect();
-        assert_eq!(changes, rows.map(|(key, value)| (key, Some(value))));
+        assert!(workspace.changes().eq(rows.iter().map(|(key, value)| (key, Some(value)))));
     }
 }

@@ -121,7 +121,7 @@ fn report(name: &str, code: &[u8], call: &str, rows: &Rows) {
             }
         }
         ending = sandbox.call(&module, &words[0], &words[1..], &mut workspace).err();
-        std::hint::black_box(workspace.take_changes().count());
+        std::hint::black_box(workspace.changes().count());
     });
     let ending = match ending {
         None => "committed",

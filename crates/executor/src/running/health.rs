@@ -46,13 +46,13 @@ impl Running {
     }
 
     /// Why sequencers should hold back requests, if they should.
-    pub(super) fn trouble(&self, context: &Context) -> Option<Trouble> {
+    pub(super) fn trouble(&mut self, context: &Context) -> Option<Trouble> {
         let now = context.now;
+        let stuck = self.scheduler.stuck_tags(now);
         let full = self.scheduler.performer.state.records.bytes() > context.settings.record_bytes;
         if full || self.audit.is_mute(now) || !self.intake.is_current(self.admitted(), now) {
             return Some(Trouble::Unavailable);
         }
-        let stuck = self.scheduler.stuck_tags(now);
         (!stuck.is_empty()).then_some(Trouble::Stuck(stuck))
     }
 

@@ -21,13 +21,16 @@ use crate::{
     intake::Intake,
     job::{Product, Work},
     repair::{Audit, Donor, Scrub},
-    schedule::Scheduler,
+    schedule::{Scheduler, Turn},
     scout,
     state::Records,
 };
 
 /// Tasks admitted, and tasks run, before the results are sent and the sockets read again.
-const TASKS_PER_TURN: usize = 256;
+const ADMITTED_PER_TURN: usize = 128;
+const RUN_PER_TURN: usize = 256;
+/// Loans wait for this many local transactions at most, to leave in one packet with their verdicts.
+const FEW_LOCALS: usize = 32;
 /// No more is admitted while this many are unfinished.
 const MOST_UNFINISHED: usize = 100_000;
 const LOADS_PER_JOB: usize = 16;
@@ -161,18 +164,27 @@ impl Running {
 
     /// New slices come before queued tasks, so that the queue of a hot key delays no other key.
     fn execute(&mut self, context: &mut Context) {
+        let Context { now, runtime, counters, .. } = context;
+        let replaying = !self.intake.is_current(self.admitted(), *now);
+        let turn = &mut Turn { now: *now, replaying, runtime: &mut **runtime, counters };
         let mut admitted = 0;
-        while admitted < TASKS_PER_TURN && self.has_room() {
-            let Some(feed) = self.intake.pop() else { break };
-            let replaying = !self.intake.is_current(feed.after, context.now);
-            let Context { now, runtime, counters, .. } = context;
-            admitted += self.scheduler.admit(&feed, *now, replaying, &mut **runtime, counters);
+        while admitted < ADMITTED_PER_TURN && self.has_room() {
+            let left = self.scheduler.locals_left();
+            if left > FEW_LOCALS && !self.scheduler.performer.outgoing.parcels.is_empty() {
+                break;
+            } else if left > 0 {
+                admitted += self.scheduler.admit_locals(ADMITTED_PER_TURN, turn);
+            } else if let Some(feed) = self.intake.pop() {
+                admitted += self.scheduler.admit(&feed, turn);
+            } else {
+                break;
+            }
         }
         // A replay must not admit faster than it finishes. Otherwise short turns matter more.
-        let replaying = !self.intake.is_current(self.admitted(), context.now);
-        let most = if replaying { TASKS_PER_TURN.max(2 * admitted) } else { TASKS_PER_TURN };
-        self.scheduler.run_ready(most, context.now, &mut *context.runtime, &mut context.counters);
-        if self.scheduler.has_ready() || (self.intake.has_backlog() && self.has_room()) {
+        let most = if replaying { RUN_PER_TURN.max(2 * admitted) } else { RUN_PER_TURN };
+        self.scheduler.run_ready(most, turn);
+        let has_more = self.intake.has_backlog() || self.scheduler.locals_left() > 0;
+        if self.scheduler.has_ready() || (has_more && self.has_room()) {
             context.wake_by(context.now);
         }
     }

@@ -181,13 +181,13 @@ impl Holding {
     }
 
     #[inline]
-    pub fn write(&mut self, (key, value): Change) {
-        if let Err(at) = self.changed_keys.binary_search(&key) {
+    pub fn write(&mut self, key: &Blob, value: Option<&Blob>) {
+        if let Err(at) = self.changed_keys.binary_search(key) {
             self.changed_keys.insert(at, key.clone());
         }
-        match self.parcel.rows.binary_search_by(|(other, _)| other.cmp(&key)) {
-            Ok(at) => self.parcel.rows[at].1 = value,
-            Err(at) => self.parcel.rows.insert(at, (key, value)),
+        match self.parcel.rows.binary_search_by(|(other, _)| other.cmp(key)) {
+            Ok(at) => self.parcel.rows[at].1 = value.cloned(),
+            Err(at) => self.parcel.rows.insert(at, (key.clone(), value.cloned())),
         }
     }
 

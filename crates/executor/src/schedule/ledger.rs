@@ -89,16 +89,16 @@ impl Ledger {
         after.checked_sub(1).and_then(|at| self.history[at].1).ok_or(NoHash::Forgotten)
     }
 
-    /// Notes an admitted epoch: what its finished tasks changed, and how many are left.
-    pub fn admit(&mut self, epoch: Epoch, time: LogTime, change: StateHash, unfinished: u32) {
+    pub fn admit(&mut self, epoch: Epoch, time: LogTime, tasks: u32) {
+        let (unfinished, change) = (tasks, StateHash::default());
         self.sums.tallies.insert(epoch, Tally { since: epoch, time, unfinished, change });
     }
 
     #[inline]
-    pub fn finish_task(&mut self, epoch: Epoch, change: StateHash) {
+    pub fn finish_tasks(&mut self, epoch: Epoch, count: u32, change: StateHash) {
         let tally = self.sums.tallies.get_mut(&epoch).expect("the epoch was admitted");
         tally.change += change;
-        tally.unfinished -= 1;
+        tally.unfinished -= count;
     }
 
     /// Completes the epochs that it can, up to `admitted`.
@@ -143,15 +143,16 @@ mod tests {
     #[test]
     fn an_epoch_that_waits_on_a_dead_partition_costs_bounded_memory_and_no_wrong_hash() {
         let mut ledger = Ledger::new(Sums::default());
-        ledger.admit(Epoch(1), LogTime::default(), StateHash(0), 1);
+        ledger.admit(Epoch(1), LogTime::default(), 1);
         for epoch in (2..=50_000).map(Epoch) {
-            ledger.admit(epoch, LogTime::default(), StateHash(1), 0);
+            ledger.admit(epoch, LogTime::default(), 1);
+            ledger.finish_tasks(epoch, 1, StateHash(1));
             ledger.settle(epoch);
             assert!(ledger.sums.tallies.len() <= MOST_UNMERGED + 64);
         }
         assert_eq!(ledger.hash_at(Epoch(2)), Err(NoHash::NotYet));
 
-        ledger.finish_task(Epoch(1), StateHash(1));
+        ledger.finish_tasks(Epoch(1), 1, StateHash(1));
         ledger.settle(Epoch(50_000));
         assert_eq!(ledger.hash_at(Epoch(1)), Ok(StateHash(1)));
         assert_eq!(ledger.hash_at(Epoch(100)), Err(NoHash::Forgotten));

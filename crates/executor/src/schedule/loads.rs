@@ -3,12 +3,9 @@
 //! Nothing here waits for the disk. A cold row is asked for as soon as a task is queued, once however
 //! many want it, and is not evicted while it is locked.
 
-use lockstep_model::{Counters, tag_of};
+use lockstep_model::Counters;
 
-use super::{
-    Scheduler, Task, TaskId,
-    locks::{Mode, Name},
-};
+use super::{Scheduler, Task, TaskId, locks::Kind};
 use crate::state::{Generation, Load, Loaded, State};
 
 impl Scheduler {
@@ -33,7 +30,7 @@ impl Scheduler {
 
     /// Makes room in the cache, keeping what queued tasks need.
     pub fn evict(&mut self, cache_bytes: usize, counters: &mut Counters) {
-        let is_locked = |key: &[u8]| !self.locks.is_free(&Name::Key(key.into()), Mode::Exclusive);
+        let is_locked = |key: &[u8]| self.locks.is_used((Kind::Key, key));
         let cache = &mut self.performer.state.cache;
         cache.evict(cache_bytes, |tag| self.locks.pin_of(tag), is_locked, counters);
     }
@@ -41,9 +38,7 @@ impl Scheduler {
     /// Gets the processor fetching the memory that these tasks are about to use.
     pub(super) fn warm(&self, tasks: &[Task]) {
         let State { cache, records, .. } = &self.performer.state;
-        let mut last = None;
-        let tags = tasks.iter().flat_map(Task::own_accesses).map(|access| tag_of(&access.key));
-        cache.warm(tags.filter(|&tag| last.replace(tag) != Some(tag)));
+        cache.warm(tasks.iter().flat_map(Task::own_tags));
         records.warm(tasks.iter().filter_map(Task::own_request));
     }
 
@@ -52,7 +47,7 @@ impl Scheduler {
         let cache = &mut self.performer.state.cache;
         let cold = self.tasks[id.0].task.own_accesses().filter_map(|access| match access.prefix {
             true => cache.scan(&access.key, |_, _| false).err(),
-            false => cache.get(&access.key).err(),
+            false => cache.need(&access.key).err(),
         });
         for load in cold.collect::<Vec<_>>() {
             self.request(load);

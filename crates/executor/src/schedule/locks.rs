@@ -4,21 +4,34 @@
 //! tasks, and there is no deadlock. Waiting costs no thread and no scan: a release looks only at
 //! the head of its own queue.
 
-use std::collections::{VecDeque, hash_map::Entry};
+use std::{collections::VecDeque, hash::BuildHasher};
 
-use lockstep_model::{Blob, Digest, HashMap, message::fingerprint, slice::ParcelId};
+use foldhash::fast::RandomState;
+use hashbrown::HashTable;
+use lockstep_model::{Blob, blob};
+use slab::Slab;
+use smallvec::SmallVec;
 
 use super::TaskId;
 use crate::state::Pin;
 
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub enum Name {
-    Key(Blob),
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Kind {
+    Key,
     /// Stands for every key of the tag, including those that do not exist yet.
-    Tag(Blob),
-    Request(Digest),
-    Loan(ParcelId),
+    Tag,
+    Request,
+    Loan,
 }
+
+pub type Name<'a> = (Kind, &'a [u8]);
+
+/// Stands for a name for as long as some task holds or awaits its lock.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Lock(u32);
+
+/// The locks of one task, each once.
+pub type Claims = SmallVec<[(Lock, Mode); 8]>;
 
 /// Whoever locks a key also locks its tag with the matching intention. Intentions conflict only
 /// with prefixes, which lock the tag itself.
@@ -30,40 +43,26 @@ pub enum Mode {
     Exclusive,
 }
 
-pub struct Locks {
-    queues: HashMap<Name, Queue>,
-    /// How many queues there are for tags and requests with each quick hash. Most tasks find all
-    /// theirs at zero, and need not look further.
-    sieve: Vec<u32>,
-}
-
-const SIEVE_CELLS: usize = 1 << 14;
-
-impl Default for Locks {
-    fn default() -> Locks {
-        Locks { queues: HashMap::default(), sieve: vec![0; SIEVE_CELLS] }
-    }
-}
-
-impl Name {
-    /// Whoever locks a key locks its tag, so keys need no cell.
-    #[inline]
-    fn cell(&self) -> Option<usize> {
-        match self {
-            Name::Tag(tag) => Some(fingerprint(tag) as usize % SIEVE_CELLS),
-            Name::Request(id) => Some(id.short() as usize % SIEVE_CELLS),
-            Name::Key(_) | Name::Loan(_) => None,
-        }
-    }
-}
-
+/// The index is kept apart from the queues so that it stays in the processor's cache, even once a
+/// backlog has made it large.
 #[derive(Default)]
+pub struct Locks {
+    queues: Slab<Queue>,
+    index: HashTable<Lock>,
+    hasher: RandomState,
+}
+
 struct Queue {
+    kind: Kind,
+    name: Blob,
+    hash: u64,
     /// How many hold the lock in each mode.
     held: [u32; 4],
     waiting: VecDeque<(TaskId, Mode)>,
     /// The last task to join, if it asked for the lock exclusively.
     last_writer: Option<TaskId>,
+    /// Where it stands among the claims of the last task to claim it.
+    claimed_at: usize,
 }
 
 impl Mode {
@@ -108,30 +107,37 @@ impl Locks {
         self.queues.is_empty()
     }
 
-    /// True only if nothing of these tags, nor this request, is locked.
+    /// Whether any task holds or awaits the lock.
     #[inline]
-    pub fn are_untouched<'a>(
-        &self,
-        tags: impl Iterator<Item = &'a [u8]>,
-        request: Option<Digest>,
-    ) -> bool {
-        let mut hashes = tags.map(fingerprint).chain(request.map(Digest::short));
-        hashes.all(|hash| self.sieve[hash as usize % SIEVE_CELLS] == 0)
+    pub fn is_used(&self, name: Name) -> bool {
+        self.queue_of(name).is_some()
     }
 
     /// Whether a request would be granted at once.
     #[inline]
-    pub fn is_free(&self, name: &Name, mode: Mode) -> bool {
-        self.queues.get(name).is_none_or(|queue| queue.is_open_to(mode))
+    pub fn is_free(&self, name: Name, mode: Mode) -> bool {
+        self.queue_of(name).is_none_or(|queue| queue.is_open_to(mode))
+    }
+
+    /// Adds to a task's claims. It must [`Locks::acquire`] them all before another task claims any.
+    #[inline]
+    pub fn claim(&mut self, name: Name, mode: Mode, claims: &mut Claims) {
+        let hash = self.hash(name);
+        let lock = self.find(name, hash).unwrap_or_else(|| self.create(name, hash));
+        let claimed_at = &mut self.queues[lock.index()].claimed_at;
+        match claims.get_mut(*claimed_at) {
+            Some((claimed, weaker)) if *claimed == lock => *weaker = weaker.join(mode),
+            _ => {
+                *claimed_at = claims.len();
+                claims.push((lock, mode));
+            }
+        }
     }
 
     /// Joins the queue. Unless the lock is granted at once, gives the task just ahead, if that writes.
     #[inline]
-    pub fn acquire(&mut self, name: Name, mode: Mode, task: TaskId) -> Result<(), Option<TaskId>> {
-        let queue = self.queues.entry(name).or_insert_with_key(|name| {
-            name.cell().inspect(|&cell| self.sieve[cell] += 1);
-            Queue::default()
-        });
+    pub fn acquire(&mut self, lock: Lock, mode: Mode, task: TaskId) -> Result<(), Option<TaskId>> {
+        let queue = &mut self.queues[lock.index()];
         let ahead =
             std::mem::replace(&mut queue.last_writer, (mode == Mode::Exclusive).then_some(task));
         if queue.is_open_to(mode) {
@@ -144,26 +150,74 @@ impl Locks {
 
     /// Gives up a lock, and tells `grant` of each task that now gets it.
     #[inline]
-    pub fn release(&mut self, name: Name, mode: Mode, mut grant: impl FnMut(TaskId)) {
-        let Entry::Occupied(mut entry) = self.queues.entry(name) else { panic!("no such lock") };
-        let queue = entry.get_mut();
+    pub fn release(&mut self, lock: Lock, mode: Mode, mut grant: impl FnMut(TaskId)) {
+        let queue = &mut self.queues[lock.index()];
         queue.held[mode as usize] -= 1;
         while let Some(&(task, mode)) = queue.waiting.front().filter(|next| queue.allows(next.1)) {
             queue.waiting.pop_front();
             queue.held[mode as usize] += 1;
             grant(task);
         }
-        if queue.held == [0; 4] {
-            entry.remove_entry().0.cell().inspect(|&cell| self.sieve[cell] -= 1);
+        if queue.held.iter().all(|&holders| holders == 0) {
+            self.index.find_entry(queue.hash, |&other| other == lock).expect("indexed").remove();
+            self.queues.remove(lock.index());
         }
     }
 
-    pub fn pin_of(&self, tag: &Blob) -> Pin {
-        match self.queues.get(&Name::Tag(tag.clone())) {
+    /// The key that a lock is on, if it is on a key.
+    pub fn key_of(&self, lock: Lock) -> Option<&Blob> {
+        let queue = &self.queues[lock.index()];
+        (queue.kind == Kind::Key).then_some(&queue.name)
+    }
+
+    pub fn pin_of(&self, tag: &[u8]) -> Pin {
+        match self.queue_of((Kind::Tag, tag)) {
             None => Pin::Nothing,
             Some(queue) if queue.is_open_to(Mode::IntendExclusive) => Pin::SomeKeys,
             Some(_) => Pin::Everything,
         }
+    }
+
+    #[inline]
+    fn hash(&self, (_, name): Name) -> u64 {
+        self.hasher.hash_one(name)
+    }
+
+    #[inline]
+    fn queue_of(&self, name: Name) -> Option<&Queue> {
+        self.find(name, self.hash(name)).map(|lock| &self.queues[lock.index()])
+    }
+
+    #[inline]
+    fn find(&self, (kind, name): Name, hash: u64) -> Option<Lock> {
+        let is_it = |lock: &Lock| {
+            let queue = &self.queues[lock.index()];
+            queue.kind == kind && blob::equal(&queue.name, name)
+        };
+        self.index.find(hash, is_it).copied()
+    }
+
+    #[inline]
+    fn create(&mut self, (kind, name): Name, hash: u64) -> Lock {
+        let at = self.queues.insert(Queue {
+            kind,
+            name: name.into(),
+            hash,
+            held: [0; 4],
+            waiting: VecDeque::new(),
+            last_writer: None,
+            claimed_at: usize::MAX,
+        });
+        let lock = Lock(u32::try_from(at).expect("admission bounds the tasks"));
+        self.index.insert_unique(hash, lock, |lock| self.queues[lock.index()].hash);
+        lock
+    }
+}
+
+impl Lock {
+    #[inline]
+    fn index(self) -> usize {
+        self.0 as usize
     }
 }
 
@@ -171,38 +225,55 @@ impl Locks {
 mod tests {
     use super::*;
 
-    fn release(locks: &mut Locks, name: &Name, mode: Mode) -> Vec<TaskId> {
-        let mut granted = Vec::new();
-        locks.release(name.clone(), mode, |task| granted.push(task));
+    const SWORD: Name = (Kind::Key, b"sword");
+    const ALICE: Name = (Kind::Tag, b"alice");
+
+    fn acquire(locks: &mut Locks, name: Name, mode: Mode, task: usize) -> bool {
+        let mut claims = Claims::new();
+        locks.claim(name, mode, &mut claims);
+        locks.acquire(claims[0].0, mode, TaskId(task)).is_ok()
+    }
+
+    fn release(locks: &mut Locks, name: Name, mode: Mode) -> Vec<TaskId> {
+        let (lock, mut granted) = (locks.find(name, locks.hash(name)).unwrap(), Vec::new());
+        locks.release(lock, mode, |task| granted.push(task));
         granted
     }
 
     #[test]
     fn readers_share_but_never_overtake_a_writer() {
-        let (mut locks, sword) = (Locks::default(), Name::Key("sword".into()));
+        let mut locks = Locks::default();
         let modes = [Mode::Shared, Mode::Shared, Mode::Exclusive, Mode::Shared, Mode::Shared];
-        let granted: Vec<bool> = (0..5)
-            .map(|task| locks.acquire(sword.clone(), modes[task], TaskId(task)).is_ok())
-            .collect();
+        let granted: Vec<bool> =
+            (0..5).map(|task| acquire(&mut locks, SWORD, modes[task], task)).collect();
         assert_eq!(granted, [true, true, false, false, false]);
 
-        assert_eq!(release(&mut locks, &sword, Mode::Shared), []);
-        assert_eq!(release(&mut locks, &sword, Mode::Shared), [TaskId(2)]);
-        assert_eq!(release(&mut locks, &sword, Mode::Exclusive), [TaskId(3), TaskId(4)]);
-        release(&mut locks, &sword, Mode::Shared);
-        release(&mut locks, &sword, Mode::Shared);
+        assert_eq!(release(&mut locks, SWORD, Mode::Shared), []);
+        assert_eq!(release(&mut locks, SWORD, Mode::Shared), [TaskId(2)]);
+        assert_eq!(release(&mut locks, SWORD, Mode::Exclusive), [TaskId(3), TaskId(4)]);
+        release(&mut locks, SWORD, Mode::Shared);
+        release(&mut locks, SWORD, Mode::Shared);
         assert!(locks.is_empty());
     }
 
     #[test]
     fn a_scan_waits_for_writers_in_its_tag_who_do_not_wait_for_each_other() {
-        let (mut locks, alice) = (Locks::default(), Name::Tag("alice".into()));
-        assert!(locks.acquire(alice.clone(), Mode::IntendExclusive, TaskId(0)).is_ok());
-        assert!(locks.acquire(alice.clone(), Mode::IntendExclusive, TaskId(1)).is_ok());
-        assert!(locks.acquire(alice.clone(), Mode::Shared, TaskId(2)).is_err());
-        assert!(!locks.is_free(&alice, Mode::IntendExclusive));
+        let mut locks = Locks::default();
+        assert!(acquire(&mut locks, ALICE, Mode::IntendExclusive, 0));
+        assert!(acquire(&mut locks, ALICE, Mode::IntendExclusive, 1));
+        assert!(!acquire(&mut locks, ALICE, Mode::Shared, 2));
+        assert!(!locks.is_free(ALICE, Mode::IntendExclusive));
 
-        assert_eq!(release(&mut locks, &alice, Mode::IntendExclusive), []);
-        assert_eq!(release(&mut locks, &alice, Mode::IntendExclusive), [TaskId(2)]);
+        assert_eq!(release(&mut locks, ALICE, Mode::IntendExclusive), []);
+        assert_eq!(release(&mut locks, ALICE, Mode::IntendExclusive), [TaskId(2)]);
+    }
+
+    #[test]
+    fn a_task_that_names_a_lock_twice_claims_it_once_in_a_mode_that_grants_both() {
+        let (mut locks, mut claims) = (Locks::default(), Claims::new());
+        locks.claim(ALICE, Mode::Shared, &mut claims);
+        locks.claim((Kind::Key, b"alice"), Mode::Shared, &mut claims);
+        locks.claim(ALICE, Mode::IntendExclusive, &mut claims);
+        assert!(claims.iter().map(|claim| claim.1).eq([Mode::Exclusive, Mode::Shared]));
     }
 }

@@ -13,12 +13,10 @@ mod loads;
 mod locks;
 mod perform;
 mod renewals;
+mod stuck;
 mod task;
 
-use std::{
-    collections::{BTreeMap, VecDeque},
-    time::Duration,
-};
+use std::collections::VecDeque;
 
 use cycles::Cycles;
 pub use inbox::Holding;
@@ -26,27 +24,23 @@ use inbox::Inbox;
 pub use kept::Kept;
 use ledger::Ledger;
 pub use ledger::{NoHash, Sums};
-use locks::{Locks, Mode, Name};
+use locks::{Claims, Kind, Lock, Locks};
 use lockstep_model::{
-    Counters, Event, HashMap, LogTime, Runtime, Settings, StateHash, Time,
-    log::Stamp,
-    message::{Feed, fingerprint},
-    tag_of,
+    Counters, Event, HashMap, LogTime, Runtime, Settings, StateHash, Time, log::Stamp,
+    message::Feed,
 };
 use perform::{Need, Performer};
 use slab::Slab;
 use smallvec::SmallVec;
+use stuck::Stuck;
 pub use task::Task;
-use task::Work;
+use task::{Locals, Work};
 
 use crate::{
     checkpoint::Summary,
     state::{Cache, Load, Records, State},
 };
 
-/// A task that has waited this long is stuck, and sequencers park what would queue behind it.
-const STUCK_AFTER: Duration = Duration::from_millis(50);
-const MOST_STUCK_TAGS: usize = 256;
 const WARMED_TOGETHER: usize = 32;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -58,7 +52,12 @@ pub struct Scheduler {
     pub cycles: Cycles,
     admitted: Stamp,
     time: LogTime,
+    /// The rest of the last slice. These count as admitted, but have not asked for their locks.
+    locals: Locals,
+    /// A buffer for tasks on their way in.
+    group: Vec<Task>,
     tasks: Slab<Queued>,
+    stuck: Stuck,
     queued_so_far: u64,
     locks: Locks,
     /// Tasks that hold all their locks and are not known to need anything else.
@@ -73,14 +72,23 @@ pub struct Scheduler {
 struct Queued {
     task: Task,
     order: u64,
-    since: Time,
-    locks: Vec<(Name, Mode)>,
+    locks: Claims,
     ungranted: usize,
     /// When it got its last lock, if it had to wait for that.
     granted: Option<Time>,
     /// Whether its host was told not to wait for it.
     renewed: bool,
     lent: bool,
+    stuck: bool,
+}
+
+/// What admitting and running tasks need from outside.
+pub struct Turn<'a> {
+    pub now: Time,
+    /// Whether the slices are old, so that nobody will send their parcels unasked.
+    pub replaying: bool,
+    pub runtime: &'a mut dyn Runtime,
+    pub counters: &'a mut Counters,
 }
 
 impl Scheduler {
@@ -99,7 +107,10 @@ impl Scheduler {
             cycles: Cycles::default(),
             admitted: summary.admitted,
             time: summary.time,
+            locals: Locals::default(),
+            group: Vec::new(),
             tasks: Slab::new(),
+            stuck: Stuck::default(),
             queued_so_far: 0,
             locks: Locks::default(),
             ready: VecDeque::new(),
@@ -125,7 +136,11 @@ impl Scheduler {
             sums: self.ledger.sums().clone(),
             retired_records: state.records.retired(),
             catalog: state.catalog.clone(),
-            tasks: queued.into_iter().map(|queued| queued.task.clone()).collect(),
+            tasks: queued
+                .into_iter()
+                .map(|queued| queued.task.clone())
+                .chain(self.locals.clone())
+                .collect(),
             holdings: inbox.holdings(self.admitted.epoch),
             kept: kept.clone(),
         }
@@ -147,61 +162,42 @@ impl Scheduler {
         self.performer.state.cache.journal_bytes() <= self.most_journal_bytes
     }
 
-    /// Admits the next slices, running what it can. Returns the number of tasks.
-    pub fn admit(
-        &mut self,
-        feed: &Feed,
-        now: Time,
-        replaying: bool,
-        runtime: &mut dyn Runtime,
-        counters: &mut Counters,
-    ) -> usize {
+    pub fn locals_left(&self) -> usize {
+        self.locals.left()
+    }
+
+    /// Admits the next slices, running what it can, and returns the number of tasks. The local
+    /// transactions of the last slice are left to [`Scheduler::admit_locals`], so that its loans
+    /// need not wait for them before they are sent.
+    pub fn admit(&mut self, feed: &Feed, turn: &mut Turn) -> usize {
         assert_eq!(feed.after, self.admitted.epoch, "feeds are admitted without gap or overlap");
-        let (mut count, mut group) = (0, Vec::new());
+        let mut count = 0;
         for slice in &feed.slices {
-            let (mut change, mut unfinished) = (StateHash::default(), 0);
-            let mut tasks = Task::all_of(slice).peekable();
-            while tasks.peek().is_some() {
-                group.extend(tasks.by_ref().take(WARMED_TOGETHER));
-                count += group.len();
-                self.warm(&group);
-                for task in group.drain(..) {
-                    let mut lent = false;
-                    // Deploys take no locks, so only running them at once keeps them in order.
-                    if (self.has_room() || task.is_deploy())
-                        && self.is_free(&task)
-                        && let Ok(done) =
-                            self.performer.attempt(&task, &mut lent, runtime, counters)
-                    {
-                        change += done;
-                        continue;
-                    }
-                    unfinished += 1;
-                    counters.count(Event::Queued);
-                    self.enqueue(task, lent, now, replaying, counters);
-                }
-            }
-            self.ledger.admit(slice.epoch, slice.time, change, unfinished);
+            count += self.admit_locals(usize::MAX, turn);
+            self.locals = Locals::of(slice);
+            self.ledger.admit(slice.epoch, slice.time, slice.tasks());
+            count += self.take_in(Task::crossing(slice), turn);
         }
         (self.admitted, self.time) = (feed.through, feed.time);
         count
     }
 
+    pub fn admit_locals(&mut self, most: usize, turn: &mut Turn) -> usize {
+        let mut locals = std::mem::take(&mut self.locals);
+        let count = self.take_in(locals.by_ref().take(most), turn);
+        self.locals = locals;
+        count
+    }
+
     /// Attempts up to `most` of the tasks that hold their locks.
-    pub fn run_ready(
-        &mut self,
-        most: usize,
-        now: Time,
-        runtime: &mut dyn Runtime,
-        counters: &mut Counters,
-    ) {
+    pub fn run_ready(&mut self, most: usize, turn: &mut Turn) {
         for _ in 0..most {
             self.ready.extend(self.performer.inbox.woken.drain(..));
             let has_room = self.has_room();
             let Some(id) = self.ready.pop_front_if(|_| has_room) else { break };
             let Queued { task, lent, .. } = &mut self.tasks[id.0];
-            match self.performer.attempt(task, lent, runtime, counters) {
-                Ok(change) => self.finish(id, change, now),
+            match self.performer.attempt(task, lent, turn.runtime, turn.counters) {
+                Ok(change) => self.finish(id, change, turn.now),
                 Err(Need::Parcel(parcel)) => self.performer.inbox.wake_when_here(parcel, id),
                 Err(Need::Load(load)) => {
                     self.request(load).push(id);
@@ -227,36 +223,46 @@ impl Scheduler {
         catalog.prune(self.ledger.complete());
     }
 
-    /// The tags that stuck tasks write, as sorted fingerprints. If there are too many, those with
-    /// the longest queues.
-    pub fn stuck_tags(&self, now: Time) -> Vec<u64> {
-        let mut queues = BTreeMap::<u64, u32>::new();
-        for (_, queued) in self.tasks.iter().filter(|(_, queued)| now - queued.since > STUCK_AFTER)
-        {
-            let written = queued.task.own_accesses().filter(|access| access.write);
-            let mut tags: Vec<u64> =
-                written.map(|access| fingerprint(tag_of(&access.key))).collect();
-            tags.dedup();
-            for tag in tags {
-                *queues.entry(tag).or_default() += 1;
+    /// Runs the tasks that can run now, and queues the others. The ledger has counted them.
+    fn take_in(&mut self, mut tasks: impl Iterator<Item = Task>, turn: &mut Turn) -> usize {
+        let (mut group, mut count) = (std::mem::take(&mut self.group), 0);
+        loop {
+            group.extend(tasks.by_ref().take(WARMED_TOGETHER));
+            let Some(epoch) = group.first().map(|task| task.epoch) else { break };
+            count += group.len();
+            self.warm(&group);
+            let (mut change, mut finished) = (StateHash::default(), 0);
+            for task in group.drain(..) {
+                let mut lent = false;
+                // Deploys take no locks, so only running them at once keeps them in order.
+                if (self.has_room() || task.is_deploy())
+                    && self.is_free(&task)
+                    && let Ok(done) =
+                        self.performer.attempt(&task, &mut lent, turn.runtime, turn.counters)
+                {
+                    (change, finished) = (change + done, finished + 1);
+                    continue;
+                }
+                turn.counters.count(Event::Queued);
+                self.enqueue(task, lent, turn.now, turn.replaying, turn.counters);
             }
+            self.ledger.finish_tasks(epoch, finished, change);
         }
-        let mut tags: Vec<u64> = queues.keys().copied().collect();
-        tags.sort_by_cached_key(|tag| std::cmp::Reverse(queues[tag]));
-        tags.truncate(MOST_STUCK_TAGS);
-        tags.sort_unstable();
-        tags
+        self.group = group;
+        count
     }
 
     #[inline]
     fn is_free(&self, task: &Task) -> bool {
+        let locks = &self.locks;
+        // Whoever locks a key locks its tag, so most tasks need not look at their keys.
         let mut free = true;
-        let borrows = matches!(&task.work, Work::Run(run) if !run.borrowing.loans.is_empty());
-        let tags = task.own_accesses().map(|access| tag_of(&access.key));
-        if !self.locks.is_empty()
-            && (borrows || !self.locks.are_untouched(tags, task.own_request()))
+        if !locks.is_empty()
+            && (task.own_tags().any(|tag| locks.is_used((Kind::Tag, tag)))
+                || task.own_request().is_some_and(|id| locks.is_used((Kind::Request, &id.0)))
+                || task.shared_loans().next().is_some())
         {
-            task.for_each_lock(|name, mode| free = free && self.locks.is_free(&name, mode));
+            task.for_each_lock(|name, mode| free = free && locks.is_free(name, mode));
         }
         free
     }
@@ -279,26 +285,27 @@ impl Scheduler {
             Work::Lend(_) => {}
         }
 
-        let (id, locks) = (TaskId(self.tasks.vacant_key()), task.locks());
-        let mut blocked = SmallVec::<[(&Name, Option<TaskId>); 4]>::new();
-        for (name, mode) in &locks {
-            blocked.extend(
-                self.locks.acquire(name.clone(), *mode, id).err().map(|ahead| (name, ahead)),
-            );
+        let (id, mut locks) = (TaskId(self.tasks.vacant_key()), Claims::new());
+        task.for_each_lock(|name, mode| self.locks.claim(name, mode, &mut locks));
+        let mut blocked = SmallVec::<[(Lock, Option<TaskId>); 4]>::new();
+        for &(lock, mode) in &locks {
+            if let Err(ahead) = self.locks.acquire(lock, mode, id) {
+                blocked.push((lock, ahead));
+            }
         }
         let (ungranted, renewed) = (blocked.len(), self.renew(&task, &blocked));
-        drop(blocked);
         counters.add(Event::Renewed, usize::from(renewed));
         self.queued_so_far += 1;
+        self.stuck.watch(id, self.queued_so_far, now);
         self.tasks.insert(Queued {
             task,
             order: self.queued_so_far,
-            since: now,
             locks,
             ungranted,
             granted: None,
             renewed,
             lent,
+            stuck: false,
         });
         if ungranted == 0 {
             self.ready.push_back(id);
@@ -309,16 +316,19 @@ impl Scheduler {
     }
 
     fn finish(&mut self, id: TaskId, change: StateHash, now: Time) {
-        let Queued { task, locks, granted, renewed, .. } = self.tasks.remove(id.0);
+        let Queued { task, locks, granted, renewed, stuck, .. } = self.tasks.remove(id.0);
+        if stuck {
+            self.stuck.freed(&task);
+        }
         if let (Work::Lend(lend), Some(granted)) = (&task.work, granted)
             && lend.returns()
             && !renewed
         {
             self.cycles.add(now - granted);
         }
-        self.ledger.finish_task(task.epoch, change);
-        for (name, mode) in locks {
-            self.locks.release(name, mode, |next| {
+        self.ledger.finish_tasks(task.epoch, 1, change);
+        for &(lock, mode) in &locks {
+            self.locks.release(lock, mode, |next| {
                 let queued = &mut self.tasks[next.0];
                 queued.ungranted -= 1;
                 if queued.ungranted == 0 {

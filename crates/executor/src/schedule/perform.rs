@@ -124,10 +124,10 @@ impl Performer {
         let (verdict, record) =
             evaluate(txn, position, seat.expired, prior, workspace, &state.catalog, runtime);
 
-        for row in workspace.take_changes() {
-            match run.source_of(&row.0) {
-                Some(source) => inbox.get(loan(source)).expect(HERE).write(row),
-                None => state.cache.write(row, &mut change),
+        for (key, value) in workspace.changes() {
+            match run.source_of(key) {
+                Some(source) => inbox.get(loan(source)).expect(HERE).write(key, value),
+                None => state.cache.write(key, value, &mut change),
             }
         }
         match (record, run.request_source()) {
@@ -167,11 +167,11 @@ impl Performer {
         let id = task.parcel(lend.loan);
         // The old values must be here, to take them out of the hash.
         for (key, _) in self.inbox.get(id).ok_or(Need::Parcel(id))?.rows() {
-            self.state.cache.get(key)?;
+            self.state.cache.need(key)?;
         }
         let Parcel { rows, record } = self.inbox.discard(id);
-        for row in rows {
-            self.state.cache.write(row, &mut change);
+        for (key, value) in &rows {
+            self.state.cache.write(key, value.as_ref(), &mut change);
         }
         if let Some(record) = record {
             change += self.state.records.insert(&record, task.time);

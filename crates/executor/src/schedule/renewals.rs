@@ -17,7 +17,7 @@ use lockstep_model::{
     txn::Access,
 };
 
-use super::{Scheduler, Task, TaskId, locks::Name};
+use super::{Scheduler, Task, TaskId, locks::Lock};
 
 /// A renewal arrives within a few hops of the loan that it inherits from finishing, or before.
 const KEEP_SPENT: Duration = Duration::from_millis(60);
@@ -67,10 +67,10 @@ impl Renewals {
 /// The home's side.
 impl Scheduler {
     /// Renews a loan if all that it waits for are keys that are lent to the same host just before it.
-    pub(super) fn renew(&mut self, task: &Task, blocked: &[(&Name, Option<TaskId>)]) -> bool {
+    pub(super) fn renew(&mut self, task: &Task, blocked: &[(Lock, Option<TaskId>)]) -> bool {
         let Some(lend) = task.renewable().filter(|_| !blocked.is_empty()) else { return false };
-        let inherited = blocked.iter().map(|&(name, ahead)| {
-            let (Name::Key(key), ahead) = (name, &self.tasks[ahead?.0].task) else { return None };
+        let inherited = blocked.iter().map(|&(lock, ahead)| {
+            let (key, ahead) = (self.locks.key_of(lock)?, &self.tasks[ahead?.0].task);
             let earlier = ahead.renewable().filter(|earlier| earlier.host == lend.host)?;
             Some((key.clone(), ahead.parcel(earlier.loan)))
         });

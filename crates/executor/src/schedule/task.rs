@@ -3,15 +3,19 @@
 //! A task changes the state in a single step, as it finishes. So a checkpoint can hold unfinished
 //! tasks as they were admitted, and a restart simply admits them again.
 
+use std::collections::VecDeque;
+
+use bytes::Buf;
 use lockstep_model::{
-    Digest, Epoch, LogTime, codec, limits,
-    slice::{Borrowing, Lend, LoanNumber, ParcelId, Seat, Slice},
+    Digest, Epoch, LogTime, blob, codec, limits,
+    log::Section,
+    slice::{Borrowing, Lend, LoanNumber, LoanUse, ParcelId, Seat, Slice},
     tag_of,
     txn::{Access, Txn},
 };
 use serde::{Deserialize, Serialize};
 
-use super::locks::{Mode, Name};
+use super::locks::{Kind, Mode, Name};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Task {
@@ -33,24 +37,22 @@ pub struct Run {
     pub txn: Txn,
 }
 
+/// The local transactions of a slice, which are decoded only as their turn comes.
+#[derive(Clone, Default)]
+pub struct Locals {
+    epoch: Epoch,
+    time: LogTime,
+    /// What is left of each section, and the seat of the first of that.
+    sections: VecDeque<(Seat, Section)>,
+}
+
 impl Task {
-    /// A slice's tasks, in the order in which they take their locks.
-    pub fn all_of(slice: &Slice) -> impl Iterator<Item = Task> {
-        let run = |seat, borrowing, txn| {
-            let txn = codec::decode(txn).expect("a sequencer encoded this");
-            Work::Run(Run { seat, borrowing, txn })
-        };
+    /// A slice's loans and hosted transactions, which take their locks in this order, and before
+    /// its [`Locals`].
+    pub fn crossing(slice: &Slice) -> impl Iterator<Item = Task> {
         let lends = codec::each(&slice.lends).map(Work::Lend);
-        let hosted = codec::each(&slice.hosted).map(move |(seat, from, txn)| run(seat, from, txn));
-        let locals = slice.locals.iter().flat_map(move |(first, section)| {
-            let numbered = section.encoded_txns().zip(0..);
-            numbered.map(move |(txn, n)| run(first.plus(n), Borrowing::default(), txn))
-        });
-        lends.chain(hosted).chain(locals).map(|work| Task {
-            epoch: slice.epoch,
-            time: slice.time,
-            work,
-        })
+        let hosted = codec::each(&slice.hosted).map(|(seat, from, txn)| Work::run(seat, from, txn));
+        lends.chain(hosted).map(|work| Task { epoch: slice.epoch, time: slice.time, work })
     }
 
     /// The name of one of its loans, and of that loan's return.
@@ -70,42 +72,45 @@ impl Task {
         accesses.iter().enumerate().filter(move |&(index, _)| own(index)).map(|(_, access)| access)
     }
 
+    /// The tags of its own keys, without repeats in a row.
+    #[inline]
+    pub fn own_tags(&self) -> impl Iterator<Item = &[u8]> {
+        let mut last = None;
+        let tags = self.own_accesses().map(|access| tag_of(&access.key));
+        tags.filter(move |&tag| last.replace(tag).is_none_or(|last| !blob::equal(last, tag)))
+    }
+
     /// Visits each lock that it needs. A tag may come more than once.
     #[inline]
     pub fn for_each_lock(&self, mut visit: impl FnMut(Name, Mode)) {
-        for access in self.own_accesses() {
-            let tag = Name::Tag(tag_of(&access.key).into());
-            if access.prefix {
-                visit(tag, Mode::of(access.write));
-            } else {
-                visit(tag, Mode::intending(access.write));
-                visit(Name::Key(access.key.clone()), Mode::of(access.write));
+        let mut last: Option<(&[u8], Mode)> = None;
+        for Access { key, prefix, write } in self.own_accesses() {
+            let (tag, mode) =
+                (tag_of(key), if *prefix { Mode::of } else { Mode::intending }(*write));
+            if last
+                .replace((tag, mode))
+                .is_none_or(|last| last.1 != mode || !blob::equal(last.0, tag))
+            {
+                visit((Kind::Tag, tag), mode);
+            }
+            if !prefix {
+                visit((Kind::Key, key), Mode::of(*write));
             }
         }
         if let Some(id) = self.own_request() {
-            visit(Name::Request(id), Mode::Exclusive);
+            visit((Kind::Request, &id.0), Mode::Exclusive);
         }
-        if let Work::Run(run) = &self.work {
-            for used in run.borrowing.loans.iter().filter(|used| used.users > 1) {
-                let id = self.parcel(used.loan);
-                visit(Name::Loan(id), Mode::of(used.write));
-            }
+        for used in self.shared_loans() {
+            let name = [self.epoch.0, used.loan.0.into()].map(u64::to_le_bytes);
+            visit((Kind::Loan, name.as_flattened()), Mode::of(used.write));
         }
     }
 
-    /// Each lock that it needs, once.
-    pub fn locks(&self) -> Vec<(Name, Mode)> {
-        let mut locks = Vec::with_capacity(8);
-        self.for_each_lock(|name, mode| locks.push((name, mode)));
-        locks.sort_unstable();
-        locks.dedup_by(|next, kept| {
-            let same = next.0 == kept.0;
-            if same {
-                kept.1 = kept.1.join(next.1);
-            }
-            same
-        });
-        locks
+    /// The loans that it uses in turn with other transactions.
+    #[inline]
+    pub fn shared_loans(&self) -> impl Iterator<Item = &LoanUse> {
+        let loans = if let Work::Run(run) = &self.work { &run.borrowing.loans[..] } else { &[] };
+        loans.iter().filter(|used| used.users > 1)
     }
 
     pub fn is_deploy(&self) -> bool {
@@ -129,6 +134,44 @@ impl Task {
     }
 }
 
+impl Work {
+    #[inline]
+    fn run(seat: Seat, borrowing: Borrowing, txn: &[u8]) -> Work {
+        Work::Run(Run {
+            seat,
+            borrowing,
+            txn: codec::decode(txn).expect("a sequencer encoded this"),
+        })
+    }
+}
+
+impl Locals {
+    pub fn of(slice: &Slice) -> Locals {
+        let sections = slice.locals.iter().filter(|(_, section)| section.count > 0).cloned();
+        Locals { epoch: slice.epoch, time: slice.time, sections: sections.collect() }
+    }
+
+    pub fn left(&self) -> usize {
+        self.sections.iter().map(|(_, section)| section.count as usize).sum()
+    }
+}
+
+impl Iterator for Locals {
+    type Item = Task;
+
+    #[inline]
+    fn next(&mut self) -> Option<Task> {
+        let (seat, section) = self.sections.front_mut()?;
+        let mut rest = &section.txns[..];
+        let txn = codec::take(&mut rest).expect("a sequencer encoded this");
+        let work = Work::run(*seat, Borrowing::default(), txn);
+        section.txns.advance(section.txns.len() - rest.len());
+        (*seat, section.count) = (seat.plus(1), section.count - 1);
+        self.sections.pop_front_if(|(_, section)| section.count == 0);
+        Some(Task { epoch: self.epoch, time: self.time, work })
+    }
+}
+
 impl Run {
     /// The loan that holds the request record, if any does.
     #[inline]
@@ -143,7 +186,7 @@ impl Run {
             return None;
         }
         let accesses = &self.txn.footprint.accesses;
-        let exact = accesses.binary_search_by(|access| access.key[..].cmp(key)).ok();
+        let exact = accesses.binary_search_by(|access| blob::compare(&access.key, key)).ok();
         let access = exact.or_else(|| accesses.iter().position(|access| access.covers(key)));
         self.borrowing.source(access.expect("only declared keys are written"))
     }

@@ -8,7 +8,7 @@
 
 use std::{collections::BTreeMap, hash::BuildHasher, hint::black_box, ops::Range};
 
-use lockstep_model::{Blob, Change, Counters, Event, StateHash, tag_of};
+use lockstep_model::{Blob, Counters, Event, StateHash, blob, tag_of};
 use slab::Slab;
 use smallvec::SmallVec;
 
@@ -109,6 +109,15 @@ impl Cache {
         }
     }
 
+    /// Fails as [`Cache::get`] would, but is quicker.
+    #[inline]
+    pub fn need(&mut self, key: &Blob) -> Result<(), Load> {
+        match self.touch(tag_of(key))?.covered {
+            Coverage::Whole => Ok(()),
+            Coverage::Ranges(_) => self.get(key).map(drop),
+        }
+    }
+
     /// Visits the rows with a prefix, in order, until `visit` returns false.
     pub fn scan(
         &mut self,
@@ -130,17 +139,17 @@ impl Cache {
 
     /// Changes a key that is in the cache, and `hash` with it.
     #[inline]
-    pub fn write(&mut self, (key, value): Change, hash: &mut StateHash) {
-        let generation = self.current;
-        let row = PackedRow { key: &key, value: value.as_deref(), generation };
-        let group = self.touch(tag_of(&key)).expect("a key is gathered before it is written");
-        let (before, place) = (group.rows.bytes(), group.rows.locate(&key));
+    pub fn write(&mut self, key: &Blob, value: Option<&Blob>, hash: &mut StateHash) {
+        let (generation, tag) = (self.current, tag_of(key));
+        let row = PackedRow { key, value: value.map(|value| &value[..]), generation };
+        let group = self.touch(tag).expect("a key is gathered before it is written");
+        let (before, place) = (group.rows.bytes(), group.rows.locate(key));
         let old = group.rows.at(&place);
         let was_large = old.and_then(|old| old.value).is_some_and(layout::is_large);
         match old {
-            Some(PackedRow { value: Some(old), .. }) => *hash -= StateHash::of_row(&key, old),
+            Some(PackedRow { value: Some(old), .. }) => *hash -= StateHash::of_row(key, old),
             Some(_) => {}
-            None => assert!(group.covered.contains(&key), "{key} is cold"),
+            None => assert!(group.covered.contains(key), "{key} is cold"),
         }
         if value.is_none() && matches!(group.covered, Coverage::Whole) && !group.rows.is_large() {
             group.rows.set(place, None);
@@ -152,10 +161,10 @@ impl Cache {
         let after = group.rows.bytes();
         self.bytes = self.bytes + after - before;
 
-        if let Some(value) = &value {
-            *hash += StateHash::of_row(&key, value);
+        if let Some(value) = value {
+            *hash += StateHash::of_row(key, value);
         }
-        self.journal.push(row, was_large);
+        self.journal.push(tag, row, was_large);
     }
 
     /// Notes that loads are starting. Each must come back through [`Cache::fill`].
@@ -253,14 +262,15 @@ impl Cache {
 
     #[inline]
     fn find(&self, tag: &[u8]) -> Option<usize> {
-        let found =
-            self.index.find(self.hasher.hash_one(tag), |at| *self.groups[at as usize].tag == *tag);
+        let found = self
+            .index
+            .find(self.hasher.hash_one(tag), |at| blob::equal(&self.groups[at as usize].tag, tag));
         found.map(|at| at as usize)
     }
 
     #[inline]
     fn touch(&mut self, tag: &[u8]) -> Result<&mut Group, Load> {
-        if self.groups.get(self.last_used).is_none_or(|group| *group.tag != *tag) {
+        if self.groups.get(self.last_used).is_none_or(|group| !blob::equal(&group.tag, tag)) {
             self.last_used = self.find(tag).ok_or_else(|| Load::Tag(tag.into()))?;
         }
         let group = &mut self.groups[self.last_used];

@@ -4,7 +4,7 @@
 //! each write goes straight into one of many piles by the start of its stored key, and each pile is
 //! later sorted within the processor's cache.
 
-use lockstep_model::store::Write;
+use lockstep_model::{blob, store::Write};
 
 use super::{layout, packed::PackedRow};
 
@@ -12,16 +12,11 @@ pub struct Journal {
     /// By the first byte of the stored key. Each holds packed rows, oldest first.
     piles: Vec<Vec<u8>>,
     bytes: usize,
-    stored_key: Vec<u8>,
 }
 
 impl Journal {
     pub fn new() -> Journal {
-        Journal {
-            piles: vec![Vec::new(); layout::RECORDS[0].into()],
-            bytes: 0,
-            stored_key: Vec::new(),
-        }
+        Journal { piles: vec![Vec::new(); layout::RECORDS[0].into()], bytes: 0 }
     }
 
     pub fn bytes(&self) -> usize {
@@ -30,45 +25,61 @@ impl Journal {
 
     /// `was_large` is whether the value that this replaces stands apart.
     #[inline]
-    pub fn push(&mut self, row: PackedRow, was_large: bool) {
-        self.stored_key.clear();
-        layout::push_row_key(&mut self.stored_key, row.key);
+    pub fn push(&mut self, tag: &[u8], row: PackedRow, was_large: bool) {
+        let mut head = layout::tag_head(tag);
         let large = row.value.filter(|value| layout::is_large(value));
-        self.append(PackedRow { value: large.map(|_| layout::STUB).or(row.value), ..row });
+        let value = large.map(|_| layout::STUB).or(row.value);
+        self.append(head, tag, PackedRow { value, ..row });
         if large.is_some() || was_large {
-            self.stored_key[0] |= layout::LARGE;
-            self.append(PackedRow { value: large, ..row });
+            head[0] |= layout::LARGE;
+            self.append(head, tag, PackedRow { value: large, ..row });
         }
     }
 
     #[inline]
-    fn append(&mut self, row: PackedRow) {
-        let row = PackedRow { key: &self.stored_key, ..row };
-        let pile = &mut self.piles[usize::from(row.key[0])];
-        let start = pile.len();
-        pile.resize(start + row.bytes(), 0);
-        row.write(&mut pile[start..]);
-        self.bytes += row.bytes();
+    fn append(&mut self, head: [u8; 4], tag: &[u8], row: PackedRow) {
+        let pile = &mut self.piles[usize::from(head[0])];
+        let before = pile.len();
+        pile.extend_from_slice(&row.header(head.len() + tag.len()));
+        pile.extend_from_slice(&head);
+        pile.extend_from_slice(tag);
+        pile.extend_from_slice(row.key);
+        pile.extend_from_slice(row.value.unwrap_or_default());
+        self.bytes += pile.len() - before;
     }
 
     /// The last write to each stored key, in key order.
     pub fn sorted(&self) -> impl Iterator<Item = Write<'_>> {
-        self.piles.iter().flat_map(|pile| {
-            let rows = PackedRow::read_all(pile).map(|row| (head_of(row.key), row.key, row.value));
-            let mut rows: Vec<_> = rows.collect();
-            // Among equal keys the one further into the pile is newer. It sorts first, and is kept.
-            rows.sort_unstable_by(|a, b| (a.0, a.1, b.1.as_ptr()).cmp(&(b.0, b.1, a.1.as_ptr())));
-            rows.dedup_by(|next, kept| (next.0, next.1) == (kept.0, kept.1));
-            rows.into_iter().map(|(_, key, value)| (key, value))
-        })
+        self.piles.iter().flat_map(|pile| sorted(pile))
     }
 }
 
-/// The first bytes of a key as a number, which settles most comparisons.
+/// Numbers sort several times faster than strings. So the writes are sorted by a number that holds
+/// the start of the key and then their age, and only those that start alike are compared in full.
+fn sorted(pile: &[u8]) -> Vec<Write<'_>> {
+    let writes: Vec<Write> = PackedRow::read_all(pile).map(|row| (row.key, row.value)).collect();
+    let numbered = writes.iter().zip(0u32..).map(|((key, _), at)| start_of(key) | u128::from(!at));
+    let mut order: Vec<u128> = numbered.collect();
+    order.sort_unstable();
+
+    let mut sorted = Vec::with_capacity(writes.len());
+    for alike in order.chunk_by(|a, b| a >> 32 == b >> 32) {
+        let from = sorted.len();
+        sorted.extend(alike.iter().map(|&number| writes[!(number as u32) as usize]));
+        sorted[from..].sort_by(|a, b| blob::compare(a.0, b.0));
+    }
+    // The newest of a key comes first, and is kept.
+    sorted.dedup_by(|next, kept| blob::equal(next.0, kept.0));
+    sorted
+}
+
+/// The twelve bytes after the one that chose the pile, at the top of a number.
 #[inline]
-fn head_of(key: &[u8]) -> u128 {
-    let mut head = [0; 16];
-    let length = key.len().min(head.len());
-    head[..length].copy_from_slice(&key[..length]);
-    u128::from_be_bytes(head)
+fn start_of(key: &[u8]) -> u128 {
+    let start = key[1..].first_chunk().copied().unwrap_or_else(|| {
+        let mut padded = [0; 16];
+        padded[..key.len() - 1].copy_from_slice(&key[1..]);
+        padded
+    });
+    u128::from_be_bytes(start) >> 32 << 32
 }

@@ -4,7 +4,7 @@
 //! A large value stands apart, and leaves a stub among the rows. Otherwise every read of a cold
 //! wallet would drag its neighbours' bulk through memory, once for each file that it looks in.
 
-use lockstep_model::{Blob, LogTime, Slot, tag_of};
+use lockstep_model::{Blob, LogTime, Slot};
 
 /// Set in the first byte of a row's key, it gives the key of the row's large value.
 pub const LARGE: u8 = 0x40;
@@ -20,18 +20,16 @@ pub fn is_large(value: &[u8]) -> bool {
     value.len() > 1024 || value == STUB
 }
 
-/// Appends what the stored keys of all rows with this tag start with.
+/// A row's stored key is this, then its tag, then its key.
 #[inline]
-pub fn push_tag(out: &mut Vec<u8>, tag: &[u8]) {
-    out.extend_from_slice(&Slot::of_tag(tag).0.to_be_bytes());
-    out.extend_from_slice(&(tag.len() as u16).to_be_bytes());
-    out.extend_from_slice(tag);
+pub fn tag_head(tag: &[u8]) -> [u8; 4] {
+    (u32::from(Slot::of_tag(tag).0) << 16 | tag.len() as u32).to_be_bytes()
 }
 
-#[inline]
-pub fn push_row_key(out: &mut Vec<u8>, key: &[u8]) {
-    push_tag(out, tag_of(key));
-    out.extend_from_slice(key);
+/// Appends what the stored keys of all rows with this tag start with.
+pub fn push_tag(out: &mut Vec<u8>, tag: &[u8]) {
+    out.extend_from_slice(&tag_head(tag));
+    out.extend_from_slice(tag);
 }
 
 /// The user's key within a stored key, if that is a row's.

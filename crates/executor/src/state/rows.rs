@@ -6,6 +6,7 @@
 
 use std::ops::Range;
 
+use lockstep_model::blob;
 use smallvec::SmallVec;
 
 use super::packed::PackedRow;
@@ -50,7 +51,7 @@ impl Rows {
         });
         let mut start = 0;
         for row in PackedRow::read_all(&self.pages[page]) {
-            match row.key.cmp(key) {
+            match blob::compare(row.key, key) {
                 std::cmp::Ordering::Less => start += row.bytes(),
                 std::cmp::Ordering::Equal => {
                     return Place { page, range: start..start + row.bytes() };

@@ -13,7 +13,7 @@ use lockstep_model::{
     codec::{self, Raw},
     log::{self, Batch, BatchId, EpochRecord, LaneEntry, Offsets, Part, Section, Stash},
     message::Mark,
-    slice::{Borrowing, Seat, Slice},
+    slice::{Borrowing, Lend, Seat, Slice},
     txn::Footprint,
 };
 use parts::Parts;
@@ -46,7 +46,20 @@ pub struct Assembled {
 struct Draft {
     lends: Vec<u8>,
     hosted: Vec<u8>,
+    crossing: u32,
     locals: Vec<(Seat, Section)>,
+}
+
+impl Draft {
+    fn lend(&mut self, lend: &Lend) {
+        codec::append(&mut self.lends, lend);
+        self.crossing += 1;
+    }
+
+    fn host(&mut self, seat: Seat, borrowing: &Borrowing, txn: &[u8]) {
+        codec::append(&mut self.hosted, &(seat, borrowing, Raw(txn)));
+        self.crossing += 1;
+    }
 }
 
 impl Assembler {
@@ -143,8 +156,11 @@ fn slice(
             }
             // A deploy takes no locks and counts from its position, so it can go ahead of the rest.
             for partition in topology.fed_by(lane) {
-                let hosted = &mut drafts.entry(partition).or_default().hosted;
-                codec::append(hosted, &(seat(ordinal), Borrowing::default(), Raw(txn)));
+                drafts.entry(partition).or_default().host(
+                    seat(ordinal),
+                    &Borrowing::default(),
+                    txn,
+                );
             }
         }
         for (partition, section) in &batch.locals {
@@ -159,20 +175,22 @@ fn slice(
     let footprints: Vec<&Footprint> = crossing.iter().map(|(_, footprint, _)| footprint).collect();
     let plan = plan::plan(&footprints, topology);
     for (home, lend) in plan.lends.iter().filter(|(home, _)| topology.feeder_of(*home) == lane) {
-        codec::append(&mut drafts.entry(*home).or_default().lends, lend);
+        drafts.entry(*home).or_default().lend(lend);
     }
     for ((seat, _, txn), (host, borrowing)) in crossing.iter().zip(&plan.hosts) {
         if topology.feeder_of(*host) == lane {
-            codec::append(
-                &mut drafts.entry(*host).or_default().hosted,
-                &(seat, borrowing, Raw(txn)),
-            );
+            drafts.entry(*host).or_default().host(*seat, borrowing, txn);
         }
     }
 
-    let slices = drafts.into_iter().map(|(partition, Draft { lends, hosted, locals })| {
-        let (lends, hosted) = (lends.into_boxed_slice().into(), hosted.into_boxed_slice().into());
-        (partition, Slice { epoch: record.epoch, time: record.time, lends, hosted, locals })
-    });
+    let slices =
+        drafts.into_iter().map(|(partition, Draft { lends, hosted, crossing, locals })| {
+            let (lends, hosted) =
+                (lends.into_boxed_slice().into(), hosted.into_boxed_slice().into());
+            (
+                partition,
+                Slice { epoch: record.epoch, time: record.time, lends, hosted, crossing, locals },
+            )
+        });
     slices.collect()
 }

@@ -1,0 +1,69 @@
+//! The tags that long-waiting tasks write, so that sequencers can park what would queue behind them.
+//!
+//! A task is counted once as it becomes stuck and once as it finishes. Looking through all the tasks
+//! instead would take longest just when there is a backlog to work off.
+
+use std::{cmp::Reverse, collections::VecDeque, time::Duration};
+
+use indexmap::IndexMap;
+use lockstep_model::{Time, message::fingerprint, tag_of};
+
+use super::{Scheduler, Task, TaskId};
+
+const STUCK_AFTER: Duration = Duration::from_millis(50);
+const MOST_STUCK_TAGS: usize = 256;
+
+#[derive(Default)]
+pub struct Stuck {
+    /// Tasks that were queued too recently to be stuck, with their order. Most have finished.
+    young: VecDeque<(Time, TaskId, u64)>,
+    /// How many stuck tasks write each tag, by its fingerprint.
+    writers: IndexMap<u64, u32, foldhash::fast::RandomState>,
+}
+
+impl Stuck {
+    #[inline]
+    pub fn watch(&mut self, id: TaskId, order: u64, now: Time) {
+        self.young.push_back((now, id, order));
+    }
+
+    /// A task that was stuck has finished.
+    pub fn freed(&mut self, task: &Task) {
+        for tag in written_tags(task) {
+            self.writers[&tag] -= 1;
+            if self.writers[&tag] == 0 {
+                self.writers.swap_remove(&tag);
+            }
+        }
+    }
+}
+
+impl Scheduler {
+    /// Sorted fingerprints. If there are too many, those with the longest queues.
+    pub fn stuck_tags(&mut self, now: Time) -> Vec<u64> {
+        let Stuck { young, writers } = &mut self.stuck;
+        while let Some((_, id, order)) =
+            young.pop_front_if(|(since, ..)| now - *since > STUCK_AFTER)
+        {
+            if let Some(queued) = self.tasks.get_mut(id.0).filter(|queued| queued.order == order) {
+                queued.stuck = true;
+                written_tags(&queued.task).for_each(|tag| *writers.entry(tag).or_default() += 1);
+            }
+        }
+        let mut ranked: Vec<_> =
+            writers.iter().map(|(&tag, &count)| (Reverse(count), tag)).collect();
+        if ranked.len() > MOST_STUCK_TAGS {
+            ranked.select_nth_unstable(MOST_STUCK_TAGS);
+        }
+        let mut tags: Vec<u64> = ranked.iter().take(MOST_STUCK_TAGS).map(|&(_, tag)| tag).collect();
+        tags.sort_unstable();
+        tags
+    }
+}
+
+fn written_tags(task: &Task) -> impl Iterator<Item = u64> {
+    let mut last = None;
+    let written = task.own_accesses().filter(|access| access.write);
+    let tags = written.map(|access| fingerprint(tag_of(&access.key)));
+    tags.filter(move |&tag| last.replace(tag) != Some(tag))
+}
