@@ -12,6 +12,7 @@ use std::{
 };
 
 use lockstep_model::{NodeId, Settings, Slot, Topology};
+use lockstep_storage::files;
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -114,15 +115,9 @@ impl ClusterFile {
     pub fn save(&self, path: &Path) -> Result<(), ClusterFileError> {
         let invalid = |problem| ClusterFileError::Invalid { path: path.into(), problem };
         self.validate().map_err(invalid)?;
-        let write = || {
-            let draft = path.with_extension("tmp");
-            fs::write(&draft, toml::to_string(self).expect("every field is plain TOML"))?;
-            fs::File::open(&draft)?.sync_all()?;
-            fs::rename(&draft, path)?;
-            let folder = path.parent().filter(|parent| !parent.as_os_str().is_empty());
-            fs::File::open(folder.unwrap_or(".".as_ref()))?.sync_all()
-        };
-        write().map_err(|cause| ClusterFileError::Io { verb: "write", path: path.into(), cause })
+        let text = toml::to_string(self).expect("every field is plain TOML");
+        files::replace(path, "tmp", files::USUAL_MODE, text.as_bytes())
+            .map_err(|cause| ClusterFileError::Io { verb: "write", path: path.into(), cause })
     }
 
     pub fn topology(&self) -> Topology {

@@ -1,16 +1,37 @@
-//! Durable changes to directories. A new or renamed file survives a power cut only once the
-//! directory that names it has been synced.
+//! Durable changes to files and directories. A new or renamed file survives a power cut only once
+//! the directory that names it has been synced.
 
-use std::{fs, io, path::Path};
+use std::{
+    fs,
+    io::{self, Write},
+    os::unix::fs::OpenOptionsExt,
+    path::Path,
+};
 
 use lockstep_model::store::Fault;
 
-pub fn sync_dir(dir: &Path) -> io::Result<()> {
+/// The mode that leaves a file's permissions to the umask.
+pub const USUAL_MODE: u32 = 0o666;
+
+/// Writes the whole file or nothing, durably. At no time does it allow more than `mode`. A crash may
+/// leave a draft beside it, under `draft_extension`.
+pub fn replace(path: &Path, draft_extension: &str, mode: u32, contents: &[u8]) -> io::Result<()> {
+    let draft = std::path::absolute(path)?.with_extension(draft_extension);
+    // An old draft would keep its own mode.
+    _ = fs::remove_file(&draft);
+    let mut file = fs::File::options().write(true).create_new(true).mode(mode).open(&draft)?;
+    file.write_all(contents)?;
+    file.sync_all()?;
+    fs::rename(&draft, path)?;
+    sync_dir(draft.parent().expect("a file is in a directory"))
+}
+
+pub(crate) fn sync_dir(dir: &Path) -> io::Result<()> {
     fs::File::open(dir)?.sync_all()
 }
 
 /// Creates `dir` and whichever of its ancestors are missing.
-pub fn create_dir(dir: &Path) -> io::Result<()> {
+pub(crate) fn create_dir(dir: &Path) -> io::Result<()> {
     let dir = std::path::absolute(dir)?;
     let Some(parent) = dir.parent().filter(|_| !dir.is_dir()) else { return Ok(()) };
     create_dir(parent)?;
@@ -18,7 +39,7 @@ pub fn create_dir(dir: &Path) -> io::Result<()> {
     sync_dir(parent)
 }
 
-pub fn remove_dir_if_present(dir: &Path) -> io::Result<()> {
+pub(crate) fn remove_dir_if_present(dir: &Path) -> io::Result<()> {
     match fs::remove_dir_all(dir) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
         result => result,
@@ -26,6 +47,6 @@ pub fn remove_dir_if_present(dir: &Path) -> io::Result<()> {
 }
 
 /// Turns an I/O error on `path` into a fault.
-pub fn disk_fault(path: &Path) -> impl Fn(io::Error) -> Fault {
+pub(crate) fn disk_fault(path: &Path) -> impl Fn(io::Error) -> Fault {
     move |error| Fault::Disk(format!("{}: {error}", path.display()))
 }

@@ -4,7 +4,7 @@
 //! [`LogStore`]. Nothing here knows what the bytes mean. A damaged file gives an error or a state
 //! that was once true, never wrong data and never a panic.
 
-mod files;
+pub mod files;
 mod folder;
 mod log;
 mod manifest;

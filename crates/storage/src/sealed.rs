@@ -1,10 +1,6 @@
 //! Small text files that are replaced whole, and end with a checksum of the rest.
 
-use std::{
-    fs::{self, File},
-    io::{self, Write},
-    path::Path,
-};
+use std::{fs, io, path::Path};
 
 use crate::files;
 
@@ -26,12 +22,7 @@ pub(crate) fn unseal(stored: &[u8]) -> Option<&str> {
 
 /// Durable on return. A crash leaves the old text or the new, and perhaps a file `PATH.new`.
 pub fn write(path: &Path, text: &str) -> io::Result<()> {
-    let new = path.with_extension("new");
-    let mut file = File::create(&new)?;
-    file.write_all(seal(text).as_bytes())?;
-    file.sync_all()?;
-    fs::rename(new, path)?;
-    files::sync_dir(path.parent().expect("a file is in a directory"))
+    files::replace(path, "new", files::USUAL_MODE, seal(text).as_bytes())
 }
 
 pub(crate) fn seal(text: &str) -> String {

@@ -12,9 +12,7 @@ mod keyring;
 mod table;
 
 use std::{
-    fs::{self, File},
-    io::{self, Write},
-    os::unix::fs::OpenOptionsExt,
+    fs, io,
     path::{Path, PathBuf},
 };
 
@@ -23,6 +21,7 @@ pub use gossip::Gossip;
 pub use grant::{Grant, Rights, Role};
 pub use identity::Identity;
 pub use keyring::Keyring;
+use lockstep_storage::files;
 pub use table::{Table, new_token};
 
 #[derive(Debug, thiserror::Error)]
@@ -48,16 +47,10 @@ fn unusable<E: ToString>(path: &Path) -> impl Fn(E) -> CertsError {
     move |problem| CertsError::Unusable { path: path.into(), problem: problem.to_string() }
 }
 
-/// Writes the whole file or nothing, durably. At no time does it allow more than `mode`.
 fn write(path: &Path, mode: u32, contents: &[u8]) -> Result<(), CertsError> {
-    let attempt = || {
-        let draft = path.with_extension("tmp");
-        _ = fs::remove_file(&draft);
-        let mut file = File::options().write(true).create_new(true).mode(mode).open(&draft)?;
-        file.write_all(contents)?;
-        file.sync_all()?;
-        fs::rename(&draft, path)?;
-        File::open(path.parent().expect("it is in a folder"))?.sync_all()
-    };
-    attempt().map_err(|cause| CertsError::Io { verb: "write", path: path.into(), cause })
+    files::replace(path, "tmp", mode, contents).map_err(|cause| CertsError::Io {
+        verb: "write",
+        path: path.into(),
+        cause,
+    })
 }
