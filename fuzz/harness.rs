@@ -1,16 +1,10 @@
 //! What several targets share.
 
-use lockstep_model::{
-    Blob, Digest, Halt, Position, Runtime, Workspace,
-    catalog::{Module, ModuleInfo},
-    txn::Access,
-};
+use lockstep_model::{Blob, Halt, Runtime, Workspace, catalog::Module, txn::Access};
 use lockstep_procedure::Sandbox;
 
 pub fn module(code: &[u8]) -> Module {
-    let digest = Digest::of(&[code]);
-    let info = ModuleInfo { name: "m".into(), version: 1, digest, deployed: Position::default() };
-    Module { info, code: code.to_vec().into() }
+    Module::standalone("m", code)
 }
 
 /// Declares `accesses`, over a database in which nearly every key holds something.

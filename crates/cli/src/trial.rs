@@ -8,8 +8,8 @@ use std::{collections::BTreeMap, ffi::OsString, fs, os::unix::ffi::OsStrExt, pat
 
 use anyhow::{Context, bail};
 use lockstep_model::{
-    Abort, Blob, Digest, Halt, Position, Runtime, Workspace,
-    catalog::{Module, ModuleInfo},
+    Abort, Blob, Halt, Runtime, Workspace,
+    catalog::Module,
     txn::{Access, Draft, Op},
 };
 use lockstep_procedure::{Sandbox, limits::CALL_FUEL};
@@ -65,19 +65,13 @@ struct Trial {
 pub fn run(Args { module: file, procedure, args, set, json }: Args) -> anyhow::Result<Exit> {
     let code = fs::read(&file).with_context(|| format!("cannot read {}", file.display()))?;
     lockstep_procedure::validate(&code).with_context(|| file.display().to_string())?;
-    let name = file.file_stem().unwrap_or_default().as_bytes().into();
-    let info = ModuleInfo {
-        name,
-        version: 1,
-        digest: Digest::of(&[&code]),
-        deployed: Position::default(),
-    };
+    let module = Module::standalone(file.file_stem().unwrap_or_default().as_bytes(), &code);
     // `lockstep call` takes MODULE.PROCEDURE, so people will type that here too.
-    let procedure = procedure.strip_prefix(&format!("{}.", info.name)).unwrap_or(&procedure);
+    let procedure = procedure.strip_prefix(&format!("{}.", module.info.name)).unwrap_or(&procedure);
     let args: Vec<Blob> = args.iter().map(|arg| arg.as_bytes().into()).collect();
     let rows = set.into_iter().collect();
 
-    let trial = Trial::run(&Module { info, code: code.into() }, &procedure.into(), &args, &rows)?;
+    let trial = Trial::run(&module, &procedure.into(), &args, &rows)?;
     if json {
         say(trial.json());
     } else {

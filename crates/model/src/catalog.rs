@@ -28,6 +28,15 @@ pub struct ModuleInfo {
     pub deployed: Position,
 }
 
+impl Module {
+    /// Version 1 of `name`, for running code outside any catalog.
+    pub fn standalone(name: impl Into<Blob>, code: &[u8]) -> Module {
+        let (digest, deployed) = (Digest::of(&[code]), Position::default());
+        let info = ModuleInfo { name: name.into(), version: 1, digest, deployed };
+        Module { info, code: Bytes::copy_from_slice(code) }
+    }
+}
+
 /// Each module's versions, oldest first. A replaced version keeps its description, to answer late
 /// copies of its deploy, but loses its code once nothing can call it.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

@@ -6,11 +6,7 @@
 
 use std::time::{Duration, Instant};
 
-use lockstep_model::{
-    Blob, Digest, Halt, Position, Runtime, Workspace,
-    catalog::{Module, ModuleInfo},
-    txn::Access,
-};
+use lockstep_model::{Blob, Halt, Runtime, Workspace, catalog::Module, txn::Access};
 use lockstep_procedure::{Sandbox, validate};
 
 const MARKETPLACE: &[u8] = include_bytes!("../../../examples/marketplace/marketplace.wasm");
@@ -103,9 +99,7 @@ fn hostile(body: &str) -> Vec<u8> {
 
 /// Times a call together with the filling and emptying of its workspace.
 fn report(name: &str, code: &[u8], call: &str, rows: &Rows) {
-    let digest = Digest::of(&[code]);
-    let info = ModuleInfo { name: "m".into(), version: 1, digest, deployed: Position::default() };
-    let module = Module { info, code: code.to_vec().into() };
+    let module = Module::standalone("m", code);
     let words: Vec<Blob> = call.split(' ').map(Blob::from).collect();
     let mut rows = rows.clone();
     rows.sort();

@@ -104,17 +104,11 @@ fn load<'a>(cache: &'a mut Vec<(Digest, Box<Compiled>)>, module: &Module) -> &'a
 
 #[cfg(test)]
 mod tests {
-    use lockstep_model::{Position, catalog::ModuleInfo};
-
     use super::*;
 
     fn module_of_16_mib(number: u32) -> Module {
         let text = format!(r#"(module (memory 256) (func (export "f{number}") (param i32)))"#);
-        let code = wat::parse_str(text).unwrap();
-        let digest = Digest::of(&[&code]);
-        let info =
-            ModuleInfo { name: "m".into(), version: 1, digest, deployed: Position::default() };
-        Module { info, code: code.into() }
+        Module::standalone("m", &wat::parse_str(text).unwrap())
     }
 
     #[test]

@@ -6,10 +6,7 @@ use std::{
     cell::Cell,
 };
 
-use lockstep_model::{
-    Digest, Position, Runtime, Workspace,
-    catalog::{Module, ModuleInfo},
-};
+use lockstep_model::{Runtime, Workspace, catalog::Module};
 use lockstep_procedure::Sandbox;
 
 thread_local!(static REFUSE_NEXT_LARGE: Cell<bool> = const { Cell::new(false) });
@@ -36,10 +33,7 @@ static ALLOCATOR: Scarce = Scarce;
 
 fn call_without_memory(fields: &str, body: &str) {
     let text = format!(r#"(module {fields} (func (export "f") (param i32) {body}))"#);
-    let code = wat::parse_str(text).unwrap();
-    let digest = Digest::of(&[&code]);
-    let info = ModuleInfo { name: "m".into(), version: 1, digest, deployed: Position::default() };
-    let module = Module { info, code: code.into() };
+    let module = Module::standalone("m", &wat::parse_str(text).unwrap());
     REFUSE_NEXT_LARGE.set(true);
     _ = Sandbox::new().call(&module, &"f".into(), &[], &mut Workspace::default());
 }

@@ -2,20 +2,10 @@
 
 use std::collections::BTreeMap;
 
-use lockstep_model::{
-    AbortCode, Blob, Digest, Halt, Position, Runtime, Workspace,
-    catalog::{Module, ModuleInfo},
-    txn::Access,
-};
+use lockstep_model::{AbortCode, Blob, Halt, Runtime, Workspace, catalog::Module, txn::Access};
 use lockstep_procedure::Sandbox;
 
 pub const MARKETPLACE: &[u8] = include_bytes!("../../../../examples/marketplace/marketplace.wasm");
-
-pub fn module(code: &[u8]) -> Module {
-    let digest = Digest::of(&[code]);
-    let info = ModuleInfo { name: "m".into(), version: 1, digest, deployed: Position::default() };
-    Module { info, code: code.to_vec().into() }
-}
 
 /// A module with these fields, which can call the host's functions by name.
 pub fn assemble(fields: &str) -> Vec<u8> {
@@ -63,7 +53,11 @@ pub struct World {
 
 impl World {
     pub fn new(code: &[u8]) -> World {
-        World { sandbox: Sandbox::new(), module: module(code), rows: BTreeMap::new() }
+        World {
+            sandbox: Sandbox::new(),
+            module: Module::standalone("m", code),
+            rows: BTreeMap::new(),
+        }
     }
 
     /// Runs `call`, a procedure and its arguments with spaces between, and commits it if it ends
