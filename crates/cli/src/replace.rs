@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use lockstep_client::{Client, Credentials, Options};
+use lockstep_client::Client;
 use lockstep_model::NodeId;
 use lockstep_server::{ClusterFile, NodeEntry, NodeError, claim_name, claimed_address};
 
@@ -57,9 +57,7 @@ pub fn run(Args { name, host, port, home }: Args) -> anyhow::Result<Exit> {
 /// only saves a healthy node from a slip of the hand.
 async fn confirm_dead(file: &ClusterFile, name: NodeId) -> anyhow::Result<u32> {
     let endpoints: Vec<&str> = file.nodes.iter().map(|node| node.api.as_str()).collect();
-    let client =
-        Client::connect_as(&endpoints.join(","), Credentials::from_env()?, Options::default())
-            .await?;
+    let client = Client::connect(&endpoints.join(",")).await?;
     ensure!(client.cluster().id == file.id, "another cluster runs at this file's addresses");
 
     let (name, reports) = (name.to_string(), client.statuses(PATIENCE).await);

@@ -82,11 +82,7 @@ impl Client {
     /// Finds the cluster from `HOST:PORT` of any of its nodes, or several joined by commas. For a
     /// secure cluster, set `LOCKSTEP_CA` and `LOCKSTEP_TOKEN`, or use [`Client::connect_as`].
     pub async fn connect(endpoints: &str) -> Result<Client, Error> {
-        Client::connect_with(endpoints, Options::default()).await
-    }
-
-    pub async fn connect_with(endpoints: &str, options: Options) -> Result<Client, Error> {
-        Client::connect_as(endpoints, Credentials::from_env()?, options).await
+        Client::connect_as(endpoints, Credentials::from_env()?, Options::default()).await
     }
 
     pub async fn connect_as(
@@ -159,10 +155,6 @@ impl Client {
 
     pub async fn put(&self, key: impl AsRef<[u8]>, value: impl AsRef<[u8]>) -> Answer {
         self.execute(Update::new().put(key, value)).await
-    }
-
-    pub async fn delete(&self, key: impl AsRef<[u8]>) -> Answer {
-        self.execute(Update::new().delete(key)).await
     }
 
     pub async fn list_modules(&self) -> Result<Vec<api::Module>, Error> {

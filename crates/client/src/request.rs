@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use lockstep_api::{self as api, check::Condition, mutation::Change, request::Operation};
+use lockstep_api::{self as api, check::Condition, mutation::Change};
 use lockstep_model::{limits, tag_of};
 use prost::{Message, encoding};
 use smallvec::SmallVec;
@@ -303,33 +303,10 @@ impl From<Call> for Request {
     }
 }
 
-impl From<Operation> for Request {
-    fn from(operation: Operation) -> Request {
-        match operation {
-            Operation::Read(read) => Request::new(READ, read.encode_to_vec()),
-            Operation::Update(update) => {
-                let mut request = Request::new(UPDATE, update.encode_to_vec());
-                update.checks.iter().for_each(|check| request.touch(&check.key, false));
-                update.mutations.iter().for_each(|mutation| request.touch(&mutation.key, true));
-                request
-            }
-            Operation::Call(api) => {
-                let mut call = api.args.iter().fold(Call::new(&api.procedure), Call::arg);
-                call = api.writes.iter().fold(call, Call::write);
-                call = api.write_prefixes.iter().fold(call, Call::write_prefix);
-                call = api.reads.iter().fold(call, Call::read);
-                call = api.read_prefixes.iter().fold(call, Call::read_prefix);
-                if api.discover { call.discover().into() } else { call.into() }
-            }
-            Operation::Deploy(deploy) => Request::deploy(&deploy.name, deploy.code, deploy.version),
-            Operation::ListModules(_) => Request::list_modules(),
-            Operation::LookUp(_) => Request::new(LOOK_UP, Vec::new()),
-        }
-    }
-}
-
 #[cfg(test)]
 mod tests {
+    use api::request::Operation;
+
     use super::*;
 
     fn on_the_wire(request: impl Into<Request>) -> api::Request {
@@ -355,15 +332,18 @@ mod tests {
             checks: vec![api::Check { key: "k".into(), condition: Some(Condition::AtLeast(3)) }],
             mutations: vec![api::Mutation { key: "k".into(), change: Some(Change::Add(-3)) }],
         });
-        assert_eq!(on_the_wire(Read::new().key("k").prefix("{p}")).operation.unwrap(), read);
-        let built = Update::new().at_least("k", 3).add("k", -3);
-        assert_eq!(on_the_wire(built).operation.unwrap(), update);
-
         let deploy = api::Deploy { name: "m".into(), code: vec![7; 500].into(), version: 2 };
-        let list_modules = Operation::ListModules(api::ListModules {});
-        let look_up = Operation::LookUp(api::LookUp {});
-        for operation in [call, read, update, Operation::Deploy(deploy), list_modules, look_up] {
-            let request = Request::from(operation.clone()).id("mine").saved_only();
+        let built_call = Call::new("m.p").arg("a").write("w").write_prefix("{w}");
+        let built_call = built_call.read("r").read_prefix("{r}").discover();
+
+        for (request, operation) in [
+            (built_call.into(), call),
+            (Read::new().key("k").prefix("{p}").into(), read),
+            (Update::new().at_least("k", 3).add("k", -3).into(), update),
+            (Request::deploy("m", deploy.code.clone(), 2), Operation::Deploy(deploy)),
+            (Request::list_modules(), Operation::ListModules(api::ListModules {})),
+            (Request::look_up("mine"), Operation::LookUp(api::LookUp {})),
+        ] {
             let expected = api::Request {
                 sequence: 300,
                 id: "mine".into(),
@@ -371,7 +351,7 @@ mod tests {
                 timeout_ms: 9000,
                 operation: Some(operation),
             };
-            assert_eq!(on_the_wire(request), expected);
+            assert_eq!(on_the_wire(request.id("mine").saved_only()), expected);
         }
     }
 

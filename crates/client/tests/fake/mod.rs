@@ -9,7 +9,7 @@ use std::{
 use bytes::Bytes;
 use futures::{StreamExt, stream::BoxStream};
 use lockstep_client::{
-    Client, Options, Read,
+    Client, Credentials, Options, Read,
     api::{self, lockstep_server, node::Group},
 };
 use lockstep_model::{NodeId, Topology};
@@ -101,8 +101,8 @@ impl Cluster {
     /// A client that has had time to meet every sequencer. Its first endpoint is a wrong one.
     pub async fn client(&self, options: Options) -> Client {
         let address = &self.nodes["rep-0-0"].cluster.nodes[0].address;
-        let client =
-            Client::connect_with(&format!("127.0.0.1:1,{address}"), options).await.unwrap();
+        let endpoints = format!("127.0.0.1:1,{address}");
+        let client = Client::connect_as(&endpoints, Credentials::default(), options).await.unwrap();
         for _ in 0..10 {
             client.statuses(Duration::from_secs(10)).await;
         }
