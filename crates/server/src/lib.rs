@@ -25,10 +25,7 @@ mod threads;
 mod transport;
 mod vitals;
 
-pub use api::{
-    json::{answer as answer_json, data as data_json},
-    tokens::list_json as tokens_json,
-};
+pub use api::json::{answer as answer_json, data as data_json, tokens as tokens_json};
 pub use cluster_file::{ClusterFile, ClusterFileError, NodeEntry, Tuning};
 pub use node::{
     NodeError, NodeOptions, Protection, check_node, claim_name, claimed_address, run_node,

@@ -281,3 +281,10 @@ pub fn status(status: &api::NodeStatus) -> Value {
         "busiest_keys": status.busiest_keys.iter().map(busy_key).collect::<Value>(),
     })
 }
+
+pub fn tokens(list: &api::TokenList) -> Value {
+    fn token(api::Token { name, role, procedures, read }: &api::Token) -> Value {
+        json!({"name": name, "role": role, "procedures": procedures, "read": read})
+    }
+    json!({"tokens": list.tokens.iter().map(token).collect::<Vec<_>>(), "version": list.version})
+}

@@ -24,7 +24,7 @@ mod serve;
 mod standard;
 #[cfg(test)]
 mod tests;
-pub mod tokens;
+mod tokens;
 mod wire;
 
 use std::sync::Arc;

@@ -21,11 +21,11 @@ use lockstep_model::{
 use lockstep_sequencer::{Answer, Wait};
 use prost::Message;
 use serde::Deserialize;
-use serde_json::{Value, json};
+use serde_json::Value;
 use tokio::time::{Instant, sleep_until};
 use tonic::{Code, Status};
 
-use super::{Client, Frontend, convert, grpc, guard::Denial, wire};
+use super::{Client, Frontend, convert, grpc, guard::Denial, json, wire};
 use crate::security::{self, Keyring, Rights, Table};
 
 const TIMEOUT: Duration = Duration::from_secs(10);
@@ -218,11 +218,11 @@ async fn http_create(frontend: State<Arc<Frontend>>, by: Extension<Client>, body
         .map_err(|error| invalid(format!("cannot read the JSON body: {error}")))?;
     let wanted = api::Token { name, role, procedures, read };
     let api::NewToken { secret, version } = Desk::new(&frontend)?.create(&by, wanted).await?;
-    Ok(Json(json!({"secret": secret, "version": version})))
+    Ok(Json(serde_json::json!({"secret": secret, "version": version})))
 }
 
 async fn http_list(frontend: State<Arc<Frontend>>) -> Reply {
-    Ok(Json(list_json(&Desk::new(&frontend)?.list())))
+    Ok(Json(json::tokens(&Desk::new(&frontend)?.list())))
 }
 
 async fn http_revoke(
@@ -230,12 +230,5 @@ async fn http_revoke(
     by: Extension<Client>,
     Path(name): Path<String>,
 ) -> Reply {
-    Ok(Json(list_json(&Desk::new(&frontend)?.revoke(&by, &name).await?)))
-}
-
-pub fn list_json(list: &api::TokenList) -> Value {
-    fn token(api::Token { name, role, procedures, read }: &api::Token) -> Value {
-        json!({"name": name, "role": role, "procedures": procedures, "read": read})
-    }
-    json!({"tokens": list.tokens.iter().map(token).collect::<Vec<_>>(), "version": list.version})
+    Ok(Json(json::tokens(&Desk::new(&frontend)?.revoke(&by, &name).await?)))
 }
