@@ -14,6 +14,10 @@ pub fn say(line: impl Display) {
     let _ = writeln!(stdout(), "{line}");
 }
 
+pub fn say_bytes(line: &[u8]) {
+    let _ = stdout().write_all(&[line, b"\n"].concat());
+}
+
 pub fn note(line: impl Display) {
     let _ = stderr().write_all(format!("{line}\n").as_bytes());
 }
@@ -23,6 +27,14 @@ pub fn table(lines: impl IntoIterator<Item = String>) {
     let mut table = TabWriter::new(stdout());
     let _ = lines.into_iter().try_for_each(|line| writeln!(table, "{line}"));
     let _ = table.flush();
+}
+
+/// Text as it is, and anything that would upset a table escaped.
+pub fn legible(bytes: &[u8]) -> String {
+    match str::from_utf8(bytes) {
+        Ok(text) if !text.contains(char::is_control) => text.into(),
+        _ => bytes.escape_ascii().to_string(),
+    }
 }
 
 /// The first `limit` lines, and a count of the rest.

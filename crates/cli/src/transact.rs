@@ -3,7 +3,7 @@
 //! What the transaction gave back goes to standard output, so that it can be piped, and what became
 //! of it to standard error and the exit code.
 
-use std::{ffi::OsString, fs, io::Write, os::unix::ffi::OsStrExt, path::PathBuf, time::Duration};
+use std::{ffi::OsString, fs, os::unix::ffi::OsStrExt, path::PathBuf, time::Duration};
 
 use anyhow::Context;
 use lockstep_client::{self as client, Answer, Error, Read, Request, Update};
@@ -11,7 +11,7 @@ use lockstep_client::{self as client, Answer, Error, Read, Request, Update};
 use crate::{
     connect::{Connection, seconds},
     exit::Exit,
-    output::{note, say, table},
+    output::{legible, note, say, say_bytes, table},
 };
 
 /// Deploy a WebAssembly module, as the next version of its name
@@ -237,16 +237,4 @@ fn report(answer: &Answer, connection: &Connection) -> Exit {
 
 fn bytes(args: &[OsString]) -> impl Iterator<Item = &[u8]> {
     args.iter().map(|arg| arg.as_bytes())
-}
-
-fn say_bytes(line: &[u8]) {
-    let _ = std::io::stdout().write_all(&[line, b"\n"].concat());
-}
-
-/// Text as it is, and anything that would upset a table escaped.
-pub fn legible(bytes: &[u8]) -> String {
-    match str::from_utf8(bytes) {
-        Ok(text) if !text.contains(char::is_control) => text.into(),
-        _ => bytes.escape_ascii().to_string(),
-    }
 }

@@ -18,8 +18,7 @@ use serde_json::{Value, json};
 
 use crate::{
     exit::Exit,
-    output::{at_most, say, table},
-    transact::legible,
+    output::{at_most, legible, say, table},
 };
 
 const LINES_PER_LIST: usize = 40;
