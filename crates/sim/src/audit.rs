@@ -61,7 +61,7 @@ impl Audit {
         token
     }
 
-    pub fn txn(&self, token: Token) -> &Txn {
+    fn txn(&self, token: Token) -> &Txn {
         &self.submissions[token.0 as usize].txn
     }
 

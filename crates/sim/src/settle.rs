@@ -78,7 +78,7 @@ impl World {
     }
 
     /// Submits each request through its sequencer, again and again if need be, until it commits.
-    pub fn demand_commits(&mut self, requests: Vec<(NodeId, Draft)>) {
+    fn demand_commits(&mut self, requests: Vec<(NodeId, Draft)>) {
         let sealed =
             requests.into_iter().map(|(via, draft)| (via, self.seal(draft), None::<Token>));
         let mut open: Vec<_> = sealed.collect();
