@@ -7,7 +7,7 @@ command -v cargo-fuzz >/dev/null || cargo install cargo-fuzz --locked
 # No target reaches RocksDB, so link the copy that `make build` left rather than compile another.
 ROCKSDB_LIB_DIR=$(dirname "$(ls -t "$PWD"/target/release/build/librocksdb-sys-*/out/librocksdb.a | head -1)")
 export ROCKSDB_LIB_DIR ROCKSDB_STATIC=1
-# Lockstep has no `unsafe` of its own, so a sanitizer would find little and cost much.
+# The crates that are fuzzed have no `unsafe`, so a sanitizer would find little and cost much.
 cargo fuzz build --sanitizer none --codegen-units 16
 programs=fuzz/target/$(rustc --print host-tuple)/release
 
