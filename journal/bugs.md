@@ -100,6 +100,14 @@ Two are open, and stated under [known limits](../docs/api.md#known-limits). Neit
 - A bucket of records still overflows at 4 GiB. That now takes some 65,000 of the largest records in 300 ms
   of log time, by default, before admission hears that the partition is full.
 
+## Found by a second reading
+
+Each was reproduced on real processes, and each fix has a test.
+
+| Bug | Fix |
+|---|---|
+| **A write was answered *committed* and never ran.** In `?id=`, bytes that are not UTF-8 were replaced, so `%FF` and `%FE` were one id. A look-up of either found nothing. | Such a query is `invalid`. |
+
 ## Changed tests, checked by someone who did not write the change
 
 | Change | Verdict |

@@ -144,6 +144,7 @@ fn bad_input_is_explained_and_never_reaches_the_core() {
         ("POST /v1/read", r#"{"prefixes": ["a"]}"#, 400, "whole tag"),
         ("POST /v1/read", &format!("{{\"keys\": {:?}}}", vec![1; 70_000]), 400, "can list at most"),
         ("POST /v1/read?id=1", "{}", 400, "unknown field `id`"),
+        ("PUT /v1/keys/k?id=%FF", "v", 400, "not UTF-8"),
         ("POST /v1/call", r#"{"procedure": "trade"}"#, 400, "MODULE.PROCEDURE"),
         (
             "POST /v1/update",
