@@ -107,6 +107,7 @@ Each was reproduced on real processes, and each fix has a test.
 | Bug | Fix |
 |---|---|
 | **A write was answered *committed* and never ran.** In `?id=`, bytes that are not UTF-8 were replaced, so `%FF` and `%FE` were one id. A look-up of either found nothing. | Such a query is `invalid`. |
+| One read stopped all three replicas for 6 s. It named 990 prefixes, each within the last, and each was scanned anew. | A prefix within one that has been gathered is not scanned. |
 
 ## Changed tests, checked by someone who did not write the change
 

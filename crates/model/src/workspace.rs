@@ -104,6 +104,11 @@ impl Workspace {
         }
     }
 
+    /// Whether this prefix, or one that it starts with, has been declared.
+    pub fn has_prefix(&self, prefix: &[u8]) -> bool {
+        self.readable.covers(prefix)
+    }
+
     /// Gives one more row of a declared prefix. Returns whether it is new here.
     pub fn give_row(&mut self, key: Blob, value: Blob) -> bool {
         self.declare_key(&Access::read(key), Some(value))

@@ -172,7 +172,9 @@ impl Holding {
         let rows = &self.parcel.rows;
         let from = rows.partition_point(|(key, _)| *key < access.key);
         let mut covered = rows[from..].iter().take_while(|(key, _)| access.covers(key));
-        if access.prefix {
+        if access.prefix && workspace.has_prefix(&access.key) {
+            workspace.declare_prefix(access, []);
+        } else if access.prefix {
             let present = covered.filter_map(|(key, value)| Some((key.clone(), value.clone()?)));
             workspace.declare_prefix(access, present);
         } else {

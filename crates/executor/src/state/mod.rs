@@ -35,7 +35,11 @@ impl State {
             workspace.declare_key(access, self.cache.get(&access.key)?.map(Blob::from));
             return Ok(());
         }
+        let gathered = workspace.has_prefix(&access.key);
         workspace.declare_prefix(access, []);
+        if gathered {
+            return Ok(());
+        }
         self.cache.scan(&access.key, |key, value| {
             workspace.give_row(key.into(), value.into());
             !workspace.overfull()
@@ -72,5 +76,26 @@ impl State {
             }
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use lockstep_model::{Settings, StateHash};
+
+    use super::*;
+
+    #[test]
+    fn a_prefix_within_one_that_has_been_gathered_is_not_scanned_again() {
+        // The cache is cold, so any scan would ask for a load.
+        let records = Records::new(&Settings::default(), StateHash::default());
+        let mut state = State { cache: Cache::new(1), records, catalog: Catalog::default() };
+        let mut workspace = Workspace::default();
+        workspace.declare_prefix(&Access::read("{a}").as_prefix(), [("{a}xy".into(), "1".into())]);
+
+        state.gather(&Access::write("{a}x").as_prefix(), &mut workspace).unwrap();
+        assert_eq!(workspace.add(b"{a}xy", 1), Ok(2));
+        assert!(workspace.set(b"{a}z", None).is_err(), "the wider prefix is only read");
+        assert!(state.gather(&Access::read("{b}").as_prefix(), &mut workspace).is_err());
     }
 }
