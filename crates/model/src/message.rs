@@ -292,11 +292,17 @@ impl Trouble {
 }
 
 impl Scout {
+    /// A leg that takes longer is given up on, and the run in the order finds the keys instead.
+    pub const PATIENCE: Duration = Duration::from_millis(100);
+
     /// What the latest run touched that has not been read yet.
     pub fn missing(&self) -> impl Iterator<Item = &Access> {
-        self.touched.iter().filter(|access| {
-            let holds = |known: &Access| known.covers(&access.key) && known.prefix >= access.prefix;
-            !self.known.iter().any(|(known, _)| holds(known))
+        let (prefixes, mut keys): (Vec<&Access>, Vec<&Access>) =
+            self.known.iter().map(|(known, _)| known).partition(|known| known.prefix);
+        keys.sort_unstable();
+        self.touched.iter().filter(move |access| {
+            let named = keys.binary_search_by(|known| known.key.cmp(&access.key)).is_ok();
+            (access.prefix || !named) && !prefixes.iter().any(|known| known.covers(&access.key))
         })
     }
 }

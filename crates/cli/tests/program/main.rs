@@ -2,6 +2,7 @@
 
 mod disks;
 mod harness;
+mod leftovers;
 mod load;
 mod mistakes;
 mod monitoring;

@@ -103,7 +103,7 @@ impl Running {
                 if self.intake.is_current(self.admitted(), context.now)
                     && self.scouts.len() < MOST_SCOUTS
                 {
-                    self.scouts.push_back((from, scout));
+                    self.scouts.push_back((from, context.now, scout));
                 }
             }
             (Relayed::WantParcels(_), NodeId::Sequencer(..)) => {}

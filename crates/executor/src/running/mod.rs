@@ -52,8 +52,8 @@ pub struct Running {
     gone_parcel: Option<ParcelId>,
     /// The partition's mark: what others need no longer keep for it.
     released: Mark,
-    /// Waiting their turn or a cold row, with the sequencer that sent each.
-    scouts: VecDeque<(NodeId, Scout)>,
+    /// Waiting their turn or a cold row, with the sequencer that sent each and when it came.
+    scouts: VecDeque<(NodeId, Time, Scout)>,
 }
 
 impl Running {
@@ -178,14 +178,17 @@ impl Running {
     }
 
     fn run_scouts(&mut self, context: &mut Context) {
-        for (to, mut scout) in std::mem::take(&mut self.scouts) {
+        for (to, came, mut scout) in std::mem::take(&mut self.scouts) {
+            if context.now - came > Scout::PATIENCE {
+                continue;
+            }
             let (topology, partition) = (context.topology, context.partition);
             let state = &mut self.scheduler.performer.state;
             match scout::advance(&mut scout, state, topology, partition, &mut *context.runtime) {
                 Ok(()) => self.relay(to, to.zone(), Relayed::Scout(scout), context),
                 Err(load) => {
                     self.scheduler.request(load);
-                    self.scouts.push_back((to, scout));
+                    self.scouts.push_back((to, came, scout));
                 }
             }
         }

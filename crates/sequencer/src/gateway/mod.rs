@@ -34,8 +34,6 @@ use crate::context::Context;
 const SWEEP_INTERVAL: Duration = Duration::from_millis(5);
 /// Looking at every request is slow, so timeouts within one sweep of each other end together.
 const EXPIRY_INTERVAL: Duration = Duration::from_millis(25);
-/// A scout that takes longer is given up on, and the run in the order finds the keys instead.
-const SCOUT_PATIENCE: Duration = Duration::from_millis(100);
 
 pub struct Gateway {
     requests: Requests,
@@ -268,7 +266,7 @@ impl Gateway {
         let now = context.now;
         let slow_scout = |request: &Request| {
             let leg = request.recon.as_ref().and_then(|recon| recon.leg);
-            leg.is_some_and(|leg| now - leg.started > SCOUT_PATIENCE)
+            leg.is_some_and(|leg| now - leg.started > Scout::PATIENCE)
         };
         let late = self
             .requests
