@@ -109,6 +109,7 @@ Each was reproduced on real processes, and each fix has a test.
 | **A write was answered *committed* and never ran.** In `?id=`, bytes that are not UTF-8 were replaced, so `%FF` and `%FE` were one id. A look-up of either found nothing. | Such a query is `invalid`. |
 | One read stopped all three replicas for 6 s. It named 990 prefixes, each within the last, and each was scanned anew. | A prefix within one that has been gathered is not scanned. |
 | One `view` of 16,000 cold players made every other request wait 200 ms, for minutes. Its sequencer gave up on the scout after 100 ms, but the replicas went on, a row a turn, comparing every key with every other. | Replicas drop a scout after the same 100 ms, and search its keys. |
+| **An id took effect twice.** A hedged copy lay in the socket of a paused sequencer until the record of the other had expired, and got a fresh deadline when it was read. All 20 payments of 20 were made twice. | A sequencer that has stood still for half of `request_ttl_s` refuses requests for 2 s. A copy that is held that long on its way is still not recognised. |
 
 ## Changed tests, checked by someone who did not write the change
 

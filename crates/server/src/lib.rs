@@ -21,6 +21,7 @@ mod replica;
 mod roster;
 mod security;
 mod sequencer;
+mod stall;
 mod threads;
 mod transport;
 mod vitals;

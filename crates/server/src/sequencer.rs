@@ -1,6 +1,6 @@
 //! The event loop of a sequencer.
 
-use lockstep_sequencer::{Boot, Effects, Sequencer, Status};
+use lockstep_sequencer::{Boot, Effects, Refusal, Sequencer, Status};
 use lockstep_storage::LogStore;
 
 use crate::{
@@ -9,6 +9,7 @@ use crate::{
     drain::Drain,
     log_writer::{LogWriter, Synced},
     node::Node,
+    stall::Stall,
     vitals::Vitals,
 };
 
@@ -24,6 +25,7 @@ pub fn run(node: &mut Node, trust_disk: bool) -> Result<(), NodeError> {
     let mut effects = Effects::default();
     let mut vitals = Vitals::new(folder.data_dir(), reactor);
     let mut drain = Drain::of_sequencer();
+    let mut stall = Stall::new(&cluster.settings(), reactor.now());
     loop {
         let now = transport.receive(reactor, deadline, |now, from, message| {
             core.receive(now, from, message);
@@ -33,8 +35,11 @@ pub fn run(node: &mut Node, trust_disk: bool) -> Result<(), NodeError> {
             core.synced(writes);
             vitals.synced(took);
         }
+        // The clock is read again, since the pause may have come after `now`.
+        let tainted = stall.taints_turn(reactor.now());
         for command in commands.take() {
             match command {
+                Command::Submit(batch) if tainted => batch.refuse(Refusal::NoLeader),
                 Command::Submit(batch) => waiters.submit(now, batch, &mut core),
                 Command::Report(reply) => {
                     let report = report(core.status(now)).with_traffic(transport.traffic());

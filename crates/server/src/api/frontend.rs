@@ -53,6 +53,16 @@ pub struct Batch {
     pub submissions: Vec<(Ticket, Submission)>,
 }
 
+impl Batch {
+    pub fn refuse(self, refusal: Refusal) {
+        for (ticket, _) in self.submissions {
+            if let Some(waker) = self.mailbox.put(ticket, Answer::Refused(refusal)) {
+                waker.wake();
+            }
+        }
+    }
+}
+
 /// How a node of either kind is doing.
 #[derive(Default)]
 pub struct Report {
@@ -167,12 +177,7 @@ impl Frontend {
         if let Err(Command::Submit(batch)) =
             self.commands.offer(Command::Submit(batch), QUEUED_COMMANDS)
         {
-            for (ticket, _) in batch.submissions {
-                if let Some(waker) = batch.mailbox.put(ticket, Answer::Refused(Refusal::Overloaded))
-                {
-                    waker.wake();
-                }
-            }
+            batch.refuse(Refusal::Overloaded);
         }
     }
 
