@@ -111,6 +111,14 @@ Each was reproduced on real processes, and each fix has a test.
 | One `view` of 16,000 cold players made every other request wait 200 ms, for minutes. Its sequencer gave up on the scout after 100 ms, but the replicas went on, a row a turn, comparing every key with every other. | Replicas drop a scout after the same 100 ms, and search its keys. |
 | **An id took effect twice.** A hedged copy lay in the socket of a paused sequencer until the record of the other had expired, and got a fresh deadline when it was read. All 20 payments of 20 were made twice. | A sequencer that has stood still for half of `request_ttl_s` refuses requests for 2 s. A copy that is held that long on its way is still not recognised. |
 
+Three are open.
+
+- **Loans that are kept for replay have no bound, and do not bring a checkpoint forward.** Two callers, each
+  repeating a crossing request that borrowed 8 MB, made each replica of the lender keep 900 MB, and take 4.4 GB.
+- **Answers that are not read are bounded only on a pipeline.** 300 connections that each asked for 8 MB and read
+  nothing took 2.3 GB of a sequencer.
+- 200 crossing reads at once of the same 4,096 keys stopped all writes for 0.7 s, and caused 6 elections.
+
 ## Changed tests, checked by someone who did not write the change
 
 | Change | Verdict |
