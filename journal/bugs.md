@@ -91,14 +91,19 @@ The reader left these to someone else. The first was reproduced, and the rest tr
 | **A value could make all three logs of a lane look corrupt.** It had only to hold the address of a later record, by segment and offset, and wait for its segment to be recycled. | Each log scrambles its addresses with a random salt that never leaves its disk. |
 | **A client's retry could take effect twice.** All three clients retried for up to 300 s, whatever `request_ttl_s` was. | Describe gives it, and they give up after half of it. |
 
-Two are open, and stated under [known limits](../docs/api.md#known-limits). Neither has been reproduced.
+Two more were left open for a time. Each was then reproduced at true size, and looking for the same limit
+elsewhere found the other two. The simulator's stories tell them with frames of 1 MiB. The format version is now 3.
 
-- A loan that transactions share has no limit on its size. Over 1 GiB, under one tag, it fits in no frame
-  and its host waits for ever. Admission cannot cure it: the prefix and the keys may come through different
-  sequencers, and weighing each key as 256 KiB would throttle every ordinary trade. The cure is to send a
-  parcel in pieces.
-- A bucket of records still overflows at 4 GiB. That now takes some 65,000 of the largest records in 300 ms
-  of log time, by default, before admission hears that the partition is full.
+| Bug | Fix |
+|---|---|
+| **A shared loan over 1 GiB fitted in no frame, so its host waited for ever.** So did the home of such a return. Worse, the lender copied the loan each time that it was asked for it: with 1.1 GiB, nine nodes took 115 GiB within 90 s, and the kernel killed a replica. | A parcel over 16 MiB is only kept. Its receiver asks for it 4 MiB at a time, and can go on from another replica. A renewal of that size is not sent. The same loan now takes about 20 s, and the nine nodes 29 GiB at most. Larger frames would have kept the copying, and held up Raft's messages behind the loan. |
+| A checkpoint's summary holds the kept parcels, and was offered in one message. While they were over 1 GiB, no sibling could fetch state. | A summary is stored in pieces, under a label. The label is offered, and the pieces are fetched like rows. |
+| **4 GiB of records with one expiry overflowed an offset,** and the replica panicked. It took 66,000 of the largest. | A bucket is a run of pages of 4 MiB, and the index points into a page. |
+| What a bucket gained between two checkpoints was one stored row, so over 1 GiB of it could not be fetched. | No chunk is larger than a page. |
+
+Parcels that are each small can still add up to more than a frame, in a replica's turn or a router's. That
+message is lost like any other, and they are asked for again, about 4 MiB at a time. The memory that either
+extreme takes is still [not bounded](../docs/api.md#known-limits).
 
 ## Changed tests, checked by someone who did not write the change
 

@@ -4,14 +4,17 @@
 //! partition would then stop the checkpoints of a healthy one, and its memory and the logs would
 //! grow. Taking one costs the executor a swap of the journal and a copy of its few queued tasks;
 //! sorting and storing happen elsewhere, in one atomic commit.
+//!
+//! A summary holds parcels, and so has no limit on its size. It is stored as a [`Label`] and, if it
+//! is large, further pieces, which a state fetch copies as it does rows.
 
 use bytes::Bytes;
 use lockstep_model::{
-    Change, LogTime, Settings, StateHash,
+    Blob, Change, LogTime, Settings, StateHash,
     catalog::Catalog,
     codec,
     log::Stamp,
-    message::Mark,
+    message::{Mark, fingerprint},
     slice::ParcelId,
     store::{Fault, StateStore, View, writes_of},
 };
@@ -36,22 +39,52 @@ pub struct Summary {
     pub kept: Kept,
 }
 
+/// What is stored in the summary's place, and offered to a sibling.
+#[derive(Serialize, Deserialize)]
+pub struct Label {
+    pub mark: Mark,
+    /// What the stored rows and request records must add up to.
+    pub stored_hash: StateHash,
+    /// Of the whole encoded summary.
+    fingerprint: u64,
+    first_piece: Bytes,
+}
+
 /// What changed since the last checkpoint.
 pub struct Checkpoint {
     pub generation: Generation,
     summary: Summary,
     journal: Journal,
     records: Vec<Change>,
+    piece_bytes: usize,
 }
 
 /// Stands in the summary's place while the store is a mixture of two states.
 pub const FETCHING: &[u8] = b"";
 
-impl Summary {
-    pub fn decode(bytes: &[u8]) -> Result<Summary, Fault> {
-        codec::decode(bytes).map_err(|error| Fault::Corrupt(format!("checkpoint summary: {error}")))
+impl Label {
+    pub fn decode(bytes: &[u8]) -> Result<Label, Fault> {
+        codec::decode(bytes).map_err(corrupt)
     }
 
+    fn read_summary(self, store: &dyn View) -> Result<Summary, Fault> {
+        let mut encoded = Vec::from(self.first_piece);
+        store.scan(layout::PIECES, layout::SUMMARY, &mut |_, piece| {
+            encoded.extend_from_slice(piece);
+            true
+        })?;
+        if fingerprint(&encoded) != self.fingerprint {
+            return Err(corrupt("its pieces do not match its label"));
+        }
+        codec::decode(&encoded).map_err(corrupt)
+    }
+}
+
+fn corrupt(error: impl std::fmt::Display) -> Fault {
+    Fault::Corrupt(format!("checkpoint summary: {error}"))
+}
+
+impl Summary {
     pub fn mark(&self) -> Mark {
         Mark {
             through: self.admitted.epoch,
@@ -59,8 +92,7 @@ impl Summary {
         }
     }
 
-    /// What the stored rows and request records must add up to.
-    pub fn stored_hash(&self) -> StateHash {
+    fn stored_hash(&self) -> StateHash {
         let mut hash = self.sums.total();
         hash -= self.retired_records + self.catalog.hash();
         hash
@@ -69,19 +101,40 @@ impl Summary {
 
 impl Checkpoint {
     pub fn take(scheduler: &mut Scheduler) -> Checkpoint {
-        let summary = scheduler.summary();
+        let (summary, piece_bytes) = (scheduler.summary(), scheduler.performer.piece_bytes);
         let state = &mut scheduler.performer.state;
         let (journal, generation) = state.cache.take_journal();
-        Checkpoint { generation, summary, journal, records: state.records.take_changes() }
+        Checkpoint {
+            generation,
+            summary,
+            journal,
+            records: state.records.take_changes(),
+            piece_bytes,
+        }
     }
 
-    /// Makes it durable, and gives its mark and its encoded summary.
+    /// Makes it durable, and gives its mark and its encoded label.
     pub fn store(self, store: &dyn StateStore) -> Result<(Mark, Bytes), Fault> {
-        let Checkpoint { summary, journal, records, .. } = self;
-        let encoded = codec::encode(&summary);
-        let summary_row = (layout::SUMMARY, Some(&encoded[..]));
-        store.commit(&mut journal.sorted().chain(writes_of(&records)).chain([summary_row]))?;
-        Ok((summary.mark(), encoded))
+        let Checkpoint { summary, journal, records, piece_bytes, .. } = self;
+        let mut rest = codec::encode(&summary);
+        let label = codec::encode(&Label {
+            mark: summary.mark(),
+            stored_hash: summary.stored_hash(),
+            fingerprint: fingerprint(&rest),
+            first_piece: rest.split_to(piece_bytes.min(rest.len())),
+        });
+
+        let pieces = rest.chunks(piece_bytes).enumerate();
+        let mut pieces: Vec<_> = pieces.map(|(at, it)| (layout::piece_key(at), Some(it))).collect();
+        // The last summary may have had more.
+        store.scan(&layout::piece_key(pieces.len()), layout::SUMMARY, &mut |key, _| {
+            pieces.push((Blob::from(key), None));
+            true
+        })?;
+        let pieces = pieces.iter().map(|(key, piece)| (&key[..], *piece));
+        let summary_rows = pieces.chain([(layout::SUMMARY, Some(&label[..]))]);
+        store.commit(&mut journal.sorted().chain(writes_of(&records)).chain(summary_rows))?;
+        Ok((summary.mark(), label))
     }
 }
 
@@ -89,7 +142,7 @@ impl Checkpoint {
 pub fn restore(store: &dyn View, settings: &Settings) -> Result<Option<(Summary, Records)>, Fault> {
     let summary = match store.get(layout::SUMMARY)? {
         Some(bytes) if *bytes == *FETCHING => return Ok(None),
-        Some(bytes) => Summary::decode(&bytes)?,
+        Some(bytes) => Label::decode(&bytes)?.read_summary(store)?,
         None => {
             let mut empty = true;
             store.scan(&[], layout::SUMMARY, &mut |_, _| std::mem::take(&mut empty))?;
@@ -100,7 +153,7 @@ pub fn restore(store: &dyn View, settings: &Settings) -> Result<Option<(Summary,
         }
     };
     let mut records = Records::new(settings, summary.retired_records);
-    store.scan(layout::RECORDS, layout::SUMMARY, &mut |key, chunk| {
+    store.scan(layout::RECORDS, layout::PIECES, &mut |key, chunk| {
         records.restore(layout::chunk_expiry(key).expect("the key of a chunk"), chunk);
         true
     })?;

@@ -54,6 +54,8 @@ pub enum Event {
     ParcelsWanted,
     ParcelsResent,
     ParcelsGone,
+    /// A piece of a large parcel was received.
+    ParcelPieces,
 
     // A replica's upkeep.
     Checkpointed,

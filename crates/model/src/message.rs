@@ -207,13 +207,29 @@ pub enum Up {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Relayed {
-    WantParcels(Vec<ParcelId>),
+    /// `offset` is how much the sender already has of a parcel that comes in pieces.
+    WantParcels {
+        wanted: Vec<ParcelId>,
+        offset: u64,
+    },
     /// `gone` is one of those wanted that has been dropped.
     Parcels {
         parcels: Bytes,
+        piece: Option<Piece>,
         gone: Option<ParcelId>,
     },
     Scout(Scout),
+}
+
+/// Some of the bytes of a large parcel.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Piece {
+    pub id: ParcelId,
+    /// Of the whole parcel, so that pieces from replicas that disagree are never joined.
+    pub fingerprint: u64,
+    pub offset: u64,
+    pub bytes: Bytes,
+    pub last: bool,
 }
 
 /// A reconnaissance in progress. It goes from partition to partition, by way of the sequencer that
@@ -239,7 +255,7 @@ pub enum Sibling {
     WantState {
         session: u64,
     },
-    /// A checkpoint is on offer. `summary` is its description, as stored.
+    /// A checkpoint is on offer. `summary` is the label of its summary, as stored.
     Offer {
         session: u64,
         summary: Bytes,

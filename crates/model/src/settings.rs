@@ -29,6 +29,9 @@ pub struct Settings {
     pub replay_epochs: u64,
     /// Rows sent in one message of a state fetch.
     pub fetch_chunk_bytes: usize,
+    /// What has no limit on its size is sent and stored in pieces of this size: a large parcel, a
+    /// checkpoint's summary, and the records that expire together.
+    pub piece_bytes: usize,
     /// Untrimmed log in one lane. Beyond it, the lane refuses new requests.
     pub log_bytes: usize,
 }
@@ -46,6 +49,7 @@ impl Default for Settings {
             checkpoint_bytes: 64 << 20,
             replay_epochs: 4000,
             fetch_chunk_bytes: 4 << 20,
+            piece_bytes: 4 << 20,
             log_bytes: 3 << 30,
         }
     }

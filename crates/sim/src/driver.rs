@@ -177,6 +177,9 @@ impl World {
         self.digest
             .update(&[self.now, link.0 as u64, link.1 as u64].map(u64::to_le_bytes).concat());
         self.digest.update(&bytes);
+        if bytes.len() > self.scenario.frame_bytes {
+            return;
+        }
         if self.dice.percent(10) {
             message = codec::decode(&bytes).expect("what was encoded decodes");
         }

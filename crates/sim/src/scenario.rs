@@ -16,6 +16,8 @@ pub struct Scenario {
 
     /// The longest one-way delay of a healthy link.
     pub link_us: Micros,
+    /// A larger message is lost, as is one that fits in no frame of the transport.
+    pub frame_bytes: usize,
     /// The longest that a healthy disk takes to sync or read.
     pub disk_us: Micros,
     /// The share of a replica's jobs that stall while the others go on.
@@ -67,6 +69,7 @@ impl Scenario {
             topology,
             settings: settings(dice, kinds[Kind::Bulk] > 0),
             link_us: dice.spread(100, 4 * MS),
+            frame_bytes: 1 << 30,
             disk_us: dice.spread(100, 6 * MS),
             stalled_jobs_percent: dice.pick(&[0, 0, 2, 10]),
             turn_us: dice.spread(10, MS),
@@ -96,6 +99,7 @@ impl Scenario {
                 ..Settings::default()
             },
             link_us: MS,
+            frame_bytes: 1 << 30,
             disk_us: MS,
             stalled_jobs_percent: 0,
             turn_us: 100,
@@ -113,7 +117,7 @@ impl Scenario {
 fn settings(dice: &mut Dice, bulky: bool) -> Settings {
     let mut millis = |least, most| Duration::from_millis(dice.spread(least, most));
     let least_chunk_bytes = if bulky { 64 << 10 } else { 64 };
-    Settings {
+    let settings = Settings {
         epoch_interval: millis(2, 20),
         request_ttl: millis(500, 6000),
         copy_lifetime: millis(300, 4000),
@@ -129,5 +133,7 @@ fn settings(dice: &mut Dice, bulky: bool) -> Settings {
         } else {
             1 << 30
         },
-    }
+        ..Settings::default()
+    };
+    Settings { piece_bytes: settings.fetch_chunk_bytes, ..settings }
 }

@@ -5,7 +5,7 @@ use lockstep_model::{
     Event, LaneId, NodeId, Output, PartitionId, Topology, Zone,
     txn::{Access, Check, Condition, Draft, Mutation, Op},
 };
-use lockstep_sequencer::{Answer, Refusal, Wait};
+use lockstep_sequencer::{Answer, Refusal, Token, Wait};
 use lockstep_sim::{Backup, MS, Micros, SECOND, Scenario, World};
 
 const SMALL: Topology = Topology { lanes: 1, partitions: 2 };
@@ -13,6 +13,16 @@ const WIDE: Topology = Topology { lanes: 3, partitions: 4 };
 
 fn running(topology: Topology) -> World {
     let mut world = World::new(Scenario::calm(1, topology));
+    world.demand_serving();
+    world.run_for(SECOND);
+    world
+}
+
+/// Frames of 1 MiB in place of 1 GiB, and pieces to match.
+fn running_with_small_frames() -> World {
+    let mut scenario = Scenario { frame_bytes: 1 << 20, ..Scenario::calm(1, SMALL) };
+    (scenario.settings.piece_bytes, scenario.settings.fetch_chunk_bytes) = (64 << 10, 64 << 10);
+    let mut world = World::new(scenario);
     world.demand_serving();
     world.run_for(SECOND);
     world
@@ -225,5 +235,101 @@ fn a_leader_that_is_told_to_stop_hands_over_answers_what_it_has_and_refuses_the_
     assert_eq!(world.answer(late), Some(&Answer::Refused(Refusal::Draining)));
     let successor = world.epoch_leader().unwrap();
     assert_eq!(value_of(&mut world, successor, "k"), "in flight");
+    world.settle();
+}
+
+/// A tag of that partition, with its braces.
+fn tag_on(partition: u16) -> String {
+    format!("{{{}}}", key_on(SMALL, partition))
+}
+
+/// Writes 2 MiB under a tag of partition 0. With `abroad` it runs on partition 1.
+fn hoard(abroad: bool) -> Draft {
+    let mut accesses = vec![Access::write(tag_on(0)).as_prefix()];
+    accesses.extend(keys_abroad().filter(|_| abroad));
+    let args = vec![tag_on(0).into(), "32".into(), (64 << 10).to_string().into()];
+    let op = Op::Call { module: "shop".into(), procedure: "fill".into(), args, discover: false };
+    Draft { id: None, accesses, op }
+}
+
+/// Enough keys of partition 1 to make it the host.
+fn keys_abroad() -> impl Iterator<Item = Access> {
+    (0..20).map(|number| Access::read(format!("{}{number}", tag_on(1))))
+}
+
+/// Two transactions in one epoch, which share a loan of all that [`hoard`] wrote. Both commit.
+fn borrow_the_hoard(world: &mut World, via: NodeId) -> [Token; 2] {
+    [0, 1].map(|half| {
+        let key = |row: u32| Access::read(format!("{}{}", tag_on(0), 100_000 + 2 * row + half));
+        let mut accesses: Vec<_> = (0..16).map(key).chain(keys_abroad()).collect();
+        accesses.push(Access::read(format!("{}none", tag_on(0))).as_prefix());
+        let checks = accesses[..16].iter().map(|access| access.key.clone());
+        let checks = checks.map(|key| Check { key, condition: Condition::Exists }).collect();
+        let txn = world.seal(Draft { accesses, ..update(checks, Vec::new()) });
+        world.submit(via, &txn, Wait::Outcome, 20 * SECOND)
+    })
+}
+
+#[test]
+fn a_shared_loan_that_fits_in_no_frame_arrives_though_its_senders_die_in_turn() {
+    let mut world = running_with_small_frames();
+    let via = NodeId::Sequencer(LaneId(0), Zone(0));
+    assert!(committed(&ask(&mut world, via, hoard(false), SECOND)));
+    let tokens = borrow_the_hoard(&mut world, via);
+    for zone in Zone::ALL {
+        world.run_for(60 * MS);
+        world.crash(NodeId::Replica(PartitionId(0), zone), 50 * MS);
+    }
+    world.run_for(10 * SECOND);
+    assert!(tokens.iter().all(|&token| world.answer(token).is_some_and(committed)));
+    world.settle();
+}
+
+#[test]
+fn a_return_that_fits_in_no_frame_arrives() {
+    let mut world = running_with_small_frames();
+    let via = NodeId::Sequencer(LaneId(0), Zone(0));
+    assert!(committed(&ask(&mut world, via, hoard(true), SECOND)));
+    let last = ask(&mut world, via, get(&format!("{}100031", tag_on(0))), 5 * SECOND);
+    assert!(matches!(&last, Answer::Decided(_, Ok(Output::Rows(rows))) if rows.len() == 1));
+    world.settle();
+}
+
+#[test]
+fn a_replica_fetches_state_from_siblings_that_keep_more_parcels_than_fit_in_a_frame() {
+    let mut world = running_with_small_frames();
+    let via = NodeId::Sequencer(LaneId(0), Zone(0));
+    assert!(committed(&ask(&mut world, via, hoard(false), SECOND)));
+    for zone in Zone::ALL {
+        world.crash(NodeId::Replica(PartitionId(1), zone), 30 * SECOND);
+    }
+    borrow_the_hoard(&mut world, via);
+    world.run_for(5 * SECOND);
+
+    let replica = NodeId::Replica(PartitionId(0), Zone(2));
+    world.restore(replica, Backup::default(), MS);
+    world.run_for(10 * SECOND);
+    assert_eq!(count(&world, replica, Event::FetchFinished), 1);
+    assert!(world.replica_status(replica).unwrap().kept_bytes > 2 << 20);
+    world.run_for(15 * SECOND);
+    world.settle();
+}
+
+#[test]
+fn a_replica_fetches_more_records_of_one_expiry_than_fit_in_a_frame() {
+    let mut world = running_with_small_frames();
+    let (via, key) = (NodeId::Sequencer(LaneId(0), Zone(0)), tag_on(0));
+    assert!(committed(&ask(&mut world, via, put(&key, &"x".repeat(60_000)), SECOND)));
+    for number in 0..80 {
+        let txn = world.seal(Draft { id: Some(format!("{key}{number}").into()), ..get(&key) });
+        world.submit(via, &txn, Wait::Saved, SECOND);
+    }
+    world.run_for(5 * SECOND);
+
+    let replica = NodeId::Replica(PartitionId(0), Zone(2));
+    world.restore(replica, Backup::default(), MS);
+    world.run_for(10 * SECOND);
+    assert_eq!(count(&world, replica, Event::FetchFinished), 1);
+    assert!(world.replica_status(replica).unwrap().record_bytes > 80 * 60_000);
     world.settle();
 }

@@ -16,7 +16,7 @@ use lockstep_model::{
 
 use super::survey::{Survey, weight_of};
 use crate::{
-    checkpoint::{FETCHING, Summary},
+    checkpoint::{FETCHING, Label},
     context::Context,
     job::Work,
     state::layout,
@@ -93,8 +93,8 @@ impl Seeker {
     /// Starts fetching, if this is the offer that was asked for. No job may be running.
     pub fn accept(&self, offer: Offer, context: &mut Context) -> Option<Fetch> {
         let Offer { donor, session, summary } = offer;
-        let decoded = Summary::decode(&summary).ok().filter(|_| session == self.session)?;
-        tracing::warn!(%donor, epoch = %decoded.admitted.epoch, "fetching a sibling's state");
+        let label = Label::decode(&summary).ok().filter(|_| session == self.session)?;
+        tracing::warn!(%donor, epoch = %label.mark.through, "fetching a sibling's state");
         context.counters.count(Event::FetchStarted);
         let writes = vec![(layout::SUMMARY.into(), Some(FETCHING.into()))];
         context.start(Work::Patch { stream: 0, writes, survey: None });
@@ -102,8 +102,8 @@ impl Seeker {
             donor,
             ticket: ticket_for(&summary),
             summary,
-            mark: decoded.mark(),
-            expected: decoded.stored_hash(),
+            mark: label.mark,
+            expected: label.stored_hash,
             hash: StateHash::default(),
             streams: std::array::from_fn(|_| Stream::AtDisk),
             stage: Stage::Marking,

@@ -11,7 +11,7 @@ use lockstep_model::{
 };
 
 use super::survey::weight_of;
-use crate::{checkpoint::Summary, state::layout};
+use crate::{checkpoint::Label, state::layout};
 
 /// How far a scrub has got. It reads the whole store, so it is done only on suspicion.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -24,7 +24,7 @@ pub enum Scrub {
 }
 
 pub fn scrub(summary: &Bytes, view: &dyn View) -> Result<(), Fault> {
-    let (expected, mut found) = (Summary::decode(summary)?.stored_hash(), StateHash::default());
+    let (expected, mut found) = (Label::decode(summary)?.stored_hash, StateHash::default());
     view.scan(&[], layout::SUMMARY, &mut |key, value| {
         found += weight_of(key, value);
         true

@@ -51,6 +51,8 @@ pub fn weight_of(key: &[u8], value: &[u8]) -> StateHash {
             }
             weight
         }
+        // The label vouches for these.
+        None if key.starts_with(layout::PIECES) => StateHash::default(),
         None => hash_of_chunk(value).unwrap_or_default(),
     }
 }

@@ -79,22 +79,32 @@ impl Running {
 
     fn receive_relayed(&mut self, from: NodeId, via: Zone, body: Relayed, context: &mut Context) {
         match (body, from) {
-            (Relayed::Parcels { parcels, gone }, _) => {
+            (Relayed::Parcels { parcels, piece, gone }, _) => {
                 self.scheduler.receive_parcels(&parcels);
+                if let Some(piece) = piece {
+                    context.counters.count(Event::ParcelPieces);
+                    let (wanted, inbox) = (vec![piece.id], &mut self.scheduler.performer.inbox);
+                    if let Some(offset) = inbox.receive_piece(piece, context.now) {
+                        self.relay(from, via, Relayed::WantParcels { wanted, offset }, context);
+                    }
+                }
                 if gone.is_some_and(|id| self.scheduler.performer.inbox.awaits(id)) {
                     context.counters.count(Event::ParcelsGone);
                     self.gone_parcel = gone;
                 }
             }
             _ if self.audit.is_mute(context.now) => {}
-            (Relayed::WantParcels(wanted), NodeId::Replica(partition, _)) => {
-                let (parcels, gone) = self.scheduler.performer.kept.find(partition, &wanted);
-                if gone.is_some() || !parcels.is_empty() {
+            (Relayed::WantParcels { wanted, offset }, NodeId::Replica(partition, _)) => {
+                let kept = &self.scheduler.performer.kept;
+                let (parcels, gone) = kept.find(partition, &wanted);
+                let piece =
+                    kept.find_piece(partition, &wanted, offset, context.settings.piece_bytes);
+                if gone.is_some() || piece.is_some() || !parcels.is_empty() {
                     context.counters.count(Event::ParcelsResent);
                     self.relay(
                         from,
                         via,
-                        Relayed::Parcels { parcels: parcels.into(), gone },
+                        Relayed::Parcels { parcels: parcels.into(), piece, gone },
                         context,
                     );
                 }
@@ -106,7 +116,7 @@ impl Running {
                     self.scouts.push_back((from, scout));
                 }
             }
-            (Relayed::WantParcels(_), NodeId::Sequencer(..)) => {}
+            (Relayed::WantParcels { .. }, NodeId::Sequencer(..)) => {}
         }
     }
 }

@@ -211,13 +211,16 @@ impl Running {
         let now = context.now;
         if now >= self.next_watch {
             self.next_watch = now + WATCH_INTERVAL;
-            for ((from, attempt), wanted) in self.scheduler.performer.inbox.take_overdue(now) {
+            for ((from, attempt, offset), wanted) in
+                self.scheduler.performer.inbox.take_overdue(now)
+            {
                 let (zone, via) = (
                     context.me.zone().plus(attempt),
                     context.me.zone().plus(attempt + attempt / 3),
                 );
                 context.counters.add(Event::ParcelsWanted, wanted.len());
-                self.relay(NodeId::Replica(from, zone), via, Relayed::WantParcels(wanted), context);
+                let request = Relayed::WantParcels { wanted, offset };
+                self.relay(NodeId::Replica(from, zone), via, request, context);
             }
 
             let trouble = self.trouble(context);

@@ -1,13 +1,15 @@
 //! Parcels that this partition awaits or is using: loans that it hosts, and returns of its own.
 //!
 //! Parcels usually come unasked, from whichever replica of the sender is first. One that is late is
-//! asked for, from each of the sender's replicas and over each path in turn.
+//! asked for, from each of the sender's replicas and over each path in turn. A large one comes
+//! only when asked for, and each of its pieces prompts the request for the next.
 
 use std::{collections::BTreeMap, time::Duration};
 
 use indexmap::IndexMap;
 use lockstep_model::{
     Blob, Change, Epoch, PartitionId, Time, Workspace, codec,
+    message::Piece,
     slice::{LoanUse, Parcel, ParcelId},
     txn::{Access, Record},
 };
@@ -21,6 +23,7 @@ const LONGEST_PATIENCE: Duration = Duration::from_millis(400);
 /// Parcels for epochs that have not been admitted are dropped beyond this, and asked for later.
 const MOST_EARLY: usize = 100_000;
 const MOST_WANTED_AT_ONCE: usize = 8192;
+const ENCODED: &str = "a replica encoded this";
 
 /// Iterates in an order that depends only on what was done to it, so that a seed replays.
 type Map<T> = IndexMap<ParcelId, T, foldhash::fast::RandomState>;
@@ -39,6 +42,13 @@ struct Awaited {
     due: Time,
     attempts: u32,
     waiters: SmallVec<[TaskId; 1]>,
+    partial: Option<Box<Partial>>,
+}
+
+/// The start of a large parcel.
+struct Partial {
+    fingerprint: u64,
+    bytes: Vec<u8>,
 }
 
 /// A parcel's content, with the changes that the transactions hosted here have made to it.
@@ -50,8 +60,9 @@ pub struct Holding {
     finished_users: u32,
 }
 
-/// Late parcels by their sender and the number of times that they have been asked for before.
-pub type Wanted = BTreeMap<(PartitionId, u32), Vec<ParcelId>>;
+/// Late parcels by their sender, the number of times that they have been asked for before, and how
+/// many of their bytes are here.
+pub type Wanted = BTreeMap<(PartitionId, u32, u64), Vec<ParcelId>>;
 
 impl Inbox {
     pub fn restore(here: Vec<(ParcelId, Holding)>) -> Inbox {
@@ -69,7 +80,8 @@ impl Inbox {
     pub fn expect(&mut self, id: ParcelId, from: PartitionId, now: Time, replaying: bool) {
         if !self.here.contains_key(&id) {
             let due = if replaying { now } else { now + PATIENCE };
-            let awaited = Awaited { from, due, attempts: 0, waiters: SmallVec::new() };
+            let awaited =
+                Awaited { from, due, attempts: 0, waiters: SmallVec::new(), partial: None };
             self.awaited.entry(id).or_insert(awaited);
         }
     }
@@ -80,7 +92,6 @@ impl Inbox {
 
     /// Takes in a run of parcels.
     pub fn receive(&mut self, parcels: &[u8], admitted: Epoch) {
-        const ENCODED: &str = "a replica encoded this";
         for (sent_as, bytes) in codec::each::<(ParcelId, &[u8])>(parcels) {
             let id = sent_as.renewed().unwrap_or(sent_as);
             let is_early = id.epoch > admitted && self.here.len() < MOST_EARLY;
@@ -95,6 +106,26 @@ impl Inbox {
                 self.deliver(id, parcel);
             }
         }
+    }
+
+    /// Takes in a piece, if it is the next of its parcel. Returns the offset to ask for now, if any.
+    pub fn receive_piece(&mut self, piece: Piece, now: Time) -> Option<u64> {
+        let Piece { id, fingerprint, offset, bytes, last } = piece;
+        let awaited = self.awaited.get_mut(&id)?;
+        awaited.partial.take_if(|partial| partial.fingerprint != fingerprint);
+        if offset != awaited.offset() {
+            return None;
+        }
+        let new = || Box::new(Partial { fingerprint, bytes: Vec::new() });
+        let partial = awaited.partial.get_or_insert_with(new);
+        partial.bytes.extend_from_slice(&bytes);
+        if last {
+            let parcel = codec::decode(&partial.bytes).expect(ENCODED);
+            self.deliver(id, parcel);
+            return None;
+        }
+        awaited.due = now + LONGEST_PATIENCE;
+        Some(awaited.offset())
     }
 
     #[inline]
@@ -157,11 +188,17 @@ impl Inbox {
             self.awaited.iter_mut().filter(|(_, awaited)| awaited.due <= now).collect();
         overdue.sort_unstable_by_key(|(id, _)| **id);
         for (&id, awaited) in overdue.into_iter().take(MOST_WANTED_AT_ONCE) {
-            wanted.entry((awaited.from, awaited.attempts)).or_default().push(id);
+            wanted.entry((awaited.from, awaited.attempts, awaited.offset())).or_default().push(id);
             awaited.attempts += 1;
             awaited.due = now + (PATIENCE * awaited.attempts.div_ceil(3)).min(LONGEST_PATIENCE);
         }
         wanted
+    }
+}
+
+impl Awaited {
+    fn offset(&self) -> u64 {
+        self.partial.as_ref().map_or(0, |partial| partial.bytes.len() as u64)
     }
 }
 
@@ -202,5 +239,34 @@ impl Holding {
     pub fn set_record(&mut self, record: Record) {
         self.parcel.record = Some(record);
         self.changed_record = true;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use lockstep_model::slice::LoanNumber;
+
+    use super::*;
+    use crate::schedule::Kept;
+
+    #[test]
+    fn pieces_are_joined_once_each_in_order_and_never_from_replicas_that_disagree() {
+        let (id, to) = (ParcelId { epoch: Epoch(1), loan: LoanNumber(0) }, PartitionId(0));
+        let rows = |byte: u8| vec![("key".into(), Some(vec![byte; 100].into()))];
+        let [wrong, right] = [1, 2].map(|byte| {
+            let mut kept = Kept::default();
+            kept.keep_large(to, id, codec::encode(&Parcel { rows: rows(byte), record: None }));
+            kept
+        });
+        let mut inbox = Inbox::default();
+        inbox.expect(id, PartitionId(1), Time::default(), false);
+        let mut hear = |kept: &Kept, offset| {
+            inbox.receive_piece(kept.find_piece(to, &[id], offset, 40).unwrap(), Time::default())
+        };
+
+        assert_eq!([hear(&wrong, 0), hear(&right, 40)], [Some(40), None]);
+        let heard = [0, 0, 80, 40, 80].map(|offset| hear(&right, offset));
+        assert_eq!(heard, [Some(40), None, None, Some(80), None]);
+        assert_eq!(inbox.discard(id).rows, rows(2));
     }
 }

@@ -3,6 +3,9 @@
 //! The log alone cannot replay a partition: it also needs its old loans and returns, and their
 //! sender has moved on. So the sender keeps them, in its checkpoints too, until the receiver's
 //! [`Mark`] passes them. Replicas drop them at different times, so they are not in the state hash.
+//!
+//! A shared loan has no limit on its size, nor has its return. So a large parcel is only kept, and
+//! its receiver asks for it a piece at a time.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -10,7 +13,7 @@ use bytes::Bytes;
 use lockstep_model::{
     Epoch, PartitionId,
     codec::{self, Raw},
-    message::Mark,
+    message::{Mark, Piece, fingerprint},
     slice::ParcelId,
 };
 use serde::{Deserialize, Serialize};
@@ -26,6 +29,8 @@ pub struct Kept(BTreeMap<PartitionId, Pile>);
 struct Pile {
     sealed: VecDeque<Chunk<Bytes>>,
     open: Option<Chunk<Vec<u8>>>,
+    /// With their fingerprints.
+    large: BTreeMap<ParcelId, (u64, Bytes)>,
     dropped: Mark,
 }
 
@@ -43,7 +48,28 @@ impl Kept {
         self.0.entry(to).or_default().keep(id, parcel);
     }
 
-    /// Those of the `wanted` parcels, ascending, that are here, and another that is gone for good.
+    pub fn keep_large(&mut self, to: PartitionId, id: ParcelId, parcel: Bytes) {
+        self.0.entry(to).or_default().large.insert(id, (fingerprint(&parcel), parcel));
+    }
+
+    /// A piece of the first large parcel among the `wanted`.
+    pub fn find_piece(
+        &self,
+        to: PartitionId,
+        wanted: &[ParcelId],
+        offset: u64,
+        piece_bytes: usize,
+    ) -> Option<Piece> {
+        let large = &self.0.get(&to)?.large;
+        let (&id, (fingerprint, parcel)) = wanted.iter().find_map(|id| large.get_key_value(id))?;
+        let start = parcel.len().min(offset as usize);
+        let end = parcel.len().min(start + piece_bytes);
+        let (bytes, last) = (parcel.slice(start..end), end == parcel.len());
+        Some(Piece { id, fingerprint: *fingerprint, offset: start as u64, bytes, last })
+    }
+
+    /// The small ones of the `wanted` parcels, ascending, that are here, and any that is gone
+    /// for good.
     pub fn find(&self, to: PartitionId, wanted: &[ParcelId]) -> (Vec<u8>, Option<ParcelId>) {
         let (Some(pile), Some(first), Some(last)) =
             (self.0.get(&to), wanted.first(), wanted.last())
@@ -54,7 +80,8 @@ impl Kept {
         let open = pile.open.iter().map(|chunk| (chunk.first, chunk.last, &chunk.parcels[..]));
         let chunks = sealed.chain(open).filter(|c| c.0 <= last.epoch && c.1 >= first.epoch);
 
-        let (mut reply, mut found) = (Vec::new(), vec![false; wanted.len()]);
+        let is_large = |id| pile.large.contains_key(id);
+        let (mut reply, mut found) = (Vec::new(), Vec::from_iter(wanted.iter().map(is_large)));
         for (id, parcel) in chunks.flat_map(|chunk| codec::each::<(ParcelId, &[u8])>(chunk.2)) {
             let Ok(at) = wanted.binary_search(&id) else { continue };
             if !std::mem::replace(&mut found[at], true) && reply.len() < REPLY_BYTES {
@@ -78,7 +105,8 @@ impl Kept {
     pub fn bytes(&self) -> usize {
         let sealed = self.0.values().flat_map(|pile| &pile.sealed).map(|chunk| chunk.parcels.len());
         let open = self.0.values().flat_map(|pile| &pile.open).map(|chunk| chunk.parcels.len());
-        sealed.chain(open).sum()
+        let large = self.0.values().flat_map(|pile| pile.large.values()).map(|(_, it)| it.len());
+        sealed.chain(open).chain(large).sum()
     }
 }
 
@@ -106,6 +134,7 @@ impl Pile {
             return;
         }
         self.dropped = mark.clone();
+        self.large.retain(|id, _| !mark.covers(id.epoch));
         self.seal();
         for chunk in std::mem::take(&mut self.sealed) {
             if chunk.last > mark.through {

@@ -93,8 +93,9 @@ impl Scheduler {
         now: Time,
     ) -> Scheduler {
         let state = State { cache: Cache::new(seed), records, catalog: summary.catalog };
+        let inbox = Inbox::restore(summary.holdings);
         let mut scheduler = Scheduler {
-            performer: Performer::new(state, Inbox::restore(summary.holdings), summary.kept),
+            performer: Performer::new(state, inbox, summary.kept, settings.piece_bytes),
             ledger: Ledger::new(summary.sums),
             cycles: Cycles::default(),
             admitted: summary.admitted,

@@ -21,6 +21,9 @@ use crate::state::{Load, State};
 /// this much in one turn, large verdicts are dropped, and their gateways send the requests again.
 const MOST_LARGE_VERDICT_BYTES: usize = 128 << 20;
 const LARGE_VERDICT_BYTES: usize = 4 << 10;
+/// A parcel is sent whole, and unasked, up to this many pieces. By default that is twice what one
+/// transaction may read.
+const WHOLE_PIECES: usize = 4;
 
 /// What a task needs before it can finish.
 pub enum Need {
@@ -48,14 +51,20 @@ pub struct Performer {
     pub inbox: Inbox,
     pub kept: Kept,
     pub outgoing: Outgoing,
+    pub piece_bytes: usize,
     workspace: Workspace,
     encoded: Vec<u8>,
 }
 
 impl Performer {
-    pub fn new(state: State, inbox: Inbox, kept: Kept) -> Performer {
+    pub fn new(state: State, inbox: Inbox, kept: Kept, piece_bytes: usize) -> Performer {
         let (outgoing, workspace, encoded) = Default::default();
-        Performer { state, inbox, kept, outgoing, workspace, encoded }
+        Performer { state, inbox, kept, outgoing, piece_bytes, workspace, encoded }
+    }
+
+    #[inline]
+    pub fn goes_whole(&self, parcel: &[u8]) -> bool {
+        parcel.len() <= WHOLE_PIECES * self.piece_bytes
     }
 
     /// Finishes the task and gives its change to the state hash, or changes no state and says what
@@ -182,6 +191,9 @@ impl Performer {
     fn send(&mut self, to: PartitionId, id: ParcelId, parcel: &Parcel) {
         self.encoded.clear();
         codec::append(&mut self.encoded, parcel);
+        if !self.goes_whole(&self.encoded) {
+            return self.kept.keep_large(to, id, std::mem::take(&mut self.encoded).into());
+        }
         self.kept.keep(to, id, &self.encoded);
         codec::append(self.outgoing.parcels.entry(to).or_default(), &(id, Raw(&self.encoded)));
     }
@@ -212,7 +224,7 @@ mod tests {
     fn a_slice_of_huge_reads_does_not_pile_up_its_verdicts_or_crowd_out_small_ones() {
         let records = Records::new(&Settings::default(), StateHash::default());
         let state = State { cache: Cache::new(1), records, catalog: Default::default() };
-        let mut performer = Performer::new(state, Inbox::default(), Kept::default());
+        let mut performer = Performer::new(state, Inbox::default(), Kept::default(), 1 << 20);
         let origin = NodeId::Sequencer(LaneId(0), Zone(0));
         let batch = BatchId { origin, boot: 1, number: 1 };
         let seat = Seat { index: 0, batch, ordinal: 0, expired: false };

@@ -78,7 +78,7 @@ impl Scheduler {
     }
 
     /// Tells the host of a loan that only waits for `inherited` keys, which that host has. Returns
-    /// whether it could, for which the other rows must be in the cache.
+    /// whether it could, for which the other rows must be in the cache, and not too large.
     fn send_renewal(&mut self, task: &Task, lend: &Lend, inherited: Vec<(Blob, ParcelId)>) -> bool {
         let state = &mut self.performer.state;
         let record = lend.request.and_then(|id| state.records.get(id, task.time));
@@ -89,6 +89,9 @@ impl Scheduler {
             parcel.rows.extend(value.map(|value| (key.clone(), Some(value.into()))));
         }
         let renewal = codec::encode(&Renewal { parcel, inherited });
+        if !self.performer.goes_whole(&renewal) {
+            return false;
+        }
         let run = self.performer.outgoing.parcels.entry(lend.host).or_default();
         codec::append(run, &(task.parcel(lend.loan).renewal(), Raw(&renewal)));
         true

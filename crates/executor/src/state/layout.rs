@@ -9,7 +9,9 @@ use lockstep_model::{Blob, LogTime, Slot, tag_of};
 /// Set in the first byte of a row's key, it gives the key of the row's large value.
 pub const LARGE: u8 = 0x40;
 pub const RECORDS: &[u8] = &[0x80];
-pub const SUMMARY: &[u8] = &[0x81];
+/// The pieces of a summary, after its first.
+pub const PIECES: &[u8] = &[0x81];
+pub const SUMMARY: &[u8] = &[0x82];
 pub const STUB: &[u8] = b"\xff\0large";
 
 const _: () = assert!(((Slot::COUNT - 1) >> 8) < LARGE as u16);
@@ -49,8 +51,12 @@ pub fn steps_before(place: &[u8]) -> u16 {
 pub const STEPS: u16 = 2 * Slot::COUNT;
 
 /// The key of the records that expire at one time, from some offset in their bucket.
-pub fn chunk_key(expiry: LogTime, offset: u32) -> Blob {
-    [RECORDS, &expiry.millis.to_be_bytes(), &offset.to_be_bytes()].concat().into()
+pub fn chunk_key(expiry: LogTime, offset: usize) -> Blob {
+    [RECORDS, &expiry.millis.to_be_bytes(), &(offset as u64).to_be_bytes()].concat().into()
+}
+
+pub fn piece_key(index: usize) -> Blob {
+    [PIECES, &(index as u64).to_be_bytes()].concat().into()
 }
 
 pub fn chunk_expiry(stored: &[u8]) -> Option<LogTime> {

@@ -3,6 +3,9 @@
 //! As rows they would double the work of a checkpoint. Instead they are appended to a bucket per
 //! expiry time, stored as a few large chunks, and dropped a bucket at a time. Whether a record
 //! counts depends only on log time, so replicas need not drop them in step.
+//!
+//! A burst can put any amount in one bucket, so a bucket is a run of pages. That bounds both an
+//! offset in the index and a stored chunk.
 
 use std::collections::BTreeMap;
 
@@ -11,6 +14,7 @@ use lockstep_model::{
     codec::{self, Raw},
     txn::Record,
 };
+use slab::Slab;
 
 use super::{index::Index, layout};
 
@@ -19,8 +23,9 @@ const INDEX_BYTES: usize = 20;
 
 pub struct Records {
     settings: Settings,
-    /// By expiry, in steps.
-    buckets: BTreeMap<u32, Bucket>,
+    /// By expiry.
+    buckets: BTreeMap<LogTime, Bucket>,
+    pages: Slab<Page>,
     /// An id has at most one entry, its newest.
     index: Index<Place>,
     /// The hash of every record that has been dropped.
@@ -31,22 +36,29 @@ pub struct Records {
     encoded: Vec<u8>,
 }
 
-/// Where a record is: its bucket's step, and its offset there.
 #[derive(Clone, Copy, PartialEq, Eq)]
 struct Place {
-    step: u32,
+    page: u32,
     offset: u32,
 }
 
 #[derive(Default)]
 struct Bucket {
-    expiry: LogTime,
-    /// A run of raw records.
-    data: Vec<u8>,
+    pages: Vec<u32>,
+    /// In all its pages.
+    bytes: usize,
     hash: StateHash,
     /// Where each stored chunk starts.
-    chunks: Vec<u32>,
+    chunks: Vec<usize>,
     stored_bytes: usize,
+}
+
+struct Page {
+    expiry: LogTime,
+    /// The bytes before it in its bucket.
+    start: usize,
+    /// A run of raw records. It takes no more once it is as large as a piece.
+    data: Vec<u8>,
 }
 
 impl Records {
@@ -54,6 +66,7 @@ impl Records {
         Records {
             settings: settings.clone(),
             buckets: BTreeMap::new(),
+            pages: Slab::new(),
             index: Index::new(),
             retired,
             dropped: Vec::new(),
@@ -79,7 +92,7 @@ impl Records {
     #[inline]
     pub fn get(&self, id: Digest, time: LogTime) -> Option<Record> {
         let place = self.find(id)?;
-        let live = self.buckets[&place.step].expiry > time;
+        let live = self.pages[place.page as usize].expiry > time;
         live.then(|| codec::decode(self.at(place)).expect("records are encoded here"))
     }
 
@@ -96,41 +109,39 @@ impl Records {
 
     /// Adds a stored chunk. They must come in the order of their keys.
     pub fn restore(&mut self, expiry: LogTime, chunk: &[u8]) {
-        let step = self.step_of(expiry);
         for record in codec::each(chunk) {
             self.append(expiry, record);
         }
-        let bucket = self.buckets.get_mut(&step).expect("no chunk is empty");
-        bucket.chunks.push(bucket.stored_bytes as u32);
-        bucket.stored_bytes = bucket.data.len();
+        let bucket = self.buckets.get_mut(&expiry).expect("no chunk is empty");
+        bucket.chunks.push(bucket.stored_bytes);
+        bucket.stored_bytes = bucket.bytes;
     }
 
     /// Drops the buckets that have expired by `now`, except those that an unfinished transaction
     /// could still read or add to. `open` holds the times of those, ascending. Returns how many.
     pub fn expire(&mut self, now: LogTime, open: impl Iterator<Item = LogTime>) -> usize {
-        let expired = self.buckets.iter().take_while(|(_, bucket)| bucket.expiry <= now);
         let mut open = open.peekable();
         let mut unneeded = Vec::new();
-        for (&step, bucket) in expired {
-            while open.next_if(|&time| self.settings.record_expiry(time) < bucket.expiry).is_some()
-            {
-            }
-            if open.peek().is_none_or(|&time| time >= bucket.expiry) {
-                unneeded.push(step);
+        for &expiry in self.buckets.keys().take_while(|&&expiry| expiry <= now) {
+            while open.next_if(|&time| self.settings.record_expiry(time) < expiry).is_some() {}
+            if open.peek().is_none_or(|&time| time >= expiry) {
+                unneeded.push(expiry);
             }
         }
-        for &step in &unneeded {
-            let bucket = self.buckets.remove(&step).expect("just listed");
-            let mut rest = &bucket.data[..];
-            while !rest.is_empty() {
-                let offset = (bucket.data.len() - rest.len()) as u32;
-                let record = codec::take(&mut rest).expect("records are encoded here");
-                self.index.remove(id_of(record).short(), Place { step, offset });
-                self.bytes -= record.len() + INDEX_BYTES;
+        for &expiry in &unneeded {
+            let bucket = self.buckets.remove(&expiry).expect("just listed");
+            for page in bucket.pages {
+                let data = self.pages.remove(page as usize).data;
+                let mut rest = &data[..];
+                while !rest.is_empty() {
+                    let offset = (data.len() - rest.len()) as u32;
+                    let record = codec::take(&mut rest).expect("records are encoded here");
+                    self.index.remove(id_of(record).short(), Place { page, offset });
+                    self.bytes -= record.len() + INDEX_BYTES;
+                }
             }
             self.retired += bucket.hash;
-            self.dropped
-                .extend(bucket.chunks.iter().map(|&at| layout::chunk_key(bucket.expiry, at)));
+            self.dropped.extend(bucket.chunks.iter().map(|&at| layout::chunk_key(expiry, at)));
         }
         unneeded.len()
     }
@@ -138,13 +149,17 @@ impl Records {
     /// The writes that bring the store up to date, in key order.
     pub fn take_changes(&mut self) -> Vec<Change> {
         let mut changes: Vec<Change> = self.dropped.drain(..).map(|key| (key, None)).collect();
-        for bucket in self.buckets.values_mut().filter(|b| b.stored_bytes < b.data.len()) {
-            let offset = bucket.stored_bytes as u32;
-            let chunk = Blob::from(&bucket.data[bucket.stored_bytes..]);
-            changes.push((layout::chunk_key(bucket.expiry, offset), Some(chunk)));
-            bucket.chunks.push(offset);
-            bucket.stored_bytes = bucket.data.len();
-            bucket.data.shrink_to_fit();
+        for bucket in self.buckets.values_mut().filter(|b| b.stored_bytes < b.bytes) {
+            for &page in &bucket.pages {
+                let Page { expiry, start, data } = &mut self.pages[page as usize];
+                if bucket.stored_bytes < *start + data.len() {
+                    let chunk = Blob::from(&data[bucket.stored_bytes - *start..]);
+                    changes.push((layout::chunk_key(*expiry, bucket.stored_bytes), Some(chunk)));
+                    bucket.chunks.push(bucket.stored_bytes);
+                    bucket.stored_bytes = *start + data.len();
+                    data.shrink_to_fit();
+                }
+            }
         }
         changes.sort_unstable_by(|a, b| a.0.cmp(&b.0));
         changes
@@ -152,23 +167,27 @@ impl Records {
 
     #[inline]
     fn append(&mut self, expiry: LogTime, record: &[u8]) -> StateHash {
-        let (id, hash, step) = (id_of(record), StateHash::of_record(record), self.step_of(expiry));
+        let (id, hash) = (id_of(record), StateHash::of_record(record));
         if let Some(expired) = self.find(id) {
             self.index.remove(id.short(), expired);
         }
-        let bucket =
-            self.buckets.entry(step).or_insert_with(|| Bucket { expiry, ..Bucket::default() });
-        let offset = u32::try_from(bucket.data.len()).expect("admission bounds the records");
-        codec::append(&mut bucket.data, &Raw(record));
+        let bucket = self.buckets.entry(expiry).or_default();
+        let has_room =
+            |&page: &u32| self.pages[page as usize].data.len() < self.settings.piece_bytes;
+        let page = bucket.pages.last().copied().filter(has_room).unwrap_or_else(|| {
+            let page = self.pages.insert(Page { expiry, start: bucket.bytes, data: Vec::new() });
+            let page = u32::try_from(page).expect("more pages would not fit in memory");
+            bucket.pages.push(page);
+            page
+        });
+        let Page { start, data, .. } = &mut self.pages[page as usize];
+        let offset = u32::try_from(data.len()).expect("the page has room");
+        codec::append(data, &Raw(record));
+        bucket.bytes = *start + data.len();
         bucket.hash += hash;
-        self.index.insert(id.short(), Place { step, offset });
+        self.index.insert(id.short(), Place { page, offset });
         self.bytes += record.len() + INDEX_BYTES;
         hash
-    }
-
-    fn step_of(&self, expiry: LogTime) -> u32 {
-        let step = expiry.millis / self.settings.expiry_step_ms();
-        u32::try_from(step).expect("40 years of steps, by default")
     }
 
     #[inline]
@@ -176,8 +195,9 @@ impl Records {
         self.index.find(id.short(), |place| id_of(self.at(place)) == id)
     }
 
-    fn at(&self, Place { step, offset }: Place) -> &[u8] {
-        codec::decode(&self.buckets[&step].data[offset as usize..]).expect("an indexed record")
+    fn at(&self, Place { page, offset }: Place) -> &[u8] {
+        codec::decode(&self.pages[page as usize].data[offset as usize..])
+            .expect("an indexed record")
     }
 }
 
@@ -193,4 +213,56 @@ pub fn hash_of_chunk(mut chunk: &[u8]) -> Option<StateHash> {
         hash += StateHash::of_record(codec::take(&mut chunk).ok()?);
     }
     Some(hash)
+}
+
+#[cfg(test)]
+mod tests {
+    use lockstep_model::{Position, limits};
+
+    use super::*;
+
+    /// Makes `count` records at one time, with a checkpoint half way, and follows them to their end.
+    fn flood(settings: &Settings, count: u32, outcome_bytes: usize) {
+        let (time, outcome) = (LogTime::default(), Blob::from(vec![7; outcome_bytes]));
+        let record = |number: u32| Record {
+            id: Digest::of(&[&number.to_le_bytes()]),
+            fingerprint: [0; 8],
+            position: Position::default(),
+            outcome: outcome.clone(),
+        };
+        let mut records = Records::new(settings, StateHash::default());
+        let (mut hash, mut stored) = (StateHash::default(), Vec::new());
+        for half in [0..count / 2, count / 2..count] {
+            half.for_each(|number| hash += records.insert(&record(number), time));
+            stored.extend(records.take_changes());
+        }
+        assert!(stored.is_sorted_by(|a, b| a.0 < b.0));
+
+        let mut restored = Records::new(settings, StateHash::default());
+        for (key, chunk) in &stored {
+            let chunk = chunk.as_ref().unwrap();
+            assert!(chunk.len() < settings.piece_bytes + outcome_bytes + 64, "{}", chunk.len());
+            restored.restore(layout::chunk_expiry(key).unwrap(), chunk);
+        }
+        let deleted: Vec<Change> = stored.into_iter().map(|(key, _)| (key, None)).collect();
+        for mut records in [records, restored] {
+            assert!((0..count).map(record).all(|made| records.get(made.id, time) == Some(made)));
+            assert!(records.take_changes().is_empty());
+            assert_eq!(records.expire(settings.record_expiry(time), std::iter::empty()), 1);
+            assert_eq!((records.bytes(), records.retired()), (0, hash));
+            assert_eq!(records.get(record(count - 1).id, time), None);
+            assert_eq!(records.take_changes(), deleted);
+        }
+    }
+
+    #[test]
+    fn records_that_expire_together_are_held_and_stored_in_pieces() {
+        flood(&Settings { piece_bytes: 1000, ..Settings::default() }, 101, 100);
+    }
+
+    #[test]
+    #[ignore = "takes 13 GiB of memory"]
+    fn over_4_gib_of_records_expire_together() {
+        flood(&Settings::default(), 66_000, limits::RECORDED_BYTES);
+    }
 }
