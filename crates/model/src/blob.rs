@@ -53,7 +53,15 @@ pub fn compare(a: &[u8], b: &[u8]) -> Ordering {
 
 #[inline(always)]
 pub fn equal(a: &[u8], b: &[u8]) -> bool {
-    a.len() == b.len() && compare(a, b).is_eq()
+    if a.len() != b.len() {
+        return false;
+    }
+    let ends = |key: &[u8]| Some((*key.first_chunk::<8>()?, *key.last_chunk::<8>()?));
+    match a.len() {
+        ..8 => a.iter().eq(b),
+        8..=16 => ends(a) == ends(b),
+        _ => compare(a, b).is_eq(),
+    }
 }
 
 impl Ord for Blob {

@@ -79,7 +79,7 @@ impl postcard::ser_flavors::Flavor for Append<'_> {
         Ok(())
     }
 
-    #[inline]
+    #[inline(always)]
     fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
         // Numbers and lengths come this way too, and `memcpy` is slow on a byte or two.
         match *bytes {

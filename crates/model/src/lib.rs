@@ -5,6 +5,7 @@
 //! does ([`evaluate()`]). It also holds what the nodes say to each other ([`message`]).
 
 pub mod blob;
+mod by_loan;
 pub mod catalog;
 pub mod codec;
 mod counters;
@@ -16,7 +17,6 @@ pub mod log;
 pub mod message;
 mod outcome;
 mod placement;
-mod recent;
 mod settings;
 pub mod slice;
 pub mod store;
@@ -25,13 +25,13 @@ pub mod txn;
 mod workspace;
 
 pub use blob::{Blob, Row};
+pub use by_loan::ByLoan;
 pub use counters::{Counters, Event};
 pub use evaluate::{Runtime, evaluate};
 pub use hash::{Digest, StateHash};
 pub use ids::{Epoch, LaneId, NodeId, PartitionId, Position, Zone};
 pub use outcome::{Abort, AbortCode, Outcome, Output, Verdict};
 pub use placement::{Slot, Topology, tag_of};
-pub use recent::Recent;
 pub use settings::Settings;
 pub use time::{LogTime, Time};
 pub use workspace::{Change, Halt, Workspace};

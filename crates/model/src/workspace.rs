@@ -12,6 +12,9 @@ use crate::{
     txn::Access,
 };
 
+/// So few are quicker to look through than to search.
+const FEW_CELLS: usize = 8;
+
 /// Why a transaction stopped early.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Halt {
@@ -77,7 +80,7 @@ impl Workspace {
     #[inline]
     pub fn declare_key(&mut self, access: &Access, value: Option<Blob>) -> bool {
         let at = match self.cells.last() {
-            Some(last) if last.key >= access.key => self.find(&access.key),
+            Some(last) if last.key >= access.key => self.search(&access.key),
             _ => Err(self.cells.len()),
         };
         match at {
@@ -123,7 +126,7 @@ impl Workspace {
 
     #[inline]
     pub fn get(&mut self, key: &[u8]) -> Result<Option<&Blob>, Halt> {
-        let found = self.find(key).ok();
+        let found = self.find(key);
         let allowed = found.is_some() || self.readable.covers(key);
         self.touch(allowed, || Access::read(key))?;
         Ok(match found {
@@ -160,7 +163,7 @@ impl Workspace {
     #[inline]
     pub fn set(&mut self, key: &[u8], value: Option<Blob>) -> Result<(), Halt> {
         let found = self.find(key);
-        let allowed = found.is_ok_and(|at| self.cells[at].writable) || self.writable.covers(key);
+        let allowed = found.is_some_and(|at| self.cells[at].writable) || self.writable.covers(key);
         self.touch(allowed, || Access::write(key))?;
 
         let bytes = value.as_deref().unwrap_or_default();
@@ -173,8 +176,8 @@ impl Workspace {
             return Err(too_large("writes"));
         }
         match found {
-            Ok(at) => (self.cells[at].value, self.cells[at].changed) = (value, true),
-            Err(_) => _ = self.created.insert(key.into(), value),
+            Some(at) => (self.cells[at].value, self.cells[at].changed) = (value, true),
+            None => _ = self.created.insert(key.into(), value),
         }
         Ok(())
     }
@@ -243,7 +246,14 @@ impl Workspace {
     }
 
     #[inline]
-    fn find(&self, key: &[u8]) -> Result<usize, usize> {
+    fn find(&self, key: &[u8]) -> Option<usize> {
+        match self.cells.len() {
+            ..=FEW_CELLS => self.cells.iter().position(|cell| blob::equal(&cell.key, key)),
+            _ => self.search(key).ok(),
+        }
+    }
+
+    fn search(&self, key: &[u8]) -> Result<usize, usize> {
         self.cells.binary_search_by(|cell| blob::compare(&cell.key, key))
     }
 

@@ -158,23 +158,21 @@ impl Inbox {
         if holding.finished_users < used.users {
             return None;
         }
-        let Holding { parcel, changed_keys, changed_record, .. } = self.here.swap_remove(&id)?;
+        let Holding { mut parcel, changed_keys, changed_record, .. } =
+            self.here.swap_remove(&id)?;
         if !used.returns {
             return None;
         }
-        let rows = parcel.rows.iter().filter(|(key, _)| changed_keys.binary_search(key).is_ok());
-        let changes = Parcel {
-            rows: rows.cloned().collect(),
-            record: parcel.record.filter(|_| changed_record),
-        };
-        for (heir, renewal) in self.renewals.spend(id, parcel.rows) {
+        for (heir, renewal) in self.renewals.spend(id, &parcel.rows) {
             // One that is not awaited has been overtaken by the loan itself, or is too early to keep.
             if let Some(parcel) = self.renewals.resolve(heir, renewal).filter(|_| self.awaits(heir))
             {
                 self.deliver(heir, parcel);
             }
         }
-        Some(changes)
+        parcel.rows.retain(|(key, _)| changed_keys.binary_search(key).is_ok());
+        parcel.record.take_if(|_| !changed_record);
+        Some(parcel)
     }
 
     pub fn awaits(&self, id: ParcelId) -> bool {

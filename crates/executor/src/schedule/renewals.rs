@@ -11,11 +11,12 @@
 use std::time::Duration;
 
 use lockstep_model::{
-    Blob, Change, Recent, Time,
+    Blob, ByLoan, Change, Time,
     codec::{self, Raw},
     slice::{Lend, Parcel, ParcelId, Renewal},
     txn::Access,
 };
+use smallvec::SmallVec;
 
 use super::{Scheduler, Task, TaskId, locks::Lock};
 
@@ -24,27 +25,29 @@ const KEEP_SPENT: Duration = Duration::from_millis(60);
 /// Under a backlog a renewal waits long, and that is when falling back on the round trip hurts most.
 const KEEP_WAITING: Duration = Duration::from_secs(1);
 
+/// A loan's encoded rows. Few are ever looked at, and most need no allocation.
+type Spent = SmallVec<[u8; 80]>;
+
 /// The host's side.
 #[derive(Default)]
 pub struct Renewals {
     /// What finished loans were left as.
-    spent: Recent<ParcelId, Vec<Change>>,
+    spent: ByLoan<Spent>,
     /// By the unfinished loan that they wait for.
-    waiting: Recent<ParcelId, Vec<(ParcelId, Renewal)>>,
+    waiting: ByLoan<Vec<(ParcelId, Renewal)>>,
+    encoded: Vec<u8>,
 }
 
 impl Renewals {
     /// The loan that a renewal stands for, if all that it inherits from have finished.
     pub fn resolve(&mut self, id: ParcelId, mut renewal: Renewal) -> Option<Parcel> {
         while let Some((key, earlier)) = renewal.inherited.last() {
-            let Some(left) = self.spent.get(earlier) else {
-                self.waiting.this_period().entry(*earlier).or_default().push((id, renewal));
+            let Some(left) = self.spent.get(*earlier) else {
+                self.waiting.place(*earlier).push((id, renewal));
                 return None;
             };
-            renewal
-                .parcel
-                .rows
-                .extend(left.iter().find(|row| row.0 == *key && row.1.is_some()).cloned());
+            let row = codec::each::<Change>(left).find(|row| row.0 == *key && row.1.is_some());
+            renewal.parcel.rows.extend(row);
             renewal.inherited.pop();
         }
         renewal.parcel.rows.sort_unstable_by(|a, b| a.0.cmp(&b.0));
@@ -53,9 +56,14 @@ impl Renewals {
 
     /// Notes what a loan was left as, and gives the renewals that were waiting for it.
     #[inline]
-    pub fn spend(&mut self, id: ParcelId, rows: Vec<Change>) -> Vec<(ParcelId, Renewal)> {
-        self.spent.this_period().insert(id, rows);
-        self.waiting.remove(&id).flatten().collect()
+    pub fn spend(&mut self, id: ParcelId, rows: &[Change]) -> Vec<(ParcelId, Renewal)> {
+        self.encoded.clear();
+        rows.iter().for_each(|row| codec::append(&mut self.encoded, row));
+        *self.spent.place(id) = Spent::from_slice(&self.encoded);
+        match self.waiting.get(id) {
+            Some(_) => std::mem::take(self.waiting.place(id)),
+            None => Vec::new(),
+        }
     }
 
     pub fn forget_old(&mut self, now: Time) {

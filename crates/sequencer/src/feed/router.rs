@@ -12,7 +12,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use bytes::Bytes;
 use lockstep_model::{
-    Event, LaneId, NodeId, PartitionId, Recent, Time, Topology, Zone,
+    ByLoan, Event, LaneId, NodeId, PartitionId, Time, Topology, Zone,
     codec::{self, Raw},
     message::{Message, fingerprint},
     slice::ParcelId,
@@ -34,8 +34,15 @@ pub struct Router {
     next_flush: Time,
     outbound: BTreeMap<LaneId, Vec<(PartitionId, Bytes)>>,
     inbound: BTreeMap<PartitionId, Vec<u8>>,
-    /// The fingerprints of parcels passed on.
-    seen: Recent<(PartitionId, ParcelId), u64>,
+    seen: ByLoan<Seen>,
+}
+
+/// What has been passed on for one loan.
+#[derive(Default)]
+struct Seen {
+    /// The receiver and the fingerprint of the loan and of its return, in the order in which they came.
+    parcels: [Option<(PartitionId, u32)>; 2],
+    renewal: bool,
 }
 
 impl Router {
@@ -91,18 +98,32 @@ impl Router {
 
     fn accept(&mut self, to: PartitionId, run: &[u8], context: &mut Context) {
         for (id, parcel) in codec::each::<(ParcelId, &[u8])>(run) {
-            let copy = fingerprint(parcel);
-            match self.seen.get(&(to, id)) {
-                Some(&first) if first == copy || id.renewed().is_some() => {}
-                Some(_) => {
-                    tracing::error!(partition = %to, ?id, "two replicas sent different parcels");
-                    context.counters.count(Event::CopiesDiffered);
-                }
-                None => {
-                    self.seen.this_period().insert((to, id), copy);
-                    codec::append(self.inbound.entry(to).or_default(), &(id, Raw(parcel)));
-                }
+            if self.is_first(to, id, parcel, context) {
+                codec::append(self.inbound.entry(to).or_default(), &(id, Raw(parcel)));
             }
         }
+    }
+
+    #[inline]
+    fn is_first(
+        &mut self,
+        to: PartitionId,
+        id: ParcelId,
+        parcel: &[u8],
+        context: &mut Context,
+    ) -> bool {
+        if let Some(loan) = id.renewed() {
+            return !std::mem::replace(&mut self.seen.place(loan).renewal, true);
+        }
+        let copy = (to, fingerprint(parcel) as u32);
+        let [one, other] = &mut self.seen.place(id).parcels;
+        let seen = if one.is_none_or(|(receiver, _)| receiver == to) { one } else { other };
+        if seen.is_some_and(|first| first != copy) {
+            tracing::error!(partition = %to, ?id, "two replicas sent different parcels");
+            context.counters.count(Event::CopiesDiffered);
+        }
+        let is_first = seen.is_none();
+        seen.get_or_insert(copy);
+        is_first
     }
 }
