@@ -10,9 +10,6 @@ import (
 	"lockstep/checker/history"
 )
 
-// unkept demands what Lockstep is known not to do, and is dealt only when named. README.md says why.
-const unkept = "bare-majority"
-
 var deck = map[string]func(*run){
 	"kill-leader":      func(r *run) { r.kill(r.leader()); r.holdServing() },
 	"pause-leader":     func(r *run) { r.pause(r.leader()); r.holdServing() },
@@ -27,7 +24,7 @@ var deck = map[string]func(*run){
 	"lose-partition":   func(r *run) { r.killOrPause(pick(r, r.Partitions)...); r.hold(); r.hold() },
 	"kill-all":         func(r *run) { r.kill(r.Nodes...); r.startSlowly(r.Nodes) },
 	"trusted-majority": func(r *run) { r.restartMajority("--trust-disk") },
-	unkept:             func(r *run) { r.restartMajority() },
+	"bare-majority":    func(r *run) { r.restartMajority() },
 	"storm":            storm,
 
 	"wipe-sequencer":      func(r *run) { r.wipe(r.leader()); r.hold() },

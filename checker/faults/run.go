@@ -48,9 +48,7 @@ func Exists(name string) bool { return deck[name] != nil }
 // Names lists the faults that a run deals by default.
 func Names() (names []string) {
 	for name := range deck {
-		if name != unkept {
-			names = append(names, name)
-		}
+		names = append(names, name)
 	}
 	sort.Strings(names)
 	return names
