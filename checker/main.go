@@ -6,8 +6,10 @@ import (
 	"flag"
 	"fmt"
 	"os"
+	"os/signal"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"time"
 
 	"lockstep/checker/check"
@@ -69,37 +71,61 @@ func runCommand(args []string) error {
 	if err != nil {
 		return err
 	}
-	dir, err := os.MkdirTemp("", fmt.Sprintf("lockstep-chaos-%d-", *seed))
-	if err != nil {
-		return err
-	}
-	path := filepath.Join(dir, "history.jsonl")
-	fmt.Printf("seed %d, %d lanes, %d partitions, in %s\n", *seed, *lanes, *partitions, dir)
-	err = record(path, func(recorder *history.Recorder) error {
-		nodes, err := cluster.Start(recorder, *program, dir, *lanes, *partitions)
+	hands := faults.Shuffle(*seed, names, *rounds)
+	var failures []string
+	for i, hand := range hands {
+		dir, err := os.MkdirTemp("", fmt.Sprintf("lockstep-chaos-%d-", *seed))
 		if err != nil {
 			return err
 		}
-		defer nodes.Stop()
-		clients, err := load.Start(recorder, []string{nodes.Nodes[0].Address()}, module, *seed)
-		if err != nil {
-			return err
+		path := filepath.Join(dir, "history.jsonl")
+		fmt.Printf("seed %d, %d lanes, %d partitions, hand %d of %d, in %s\n", *seed, *lanes, *partitions, i+1, len(hands), dir)
+		err = record(path, func(recorder *history.Recorder) error {
+			nodes, err := cluster.Start(recorder, *program, dir, *lanes, *partitions)
+			if err != nil {
+				return err
+			}
+			defer onInterrupt(nodes.RemoveNotes)()
+			defer nodes.Stop()
+			clients, err := load.Start(recorder, []string{nodes.Nodes[0].Address()}, module, *seed)
+			if err != nil {
+				return err
+			}
+			faults.Run(nodes, clients, recorder, hand)
+			clients.Finish()
+			nodes.Verify()
+			return nil
+		})
+		if err == nil {
+			err = checkCommand([]string{path})
 		}
-		faults.Run(nodes, clients, recorder, *seed, names, *rounds)
-		clients.Finish()
-		nodes.Verify()
-		return nil
-	})
-	if err == nil {
-		err = checkCommand([]string{path})
+		if err == nil && !*keep {
+			err = os.RemoveAll(dir)
+		}
+		if err != nil {
+			failures = append(failures, fmt.Sprintf("hand %d: %v. The history, logs and data are in %s", i+1, err, dir))
+		}
 	}
-	if err != nil {
-		return fmt.Errorf("%w. The history, logs and data are in %s. The command was: %s", err, dir, strings.Join(os.Args, " "))
+	if len(failures) > 0 {
+		return fmt.Errorf("%s. The command was: %s", strings.Join(failures, "; "), strings.Join(os.Args, " "))
 	}
-	if *keep {
-		return nil
+	return nil
+}
+
+// onInterrupt tidies up and exits on SIGINT or SIGTERM, until it is cancelled.
+func onInterrupt(tidy func()) (cancel func()) {
+	signals := make(chan os.Signal, 1)
+	signal.Notify(signals, os.Interrupt, syscall.SIGTERM)
+	go func() {
+		if _, interrupted := <-signals; interrupted {
+			tidy()
+			os.Exit(1)
+		}
+	}()
+	return func() {
+		signal.Stop(signals)
+		close(signals)
 	}
-	return os.RemoveAll(dir)
 }
 
 func loadCommand(args []string) error {

@@ -30,7 +30,7 @@ type Cluster struct {
 	Lanes, Partitions [][]*Node // each by zone
 	Nodes             []*Node
 	Network           *Network
-	program, dir      string
+	program, dir, id  string
 	recorder          *history.Recorder
 }
 
@@ -40,7 +40,7 @@ func Start(recorder *history.Recorder, program, dir string, lanes, partitions in
 		return nil, err
 	}
 	subnet := fmt.Sprintf("127.%d.%d", 1+id[0]%250, id[1])
-	c := &Cluster{Network: newNetwork(), program: program, dir: dir, recorder: recorder}
+	c := &Cluster{Network: newNetwork(), program: program, dir: dir, id: fmt.Sprintf("%x", id), recorder: recorder}
 	c.Lanes = c.addGroups("seq", lanes, subnet)
 	c.Partitions = c.addGroups("rep", partitions, subnet)
 	header := fmt.Sprintf("id = \"%x\"\npartitions = %d\nlanes = %d\n\n%s", id, partitions, lanes, settings)
@@ -97,11 +97,19 @@ func (c *Cluster) Verify() {
 	}
 }
 
-// Stop kills every node, and then reads the logs for panics that did not end a process.
+// Report is what `lockstep status` prints when it asks this node.
+func (c *Cluster) Report(through *Node) (string, error) {
+	output, err := exec.Command(c.program, "status", "--endpoint", through.Address()).CombinedOutput()
+	return string(output), err
+}
+
+// Stop kills every node and removes its note, and then reads the logs for panics that did not end
+// a process.
 func (c *Cluster) Stop() {
 	for _, node := range c.Nodes {
 		node.Kill()
 	}
+	c.RemoveNotes()
 	c.Network.close()
 	for _, node := range c.Nodes {
 		for _, line := range node.logLines() {

@@ -5,12 +5,16 @@ package cluster
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"io/fs"
 	"math/rand"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"syscall"
+
+	"lockstep/checker/load"
 )
 
 func (n *Node) Wipe() error {
@@ -37,6 +41,27 @@ func (n *Node) RollBack() error {
 		return err
 	}
 	return os.Rename(n.path(".old"), n.path(""))
+}
+
+// Twin starts the node a second time, on a copy of its old folder, while the first still runs. The
+// twin must give up, since its ports are taken.
+func (n *Node) Twin() error {
+	dir := n.path(".twin")
+	if err := os.Mkdir(dir, 0o755); err != nil {
+		return err
+	}
+	defer os.RemoveAll(dir)
+	if output, err := exec.Command("cp", "-a", n.path(".old"), filepath.Join(dir, n.Name)).CombinedOutput(); err != nil {
+		return fmt.Errorf("cp: %w: %s", err, output)
+	}
+	limit, cancel := context.WithTimeout(context.Background(), load.Deadline)
+	defer cancel()
+	twin := exec.CommandContext(limit, n.cluster.program, "node", "--name", n.Name, "--dir", dir, "--cluster", n.path(".toml"))
+	twin.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	if output, err := twin.CombinedOutput(); twin.ProcessState.ExitCode() != 1 {
+		return fmt.Errorf("a second %s did not exit with code 1 (%v): %s", n, err, output)
+	}
+	return nil
 }
 
 // Flip changes one bit in each of up to three files, and says where. It leaves the zeros at a

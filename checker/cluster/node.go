@@ -36,6 +36,8 @@ type Status struct {
 	Serving      bool              `json:"serving"`
 	LaneLeader   bool              `json:"lane_leader"`
 	EpochLeader  bool              `json:"epoch_leader"`
+	LaneVoter    bool              `json:"lane_voter"`
+	EpochVoter   bool              `json:"epoch_voter"`
 	DurableEpoch uint64            `json:"durable_epoch"`
 	Notes        []string          `json:"notes"`
 	Counters     map[string]uint64 `json:"counters"`
@@ -47,8 +49,9 @@ func (n *Node) String() string { return n.Name }
 func (n *Node) Address() string { return fmt.Sprint(n.host, ":", firstPort) }
 
 // peerAddressFor is the node's real peer port for itself, and a port of the proxy for any other.
+// The port after the clients' is left free for a replacement.
 func (n *Node) peerAddressFor(caller *Node) string {
-	return fmt.Sprint(n.host, ":", firstPort+1+caller.index)
+	return fmt.Sprint(n.host, ":", firstPort+2+caller.index)
 }
 
 func (n *Node) path(suffix string) string { return filepath.Join(n.cluster.dir, n.Name+suffix) }
@@ -75,6 +78,16 @@ func (n *Node) Crashed() bool { return n.process != nil && !n.Alive() && !n.proc
 
 // Start does nothing to a node that is alive.
 func (n *Node) Start(flags ...string) error {
+	return n.launch(append([]string{"node", "--name", n.Name}, flags...))
+}
+
+// Replace runs `lockstep replace` for a dead node. Clients find it where it was. Its peers find it
+// on a new port, past the proxy, so that no later cut would hold.
+func (n *Node) Replace() error {
+	return n.launch([]string{"replace", n.Name, "--host", n.host, "--port", fmt.Sprint(firstPort)})
+}
+
+func (n *Node) launch(args []string) error {
 	if n.Alive() {
 		return nil
 	}
@@ -84,8 +97,7 @@ func (n *Node) Start(flags ...string) error {
 	}
 	defer log.Close()
 	fmt.Fprintf(log, "--- started at %s of the history\n", history.Seconds(n.cluster.recorder.NowNs()))
-	command := exec.Command(n.cluster.program, "node", "--dir", n.cluster.dir, "--name", n.Name, "--cluster", n.path(".toml"))
-	command.Args = append(command.Args, flags...)
+	command := exec.Command(n.cluster.program, append(args, "--dir", n.cluster.dir, "--cluster", n.path(".toml"))...)
 	command.Stdout, command.Stderr = log, log
 	command.Env = append(os.Environ(), "RUST_BACKTRACE=0") // The log's last lines then say why it died.
 	// No node outlives the checker, however that ends.

@@ -4,6 +4,7 @@ package faults
 
 import (
 	"fmt"
+	"strings"
 	"time"
 
 	"lockstep/checker/cluster"
@@ -36,6 +37,31 @@ var deck = map[string]func(*run){
 	"forgetful-majority":  forgetfulMajority,
 	"kill-all-and-wipe":   killAllAndWipe,
 	"long-outage":         longOutage,
+
+	"bare-majority-again":     bareMajorityAgain,
+	"roll-back-zone":          rollBackZone,
+	"roll-back-zone-again":    rollBackZoneAgain,
+	"roll-back-zone-bad-note": rollBackZoneBadNote,
+	"roll-back-zone-twin":     rollBackZoneTwin,
+
+	"power-cut":                   func(r *run) { r.powerCut() },
+	finale:                        powerCutAndReplace,
+	"dead-and-rebooted-lane":      func(r *run) { r.deadAndRebooted(pick(r, r.Lanes)) },
+	"dead-and-rebooted-epoch-log": func(r *run) { r.deadAndRebooted(r.epochLog()) },
+	"lone-sequencer":              loneSequencer,
+	"lone-replica":                loneReplica,
+}
+
+// A killed sequencer keeps its note. So each fault that kills one is also dealt as NAME+reboot, in
+// which it does not. The exceptions are the two bare-majority faults, whose twin is power-cut, and
+// those that are about the note itself.
+func init() {
+	for _, name := range strings.Fields(`kill-leader lose-zone lose-majority lose-lane kill-all
+		trusted-majority storm wipe-sequencer roll-back-sequencer flip-sequencer forgetful-majority
+		kill-all-and-wipe long-outage roll-back-zone roll-back-zone-again`) {
+		fault := deck[name]
+		deck[name+"+reboot"] = func(r *run) { r.rebootFromNow(); fault(r) }
+	}
 }
 
 func cutLeader(r *run) {

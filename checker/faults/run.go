@@ -31,6 +31,8 @@ type run struct {
 	// The highest that each node has reported of each counter, which restart with it.
 	counters map[string]map[*Node]uint64
 	trimmed  bool
+	// Whether, for the rest of this fault, a kill stands for a reboot of the node's machine.
+	rebooting bool
 }
 
 // failure unwinds a fault whose step went wrong.
@@ -54,22 +56,19 @@ func Names() (names []string) {
 	return names
 }
 
-// Run deals the named faults, and stops at the first that cannot be applied or recovered from.
-func Run(c *cluster.Cluster, l *load.Load, recorder *history.Recorder, seed int64, names []string, rounds int) {
+// Run deals a hand, and stops at the first fault that cannot be applied or recovered from.
+func Run(c *cluster.Cluster, l *load.Load, recorder *history.Recorder, hand Hand) {
 	r := &run{Cluster: c, load: l, recorder: recorder, flipped: map[*Node]bool{}, counters: map[string]map[*Node]uint64{}}
-	order := rand.New(rand.NewSource(seed))
-	if !r.deal("start", order.Int63(), func(r *run) { r.hold() }) {
+	if !r.deal("start", hand.startSeed, func(r *run) { r.hold() }) {
 		return
 	}
-	for round := 0; round < rounds; round++ {
-		for _, i := range order.Perm(len(names)) {
-			if time.Duration(recorder.NowNs()) > load.Longest {
-				recorder.Incident("the faults were not all applied in %v, after which ids may be forgotten", load.Longest)
-				return
-			}
-			if !r.deal(names[i], order.Int63(), deck[names[i]]) {
-				return
-			}
+	for _, card := range hand.cards {
+		if time.Duration(recorder.NowNs()) > load.Longest {
+			recorder.Incident("the faults were not all applied in %v, after which ids may be forgotten", load.Longest)
+			return
+		}
+		if !r.deal(card.name, card.seed, deck[card.name]) {
+			return
 		}
 	}
 	if !r.trimmed {
@@ -90,7 +89,7 @@ func (r *run) deal(name string, seed int64, fault func(*run)) (recovered bool) {
 			panic(cause)
 		}
 	}()
-	r.Rand = rand.New(rand.NewSource(seed))
+	r.Rand, r.rebooting = rand.New(rand.NewSource(seed)), false
 	r.say("%s", name)
 	fault(r)
 	must(r.heal())
@@ -236,6 +235,21 @@ func (r *run) leader() (leader *Node) {
 func (r *run) kill(nodes ...*Node) {
 	r.say("  kill %v", nodes)
 	cluster.Kill(nodes...)
+	if r.rebooting {
+		r.say("  their machines reboot")
+		for _, node := range nodes {
+			must(node.LoseNote())
+		}
+	}
+}
+
+// rebootFromNow first finds every note, since a reboot that took none away would be a mere kill.
+func (r *run) rebootFromNow() {
+	for _, node := range r.Sequencers() {
+		_, err := node.Note()
+		must(err)
+	}
+	r.rebooting = true
 }
 
 func (r *run) start(nodes ...*Node) {
@@ -253,6 +267,10 @@ func (r *run) pause(nodes ...*Node) {
 }
 
 func (r *run) killOrPause(nodes ...*Node) {
+	if r.rebooting {
+		r.kill(nodes...)
+		return
+	}
 	pick(r, []func(...*Node){r.kill, r.pause})(nodes...)
 }
 

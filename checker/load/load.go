@@ -134,8 +134,21 @@ func (l *Load) note(op operation, answer Answer) {
 }
 
 // Probe commits one write to keys of so many tags that it needs every partition.
-func (l *Load) Probe() error {
-	c, update := l.newClient(), Request{Kind: Update}
+func (l *Load) Probe() error { return l.probe(l.newClient()) }
+
+// ProbeThrough is Probe through the named sequencer.
+func (l *Load) ProbeThrough(name string) error {
+	c := l.newClient()
+	for c.sequencer = range l.sequencers {
+		if l.sequencers[c.sequencer].Name == name {
+			return l.probe(c)
+		}
+	}
+	return fmt.Errorf("there is no sequencer %s", name)
+}
+
+func (l *Load) probe(c *client) error {
+	update := Request{Kind: Update}
 	for tag := 0; tag < 16*l.partitions && tag < 4096; tag++ {
 		update.Mutations = append(update.Mutations, Mutation{Key: fmt.Sprintf("{%s.probe%d}", l.name, tag), Add: Ptr[int64](1)})
 	}

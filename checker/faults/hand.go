@@ -1,0 +1,55 @@
+// The deck is longer than ids are remembered on a slow machine, so it is dealt in hands. Each hand
+// gets a cluster and a history of its own.
+
+package faults
+
+import "math/rand"
+
+// mostCards is a count and not a time, so that a seed means the same on every machine.
+const mostCards = 30
+
+// finale leaves a node outside the proxy, so it comes last in its round and ends its hand.
+const finale = "power-cut-and-replace"
+
+type card struct {
+	name string
+	seed int64
+}
+
+// A Hand is the faults that one cluster is dealt, in order.
+type Hand struct {
+	startSeed int64
+	cards     []card
+}
+
+// Shuffle deals each named fault once a round, into hands of about one size.
+func Shuffle(seed int64, names []string, rounds int) (hands []Hand) {
+	order := rand.New(rand.NewSource(seed))
+	startSeed := order.Int63()
+	var cards []card
+	divide := func() {
+		for left := (len(cards) + mostCards - 1) / mostCards; left > 0; left-- {
+			size := len(cards) / left
+			hands, cards = append(hands, Hand{startSeed, cards[:size:size]}), cards[size:]
+		}
+	}
+	for round := 0; round < rounds; round++ {
+		var finales []card
+		for _, i := range order.Perm(len(names)) {
+			if next := (card{names[i], order.Int63()}); next.name == finale {
+				finales = append(finales, next)
+			} else {
+				cards = append(cards, next)
+			}
+		}
+		for _, last := range finales {
+			cards = append(cards, last)
+			divide()
+		}
+	}
+	divide()
+	if len(hands) == 0 {
+		return []Hand{{startSeed: startSeed}} // A run without faults still has something to check.
+	}
+	return hands
+}

@@ -1,0 +1,31 @@
+package faults
+
+import "testing"
+
+func TestHandsHoldTheWholeDeck(t *testing.T) {
+	for rounds := 1; rounds <= 3; rounds++ {
+		dealt := map[string]int{}
+		for _, hand := range Shuffle(int64(rounds), Names(), rounds) {
+			if size := len(hand.cards); size > mostCards || size < mostCards/2 {
+				t.Errorf("a hand of %d", size)
+			}
+			for i, card := range hand.cards {
+				dealt[card.name]++
+				if card.name == finale && i != len(hand.cards)-1 {
+					t.Errorf("%s follows %s", hand.cards[i+1].name, finale)
+				}
+			}
+		}
+		for name := range deck {
+			if dealt[name] != rounds {
+				t.Errorf("%s is dealt %d times in %d rounds", name, dealt[name], rounds)
+			}
+		}
+	}
+}
+
+func TestAFewFaultsShareOneCluster(t *testing.T) {
+	if hands := Shuffle(1, []string{"kill-all", "storm"}, 5); len(hands) != 1 || len(hands[0].cards) != 10 {
+		t.Errorf("dealt %v", hands)
+	}
+}
