@@ -74,6 +74,10 @@ func runCommand(args []string) error {
 	hands := faults.Shuffle(*seed, names, *rounds)
 	var failures []string
 	for i, hand := range hands {
+		if hand.NeedsRoot() && os.Geteuid() != 0 {
+			fmt.Printf("SKIPPED hand %d of %d: only root can give a note to another user\n", i+1, len(hands))
+			continue
+		}
 		dir, err := os.MkdirTemp("", fmt.Sprintf("lockstep-chaos-%d-", *seed))
 		if err != nil {
 			return err

@@ -30,6 +30,9 @@ func (n *Node) Copy() error {
 		return err
 	}
 	defer n.Resume()
+	if err := os.RemoveAll(n.path(".old")); err != nil {
+		return err
+	}
 	if output, err := exec.Command("cp", "-a", n.path(""), n.path(".old")).CombinedOutput(); err != nil {
 		return fmt.Errorf("cp: %w: %s", err, output)
 	}

@@ -78,16 +78,19 @@ func (n *Node) Crashed() bool { return n.process != nil && !n.Alive() && !n.proc
 
 // Start does nothing to a node that is alive.
 func (n *Node) Start(flags ...string) error {
-	return n.launch(append([]string{"node", "--name", n.Name}, flags...))
+	return n.launch(append([]string{"node", "--name", n.Name}, flags...), false)
 }
+
+// Offer is Start for a node that is free to exit with code 1.
+func (n *Node) Offer() error { return n.launch([]string{"node", "--name", n.Name}, true) }
 
 // Replace runs `lockstep replace` for a dead node. Clients find it where it was. Its peers find it
 // on a new port, past the proxy, so that no later cut would hold.
 func (n *Node) Replace() error {
-	return n.launch([]string{"replace", n.Name, "--host", n.host, "--port", fmt.Sprint(firstPort)})
+	return n.launch([]string{"replace", n.Name, "--host", n.host, "--port", fmt.Sprint(firstPort)}, false)
 }
 
-func (n *Node) launch(args []string) error {
+func (n *Node) launch(args []string, mayRefuse bool) error {
 	if n.Alive() {
 		return nil
 	}
@@ -111,7 +114,9 @@ func (n *Node) launch(args []string) error {
 		defer close(p.ended)
 		_ = command.Wait() // The state says more than the error.
 		state := command.ProcessState
-		if !p.killed.Load() || state.Sys().(syscall.WaitStatus).Signal() != syscall.SIGKILL {
+		if mayRefuse && state.ExitCode() == 1 {
+			p.killed.Store(true) // So it is dead, and has not crashed.
+		} else if !p.killed.Load() || state.Sys().(syscall.WaitStatus).Signal() != syscall.SIGKILL {
 			lines := n.logLines()
 			if len(lines) > 4 {
 				lines = lines[len(lines)-4:]

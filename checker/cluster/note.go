@@ -15,6 +15,14 @@ func (n *Node) Note() ([]byte, error) { return os.ReadFile(n.notePath()) }
 
 func (n *Node) SetNote(note []byte) error { return os.WriteFile(n.notePath(), note, 0o600) }
 
+// GiveNote changes the owner of the note, if there is one. It needs root.
+func (n *Node) GiveNote(uid int) error {
+	if err := os.Chown(n.notePath(), uid, -1); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
+}
+
 // LoseNote makes a dead node's next start the first since a reboot.
 func (n *Node) LoseNote() error {
 	if err := os.Remove(n.notePath()); !errors.Is(err, fs.ErrNotExist) {

@@ -43,6 +43,7 @@ var deck = map[string]func(*run){
 	"roll-back-zone-again":    rollBackZoneAgain,
 	"roll-back-zone-bad-note": rollBackZoneBadNote,
 	"roll-back-zone-twin":     rollBackZoneTwin,
+	privileged:                rollBackZoneOtherUser,
 
 	"power-cut":                   func(r *run) { r.powerCut() },
 	finale:                        powerCutAndReplace,

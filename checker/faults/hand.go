@@ -11,6 +11,9 @@ const mostCards = 30
 // finale leaves a node outside the proxy, so it comes last in its round and ends its hand.
 const finale = "power-cut-and-replace"
 
+// privileged needs root. It has a hand of its own, so that the other hands are the same for everyone.
+const privileged = "roll-back-zone-other-user"
+
 type card struct {
 	name string
 	seed int64
@@ -22,8 +25,17 @@ type Hand struct {
 	cards     []card
 }
 
+// NeedsRoot tells whether only root can deal this hand.
+func (h Hand) NeedsRoot() bool { return len(h.cards) > 0 && h.cards[0].name == privileged }
+
 // Shuffle deals each named fault once a round, into hands of about one size.
-func Shuffle(seed int64, names []string, rounds int) (hands []Hand) {
+func Shuffle(seed int64, faults []string, rounds int) (hands []Hand) {
+	var names []string
+	for _, name := range faults {
+		if name != privileged {
+			names = append(names, name)
+		}
+	}
 	order := rand.New(rand.NewSource(seed))
 	startSeed := order.Int63()
 	var cards []card
@@ -46,6 +58,10 @@ func Shuffle(seed int64, names []string, rounds int) (hands []Hand) {
 			cards = append(cards, last)
 			divide()
 		}
+	}
+	divide()
+	for left := rounds * (len(faults) - len(names)); left > 0; left-- {
+		cards = append(cards, card{privileged, order.Int63()})
 	}
 	divide()
 	if len(hands) == 0 {

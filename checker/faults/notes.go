@@ -3,7 +3,11 @@
 
 package faults
 
-import "lockstep/checker/cluster"
+import (
+	"os"
+
+	"lockstep/checker/cluster"
+)
 
 // bareMajorityAgain keeps a zone dead, and kills the other sequencers over and over: as they write,
 // as they start, and as they elect.
@@ -36,11 +40,7 @@ type amnesia struct {
 // zone never sees, and pauses the third.
 func (r *run) prepareAmnesia(nodes []*Node, zones []int) amnesia {
 	a := amnesia{r, inZone(nodes, zones[0]), inZone(r.Nodes, zones[1])}
-	rest := filter(r.Nodes, func(node *Node) bool { return node.Zone != zones[1] })
-	r.hinder("cut off the zone of "+a.ignorant[0].Name, func() {
-		r.cut(a.ignorant, rest)
-		r.cut(rest, a.ignorant)
-	})
+	r.cutOffZone(zones[1])
 	r.demandService("while only one zone was cut off")
 	for _, node := range a.forgetful {
 		must(node.Copy())
@@ -48,6 +48,14 @@ func (r *run) prepareAmnesia(nodes []*Node, zones []int) amnesia {
 	r.holdServing()
 	r.pause(inZone(r.Nodes, zones[2])...)
 	return a
+}
+
+func (r *run) cutOffZone(zone int) {
+	inside, rest := inZone(r.Nodes, zone), filter(r.Nodes, func(node *Node) bool { return node.Zone != zone })
+	r.hinder("cut off the zone of "+inside[0].Name, func() {
+		r.cut(inside, rest)
+		r.cut(rest, inside)
+	})
 }
 
 // forget leaves the forgetful dead on their old folders, and the network whole.
@@ -139,4 +147,46 @@ func rollBackZoneTwin(r *run) {
 	}
 	a.forget()
 	a.tempt()
+}
+
+// rollBackZoneOtherUser runs sequencers for one life as a user who does not own their notes, as when
+// an operator starts by hand what a service usually runs. They may refuse to start or to vote. But if
+// they acknowledge anything, the notes of the earlier life must no longer vouch for its folders.
+func rollBackZoneOtherUser(r *run) {
+	const nobody = 65534
+	r.holdServing()
+	zones := r.Perm(cluster.Zones)
+	a := amnesia{r, inZone(r.Sequencers(), zones[0]), inZone(r.Nodes, zones[1])}
+	r.kill(a.forgetful...)
+	for _, node := range a.forgetful {
+		must(node.Copy())
+		must(node.GiveNote(nobody))
+	}
+	r.say("  start %v, whose notes are another user's", a.forgetful)
+	for _, node := range a.forgetful {
+		must(node.Offer())
+	}
+	r.holdServing()
+	r.hold()
+	r.cutOffZone(zones[1])
+	r.hold()
+	r.hold()
+	acknowledged := false
+	for try := 0; try < 20 && !acknowledged; try++ {
+		acknowledged = r.load.Probe() == nil
+	}
+	if acknowledged {
+		r.pause(inZone(r.Nodes, zones[2])...)
+		a.forget()
+	} else {
+		r.say("  they acknowledge nothing, so they have nothing to forget")
+		r.kill(a.forgetful...)
+	}
+	r.say("  their notes are their own user's again")
+	for _, node := range a.forgetful {
+		must(node.GiveNote(os.Geteuid()))
+	}
+	if acknowledged {
+		a.tempt()
+	}
 }
