@@ -46,5 +46,11 @@ leave a note that its own good disk falls short of. That is also why a member no
 *durable* log reaches its floor. The note names the replacements that the node knew of too, since a folder that has
 forgotten one would listen to a machine that it had promised to ignore.
 
+Our first version carried on without a note if the file was another user's, on the grounds that losing a note is safe. The
+independent check broke it within minutes: run once under `sudo`, restore the folder, start as usual, and the note that was
+*left behind* vouches for the old disk. Acknowledged writes were lost. We had seen the case and judged it too exotic. Now a
+node removes a note that it cannot keep, or refuses to start. The same hole remains wherever one name alternates between
+two memories, and [promise 7](../docs/guarantees.md) says so.
+
 `bare-majority` is back in the default deck, unchanged. In the simulator, 40% of crashes leave the machine's memory.
 What remains is [a reboot of a majority while a member stays dead](../docs/guarantees.md#where-it-needs-an-operator).

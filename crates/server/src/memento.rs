@@ -2,7 +2,10 @@
 //!
 //! It outlives the process but not the kernel, and no restore of a disk brings an older one back. So
 //! it can tell the next process that its disk has forgotten nothing, when the peers that would
-//! otherwise have to say so are dead. Losing it is always safe.
+//! otherwise have to say so are dead.
+//!
+//! Losing a note is always safe. Leaving one that is out of date never is, since it would vouch for
+//! a copy of the disk from its time. A process that can neither keep the note nor remove it must not run.
 
 use std::{
     fs::{self, File},
@@ -16,12 +19,13 @@ use rustix::fs::OFlags;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    NodeEntry,
+    NodeEntry, NodeError,
     roster::{Replacement, Replacements},
 };
 
 pub const SHARED_MEMORY: &str = "/dev/shm";
 const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
+const MOST_BYTES: u64 = 1 << 20;
 
 pub struct Memento {
     file: File,
@@ -39,16 +43,36 @@ struct Note {
 }
 
 impl Memento {
-    /// Also returns what the last process promised, as far as its note still counts.
+    /// `None` if no note can be kept here, and none is left.
     pub fn open(
         dir: &Path,
         cluster_id: &str,
         node: &NodeEntry,
         known: Replacements,
-    ) -> io::Result<(Memento, Promises)> {
-        let mut file = open_private(&path_of(dir, cluster_id, node))?;
+    ) -> Result<Option<Memento>, NodeError> {
+        let path = path_of(dir, cluster_id, node);
+        if let Ok(memento) = Memento::resume(&path, node, &known) {
+            return Ok(Some(memento));
+        }
+        if fs::symlink_metadata(&path).is_ok_and(|found| found.is_file()) {
+            fs::remove_file(&path)
+                .map_err(|cause| NodeError::Memento { path: path.clone(), cause })?;
+        }
+        let warn = |error: &io::Error| {
+            tracing::warn!("{}: {error}; a restart will need witnesses", path.display())
+        };
+        Ok(Memento::resume(&path, node, &known).inspect_err(warn).ok())
+    }
+
+    /// At first, what the last process promised, as far as its note still counts.
+    pub fn promises(&self) -> Promises {
+        self.note.promises
+    }
+
+    fn resume(path: &Path, node: &NodeEntry, known: &Replacements) -> io::Result<Memento> {
+        let file = open_private(path)?;
         let mut stored = Vec::new();
-        file.read_to_end(&mut stored)?;
+        (&file).take(MOST_BYTES).read_to_end(&mut stored)?;
 
         let writer = format!("{}{}", fs::read_to_string(BOOT_ID)?, node.peer);
         let mut note = Note { writer, replacements: known.all(), promises: Promises::default() };
@@ -58,9 +82,9 @@ impl Memento {
         {
             note.promises = old.promises;
         }
-        let (promises, memento) = (note.promises, Memento { file, known, note });
+        let memento = Memento { file, known: known.clone(), note };
         memento.write()?;
-        Ok((memento, promises))
+        Ok(memento)
     }
 
     /// Must come before the promises are sent. If it fails, they must never be.
@@ -98,8 +122,9 @@ fn open_private(path: &Path) -> io::Result<File> {
         .mode(0o600)
         .custom_flags(OFlags::NOFOLLOW.bits().cast_signed())
         .open(path)?;
-    if file.metadata()?.uid() != rustix::process::geteuid().as_raw() {
-        return Err(io::Error::other(format!("{} is another user's", path.display())));
+    let found = file.metadata()?;
+    if !found.is_file() || found.uid() != rustix::process::geteuid().as_raw() {
+        return Err(io::Error::other("it is not a file of this user's"));
     }
     Ok(file)
 }
@@ -119,7 +144,8 @@ mod tests {
     }
 
     fn reopen(dir: &Path, node: &NodeEntry, known: Replacements) -> Promises {
-        let (mut memento, promises) = Memento::open(dir, "shop", node, known).unwrap();
+        let mut memento = Memento::open(dir, "shop", node, known).unwrap().unwrap();
+        let promises = memento.promises();
         memento.keep(PROMISED).unwrap();
         promises
     }
@@ -145,11 +171,21 @@ mod tests {
     }
 
     #[test]
+    fn a_pipe_in_the_notes_place_does_not_hold_up_the_start() {
+        let (dir, node) = (tempfile::tempdir().unwrap(), &nodes()[0]);
+        let path = path_of(dir.path(), "shop", node);
+        rustix::fs::mkfifoat(rustix::fs::CWD, path, rustix::fs::Mode::RWXU).unwrap();
+        assert!(
+            Memento::open(dir.path(), "shop", node, Replacements::default()).unwrap().is_none()
+        );
+    }
+
+    #[test]
     fn a_note_does_not_vouch_for_a_folder_that_has_forgotten_a_replacement() {
         let (dir, nodes) = (tempfile::tempdir().unwrap(), nodes());
         let mut roster = Roster::load(dir.path(), nodes[1].name).unwrap();
-        let (mut memento, _) =
-            Memento::open(dir.path(), "shop", &nodes[0], roster.known.clone()).unwrap();
+        let mut memento =
+            Memento::open(dir.path(), "shop", &nodes[0], roster.known.clone()).unwrap().unwrap();
         memento.keep(PROMISED).unwrap();
         roster.claim(nodes[1].clone(), 0).unwrap();
         memento.keep(PROMISED).unwrap();

@@ -68,6 +68,11 @@ pub enum NodeError {
     Replaced { name: NodeId, by: String },
     #[error("cannot read {path}: {cause}; empty the folder, and the node will catch up")]
     Roster { path: PathBuf, cause: io::Error },
+    #[error(
+        "cannot remove {path}, which an earlier run left and this one would put out of date: \
+         {cause}. Remove it, or run the node as the user who owns it"
+    )]
+    Memento { path: PathBuf, cause: io::Error },
     #[error(transparent)]
     Folder(#[from] FolderError),
     #[error(transparent)]

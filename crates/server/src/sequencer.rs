@@ -20,14 +20,8 @@ pub fn run(node: &mut Node, trust_disk: bool) -> Result<(), NodeError> {
     let synced = reactor.inbox();
     let log = LogWriter::start(store, synced.clone());
     let entry = cluster.node(*name).expect("it is running");
-    let (mut memento, promised) =
-        Memento::open(SHARED_MEMORY.as_ref(), &cluster.id, entry, known.clone())
-            .inspect_err(|error| {
-                tracing::warn!("{SHARED_MEMORY}: {error}; a restart will need witnesses")
-            })
-            .ok()
-            .unzip();
-    let promised = promised.unwrap_or_default();
+    let mut memento = Memento::open(SHARED_MEMORY.as_ref(), &cluster.id, entry, known.clone())?;
+    let promised = memento.as_ref().map(Memento::promises).unwrap_or_default();
     let boot = Boot { lane_log, epoch_log, promised, trust_disk, seed: crate::entropy() };
     let mut deadline = reactor.now();
     let mut core = Sequencer::new(*name, cluster.topology(), cluster.settings(), boot, deadline);
