@@ -150,7 +150,7 @@ impl Running {
             self.start_loads(context);
             self.start_checkpoint(context);
         }
-        self.scheduler.evict(context.settings.cache_bytes, &mut context.counters);
+        self.scheduler.evict(&mut context.counters);
         Ok(())
     }
 

@@ -29,10 +29,10 @@ impl Scheduler {
     }
 
     /// Makes room in the cache, keeping what queued tasks need.
-    pub fn evict(&mut self, cache_bytes: usize, counters: &mut Counters) {
+    pub fn evict(&mut self, counters: &mut Counters) {
         let is_locked = |key: &[u8]| self.locks.is_used((Kind::Key, key));
         let cache = &mut self.performer.state.cache;
-        cache.evict(cache_bytes, |tag| self.locks.pin_of(tag), is_locked, counters);
+        cache.evict(|tag| self.locks.pin_of(tag), is_locked, counters);
     }
 
     /// Gets the processor fetching the memory that these tasks are about to use.

@@ -100,7 +100,11 @@ impl Scheduler {
         seed: u64,
         now: Time,
     ) -> Scheduler {
-        let state = State { cache: Cache::new(seed), records, catalog: summary.catalog };
+        let state = State {
+            cache: Cache::new(settings.cache_bytes, seed),
+            records,
+            catalog: summary.catalog,
+        };
         let inbox = Inbox::restore(summary.holdings);
         let mut scheduler = Scheduler {
             performer: Performer::new(state, inbox, summary.kept, settings.piece_bytes),

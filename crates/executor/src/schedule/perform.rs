@@ -223,7 +223,7 @@ mod tests {
     #[test]
     fn a_slice_of_huge_reads_does_not_pile_up_its_verdicts_or_crowd_out_small_ones() {
         let records = Records::new(&Settings::default(), StateHash::default());
-        let state = State { cache: Cache::new(1), records, catalog: Default::default() };
+        let state = State { cache: Cache::new(0, 1), records, catalog: Default::default() };
         let mut performer = Performer::new(state, Inbox::default(), Kept::default(), 1 << 20);
         let origin = NodeId::Sequencer(LaneId(0), Zone(0));
         let batch = BatchId { origin, boot: 1, number: 1 };

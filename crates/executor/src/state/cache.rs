@@ -31,6 +31,7 @@ pub struct Cache {
     index: Index<u32>,
     hasher: foldhash::fast::FixedState,
     bytes: usize,
+    limit: usize,
     /// A tag's keys tend to be used one after another.
     last_used: usize,
     /// Where eviction looks next.
@@ -63,12 +64,13 @@ enum Coverage {
 }
 
 impl Cache {
-    pub fn new(seed: u64) -> Cache {
+    pub fn new(limit: usize, seed: u64) -> Cache {
         Cache {
             groups: Slab::new(),
             index: Index::new(),
             hasher: foldhash::fast::FixedState::with_seed(seed),
             bytes: 0,
+            limit,
             last_used: 0,
             hand: 0,
             current: Generation(1),
@@ -140,7 +142,7 @@ impl Cache {
     /// Changes a key that is in the cache, and `hash` with it.
     #[inline]
     pub fn write(&mut self, key: &Blob, value: Option<&Blob>, hash: &mut StateHash) {
-        let (generation, tag) = (self.current, tag_of(key));
+        let (generation, shed_above, tag) = (self.current, self.shed_above(), tag_of(key));
         let row = PackedRow { key, value: value.map(|value| &value[..]), generation };
         let group = self.touch(tag).expect("a key is gathered before it is written");
         let (before, place) = (group.rows.bytes(), group.rows.locate(key));
@@ -151,7 +153,9 @@ impl Cache {
             Some(_) => {}
             None => assert!(group.covered.contains(key), "{key} is cold"),
         }
-        if value.is_none() && matches!(group.covered, Coverage::Whole) && !group.rows.is_large() {
+        // A tag that may soon have to shed rows must remember which it has deleted.
+        let is_whole = matches!(group.covered, Coverage::Whole);
+        if value.is_none() && is_whole && !group.outgrows(shed_above / 2) {
             group.rows.set(place, None);
             group.forgot = generation;
         } else {
@@ -221,17 +225,16 @@ impl Cache {
         self.durable = generation;
     }
 
-    /// Evicts tags that have not been used lately, a bounded number at a time, down to `limit`.
+    /// Evicts tags that have not been used lately, a bounded number at a time, down to the limit.
     pub fn evict(
         &mut self,
-        limit: usize,
         pin_of: impl Fn(&Blob) -> Pin,
         is_locked: impl Fn(&[u8]) -> bool,
         counters: &mut Counters,
     ) {
-        let settled = self.settled();
+        let (settled, shed_above) = (self.settled(), self.shed_above());
         for _ in 0..self.groups.capacity().min(2048) {
-            if self.bytes <= limit {
+            if self.bytes <= self.limit {
                 return;
             }
             self.hand = (self.hand + 1) % self.groups.capacity();
@@ -242,7 +245,9 @@ impl Cache {
                 self.index.remove(self.hasher.hash_one(&group.tag[..]), self.hand as u32);
                 self.bytes -= group.bytes();
                 counters.count(Event::Evicted);
-            } else if group.outgrows(limit / 8) && group.forgot <= settled && pin != Pin::Everything
+            } else if group.outgrows(shed_above)
+                && group.forgot <= settled
+                && pin != Pin::Everything
             {
                 // A tag that is always in use must not grow without bound.
                 self.bytes -= group.bytes();
@@ -252,6 +257,10 @@ impl Cache {
                 counters.count(Event::Shed);
             }
         }
+    }
+
+    fn shed_above(&self) -> usize {
+        self.limit / 8
     }
 
     /// Every load that is running or yet to start sees the writes of this generation.
@@ -348,12 +357,12 @@ mod tests {
     }
 
     fn evict(cache: &mut Cache) {
-        cache.evict(LIMIT, |_| Pin::Nothing, |_| false, &mut Counters::default());
+        cache.evict(|_| Pin::Nothing, |_| false, &mut Counters::default());
     }
 
     #[test]
     fn long_keys_that_do_not_exist_count_against_the_limit() {
-        let mut cache = Cache::new(1);
+        let mut cache = Cache::new(LIMIT, 1);
         for number in 0..1000 {
             finish_load(&mut cache, Load::Tag(format!("{number:01000}").into()), None);
             evict(&mut cache);
@@ -363,7 +372,7 @@ mod tests {
 
     #[test]
     fn a_busy_tag_does_not_remember_every_empty_prefix_for_ever() {
-        let mut cache = Cache::new(1);
+        let mut cache = Cache::new(LIMIT, 1);
         finish_load(&mut cache, Load::Tag("shop".into()), Some("{shop}/a".into()));
         let prefix = |number| Blob::from(format!("{{shop}}/order/{number:0100}/"));
         for number in 0..2000 {

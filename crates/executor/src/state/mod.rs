@@ -89,7 +89,7 @@ mod tests {
     fn a_prefix_within_one_that_has_been_gathered_is_not_scanned_again() {
         // The cache is cold, so any scan would ask for a load.
         let records = Records::new(&Settings::default(), StateHash::default());
-        let mut state = State { cache: Cache::new(1), records, catalog: Catalog::default() };
+        let mut state = State { cache: Cache::new(0, 1), records, catalog: Catalog::default() };
         let mut workspace = Workspace::default();
         workspace.declare_prefix(&Access::read("{a}").as_prefix(), [("{a}xy".into(), "1".into())]);
 

@@ -11,7 +11,8 @@ use smallvec::SmallVec;
 
 use super::packed::PackedRow;
 
-const PAGE_BYTES: usize = 1024;
+/// A page is searched row by row.
+const PAGE_BYTES: usize = 512;
 
 /// Only a sole page may be empty, and only a page of one row may be larger than `PAGE_BYTES`.
 #[derive(Default)]
@@ -77,7 +78,7 @@ impl Rows {
             .flat_map(|(page, start)| PackedRow::read_all(&page[start..]))
     }
 
-    /// Puts a row in its place, or with `None` removes the one there from a tag that is not large.
+    /// Puts a row in its place, or with `None` removes the one there.
     #[inline]
     pub fn set(&mut self, Place { page: index, range }: Place, row: Option<PackedRow>) {
         if self.pages.is_empty() {
@@ -100,7 +101,11 @@ impl Rows {
         if let Some(row) = row {
             row.write(&mut page[range.start..end]);
         }
-        self.split(index);
+        if page.is_empty() && self.is_large() {
+            self.pages.remove(index);
+        } else {
+            self.split(index);
+        }
     }
 
     pub fn retain(&mut self, keep: impl Fn(PackedRow) -> bool) {
@@ -152,8 +157,13 @@ mod tests {
             let value = (step % 5 != 0).then(|| vec![step as u8; length]);
             let row =
                 PackedRow { key: &key, value: value.as_deref(), generation: Generation(step) };
-            rows.set(rows.locate(&key), Some(row));
-            map.insert(key.clone(), (value, Generation(step)));
+            if step % 3 == 0 {
+                rows.set(rows.locate(&key), None);
+                map.remove(&key);
+            } else {
+                rows.set(rows.locate(&key), Some(row));
+                map.insert(key.clone(), (value, Generation(step)));
+            }
 
             let found = rows.from(&key).map(|row| (row.key, row.value, row.generation));
             assert!(found.take(50).eq(
