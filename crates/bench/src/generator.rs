@@ -21,6 +21,7 @@ use crate::{
     Args,
     ledger::{Books, Ledger, SetSum, lock},
     market::Op,
+    patient::resend_window,
     population::Population,
     tally::{Ending, Sample, Tally, Waits},
     traffic::{Arrivals, Class, Drawer},
@@ -35,8 +36,6 @@ const MAX_IN_FLIGHT: usize = 250_000;
 /// Doubtful operations are sent again at most this many at a time, and this long after an answer.
 const MAX_RESOLVING: usize = 2000;
 const RESOLVE_PAUSE: Duration = Duration::from_millis(100);
-/// After this, sending again could outlive the request's record and take effect twice.
-const RESOLVE_LIMIT: Duration = Duration::from_secs(8 * 60);
 
 /// What the generators of one process have in common.
 pub struct Stage<'a> {
@@ -78,6 +77,7 @@ struct Generator<'a> {
     /// Flights to send again, and when.
     doubts: VecDeque<(Instant, usize)>,
     resolving: usize,
+    resend_window: Duration,
     samples: Vec<Sample>,
     books: Books,
 }
@@ -105,6 +105,7 @@ pub fn run(stage: &Stage, thread: u32) -> anyhow::Result<Books> {
         outbox: Vec::new(),
         doubts: VecDeque::new(),
         resolving: 0,
+        resend_window: resend_window(&client),
         samples: Vec::new(),
         books: Books::default(),
     };
@@ -222,9 +223,27 @@ impl Generator<'_> {
     }
 
     fn send(&mut self, ticket: Ticket) {
-        let flight = &mut self.flights[ticket.flight];
+        let request = self.copy(ticket.flight);
+        self.outbox.push((request, ticket));
+    }
+
+    /// Sends a flight again, unless its id may be forgotten. The client's own copies end in time too.
+    fn resend(&mut self, ticket: Ticket) -> bool {
+        let left =
+            self.resend_window.saturating_sub(self.flights[ticket.flight].intended.elapsed());
+        if left.is_zero() {
+            return false;
+        }
+        let timeout = left.min(Duration::from_millis(self.stage.args.timeout_ms));
+        let request = self.copy(ticket.flight).timeout(timeout);
+        self.outbox.push((request, ticket));
+        true
+    }
+
+    fn copy(&mut self, flight: usize) -> Request {
+        let flight = &mut self.flights[flight];
         flight.unanswered += 1;
-        self.outbox.push((self.stage.ledger.names.request(&flight.op, flight.serial), ticket));
+        self.stage.ledger.names.request(&flight.op, flight.serial)
     }
 
     fn on_answer(&mut self, ticket: Ticket, answer: Answer, at: Instant) {
@@ -259,14 +278,15 @@ impl Generator<'_> {
         if flight.unanswered > 0 {
             return;
         }
-        if flight.outcome.is_some() && std::mem::take(&mut flight.retry) {
-            return self.send(Ticket { class: Some(Class::Repeat), intended: at, ..ticket });
-        }
         if flight.outcome.is_none() {
             if flight.in_doubt {
                 return self.doubts.push_back((at + RESOLVE_PAUSE, ticket.flight));
             }
             ledger.settle(&flight.op, flight.serial, &Answer::Refused(Default::default()), books);
+        } else if std::mem::take(&mut flight.retry)
+            && self.resend(Ticket { class: Some(Class::Repeat), intended: at, ..ticket })
+        {
+            return;
         }
         self.flights.remove(ticket.flight);
     }
@@ -296,12 +316,11 @@ impl Generator<'_> {
             && due <= now
         {
             self.doubts.pop_front();
-            if now - self.flights[flight].intended > RESOLVE_LIMIT {
+            if self.resend(Ticket { flight, class: None, intended: now }) {
+                self.resolving += 1;
+            } else {
                 let op = self.flights.remove(flight).op;
                 self.books.problems.add(format!("the outcome was never learnt of {op:?}"));
-            } else {
-                self.resolving += 1;
-                self.send(Ticket { flight, class: None, intended: now });
             }
         }
     }

@@ -2,14 +2,26 @@
 
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, bail};
-use lockstep_client::{Answer, Client, Committed, Read, Request, api::Row};
+use anyhow::{Result, bail, ensure};
+use lockstep_client::{Answer, Client, Committed, Options, Read, Request, api::Row};
 
 use crate::market::{Text, join};
 
 const PAUSE: Duration = Duration::from_millis(100);
+/// For a cluster that does not say how long it remembers ids.
+const USUAL_TTL_S: u32 = 600;
 /// All that can be in the name of an item.
 const NAME_BYTES: &[u8] = b"-.0123456789ABCDEFGHIJKLMNOPQRSTUVWXYZ_abcdefghijklmnopqrstuvwxyz";
+
+/// For how long after its first sending an id may be sent again. Later, its record could be gone,
+/// and it could take effect twice. The last fifth of the record's life is for copies on their way.
+pub fn resend_window(client: &Client) -> Duration {
+    let ttl_s = match client.cluster().request_ttl_s {
+        0 => USUAL_TTL_S,
+        ttl_s => ttl_s,
+    };
+    Duration::from_secs(ttl_s.into()) * 4 / 5
+}
 
 #[derive(Clone, Copy)]
 pub struct Patient<'a> {
@@ -26,8 +38,20 @@ impl Patient<'_> {
     /// Sends the request under one id until it commits or aborts.
     pub async fn outcome(self, request: impl Into<Request>) -> Result<Answer> {
         let (request, deadline) = (request.into().identified(), Instant::now() + self.patience);
+        // Set once a copy with an id may have run.
+        let mut resend_until: Option<Instant> = None;
         loop {
-            match self.client.execute(request.clone()).await {
+            let (sent_at, mut copy) = (Instant::now(), request.clone());
+            if let Some(until) = resend_until {
+                ensure!(sent_at < until, "no outcome came while the request's id was remembered");
+                copy = copy.timeout((until - sent_at).min(Options::default().timeout));
+            }
+            let answer = self.client.execute(copy).await;
+            if matches!(answer, Answer::Saved(_) | Answer::Unknown(_)) && request.get_id().is_some()
+            {
+                resend_until.get_or_insert(sent_at + resend_window(self.client));
+            }
+            match answer {
                 outcome @ (Answer::Committed(_) | Answer::Aborted(..)) => return Ok(outcome),
                 Answer::Refused(why) if !why.retryable => bail!("refused: {}", why.message),
                 other if Instant::now() > deadline => {

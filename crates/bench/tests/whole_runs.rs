@@ -3,7 +3,7 @@
 mod one_map;
 
 use clap::Parser;
-use one_map::{Fault, OneMap};
+use one_map::{Fault, OneMap, SHORT_TTL_S};
 use serde_json::Value;
 
 const EVERYTHING: &str = "--rate 1000 --zipf 0.99 --drop-rate 500 --drop-bots 0.3 --drop-stock 200 \
@@ -58,6 +58,16 @@ async fn a_database_that_breaks_a_promise_fails_the_check() {
         let report = bench(&OneMap::start(fault).await, "--players 3000 --retries 0.1").await;
         assert_eq!(report["checked"], false, "{fault:?}");
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_id_is_not_sent_again_once_the_cluster_may_have_forgotten_it() {
+    let database = OneMap::start(Fault::KeepsTradesInDoubt).await;
+    let report = bench(&database, "--players 300 --rate 20 --patience 5").await;
+    let (longest_s, ttl_s) = (database.longest_resend().as_secs_f64(), f64::from(SHORT_TTL_S));
+    assert!((ttl_s / 2.0..ttl_s).contains(&longest_s), "resent after {longest_s} s");
+    assert_eq!(report["checked"], false);
+    assert!(report["check"].to_string().contains("never learnt"), "{}", report["check"]);
 }
 
 #[tokio::test(flavor = "multi_thread")]

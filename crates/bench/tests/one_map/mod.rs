@@ -4,6 +4,7 @@
 use std::{
     collections::BTreeMap,
     sync::{Arc, Mutex},
+    time::{Duration, Instant},
 };
 
 use futures::{StreamExt, stream::BoxStream};
@@ -22,6 +23,7 @@ use tokio::net::TcpListener;
 use tonic::{Request, Response, Result, Status, Streaming, transport::server::TcpIncoming};
 
 const PARTITIONS: u32 = 4;
+pub const SHORT_TTL_S: u32 = 4;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub enum Fault {
@@ -32,6 +34,8 @@ pub enum Fault {
     /// Acknowledges one trade in a hundred without applying it.
     LosesTrades,
     ForgetsIds,
+    /// Remembers ids for [`SHORT_TTL_S`], and never tells the outcome of a trade.
+    KeepsTradesInDoubt,
 }
 
 #[derive(Default)]
@@ -42,6 +46,8 @@ struct State {
     catalog: Catalog,
     sandbox: Sandbox,
     epoch: u64,
+    /// When each trade in doubt came first, and last.
+    doubts: BTreeMap<Vec<u8>, (Instant, Instant)>,
 }
 
 #[derive(Clone)]
@@ -56,6 +62,7 @@ pub struct OneMap {
 impl OneMap {
     pub async fn start(fault: Fault) -> OneMap {
         let mut cluster = api::Cluster { partitions: PARTITIONS, lanes: 1, ..Default::default() };
+        cluster.request_ttl_s = if fault == Fault::KeepsTradesInDoubt { SHORT_TTL_S } else { 600 };
         let mut listeners = Vec::new();
         while listeners.len() < PARTITIONS as usize {
             let address = format!("127.0.0.1:{}", fastrand::u16(15_000..20_000));
@@ -79,6 +86,12 @@ impl OneMap {
             );
         }
         map
+    }
+
+    /// The longest time between two copies of a trade in doubt.
+    pub fn longest_resend(&self) -> Duration {
+        let state = self.state.lock().unwrap();
+        state.doubts.values().map(|&(first, last)| last - first).max().unwrap()
     }
 
     pub async fn client(&self) -> Client {
@@ -129,6 +142,10 @@ fn transaction(request: api::Request) -> Txn {
     Draft { id, accesses, op }.seal(0).unwrap()
 }
 
+fn is_trade(txn: &Txn) -> bool {
+    matches!(&txn.op, Op::Call { procedure, .. } if **procedure == *b"trade")
+}
+
 impl State {
     fn run(&mut self, mut txn: Txn) -> Answer {
         self.epoch += 1;
@@ -146,7 +163,7 @@ impl State {
                 false => _ = workspace.declare_key(access, rows.next().map(|row| row.1)),
             }
         }
-        let is_trade = matches!(&txn.op, Op::Call { procedure, .. } if **procedure == *b"trade");
+        let is_trade = is_trade(&txn);
         let prior =
             txn.footprint.request.and_then(|request| self.records.get(&request.id).cloned());
         let (verdict, record) =
@@ -188,7 +205,13 @@ impl State {
     }
 
     fn answer(&mut self, request: api::Request) -> Result<api::Answer> {
-        let (sequence, txn) = (request.sequence, transaction(request));
+        let (sequence, id, txn) = (request.sequence, request.id.to_vec(), transaction(request));
+        if self.fault == Fault::KeepsTradesInDoubt && is_trade(&txn) {
+            let now = Instant::now();
+            self.doubts.entry(id).or_insert((now, now)).1 = now;
+            let saved = Answer::Saved(self.run(txn).position().unwrap());
+            return Ok(api::Answer { sequence, ..saved.into() });
+        }
         let flaky = self.fault == Fault::Flaky && matches!(txn.op, Op::Call { .. });
         let overloaded = || Answer::Refused(reason("overloaded", "not now".into()));
         let answer = match if flaky { fastrand::u32(..1000) } else { u32::MAX } {
