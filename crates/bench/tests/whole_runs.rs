@@ -71,6 +71,15 @@ async fn an_id_is_not_sent_again_once_the_cluster_may_have_forgotten_it() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_replica_that_was_replaced_is_asked_for_its_hash_at_its_new_address() {
+    for fault in [Fault::ReplacesWhileTrading, Fault::ReplacesWhileChecking] {
+        let report = bench(&OneMap::start(fault).await, "--players 300 --rate 100").await;
+        assert_eq!(report["checked"], true, "{fault:?}: {}", report["check"]);
+        assert_eq!(report["check"]["replicas_compared"], 12);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn an_inventory_too_large_for_one_read_is_still_checked() {
     let flags = "--players 2 --rate 0 --drop-rate 20000";
     let report = bench(&OneMap::start(Fault::None).await, flags).await;

@@ -17,6 +17,7 @@ use crate::{
 
 /// A replica itself waits for two seconds to reach the epoch.
 const HASH_TIMEOUT: Duration = Duration::from_secs(5);
+const NEWS_TIMEOUT: Duration = Duration::from_secs(2);
 const PAUSE_BETWEEN_ROUNDS: Duration = Duration::from_millis(250);
 
 #[derive(Clone, Debug)]
@@ -74,15 +75,23 @@ impl Comparison {
 }
 
 impl Client {
-    /// Compares all replicas at one epoch. While some are alive but behind, tries again at a newer
-    /// epoch until `patience` runs out. A mismatch is returned at once.
+    /// Compares all replicas at one epoch. While some are alive but behind, or turn out to have been
+    /// replaced, tries again at a newer epoch until `patience` runs out. A mismatch is returned at
+    /// once.
     pub async fn compare_hashes(&self, patience: Duration) -> Result<Comparison, Error> {
         let deadline = Instant::now() + patience;
         loop {
+            let replacements = self.nodes.replacements();
             let round = self.compare_once().await;
-            let settled = round.as_ref().is_ok_and(|round| {
-                !round.mismatched().is_empty() || round.missing().all(|replica| !replica.alive)
-            });
+            let settled = match &round {
+                Ok(round) if round.passed() || !round.mismatched().is_empty() => true,
+                Ok(round) if round.missing().all(|replica| !replica.alive) => {
+                    // Only their addresses are known to be dead. Any node may know of newer ones.
+                    self.statuses(NEWS_TIMEOUT).await;
+                    self.nodes.replacements() == replacements
+                }
+                _ => false,
+            };
             if settled || Instant::now() >= deadline {
                 return round;
             }

@@ -102,7 +102,8 @@ impl Nodes {
         Ok(status)
     }
 
-    fn replacements(&self) -> u64 {
+    /// How many this client has followed.
+    pub fn replacements(&self) -> u64 {
         self.places.read().unwrap().iter().map(|place| u64::from(place.node.replacements)).sum()
     }
 }

@@ -36,6 +36,10 @@ pub enum Fault {
     ForgetsIds,
     /// Remembers ids for [`SHORT_TTL_S`], and never tells the outcome of a trade.
     KeepsTradesInDoubt,
+    /// The first replica is dead, and is replaced at another address with the first trade.
+    ReplacesWhileTrading,
+    /// The same, but only as the first hash is asked for.
+    ReplacesWhileChecking,
 }
 
 #[derive(Default)]
@@ -46,6 +50,7 @@ struct State {
     catalog: Catalog,
     sandbox: Sandbox,
     epoch: u64,
+    replacements: u32,
     /// When each trade in doubt came first, and last.
     doubts: BTreeMap<Vec<u8>, (Instant, Instant)>,
 }
@@ -164,6 +169,9 @@ impl State {
             }
         }
         let is_trade = is_trade(&txn);
+        if is_trade && self.fault == Fault::ReplacesWhileTrading {
+            self.replacements = 1;
+        }
         let prior =
             txn.footprint.request.and_then(|request| self.records.get(&request.id).cloned());
         let (verdict, record) =
@@ -250,18 +258,29 @@ impl lockstep_server::Lockstep for OneMap {
     }
 
     async fn describe(&self, _: Request<api::DescribeRequest>) -> Result<Response<api::Cluster>> {
-        Ok(Response::new((*self.cluster).clone()))
+        let (mut cluster, state) = ((*self.cluster).clone(), self.state.lock().unwrap());
+        cluster.nodes[0].replacements = state.replacements;
+        if matches!(state.fault, Fault::ReplacesWhileTrading | Fault::ReplacesWhileChecking)
+            && state.replacements == 0
+        {
+            cluster.nodes[0].address = "127.0.0.1:1".into();
+        }
+        Ok(Response::new(cluster))
     }
 
     async fn get_status(
         &self,
         _: Request<api::StatusRequest>,
     ) -> Result<Response<api::NodeStatus>> {
-        Ok(Response::new(api::NodeStatus { serving: true, ..Default::default() }))
+        let replacements = self.state.lock().unwrap().replacements.into();
+        Ok(Response::new(api::NodeStatus { serving: true, replacements, ..Default::default() }))
     }
 
     async fn get_hash(&self, request: Request<api::HashRequest>) -> Result<Response<api::Hash>> {
-        let epoch = request.get_ref().epoch;
+        let (epoch, mut state) = (request.get_ref().epoch, self.state.lock().unwrap());
+        if state.fault == Fault::ReplacesWhileChecking {
+            state.replacements = 1;
+        }
         Ok(Response::new(api::Hash { partition: self.partition, epoch, hash: "0".into() }))
     }
 }
