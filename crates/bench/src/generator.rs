@@ -23,7 +23,7 @@ use crate::{
     market::Op,
     patient::resend_window,
     population::Population,
-    tally::{Ending, Sample, Tally, Waits},
+    tally::{Ending, Pace, Sample, Tally, grown},
     traffic::{Arrivals, Class, Drawer},
 };
 
@@ -79,6 +79,9 @@ struct Generator<'a> {
     resolving: usize,
     resend_window: Duration,
     samples: Vec<Sample>,
+    /// Commits, and the seconds in which they were answered.
+    completed: Vec<(Class, usize)>,
+    pace: Pace,
     books: Books,
 }
 
@@ -107,17 +110,19 @@ pub fn run(stage: &Stage, thread: u32) -> anyhow::Result<Books> {
         resolving: 0,
         resend_window: resend_window(&client),
         samples: Vec::new(),
+        completed: Vec::new(),
+        pace: Pace::default(),
         books: Books::default(),
     };
     // Bounded by what the client has in flight, and one turn's refusals.
     let (answered, answers) = mpsc::channel();
-    let mut lateness = Waits::default();
     let end = start + Duration::from_secs((args.warmup + args.seconds).into());
     let mut give_up = end + options.timeout + args.patience();
 
     while (arrivals.peek().is_some() || !generator.flights.is_empty()) && Instant::now() < give_up {
         let now = Instant::now();
-        for (ticket, answer, at) in answers.try_iter() {
+        for (ticket, answer, taken_at, at) in answers.try_iter() {
+            generator.note_pace(ticket, &answer, taken_at);
             generator.on_answer(ticket, answer, at);
         }
         for _ in 0..TURN {
@@ -127,19 +132,16 @@ pub fn run(stage: &Stage, thread: u32) -> anyhow::Result<Books> {
         }
         generator.resolve_doubts(now);
 
-        let sent_at = Instant::now();
         for (request, ticket) in generator.outbox.drain(..) {
-            if ticket.class.is_some() && stage.second_of(ticket.intended).is_some() {
-                lateness.record(&Ending::Committed(sent_at - ticket.intended));
-            }
             let answered = answered.clone();
-            client.submit(request, move |answer| {
-                drop(answered.send((ticket, answer, Instant::now())))
+            client.submit_timed(request, move |answer, taken_at| {
+                drop(answered.send((ticket, answer, taken_at, Instant::now())))
             });
         }
-        if !generator.samples.is_empty() {
+        if !generator.samples.is_empty() || !generator.completed.is_empty() {
             let mut tally = lock(stage.tally);
             generator.samples.drain(..).for_each(|sample| tally.record(sample));
+            generator.completed.drain(..).for_each(|(class, second)| tally.complete(class, second));
         }
         let next = arrivals.peek().map_or(now + IDLE_PAUSE, |&(at, _)| start + at);
         if next > now {
@@ -147,7 +149,7 @@ pub fn run(stage: &Stage, thread: u32) -> anyhow::Result<Books> {
         }
     }
 
-    lock(stage.tally).lateness.merge(&lateness);
+    lock(stage.tally).pace.merge(&generator.pace);
     if !generator.flights.is_empty() {
         let count = generator.flights.len();
         generator.books.problems.add(format!("the outcome of {count} requests is still unknown"));
@@ -156,10 +158,15 @@ pub fn run(stage: &Stage, thread: u32) -> anyhow::Result<Books> {
     Ok(generator.books)
 }
 
+/// The client's own refusal is instant, and must not pass for a prompt one from the cluster.
+fn is_unsent(answer: &Answer) -> bool {
+    matches!(answer, Answer::Refused(why) if why.code == "client_full")
+}
+
 impl Stage<'_> {
-    /// The measured second that an intended time falls in, if any.
-    fn second_of(&self, intended: Instant) -> Option<usize> {
-        let second = (intended - self.start).as_secs().checked_sub(self.args.warmup.into())?;
+    /// The measured second that a time falls in, if any.
+    fn second_of(&self, time: Instant) -> Option<usize> {
+        let second = (time - self.start).as_secs().checked_sub(self.args.warmup.into())?;
         (second < self.args.seconds.into()).then_some(second as usize)
     }
 
@@ -200,7 +207,7 @@ impl Generator<'_> {
                 class,
                 second,
                 partitions: SmallVec::new(),
-                ending: Ending::Failed,
+                ending: Ending::Unsent,
                 reason,
             }));
             return;
@@ -291,7 +298,26 @@ impl Generator<'_> {
         self.flights.remove(ticket.flight);
     }
 
+    fn note_pace(&mut self, ticket: Ticket, answer: &Answer, taken_at: Instant) {
+        if ticket.class.is_none() || is_unsent(answer) {
+            return;
+        }
+        if let Some(second) = self.stage.second_of(ticket.intended) {
+            grown(&mut self.pace.lateness, second).record_wait(taken_at - ticket.intended);
+        }
+        if let Some(second) = self.stage.second_of(taken_at) {
+            *grown(&mut self.pace.offered, second) += 1;
+        }
+    }
+
     fn time(&mut self, class: Class, ticket: Ticket, answer: &Answer, at: Instant) {
+        let partitions = self.stage.partitions_of(&self.flights[ticket.flight].op);
+        let apart = class == Class::Trade
+            && partitions.iter().any(|named| Some(named.0) == self.stage.args.apart);
+        let class = if apart { Class::Apart } else { class };
+        if let Answer::Committed(_) = answer {
+            self.completed.extend(self.stage.second_of(at).map(|second| (class, second)));
+        }
         let Some(second) = self.stage.second_of(ticket.intended) else { return };
         let wait = at - ticket.intended;
         let (ending, reason) = match answer {
@@ -300,13 +326,12 @@ impl Generator<'_> {
                 (Ending::Aborted(wait), Some(format!("aborted: {}", why.message)))
             }
             Answer::Saved(_) => (Ending::Failed, Some("saved, but no outcome in time".into())),
-            Answer::Refused(why) => (Ending::Failed, Some(format!("refused: {}", why.code))),
+            Answer::Refused(why) => {
+                let ending = if is_unsent(answer) { Ending::Unsent } else { Ending::Refused(wait) };
+                (ending, Some(format!("refused: {}", why.code)))
+            }
             Answer::Unknown(why) => (Ending::Failed, Some(format!("unknown: {}", why.code))),
         };
-        let partitions = self.stage.partitions_of(&self.flights[ticket.flight].op);
-        let apart = class == Class::Trade
-            && partitions.iter().any(|named| Some(named.0) == self.stage.args.apart);
-        let class = if apart { Class::Apart } else { class };
         self.samples.push(Sample { class, second, partitions, ending, reason });
     }
 

@@ -267,12 +267,8 @@ impl Run {
     async fn conclude(&self, results: Results) -> Report {
         let Results { tally, evidence, server_cpu, generator_cpu_s, threads } = results;
         let (check, topology) = (self.check(evidence).await, self.client.topology());
-        let generator = GeneratorReport {
-            threads,
-            cpu_s: generator_cpu_s,
-            late_p99_ms: tally.lateness.permille_ms(990),
-            late_max_ms: tally.lateness.permille_ms(1000),
-        };
+        let generator =
+            GeneratorReport::new(threads, generator_cpu_s, &tally.pace, self.args.seconds);
         let classes = report::classes(tally, self.args.seconds, topology.partitions);
         let firsts = classes.iter().filter(|(class, _)| **class != Class::Repeat);
         let commits: u64 = firsts.map(|(_, report)| report.all.committed).sum();

@@ -8,7 +8,7 @@ use serde::Serialize;
 use crate::{
     Args,
     check::Problems,
-    tally::{ClassTally, NEVER_MS, Tally, Waits},
+    tally::{ClassTally, NEVER_MS, Pace, Tally, Waits, total},
     traffic::Class,
 };
 
@@ -29,10 +29,43 @@ pub struct Report {
 
 #[derive(Serialize)]
 pub(crate) struct GeneratorReport {
-    pub threads: u32,
-    pub cpu_s: f64,
-    pub late_p99_ms: f64,
-    pub late_max_ms: f64,
+    threads: u32,
+    cpu_s: f64,
+    #[serde(flatten)]
+    late: Lateness,
+    unsent: u64,
+    per_second: Vec<GeneratorSecond>,
+}
+
+#[derive(Serialize)]
+struct GeneratorSecond {
+    offered: u64,
+    #[serde(flatten)]
+    late: Lateness,
+}
+
+#[derive(Serialize)]
+struct Lateness {
+    late_p50_ms: f64,
+    late_p99_ms: f64,
+    late_max_ms: f64,
+}
+
+impl GeneratorReport {
+    pub fn new(threads: u32, cpu_s: f64, pace: &Pace, seconds: u32) -> GeneratorReport {
+        let lateness = |waits: &Waits| Lateness {
+            late_p50_ms: waits.permille_ms(500),
+            late_p99_ms: waits.permille_ms(990),
+            late_max_ms: waits.permille_ms(1000),
+        };
+        let second = |second| GeneratorSecond {
+            offered: pace.offered.get(second).copied().unwrap_or(0),
+            late: lateness(pace.lateness.get(second).unwrap_or(&Waits::default())),
+        };
+        let per_second = (0..seconds as usize).map(second).collect();
+        let late = lateness(&total(&pace.lateness));
+        GeneratorReport { threads, cpu_s, late, unsent: pace.unsent, per_second }
+    }
 }
 
 #[derive(Default, Serialize)]
@@ -62,6 +95,8 @@ pub(crate) struct Summary {
 pub(crate) struct ClassReport {
     #[serde(flatten)]
     pub all: Summary,
+    #[serde(flatten)]
+    refusals: Refusals,
     worst_second_p99_ms: f64,
     worst_partition_p99_ms: f64,
     worst_partition_second_p99_ms: f64,
@@ -75,7 +110,29 @@ pub(crate) struct ClassReport {
 struct Second {
     #[serde(flatten)]
     all: Summary,
+    #[serde(flatten)]
+    refusals: Refusals,
+    /// Commits that were answered in this second, whenever they were due.
+    completed: u64,
     worst_partition_p99_ms: f64,
+}
+
+/// They are among the failed too.
+#[derive(Serialize)]
+struct Refusals {
+    refused: u64,
+    refused_p50_ms: f64,
+    refused_p99_ms: f64,
+    refused_max_ms: f64,
+}
+
+fn refusals(waits: &Waits) -> Refusals {
+    Refusals {
+        refused: waits.sent(),
+        refused_p50_ms: waits.permille_ms(500),
+        refused_p99_ms: waits.permille_ms(990),
+        refused_max_ms: waits.permille_ms(1000),
+    }
 }
 
 fn summary<const DIGITS: u8>(waits: &Waits<DIGITS>) -> Summary {
@@ -109,16 +166,21 @@ pub(crate) fn classes(
         if class.all.sent() > 0 {
             class.seconds.resize_with(seconds as usize, Default::default);
             class.cells.resize_with(seconds as usize, Default::default);
+            class.refusals.resize_with(seconds as usize, Default::default);
+            class.completed.resize(seconds as usize, 0);
             class.partitions.resize_with(partitions.into(), Default::default);
         }
-        let second = |(waits, cells): (_, &Vec<_>)| Second {
-            all: summary(waits),
-            worst_partition_p99_ms: worst_p99_ms(cells),
+        let second = |second: usize| Second {
+            all: summary(&class.seconds[second]),
+            refusals: refusals(&class.refusals[second]),
+            completed: class.completed[second],
+            worst_partition_p99_ms: worst_p99_ms(&class.cells[second]),
         };
-        let per_second: Vec<_> = class.seconds.iter().zip(&class.cells).map(second).collect();
+        let per_second: Vec<_> = (0..class.seconds.len()).map(second).collect();
         let worst_cells = per_second.iter().map(|second| second.worst_partition_p99_ms);
         ClassReport {
             all: summary(&class.all),
+            refusals: refusals(&total(&class.refusals)),
             worst_second_p99_ms: worst_p99_ms(&class.seconds),
             worst_partition_p99_ms: worst_p99_ms(&class.partitions),
             worst_partition_second_p99_ms: worst_cells.fold(0.0, f64::max),
@@ -176,6 +238,15 @@ impl fmt::Display for Report {
             for (reason, count) in &report.reasons {
                 writeln!(f, "{class:<10} {count} {reason}")?;
             }
+            let Refusals { refused, refused_p50_ms, refused_p99_ms, refused_max_ms } =
+                report.refusals;
+            if refused > 0 {
+                let [p50, p99, max] = [refused_p50_ms, refused_p99_ms, refused_max_ms].map(Ms);
+                writeln!(
+                    f,
+                    "{class:<10} refusals took {p50} ms at p50, {p99} at p99, {max} at most"
+                )?;
+            }
         }
 
         let Report {
@@ -189,7 +260,7 @@ impl fmt::Display for Report {
             0 => writeln!(f)?,
             missed => writeln!(f, "; {missed} nodes are not fully counted")?,
         }
-        let (cpu_s, late) = (generator.cpu_s, Ms(generator.late_p99_ms));
+        let (cpu_s, late) = (generator.cpu_s, Ms(generator.late.late_p99_ms));
         writeln!(
             f,
             "generator  {cpu_s:.1} CPU-seconds, {late} ms late at p99, seed {}",
@@ -251,5 +322,40 @@ mod tests {
         }
         assert!(json["trade"]["per_second"][0]["worst_partition_p99_ms"].as_f64().unwrap() < 22.0);
         assert_eq!(json["claim"]["sent"], 0);
+    }
+
+    #[test]
+    fn refusals_are_timed_apart_and_a_commit_completes_in_the_second_of_its_answer() {
+        let ms = Duration::from_millis;
+        let share = |endings: Vec<Ending>| {
+            let mut tally = Tally::default();
+            for ending in endings {
+                let partitions = Default::default();
+                tally.record(Sample {
+                    class: Class::Trade,
+                    second: 0,
+                    partitions,
+                    ending,
+                    reason: None,
+                });
+            }
+            tally.complete(Class::Trade, 1);
+            tally
+        };
+        let slow = || Ending::Committed(ms(1500));
+        let mut tally = share(vec![slow(), Ending::Refused(ms(3)), Ending::Refused(ms(3))]);
+        let other = share(vec![slow(), Ending::Refused(ms(80)), Ending::Unsent, Ending::Failed]);
+        tally.merge(postcard::from_bytes(&postcard::to_stdvec(&other).unwrap()).unwrap());
+        assert_eq!(tally.pace.unsent, 1);
+
+        let json = serde_json::to_value(classes(tally, 2, 1)).unwrap();
+        let (trade, seconds) = (&json["trade"], &json["trade"]["per_second"]);
+        for counted in [trade, &seconds[0]] {
+            let fields =
+                ["committed", "failed", "refused", "refused_p50_ms", "refused_max_ms", "p50_ms"];
+            let figures = fields.map(|field| counted[field].as_f64().unwrap().floor());
+            assert_eq!(figures, [2.0, 5.0, 3.0, 3.0, 80.0, NEVER_MS]);
+        }
+        assert_eq!([&seconds[0]["completed"], &seconds[1]["completed"]], [0, 2]);
     }
 }

@@ -1,7 +1,8 @@
 //! Counting waits, by class, second and partition.
 //!
 //! A request counts in the second in which it was meant to be sent, and for every partition that
-//! it names. One that got no outcome is infinitely slow. Histograms round up, never down.
+//! it names. One that got no outcome is infinitely slow, though refusals are timed apart as well.
+//! Histograms round up, never down.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -19,6 +20,9 @@ pub const NEVER_MS: f64 = 1e9;
 pub enum Ending {
     Committed(Duration),
     Aborted(Duration),
+    Refused(Duration),
+    /// The generator had nothing to send, or no room for it. The cluster never saw it.
+    Unsent,
     Failed,
 }
 
@@ -82,10 +86,14 @@ impl<const DIGITS: u8, const UNIT_US: u64> Waits<DIGITS, UNIT_US> {
         match ending {
             Ending::Committed(wait) | Ending::Aborted(wait) => {
                 self.aborted += u64::from(matches!(ending, Ending::Aborted(_)));
-                self.histogram.record(wait.as_micros() as u64).expect("it grows");
+                self.record_wait(*wait);
             }
-            Ending::Failed => self.failed += 1,
+            Ending::Refused(_) | Ending::Unsent | Ending::Failed => self.failed += 1,
         }
+    }
+
+    pub fn record_wait(&mut self, wait: Duration) {
+        self.histogram.record(wait.as_micros() as u64).expect("it grows");
     }
 
     pub fn merge(&mut self, other: &Self) {
@@ -129,6 +137,10 @@ pub struct ClassTally {
     pub partitions: Vec<Waits>,
     /// By second, then by partition.
     pub cells: Vec<Vec<RoughWaits>>,
+    /// How long refusals took, by second.
+    pub refusals: Vec<Waits>,
+    /// Commits, by the second in which they were *answered*.
+    pub completed: Vec<u64>,
     /// Requests that named more than one partition.
     pub crossed: u64,
     pub reasons: BTreeMap<String, u64>,
@@ -137,11 +149,28 @@ pub struct ClassTally {
 #[derive(Default, Serialize, Deserialize)]
 pub struct Tally {
     pub classes: BTreeMap<Class, ClassTally>,
-    /// How long after their intended time requests were handed to the client.
-    pub lateness: Waits,
+    pub pace: Pace,
 }
 
-fn grown<T: Default>(list: &mut Vec<T>, index: usize) -> &mut T {
+/// How well the generator kept to its plan.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Pace {
+    /// How long after their intended time the client's dispatcher took requests up, by second.
+    pub lateness: Vec<Waits>,
+    /// Requests, by the second in which they were in fact taken up.
+    pub offered: Vec<u64>,
+    pub unsent: u64,
+}
+
+impl Pace {
+    pub fn merge(&mut self, other: &Pace) {
+        merge_all(&mut self.lateness, &other.lateness);
+        add_all(&mut self.offered, &other.offered);
+        self.unsent += other.unsent;
+    }
+}
+
+pub fn grown<T: Default>(list: &mut Vec<T>, index: usize) -> &mut T {
     if list.len() <= index {
         list.resize_with(index + 1, T::default);
     }
@@ -152,7 +181,21 @@ fn merge_all<const D: u8, const U: u64>(into: &mut Vec<Waits<D, U>>, from: &[Wai
     from.iter().enumerate().for_each(|(index, waits)| grown(into, index).merge(waits));
 }
 
+fn add_all(into: &mut Vec<u64>, from: &[u64]) {
+    from.iter().enumerate().for_each(|(index, count)| *grown(into, index) += count);
+}
+
+pub fn total(all: &[Waits]) -> Waits {
+    let mut total = Waits::default();
+    all.iter().for_each(|waits| total.merge(waits));
+    total
+}
+
 impl Tally {
+    pub fn complete(&mut self, class: Class, second: usize) {
+        *grown(&mut self.classes.entry(class).or_default().completed, second) += 1;
+    }
+
     pub fn record(&mut self, Sample { class, second, partitions, ending, reason }: Sample) {
         let class = self.classes.entry(class).or_default();
         class.all.record(&ending);
@@ -161,6 +204,11 @@ impl Tally {
             grown(&mut class.partitions, partition.index()).record(&ending);
             grown(grown(&mut class.cells, second), partition.index()).record(&ending);
         }
+        match ending {
+            Ending::Refused(wait) => grown(&mut class.refusals, second).record_wait(wait),
+            Ending::Unsent => self.pace.unsent += 1,
+            _ => {}
+        }
         class.crossed += u64::from(partitions.len() > 1);
         if let Some(reason) = reason {
             *class.reasons.entry(reason).or_default() += 1;
@@ -168,7 +216,7 @@ impl Tally {
     }
 
     pub fn merge(&mut self, other: Tally) {
-        self.lateness.merge(&other.lateness);
+        self.pace.merge(&other.pace);
         for (class, other) in other.classes {
             let class = self.classes.entry(class).or_default();
             class.all.merge(&other.all);
@@ -177,6 +225,8 @@ impl Tally {
             for (second, cells) in other.cells.iter().enumerate() {
                 merge_all(grown(&mut class.cells, second), cells);
             }
+            merge_all(&mut class.refusals, &other.refusals);
+            add_all(&mut class.completed, &other.completed);
             class.crossed += other.crossed;
             for (reason, count) in other.reasons {
                 *class.reasons.entry(reason).or_default() += count;

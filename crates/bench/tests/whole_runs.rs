@@ -50,6 +50,9 @@ async fn refusals_and_lost_answers_count_as_failures_but_the_books_still_balance
     assert_eq!(report["checked"], true, "{}", report["check"]);
     assert!(report["classes"]["trade"]["reasons"]["saved, but no outcome in time"].is_u64());
     assert_eq!(report["classes"]["trade"]["p99_ms"], 1e9);
+    let refused = count(&report, "trade", "refused");
+    assert_eq!(report["classes"]["trade"]["reasons"]["refused: overloaded"], refused);
+    assert!(report["classes"]["trade"]["refused_max_ms"].as_f64().unwrap() < 1e9);
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -95,6 +98,7 @@ async fn shares_pool_their_counts_and_their_checks() {
     let (first, second) = tokio::join!(bench(&database, &first), bench(&database, &second));
     assert_eq!(first["checked"], true, "{}", first["check"]);
     assert_eq!(first["classes"], second["classes"]);
+    assert_eq!(first["generator"]["per_second"], second["generator"]["per_second"]);
     assert_eq!(count(&first, "claim", "committed"), 200);
     assert!((1800..2200).contains(&count(&first, "trade", "sent")));
 }

@@ -160,6 +160,8 @@ impl Dispatcher {
     }
 
     fn admit(&mut self, batch: &mut Vec<Submission>) {
+        // The answers that came before these in the turn may have taken a while.
+        let taken_at = Instant::now();
         let mut route: Option<usize> = None;
         for (index, submission) in batch.drain(..).enumerate() {
             if index % RUN == 0 || route.is_some_and(|route| !self.routes[route].is_usable()) {
@@ -169,11 +171,12 @@ impl Dispatcher {
             if size > api::MAX_MESSAGE_BYTES / 2 {
                 // It would break the stream for every other request on it.
                 let message = format!("a request of {size} bytes is too large; split it up");
-                self.end(submission, Answer::Refused(reason("invalid", message, false)));
+                self.end(submission, taken_at, Answer::Refused(reason("invalid", message, false)));
                 continue;
             }
             let timeout = submission.request.timeout.unwrap_or(self.default_timeout);
-            let pending = Pending::new(submission, self.now + timeout.min(self.longest_timeout));
+            let pending =
+                Pending::new(submission, taken_at, self.now + timeout.min(self.longest_timeout));
             self.next_sequence += 1;
             self.hedge_credit = (self.hedge_credit + 1).min(HEDGES_SAVED * REQUESTS_PER_HEDGE);
             self.pending.insert(self.next_sequence, pending);
@@ -215,15 +218,15 @@ impl Dispatcher {
         self.agenda.push(Reverse((pending.review_at, sequence)));
     }
 
-    fn end(&mut self, submission: Submission, answer: Answer) {
+    fn end(&mut self, submission: Submission, taken_at: Instant, answer: Answer) {
         self.ended += 1;
-        (submission.done)(answer);
+        (submission.done)(answer, taken_at.into_std());
     }
 
     fn conclude(&mut self, sequence: u64) {
         let mut pending = self.pending.remove(&sequence).expect("a request ends once");
         let answer = pending.conclusion();
-        self.end(pending.submission, answer);
+        self.end(pending.submission, pending.taken_at, answer);
     }
 
     fn on_event(&mut self, route: usize, event: Event) {
@@ -266,7 +269,7 @@ impl Dispatcher {
                 let wait = (self.now - sent_at).min(2 * self.quiet_after());
                 self.usual_wait = (self.usual_wait * 15 + wait) / 16;
             }
-            return self.end(pending.submission, answer);
+            return self.end(pending.submission, pending.taken_at, answer);
         }
 
         let draining = matches!(&answer, Answer::Refused(reason) if reason.code == "draining");

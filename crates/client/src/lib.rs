@@ -30,7 +30,10 @@ mod request;
 mod routes;
 mod tokens;
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 pub use answer::{Answer, Committed};
 use bytes::Bytes;
@@ -124,7 +127,7 @@ impl Client {
         let request = request.into();
         self.room.acquire().await.expect("the semaphore is never closed").forget();
         let (reply, answer) = oneshot::channel();
-        self.enqueue(request, move |answer| drop(reply.send(answer)));
+        self.enqueue(request, move |answer, _| drop(reply.send(answer)));
         answer.await.unwrap_or_else(|_| {
             Answer::Unknown(answer::reason("closed", "the client's runtime has stopped", true))
         })
@@ -135,20 +138,33 @@ impl Client {
     /// `done` runs on the dispatcher, so it must not block. If the client is full, it is called at
     /// once with the refusal `client_full`.
     pub fn submit(&self, request: impl Into<Request>, done: impl FnOnce(Answer) + Send + 'static) {
+        self.submit_timed(request, |answer, _| done(answer));
+    }
+
+    /// As [`Client::submit`], but also tells when the dispatcher got round to the request. Any delay
+    /// until then is this process's, not the cluster's.
+    pub fn submit_timed(
+        &self,
+        request: impl Into<Request>,
+        done: impl FnOnce(Answer, Instant) + Send + 'static,
+    ) {
         let Ok(permit) = self.room.try_acquire() else {
             let message = "this client has too many requests in flight; try again later";
-            return done(Answer::Refused(answer::reason("client_full", message, true)));
+            return done(
+                Answer::Refused(answer::reason("client_full", message, true)),
+                Instant::now(),
+            );
         };
         permit.forget();
         self.enqueue(request.into(), done);
     }
 
-    fn enqueue(&self, request: Request, done: impl FnOnce(Answer) + Send + 'static) {
+    fn enqueue(&self, request: Request, done: impl FnOnce(Answer, Instant) + Send + 'static) {
         let submission = Submission { request: request.identified(), done: Box::new(done) };
         if let Err(unsent) = self.submissions.send(submission) {
             self.room.add_permits(1);
             let reason = answer::reason("closed", "the client's runtime has stopped", false);
-            (unsent.0.done)(Answer::Refused(reason));
+            (unsent.0.done)(Answer::Refused(reason), Instant::now());
         }
     }
 

@@ -18,11 +18,13 @@ const OVERLOAD_CODES: [&str; 3] = ["overloaded", "hot_key", "partition_unavailab
 
 pub(crate) struct Submission {
     pub request: Request,
-    pub done: Box<dyn FnOnce(Answer) + Send>,
+    /// Is also told when the dispatcher took the request up.
+    pub done: Box<dyn FnOnce(Answer, std::time::Instant) + Send>,
 }
 
 pub(crate) struct Pending {
     pub submission: Submission,
+    pub taken_at: Instant,
     pub deadline: Instant,
     /// When to look at it next. Entries of the agenda with another time are void.
     pub review_at: Instant,
@@ -40,9 +42,10 @@ pub(crate) struct Pending {
 }
 
 impl Pending {
-    pub fn new(submission: Submission, deadline: Instant) -> Pending {
+    pub fn new(submission: Submission, taken_at: Instant, deadline: Instant) -> Pending {
         Pending {
             submission,
+            taken_at,
             deadline,
             review_at: deadline,
             copies: SmallVec::new(),
