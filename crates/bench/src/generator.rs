@@ -21,8 +21,9 @@ use crate::{
     Args,
     ledger::{Books, Ledger, SetSum, lock},
     market::Op,
+    patient::resend_window,
     population::Population,
-    tally::{Ending, Sample, Tally, Waits},
+    tally::{Ending, Pace, Sample, Tally, grown},
     traffic::{Arrivals, Class, Drawer},
 };
 
@@ -35,8 +36,6 @@ const MAX_IN_FLIGHT: usize = 250_000;
 /// Doubtful operations are sent again at most this many at a time, and this long after an answer.
 const MAX_RESOLVING: usize = 2000;
 const RESOLVE_PAUSE: Duration = Duration::from_millis(100);
-/// After this, sending again could outlive the request's record and take effect twice.
-const RESOLVE_LIMIT: Duration = Duration::from_secs(8 * 60);
 
 /// What the generators of one process have in common.
 pub struct Stage<'a> {
@@ -78,7 +77,11 @@ struct Generator<'a> {
     /// Flights to send again, and when.
     doubts: VecDeque<(Instant, usize)>,
     resolving: usize,
+    resend_window: Duration,
     samples: Vec<Sample>,
+    /// Commits, and the seconds in which they were answered.
+    completed: Vec<(Class, usize)>,
+    pace: Pace,
     books: Books,
 }
 
@@ -105,18 +108,21 @@ pub fn run(stage: &Stage, thread: u32) -> anyhow::Result<Books> {
         outbox: Vec::new(),
         doubts: VecDeque::new(),
         resolving: 0,
+        resend_window: resend_window(&client),
         samples: Vec::new(),
+        completed: Vec::new(),
+        pace: Pace::default(),
         books: Books::default(),
     };
     // Bounded by what the client has in flight, and one turn's refusals.
     let (answered, answers) = mpsc::channel();
-    let mut lateness = Waits::default();
     let end = start + Duration::from_secs((args.warmup + args.seconds).into());
     let mut give_up = end + options.timeout + args.patience();
 
     while (arrivals.peek().is_some() || !generator.flights.is_empty()) && Instant::now() < give_up {
         let now = Instant::now();
-        for (ticket, answer, at) in answers.try_iter() {
+        for (ticket, answer, taken_at, at) in answers.try_iter() {
+            generator.note_pace(ticket, &answer, taken_at);
             generator.on_answer(ticket, answer, at);
         }
         for _ in 0..TURN {
@@ -126,19 +132,16 @@ pub fn run(stage: &Stage, thread: u32) -> anyhow::Result<Books> {
         }
         generator.resolve_doubts(now);
 
-        let sent_at = Instant::now();
         for (request, ticket) in generator.outbox.drain(..) {
-            if ticket.class.is_some() && stage.second_of(ticket.intended).is_some() {
-                lateness.record(&Ending::Committed(sent_at - ticket.intended));
-            }
             let answered = answered.clone();
-            client.submit(request, move |answer| {
-                drop(answered.send((ticket, answer, Instant::now())))
+            client.submit_timed(request, move |answer, taken_at| {
+                drop(answered.send((ticket, answer, taken_at, Instant::now())))
             });
         }
-        if !generator.samples.is_empty() {
+        if !generator.samples.is_empty() || !generator.completed.is_empty() {
             let mut tally = lock(stage.tally);
             generator.samples.drain(..).for_each(|sample| tally.record(sample));
+            generator.completed.drain(..).for_each(|(class, second)| tally.complete(class, second));
         }
         let next = arrivals.peek().map_or(now + IDLE_PAUSE, |&(at, _)| start + at);
         if next > now {
@@ -146,7 +149,7 @@ pub fn run(stage: &Stage, thread: u32) -> anyhow::Result<Books> {
         }
     }
 
-    lock(stage.tally).lateness.merge(&lateness);
+    lock(stage.tally).pace.merge(&generator.pace);
     if !generator.flights.is_empty() {
         let count = generator.flights.len();
         generator.books.problems.add(format!("the outcome of {count} requests is still unknown"));
@@ -155,10 +158,15 @@ pub fn run(stage: &Stage, thread: u32) -> anyhow::Result<Books> {
     Ok(generator.books)
 }
 
+/// The client's own refusal is instant, and must not pass for a prompt one from the cluster.
+fn is_unsent(answer: &Answer) -> bool {
+    matches!(answer, Answer::Refused(why) if why.code == "client_full")
+}
+
 impl Stage<'_> {
-    /// The measured second that an intended time falls in, if any.
-    fn second_of(&self, intended: Instant) -> Option<usize> {
-        let second = (intended - self.start).as_secs().checked_sub(self.args.warmup.into())?;
+    /// The measured second that a time falls in, if any.
+    fn second_of(&self, time: Instant) -> Option<usize> {
+        let second = (time - self.start).as_secs().checked_sub(self.args.warmup.into())?;
         (second < self.args.seconds.into()).then_some(second as usize)
     }
 
@@ -199,7 +207,7 @@ impl Generator<'_> {
                 class,
                 second,
                 partitions: SmallVec::new(),
-                ending: Ending::Failed,
+                ending: Ending::Unsent,
                 reason,
             }));
             return;
@@ -222,9 +230,27 @@ impl Generator<'_> {
     }
 
     fn send(&mut self, ticket: Ticket) {
-        let flight = &mut self.flights[ticket.flight];
+        let request = self.copy(ticket.flight);
+        self.outbox.push((request, ticket));
+    }
+
+    /// Sends a flight again, unless its id may be forgotten. The client's own copies end in time too.
+    fn resend(&mut self, ticket: Ticket) -> bool {
+        let left =
+            self.resend_window.saturating_sub(self.flights[ticket.flight].intended.elapsed());
+        if left.is_zero() {
+            return false;
+        }
+        let timeout = left.min(Duration::from_millis(self.stage.args.timeout_ms));
+        let request = self.copy(ticket.flight).timeout(timeout);
+        self.outbox.push((request, ticket));
+        true
+    }
+
+    fn copy(&mut self, flight: usize) -> Request {
+        let flight = &mut self.flights[flight];
         flight.unanswered += 1;
-        self.outbox.push((self.stage.ledger.names.request(&flight.op, flight.serial), ticket));
+        self.stage.ledger.names.request(&flight.op, flight.serial)
     }
 
     fn on_answer(&mut self, ticket: Ticket, answer: Answer, at: Instant) {
@@ -259,19 +285,39 @@ impl Generator<'_> {
         if flight.unanswered > 0 {
             return;
         }
-        if flight.outcome.is_some() && std::mem::take(&mut flight.retry) {
-            return self.send(Ticket { class: Some(Class::Repeat), intended: at, ..ticket });
-        }
         if flight.outcome.is_none() {
             if flight.in_doubt {
                 return self.doubts.push_back((at + RESOLVE_PAUSE, ticket.flight));
             }
             ledger.settle(&flight.op, flight.serial, &Answer::Refused(Default::default()), books);
+        } else if std::mem::take(&mut flight.retry)
+            && self.resend(Ticket { class: Some(Class::Repeat), intended: at, ..ticket })
+        {
+            return;
         }
         self.flights.remove(ticket.flight);
     }
 
+    fn note_pace(&mut self, ticket: Ticket, answer: &Answer, taken_at: Instant) {
+        if ticket.class.is_none() || is_unsent(answer) {
+            return;
+        }
+        if let Some(second) = self.stage.second_of(ticket.intended) {
+            grown(&mut self.pace.lateness, second).record_wait(taken_at - ticket.intended);
+        }
+        if let Some(second) = self.stage.second_of(taken_at) {
+            *grown(&mut self.pace.offered, second) += 1;
+        }
+    }
+
     fn time(&mut self, class: Class, ticket: Ticket, answer: &Answer, at: Instant) {
+        let partitions = self.stage.partitions_of(&self.flights[ticket.flight].op);
+        let apart = class == Class::Trade
+            && partitions.iter().any(|named| Some(named.0) == self.stage.args.apart);
+        let class = if apart { Class::Apart } else { class };
+        if let Answer::Committed(_) = answer {
+            self.completed.extend(self.stage.second_of(at).map(|second| (class, second)));
+        }
         let Some(second) = self.stage.second_of(ticket.intended) else { return };
         let wait = at - ticket.intended;
         let (ending, reason) = match answer {
@@ -280,13 +326,12 @@ impl Generator<'_> {
                 (Ending::Aborted(wait), Some(format!("aborted: {}", why.message)))
             }
             Answer::Saved(_) => (Ending::Failed, Some("saved, but no outcome in time".into())),
-            Answer::Refused(why) => (Ending::Failed, Some(format!("refused: {}", why.code))),
+            Answer::Refused(why) => {
+                let ending = if is_unsent(answer) { Ending::Unsent } else { Ending::Refused(wait) };
+                (ending, Some(format!("refused: {}", why.code)))
+            }
             Answer::Unknown(why) => (Ending::Failed, Some(format!("unknown: {}", why.code))),
         };
-        let partitions = self.stage.partitions_of(&self.flights[ticket.flight].op);
-        let apart = class == Class::Trade
-            && partitions.iter().any(|named| Some(named.0) == self.stage.args.apart);
-        let class = if apart { Class::Apart } else { class };
         self.samples.push(Sample { class, second, partitions, ending, reason });
     }
 
@@ -296,12 +341,11 @@ impl Generator<'_> {
             && due <= now
         {
             self.doubts.pop_front();
-            if now - self.flights[flight].intended > RESOLVE_LIMIT {
+            if self.resend(Ticket { flight, class: None, intended: now }) {
+                self.resolving += 1;
+            } else {
                 let op = self.flights.remove(flight).op;
                 self.books.problems.add(format!("the outcome was never learnt of {op:?}"));
-            } else {
-                self.resolving += 1;
-                self.send(Ticket { flight, class: None, intended: now });
             }
         }
     }

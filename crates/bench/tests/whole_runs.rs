@@ -3,7 +3,7 @@
 mod one_map;
 
 use clap::Parser;
-use one_map::{Fault, OneMap};
+use one_map::{Fault, OneMap, SHORT_TTL_S};
 use serde_json::Value;
 
 const EVERYTHING: &str = "--rate 1000 --zipf 0.99 --drop-rate 500 --drop-bots 0.3 --drop-stock 200 \
@@ -50,6 +50,9 @@ async fn refusals_and_lost_answers_count_as_failures_but_the_books_still_balance
     assert_eq!(report["checked"], true, "{}", report["check"]);
     assert!(report["classes"]["trade"]["reasons"]["saved, but no outcome in time"].is_u64());
     assert_eq!(report["classes"]["trade"]["p99_ms"], 1e9);
+    let refused = count(&report, "trade", "refused");
+    assert_eq!(report["classes"]["trade"]["reasons"]["refused: overloaded"], refused);
+    assert!(report["classes"]["trade"]["refused_max_ms"].as_f64().unwrap() < 1e9);
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -57,6 +60,25 @@ async fn a_database_that_breaks_a_promise_fails_the_check() {
     for fault in [Fault::LosesTrades, Fault::ForgetsIds] {
         let report = bench(&OneMap::start(fault).await, "--players 3000 --retries 0.1").await;
         assert_eq!(report["checked"], false, "{fault:?}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_id_is_not_sent_again_once_the_cluster_may_have_forgotten_it() {
+    let database = OneMap::start(Fault::KeepsTradesInDoubt).await;
+    let report = bench(&database, "--players 300 --rate 20 --patience 5").await;
+    let (longest_s, ttl_s) = (database.longest_resend().as_secs_f64(), f64::from(SHORT_TTL_S));
+    assert!((ttl_s / 2.0..ttl_s).contains(&longest_s), "resent after {longest_s} s");
+    assert_eq!(report["checked"], false);
+    assert!(report["check"].to_string().contains("never learnt"), "{}", report["check"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_replica_that_was_replaced_is_asked_for_its_hash_at_its_new_address() {
+    for fault in [Fault::ReplacesWhileTrading, Fault::ReplacesWhileChecking] {
+        let report = bench(&OneMap::start(fault).await, "--players 300 --rate 100").await;
+        assert_eq!(report["checked"], true, "{fault:?}: {}", report["check"]);
+        assert_eq!(report["check"]["replicas_compared"], 12);
     }
 }
 
@@ -76,6 +98,7 @@ async fn shares_pool_their_counts_and_their_checks() {
     let (first, second) = tokio::join!(bench(&database, &first), bench(&database, &second));
     assert_eq!(first["checked"], true, "{}", first["check"]);
     assert_eq!(first["classes"], second["classes"]);
+    assert_eq!(first["generator"]["per_second"], second["generator"]["per_second"]);
     assert_eq!(count(&first, "claim", "committed"), 200);
     assert!((1800..2200).contains(&count(&first, "trade", "sent")));
 }

@@ -4,6 +4,7 @@
 use std::{
     collections::BTreeMap,
     sync::{Arc, Mutex},
+    time::{Duration, Instant},
 };
 
 use futures::{StreamExt, stream::BoxStream};
@@ -22,6 +23,7 @@ use tokio::net::TcpListener;
 use tonic::{Request, Response, Result, Status, Streaming, transport::server::TcpIncoming};
 
 const PARTITIONS: u32 = 4;
+pub const SHORT_TTL_S: u32 = 4;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub enum Fault {
@@ -32,6 +34,12 @@ pub enum Fault {
     /// Acknowledges one trade in a hundred without applying it.
     LosesTrades,
     ForgetsIds,
+    /// Remembers ids for [`SHORT_TTL_S`], and never tells the outcome of a trade.
+    KeepsTradesInDoubt,
+    /// The first replica is dead, and is replaced at another address with the first trade.
+    ReplacesWhileTrading,
+    /// The same, but only as the first hash is asked for.
+    ReplacesWhileChecking,
 }
 
 #[derive(Default)]
@@ -42,6 +50,9 @@ struct State {
     catalog: Catalog,
     sandbox: Sandbox,
     epoch: u64,
+    replacements: u32,
+    /// When each trade in doubt came first, and last.
+    doubts: BTreeMap<Vec<u8>, (Instant, Instant)>,
 }
 
 #[derive(Clone)]
@@ -56,6 +67,7 @@ pub struct OneMap {
 impl OneMap {
     pub async fn start(fault: Fault) -> OneMap {
         let mut cluster = api::Cluster { partitions: PARTITIONS, lanes: 1, ..Default::default() };
+        cluster.request_ttl_s = if fault == Fault::KeepsTradesInDoubt { SHORT_TTL_S } else { 600 };
         let mut listeners = Vec::new();
         while listeners.len() < PARTITIONS as usize {
             let address = format!("127.0.0.1:{}", fastrand::u16(15_000..20_000));
@@ -79,6 +91,12 @@ impl OneMap {
             );
         }
         map
+    }
+
+    /// The longest time between two copies of a trade in doubt.
+    pub fn longest_resend(&self) -> Duration {
+        let state = self.state.lock().unwrap();
+        state.doubts.values().map(|&(first, last)| last - first).max().unwrap()
     }
 
     pub async fn client(&self) -> Client {
@@ -129,6 +147,10 @@ fn transaction(request: api::Request) -> Txn {
     Draft { id, accesses, op }.seal(0).unwrap()
 }
 
+fn is_trade(txn: &Txn) -> bool {
+    matches!(&txn.op, Op::Call { procedure, .. } if **procedure == *b"trade")
+}
+
 impl State {
     fn run(&mut self, mut txn: Txn) -> Answer {
         self.epoch += 1;
@@ -146,7 +168,10 @@ impl State {
                 false => _ = workspace.declare_key(access, rows.next().map(|row| row.1)),
             }
         }
-        let is_trade = matches!(&txn.op, Op::Call { procedure, .. } if **procedure == *b"trade");
+        let is_trade = is_trade(&txn);
+        if is_trade && self.fault == Fault::ReplacesWhileTrading {
+            self.replacements = 1;
+        }
         let prior =
             txn.footprint.request.and_then(|request| self.records.get(&request.id).cloned());
         let (verdict, record) =
@@ -188,7 +213,13 @@ impl State {
     }
 
     fn answer(&mut self, request: api::Request) -> Result<api::Answer> {
-        let (sequence, txn) = (request.sequence, transaction(request));
+        let (sequence, id, txn) = (request.sequence, request.id.to_vec(), transaction(request));
+        if self.fault == Fault::KeepsTradesInDoubt && is_trade(&txn) {
+            let now = Instant::now();
+            self.doubts.entry(id).or_insert((now, now)).1 = now;
+            let saved = Answer::Saved(self.run(txn).position().unwrap());
+            return Ok(api::Answer { sequence, ..saved.into() });
+        }
         let flaky = self.fault == Fault::Flaky && matches!(txn.op, Op::Call { .. });
         let overloaded = || Answer::Refused(reason("overloaded", "not now".into()));
         let answer = match if flaky { fastrand::u32(..1000) } else { u32::MAX } {
@@ -227,18 +258,29 @@ impl lockstep_server::Lockstep for OneMap {
     }
 
     async fn describe(&self, _: Request<api::DescribeRequest>) -> Result<Response<api::Cluster>> {
-        Ok(Response::new((*self.cluster).clone()))
+        let (mut cluster, state) = ((*self.cluster).clone(), self.state.lock().unwrap());
+        cluster.nodes[0].replacements = state.replacements;
+        if matches!(state.fault, Fault::ReplacesWhileTrading | Fault::ReplacesWhileChecking)
+            && state.replacements == 0
+        {
+            cluster.nodes[0].address = "127.0.0.1:1".into();
+        }
+        Ok(Response::new(cluster))
     }
 
     async fn get_status(
         &self,
         _: Request<api::StatusRequest>,
     ) -> Result<Response<api::NodeStatus>> {
-        Ok(Response::new(api::NodeStatus { serving: true, ..Default::default() }))
+        let replacements = self.state.lock().unwrap().replacements.into();
+        Ok(Response::new(api::NodeStatus { serving: true, replacements, ..Default::default() }))
     }
 
     async fn get_hash(&self, request: Request<api::HashRequest>) -> Result<Response<api::Hash>> {
-        let epoch = request.get_ref().epoch;
+        let (epoch, mut state) = (request.get_ref().epoch, self.state.lock().unwrap());
+        if state.fault == Fault::ReplacesWhileChecking {
+            state.replacements = 1;
+        }
         Ok(Response::new(api::Hash { partition: self.partition, epoch, hash: "0".into() }))
     }
 }
