@@ -12,7 +12,7 @@ use bytes::Bytes;
 use lockstep_model::{
     Blob, Change, LogTime, Settings, StateHash,
     catalog::Catalog,
-    codec,
+    codec, limits,
     log::Stamp,
     message::{Mark, fingerprint},
     slice::ParcelId,
@@ -56,8 +56,11 @@ pub struct Checkpoint {
     summary: Summary,
     journal: Journal,
     records: Vec<Change>,
-    piece_bytes: usize,
 }
+
+/// A piece of a summary is a row to the store and to a state fetch, so it is as large as one may be.
+/// A fetch can take a round trip for each row.
+const PIECE_BYTES: usize = limits::VALUE_BYTES;
 
 /// Stands in the summary's place while the store is a mixture of two states.
 pub const FETCHING: &[u8] = b"";
@@ -101,30 +104,24 @@ impl Summary {
 
 impl Checkpoint {
     pub fn take(scheduler: &mut Scheduler) -> Checkpoint {
-        let (summary, piece_bytes) = (scheduler.summary(), scheduler.performer.piece_bytes);
+        let summary = scheduler.summary();
         let state = &mut scheduler.performer.state;
         let (journal, generation) = state.cache.take_journal();
-        Checkpoint {
-            generation,
-            summary,
-            journal,
-            records: state.records.take_changes(),
-            piece_bytes,
-        }
+        Checkpoint { generation, summary, journal, records: state.records.take_changes() }
     }
 
     /// Makes it durable, and gives its mark and its encoded label.
     pub fn store(self, store: &dyn StateStore) -> Result<(Mark, Bytes), Fault> {
-        let Checkpoint { summary, journal, records, piece_bytes, .. } = self;
+        let Checkpoint { summary, journal, records, .. } = self;
         let mut rest = codec::encode(&summary);
         let label = codec::encode(&Label {
             mark: summary.mark(),
             stored_hash: summary.stored_hash(),
             fingerprint: fingerprint(&rest),
-            first_piece: rest.split_to(piece_bytes.min(rest.len())),
+            first_piece: rest.split_to(PIECE_BYTES.min(rest.len())),
         });
 
-        let pieces = rest.chunks(piece_bytes).enumerate();
+        let pieces = rest.chunks(PIECE_BYTES).enumerate();
         let mut pieces: Vec<_> = pieces.map(|(at, it)| (layout::piece_key(at), Some(it))).collect();
         // The last summary may have had more.
         store.scan(&layout::piece_key(pieces.len()), layout::SUMMARY, &mut |key, _| {

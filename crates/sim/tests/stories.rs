@@ -311,7 +311,17 @@ fn a_replica_fetches_state_from_siblings_that_keep_more_parcels_than_fit_in_a_fr
     world.run_for(10 * SECOND);
     assert_eq!(count(&world, replica, Event::FetchFinished), 1);
     assert!(world.replica_status(replica).unwrap().kept_bytes > 2 << 20);
+
+    // Once the loan is dropped, its pieces must leave the store too.
     world.run_for(15 * SECOND);
+    world.demand("the loan is dropped", |world| {
+        world.replica_status(replica).unwrap().kept_bytes < 1 << 20
+    });
+    world.run_for(SECOND);
+    world.crash(replica, 50 * MS);
+    world.run_for(50 * MS);
+    world.demand_serving();
+    assert_eq!(count(&world, replica, Event::FetchFinished), 0);
     world.settle();
 }
 

@@ -51,7 +51,7 @@ pub struct Performer {
     pub inbox: Inbox,
     pub kept: Kept,
     pub outgoing: Outgoing,
-    pub piece_bytes: usize,
+    piece_bytes: usize,
     workspace: Workspace,
     encoded: Vec<u8>,
 }
