@@ -29,8 +29,8 @@ pub struct Settings {
     pub replay_epochs: u64,
     /// Rows sent in one message of a state fetch.
     pub fetch_chunk_bytes: usize,
-    /// What has no limit on its size is sent and stored in pieces of this size: a large parcel, and
-    /// the records that expire together.
+    /// Records that expire together are stored in pieces of this size. A parcel of over four times
+    /// as much is not sent whole.
     pub piece_bytes: usize,
     /// Untrimmed log in one lane. Beyond it, the lane refuses new requests.
     pub log_bytes: usize,

@@ -97,8 +97,7 @@ impl Running {
             (Relayed::WantParcels { wanted, offset }, NodeId::Replica(partition, _)) => {
                 let kept = &self.scheduler.performer.kept;
                 let (parcels, gone) = kept.find(partition, &wanted);
-                let piece =
-                    kept.find_piece(partition, &wanted, offset, context.settings.piece_bytes);
+                let piece = kept.find_piece(partition, &wanted, offset);
                 if gone.is_some() || piece.is_some() || !parcels.is_empty() {
                     context.counters.count(Event::ParcelsResent);
                     self.relay(

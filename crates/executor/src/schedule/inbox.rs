@@ -254,7 +254,7 @@ mod tests {
     #[test]
     fn pieces_are_joined_once_each_in_order_and_never_from_replicas_that_disagree() {
         let (id, to) = (ParcelId { epoch: Epoch(1), loan: LoanNumber(0) }, PartitionId(0));
-        let rows = |byte: u8| vec![("key".into(), Some(vec![byte; 100].into()))];
+        let rows = |byte: u8| vec![("key".into(), Some(vec![byte; 3000].into()))];
         let [wrong, right] = [1, 2].map(|byte| {
             let mut kept = Kept::default();
             kept.keep_large(to, id, codec::encode(&Parcel { rows: rows(byte), record: None }));
@@ -263,12 +263,12 @@ mod tests {
         let mut inbox = Inbox::default();
         inbox.expect(id, PartitionId(1), Time::default(), false);
         let mut hear = |kept: &Kept, offset| {
-            inbox.receive_piece(kept.find_piece(to, &[id], offset, 40).unwrap(), Time::default())
+            inbox.receive_piece(kept.find_piece(to, &[id], offset).unwrap(), Time::default())
         };
 
-        assert_eq!([hear(&wrong, 0), hear(&right, 40)], [Some(40), None]);
-        let heard = [0, 0, 80, 40, 80].map(|offset| hear(&right, offset));
-        assert_eq!(heard, [Some(40), None, None, Some(80), None]);
+        assert_eq!([hear(&wrong, 0), hear(&right, 1024)], [Some(1024), None]);
+        let heard = [0, 0, 2048, 1024, 2048].map(|offset| hear(&right, offset));
+        assert_eq!(heard, [Some(1024), None, None, Some(2048), None]);
         assert_eq!(inbox.discard(id).rows, rows(2));
     }
 }

@@ -20,6 +20,10 @@ use serde::{Deserialize, Serialize};
 
 const CHUNK_BYTES: usize = 16 << 10;
 const REPLY_BYTES: usize = 4 << 20;
+/// Each piece is as large as all before it, within these bounds. So a request that is repeated
+/// while the sender is busy costs little, and Raft's messages never wait long behind a piece.
+const FIRST_PIECE_BYTES: usize = 1 << 10;
+const MOST_PIECE_BYTES: usize = 512 << 10;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Kept(BTreeMap<PartitionId, Pile>);
@@ -53,17 +57,11 @@ impl Kept {
     }
 
     /// A piece of the first large parcel among the `wanted`.
-    pub fn find_piece(
-        &self,
-        to: PartitionId,
-        wanted: &[ParcelId],
-        offset: u64,
-        piece_bytes: usize,
-    ) -> Option<Piece> {
+    pub fn find_piece(&self, to: PartitionId, wanted: &[ParcelId], offset: u64) -> Option<Piece> {
         let large = &self.0.get(&to)?.large;
         let (&id, (fingerprint, parcel)) = wanted.iter().find_map(|id| large.get_key_value(id))?;
         let start = parcel.len().min(offset as usize);
-        let end = parcel.len().min(start + piece_bytes);
+        let end = parcel.len().min(start + start.clamp(FIRST_PIECE_BYTES, MOST_PIECE_BYTES));
         let (bytes, last) = (parcel.slice(start..end), end == parcel.len());
         Some(Piece { id, fingerprint: *fingerprint, offset: start as u64, bytes, last })
     }

@@ -21,8 +21,8 @@ use crate::state::{Load, State};
 /// this much in one turn, large verdicts are dropped, and their gateways send the requests again.
 const MOST_LARGE_VERDICT_BYTES: usize = 128 << 20;
 const LARGE_VERDICT_BYTES: usize = 4 << 10;
-/// A parcel is sent whole, and unasked, up to this many pieces. By default that is twice what one
-/// transaction may read.
+/// A parcel is sent whole, and unasked, up to this many times `piece_bytes`. By default that is
+/// twice what one transaction may read.
 const WHOLE_PIECES: usize = 4;
 
 /// What a task needs before it can finish.
