@@ -96,7 +96,7 @@ elsewhere found the other two. The simulator's stories tell them with frames of 
 
 | Bug | Fix |
 |---|---|
-| **A shared loan over 1 GiB fitted in no frame, so its host waited for ever.** So did the home of such a return. Worse, the lender copied the loan each time that it was asked for it: with 1.1 GiB, nine nodes took 115 GiB within 90 s, and the kernel killed a replica. | A parcel over 16 MiB is only kept. Its receiver asks for it in pieces that double from 1 KiB to 512 KiB, and can go on from another replica. (With a fixed size of 64 bytes, seeds 2254 and 3133 were too slow to recover.) A renewal of that size is not sent. The same loan now takes about 20 s, and the nine nodes 29 GiB at most. Larger frames would have kept the copying, and held up Raft's messages behind the loan. |
+| **A shared loan over 1 GiB fitted in no frame, so its host waited for ever.** So did the home of such a return. Worse, the lender copied the loan each time that it was asked for it: with 1.1 GiB, nine nodes took 115 GiB within 90 s, and the kernel killed a replica. | A parcel over 16 MiB is only kept. Its receiver asks for it in pieces that double from 1 KiB to 512 KiB, and can go on from another replica. (With a fixed size of 64 bytes, seeds 2254 and 3133 were too slow to recover.) A renewal of that size is not sent. The same loan then took 9 s, and the nine nodes 30 GiB. Another run was stopped, unfinished, when it passed 33 GiB. Larger frames would have kept the copying, and held up Raft's messages behind the loan. |
 | A checkpoint's summary holds the kept parcels, and was offered in one message. While they were over 1 GiB, no sibling could fetch state. | A summary is stored in pieces, under a label. The label is offered, and the pieces are fetched like rows. At first their size followed a setting, and at 84 bytes a fetch took 24 s: seed 1913, no recovery. They are now always 256 KiB, so few seeds have more than one, and a story covers them. |
 | **4 GiB of records with one expiry overflowed an offset,** and the replica panicked. It took 66,000 of the largest. | A bucket is a run of pages of 4 MiB, and the index points into a page. |
 | What a bucket gained between two checkpoints was one stored row, so over 1 GiB of it could not be fetched. | No chunk is larger than a page. |
