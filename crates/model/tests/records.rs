@@ -45,7 +45,7 @@ fn run(id: Option<&str>, access: Access, op: Op, bytes: usize) -> (Outcome, Opti
     let (verdict, record) =
         evaluate(&txn, position, false, None, &mut workspace, &catalog, &mut Take);
     let Verdict::Decided(_, outcome) = verdict else { panic!("{verdict:?}") };
-    (outcome, record, workspace.take_changes().count())
+    (outcome, record, workspace.take_changes().len())
 }
 
 #[test]
