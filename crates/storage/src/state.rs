@@ -216,14 +216,13 @@ fn holds_tables(dir: &Path) -> io::Result<bool> {
     Ok(false)
 }
 
-/// RocksDB reports damage under several kinds, and a missing file as an I/O error.
+/// Damage makes a node discard its data, so nothing else may pass for it. RocksDB reports changed
+/// bytes as corruption, but a missing file under other kinds, which have innocent causes too.
 fn fault(error: rocksdb::Error) -> Fault {
     let damaged = match error.kind() {
         ErrorKind::IOError => error.as_ref().contains("No such file"),
-        ErrorKind::Corruption
-        | ErrorKind::NotFound
-        | ErrorKind::NotSupported
-        | ErrorKind::InvalidArgument => true,
+        ErrorKind::InvalidArgument => error.as_ref().contains("CURRENT: does not exist"),
+        ErrorKind::Corruption | ErrorKind::NotFound => true,
         _ => false,
     };
     if damaged { Fault::Corrupt(error.into_string()) } else { Fault::Disk(error.into_string()) }

@@ -155,3 +155,23 @@ fn damage_to_a_long_manifest_neither_hangs_nor_skips_commits() {
     fs::write(&path, good).unwrap();
     assert_eq!(read_all(&RocksStore::open(dir.path()).unwrap()).unwrap().len(), 50);
 }
+
+#[test]
+fn a_sound_store_that_this_build_cannot_open_is_not_taken_for_a_damaged_one() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut options = rocksdb::Options::default();
+    options.create_if_missing(true);
+    options.set_comparator("another order", Box::new(|a, b| b.cmp(a)));
+    drop(rocksdb::DB::open(&options, dir.path()).unwrap());
+    assert!(matches!(RocksStore::open(dir.path()), Err(Fault::Disk(_))));
+}
+
+#[test]
+fn tables_whose_manifest_nothing_names_are_damaged() {
+    let dir = tempfile::tempdir().unwrap();
+    let store = RocksStore::open(dir.path()).unwrap();
+    store.commit(&mut writes_of(&[("key".into(), Some("value".into()))])).unwrap();
+    drop(store);
+    fs::remove_file(dir.path().join("CURRENT")).unwrap();
+    assert!(matches!(RocksStore::open(dir.path()), Err(Fault::Corrupt(_))));
+}
