@@ -122,11 +122,21 @@ impl Cache {
     pub fn scan(
         &mut self,
         prefix: &Blob,
+        visit: impl FnMut(&[u8], &[u8]) -> bool,
+    ) -> Result<(), Load> {
+        self.scan_from(prefix, prefix, visit)
+    }
+
+    /// The same, without the rows before `start`.
+    pub fn scan_from(
+        &mut self,
+        prefix: &Blob,
+        start: &[u8],
         mut visit: impl FnMut(&[u8], &[u8]) -> bool,
     ) -> Result<(), Load> {
         let group = self.touch(tag_of(prefix))?;
         let gap = group.covered.first_gap(prefix).filter(|gap| gap.starts_with(prefix));
-        for row in group.rows.from(prefix) {
+        for row in group.rows.from(start) {
             if !row.key.starts_with(prefix) || gap.as_ref().is_some_and(|gap| *row.key >= **gap) {
                 break;
             }

@@ -135,6 +135,10 @@ fn arrange_loans(
 ) -> Plan {
     let mut lends: Vec<(PartitionId, Lend)> = Vec::new();
     let mut users: Vec<u32> = Vec::new();
+    // For each loan, its place among the loans of the last transaction that used it.
+    let mut places: Vec<usize> = Vec::new();
+    // By home, the newest loan that has only one user.
+    let mut newest_sole: Vec<Option<usize>> = Vec::new();
     let mut shared: HashMap<(usize, PartitionId), usize> = HashMap::default();
     let mut placed = Vec::with_capacity(txns.len());
 
@@ -147,35 +151,40 @@ fn arrange_loans(
                 borrowing.sources.push(None);
                 continue;
             }
-            let existing = match sole {
-                true => (first_new..lends.len())
-                    .find(|&loan| lends[loan].0 == home && lends[loan].1.sole),
-                false => Some(*shared.entry((index, host)).or_insert(lends.len())),
+            let number = match sole {
+                true => {
+                    newest_sole.resize(newest_sole.len().max(home.index() + 1), None);
+                    let newest = &mut newest_sole[home.index()];
+                    newest.take_if(|loan| *loan < first_new);
+                    *newest.get_or_insert(lends.len())
+                }
+                false => *shared.entry((index, host)).or_insert(lends.len()),
             };
-            let number = existing.unwrap_or(lends.len());
             let loan = LoanNumber(number as u32);
             if number == lends.len() {
                 lends.push((home, Lend { loan, host, accesses: Vec::new(), request: None, sole }));
                 users.push(0);
+                places.push(0);
             }
             let (lend, access) = (&mut lends[number].1, txn.accesses.get(place));
             match access {
+                Some(access) if lend.accesses.last() == Some(access) => {}
                 Some(access) => lend.accesses.push(access.clone()),
                 None => lend.request = txn.request.map(|request| request.id),
             }
 
-            let source =
-                borrowing.loans.iter().position(|used| used.loan == loan).unwrap_or_else(|| {
-                    borrowing.loans.push(LoanUse {
-                        loan,
-                        home,
-                        write: false,
-                        returns: false,
-                        users: 0,
-                    });
-                    users[number] += 1;
-                    borrowing.loans.len() - 1
+            if borrowing.loans.get(places[number]).is_none_or(|used| used.loan != loan) {
+                places[number] = borrowing.loans.len();
+                borrowing.loans.push(LoanUse {
+                    loan,
+                    home,
+                    write: false,
+                    returns: false,
+                    users: 0,
                 });
+                users[number] += 1;
+            }
+            let source = places[number];
             borrowing.loans[source].write |= access.is_none_or(|access| access.write);
             borrowing.sources.push(Some(source as u16));
         }
@@ -240,5 +249,23 @@ mod tests {
         ];
         let plan = plan_of(vec![scan, gift]);
         assert_eq!(plan.hosts[0].0, plan.hosts[1].0);
+    }
+
+    #[test]
+    fn wide_transactions_cost_no_more_for_each_key_than_narrow_ones() {
+        let cost = |txns: usize, keys: usize| {
+            let accesses = (0..keys).map(|key| Access::read(key.to_string())).collect();
+            let footprint = Footprint { accesses, ..Footprint::default() };
+            let footprints = vec![&footprint; txns];
+            #[expect(clippy::disallowed_methods, reason = "only the test reads the clock")]
+            let time = |_| {
+                let start = std::time::Instant::now();
+                std::hint::black_box(plan(&footprints, TOPOLOGY));
+                start.elapsed()
+            };
+            (0..5).map(time).min().unwrap()
+        };
+        let (narrow, wide) = (cost(64 * 50, 64), cost(50, 4096));
+        assert!(wide < 3 * narrow, "{wide:?} against {narrow:?}");
     }
 }
