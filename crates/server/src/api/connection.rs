@@ -164,7 +164,7 @@ impl Connection {
         let Ok(mut response) = router.clone().oneshot(Request::from_parts(head, body)).await;
         // A page from elsewhere could otherwise frame the console, and have its buttons clicked.
         response.headers_mut().insert(header::X_FRAME_OPTIONS, HeaderValue::from_static("DENY"));
-        response
+        response.map(|body| frontend.unread.meter(body))
     }
 }
 

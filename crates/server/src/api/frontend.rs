@@ -17,7 +17,8 @@ use tonic::Status;
 
 use super::{
     Client, convert, deploy, guard,
-    mailbox::{Mailbox, Ticket},
+    mailbox::{Mailbox, Ticket, answer_bytes},
+    unread::Unread,
 };
 use crate::{
     ClusterFile, NodeEntry,
@@ -114,6 +115,7 @@ pub struct Frontend {
     pub(super) anyone: Arc<Grant>,
     pub(super) replacements: Replacements,
     pub(super) commands: Arc<Inbox<Command>>,
+    pub(super) unread: Unread,
 }
 
 impl Frontend {
@@ -124,7 +126,18 @@ impl Frontend {
         commands: Arc<Inbox<Command>>,
     ) -> Frontend {
         let anyone = Arc::new(Grant::new("anyone", Rights::ADMIN));
-        Frontend { me, cluster, replacements, tls: None, keyring: None, ca: None, anyone, commands }
+        let unread = Unread::default();
+        Frontend {
+            me,
+            cluster,
+            replacements,
+            tls: None,
+            keyring: None,
+            ca: None,
+            anyone,
+            commands,
+            unread,
+        }
     }
 
     pub fn secure(&mut self, identity: &Identity, keyring: Arc<Keyring>) {
@@ -182,11 +195,12 @@ impl Frontend {
     }
 
     pub(super) async fn submit_one(&self, submission: Submission) -> Answer {
-        let mailbox = Arc::new(Mailbox::default());
+        let mailbox = Mailbox::new(&self.unread);
         let ticket = Ticket { sequence: 0, request_bytes: 0, received: Instant::now() };
         self.submit(Batch { mailbox: mailbox.clone(), submissions: vec![(ticket, submission)] });
-        let (_, answer) = poll_fn(|context| mailbox.poll_take(context)).await.remove(0);
-        answer
+        let (_, answer, _) = poll_fn(|context| mailbox.poll_take(context)).await.remove(0);
+        // Those before it may have grown severalfold since it came, by being encoded as JSON.
+        if self.unread.has_room_for(answer_bytes(&answer)) { answer } else { Answer::Unknown }
     }
 
     pub(super) async fn execute(&self, request: api::Request, client: &Client) -> api::Answer {

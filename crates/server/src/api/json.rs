@@ -279,6 +279,7 @@ pub fn status(status: &api::NodeStatus) -> Value {
         "lag_epochs": status.lag_epochs,
         "load": status.load.as_ref().map(load),
         "busiest_keys": status.busiest_keys.iter().map(busy_key).collect::<Value>(),
+        "replacements": status.replacements,
     })
 }
 

@@ -14,11 +14,14 @@ use std::{
 use lockstep_model::{HashMap, Output, Time};
 use lockstep_sequencer::{Answer, Sequencer, Token};
 
-use super::Batch;
+use super::{
+    Batch,
+    unread::{Charge, SMALL_BYTES, Unread},
+};
 
-/// A small request can have a huge answer. With this much unread, large ones become `Unknown`.
+/// With this much in one mailbox, its large answers become `Unknown`, to leave the others some of
+/// the node's budget.
 const UNREAD_BYTES: usize = 256 << 20;
-const LARGE_ANSWER_BYTES: usize = 1024;
 
 /// What a caller wants back with an answer.
 #[derive(Clone, Copy)]
@@ -28,32 +31,36 @@ pub struct Ticket {
     pub received: Instant,
 }
 
-#[derive(Default)]
-pub struct Mailbox(Mutex<Contents>);
+pub type Letter = (Ticket, Answer, Option<Charge>);
+
+pub struct Mailbox(Mutex<Contents>, Unread);
 
 #[derive(Default)]
 struct Contents {
-    answers: Vec<(Ticket, Answer)>,
+    answers: Vec<Letter>,
     bytes: usize,
     waker: Option<Waker>,
 }
 
 impl Mailbox {
+    pub(super) fn new(unread: &Unread) -> Arc<Mailbox> {
+        Arc::new(Mailbox(Mutex::default(), unread.clone()))
+    }
+
     /// Returns whom to wake, if anyone is asleep on it.
     pub fn put(&self, ticket: Ticket, mut answer: Answer) -> Option<Waker> {
-        let bytes = answer_bytes(&answer);
+        let mut bytes = answer_bytes(&answer);
         let mut contents = self.0.lock().unwrap();
-        if bytes > LARGE_ANSWER_BYTES && contents.bytes > UNREAD_BYTES {
-            answer = Answer::Unknown;
-        } else {
-            contents.bytes += bytes;
+        if bytes > SMALL_BYTES && (contents.bytes > UNREAD_BYTES || !self.1.has_room_for(bytes)) {
+            (answer, bytes) = (Answer::Unknown, 0);
         }
-        contents.answers.push((ticket, answer));
+        contents.bytes += bytes;
+        contents.answers.push((ticket, answer, self.1.charge(bytes)));
         contents.waker.take()
     }
 
     /// Takes all the answers, once there is one.
-    pub fn poll_take(&self, context: &mut Context) -> Poll<Vec<(Ticket, Answer)>> {
+    pub fn poll_take(&self, context: &mut Context) -> Poll<Vec<Letter>> {
         let mut contents = self.0.lock().unwrap();
         if contents.answers.is_empty() {
             contents.waker = Some(context.waker().clone());
@@ -63,7 +70,7 @@ impl Mailbox {
     }
 }
 
-fn answer_bytes(answer: &Answer) -> usize {
+pub fn answer_bytes(answer: &Answer) -> usize {
     match answer {
         Answer::Decided(_, Ok(Output::Value(value) | Output::Record(Some((_, value))))) => {
             value.len()

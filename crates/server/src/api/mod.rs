@@ -25,6 +25,7 @@ mod standard;
 #[cfg(test)]
 mod tests;
 mod tokens;
+mod unread;
 mod wire;
 
 use std::sync::Arc;

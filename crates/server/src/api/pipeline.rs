@@ -15,14 +15,13 @@ use std::{
 use bytes::Bytes;
 use futures::{Stream, StreamExt, future::BoxFuture, stream::FuturesUnordered};
 use lockstep_api as api;
-use lockstep_sequencer::Answer;
 use prost::Message;
 use tonic::Status;
 
 use super::{
     Batch, Client, Frontend, convert,
     frontend::Route,
-    mailbox::{Mailbox, Ticket},
+    mailbox::{Letter, Mailbox, Ticket},
     wire,
 };
 
@@ -45,7 +44,7 @@ pub struct Pipeline<Input> {
     /// The rest of the `Requests` message in hand.
     undecoded: Bytes,
     mailbox: Arc<Mailbox>,
-    unsent: vec::IntoIter<(Ticket, Answer)>,
+    unsent: vec::IntoIter<Letter>,
     deploys: FuturesUnordered<BoxFuture<'static, api::Answer>>,
     in_flight: usize,
     in_flight_bytes: usize,
@@ -55,13 +54,13 @@ impl<Input: Stream<Item = Result<Bytes, Status>> + Unpin> Pipeline<Input> {
     pub fn new(frontend: Arc<Frontend>, client: Client, input: Input) -> Self {
         let grant = client.grant.clone();
         Pipeline {
+            mailbox: Mailbox::new(&frontend.unread),
             frontend,
             client,
             revocation: Box::pin(async move { grant.revoked().await }),
             input: Some(input),
             failure: None,
             undecoded: Bytes::new(),
-            mailbox: Arc::default(),
             unsent: vec::IntoIter::default(),
             deploys: FuturesUnordered::new(),
             in_flight: 0,
@@ -149,7 +148,7 @@ impl<Input: Stream<Item = Result<Bytes, Status>> + Unpin> Pipeline<Input> {
         let mut bytes = 0;
         answers.reserve(self.unsent.len().min(BATCH_REQUESTS));
         while bytes < MESSAGE_BYTES
-            && let Some((ticket, answer)) = self.unsent.next()
+            && let Some((ticket, answer, _charge)) = self.unsent.next()
         {
             self.in_flight -= 1;
             self.in_flight_bytes -= ticket.request_bytes;

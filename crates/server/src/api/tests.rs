@@ -256,3 +256,67 @@ fn a_pipeline_stops_reading_while_its_window_is_full() {
     batches[0].mailbox.put(batches[0].submissions[0].0, Answer::Saved(AT));
     assert_eq!(count(&run()), 1);
 }
+
+/// A node that answers every request with 8 MiB, and how many of those spend its budget.
+fn node_of_huge_answers() -> (Fixture, usize) {
+    let huge = Answer::Decided(AT, Ok(Output::Value(vec![b'x'; 8 << 20].into())));
+    (node("seq-0-0", vec![huge]), unread::BUDGET_BYTES / (8 << 20))
+}
+
+fn assert_budget_comes_back(node: &Fixture) {
+    let served = (0..100).any(|_| {
+        thread::sleep(Duration::from_millis(50));
+        node.http("POST /v1/read", r#"{"keys": ["k"]}"#).0 == 200
+    });
+    assert!(served, "answers to callers who have gone are still charged");
+}
+
+#[test]
+fn http_callers_that_read_nothing_share_one_budget() {
+    let (node, room) = node_of_huge_answers();
+    let ask_and_stall = |_| {
+        let mut stream = TcpStream::connect(&node.address).unwrap();
+        let body = r#"{"keys": ["k"]}"#;
+        write!(stream, "POST /v1/read HTTP/1.1\r\ncontent-length: 15\r\n\r\n{body}").unwrap();
+        let mut head = [0; 12];
+        stream.read_exact(&mut head).unwrap();
+        (stream, head.ends_with(b"200"))
+    };
+    let callers: Vec<_> = (0..room + 8).map(ask_and_stall).collect();
+    assert_eq!(callers.iter().filter(|(_, served)| *served).count(), room);
+    drop(callers);
+    assert_budget_comes_back(&node);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn pipelines_that_read_nothing_spend_the_same_budget() {
+    let (node, room) = node_of_huge_answers();
+    let mut callers = Vec::new();
+    for _ in 0..room / 4 + 1 {
+        let mut client = LockstepClient::connect(format!("http://{}", node.address)).await.unwrap();
+        let requests = api::Requests { requests: vec![read(0, "k"); 4] };
+        callers.push(client.pipeline(stream::iter([requests])).await.unwrap());
+    }
+    while node.submitted.load(SeqCst) < 4 * callers.len() {
+        tokio::task::yield_now().await;
+    }
+    assert_eq!(node.http("POST /v1/read", r#"{"keys": ["k"]}"#).0, 504);
+    drop(callers);
+    assert_budget_comes_back(&node);
+}
+
+#[test]
+fn huge_answers_cannot_crowd_out_modest_ones_and_nothing_crowds_out_small_ones() {
+    let unread = unread::Unread::default();
+    let room = || [1024, 64 << 10, 8 << 20].map(|bytes| unread.has_room_for(bytes));
+    let _first = unread.charge(unread::BUDGET_BYTES);
+    assert_eq!(room(), [true, true, false]);
+    let _second = unread.charge(unread::BUDGET_BYTES);
+    assert_eq!(room(), [true, false, false]);
+}
+
+#[test]
+fn the_status_says_over_http_too_how_many_machines_were_replaced() {
+    let status = api::NodeStatus { replacements: 2, ..Default::default() };
+    assert_eq!(json::status(&status)["replacements"], 2);
+}
