@@ -102,6 +102,7 @@ impl Summary {
 impl Checkpoint {
     pub fn take(scheduler: &mut Scheduler) -> Checkpoint {
         let (summary, piece_bytes) = (scheduler.summary(), scheduler.performer.piece_bytes);
+        scheduler.performer.inbox.used_bytes = 0;
         let state = &mut scheduler.performer.state;
         let (journal, generation) = state.cache.take_journal();
         Checkpoint {

@@ -168,8 +168,13 @@ pub struct Mark {
 pub enum Trouble {
     /// The replica is silent, far behind or full.
     Unavailable,
-    /// Transactions that write these tags, given by [`fingerprint`], have waited a long time.
-    Stuck(Vec<u64>),
+    /// It can take other requests than these. Both are ascending.
+    Partial {
+        /// Transactions that write these tags, given by [`fingerprint`], have waited a long time.
+        stuck: Vec<u64>,
+        /// It has no room to keep more parcels for these partitions.
+        full: Vec<PartitionId>,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -300,8 +305,8 @@ impl Trouble {
     /// A partition is as well as its best replica. With none, it is unavailable.
     pub fn mildest<'a>(troubles: impl Iterator<Item = &'a Trouble>) -> &'a Trouble {
         let severity = |trouble: &&Trouble| match trouble {
-            Trouble::Stuck(tags) => tags.len(),
-            Trouble::Unavailable => usize::MAX,
+            Trouble::Partial { stuck, full } => (full.len(), stuck.len()),
+            Trouble::Unavailable => (usize::MAX, 0),
         };
         troubles.min_by_key(severity).unwrap_or(&Trouble::Unavailable)
     }

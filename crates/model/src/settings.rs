@@ -22,7 +22,8 @@ pub struct Settings {
     pub record_bytes: usize,
     /// The longest time between two checkpoints.
     pub checkpoint_interval: Duration,
-    /// A checkpoint is taken early once this much has been written since the last.
+    /// A checkpoint is taken early once this much has been written since the last, or received in
+    /// parcels.
     pub checkpoint_bytes: usize,
     /// How far a partition's slowest replica may fall behind the others' checkpoints and still
     /// catch up by replay.
@@ -56,6 +57,11 @@ impl Default for Settings {
 }
 
 impl Settings {
+    /// Memory for the parcels that a replica keeps: a few of their receivers' checkpoints' worth.
+    pub fn kept_bytes(&self) -> usize {
+        4 * self.checkpoint_bytes
+    }
+
     /// When a request record made at `made` stops counting. It outlives every copy submitted
     /// within `request_ttl` of the first, and the time is rounded up so that records expire in bulk.
     pub fn record_expiry(&self, made: LogTime) -> LogTime {

@@ -1,6 +1,8 @@
 //! Named failures, each told once on a calm cluster under load. The world's own checks run
 //! throughout, and every time here is simulated.
 
+use std::time::Duration;
+
 use lockstep_model::{
     Event, LaneId, NodeId, Output, PartitionId, Topology, Zone,
     txn::{Access, Check, Condition, Draft, Mutation, Op},
@@ -332,4 +334,54 @@ fn a_replica_fetches_more_records_of_one_expiry_than_fit_in_a_frame() {
     assert_eq!(count(&world, replica, Event::FetchFinished), 1);
     assert!(world.replica_status(replica).unwrap().record_bytes > 80 * 60_000);
     world.settle();
+}
+
+/// Partition 0 holds the hoard. It may keep 8 MiB, and only bytes bring a checkpoint.
+fn running_with_little_room_for_loans() -> (World, NodeId) {
+    let mut scenario = Scenario::calm(1, SMALL);
+    scenario.settings.checkpoint_bytes = 2 << 20;
+    scenario.settings.checkpoint_interval = Duration::from_secs(3600);
+    let (mut world, via) = (World::new(scenario), NodeId::Sequencer(LaneId(0), Zone(0)));
+    world.demand_serving();
+    assert!(committed(&ask(&mut world, via, hoard(false), SECOND)));
+    (world, via)
+}
+
+fn kept_bytes(world: &World) -> u64 {
+    world.replica_status(NodeId::Replica(PartitionId(0), Zone(0))).unwrap().kept_bytes
+}
+
+#[test]
+fn a_host_that_borrows_much_checkpoints_early_so_that_its_lender_can_forget() {
+    let (mut world, via) = running_with_little_room_for_loans();
+    for _ in 0..10 {
+        let tokens = borrow_the_hoard(&mut world, via);
+        world.run_for(3 * SECOND);
+        assert!(tokens.iter().all(|&token| world.answer(token).is_some_and(committed)));
+        assert!(kept_bytes(&world) < 7 << 20, "{} bytes", kept_bytes(&world));
+    }
+}
+
+#[test]
+fn a_lender_that_keeps_too_much_lends_no_more_to_that_host_and_serves_everyone_else() {
+    let (mut world, via) = running_with_little_room_for_loans();
+    // With one replica the host still runs, but its mark stands still.
+    for zone in [Zone(1), Zone(2)] {
+        world.crash(NodeId::Replica(PartitionId(1), zone), 12 * SECOND);
+    }
+    let mut last = None;
+    for _ in 0..10 {
+        last = Some(borrow_the_hoard(&mut world, via)[0]);
+        world.run_for(SECOND);
+    }
+    assert!(kept_bytes(&world) < 11 << 20, "{} bytes", kept_bytes(&world));
+    assert_eq!(world.answer(last.unwrap()), Some(&Answer::Refused(Refusal::Overloaded)));
+    for partition in [0, 1] {
+        assert!(committed(&ask(&mut world, via, put(&key_on(SMALL, partition), "1"), 100 * MS)));
+    }
+
+    world.run_for(15 * SECOND);
+    let tokens = borrow_the_hoard(&mut world, via);
+    world.run_for(SECOND);
+    assert!(tokens.iter().all(|&token| world.answer(token).is_some_and(committed)));
 }

@@ -53,7 +53,9 @@ impl Running {
         if full || self.audit.is_mute(now) || !self.intake.is_current(self.admitted(), now) {
             return Some(Trouble::Unavailable);
         }
-        (!stuck.is_empty()).then_some(Trouble::Stuck(stuck))
+        let full =
+            self.scheduler.performer.kept.full(context.settings.kept_bytes(), context.topology);
+        (!stuck.is_empty() || !full.is_empty()).then_some(Trouble::Partial { stuck, full })
     }
 
     pub(super) fn is_fit_to_donate(&self, now: Time) -> bool {

@@ -270,10 +270,11 @@ impl Running {
         // Written rows cannot be evicted, so a small cache needs them stored sooner.
         let most_bytes = settings.checkpoint_bytes.min(settings.cache_bytes / 8);
         // Siblings write the same, and would otherwise all get there at the same moment.
-        let most_bytes = most_bytes / 16 * [16, 13, 10][context.me.zone().index()];
+        let staggered = |bytes: usize| bytes / 16 * [16, 13, 10][context.me.zone().index()];
         if std::mem::take(&mut self.checkpoint_wanted)
             || context.now >= self.next_checkpoint
-            || cache.journal_bytes() > most_bytes
+            || cache.journal_bytes() > staggered(most_bytes)
+            || self.scheduler.performer.inbox.used_bytes > staggered(settings.checkpoint_bytes)
             || self.donor.needs_checkpoint()
             || self.scrub == Scrub::Wanted
         {

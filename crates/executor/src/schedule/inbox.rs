@@ -35,6 +35,8 @@ pub struct Inbox {
     pub renewals: Renewals,
     /// Tasks whose parcel has come.
     pub woken: Vec<TaskId>,
+    /// Of the parcels used since the last checkpoint. Their senders keep them until the next.
+    pub used_bytes: usize,
 }
 
 struct Awaited {
@@ -147,7 +149,9 @@ impl Inbox {
     }
 
     pub fn discard(&mut self, id: ParcelId) -> Parcel {
-        self.here.swap_remove(&id).expect("the parcel is here").parcel
+        let holding = self.here.swap_remove(&id).expect("the parcel is here");
+        self.used_bytes += holding.bytes();
+        holding.parcel
     }
 
     /// Notes that one user of a loan has finished. After the last, gives what to return, if anything.
@@ -158,6 +162,7 @@ impl Inbox {
         if holding.finished_users < used.users {
             return None;
         }
+        self.used_bytes += holding.bytes();
         let Holding { parcel, changed_keys, changed_record, .. } = self.here.swap_remove(&id)?;
         if !used.returns {
             return None;
@@ -203,6 +208,14 @@ impl Awaited {
 }
 
 impl Holding {
+    /// About what its sender keeps.
+    #[inline]
+    fn bytes(&self) -> usize {
+        let row = |(key, value): &Change| key.len() + value.as_ref().map_or(0, |value| value.len());
+        let record = self.parcel.record.as_ref().map_or(0, |record| record.outcome.len());
+        size_of::<ParcelId>() + self.parcel.rows.iter().map(row).sum::<usize>() + record
+    }
+
     /// Puts the rows of one access in the workspace.
     #[inline]
     pub fn gather(&self, access: &Access, workspace: &mut Workspace) {

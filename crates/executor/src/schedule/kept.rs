@@ -4,6 +4,9 @@
 //! sender has moved on. So the sender keeps them, in its checkpoints too, until the receiver's
 //! [`Mark`] passes them. Replicas drop them at different times, so they are not in the state hash.
 //!
+//! A receiver that has used many checkpoints early. If too much is kept even so, sequencers are told
+//! to admit nothing that would add to it: see [`Kept::full`].
+//!
 //! A shared loan has no limit on its size, nor has its return. So a large parcel is only kept, and
 //! its receiver asks for it a piece at a time.
 
@@ -11,7 +14,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
 use lockstep_model::{
-    Epoch, PartitionId,
+    Epoch, PartitionId, Topology,
     codec::{self, Raw},
     message::{Mark, Piece, fingerprint},
     slice::ParcelId,
@@ -20,6 +23,8 @@ use serde::{Deserialize, Serialize};
 
 const CHUNK_BYTES: usize = 16 << 10;
 const REPLY_BYTES: usize = 4 << 20;
+/// At this many times its room, a sender takes part in no new crossing transaction.
+const OVERRUN: usize = 4;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Kept(BTreeMap<PartitionId, Pile>);
@@ -103,14 +108,31 @@ impl Kept {
     }
 
     pub fn bytes(&self) -> usize {
-        let sealed = self.0.values().flat_map(|pile| &pile.sealed).map(|chunk| chunk.parcels.len());
-        let open = self.0.values().flat_map(|pile| &pile.open).map(|chunk| chunk.parcels.len());
-        let large = self.0.values().flat_map(|pile| pile.large.values()).map(|(_, it)| it.len());
-        sealed.chain(open).chain(large).sum()
+        self.0.values().map(Pile::bytes).sum()
+    }
+
+    /// The partitions that should be sent no more, ascending. Once the `room` is used up, they are
+    /// those with more than an even share of it, so one that is dead or greedy costs the rest nothing.
+    /// A bundle can still take a loan to a host that its transaction does not name, hence [`OVERRUN`].
+    pub fn full(&self, room: usize, topology: Topology) -> Vec<PartitionId> {
+        let (bytes, share) = (self.bytes(), room / usize::from(topology.partitions));
+        if bytes <= room {
+            Vec::new()
+        } else if bytes <= OVERRUN * room {
+            self.0.iter().filter(|(_, pile)| pile.bytes() > share).map(|(&to, _)| to).collect()
+        } else {
+            (0..topology.partitions).map(PartitionId).collect()
+        }
     }
 }
 
 impl Pile {
+    fn bytes(&self) -> usize {
+        let sealed = self.sealed.iter().map(|chunk| chunk.parcels.len());
+        let open = self.open.iter().map(|chunk| chunk.parcels.len());
+        sealed.chain(open).chain(self.large.values().map(|(_, parcel)| parcel.len())).sum()
+    }
+
     #[inline]
     fn keep(&mut self, id: ParcelId, parcel: &[u8]) {
         let new = || Chunk { first: id.epoch, last: id.epoch, parcels: Vec::new() };
@@ -146,5 +168,28 @@ impl Pile {
                 }
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use lockstep_model::slice::LoanNumber;
+
+    use super::*;
+
+    #[test]
+    fn a_receiver_that_never_checkpoints_shuts_out_only_itself_until_the_room_is_overrun() {
+        let mut kept = Kept::default();
+        let mut send = |to, epoch, bytes| {
+            let id = ParcelId { epoch: Epoch(epoch), loan: LoanNumber(0) };
+            kept.keep(PartitionId(to), id, &vec![0; bytes]);
+            let full = kept.full(4000, Topology { partitions: 4, lanes: 1 });
+            full.iter().map(|to| to.index()).collect::<Vec<_>>()
+        };
+        assert!(send(1, 1, 3000).is_empty());
+        assert_eq!(send(1, 2, 3000), [1]);
+        assert_eq!(send(2, 3, 900), [1]);
+        assert_eq!(send(2, 4, 900), [1, 2]);
+        assert_eq!(send(1, 5, 9000), [0, 1, 2, 3]);
     }
 }

@@ -16,6 +16,9 @@ const KEY_WINDOW: u32 = 4096;
 const LEAST_KEY_WINDOW: u32 = 512;
 /// A hot key leaves most of its partition's window to other keys.
 const KEY_WINDOWS_PER_PARTITION: u32 = 3;
+/// Every sequencer plans every key of an epoch's crossing transactions in one turn, which must be
+/// much shorter than an election timeout. So wide ones share a window, counted in keys.
+const KEY_WINDOWS_FOR_WIDE: u32 = 4;
 const TOTAL_WINDOW: u32 = 32_768;
 /// A client may hold this many times the room that is left, so there is always some for another.
 const CLIENT_SHARE: u32 = 4;
@@ -31,6 +34,7 @@ pub struct Admission {
     partitions: Vec<u32>,
     clients: HashMap<u64, u32>,
     total: u32,
+    wide_keys: u32,
     reports: BTreeMap<NodeId, (Time, Vec<(PartitionId, Trouble)>)>,
     /// What every feeder that is heard from agrees on.
     troubles: BTreeMap<PartitionId, Trouble>,
@@ -41,6 +45,9 @@ pub struct Admission {
 pub enum Obstacle {
     Unavailable(PartitionId),
     Stuck(PartitionId, u64),
+    /// The first keeps too many parcels for the second.
+    KeptFull(PartitionId, PartitionId),
+    Wide,
     HotKey(u64),
     BusyPartition(PartitionId),
     BusyClient(u64),
@@ -57,6 +64,7 @@ impl Admission {
             partitions: vec![0; topology.partitions.into()],
             clients: HashMap::default(),
             total: 0,
+            wide_keys: 0,
             reports: BTreeMap::new(),
             troubles: BTreeMap::new(),
         }
@@ -79,15 +87,22 @@ impl Admission {
         for &partition in &submission.partitions {
             match self.troubles.get(&partition) {
                 Some(Trouble::Unavailable) => return Some(Obstacle::Unavailable(partition)),
-                Some(Trouble::Stuck(stuck)) => {
+                Some(Trouble::Partial { stuck, full }) => {
                     if let Some(&tag) =
                         submission.tags.iter().find(|tag| stuck.binary_search(tag).is_ok())
                     {
                         return Some(Obstacle::Stuck(partition, tag));
                     }
+                    let mut others = submission.partitions.iter().filter(|&&to| to != partition);
+                    if let Some(&to) = others.find(|to| full.binary_search(to).is_ok()) {
+                        return Some(Obstacle::KeptFull(partition, to));
+                    }
                 }
                 None => {}
             }
+        }
+        if submission.wide_keys > 0 && self.wide_keys >= KEY_WINDOWS_FOR_WIDE * self.key_window {
+            return Some(Obstacle::Wide);
         }
         let load_of = |key| (0..2).map(|row| self.keys[cell(key, row)][row]).min();
         if let Some(&key) =
@@ -147,6 +162,7 @@ impl Admission {
         }
         change(self.clients.entry(submission.client).or_default(), weight);
         change(&mut self.total, weight);
+        change(&mut self.wide_keys, submission.wide_keys);
     }
 }
 
@@ -157,16 +173,19 @@ impl Obstacle {
                 Refusal::PartitionUnavailable(partition)
             }
             Obstacle::HotKey(_) => Refusal::HotKey,
-            Obstacle::BusyPartition(_) | Obstacle::BusyClient(_) | Obstacle::LogFull => {
-                Refusal::Overloaded
-            }
+            Obstacle::BusyPartition(_)
+            | Obstacle::BusyClient(_)
+            | Obstacle::KeptFull(..)
+            | Obstacle::Wide
+            | Obstacle::LogFull => Refusal::Overloaded,
             Obstacle::NoLeader => Refusal::NoLeader,
         }
     }
 
     /// How long a request waits for it to clear: long enough to sit out a failover.
     pub fn patience(self) -> Duration {
-        Duration::from_millis(if self == Obstacle::NoLeader { 2000 } else { 400 })
+        let is_slow = matches!(self, Obstacle::NoLeader | Obstacle::Wide);
+        Duration::from_millis(if is_slow { 2000 } else { 400 })
     }
 
     /// For a person. `submission` is one that it holds up.
@@ -186,6 +205,10 @@ impl Obstacle {
                     key_with(&|key| fingerprint(tag_of(key)) == tag)
                 )
             }
+            Obstacle::KeptFull(partition, to) => {
+                format!("partition {partition} has no room to keep more loans for partition {to}")
+            }
+            Obstacle::Wide => "too many keys of crossing transactions are in flight".into(),
             Obstacle::HotKey(hot) => {
                 format!("`{}` is a hot key", key_with(&|key| fingerprint(key) == hot))
             }
@@ -200,4 +223,31 @@ impl Obstacle {
 #[inline]
 fn cell(key: u64, row: usize) -> usize {
     (key >> (32 * row)) as usize % SKETCH_WIDTH
+}
+
+#[cfg(test)]
+mod tests {
+    use lockstep_model::txn::{Access, Draft, Op};
+
+    use super::{super::Wait, *};
+
+    #[test]
+    fn wide_crossing_reads_go_a_few_at_a_time_and_hold_up_nobody_else() {
+        let topology = Topology { partitions: 2, lanes: 1 };
+        let read = |tag: &str, keys: u32| {
+            let accesses = (0..keys).map(|key| Access::read(format!("{tag}{key}"))).collect();
+            let txn = Draft { id: None, accesses, op: Op::Read }.seal(0).unwrap();
+            Submission::new(&txn, topology, Wait::Outcome, Duration::ZERO, 0)
+        };
+        let (mut admission, wide) = (Admission::new(topology), read("", 4096));
+        for _ in 0..4 {
+            assert_eq!(admission.obstacle(&wide), None);
+            admission.enter(&wide);
+        }
+        assert_eq!(admission.obstacle(&wide), Some(Obstacle::Wide));
+        assert_eq!(admission.obstacle(&read("", 64)), None);
+        assert_eq!(admission.obstacle(&read("{local}", 4096)), None);
+        admission.leave(&wide);
+        assert_eq!(admission.obstacle(&wide), None);
+    }
 }

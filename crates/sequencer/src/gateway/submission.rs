@@ -7,6 +7,8 @@ use lockstep_model::{
 };
 use smallvec::SmallVec;
 
+const NARROW_KEYS: usize = 64;
+
 /// The driver's name for a caller who is waiting for an answer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Token(pub u64);
@@ -27,6 +29,8 @@ pub struct Submission {
     /// The fingerprints of the keys that it writes, and of the tags that it touches.
     pub(super) written: SmallVec<[u64; 4]>,
     pub(super) tags: SmallVec<[u64; 2]>,
+    /// How many keys it names, if it crosses partitions and they are many. Otherwise 0.
+    pub(super) wide_keys: u32,
     pub(super) discovers: bool,
     pub(super) wait: Wait,
     pub(super) timeout: Duration,
@@ -78,13 +82,13 @@ impl Submission {
             }
         }
         let written = footprint.accesses.iter().filter(|access| access.write);
+        let partitions =
+            if footprint.everywhere { SmallVec::new() } else { footprint.partitions(topology) };
+        let keys = footprint.accesses.len();
         Submission {
             encoded,
-            partitions: if footprint.everywhere {
-                SmallVec::new()
-            } else {
-                footprint.partitions(topology)
-            },
+            wide_keys: if keys > NARROW_KEYS && partitions.len() > 1 { keys as u32 } else { 0 },
+            partitions,
             written: written.map(|access| fingerprint(&access.key)).collect(),
             tags,
             discovers: txn.op.discovers(),
