@@ -116,13 +116,16 @@ Each was reproduced on real processes, and each fix has a test.
 | One `view` of 16,000 cold players made every other request wait 200 ms, for minutes. Its sequencer gave up on the scout after 100 ms, but the replicas went on, a row a turn, comparing every key with every other. | Replicas drop a scout after the same 100 ms, and search its keys. |
 | **An id took effect twice.** A hedged copy lay in the socket of a paused sequencer until the record of the other had expired, and got a fresh deadline when it was read. All 20 payments of 20 were made twice. | A sequencer that has stood still for half of `request_ttl_s` refuses requests for 2 s. A copy that is held that long on its way is still not recognised. |
 
-Three are open.
+Three were left open for a time, and two more were suspected. The figures are from two partitions and one lane on one
+shared machine.
 
-- **Loans that are kept for replay have no bound, and do not bring a checkpoint forward.** Two callers, each
-  repeating a crossing request that borrowed 8 MB, made each replica of the lender keep 900 MB, and take 4.4 GB.
-- **Answers that are not read are bounded only on a pipeline.** 300 connections that each asked for 8 MB and read
-  nothing took 2.3 GB of a sequencer.
-- 200 crossing reads at once of the same 4,096 keys stopped all writes for 0.7 s, and caused 6 elections.
+| Bug | Fix |
+|---|---|
+| **Loans that are kept for replay had no bound.** Two callers, each repeating a crossing request that borrowed 8 MB, made the lender keep 800 MiB and take 2.5 GiB within 12 s. | A receiver checkpoints once it has used 64 MiB of parcels. A sender that keeps 256 MiB names the receivers with more than an even share, and what names both is parked, then refused. The same load peaks at 276 MiB kept and 770 MiB in all, and runs a third slower. It is a bound at admission, since a lender that stopped executing could stop the checkpoint that it waits for. |
+| **Answers that are not read were bounded only on a pipeline.** 300 connections that each asked for 8 MB and read nothing took 2.3 GB of a sequencer. | A node has one budget, charged from the mailbox to the socket. The same callers take 420 MiB, and 233 of them are told *unknown*. Callers who keep it spent deny huge answers to everyone else, but not modest ones. |
+| 200 crossing reads at once of the same 4,096 keys stopped all writes for a second. Three such bursts caused 10 elections. | Half of a sequencer's time went in searching each transaction's loans, which now takes none. That alone cured nothing: 800,000 keys are too many for one turn at any speed. So wide crossing transactions share a window of keys. All 600 commit, with no election, and the slowest write took 140 ms. |
+| A shared loan scanned nested prefixes anew, each in turn: 8.5 s for 991 of them over 7 MB. | The rows of a narrower prefix are stepped over. |
+| RocksDB's `NotSupported` and `InvalidArgument` passed for damage, so a sound store that this build could not open was discarded. | Some 2,500 flipped bits that were noticed gave neither. Only a missing `CURRENT` counts; otherwise the node stops. |
 
 ## Changed tests, checked by someone who did not write the change
 
