@@ -105,6 +105,7 @@ impl Summary {
 impl Checkpoint {
     pub fn take(scheduler: &mut Scheduler) -> Checkpoint {
         let summary = scheduler.summary();
+        scheduler.performer.inbox.used_bytes = 0;
         let state = &mut scheduler.performer.state;
         let (journal, generation) = state.cache.take_journal();
         Checkpoint { generation, summary, journal, records: state.records.take_changes() }
