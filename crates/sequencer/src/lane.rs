@@ -4,7 +4,7 @@
 //! Each member passes every entry to the sequencers in its own zone as soon as it has it. That
 //! spreads the work, gives each zone its own path, and gets the parts there before their epoch.
 
-use std::time::Duration;
+use std::{ops::RangeInclusive, time::Duration};
 
 use lockstep_model::{
     Event, HashMap, LaneId, NodeId, Time, Topology, Zone, codec,
@@ -22,7 +22,10 @@ use crate::{
 /// A cut that no epoch has covered for this long is sent to every member of the epoch log.
 const RESEND_CUT_AFTER: Duration = Duration::from_millis(25);
 const RESEND_FENCE_AFTER: Duration = Duration::from_millis(500);
-const REPLY_BYTES: usize = 4 << 20;
+const REPLY_BYTES: usize = 1 << 20;
+/// An asker soon asks again, so a large reply is given this long to arrive before it is repeated.
+const REPEAT_REPLY_AFTER: Duration = Duration::from_millis(100);
+const LARGE_REPLY_BYTES: usize = 64 << 10;
 
 pub struct Lane {
     pub group: Group,
@@ -30,6 +33,8 @@ pub struct Lane {
     taken: HashMap<(NodeId, u64), u64>,
     taken_term: u64,
     reported: EntryId,
+    /// For each who has asked for parts: those of the last large reply, and when it was sent.
+    replied: HashMap<NodeId, (RangeInclusive<u64>, Time)>,
     /// The last index that epochs cover, and when to send the cut again if that stays.
     covered_index: u64,
     resend_cut_at: Time,
@@ -46,6 +51,7 @@ impl Lane {
             taken: HashMap::default(),
             taken_term: 0,
             reported: EntryId::default(),
+            replied: HashMap::default(),
             covered_index: 0,
             resend_cut_at: context.now,
             fence: Some((context.boot, context.now)),
@@ -78,8 +84,12 @@ impl Lane {
     }
 
     /// Any member answers: the asker can tell by the hashes whether these are the parts it needs.
-    pub fn send_parts(&self, to: NodeId, first: u64, last: u64, context: &mut Context) {
+    pub fn send_parts(&mut self, to: NodeId, first: u64, last: u64, context: &mut Context) {
         let NodeId::Sequencer(lane, _) = to else { return };
+        let recent = self.replied.get(&to).filter(|(_, at)| context.now - *at < REPEAT_REPLY_AFTER);
+        if recent.is_some_and(|(sent, _)| sent.contains(&first)) {
+            return;
+        }
         let mut bytes = 0;
         let wanted = self.group.log().from(first).take_while(|(id, entry)| {
             let fits = id.index <= last && bytes < REPLY_BYTES;
@@ -88,7 +98,10 @@ impl Lane {
         });
         let parts = wanted.map(|entry| part_for(lane, &self.whole_part(entry), context.topology));
         let parts: Vec<Part> = parts.collect();
-        if !parts.is_empty() {
+        if let Some(newest) = parts.last() {
+            if bytes >= LARGE_REPLY_BYTES {
+                self.replied.insert(to, (first..=newest.id.index, context.now));
+            }
             context.send(to, Order::Parts(parts));
         }
     }

@@ -295,7 +295,9 @@ impl Sequencer {
                 (term > 0).then_some(Leader { node, term })
             }
         };
+        let assembled = self.chain.get(self.assembler.done()).unwrap_or(self.chain.oldest());
         Outlook {
+            assembled_terms: assembled.cuts.iter().map(|cut| cut.entry.term).collect(),
             leaders: self.context.topology.all_lanes().map(leader).collect(),
             log_time: self.chain.is_in_touch(self.context.now).then_some(head.time),
             log_is_full: self.lane.is_full(&self.context),

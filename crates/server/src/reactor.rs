@@ -123,6 +123,19 @@ impl<T> Inbox<T> {
     pub fn take(&self) -> Vec<T> {
         mem::take(&mut self.items.lock().unwrap())
     }
+
+    /// Takes the oldest until their weights reach `most`. The rest end the next wait at once.
+    pub fn take_up_to(&self, most: usize, weight_of: impl Fn(&T) -> usize) -> Vec<T> {
+        let (mut items, mut weight) = (self.items.lock().unwrap(), 0);
+        let Some(full) = items.iter().position(|item| {
+            weight += weight_of(item);
+            weight - weight_of(item) >= most
+        }) else {
+            return mem::take(&mut items);
+        };
+        self.waker.wake().expect("an event descriptor can be written");
+        items.drain(..full).collect()
+    }
 }
 
 #[cfg(test)]

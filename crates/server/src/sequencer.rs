@@ -14,6 +14,9 @@ use crate::{
     vitals::Vitals,
 };
 
+/// A turn must stay far shorter than an election timeout, however much the clients send.
+const SUBMISSIONS_PER_TURN: usize = 1024;
+
 pub fn run(node: &mut Node, trust_disk: bool) -> Result<(), NodeError> {
     let Node { name, cluster, known, folder, reactor, transport, commands } = node;
     let (store, lane_log, epoch_log) = LogStore::open(&folder.data_dir())?;
@@ -41,7 +44,7 @@ pub fn run(node: &mut Node, trust_disk: bool) -> Result<(), NodeError> {
         }
         // The clock is read again, since the pause may have come after `now`.
         let tainted = stall.taints_turn(reactor.now());
-        for command in commands.take() {
+        for command in commands.take_up_to(SUBMISSIONS_PER_TURN, Command::submissions) {
             match command {
                 Command::Submit(batch) if tainted => batch.refuse(Refusal::NoLeader),
                 Command::Submit(batch) => waiters.submit(now, batch, &mut core),

@@ -192,6 +192,7 @@ impl Group {
         }
         // Time for which this process did not run says nothing about the others.
         let overslept = now - self.next_heartbeat > self.timer.timeout(now) / 2;
+        self.timer.note_silence(now - self.next_heartbeat + self.timer.heartbeat_interval(), now);
         if overslept {
             self.heard.fill(now);
         }

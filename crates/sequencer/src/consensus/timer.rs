@@ -3,6 +3,9 @@
 //! Everyone waits for the epoch leader, so timeouts are tens of milliseconds. Followers time out in
 //! a fixed rank after the last leader, which avoids split votes. If elections keep happening, the
 //! machine is overloaded and not broken, so the timeouts back off. An idle group slows them too.
+//!
+//! Deposing a leader that is only busy makes things worse, and such a leader gives warning: its
+//! silences grow. So a timeout is also some multiple of the longest silence of the last second.
 
 use std::time::Duration;
 
@@ -14,6 +17,9 @@ const UNREST_PER_ELECTION: Duration = Duration::from_secs(3);
 /// One failure is no reason to back off, nor is a second soon after.
 const FREE_ELECTIONS: u32 = 2;
 const MOST_DOUBLINGS: u32 = 5;
+/// A silence is forgotten, bit by bit, in this many times its length.
+const SILENCE_FADES_IN: u32 = 50;
+const MOST_STRETCH: u32 = 8;
 
 pub struct Timer {
     base: Duration,
@@ -26,6 +32,7 @@ pub struct Timer {
     pub campaign_at: Time,
     pub idle: bool,
     calm_at: Time,
+    silence_fades_at: Time,
 }
 
 impl Timer {
@@ -41,13 +48,24 @@ impl Timer {
             campaign_at: now,
             idle: false,
             calm_at: now,
+            silence_fades_at: now,
         }
     }
 
     /// How long silence may last.
     pub fn timeout(&self, now: Time) -> Duration {
         let elections = (self.calm_at - now).div_duration_f32(UNREST_PER_ELECTION) as u32;
-        self.base * (1 << elections.saturating_sub(FREE_ELECTIONS)) * self.idle_factor()
+        let backed_off = self.base * (1 << elections.saturating_sub(FREE_ELECTIONS));
+        let silence = (self.silence_fades_at - now) / SILENCE_FADES_IN;
+        backed_off.max((silence * 5 / 2).min(self.base * MOST_STRETCH)) * self.idle_factor()
+    }
+
+    /// Notes that a live leader said nothing for this long. One that outlasted the timeout was a
+    /// failure, and says nothing about load.
+    pub fn note_silence(&mut self, silence: Duration, now: Time) {
+        if !self.idle && silence < self.timeout(now) {
+            self.silence_fades_at = self.silence_fades_at.max(now + silence * SILENCE_FADES_IN);
+        }
     }
 
     pub fn heartbeat_interval(&self) -> Duration {
@@ -55,6 +73,9 @@ impl Timer {
     }
 
     pub fn heard_from_leader(&mut self, seat: usize, idle: bool, now: Time) {
+        if let Some(heard) = self.heard_leader.filter(|_| seat == self.leader) {
+            self.note_silence(now - heard, now);
+        }
         (self.leader, self.idle, self.heard_leader) = (seat, idle, Some(now));
         self.wait(now);
     }

@@ -9,7 +9,7 @@ use lockstep_model::{
     message::Order,
 };
 
-use super::{Handle, Submission};
+use super::{Handle, Outlook, Submission};
 use crate::context::Context;
 
 const BATCH_BYTES: usize = 512 << 10;
@@ -191,33 +191,35 @@ impl Flights {
 
     /// The unanswered requests of batches that seem to be lost, each with its batch's number. Such a
     /// batch may still turn up, which the request's record makes harmless.
-    pub fn write_off(&mut self, leaders: &[Option<Leader>], now: Time) -> Vec<(Handle, u64)> {
+    pub fn write_off(&mut self, outlook: &Outlook, now: Time) -> Vec<(Handle, u64)> {
         self.by_number.retain(|_, flight| match flight.unanswered {
             0 => now - flight.sent < COMPARE_FOR,
             _ => !flight.written_off || now - flight.sent < FORGET_AFTER,
         });
-        let mut lost = Vec::new();
+        let mut unanswered = Vec::new();
         for (&number, flight) in
             self.by_number.iter_mut().filter(|(_, f)| f.unanswered > 0 && !f.written_off)
         {
             let backoff = 1 << flight.retries.min(3);
-            let deposed =
-                leaders[flight.lane.index()].is_none_or(|leader| leader.term != flight.term);
+            let deposed = outlook.leaders[flight.lane.index()]
+                .is_none_or(|leader| leader.term != flight.term);
+            // A new leader usually has the batch. One more copy is worth the time that it may save,
+            // but a copy for every election would swamp a lane that is overloaded already.
+            let lost = outlook.assembled_terms[flight.lane.index()] > flight.term;
             let overdue =
                 self.progress_at - flight.sent > LEAST_PATIENCE.max(4 * self.usual_delay) * backoff;
             flight.written_off = match flight.covered {
                 true => now - flight.sent > VERDICT_PATIENCE * backoff,
-                false => deposed || overdue,
+                false => lost || overdue || (deposed && flight.retries == 0),
             };
             if flight.written_off {
                 if !flight.covered && !deposed {
                     self.suspect_until[flight.lane.index()] = now + SUSPECT_FOR;
                 }
-                let unanswered =
-                    flight.members.iter().filter(|member| member.first_verdict.is_none());
-                lost.extend(unanswered.map(|member| (member.handle, number)));
+                let members = flight.members.iter().filter(|member| member.first_verdict.is_none());
+                unanswered.extend(members.map(|member| (member.handle, number)));
             }
         }
-        lost
+        unanswered
     }
 }

@@ -54,6 +54,8 @@ pub struct Gateway {
 pub struct Outlook {
     /// By lane, where known.
     pub leaders: Vec<Option<Leader>>,
+    /// By lane, the term of the last entry assembled. No batch of an earlier term can follow it.
+    pub assembled_terms: Vec<u64>,
     /// The newest epoch's time, if this sequencer is in touch with the epoch log.
     pub log_time: Option<LogTime>,
     pub log_is_full: bool,
@@ -62,7 +64,7 @@ pub struct Outlook {
 impl Gateway {
     pub fn new(context: &Context) -> Gateway {
         Gateway {
-            requests: Requests::default(),
+            requests: Requests::new(),
             arrivals: Vec::new(),
             parking: Parking::default(),
             admission: Admission::new(context.topology),
@@ -104,7 +106,10 @@ impl Gateway {
         self.next_expiry = self.next_expiry.min(context.now + submission.timeout);
         let slot = self.requests.insert(token, submission, log_time, context);
         match &mut self.requests[slot].recon {
-            Some(recon) => recon.start(slot as u32, context),
+            Some(recon) => {
+                self.next_expiry = self.next_expiry.min(context.now + EXPIRY_INTERVAL);
+                recon.start(slot as u32, context);
+            }
             None => {
                 self.busiest.see(&self.requests[slot].submission, context.now);
                 self.enqueue(slot);
@@ -144,12 +149,11 @@ impl Gateway {
         let now = context.now;
         if now >= self.next_sweep {
             self.next_sweep = now + SWEEP_INTERVAL;
-            for (handle, number) in self.flights.write_off(&outlook.leaders, now) {
+            for (handle, number) in self.flights.write_off(outlook, now) {
                 self.retry(handle, number, context);
             }
         }
         if now >= self.next_expiry {
-            self.next_expiry = now + EXPIRY_INTERVAL;
             self.expire(context);
         }
         if self.has_waiting() && now >= self.next_batch {
@@ -268,6 +272,12 @@ impl Gateway {
             let leg = request.recon.as_ref().and_then(|recon| recon.leg);
             leg.is_some_and(|leg| now - leg.started > Scout::PATIENCE)
         };
+        let needs_a_look = |request: &Request| match request.stage {
+            Stage::Scouting => now,
+            _ => request.expires,
+        };
+        let earliest = self.requests.iter().map(|(_, request)| needs_a_look(request)).min();
+        self.next_expiry = earliest.unwrap_or(now).max(now + EXPIRY_INTERVAL);
         let late = self
             .requests
             .iter()

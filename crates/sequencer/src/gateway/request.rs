@@ -16,7 +16,6 @@ const MOST_REQUESTS: usize = 100_000;
 const MOST_REQUEST_BYTES: usize = 512 << 20;
 
 /// By slot.
-#[derive(Default)]
 pub struct Requests {
     slots: Slab<Request>,
     /// Of their encoded transactions.
@@ -57,6 +56,11 @@ pub enum Stage {
 }
 
 impl Requests {
+    /// Memory that is never touched costs nothing, and growing in a burst would stall a turn.
+    pub fn new() -> Requests {
+        Requests { slots: Slab::with_capacity(MOST_REQUESTS), bytes: 0, last_serial: 0 }
+    }
+
     pub fn len(&self) -> usize {
         self.slots.len()
     }

@@ -48,6 +48,12 @@ pub enum Command {
     Stop,
 }
 
+impl Command {
+    pub fn submissions(&self) -> usize {
+        if let Command::Submit(batch) = self { batch.submissions.len() } else { 0 }
+    }
+}
+
 /// Submissions from one caller.
 pub struct Batch {
     pub mailbox: Arc<Mailbox>,

@@ -11,8 +11,9 @@ use std::{
     time::{Duration, Instant},
 };
 
-use lockstep_model::{HashMap, Output, Time};
+use lockstep_model::{Output, Time};
 use lockstep_sequencer::{Answer, Sequencer, Token};
+use slab::Slab;
 
 use super::{
     Batch,
@@ -82,20 +83,17 @@ pub fn answer_bytes(answer: &Answer) -> usize {
     }
 }
 
-/// The core thread's record of who waits for which token. Tokens are never used twice.
+/// The core thread's record of who waits for which token. A token is free again once answered.
 #[derive(Default)]
 pub struct Waiters {
-    waiting: HashMap<Token, (Arc<Mailbox>, Ticket)>,
-    next_token: u64,
+    waiting: Slab<(Arc<Mailbox>, Ticket)>,
 }
 
 impl Waiters {
     pub fn submit(&mut self, now: Time, batch: Batch, sequencer: &mut Sequencer) {
         for (ticket, submission) in batch.submissions {
-            let token = Token(self.next_token);
-            self.next_token += 1;
-            self.waiting.insert(token, (batch.mailbox.clone(), ticket));
-            sequencer.submit(now, token, submission);
+            let token = self.waiting.insert((batch.mailbox.clone(), ticket));
+            sequencer.submit(now, Token(token as u64), submission);
         }
     }
 
@@ -107,7 +105,7 @@ impl Waiters {
     ) {
         let now = Instant::now();
         let wakers = answers.filter_map(|(token, answer)| {
-            let (mailbox, ticket) = self.waiting.remove(&token).expect("one answer a submission");
+            let (mailbox, ticket) = self.waiting.remove(token.0 as usize);
             observe(now - ticket.received, &answer);
             mailbox.put(ticket, answer)
         });
@@ -118,7 +116,7 @@ impl Waiters {
 /// The sequencer is gone, and with it all knowledge of what became of these.
 impl Drop for Waiters {
     fn drop(&mut self) {
-        let orphans = mem::take(&mut self.waiting).into_values();
+        let orphans = self.waiting.drain();
         orphans
             .filter_map(|(mailbox, ticket)| mailbox.put(ticket, Answer::Unknown))
             .for_each(Waker::wake);
