@@ -3,7 +3,7 @@
 use std::{collections::VecDeque, time::Duration};
 
 use lockstep_model::{
-    Counters, LaneId, NodeId, PartitionId, Settings, Time, Topology,
+    Counters, Event, LaneId, NodeId, PartitionId, Settings, Time, Topology,
     message::{Message, Order, Pulse, Relayed, Trouble},
     store::{Fault, LogId, Promises},
 };
@@ -82,6 +82,11 @@ impl Sequencer {
     pub fn submit(&mut self, now: Time, token: Token, submission: Submission) {
         self.context.now = now;
         self.gateway.submit(token, submission, self.chain.head().time, &mut self.context);
+    }
+
+    /// Counts requests that the driver has refused by itself.
+    pub fn count_refused(&mut self, count: usize) {
+        self.context.counters.add(Event::Refused, count);
     }
 
     pub fn receive(&mut self, now: Time, from: NodeId, message: Message) {

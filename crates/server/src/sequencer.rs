@@ -47,7 +47,11 @@ pub fn run(node: &mut Node, trust_disk: bool) -> Result<(), NodeError> {
         for command in commands.take_up_to(SUBMISSIONS_PER_TURN, Command::submissions) {
             match command {
                 Command::Submit(batch) if tainted => batch.refuse(Refusal::NoLeader),
-                Command::Submit(batch) => waiters.submit(now, batch, &mut core),
+                Command::Submit(batch) => {
+                    core.count_refused(batch.shed);
+                    vitals.refused(Refusal::TooMany, batch.shed);
+                    waiters.submit(now, batch, &mut core);
+                }
                 Command::Report(reply) => {
                     let report = report(core.status(now)).with_traffic(transport.traffic());
                     _ = reply.send(vitals.add_to(report, reactor));

@@ -7,7 +7,7 @@ use std::{collections::BTreeMap, fs, path::PathBuf, time::Duration};
 
 use lockstep_api as api;
 use lockstep_model::{Counters, Time};
-use lockstep_sequencer::Answer;
+use lockstep_sequencer::{Answer, Refusal};
 use rustix::time::{ClockId, clock_gettime};
 
 use crate::{api::Report, reactor::Reactor};
@@ -71,12 +71,18 @@ impl Vitals {
     #[inline]
     pub fn answered(&mut self, wait: Duration, answer: &Answer) {
         if let Answer::Refused(refusal) = answer {
-            *self.totals.refusals.entry(refusal.code()).or_default() += 1;
+            self.refused(*refusal, 1);
         } else {
             let passes = |&&bound: &&u32| wait.as_micros() > u128::from(bound) * 1000;
             let range = WAIT_BOUNDS_MS.iter().take_while(passes).count();
             self.totals.waits[range.min(WAIT_BOUNDS_MS.len() - 1)] += 1;
             self.totals.waited += wait;
+        }
+    }
+
+    pub fn refused(&mut self, refusal: Refusal, count: usize) {
+        if count > 0 {
+            *self.totals.refusals.entry(refusal.code()).or_default() += count as u64;
         }
     }
 
@@ -145,7 +151,6 @@ pub fn resident_bytes() -> u64 {
 #[cfg(test)]
 mod tests {
     use lockstep_model::Event;
-    use lockstep_sequencer::Refusal;
 
     use super::*;
 

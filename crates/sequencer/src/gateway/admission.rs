@@ -4,6 +4,10 @@
 //! Each key, partition and client has a window of unanswered requests, so that a flood fills only
 //! its own. And what names a partition that is down, or a key that is stuck behind one, stays out,
 //! because once in it would hold its other keys too.
+//!
+//! The window that all clients share follows the rate of answers. So however small the cluster's
+//! capacity is, overload waits here, where it can be refused, and not further on, where it would be
+//! taken for a failure and sent again.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -19,7 +23,10 @@ const KEY_WINDOWS_PER_PARTITION: u32 = 3;
 /// Every sequencer plans every key of an epoch's crossing transactions in one turn, which must be
 /// much shorter than an election timeout. So wide ones share a window, counted in keys.
 const KEY_WINDOWS_FOR_WIDE: u32 = 4;
-const TOTAL_WINDOW: u32 = 32_768;
+/// The shared window has room for this much of the recent answers, on top of its least size.
+const SHARED_WAIT: Duration = Duration::from_millis(60);
+const LEAST_SHARED_WINDOW: u32 = 2048;
+const MOST_SHARED_WINDOW: u32 = 32_768;
 /// A client may hold this many times the room that is left, so there is always some for another.
 const CLIENT_SHARE: u32 = 4;
 const SKETCH_WIDTH: usize = 4096;
@@ -34,6 +41,8 @@ pub struct Admission {
     partitions: Vec<u32>,
     clients: HashMap<u64, u32>,
     total: u32,
+    /// The weight that has left, fading over `SHARED_WAIT`, and when it last faded.
+    answered: (u32, Time),
     wide_keys: u32,
     reports: BTreeMap<NodeId, (Time, Vec<(PartitionId, Trouble)>)>,
     /// What every feeder that is heard from agrees on.
@@ -64,6 +73,7 @@ impl Admission {
             partitions: vec![0; topology.partitions.into()],
             clients: HashMap::default(),
             total: 0,
+            answered: (0, Time::default()),
             wide_keys: 0,
             reports: BTreeMap::new(),
             troubles: BTreeMap::new(),
@@ -72,7 +82,7 @@ impl Admission {
 
     /// How many requests may wait behind one obstacle.
     pub fn parking_room(&self) -> usize {
-        4 * self.key_window as usize
+        (4 * self.key_window).max(self.shared_window()) as usize
     }
 
     #[inline]
@@ -117,7 +127,7 @@ impl Admission {
             return Some(Obstacle::BusyPartition(partition));
         }
         let held = self.clients.get(&submission.client).copied().unwrap_or(0);
-        (held >= CLIENT_SHARE * TOTAL_WINDOW.saturating_sub(self.total))
+        (held >= CLIENT_SHARE * self.shared_window().saturating_sub(self.total))
             .then_some(Obstacle::BusyClient(submission.client))
     }
 
@@ -129,6 +139,21 @@ impl Admission {
     #[inline]
     pub fn leave(&mut self, submission: &Submission) {
         self.adjust(submission, |load, weight| *load -= weight);
+        self.answered.0 = self.answered.0.saturating_add(submission.weight());
+    }
+
+    /// Call it every few milliseconds while there are requests.
+    pub fn fade(&mut self, now: Time) {
+        let (weight, faded) = self.answered;
+        let kept = SHARED_WAIT.saturating_sub(now - faded).div_duration_f32(SHARED_WAIT);
+        self.answered = ((weight as f32 * kept) as u32, now);
+    }
+
+    /// Even at its least, a stuck hot key leaves room for others.
+    #[inline]
+    fn shared_window(&self) -> u32 {
+        let least = LEAST_SHARED_WINDOW.max(2 * self.key_window);
+        least.saturating_add(self.answered.0).min(MOST_SHARED_WINDOW)
     }
 
     pub fn hear(&mut self, from: NodeId, troubles: Vec<(PartitionId, Trouble)>, now: Time) {
@@ -173,8 +198,8 @@ impl Obstacle {
                 Refusal::PartitionUnavailable(partition)
             }
             Obstacle::HotKey(_) => Refusal::HotKey,
+            Obstacle::BusyClient(_) => Refusal::TooMany,
             Obstacle::BusyPartition(_)
-            | Obstacle::BusyClient(_)
             | Obstacle::KeptFull(..)
             | Obstacle::Wide
             | Obstacle::LogFull => Refusal::Overloaded,

@@ -149,6 +149,7 @@ impl Gateway {
         let now = context.now;
         if now >= self.next_sweep {
             self.next_sweep = now + SWEEP_INTERVAL;
+            self.admission.fade(now);
             for (handle, number) in self.flights.write_off(outlook, now) {
                 self.retry(handle, number, context);
             }

@@ -55,6 +55,9 @@ pub enum Answer {
 pub enum Refusal {
     #[error("the cluster has more requests than it can take: try again later")]
     Overloaded,
+    /// Whatever they name, this client's next requests would be refused too.
+    #[error("too many requests at once: try again later")]
+    TooMany,
     #[error("one of the keys has more requests than it can take: try again later")]
     HotKey,
     #[error("partition {0} is down or waiting for one that is: try again later")]
@@ -112,7 +115,7 @@ impl Refusal {
     /// The name that clients see.
     pub fn code(&self) -> &'static str {
         match self {
-            Refusal::Overloaded => "overloaded",
+            Refusal::Overloaded | Refusal::TooMany => "overloaded",
             Refusal::HotKey => "hot_key",
             Refusal::PartitionUnavailable(_) => "partition_unavailable",
             Refusal::NoLeader => "no_leader",

@@ -58,6 +58,8 @@ impl Command {
 pub struct Batch {
     pub mailbox: Arc<Mailbox>,
     pub submissions: Vec<(Ticket, Submission)>,
+    /// How many more were refused as too many. The core only counts them.
+    pub shed: usize,
 }
 
 impl Batch {
@@ -203,7 +205,11 @@ impl Frontend {
     pub(super) async fn submit_one(&self, submission: Submission) -> Answer {
         let mailbox = Mailbox::new(&self.unread);
         let ticket = Ticket { sequence: 0, request_bytes: 0, received: Instant::now() };
-        self.submit(Batch { mailbox: mailbox.clone(), submissions: vec![(ticket, submission)] });
+        self.submit(Batch {
+            mailbox: mailbox.clone(),
+            submissions: vec![(ticket, submission)],
+            shed: 0,
+        });
         let (_, answer, _) = poll_fn(|context| mailbox.poll_take(context)).await.remove(0);
         // Those before it may have grown severalfold since it came, by being encoded as JSON.
         if self.unread.has_room_for(answer_bytes(&answer)) { answer } else { Answer::Unknown }

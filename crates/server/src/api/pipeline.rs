@@ -3,6 +3,9 @@
 //! It has no task and no channel of its own: it runs when the connection has room for answers. So a
 //! client that does not read stops being read, and holds up nobody else. Requests are also left
 //! unread while a window of them is in flight.
+//!
+//! Once the core has said that this client has too many, the excess is refused here without being
+//! decoded, so that refusing a burst does not take the processor from the requests that were admitted.
 
 use std::{
     pin::Pin,
@@ -15,6 +18,7 @@ use std::{
 use bytes::Bytes;
 use futures::{Stream, StreamExt, future::BoxFuture, stream::FuturesUnordered};
 use lockstep_api as api;
+use lockstep_sequencer::{Answer, Refusal};
 use prost::Message;
 use tonic::Status;
 
@@ -28,6 +32,9 @@ use super::{
 pub const WINDOW_REQUESTS: usize = 65_536;
 const WINDOW_BYTES: usize = 64 << 20;
 const WINDOW_DEPLOYS: usize = 16;
+/// The allowance grows by one for this many other answers, to find out whether there is room again.
+const ANSWERS_PER_RAISE: usize = 16;
+const LEAST_ALLOWANCE: usize = 256;
 /// Requests handed over at once, after which other connections get their turn.
 const BATCH_REQUESTS: usize = 512;
 /// A message of answers is closed at this size, well under what gRPC clients accept by default.
@@ -48,6 +55,9 @@ pub struct Pipeline<Input> {
     deploys: FuturesUnordered<BoxFuture<'static, api::Answer>>,
     in_flight: usize,
     in_flight_bytes: usize,
+    /// How many were in flight when the core last said "too many", and the answers since.
+    allowed: usize,
+    answered: usize,
 }
 
 impl<Input: Stream<Item = Result<Bytes, Status>> + Unpin> Pipeline<Input> {
@@ -65,6 +75,8 @@ impl<Input: Stream<Item = Result<Bytes, Status>> + Unpin> Pipeline<Input> {
             deploys: FuturesUnordered::new(),
             in_flight: 0,
             in_flight_bytes: 0,
+            allowed: WINDOW_REQUESTS,
+            answered: 0,
         }
     }
 
@@ -99,12 +111,18 @@ impl<Input: Stream<Item = Result<Bytes, Status>> + Unpin> Pipeline<Input> {
         }
         let received = Instant::now();
         let mut submissions = Vec::new();
-        let mut taken = 0;
+        let (mut taken, mut shed) = (0, 0);
         while taken < BATCH_REQUESTS
             && self.has_room()
             && let Some(encoded) = self.next_request(context)
         {
             taken += 1;
+            if self.in_flight >= self.allowed + self.answered / ANSWERS_PER_RAISE {
+                let refusal = convert::answer(Answer::Refused(Refusal::TooMany));
+                answers.push(api::Answer { sequence: wire::sequence_of(encoded), ..refusal });
+                shed += 1;
+                continue;
+            }
             let request_bytes = encoded.len();
             let request = match wire::request(encoded) {
                 Ok(request) => request,
@@ -131,8 +149,8 @@ impl<Input: Stream<Item = Result<Bytes, Status>> + Unpin> Pipeline<Input> {
         if taken == BATCH_REQUESTS {
             context.waker().wake_by_ref();
         }
-        if !submissions.is_empty() {
-            self.frontend.submit(Batch { mailbox: self.mailbox.clone(), submissions });
+        if !submissions.is_empty() || shed > 0 {
+            self.frontend.submit(Batch { mailbox: self.mailbox.clone(), submissions, shed });
         }
     }
 
@@ -152,6 +170,10 @@ impl<Input: Stream<Item = Result<Bytes, Status>> + Unpin> Pipeline<Input> {
         {
             self.in_flight -= 1;
             self.in_flight_bytes -= ticket.request_bytes;
+            self.answered += 1;
+            if answer == Answer::Refused(Refusal::TooMany) {
+                (self.allowed, self.answered) = (self.in_flight.max(LEAST_ALLOWANCE), 0);
+            }
             let answer = api::Answer { sequence: ticket.sequence, ..convert::answer(answer) };
             bytes += answer.encoded_len();
             answers.push(answer);

@@ -76,10 +76,14 @@ pub fn request(encoded: Bytes) -> Result<api::Request, Box<api::Answer>> {
             Err(error) => Invalid(error.to_string()),
         }
     };
+    Err(api::Answer { sequence: sequence_of(encoded), ..convert::invalid(problem) }.into())
+}
+
+/// Whatever follows it may be broken, but the sequence normally comes first.
+pub fn sequence_of(request: Bytes) -> u64 {
     let mut head = Head::default();
-    // Whatever follows it may be broken, but the sequence normally comes first.
-    _ = head.merge(encoded);
-    Err(api::Answer { sequence: head.sequence, ..convert::invalid(problem) }.into())
+    _ = head.merge(&request[..]);
+    head.sequence
 }
 
 #[derive(Message)]
