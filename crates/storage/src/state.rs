@@ -36,6 +36,8 @@ const BLOCK_CACHE_BYTES: usize = 32 << 20;
 /// Every read may have to look in every unmerged file, so at this many a commit waits for
 /// compaction. RocksDB applies its own limit only to writes that go through a memtable.
 const UNMERGED_FILES: u64 = 32;
+/// With no more than this between two commits, the rows in use all fit in the executor's cache.
+const FEW_READS: u64 = 100;
 
 pub struct RocksStore {
     db: DB,
@@ -43,6 +45,8 @@ pub struct RocksStore {
     /// Where table files are written before they are ingested.
     staging: PathBuf,
     commits: AtomicU64,
+    /// Since the last commit.
+    reads: AtomicU64,
 }
 
 impl RocksStore {
@@ -57,7 +61,13 @@ impl RocksStore {
         // Tables with no manifest are a damaged store, not a new one.
         options.create_if_missing(!holds_tables(dir).map_err(disk_fault(dir))?);
         let db = DB::open(&options, dir).map_err(fault)?;
-        Ok(RocksStore { db, options, staging, commits: AtomicU64::new(0) })
+        Ok(RocksStore {
+            db,
+            options,
+            staging,
+            commits: AtomicU64::new(0),
+            reads: AtomicU64::new(0),
+        })
     }
 
     fn wait_for_compaction(&self) -> Result<(), Fault> {
@@ -76,10 +86,12 @@ impl RocksStore {
 
 impl View for RocksStore {
     fn get(&self, key: &[u8]) -> Result<Option<Blob>, Fault> {
+        self.reads.fetch_add(1, Ordering::Relaxed);
         Ok(self.db.get_pinned(key).map_err(fault)?.map(|value| Blob::from(&*value)))
     }
 
     fn scan(&self, from: &[u8], to: &[u8], visit: &mut Visit) -> Result<(), Fault> {
+        self.reads.fetch_add(1, Ordering::Relaxed);
         scan(&self.db, ReadOptions::default(), from, to, visit)
     }
 }
@@ -111,9 +123,11 @@ impl StateStore for RocksStore {
         table.finish().map_err(fault)?;
         // The writer evicts the file from the page cache, though every read will soon look in it.
         // One sequential read is far cheaper than bringing it back block by block.
-        File::open(&path)
-            .and_then(|mut file| io::copy(&mut file, &mut io::sink()))
-            .map_err(disk_fault(&path))?;
+        if self.reads.swap(0, Ordering::Relaxed) > FEW_READS {
+            File::open(&path)
+                .and_then(|mut file| io::copy(&mut file, &mut io::sink()))
+                .map_err(disk_fault(&path))?;
+        }
 
         self.wait_for_compaction()?;
         let mut ingestion = IngestExternalFileOptions::default();

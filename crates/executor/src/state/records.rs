@@ -19,7 +19,7 @@ use slab::Slab;
 use super::{index::Index, layout};
 
 /// An index entry, at the table's average load.
-const INDEX_BYTES: usize = 20;
+const INDEX_BYTES: usize = 24;
 
 pub struct Records {
     settings: Settings,
@@ -157,7 +157,8 @@ impl Records {
                     changes.push((layout::chunk_key(*expiry, bucket.stored_bytes), Some(chunk)));
                     bucket.chunks.push(bucket.stored_bytes);
                     bucket.stored_bytes = *start + data.len();
-                    data.shrink_to_fit();
+                    // The allocator would keep the spare room if it were only asked to shrink.
+                    *data = data.clone();
                 }
             }
         }
