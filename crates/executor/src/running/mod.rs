@@ -163,12 +163,13 @@ impl Running {
     }
 
     /// New slices come before queued tasks, so that the queue of a hot key delays no other key.
+    /// But not if the queues are crowded: most new tasks would only join them, and cost more there.
     fn execute(&mut self, context: &mut Context) {
         let Context { now, runtime, counters, .. } = context;
         let replaying = !self.intake.is_current(self.admitted(), *now);
         let turn = &mut Turn { now: *now, replaying, runtime: &mut **runtime, counters };
         let mut admitted = 0;
-        while admitted < ADMITTED_PER_TURN && self.has_room() {
+        while admitted < ADMITTED_PER_TURN && self.has_room() && !self.scheduler.is_crowded() {
             let left = self.scheduler.locals_left();
             if left > FEW_LOCALS && !self.scheduler.performer.outgoing.parcels.is_empty() {
                 break;
@@ -180,10 +181,15 @@ impl Running {
                 break;
             }
         }
-        // A replay must not admit faster than it finishes. Otherwise short turns matter more.
-        let most = if replaying { RUN_PER_TURN.max(2 * admitted) } else { RUN_PER_TURN };
-        self.scheduler.run_ready(most, turn);
         let has_more = self.intake.has_backlog() || self.scheduler.locals_left() > 0;
+        let most = match (replaying, has_more) {
+            // A replay must not admit faster than it finishes.
+            (true, _) => RUN_PER_TURN.max(2 * admitted),
+            // Another partition may be idle until this turn's parcels reach it.
+            (false, true) => RUN_PER_TURN / 4,
+            (false, false) => RUN_PER_TURN,
+        };
+        self.scheduler.run_ready(most, turn);
         if self.scheduler.has_ready() || (has_more && self.has_room()) {
             context.wake_by(context.now);
         }

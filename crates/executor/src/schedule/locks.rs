@@ -103,6 +103,10 @@ impl Queue {
 }
 
 impl Locks {
+    pub fn len(&self) -> usize {
+        self.queues.len()
+    }
+
     pub fn is_empty(&self) -> bool {
         self.queues.is_empty()
     }

@@ -41,6 +41,7 @@ use crate::{
     state::{Cache, Load, Records, State},
 };
 
+const CROWDED_LOCKS: usize = 1024;
 const WARMED_TOGETHER: usize = 32;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -161,6 +162,11 @@ impl Scheduler {
 
     pub fn has_ready(&self) -> bool {
         self.has_room() && !(self.ready.is_empty() && self.performer.inbox.woken.is_empty())
+    }
+
+    /// Whether there are tasks to run, and more lock queues than the processor's cache holds.
+    pub fn is_crowded(&self) -> bool {
+        self.locks.len() > CROWDED_LOCKS && self.has_ready()
     }
 
     pub fn has_room(&self) -> bool {
