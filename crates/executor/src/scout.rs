@@ -86,7 +86,7 @@ mod tests {
     fn a_scout_stops_gathering_once_it_has_more_than_a_transaction_may_read() {
         let key = Blob::from(format!("{{a}}{}", "x".repeat(200)));
         let rows = vec![(key.clone(), vec![0; VALUE_BYTES].into())];
-        let mut cache = Cache::new(1);
+        let mut cache = Cache::new(0, 1);
         let started = cache.start_loads(1);
         cache.fill(Loaded { load: Load::Tag("a".into()), rows, stopped_at: None }, started);
         let records = Records::new(&Settings::default(), StateHash::default());

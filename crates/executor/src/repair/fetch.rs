@@ -22,10 +22,12 @@ use crate::{
     state::layout,
 };
 
-/// Ranges fetched side by side. Each has one request or job at a time, which is the throttle.
+/// Ranges fetched side by side. Each has one request or job at a time.
 pub const STREAMS: usize = 4;
 const BOUNDS: [&[u8]; STREAMS + 1] = [b"", &[0x20], &[0x40], &[0x60], layout::SUMMARY];
 
+/// The donor is executing too. At this rate 10 GB take two and a half minutes.
+const BYTES_PER_SECOND: f64 = 64e6;
 const RESEND_AFTER: Duration = Duration::from_millis(700);
 const GIVE_UP_AFTER: Duration = Duration::from_secs(4);
 
@@ -54,6 +56,8 @@ pub struct Fetch {
     streams: [Stream; STREAMS],
     stage: Stage,
     received_bytes: u64,
+    /// No range is asked for before this.
+    paced_until: Time,
     /// By stream. Rows are spread evenly over the slots, so this tells how far the fetch is.
     steps_done: [u16; STREAMS],
 }
@@ -68,7 +72,7 @@ enum Stage {
 
 enum Stream {
     AtDisk,
-    Asking { survey: Survey, first_asked: Time, asked: Time },
+    Asking { survey: Survey, first_asked: Time, ask_at: Time },
     Done,
 }
 
@@ -108,6 +112,7 @@ impl Seeker {
             streams: std::array::from_fn(|_| Stream::AtDisk),
             stage: Stage::Marking,
             received_bytes: 0,
+            paced_until: Time::default(),
             steps_done: [0; STREAMS],
         })
     }
@@ -152,9 +157,8 @@ impl Fetch {
                 }
             }
             (Stage::Copying, Some(survey)) => {
-                context.send(self.donor, request(self.ticket, &survey));
-                let (first_asked, asked) = (context.now, context.now);
-                self.streams[stream] = Stream::Asking { survey, first_asked, asked };
+                let ask_at = self.paced_until.max(context.now);
+                self.streams[stream] = Stream::Asking { survey, first_asked: ask_at, ask_at };
             }
             (Stage::Copying, None) => {
                 self.streams[stream] = Stream::Done;
@@ -188,9 +192,12 @@ impl Fetch {
         };
         context.counters.add(Event::FetchedRows, rows.len());
         let mut writes: Vec<Change> = Vec::with_capacity(rows.len());
+        let bytes: usize = rows.iter().map(|(key, value)| key.len() + value.len()).sum();
+        self.received_bytes += bytes as u64;
+        self.paced_until = self.paced_until.max(context.now)
+            + Duration::from_secs_f64(bytes as f64 / BYTES_PER_SECOND);
         for (key, value) in rows {
             self.hash += weight_of(&key, &value);
-            self.received_bytes += (key.len() + value.len()) as u64;
             writes.push((key, Some(value)));
         }
         for (own, kept) in survey.rows.into_iter().zip(kept).filter(|(own, _)| own.key < until) {
@@ -211,12 +218,12 @@ impl Fetch {
 
     pub fn poll(&mut self, context: &mut Context) {
         for stream in &mut self.streams {
-            let Stream::Asking { survey, asked, .. } = stream else { continue };
-            if context.now - *asked >= RESEND_AFTER {
-                *asked = context.now;
+            let Stream::Asking { survey, ask_at, .. } = stream else { continue };
+            if context.now >= *ask_at {
+                *ask_at = context.now + RESEND_AFTER;
                 context.send(self.donor, request(self.ticket, survey));
             }
-            context.wake_by(*asked + RESEND_AFTER);
+            context.wake_by(*ask_at);
         }
     }
 

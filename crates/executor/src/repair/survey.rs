@@ -57,12 +57,10 @@ pub fn weight_of(key: &[u8], value: &[u8]) -> StateHash {
     }
 }
 
-/// Tells stored rows apart. For a user's row the weight does, which saves hashing it twice.
+/// Tells stored rows apart. The weight would not do: a client can find two values of one weight,
+/// and a replica would then keep the older.
 fn digest_of(key: &[u8], value: &[u8]) -> Digest {
-    match layout::user_key(key) {
-        Some(_) => Digest(weight_of(key, value).0.to_le_bytes()),
-        None => Digest::of(&[key, value]),
-    }
+    Digest::of(&[&(key.len() as u32).to_le_bytes(), key, value])
 }
 
 impl Survey {
@@ -74,9 +72,7 @@ impl Survey {
                 return false;
             }
             scanned += key.len() + value.len() + ROW_OVERHEAD_BYTES;
-            let digest = digest_of(key, value);
-            let is_row = layout::user_key(key).is_some();
-            let weight = if is_row { digest.into() } else { weight_of(key, value) };
+            let (digest, weight) = (digest_of(key, value), weight_of(key, value));
             self.rows.push(Surveyed { key: key.into(), digest, weight });
             true
         })?;

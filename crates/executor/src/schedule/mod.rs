@@ -164,9 +164,10 @@ impl Scheduler {
         self.has_room() && !(self.ready.is_empty() && self.performer.inbox.woken.is_empty())
     }
 
-    /// Whether there are tasks to run, and more lock queues than the processor's cache holds.
+    /// Whether there are tasks to run, and more lock queues than the processor's cache holds. A
+    /// drop does not count: its tasks are many, but share their locks.
     pub fn is_crowded(&self) -> bool {
-        self.locks.len() > CROWDED_LOCKS && self.has_ready()
+        self.locks.len() > CROWDED_LOCKS.max(2 * self.tasks.len()) && self.has_ready()
     }
 
     pub fn has_room(&self) -> bool {

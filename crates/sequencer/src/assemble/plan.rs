@@ -252,20 +252,13 @@ mod tests {
     }
 
     #[test]
-    fn wide_transactions_cost_no_more_for_each_key_than_narrow_ones() {
-        let cost = |txns: usize, keys: usize| {
-            let accesses = (0..keys).map(|key| Access::read(key.to_string())).collect();
-            let footprint = Footprint { accesses, ..Footprint::default() };
-            let footprints = vec![&footprint; txns];
-            #[expect(clippy::disallowed_methods, reason = "only the test reads the clock")]
-            let time = |_| {
-                let start = std::time::Instant::now();
-                std::hint::black_box(plan(&footprints, TOPOLOGY));
-                start.elapsed()
-            };
-            (0..5).map(time).min().unwrap()
-        };
-        let (narrow, wide) = (cost(64 * 50, 64), cost(50, 4096));
-        assert!(wide < 3 * narrow, "{wide:?} against {narrow:?}");
+    fn wide_reads_of_the_same_keys_share_one_loan_of_each() {
+        let keys = || (0..4096).map(|key| Access::read(key.to_string())).collect();
+        let plan = plan_of(vec![keys(), keys(), keys()]);
+        for (host, borrowing) in &plan.hosts {
+            let lent = plan.lends.iter().filter(|(_, lend)| lend.host == *host);
+            assert!(lent.map(|(_, lend)| lend.loan).eq(borrowing.loans.iter().map(|it| it.loan)));
+        }
+        assert!(plan.lends.iter().all(|(_, lend)| lend.accesses.len() == 1));
     }
 }

@@ -87,6 +87,13 @@ impl Admission {
 
     #[inline]
     pub fn obstacle(&self, submission: &Submission) -> Option<Obstacle> {
+        // First, or a flood would also fill the queue of whatever else holds it up for a moment.
+        let load_of = |key| (0..2).map(|row| self.keys[cell(key, row)][row]).min();
+        if let Some(&key) =
+            submission.written.iter().find(|&&key| load_of(key) >= Some(self.key_window))
+        {
+            return Some(Obstacle::HotKey(key));
+        }
         if submission.partitions.is_empty() {
             // A deploy goes to every partition, and would pile up in the stash of one that is down.
             let down = self.troubles.iter().find(|(_, trouble)| **trouble == Trouble::Unavailable);
@@ -113,12 +120,6 @@ impl Admission {
         }
         if submission.wide_keys > 0 && self.wide_keys >= KEY_WINDOWS_FOR_WIDE * self.key_window {
             return Some(Obstacle::Wide);
-        }
-        let load_of = |key| (0..2).map(|row| self.keys[cell(key, row)][row]).min();
-        if let Some(&key) =
-            submission.written.iter().find(|&&key| load_of(key) >= Some(self.key_window))
-        {
-            return Some(Obstacle::HotKey(key));
         }
         let busy = |p: &&PartitionId| {
             self.partitions[p.index()] >= KEY_WINDOWS_PER_PARTITION * self.key_window
