@@ -16,11 +16,45 @@ What is left is flat. On a replica: copying and comparing short strings 15%, the
 other function over 7%. Replicas take three quarters of the total, three times over the same work. With no crossing, or
 with one partition, a million trades cost 32 CPU-seconds: a crossing trade costs nearly three times a local one.
 
+## The second round: Zipf, and why a backlog was dearer than no backlog
+
+At Zipf 0.99 the second version was *worse* than the first. We guessed at storms of requests for late loans. One profile
+showed otherwise: 42% of all CPU went to listing the tags of stuck tasks, every 15 ms, by looking at every queued task. With
+100,000 queued the look took longer than 15 ms, so every turn began with one, and commits fell from 104,000 a second to 97.
+The lesson came back twice more: **nothing may cost more per task because there are many tasks.**
+
+Single runs of 12 to 20 s on a Xeon, the first four while it was also building. Between runs CPU varies by about 4%.
+
+| Step | What the profile showed | Zipf 0.99: offered, committed | Uniform: CPU-s per million |
+|---|---|---|---|
+| before | see above | 110,000, 27,000 | 48 |
+| a task is counted once as it gets stuck; lock queues in a slab; XXH3 for the state hash; keys compared by words; the journal sorted by numbers; loans leave before a slice's local transactions run | finding a row 11%: a busy player's tag kept a marker for every item that it had ever sold | 130,000, 122,000 | 47, with a load average of 140 |
+| deleted rows leave a large tag until it is near shedding; pages of 512 bytes | under a backlog 85% of tasks queued, at 1.5 KB each, and every one was a string of cache misses: 58 CPU-s per million against 43 | 130,000, all; 160,000, 121,000 | 38 to 39 |
+| with over 1,024 lock queues, tasks that can run come before new ones | flat | 160,000, all | 36 to 39 |
+
+The last rule first looked only at the number of queues, and then a flood on one key delayed its partition's other trades
+(p99 106 ms). A drop has many tasks but few locks, so the rule now also asks for two locks a task.
+
+XXH3 replaced BLAKE3 in the state hash, which as a 128-bit sum never resisted a forger. We nearly missed that a state fetch
+used the same hash to decide that a row need not be sent: a player who can choose an item's bytes could have made a lagging
+replica keep an old value. The fetch has its own BLAKE3 digest again.
+
+What is left, of all CPU at 160,000/s: sequencers 27%, checkpoints 12%, the procedure 16%, waiting for memory about 12% (a
+dependent load takes 270 ns on this machine). To reach 33 we would next store a small tag as one row, which would more than
+halve what a checkpoint writes by count, and decode requests on the sequencer without copying.
+
+**The stalls that we could not explain** are two. One disk holds every node, and while a checkpoint or a compaction is on it,
+all three fsyncs of a lane take 6 to 19 ms at once, twice in a row for each trade. And the 64 shards of the index of request
+ids all filled at the same moment on all three replicas, for turns of 10 to 36 ms. The shards now differ in size, so they
+grow one at a time. The disk remains.
+
 ## What did not work
 
 - **Huge pages.** We expected fewer TLB misses to pay. CPU was the same (40.0 against 39.9) and p99 was 342 ms against 45.
   This virtual machine gives free memory back to its host, so a fresh 2 MB page is very slow to touch.
 - **Thin link-time optimisation** showed no gain through the noise, and rebuilds everything.
+- **Inlining the marketplace's helpers** took a trade from 1.17 to 1.15 µs. **Pausing the router for 500 µs** and **one batch an
+  epoch** changed CPU by less than the noise, and the second added 2 ms.
 - **Checkpoints by size came at the same moment** on all three replicas, which defeats first-answer-wins. Each zone now has
   its own threshold.
 

@@ -39,16 +39,15 @@ The first follower in rank waits 40 ms, each later one a third more, and repeate
 leader that could send but not hear was the worst case: followers still get heartbeats, so it must notice for itself and
 resign, and its callers hear nothing meanwhile.
 
-## Overload
+A fixed timeout also deposed leaders that were only busy. On separate machines at 230,000 trades/s a lane's leader took 35 to
+70 ms over a turn, lost its place, and every gateway sent all that it had in flight again; so did the next election, until
+one epoch held 27 MB, most of it copies. Followers that fell behind asked for 4 MB of parts every 12 ms. Four changes, of
+which we measured the first apart:
 
-A burst of 2 s at four to five times capacity. With one partition and cores to spare (capacity about 155,000 trades/s),
-141,000 and 147,000 committed in the two seconds, and p99 was 14 ms in the second after next. With sequencers and replicas
-confined to the same 4 cores (capacity 100,000), reading and refusing took the replicas' processor:
+| One lane of four-core machines, 4 partitions | Offered | Committed | Elections in the run |
+|---|---|---|---|
+| before | 200,000 | 149,000 | at least 4 |
+| a turn takes at most 1,024 new requests | 200,000; 340,000 | all; 202,000 | none; 12 |
+| and a timeout is at least 2.5 times the leader's longest recent silence; a batch is sent a second time on an election, but again only once it is known to be lost; a large reply is not repeated for 100 ms | 340,000; 500,000 | 303,000; 306,000 | none; none |
 
-| | Commits a second, over the burst and the second after | Back to normal after |
-|---|---|---|
-| up to 16,384 parked for 400 ms | 95,000, but with a median wait of 1.2 s | 2 s |
-| a queue that stands for 400 ms shrinks to a sixteenth (kept) | 58,000 | 3 s |
-
-The first keeps its commits by leaving requests unread in the client, which is not a prompt refusal. Neither meets both
-aims where roles share cores. We did not time the refusals themselves.
+Overload has [its own file](overload.md).

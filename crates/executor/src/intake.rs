@@ -15,6 +15,8 @@ use crate::context::Context;
 
 /// A feeder sends something at least every 100 ms.
 const QUIET_AFTER: Duration = Duration::from_millis(220);
+/// The newest epoch is not known, once no feeder has named it for this long.
+const HEAD_LIFETIME: Duration = Duration::from_secs(2);
 const KEEP_ALIVE: Duration = Duration::from_millis(300);
 const REWIND_INTERVAL: Duration = Duration::from_millis(20);
 /// Further behind than this, a replica is replaying.
@@ -68,7 +70,7 @@ impl Intake {
 
     /// How many epochs `admitted` is behind the newest, if any feeder is in touch.
     pub fn lag(&self, admitted: Epoch, now: Time) -> Option<u64> {
-        let (head, _) = self.head.filter(|&(_, heard)| now - heard < Duration::from_secs(2))?;
+        let (head, _) = self.head.filter(|&(_, heard)| now - heard < HEAD_LIFETIME)?;
         Some(head.0.saturating_sub(admitted.0))
     }
 

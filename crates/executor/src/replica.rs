@@ -85,7 +85,7 @@ impl Replica {
             }
             (
                 Phase::Fetching(fetch),
-                Message::Sibling(Sibling::Rows { session: ticket, from: start, until, rows, kept }),
+                Message::Sibling(Sibling::Rows { ticket, from: start, until, rows, kept }),
             ) if from == fetch.donor => {
                 fetch.receive(ticket, start..until, rows, kept, context);
             }

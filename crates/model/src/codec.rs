@@ -58,7 +58,9 @@ pub fn each<'a, T: Deserialize<'a>>(mut bytes: &'a [u8]) -> impl Iterator<Item =
     })
 }
 
-/// Bytes that encode as one length-prefixed string, and decode as `&[u8]`.
+/// Bytes that encode as one length-prefixed string. They decode as this, or as `&[u8]`.
+#[derive(Deserialize)]
+#[serde(transparent)]
 pub struct Raw<'a>(pub &'a [u8]);
 
 impl Serialize for Raw<'_> {

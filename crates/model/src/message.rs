@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Blob, Digest, Epoch, LaneId, LogTime, NodeId, PartitionId, Row, StateHash, Zone,
+    codec::Raw,
     log::{Batch, Cut, EpochRecord, Part, Stamp},
     slice::{ParcelId, Slice},
     store::{Entry, EntryId, LogId},
@@ -28,13 +29,23 @@ pub enum Message {
     /// Loans and returns by receiver: from a replica to its feeder, on to all three feeders of the
     /// receiver, and from those to the receiver.
     Parcels(Vec<(PartitionId, Bytes)>),
-    /// From a replica through its feeder to the sequencer that has the caller: a run of (boot,
-    /// batch number, ordinal, raw [`Verdict`](crate::Verdict)).
+    /// From a replica through its feeder to the sequencer that has the caller: a run of
+    /// [`Addressed`].
     Verdicts { origin: NodeId, verdicts: Bytes },
     /// Between nodes that have no connection, through the sequencers in zone `via`.
     Relay { from: NodeId, to: NodeId, via: Zone, body: Box<Relayed> },
     /// Between the drivers of a secure cluster. No core sees it.
     Tokens(Tokens),
+}
+
+/// An encoded [`Verdict`](crate::Verdict), and which transaction of the origin's it is for.
+#[derive(Serialize, Deserialize)]
+pub struct Addressed<'a> {
+    pub boot: u64,
+    pub batch: u64,
+    pub ordinal: u32,
+    #[serde(borrow)]
+    pub verdict: Raw<'a>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -267,14 +278,14 @@ pub enum Sibling {
     },
     /// Asks for the stored rows in `from..to`, except those whose digests are in `have`.
     WantRows {
-        session: u64,
+        ticket: u64,
         from: Blob,
         to: Blob,
         have: Vec<Digest>,
     },
     /// Those of `from..until`. `kept` says for each digest in `have` whether the donor has it too.
     Rows {
-        session: u64,
+        ticket: u64,
         from: Blob,
         until: Blob,
         rows: Vec<Row>,

@@ -5,7 +5,9 @@ use lockstep_model::{
     AbortCode, Digest, NodeId, Output, Verdict,
     codec::FORMAT_VERSION,
     log::LaneEntry,
-    message::{Consensus, Down, Message, Order, RaftKind, Relayed, Sibling, Tokens, Trouble, Up},
+    message::{
+        Addressed, Consensus, Down, Message, Order, RaftKind, Relayed, Sibling, Tokens, Trouble, Up,
+    },
     slice::{Borrowing, Lend, Renewal},
     store::LogId,
     txn::{Condition, Mutation, Op, Txn},
@@ -26,7 +28,7 @@ fn a_change_to_any_format_comes_with_a_new_version() {
         Tokens,
         Message, Condition, Mutation, Op, Txn, Lend, Borrowing, Renewal, AbortCode, Output
     );
-    trace!(lockstep_model::Outcome, Verdict);
+    trace!(lockstep_model::Outcome, Verdict, Addressed);
 
     let shapes = format!("{:?}", tracer.registry().unwrap());
     let digest = Digest::of(&[shapes.as_bytes()]).to_string();

@@ -23,6 +23,8 @@ const PULSE_INTERVAL: Duration = Duration::from_millis(100);
 const TROUBLE_INTERVAL: Duration = Duration::from_millis(10);
 /// Epochs assembled in one turn, so that a replay does not starve heartbeats.
 const EPOCHS_PER_TURN: usize = 16;
+/// With more than this to assemble, it is not serving.
+const CURRENT_EPOCHS: u64 = 100;
 
 pub struct Sequencer {
     context: Context,
@@ -198,7 +200,7 @@ impl Sequencer {
             epoch_group.and_then(|group| group.impediment()).map(|why| format!("epoch log: {why}")),
             self.lane.group.leader().is_none().then(|| "its lane has no leader".into()),
             (!self.chain.is_in_touch(now)).then(|| "no epochs are arriving".into()),
-            (self.assembler.done() < self.chain.head().epoch.back(100))
+            (self.assembler.done() < self.chain.head().epoch.back(CURRENT_EPOCHS))
                 .then(|| format!("assembling: at epoch {}", self.assembler.done())),
         ];
         Status {

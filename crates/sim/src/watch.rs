@@ -4,7 +4,7 @@
 use lockstep_model::{
     Digest, Epoch, Event as Counted, NodeId, StateHash, Verdict, Zone, codec,
     log::{EpochRecord, Stamp},
-    message::{Down, Message, Order, Sibling},
+    message::{Addressed, Down, Message, Order, Sibling},
     store::{EntryId, LogId, LogWrite},
 };
 use lockstep_sequencer::Answer;
@@ -47,10 +47,9 @@ impl World {
             Message::Down(Down::Forked) => panic!("{from} tells {to} that their histories differ"),
             Message::Sibling(Sibling::Hash(epoch, hash)) => self.check_hash(from, *epoch, *hash),
             Message::Verdicts { origin, verdicts } => {
-                for (boot, number, ordinal, raw) in codec::each::<(u64, u64, u32, &[u8])>(verdicts)
-                {
-                    let verdict: Verdict = codec::decode(raw).expect("a verdict");
-                    let serial = self.oracle.verdict((*origin, boot, number, ordinal));
+                for Addressed { boot, batch, ordinal, verdict } in codec::each(verdicts) {
+                    let verdict: Verdict = codec::decode(verdict.0).expect("a verdict");
+                    let serial = self.oracle.verdict((*origin, boot, batch, ordinal));
                     assert_eq!(Some(&verdict), serial, "{from} differs from the serial run");
                     self.tally.saw(Seen::VerdictChecked);
                 }

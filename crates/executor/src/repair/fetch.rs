@@ -257,5 +257,5 @@ pub fn ticket_for(summary: &[u8]) -> u64 {
 
 fn request(ticket: u64, survey: &Survey) -> Sibling {
     let have = survey.rows.iter().map(|row| row.digest).collect();
-    Sibling::WantRows { session: ticket, from: survey.from.clone(), to: survey.to.clone(), have }
+    Sibling::WantRows { ticket, from: survey.from.clone(), to: survey.to.clone(), have }
 }

@@ -101,6 +101,6 @@ impl Donation {
             }
             true
         })?;
-        Ok(Sibling::Rows { session: ticket, from, until, rows, kept })
+        Ok(Sibling::Rows { ticket, from, until, rows, kept })
     }
 }

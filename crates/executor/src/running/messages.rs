@@ -56,7 +56,7 @@ impl Running {
                     self.donor.want_state(from, session, context);
                 }
             }
-            Message::Sibling(Sibling::WantRows { session: ticket, from: start, to, have }) => {
+            Message::Sibling(Sibling::WantRows { ticket, from: start, to, have }) => {
                 self.donor.want_rows(from, ticket, start..to, have, context);
             }
             _ => {}

@@ -34,7 +34,7 @@ use slab::Slab;
 use smallvec::SmallVec;
 use stuck::Stuck;
 pub use task::Task;
-use task::{Locals, Work};
+use task::{Duty, Locals};
 
 use crate::{
     checkpoint::Summary,
@@ -289,12 +289,12 @@ impl Scheduler {
     ) {
         let inbox = &mut self.performer.inbox;
         let mut expect = |loan, from| inbox.expect(task.parcel(loan), from, now, replaying);
-        match &task.work {
-            Work::Run(run) => {
+        match &task.duty {
+            Duty::Run(run) => {
                 run.borrowing.loans.iter().for_each(|used| expect(used.loan, used.home))
             }
-            Work::Lend(lend) if lend.returns() => expect(lend.loan, lend.host),
-            Work::Lend(_) => {}
+            Duty::Lend(lend) if lend.returns() => expect(lend.loan, lend.host),
+            Duty::Lend(_) => {}
         }
 
         let (id, mut locks) = (TaskId(self.tasks.vacant_key()), Claims::new());
@@ -332,7 +332,7 @@ impl Scheduler {
         if stuck {
             self.stuck.freed(&task);
         }
-        if let (Work::Lend(lend), Some(granted)) = (&task.work, granted)
+        if let (Duty::Lend(lend), Some(granted)) = (&task.duty, granted)
             && lend.returns()
             && !renewed
         {

@@ -6,6 +6,7 @@ use lockstep_model::{
     Counters, Event, NodeId, PartitionId, Position, Runtime, StateHash, Verdict, Workspace,
     codec::{self, Raw},
     evaluate,
+    message::Addressed,
     slice::{Lend, Parcel, ParcelId, Seat},
     txn::Op,
 };
@@ -13,7 +14,7 @@ use lockstep_model::{
 use super::{
     inbox::Inbox,
     kept::Kept,
-    task::{Run, Task, Work},
+    task::{Duty, Run, Task},
 };
 use crate::state::{Load, State};
 
@@ -77,14 +78,14 @@ impl Performer {
         runtime: &mut dyn Runtime,
         counters: &mut Counters,
     ) -> Result<StateHash, Need> {
-        match &task.work {
-            Work::Run(run) => {
+        match &task.duty {
+            Duty::Run(run) => {
                 let change = self.run(task, run, runtime)?;
                 counters.count(Event::Executed);
                 counters.add(Event::Hosted, usize::from(!run.borrowing.loans.is_empty()));
                 Ok(change)
             }
-            Work::Lend(lend) => {
+            Duty::Lend(lend) => {
                 if !*lent {
                     self.lend(task, lend)?;
                     counters.count(Event::Lent);
@@ -208,7 +209,8 @@ impl Performer {
                 return;
             }
         }
-        let item = (seat.batch.boot, seat.batch.number, seat.ordinal, Raw(&self.encoded));
+        let (boot, batch) = (seat.batch.boot, seat.batch.number);
+        let item = Addressed { boot, batch, ordinal: seat.ordinal, verdict: Raw(&self.encoded) };
         codec::append(self.outgoing.verdicts.entry(seat.batch.origin).or_default(), &item);
     }
 }
@@ -236,6 +238,6 @@ mod tests {
 
         let run = &performer.outgoing.verdicts[&origin];
         assert!(run.len() <= 256 << 20, "{} bytes", run.len());
-        assert_eq!(codec::each::<(u64, u64, u32, &[u8])>(run).last().unwrap().2, 80);
+        assert_eq!(codec::each::<Addressed>(run).last().unwrap().ordinal, 80);
     }
 }

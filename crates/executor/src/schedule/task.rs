@@ -21,11 +21,11 @@ use super::locks::{Kind, Mode, Name};
 pub struct Task {
     pub epoch: Epoch,
     pub time: LogTime,
-    pub work: Work,
+    pub duty: Duty,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum Work {
+pub enum Duty {
     Run(Run),
     Lend(Lend),
 }
@@ -50,9 +50,9 @@ impl Task {
     /// A slice's loans and hosted transactions, which take their locks in this order, and before
     /// its [`Locals`].
     pub fn crossing(slice: &Slice) -> impl Iterator<Item = Task> {
-        let lends = codec::each(&slice.lends).map(Work::Lend);
-        let hosted = codec::each(&slice.hosted).map(|(seat, from, txn)| Work::run(seat, from, txn));
-        lends.chain(hosted).map(|work| Task { epoch: slice.epoch, time: slice.time, work })
+        let lends = codec::each(&slice.lends).map(Duty::Lend);
+        let hosted = codec::each(&slice.hosted).map(|(seat, from, txn)| Duty::run(seat, from, txn));
+        lends.chain(hosted).map(|duty| Task { epoch: slice.epoch, time: slice.time, duty })
     }
 
     /// The name of one of its loans, and of that loan's return.
@@ -64,9 +64,9 @@ impl Task {
     /// Its accesses to this partition's own keys.
     #[inline]
     pub fn own_accesses(&self) -> impl Iterator<Item = &Access> {
-        let (accesses, borrowing) = match &self.work {
-            Work::Run(run) => (&run.txn.footprint.accesses, Some(&run.borrowing)),
-            Work::Lend(lend) => (&lend.accesses, None),
+        let (accesses, borrowing) = match &self.duty {
+            Duty::Run(run) => (&run.txn.footprint.accesses, Some(&run.borrowing)),
+            Duty::Lend(lend) => (&lend.accesses, None),
         };
         let own = move |index| borrowing.is_none_or(|borrowing| borrowing.source(index).is_none());
         accesses.iter().enumerate().filter(move |&(index, _)| own(index)).map(|(_, access)| access)
@@ -109,35 +109,35 @@ impl Task {
     /// The loans that it uses in turn with other transactions.
     #[inline]
     pub fn shared_loans(&self) -> impl Iterator<Item = &LoanUse> {
-        let loans = if let Work::Run(run) = &self.work { &run.borrowing.loans[..] } else { &[] };
+        let loans = if let Duty::Run(run) = &self.duty { &run.borrowing.loans[..] } else { &[] };
         loans.iter().filter(|used| used.users > 1)
     }
 
     pub fn is_deploy(&self) -> bool {
-        matches!(&self.work, Work::Run(run) if run.txn.footprint.everywhere)
+        matches!(&self.duty, Duty::Run(run) if run.txn.footprint.everywhere)
     }
 
     /// Its loan, if that names few enough keys that it is never cut short, and no prefix.
     pub fn renewable(&self) -> Option<&Lend> {
         const MOST_KEYS: usize = limits::TXN_BYTES / limits::VALUE_BYTES / 2;
-        let Work::Lend(lend) = &self.work else { return None };
+        let Duty::Lend(lend) = &self.duty else { return None };
         (lend.accesses.len() <= MOST_KEYS && lend.accesses.iter().all(|access| !access.prefix))
             .then_some(lend)
     }
 
     pub fn own_request(&self) -> Option<Digest> {
-        match &self.work {
-            Work::Run(run) if run.request_source().is_some() => None,
-            Work::Run(run) => run.txn.footprint.request.map(|request| request.id),
-            Work::Lend(lend) => lend.request,
+        match &self.duty {
+            Duty::Run(run) if run.request_source().is_some() => None,
+            Duty::Run(run) => run.txn.footprint.request.map(|request| request.id),
+            Duty::Lend(lend) => lend.request,
         }
     }
 }
 
-impl Work {
+impl Duty {
     #[inline]
-    fn run(seat: Seat, borrowing: Borrowing, txn: &[u8]) -> Work {
-        Work::Run(Run {
+    fn run(seat: Seat, borrowing: Borrowing, txn: &[u8]) -> Duty {
+        Duty::Run(Run {
             seat,
             borrowing,
             txn: codec::decode(txn).expect("a sequencer encoded this"),
@@ -164,11 +164,11 @@ impl Iterator for Locals {
         let (seat, section) = self.sections.front_mut()?;
         let mut rest = &section.txns[..];
         let txn = codec::take(&mut rest).expect("a sequencer encoded this");
-        let work = Work::run(*seat, Borrowing::default(), txn);
+        let duty = Duty::run(*seat, Borrowing::default(), txn);
         section.txns.advance(section.txns.len() - rest.len());
         (*seat, section.count) = (seat.plus(1), section.count - 1);
         self.sections.pop_front_if(|(_, section)| section.count == 0);
-        Some(Task { epoch: self.epoch, time: self.time, work })
+        Some(Task { epoch: self.epoch, time: self.time, duty })
     }
 }
 

@@ -30,6 +30,8 @@ const MOST_SHARED_WINDOW: u32 = 32_768;
 /// A client may hold this many times the room that is left, so there is always some for another.
 const CLIENT_SHARE: u32 = 4;
 const SKETCH_WIDTH: usize = 4096;
+pub const PATIENCE: Duration = Duration::from_millis(400);
+const LONG_PATIENCE: Duration = Duration::from_secs(2);
 /// Pulses come every 100 ms.
 const REPORT_LIFETIME: Duration = Duration::from_millis(250);
 
@@ -211,7 +213,7 @@ impl Obstacle {
     /// How long a request waits for it to clear: long enough to sit out a failover.
     pub fn patience(self) -> Duration {
         let is_slow = matches!(self, Obstacle::NoLeader | Obstacle::Wide);
-        Duration::from_millis(if is_slow { 2000 } else { 400 })
+        if is_slow { LONG_PATIENCE } else { PATIENCE }
     }
 
     /// For a person. `submission` is one that it holds up.

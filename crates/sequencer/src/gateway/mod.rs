@@ -161,6 +161,7 @@ impl Gateway {
             self.next_batch = now + context.settings.epoch_interval / 2;
             self.send_batches(outlook, context);
         }
+        // This also asks to be woken when it next is.
         self.is_due(context);
     }
 

@@ -10,12 +10,12 @@ use std::{
 
 use lockstep_model::Time;
 
-use super::{Handle, Obstacle, Submission};
+use super::{Handle, Obstacle, Submission, admission::PATIENCE};
 
 const NOTE_LIFETIME: Duration = Duration::from_secs(2);
 /// A queue that has not emptied in this long is not sitting out a failover. It only adds delay, so
 /// it shrinks, and callers are refused at once.
-const STANDING_AFTER: Duration = Duration::from_millis(400);
+const STANDING_AFTER: Duration = PATIENCE;
 const STANDING_SHRINKS_BY: usize = 16;
 const MOST_NOTES: usize = 8;
 

@@ -2,9 +2,10 @@
 //! and then three copies of each verdict. The first is acted on, and the others are compared with it.
 
 use lockstep_model::{
-    Epoch, Event, Position, Verdict, codec,
+    Epoch, Event, Position, Verdict,
+    codec::{self, Raw},
     log::{BatchId, Offsets},
-    message::fingerprint,
+    message::{Addressed, fingerprint},
 };
 
 use super::{Answer, Gateway, Handle, Refusal, Stage, Wait, flights::Member, reply};
@@ -44,7 +45,9 @@ impl Gateway {
     }
 
     pub fn hear_verdicts(&mut self, verdicts: &[u8], context: &mut Context) {
-        for (boot, number, ordinal, verdict) in codec::each::<(u64, u64, u32, &[u8])>(verdicts) {
+        for Addressed { boot, batch: number, ordinal, verdict: Raw(verdict) } in
+            codec::each(verdicts)
+        {
             let Some(flight) = self.flights.get(number).filter(|_| boot == context.boot) else {
                 continue;
             };

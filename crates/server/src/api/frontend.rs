@@ -9,14 +9,14 @@ use std::{
 
 use lockstep_api::{self as api, node::Group, request::Operation};
 use lockstep_executor::NoHash;
-use lockstep_model::{Blob, Epoch, NodeId, StateHash, Zone, txn::Txn};
+use lockstep_model::{Blob, Epoch, NodeId, Zone, txn::Txn};
 use lockstep_sequencer::{Answer, Refusal, Submission, Wait};
 use tokio::{sync::oneshot, time};
 use tokio_rustls::TlsAcceptor;
 use tonic::Status;
 
 use super::{
-    Client, convert, deploy, guard,
+    Batch, Client, Command, Report, convert, deploy, guard,
     mailbox::{Mailbox, Ticket, answer_bytes},
     unread::Unread,
 };
@@ -25,8 +25,7 @@ use crate::{
     reactor::Inbox,
     roster::Replacements,
     security::{Grant, Identity, Keyring, Rights},
-    transport::Traffic,
-    vitals::{self, Totals},
+    vitals,
 };
 
 /// With this many commands waiting for the core, further ones are refused.
@@ -35,75 +34,6 @@ const QUERY_TIMEOUT: Duration = Duration::from_secs(1);
 const HASH_TIMEOUT: Duration = Duration::from_secs(2);
 const HASH_POLL_INTERVAL: Duration = Duration::from_millis(10);
 const CORE_IS_BUSY: &str = "the node is starting, repairing its folder or overloaded";
-
-/// What the API asks of the core thread.
-pub enum Command {
-    /// Only of a sequencer.
-    Submit(Batch),
-    Report(oneshot::Sender<Report>),
-    /// Only of a replica. Without an epoch, at its newest.
-    Hash(Option<Epoch>, oneshot::Sender<Result<(Epoch, StateHash), NoHash>>),
-    /// Stop once that costs the clients nothing.
-    Drain,
-    Stop,
-}
-
-impl Command {
-    pub fn submissions(&self) -> usize {
-        if let Command::Submit(batch) = self { batch.submissions.len() } else { 0 }
-    }
-}
-
-/// Submissions from one caller.
-pub struct Batch {
-    pub mailbox: Arc<Mailbox>,
-    pub submissions: Vec<(Ticket, Submission)>,
-    /// How many more were refused as too many. The core only counts them.
-    pub shed: usize,
-}
-
-impl Batch {
-    pub fn refuse(self, refusal: Refusal) {
-        for (ticket, _) in self.submissions {
-            if let Some(waker) = self.mailbox.put(ticket, Answer::Refused(refusal)) {
-                waker.wake();
-            }
-        }
-    }
-}
-
-/// How a node of either kind is doing.
-#[derive(Default)]
-pub struct Report {
-    pub serving: bool,
-    pub lane_leader: bool,
-    pub epoch_leader: bool,
-    pub lane_voter: bool,
-    pub epoch_voter: bool,
-    pub epoch: Epoch,
-    pub lag_epochs: u64,
-    pub durable_epoch: Epoch,
-    pub notes: Vec<String>,
-    /// These only grow.
-    pub counts: Vec<(&'static str, u64)>,
-    pub sizes: Vec<(&'static str, u64)>,
-    pub busiest_keys: Vec<(Blob, u32)>,
-    pub load: Option<api::Load>,
-    /// `None` if the core did not answer.
-    pub totals: Option<Totals>,
-}
-
-impl Report {
-    pub fn with_traffic(mut self, traffic: Traffic) -> Report {
-        self.counts.extend([
-            ("peer_messages_received", traffic.messages_received),
-            ("peer_messages_sent", traffic.messages_sent),
-            ("peer_messages_dropped", traffic.messages_dropped),
-            ("peer_connections_refused", traffic.connections_refused),
-        ]);
-        self
-    }
-}
 
 /// What is to be done with a request.
 pub(super) enum Route {

@@ -4,6 +4,7 @@
 //! transactions, encoding answers. HTTP is translated to and from the gRPC messages, so the two
 //! cannot drift apart. `docs/api.md` is the contract.
 
+mod command;
 mod connection;
 mod console;
 mod convert;
@@ -30,7 +31,8 @@ mod wire;
 
 use std::sync::Arc;
 
-pub use frontend::{Batch, Command, Frontend, Report};
+pub use command::{Batch, Command, Report};
+pub use frontend::Frontend;
 pub use mailbox::Waiters;
 pub use serve::Server;
 
