@@ -121,9 +121,7 @@ impl Admission {
         if submission.wide_keys > 0 && self.wide_keys >= KEY_WINDOWS_FOR_WIDE * self.key_window {
             return Some(Obstacle::Wide);
         }
-        let busy = |p: &&PartitionId| {
-            self.partitions[p.index()] >= KEY_WINDOWS_PER_PARTITION * self.key_window
-        };
+        let busy = |p: &&PartitionId| self.partitions[p.index()] >= self.partition_window();
         if let Some(&partition) = submission.partitions.iter().find(busy) {
             return Some(Obstacle::BusyPartition(partition));
         }
@@ -155,6 +153,13 @@ impl Admission {
     fn shared_window(&self) -> u32 {
         let least = LEAST_SHARED_WINDOW.max(2 * self.key_window);
         least.saturating_add(self.answered.0).min(MOST_SHARED_WINDOW)
+    }
+
+    /// Less than one client's share of the shared window, if there are other partitions to spare.
+    #[inline]
+    fn partition_window(&self) -> u32 {
+        let own = KEY_WINDOWS_PER_PARTITION * self.key_window;
+        if self.topology.partitions > 1 { own.min(self.shared_window() / 4 * 3) } else { own }
     }
 
     pub fn hear(&mut self, from: NodeId, troubles: Vec<(PartitionId, Trouble)>, now: Time) {
@@ -275,5 +280,30 @@ mod tests {
         assert_eq!(admission.obstacle(&read("{local}", 4096)), None);
         admission.leave(&wide);
         assert_eq!(admission.obstacle(&wide), None);
+    }
+
+    #[test]
+    fn a_partition_that_answers_nothing_leaves_its_callers_room_for_the_others() {
+        for lanes in [1, 2, 4, 8] {
+            let topology = Topology { partitions: 8, lanes };
+            let writes = || {
+                (0..).map(|key: u32| {
+                    let accesses = vec![Access::write(key.to_string())];
+                    let op = Op::Update { checks: Vec::new(), mutations: Vec::new() };
+                    let txn = Draft { id: None, accesses, op }.seal(0).unwrap();
+                    Submission::new(&txn, topology, Wait::Outcome, Duration::ZERO, 0)
+                })
+            };
+            let slow = |write: &Submission| write.partitions[..] == [PartitionId(0)];
+            let mut admission = Admission::new(topology);
+            for write in writes().filter(slow) {
+                if admission.obstacle(&write).is_some() {
+                    break;
+                }
+                admission.enter(&write);
+            }
+            let other = writes().find(|write| !write.partitions.contains(&PartitionId(0)));
+            assert_eq!(admission.obstacle(&other.unwrap()), None, "{lanes} lanes");
+        }
     }
 }
