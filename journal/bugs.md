@@ -145,10 +145,20 @@ shared machine.
 | Tests claim a block of ports for their whole life. | Sound, by reading. A port was checked and let go, so another test could take it. Faults, assertions, limits and seeds are untouched. |
 | The bug in trimming is planted anew. | Sound, by reading. The code that the old one replaced is gone. The new one is the same fault, trims no further, and is caught by seed 5. |
 | The checker follows a replica to a new address. | Sound, by reading. The old one could never pass after such a replacement. Three replicas must still agree, by the same deadline. One that has moved is compared only at the end. |
+| The checker deals `bare-majority` again. | Stricter, by reading. The fault is untouched, and failed before there was a note. It passes because a kill keeps the note, so it says nothing of a reboot: `power-cut` stands for that, and accepts a wait that names the dead member. |
+| The checker deals `NAME+reboot` as well as `NAME`. | Sound, by reading, and needed: with a note, the plain forms seldom reach the witnesses, and plain `trusted-majority` would pass without its flag. The new forms ask what the old did, and fail if there is no note to remove. They kill where the old might pause, which the plain forms still do. |
+| The checker deals its deck in hands. | Sound, by reading. Each fault is still dealt once a round, every hand gets all the checks, and one that fails fails the run. A hand of the whole deck has more faults than the old deck had. But a seed now means another order, and without root one hand is skipped and the run still passes. |
+| The benchmark's check and `verify` follow a replaced replica. | Sound, by reading. What passes is unchanged: every replica, at one epoch. A mismatch still ends it at once, and it tries again only after news of a replacement, by the same deadline. Its test demands all 12 hashes, which the old code could not get. |
+| The benchmark resends an id for four fifths of `request_ttl_s`. | Sound, by reading. By default that is the old 8 minutes, and an outcome that is never learnt still fails the check. |
+| In the simulator, 40% of crashes and of swapped disks keep the machine's memory. | **Wider, but thinner on the witnesses,** by reading. No check is looser, and a bug is planted for the note. But each machine draws for itself, even in `power_cut`: all five members of an epoch log reboot in 8% of them, where it was all. The story of the old disk runs both ways. The extra draw changes what every seed does, so older sweeps say nothing of this code. |
+| Seeds 1913, 2254 and 3133 failed on `f6b72a9`, and the sizes of pieces were changed. | The system was changed: the scenario, its limits and its checks are the same in `b014606`. But the fixes make it ignore the setting that the scenario draws, so **seeds now seldom store a summary in pieces,** and one story stands in. Other changes came between, so these seeds need no longer meet what they met. The new limit on frames is only stricter. |
+| Two tests that compared times, of wide plans and of nested prefixes, now compare results. | **Weaker.** They can fail on a wrong result, and the second now compares rows and not only their number. But neither looks at cost. On the quadratic code, the first passes and the second only runs for minutes, so nothing guards those two fixes. A count of steps would be as strict, and need no clock. |
+| The test of `Rows` removes a row in every third step. | Sound, by reading. It has a third fewer insertions, and now reaches removal from a tag of many pages. |
+| The tests of locks, the ledger and the client's encoding, and four planted bugs, follow new interfaces. | Sound, by reading. They assert the same, and plant the same faults. |
 
 ## Planted, to test the simulator
 
-`make planted` plants 22 bugs. One survived 3,000 seeds at first: a slow load that brings back an old value.
+`make planted` plants 24 bugs. One survived 3,000 seeds at first: a slow load that brings back an old value.
 It needs one read to outlast a whole checkpoint, and a slow disk slowed both alike. So single jobs now stall.
 
 ## 100,000 seeds
