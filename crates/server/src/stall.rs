@@ -11,7 +11,8 @@ use lockstep_model::{Settings, Time};
 const BACKLOG_LASTS: Duration = Duration::from_secs(2);
 
 pub struct Stall {
-    /// Clients send copies for half of `request_ttl`, which leaves the other half for this.
+    /// Our clients send copies for half of `request_ttl`, which would leave the other half for this.
+    /// But others may go on nearly to its end.
     longest_harmless: Duration,
     last_turn: Time,
     suspect_until: Time,
@@ -19,7 +20,8 @@ pub struct Stall {
 
 impl Stall {
     pub fn new(settings: &Settings, now: Time) -> Stall {
-        Stall { longest_harmless: settings.request_ttl / 2, last_turn: now, suspect_until: now }
+        let longest_harmless = settings.copy_lifetime.min(settings.request_ttl / 2);
+        Stall { longest_harmless, last_turn: now, suspect_until: now }
     }
 
     /// Notes a turn, and says whether the requests that arrive in it may be too old to take.

@@ -97,7 +97,10 @@ impl World {
                 let process = &mut self.machine_mut(node).process;
                 process.iter_mut().for_each(|process| process.ambush = Some(span_us));
             }
-            Incident::PowerCut => self.crash_all(everyone, span_us / 2),
+            Incident::PowerCut => {
+                self.crash_all(everyone, span_us / 2);
+                self.scenario.topology.nodes().for_each(|node| self.reboot(node));
+            }
             Incident::ZoneDown => {
                 self.crash_all(everyone.filter(|other| other.zone() == node.zone()), span_us);
             }

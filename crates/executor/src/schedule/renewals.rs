@@ -13,6 +13,7 @@ use std::time::Duration;
 use lockstep_model::{
     Blob, ByLoan, Change, Time,
     codec::{self, Raw},
+    limits,
     slice::{Lend, Parcel, ParcelId, Renewal},
     txn::Access,
 };
@@ -57,6 +58,11 @@ impl Renewals {
     /// Notes what a loan was left as, and gives the renewals that were waiting for it.
     #[inline]
     pub fn spend(&mut self, id: ParcelId, rows: &[Change]) -> Vec<(ParcelId, Renewal)> {
+        let bytes =
+            rows.iter().map(|(key, value)| key.len() + value.as_ref().map_or(0, |it| it.len()));
+        if bytes.sum::<usize>() > limits::TXN_BYTES {
+            return Vec::new();
+        }
         self.encoded.clear();
         rows.iter().for_each(|row| codec::append(&mut self.encoded, row));
         *self.spent.place(id) = Spent::from_slice(&self.encoded);

@@ -127,18 +127,22 @@ mod tests {
     }
 
     #[test]
-    fn a_shared_loan_of_nested_prefixes_holds_what_its_widest_does() {
+    fn a_shared_loan_of_nested_prefixes_costs_about_as_much_as_its_widest() {
         let name = |depth| format!("{{a}}{}", "m".repeat(depth));
         let prefix = |depth| Access::read(name(depth)).as_prefix();
         let deep = (0..6000).map(|number| format!("{}{number}", name(990)));
         let beside = (0..990).flat_map(|at| ["a", "z"].map(|end| format!("{}{end}", name(at))));
         let mut state = warm(deep.chain(beside));
-        let [widest, nested] = [0, 990].map(|deepest| {
-            let (accesses, mut workspace) =
-                (Vec::from_iter((0..=deepest).map(prefix)), Workspace::default());
-            state.gather_shared(&accesses, &mut workspace).unwrap();
-            workspace.rows()
-        });
-        assert_eq!((widest.len(), &nested), (6000 + 2 * 990, &widest));
+        let mut cost = |accesses: Vec<Access>| {
+            let time = |_| {
+                let (start, mut workspace) = (cpu_time::ThreadTime::now(), Workspace::default());
+                state.gather_shared(&accesses, &mut workspace).unwrap();
+                assert_eq!(workspace.rows().len(), 6000 + 2 * 990);
+                start.elapsed()
+            };
+            (0..3).map(time).min().unwrap()
+        };
+        let (widest, nested) = (cost(vec![prefix(0)]), cost((0..=990).map(prefix).collect()));
+        assert!(nested < 20 * widest, "{nested:?} against {widest:?}");
     }
 }

@@ -95,7 +95,7 @@ impl Rows {
             page.resize(new_length.max(old_length), 0);
             page.copy_within(range.end..old_length, end);
             page.truncate(new_length);
-            page.shrink_to(2 * new_length.max(PAGE_BYTES));
+            page.shrink_to(2 * new_length + 64);
             self.bytes = self.bytes + new_length - old_length;
         }
         if let Some(row) = row {

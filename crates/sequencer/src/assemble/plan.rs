@@ -261,4 +261,21 @@ mod tests {
         }
         assert!(plan.lends.iter().all(|(_, lend)| lend.accesses.len() == 1));
     }
+
+    #[test]
+    fn wide_transactions_cost_no_more_for_each_key_than_narrow_ones() {
+        let cost = |txns: usize, keys: usize| {
+            let accesses = (0..keys).map(|key| Access::read(key.to_string())).collect();
+            let footprint = Footprint { accesses, ..Footprint::default() };
+            let footprints = vec![&footprint; txns];
+            let time = |_| {
+                let start = cpu_time::ThreadTime::now();
+                std::hint::black_box(plan(&footprints, TOPOLOGY));
+                start.elapsed()
+            };
+            (0..5).map(time).min().unwrap()
+        };
+        let (narrow, wide) = (cost(64 * 50, 64), cost(50, 4096));
+        assert!(wide < 3 * narrow, "{wide:?} against {narrow:?}");
+    }
 }

@@ -26,6 +26,8 @@ const REMEMBER_FOR: Duration = Duration::from_millis(100);
 
 /// Allows 40,000 messages a second to all peers together.
 const PAUSE_PER_PEER: Duration = Duration::from_micros(25);
+/// In a fleet that is still too many, since all the sequencers' messages together grow with the square.
+const PAUSE_PER_PAIR: Duration = Duration::from_micros(2);
 
 #[derive(Default)]
 pub struct Router {
@@ -73,7 +75,9 @@ impl Router {
             return;
         }
         let Topology { lanes, partitions } = context.topology;
-        self.next_flush = context.now + PAUSE_PER_PEER * u32::from(3 * lanes + partitions / lanes);
+        let peers = 3 * u32::from(lanes) + u32::from(partitions / lanes);
+        let crowded = (PAUSE_PER_PAIR * peers * peers).min(context.settings.epoch_interval);
+        self.next_flush = context.now + crowded.max(PAUSE_PER_PEER * peers);
 
         for (origin, verdicts) in std::mem::take(&mut self.verdicts) {
             context.send(origin, Message::Verdicts { origin, verdicts: verdicts.into() });
