@@ -19,4 +19,5 @@ One file for each decision: the problem, the options with their numbers, the cho
 | [stragglers](stragglers.md) | the epoch log against waiting for every lane; parking; timeouts |
 | [overload](overload.md) | a window that follows the answers, and cheap refusals |
 | [speed](speed.md) | each bottleneck, epochs and lanes, and where the design ends |
+| [the fleet](fleet.md) | 630 processes on 60 machines, where messages cost more than trades |
 | [security](security.md), [on call](on-call.md), [building on it](building-on-it.md) | tokens, the console, the clients |

@@ -127,6 +127,19 @@ shared machine.
 | A shared loan scanned nested prefixes anew, each in turn: 8.5 s for 991 of them over 7 MB. | The rows of a narrower prefix are stepped over. |
 | RocksDB's `NotSupported` and `InvalidArgument` passed for damage, so a sound store that this build could not open was discarded. | Some 2,500 flipped bits that were noticed gave neither. Only a missing `CURRENT` counts; otherwise the node stops. |
 
+## Found in the note, and in a third reading
+
+| Bug | Found by | Fix |
+|---|---|---|
+| **Acknowledged writes were lost** when a sequencer ran once as another user and its folder was then restored: [the note left behind](old-disks.md) vouched for the old disk. | the checker, `roll-back-zone-other-user` | A note that cannot be kept is removed, or the node does not start. |
+| A state fetch would have kept an old value that a player had made collide with the new, once the state hash was XXH3. | reading, before any run | The fetch compares rows by BLAKE3. |
+| With up to four lanes, one slow partition could fill the window that all share, and so block requests to the others. | reading, then a test | A partition has at most three quarters of it. |
+| A pause of less than half an id's lifetime could still run it twice, for a client that resends to the end of that lifetime. | reading | A sequencer refuses what has waited after any pause of 20 s. |
+| The records' index doubled under churn, 17 minutes into a steady load. | a long run | It is rebuilt at the size that it needs. |
+
+Seen and left: any local user can keep a sequencer that is not root from starting, by making a file with its note's name. A
+process that is killed while it is still catching up needs witnesses at its next start, though its disk is good.
+
 ## Changed tests, checked by someone who did not write the change
 
 | Change | Verdict |

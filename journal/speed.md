@@ -66,7 +66,8 @@ use 10. One lane of four-core machines carried 300,000 trades/s, so lanes are co
 partitions each, and not by throughput. There are at least two, so that a client can hedge and a restart needs no operator.
 
 From 25 to 320 partitions, CPU per trade and per node stayed flat. Messages per request rose from 14 to 19, because every
-sequencer talks to every other. So what sequencers pass on is paced by their number of peers, to 40,000 messages a second.
+sequencer talks to every other. So what sequencers pass on is paced by their number of peers. On real machines
+[that was not enough](fleet.md).
 
 ## Where the design ends
 
