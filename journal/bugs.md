@@ -168,6 +168,10 @@ process that is killed while it is still catching up needs witnesses at its next
 | Two tests that compared times, of wide plans and of nested prefixes, now compare results. | **Weaker.** They can fail on a wrong result, and the second now compares rows and not only their number. But neither looks at cost. On the quadratic code, the first passes and the second only runs for minutes, so nothing guards those two fixes. A count of steps would be as strict, and need no clock. |
 | The test of `Rows` removes a row in every third step. | Sound, by reading. It has a third fewer insertions, and now reaches removal from a tag of many pages. |
 | The tests of locks, the ledger and the client's encoding, and four planted bugs, follow new interfaces. | Sound, by reading. They assert the same, and plant the same faults. |
+| The test of wide plans compares costs again, in the thread's CPU time. | As strict as in `86addd2`: only the clock differs, and this code never waits. In a release build, wide costs 1.0 times narrow, against a limit of 3. On the quadratic code of `a6fff87` it fails, at 10.6. The test of results stays beside it. |
+| The test of nested prefixes compares costs again, in the thread's CPU time. | As strict as in `86addd2`: only the clock differs. In a release build, nested costs 2.4 times the widest, against a limit of 20. On the code of `a6fff87` it fails, at about 1,700. But like the original it only counts the rows, where the test in between compared them. |
+| The simulator's `PowerCut` reboots every machine. | Sound, and stricter on the witnesses. No check, limit or draw is changed. With a bug planted so that only sound members are heard as witnesses, 70 of seeds 0 to 200 fail, and 66 without the change. A note outlived none of 134 cuts, and 69 of 147 without it. Unplanted, seeds 0 to 3,000 pass. A crash of every process at once that keeps notes is no longer dealt. |
+| The digest of the formats is pinned anew, still at version 3. | Sound, by reading. Two fields are renamed, and a tuple has become `Addressed`, with the same fields in the same order. Neither changes a byte, and the test now covers that shape too. |
 
 ## Planted, to test the simulator
 
