@@ -18,7 +18,7 @@ use super::{Refusal, Submission};
 /// For the whole cluster: about 25 ms of what one partition can run.
 const KEY_WINDOW: u32 = 4096;
 const LEAST_KEY_WINDOW: u32 = 512;
-/// A hot key leaves most of its partition's window to other keys.
+/// A hot key leaves room in its partition's window for other keys.
 const KEY_WINDOWS_PER_PARTITION: u32 = 3;
 /// Every sequencer plans every key of an epoch's crossing transactions in one turn, which must be
 /// much shorter than an election timeout. So wide ones share a window, counted in keys.
