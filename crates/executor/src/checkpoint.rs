@@ -45,6 +45,8 @@ pub struct Label {
     pub mark: Mark,
     /// What the stored rows and request records must add up to.
     pub stored_hash: StateHash,
+    /// Records are not spread evenly as rows are, so a fetch must be told where to divide them.
+    pub record_quartiles: [LogTime; 3],
     /// Of the whole encoded summary.
     fingerprint: u64,
     first_piece: Bytes,
@@ -56,6 +58,7 @@ pub struct Checkpoint {
     summary: Summary,
     journal: Journal,
     records: Vec<Change>,
+    record_quartiles: [LogTime; 3],
 }
 
 /// A piece of a summary is a row to the store and to a state fetch, so it is as large as one may be.
@@ -108,16 +111,18 @@ impl Checkpoint {
         scheduler.performer.inbox.used_bytes = 0;
         let state = &mut scheduler.performer.state;
         let (journal, generation) = state.cache.take_journal();
-        Checkpoint { generation, summary, journal, records: state.records.take_changes() }
+        let (records, record_quartiles) = (state.records.take_changes(), state.records.quartiles());
+        Checkpoint { generation, summary, journal, records, record_quartiles }
     }
 
     /// Makes it durable, and gives its mark and its encoded label.
     pub fn store(self, store: &dyn StateStore) -> Result<(Mark, Bytes), Fault> {
-        let Checkpoint { summary, journal, records, .. } = self;
+        let Checkpoint { summary, journal, records, record_quartiles, .. } = self;
         let mut rest = codec::encode(&summary);
         let label = codec::encode(&Label {
             mark: summary.mark(),
             stored_hash: summary.stored_hash(),
+            record_quartiles,
             fingerprint: fingerprint(&rest),
             first_piece: rest.split_to(PIECE_BYTES.min(rest.len())),
         });

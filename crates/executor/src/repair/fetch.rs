@@ -23,8 +23,9 @@ use crate::{
 };
 
 /// Ranges fetched side by side. Each has one request or job at a time.
-pub const STREAMS: usize = 4;
-const BOUNDS: [&[u8]; STREAMS + 1] = [b"", &[0x20], &[0x40], &[0x60], layout::SUMMARY];
+pub const STREAMS: usize = 8;
+/// Four of them are of rows, and the others of request records.
+const ROW_BOUNDS: [&[u8]; 5] = [b"", &[0x20], &[0x40], &[0x60], layout::RECORDS];
 
 /// The donor is executing too. At this rate 10 GB take two and a half minutes.
 const BYTES_PER_SECOND: f64 = 64e6;
@@ -53,6 +54,8 @@ pub struct Fetch {
     expected: StateHash,
     /// Of the ranges done so far.
     hash: StateHash,
+    /// Where each stream starts, and where the last ends.
+    bounds: Vec<Blob>,
     streams: [Stream; STREAMS],
     stage: Stage,
     received_bytes: u64,
@@ -106,6 +109,10 @@ impl Seeker {
             donor,
             ticket: ticket_for(&summary),
             summary,
+            bounds: (ROW_BOUNDS.map(Blob::from).into_iter())
+                .chain(label.record_quartiles.map(|expiry| layout::chunk_key(expiry, 0)))
+                .chain([layout::SUMMARY.into()])
+                .collect(),
             mark: label.mark,
             expected: label.stored_hash,
             hash: StateHash::default(),
@@ -152,8 +159,8 @@ impl Fetch {
         match (&self.stage, survey) {
             (Stage::Marking, _) => {
                 self.stage = Stage::Copying;
-                for (stream, &from) in BOUNDS[..STREAMS].iter().enumerate() {
-                    self.patch(stream, Vec::new(), from.into(), context);
+                for (stream, from) in self.bounds[..STREAMS].iter().enumerate() {
+                    self.patch(stream, Vec::new(), from.clone(), context);
                 }
             }
             (Stage::Copying, Some(survey)) => {
@@ -212,7 +219,7 @@ impl Fetch {
         writes.sort_by(|a, b| a.0.cmp(&b.0));
         writes.dedup_by(|next, kept| next.0 == kept.0);
         self.steps_done[stream] =
-            layout::steps_before(&until).saturating_sub(layout::steps_before(BOUNDS[stream]));
+            layout::steps_before(&until).saturating_sub(layout::steps_before(&self.bounds[stream]));
         self.patch(stream, writes, until, context);
     }
 
@@ -230,7 +237,7 @@ impl Fetch {
     /// Commits `writes`, and goes on from `from` unless the stream ends there.
     fn patch(&self, stream: usize, writes: Vec<Change>, from: Blob, context: &mut Context) {
         let (to, chunk_bytes) =
-            (Blob::from(BOUNDS[stream + 1]), context.settings.fetch_chunk_bytes);
+            (self.bounds[stream + 1].clone(), context.settings.fetch_chunk_bytes);
         let survey = (from < to).then(|| Survey { from, to, chunk_bytes, rows: Vec::new() });
         context.start(Work::Patch { stream, writes, survey });
     }

@@ -146,6 +146,19 @@ impl Records {
         unneeded.len()
     }
 
+    /// The expiries that divide the records into four runs of about equal size.
+    pub fn quartiles(&self) -> [LogTime; 3] {
+        let total: usize = self.buckets.values().map(|bucket| bucket.bytes).sum();
+        [1, 2, 3].map(|quarters| {
+            let mut before = 0;
+            let found = self.buckets.iter().find(|(_, bucket)| {
+                before += bucket.bytes;
+                before > total / 4 * quarters
+            });
+            found.map(|(&expiry, _)| expiry).unwrap_or_default()
+        })
+    }
+
     /// The writes that bring the store up to date, in key order.
     pub fn take_changes(&mut self) -> Vec<Change> {
         let mut changes: Vec<Change> = self.dropped.drain(..).map(|key| (key, None)).collect();
