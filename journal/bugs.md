@@ -136,6 +136,7 @@ shared machine.
 | With up to four lanes, one slow partition could fill the window that all share, and so block requests to the others. | reading, then a test | A partition has at most three quarters of it. |
 | A pause of less than half an id's lifetime could still run it twice, for a client that resends to the end of that lifetime. | reading | A sequencer refuses what has waited after any pause of 20 s. |
 | The records' index doubled under churn, 17 minutes into a steady load. | a long run | It is rebuilt at the size that it needs. |
+| A state fetch took all request records in one of its four streams, a chunk for each round trip, and was too slow. | seed 395400, after 95,000 had passed | The checkpoint's label divides them among four more. |
 
 Seen and left: any local user can keep a sequencer that is not root from starting, by making a file with its note's name. A
 process that is killed while it is still catching up needs witnesses at its next start, though its disk is good.
