@@ -181,61 +181,62 @@ It needs one read to outlast a whole checkpoint, and a slow disk slowed both ali
 
 ## 100,000 seeds
 
-`lockstep-sim --seeds 200000..300000`, on `e5baa7a` and a shared machine. Seeds 0 to 100,000 had passed on earlier
-code, after two sweeps that failed: 5 of 30,000 seeds, and 2 of some 40,000. Later changes to the cores need a run
-of their own.
+`lockstep-sim --seeds 300000..400000`, on `f91bebb`. The same seeds on `6ae4376` stopped at 395400, as told above. Other ranges
+passed on earlier code, after two sweeps that failed: 5 of 30,000 seeds, and 2 of some 40,000. Later changes to the cores
+need a run of their own.
 
 ```
 faults injected
-          67200 crash                             66516 drain
-          66459 ambush                            66753 power_cut
-          66116 zone_down                         67160 majority_down
-          66870 partition_down                    66654 pause
-          66486 group_paused                      66066 clock_jump
-          66152 isolation                         65948 one_way
-          66313 split                             66270 cut_links
-          66523 slow_links                        66232 slow_disk
-          65716 disk_failure                      55313 empty_disk
-          56472 old_disk                          66555 amnesia
-          51378 corruption                        10551 silent_rot
+          67868 crash                             66880 drain
+          67375 ambush                            66370 power_cut
+          66099 zone_down                         66181 majority_down
+          66980 partition_down                    66806 pause
+          66155 group_paused                      66330 clock_jump
+          66564 isolation                         66719 one_way
+          66017 split                             67420 cut_links
+          67252 slow_links                        66963 slow_disk
+          67003 disk_failure                      56214 empty_disk
+          56085 old_disk                          66756 amnesia
+          52994 corruption                        10486 silent_rot
 seen from outside
-     3281758450 message_sent                  139011947 message_lost
-       37846513 message_repeated               14812469 message_held
-          43809 torn_tail                         56785 disk_failed
-          41222 corruption_found                   2035 rot_repaired
-         180370 damage_repaired                99722969 answer_checked
-      381234922 verdict_checked               282774939 hash_checked
-       32354918 epoch                          12327038 repeat_answered
-        1801815 id_reused                        288229 id_forgotten
-         524682 copy_expired                    4517178 run_stale
-           6597 too_large                        731075 module_deployed
+     3298118554 message_sent                  139850396 message_lost
+       37727631 message_repeated               14939966 message_held
+          45403 torn_tail                         57974 disk_failed
+          53525 corruption_found                   1925 rot_repaired
+         192181 damage_repaired               100136631 answer_checked
+      385223501 verdict_checked               284464874 hash_checked
+       32581757 epoch                          12835855 repeat_answered
+        1797214 id_reused                        287828 id_forgotten
+         561553 copy_expired                    4512683 run_stale
+           6529 too_large                        748626 module_deployed
 counted by the nodes
-       39303070 committed                       4705144 aborted
-       10222964 saved                          32140188 refused
-        8402026 unknown                        35421352 parked
-        4760311 resubmitted                    20183770 scout_leg
-        4165040 stale_run                        311534 expired_copy
-              0 copies_differed                 4974450 campaigned
-         807706 elected                          156827 resigned
-         447704 wound_back                        48155 fenced
-          40718 entries_overwritten              197512 log_reset
-       30727722 log_trimmed                    32404597 epoch_cut
-        4310546 epochs_pulled                    535296 epochs_skipped
-       13125138 parts_pulled                    4195030 stashed
-         672679 stash_restored                215156309 executed
-      194965599 queued                         93288839 lent
-         837752 renewed                        81527969 hosted
-       25977493 loaded                         15077899 evicted
-        2163640 shed                           17893185 records_expired
-       67803276 parcels_wanted                  4482155 parcels_resent
-          23398 parcels_gone                   52649766 checkpointed
-       11290020 checkpointed_mid_epoch           245345 restored_mid_epoch
-        3348406 feeder_changed                   393371 slices_gone
-         192219 fetch_started                      4507 fetch_abandoned
-         168072 fetch_finished                 17006420 fetched_rows
-       12764449 fetch_kept_rows                  351702 donated
-          13157 scrubbed                       14829132 hashes_agreed
-           6063 hashes_differed
+       38699786 committed                       4639539 aborted
+       10392262 saved                          31829295 refused
+        9601058 unknown                        37268863 parked
+        4763176 resubmitted                    20596818 scout_leg
+        4132266 stale_run                        344253 expired_copy
+              0 copies_differed                 4936167 campaigned
+         815969 elected                          159259 resigned
+         371627 wound_back                       150043 recalled
+          48004 fenced                            41779 entries_overwritten
+         202022 log_reset                      31062609 log_trimmed
+       32631861 epoch_cut                       4405426 epochs_pulled
+         543335 epochs_skipped                 13393353 parts_pulled
+        4221281 stashed                          668676 stash_restored
+      217370510 executed                      194609411 queued
+       92131343 lent                             850970 renewed
+       80949071 hosted                         25982009 loaded
+       14844028 evicted                         2540734 shed
+       17588684 records_expired                76290065 parcels_wanted
+        6293731 parcels_resent                    25800 parcels_gone
+        1723298 parcel_pieces                  52419146 checkpointed
+       12413519 checkpointed_mid_epoch           265117 restored_mid_epoch
+        3257348 feeder_changed                   413595 slices_gone
+         205611 fetch_started                      4114 fetch_abandoned
+         181139 fetch_finished                 19587065 fetched_rows
+       14313338 fetch_kept_rows                  377049 donated
+          15963 scrubbed                       14733303 hashes_agreed
+           5738 hashes_differed
 
-100000 seeds passed (5000 played twice, alike) and 0 failed: 570181 simulated seconds in 529s
+100000 seeds passed (5000 played twice, alike) and 0 failed: 567974 simulated seconds in 784s
 ```
