@@ -179,6 +179,7 @@ impl Sequencer {
                 break;
             }
         }
+        self.gateway.arrival.end_turn(self.chain.head().time, now);
         effects.messages.append(&mut self.context.effects.messages);
         effects.writes.append(&mut self.context.effects.writes);
         effects.answers.append(&mut self.context.effects.answers);

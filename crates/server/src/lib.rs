@@ -22,7 +22,6 @@ mod replica;
 mod roster;
 mod security;
 mod sequencer;
-mod stall;
 mod threads;
 mod transport;
 mod vitals;

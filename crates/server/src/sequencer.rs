@@ -10,7 +10,6 @@ use crate::{
     log_writer::{LogWriter, Synced},
     memento::{Memento, SHARED_MEMORY},
     node::Node,
-    stall::Stall,
     vitals::Vitals,
 };
 
@@ -32,7 +31,6 @@ pub fn run(node: &mut Node, trust_disk: bool) -> Result<(), NodeError> {
     let mut effects = Effects::default();
     let mut vitals = Vitals::new(folder.data_dir(), reactor);
     let mut drain = Drain::of_sequencer();
-    let mut stall = Stall::new(&cluster.settings(), reactor.now());
     loop {
         let now = transport.receive(reactor, deadline, |now, from, message| {
             core.receive(now, from, message);
@@ -42,11 +40,8 @@ pub fn run(node: &mut Node, trust_disk: bool) -> Result<(), NodeError> {
             core.synced(writes);
             vitals.synced(took);
         }
-        // The clock is read again, since the pause may have come after `now`.
-        let tainted = stall.taints_turn(reactor.now());
         for command in commands.take_up_to(SUBMISSIONS_PER_TURN, Command::submissions) {
             match command {
-                Command::Submit(batch) if tainted => batch.refuse(Refusal::NoLeader),
                 Command::Submit(batch) => {
                     core.count_refused(batch.shed);
                     vitals.refused(Refusal::TooMany, batch.shed);

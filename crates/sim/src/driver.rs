@@ -109,6 +109,8 @@ impl World {
         let now = self.now;
         let Process { core, clock, inbox, callers, .. } = self.process(node);
         let (Core::Sequencer(sequencer), time) = (core, clock.read(now)) else { unreachable!() };
+        // As in the server, so that after a pause the newest epochs come before the oldest requests.
+        inbox.sort_by_key(|input| matches!(input, Input::Submit(..) | Input::Drain));
         for input in inbox.drain(..) {
             match input {
                 Input::Message(from, message) => sequencer.receive(time, from, *message),

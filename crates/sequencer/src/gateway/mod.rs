@@ -7,6 +7,7 @@
 //! the log, the worst that it can be told is "unknown".
 
 mod admission;
+mod arrival;
 mod busiest;
 mod flights;
 mod parking;
@@ -18,6 +19,7 @@ mod verdicts;
 use std::time::Duration;
 
 use admission::{Admission, Obstacle};
+use arrival::ArrivalClock;
 use busiest::Busiest;
 pub use flights::Leader;
 use flights::{Builder, Flights};
@@ -37,6 +39,7 @@ const EXPIRY_INTERVAL: Duration = Duration::from_millis(25);
 
 pub struct Gateway {
     requests: Requests,
+    pub arrival: ArrivalClock,
     /// For the next batch to admit or park, oldest first.
     arrivals: Vec<Handle>,
     pub parking: Parking,
@@ -65,6 +68,7 @@ impl Gateway {
     pub fn new(context: &Context) -> Gateway {
         Gateway {
             requests: Requests::new(),
+            arrival: ArrivalClock::new(&context.settings, context.now),
             arrivals: Vec::new(),
             parking: Parking::default(),
             admission: Admission::new(context.topology),
@@ -95,16 +99,21 @@ impl Gateway {
         if self.requests.is_full() {
             return reply(token, Answer::Refused(Refusal::Overloaded), context);
         }
+        let deadline =
+            self.arrival.earliest(log_time, context.now) + context.settings.copy_lifetime;
+        if deadline < log_time {
+            return reply(token, Answer::Refused(Refusal::NoLeader), context);
+        }
         // A flood is mostly refused, so that is made cheap.
         if !self.parking.is_empty()
             && let Some(obstacle) = self.admission.obstacle(&submission)
-            && self.parking.is_full(obstacle, self.admission.parking_room(), context.now)
+            && self.parking.turns_away(obstacle, self.admission.parking_room(), context.now)
         {
             self.busiest.see(&submission, context.now);
             return reply(token, Answer::Refused(obstacle.refusal()), context);
         }
         self.next_expiry = self.next_expiry.min(context.now + submission.timeout);
-        let slot = self.requests.insert(token, submission, log_time, context);
+        let slot = self.requests.insert(token, submission, deadline, context.now);
         match &mut self.requests[slot].recon {
             Some(recon) => {
                 self.next_expiry = self.next_expiry.min(context.now + EXPIRY_INTERVAL);
@@ -218,7 +227,10 @@ impl Gateway {
         if let Some(obstacle) = obstacle {
             let since = blocked.map_or(context.now, |(_, since)| since);
             request.stage = Stage::Waiting(Some((obstacle, since)));
-            gives_up |= request.live_copies == 0 && context.now - since > obstacle.patience();
+            if request.live_copies == 0 && context.now - since > obstacle.patience() {
+                self.parking.outwaited(obstacle);
+                gives_up = true;
+            }
         }
         if gives_up {
             let answer = request.last_answer();
@@ -241,7 +253,9 @@ impl Gateway {
         let Some(obstacle) = obstacle else { return };
         let request = &self.requests[handle.slot as usize];
         let refusable = request.live_copies == 0;
-        if refusable && self.parking.is_full(obstacle, self.admission.parking_room(), context.now) {
+        if refusable
+            && self.parking.turns_away(obstacle, self.admission.parking_room(), context.now)
+        {
             self.finish(handle.slot as usize, Answer::Refused(obstacle.refusal()), context);
         } else {
             self.parking.enter(

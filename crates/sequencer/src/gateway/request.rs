@@ -9,7 +9,6 @@ use lockstep_model::{LogTime, Position, Time};
 use slab::Slab;
 
 use super::{Answer, Obstacle, Refusal, Submission, Token, recon::Recon};
-use crate::context::Context;
 
 /// Beyond either, a submission is refused on arrival.
 const MOST_REQUESTS: usize = 100_000;
@@ -25,6 +24,7 @@ pub struct Requests {
 
 /// Finds a request, or nothing once it has been answered.
 #[derive(Clone, Copy)]
+#[cfg_attr(test, derive(Default))]
 pub struct Handle {
     pub slot: u32,
     serial: u32,
@@ -83,16 +83,16 @@ impl Requests {
         &mut self,
         token: Token,
         submission: Submission,
-        log_time: LogTime,
-        context: &Context,
+        deadline: LogTime,
+        now: Time,
     ) -> usize {
         self.last_serial = self.last_serial.wrapping_add(1);
         self.bytes += submission.encoded.len();
         self.slots.insert(Request {
             serial: self.last_serial,
             token: Some(token),
-            expires: context.now + submission.timeout,
-            deadline: log_time + context.settings.copy_lifetime,
+            expires: now + submission.timeout,
+            deadline,
             stage: Stage::Scouting,
             copies: 0,
             live_copies: 0,
