@@ -228,7 +228,7 @@ impl Cache {
     pub fn take_journal(&mut self) -> (Journal, Generation) {
         let taken = self.current;
         self.current = Generation(taken.0 + 1);
-        (std::mem::replace(&mut self.journal, Journal::new()), taken)
+        (self.journal.take(), taken)
     }
 
     pub fn checkpointed(&mut self, generation: Generation) {

@@ -19,6 +19,14 @@ impl Journal {
         Journal { piles: vec![Vec::new(); layout::RECORDS[0].into()], bytes: 0 }
     }
 
+    /// Leaves it empty, with room for as much again: all piles would outgrow theirs at one moment.
+    pub fn take(&mut self) -> Journal {
+        let usual = self.bytes / self.piles.len() * 2;
+        let room = |pile: &Vec<u8>| Vec::with_capacity(pile.len().min(usual) / 8 * 9);
+        let next = Journal { piles: self.piles.iter().map(room).collect(), bytes: 0 };
+        std::mem::replace(self, next)
+    }
+
     pub fn bytes(&self) -> usize {
         self.bytes
     }

@@ -7,7 +7,7 @@
 //! A burst can put any amount in one bucket, so a bucket is a run of pages. That bounds both an
 //! offset in the index and a stored chunk.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, ops::RangeBounds};
 
 use lockstep_model::{
     Blob, Change, Digest, LogTime, Settings, StateHash,
@@ -30,8 +30,8 @@ pub struct Records {
     index: Index<Place>,
     /// The hash of every record that has been dropped.
     retired: StateHash,
-    /// Chunks for the next checkpoint to delete.
-    dropped: Vec<Blob>,
+    /// Chunks for the next checkpoint to store or delete.
+    changes: BTreeMap<Blob, Option<Blob>>,
     bytes: usize,
     encoded: Vec<u8>,
 }
@@ -48,9 +48,9 @@ struct Bucket {
     /// In all its pages.
     bytes: usize,
     hash: StateHash,
-    /// Where each stored chunk starts.
+    /// Where each chunk starts, and where the last one ends.
     chunks: Vec<usize>,
-    stored_bytes: usize,
+    chunked_bytes: usize,
 }
 
 struct Page {
@@ -69,7 +69,7 @@ impl Records {
             pages: Slab::new(),
             index: Index::new(),
             retired,
-            dropped: Vec::new(),
+            changes: BTreeMap::new(),
             bytes: 0,
             encoded: Vec::new(),
         }
@@ -102,7 +102,12 @@ impl Records {
         let mut encoded = std::mem::take(&mut self.encoded);
         encoded.clear();
         codec::append(&mut encoded, record);
-        let hash = self.append(self.settings.record_expiry(time), &encoded);
+        let expiry = self.settings.record_expiry(time);
+        if let Some((&newest, _)) = self.buckets.last_key_value().filter(|it| *it.0 < expiry) {
+            // Left for the checkpoint, all the copying would fall in one long turn.
+            self.cut_chunks(..newest);
+        }
+        let hash = self.append(expiry, &encoded);
         self.encoded = encoded;
         hash
     }
@@ -113,8 +118,8 @@ impl Records {
             self.append(expiry, record);
         }
         let bucket = self.buckets.get_mut(&expiry).expect("no chunk is empty");
-        bucket.chunks.push(bucket.stored_bytes);
-        bucket.stored_bytes = bucket.bytes;
+        bucket.chunks.push(bucket.chunked_bytes);
+        bucket.chunked_bytes = bucket.bytes;
     }
 
     /// Drops the buckets that have expired by `now`, except those that an unfinished transaction
@@ -141,7 +146,8 @@ impl Records {
                 }
             }
             self.retired += bucket.hash;
-            self.dropped.extend(bucket.chunks.iter().map(|&at| layout::chunk_key(expiry, at)));
+            self.changes
+                .extend(bucket.chunks.iter().map(|&at| (layout::chunk_key(expiry, at), None)));
         }
         unneeded.len()
     }
@@ -161,22 +167,26 @@ impl Records {
 
     /// The writes that bring the store up to date, in key order.
     pub fn take_changes(&mut self) -> Vec<Change> {
-        let mut changes: Vec<Change> = self.dropped.drain(..).map(|key| (key, None)).collect();
-        for bucket in self.buckets.values_mut().filter(|b| b.stored_bytes < b.bytes) {
+        self.cut_chunks(..);
+        std::mem::take(&mut self.changes).into_iter().collect()
+    }
+
+    fn cut_chunks(&mut self, expiries: impl RangeBounds<LogTime>) {
+        let buckets = self.buckets.range_mut(expiries).map(|(_, bucket)| bucket);
+        for bucket in buckets.filter(|b| b.chunked_bytes < b.bytes) {
             for &page in &bucket.pages {
                 let Page { expiry, start, data } = &mut self.pages[page as usize];
-                if bucket.stored_bytes < *start + data.len() {
-                    let chunk = Blob::from(&data[bucket.stored_bytes - *start..]);
-                    changes.push((layout::chunk_key(*expiry, bucket.stored_bytes), Some(chunk)));
-                    bucket.chunks.push(bucket.stored_bytes);
-                    bucket.stored_bytes = *start + data.len();
+                if bucket.chunked_bytes < *start + data.len() {
+                    let chunk = Blob::from(&data[bucket.chunked_bytes - *start..]);
+                    self.changes
+                        .insert(layout::chunk_key(*expiry, bucket.chunked_bytes), Some(chunk));
+                    bucket.chunks.push(bucket.chunked_bytes);
+                    bucket.chunked_bytes = *start + data.len();
                     // The allocator would keep the spare room if it were only asked to shrink.
                     *data = data.clone();
                 }
             }
         }
-        changes.sort_unstable_by(|a, b| a.0.cmp(&b.0));
-        changes
     }
 
     #[inline]
