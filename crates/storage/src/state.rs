@@ -7,7 +7,7 @@
 
 use std::{
     fs::{self, File},
-    io,
+    io::{self, Read},
     path::{Path, PathBuf},
     sync::{
         Arc,
@@ -37,8 +37,7 @@ const BLOCK_CACHE_BYTES: usize = 32 << 20;
 /// compaction. RocksDB applies its own limit only to writes that go through a memtable.
 const UNMERGED_FILES: u64 = 32;
 const MOST_COMPACTION_BYTES_PER_S: i64 = 800 << 20;
-/// With no more than this between two commits, the rows in use all fit in the executor's cache.
-const FEW_READS: u64 = 100;
+const READ_BACK_BYTES: usize = 512 << 10;
 
 pub struct RocksStore {
     db: DB,
@@ -46,8 +45,6 @@ pub struct RocksStore {
     /// Where table files are written before they are ingested.
     staging: PathBuf,
     commits: AtomicU64,
-    /// Since the last commit.
-    reads: AtomicU64,
 }
 
 impl RocksStore {
@@ -62,13 +59,7 @@ impl RocksStore {
         // Tables with no manifest are a damaged store, not a new one.
         options.create_if_missing(!holds_tables(dir).map_err(disk_fault(dir))?);
         let db = DB::open(&options, dir).map_err(fault)?;
-        Ok(RocksStore {
-            db,
-            options,
-            staging,
-            commits: AtomicU64::new(0),
-            reads: AtomicU64::new(0),
-        })
+        Ok(RocksStore { db, options, staging, commits: AtomicU64::new(0) })
     }
 
     fn wait_for_compaction(&self) -> Result<(), Fault> {
@@ -87,12 +78,10 @@ impl RocksStore {
 
 impl View for RocksStore {
     fn get(&self, key: &[u8]) -> Result<Option<Blob>, Fault> {
-        self.reads.fetch_add(1, Ordering::Relaxed);
         Ok(self.db.get_pinned(key).map_err(fault)?.map(|value| Blob::from(&*value)))
     }
 
     fn scan(&self, from: &[u8], to: &[u8], visit: &mut Visit) -> Result<(), Fault> {
-        self.reads.fetch_add(1, Ordering::Relaxed);
         scan(&self.db, ReadOptions::default(), from, to, visit)
     }
 }
@@ -122,13 +111,7 @@ impl StateStore for RocksStore {
             }
         }
         table.finish().map_err(fault)?;
-        // The writer evicts the file from the page cache, though every read will soon look in it.
-        // One sequential read is far cheaper than bringing it back block by block.
-        if self.reads.swap(0, Ordering::Relaxed) > FEW_READS {
-            File::open(&path)
-                .and_then(|mut file| io::copy(&mut file, &mut io::sink()))
-                .map_err(disk_fault(&path))?;
-        }
+        read_back(&path).map_err(disk_fault(&path))?;
 
         self.wait_for_compaction()?;
         let mut ingestion = IngestExternalFileOptions::default();
@@ -222,6 +205,16 @@ fn options() -> Result<Options, Fault> {
     options.set_stats_dump_period_sec(0);
     options.set_stats_persist_period_sec(0);
     Ok(options)
+}
+
+/// The table's writer evicts it from the page cache, though reads and compaction will soon want it.
+/// They would bring it back block by block, or megabytes at a time with every fsync waiting behind.
+fn read_back(table: &Path) -> io::Result<()> {
+    let mut file = File::open(table)?;
+    rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::Random)?;
+    let mut buffer = vec![0; READ_BACK_BYTES];
+    while file.read(&mut buffer)? > 0 {}
+    Ok(())
 }
 
 fn holds_tables(dir: &Path) -> io::Result<bool> {
