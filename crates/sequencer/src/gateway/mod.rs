@@ -27,7 +27,7 @@ use lockstep_model::{
     Event, LaneId, LogTime, NodeId, PartitionId, Time,
     message::{Scout, Trouble},
 };
-use parking::{Parking, Queue};
+use parking::Parking;
 use request::{Handle, Request, Requests, Stage};
 pub use submission::{Answer, Refusal, Submission, Token, Wait};
 
@@ -107,7 +107,8 @@ impl Gateway {
         // A flood is mostly refused, so that is made cheap.
         if !self.parking.is_empty()
             && let Some(obstacle) = self.admission.obstacle(&submission)
-            && self.parking.turns_away(obstacle, self.admission.parking_room(), context.now)
+            && let queue = self.parking.queue_for(obstacle, &submission, true)
+            && self.parking.turns_away(queue, self.admission.parking_room(), context.now)
         {
             self.busiest.see(&submission, context.now);
             return reply(token, Answer::Refused(obstacle.refusal()), context);
@@ -228,7 +229,7 @@ impl Gateway {
             let since = blocked.map_or(context.now, |(_, since)| since);
             request.stage = Stage::Waiting(Some((obstacle, since)));
             if request.live_copies == 0 && context.now - since > obstacle.patience() {
-                self.parking.outwaited(obstacle);
+                self.parking.outwaited(self.parking.queue_for(obstacle, &request.submission, true));
                 gives_up = true;
             }
         }
@@ -252,18 +253,11 @@ impl Gateway {
     fn park(&mut self, handle: Handle, obstacle: Option<Obstacle>, context: &mut Context) {
         let Some(obstacle) = obstacle else { return };
         let request = &self.requests[handle.slot as usize];
-        let refusable = request.live_copies == 0;
-        if refusable
-            && self.parking.turns_away(obstacle, self.admission.parking_room(), context.now)
-        {
+        let queue = self.parking.queue_for(obstacle, &request.submission, request.live_copies == 0);
+        if self.parking.turns_away(queue, self.admission.parking_room(), context.now) {
             self.finish(handle.slot as usize, Answer::Refused(obstacle.refusal()), context);
         } else {
-            self.parking.enter(
-                Queue { obstacle, refusable },
-                handle,
-                &request.submission,
-                context.now,
-            );
+            self.parking.enter(queue, handle, &request.submission, context.now);
         }
     }
 

@@ -19,11 +19,13 @@ const STANDING_AFTER: Duration = PATIENCE;
 const STANDING_SHRINKS_BY: usize = 16;
 const MOST_NOTES: usize = 8;
 
-/// Those who may be refused queue apart from those who may not, who stay much longer.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Queue {
     pub obstacle: Obstacle,
-    pub refusable: bool,
+    /// Those who may be refused queue apart from those who may not, who stay much longer.
+    refusable: bool,
+    /// A flood on a key queues apart too, whatever holds it up, or it would leave others no room.
+    flood: bool,
 }
 
 #[derive(Default)]
@@ -57,10 +59,18 @@ impl Parking {
         self.queues.values().map(|parked| parked.handles.len()).sum()
     }
 
-    /// Whether a request that may be refused is, given `room` for so many behind each obstacle.
-    pub fn turns_away(&mut self, obstacle: Obstacle, room: usize, now: Time) -> bool {
-        let queue = self.queues.get_mut(&Queue { obstacle, refusable: true });
-        queue.filter(|_| obstacle != Obstacle::NoLeader).is_some_and(|parked| {
+    #[inline]
+    pub fn queue_for(&self, obstacle: Obstacle, submission: &Submission, refusable: bool) -> Queue {
+        let writes =
+            |met| matches!(met, Obstacle::HotKey(key) if submission.written.contains(&key));
+        let flood = writes(obstacle) || self.notes.iter().any(|note| writes(note.obstacle));
+        Queue { obstacle, refusable, flood }
+    }
+
+    /// Whether one more is refused, given `room` for so many in each queue.
+    pub fn turns_away(&mut self, queue: Queue, room: usize, now: Time) -> bool {
+        let is_bounded = queue.refusable && queue.obstacle != Obstacle::NoLeader;
+        self.queues.get_mut(&queue).filter(|_| is_bounded).is_some_and(|parked| {
             let standing = parked.overflowed && now - parked.since > STANDING_AFTER;
             let room = if standing { room / STANDING_SHRINKS_BY } else { room };
             parked.overflowed |= parked.handles.len() >= room;
@@ -68,11 +78,9 @@ impl Parking {
         })
     }
 
-    /// Notes that a request has run out of patience behind `obstacle`.
-    pub fn outwaited(&mut self, obstacle: Obstacle) {
-        if let Some(parked) = self.queues.get_mut(&Queue { obstacle, refusable: true }) {
-            parked.overflowed = true;
-        }
+    /// Notes that a request has run out of patience there.
+    pub fn outwaited(&mut self, queue: Queue) {
+        self.queues.entry(queue).and_modify(|parked| parked.overflowed = true);
     }
 
     pub fn queues(&self) -> Vec<Queue> {
@@ -113,20 +121,49 @@ impl Parking {
 
 #[cfg(test)]
 mod tests {
-    use super::*;
+    use lockstep_model::{
+        PartitionId, Topology,
+        message::fingerprint,
+        txn::{Draft, Mutation, Op},
+    };
+
+    use super::{super::Wait, *};
+
+    const ROOM: usize = 160;
+    const DOWN: Obstacle = Obstacle::Unavailable(PartitionId(0));
+
+    /// Offers so many writes to `key`, and says how many were parked.
+    fn offer(parking: &mut Parking, count: usize, key: &str, by: Obstacle, now: Time) -> usize {
+        let op = Op::Update { checks: Vec::new(), mutations: vec![Mutation::Add(key.into(), 1)] };
+        let txn = Draft { id: None, accesses: Vec::new(), op }.seal(0).unwrap();
+        let topology = Topology { partitions: 1, lanes: 1 };
+        let write = Submission::new(&txn, topology, Wait::Outcome, PATIENCE, 0);
+        let before = parking.total();
+        for _ in 0..count {
+            let queue = parking.queue_for(by, &write, true);
+            if !parking.turns_away(queue, ROOM, now) {
+                parking.enter(queue, Handle::default(), &write, now);
+            }
+        }
+        parking.total() - before
+    }
 
     #[test]
-    fn an_old_queue_shrinks_only_once_it_has_overflowed() {
-        let (obstacle, start) = (Obstacle::HotKey(1), Time::default());
-        let handles = vec![Handle::default(); 100].into();
-        let parked = Parked { handles, since: start, overflowed: false };
-        let queues = [(Queue { obstacle, refusable: true }, parked)].into();
-        let mut parking = Parking { queues, notes: Vec::new() };
-
+    fn an_old_queue_shrinks_only_once_it_has_cost_a_refusal() {
+        let (mut parking, start) = (Parking::default(), Time::default());
         let later = start + 2 * STANDING_AFTER;
-        assert!(!parking.turns_away(obstacle, 200, later));
-        parking.outwaited(obstacle);
-        assert!(!parking.turns_away(obstacle, 200, start));
-        assert!(parking.turns_away(obstacle, 200, later));
+        assert_eq!(offer(&mut parking, 50, "coins", DOWN, start), 50);
+        assert_eq!(offer(&mut parking, 50, "coins", DOWN, later), 50);
+        parking.outwaited(parking.queues()[0]);
+        assert_eq!(offer(&mut parking, 50, "coins", DOWN, later), 0);
+    }
+
+    #[test]
+    fn a_flood_leaves_others_room_to_wait_for_its_partition() {
+        let (mut parking, now) = (Parking::default(), Time::default());
+        let hot = Obstacle::HotKey(fingerprint(b"stock"));
+        assert_eq!(offer(&mut parking, 1000, "stock", hot, now), ROOM);
+        assert_eq!(offer(&mut parking, 1000, "stock", DOWN, now), ROOM);
+        assert_eq!(offer(&mut parking, 10, "coins", DOWN, now), 10);
     }
 }
