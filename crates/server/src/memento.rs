@@ -14,7 +14,10 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use lockstep_model::{Digest, codec, store::Promises};
+use lockstep_model::{
+    Digest, codec,
+    store::{Fault, Promises},
+};
 use rustix::fs::OFlags;
 use serde::{Deserialize, Serialize};
 
@@ -28,6 +31,7 @@ const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
 const MOST_BYTES: u64 = 1 << 20;
 
 pub struct Memento {
+    path: PathBuf,
     file: File,
     known: Replacements,
     note: Note,
@@ -82,19 +86,19 @@ impl Memento {
         {
             note.promises = old.promises;
         }
-        let memento = Memento { file, known: known.clone(), note };
+        let memento = Memento { path: path.into(), file, known: known.clone(), note };
         memento.write()?;
         Ok(memento)
     }
 
     /// Must come before the promises are sent. If it fails, they must never be.
-    pub fn keep(&mut self, promises: Promises) -> io::Result<()> {
+    pub fn keep(&mut self, promises: Promises) -> Result<(), Fault> {
         let replacements = self.known.all();
         if (promises, &replacements) == (self.note.promises, &self.note.replacements) {
             return Ok(());
         }
         (self.note.promises, self.note.replacements) = (promises, replacements);
-        self.write()
+        self.write().map_err(|error| Fault::Disk(format!("{}: {error}", self.path.display())))
     }
 
     fn write(&self) -> io::Result<()> {
@@ -168,6 +172,18 @@ mod tests {
         let moved = NodeEntry { peer: "127.0.0.1:9".into(), ..node.clone() };
         assert_eq!(reopen(&moved), Promises::default());
         assert_eq!(reopen(node), Promises::default());
+    }
+
+    #[test]
+    fn a_note_that_cannot_be_written_stops_the_node_as_a_failed_disk_does() {
+        let (dir, node) = (tempfile::tempdir().unwrap(), &nodes()[0]);
+        let mut memento =
+            Memento::open(dir.path(), "shop", node, Replacements::default()).unwrap().unwrap();
+        memento.file = File::options().write(true).open("/dev/full").unwrap();
+        let last_words = memento.keep(PROMISED).unwrap_err().to_string();
+        for part in ["the disk failed", "lockstep-shop-seq-0-0", "No space left"] {
+            assert!(last_words.contains(part), "{last_words}");
+        }
     }
 
     #[test]

@@ -77,7 +77,7 @@ pub enum NodeError {
     Folder(#[from] FolderError),
     #[error(transparent)]
     Fault(#[from] Fault),
-    #[error("the operating system refused: {0}")]
+    #[error("the operating system refused")]
     System(#[from] io::Error),
 }
 

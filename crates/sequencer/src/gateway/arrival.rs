@@ -46,7 +46,9 @@ impl ArrivalClock {
         let Some(pause) = self.pauses.front() else { return self.known[1] };
         // What it knew may have been ancient, as at a start. Twice the time allows for a slow clock.
         let since = 2 * (now - pause.began).as_millis() as u64;
-        pause.known.max(LogTime { millis: head.millis.saturating_sub(since) })
+        let before_pause = pause.known.max(LogTime { millis: head.millis.saturating_sub(since) });
+        // Another pause may have come since `now` was read, and shows only in the next turn.
+        before_pause.min(self.known[1])
     }
 
     pub fn end_turn(&mut self, head: LogTime, now: Time) {
@@ -90,6 +92,15 @@ mod tests {
         assert_eq!(run(&mut clock, 16_000..=16_100, 0), 900);
         assert_eq!(run(&mut clock, 31_000..=32_000, 0), 900);
         assert_eq!(run(&mut clock, 32_100..=34_000, 0), 33_900);
+    }
+
+    #[test]
+    fn a_second_pause_counts_though_it_comes_after_the_clock_is_read() {
+        let mut clock = ArrivalClock::new(&Settings::default(), Time::default());
+        run(&mut clock, 0..=1000, 0);
+        run(&mut clock, 2000..=2000, 0);
+        assert_eq!(run(&mut clock, 2100..=2100, 600_000), 2000);
+        assert_eq!(run(&mut clock, 602_200..=602_200, 0), 900);
     }
 
     #[test]
