@@ -5,6 +5,7 @@ use std::{sync::RwLock, time::Duration};
 use futures::future::{join_all, select_ok};
 use lockstep_api::{self as api, lockstep_client::LockstepClient};
 use lockstep_model::Topology;
+use tokio::runtime::Handle;
 use tonic::transport::{Channel, Endpoint};
 
 use crate::{Client, Credentials, Error, credentials::Signed, tokens::refusal};
@@ -19,6 +20,8 @@ pub(crate) struct Nodes {
     pub credentials: Credentials,
     /// In the order of `cluster.nodes`, but following nodes to the machines that replace them.
     places: RwLock<Vec<Place>>,
+    /// Where the channels live. One made on a fork's runtime would end with it, for everyone.
+    home: Handle,
 }
 
 struct Place {
@@ -61,7 +64,8 @@ impl Nodes {
         };
         let places = cluster.nodes.iter().map(|node| Place::new(node, &credentials));
         let places = RwLock::new(places.collect::<Result<_, _>>()?);
-        Ok(Nodes { cluster, topology: Topology { partitions, lanes }, credentials, places })
+        let topology = Topology { partitions, lanes };
+        Ok(Nodes { cluster, topology, credentials, places, home: Handle::current() })
     }
 
     /// Where the node at this index of `cluster.nodes` is now.
@@ -90,6 +94,7 @@ impl Nodes {
             && let Ok(cluster) = within(timeout, stub.describe(api::DescribeRequest {})).await
             && cluster.id == self.cluster.id
         {
+            let _home = self.home.enter();
             for (place, node) in self.places.write().unwrap().iter_mut().zip(&cluster.nodes) {
                 if node.name == place.node.name
                     && node.replacements > place.node.replacements

@@ -1,9 +1,11 @@
 //! A machine is given up for dead and replaced under load, and then comes back to life.
 
-use std::fs;
+use std::{fs, time::Duration};
 
+use lockstep_client::{Client, Options};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
+use tokio::runtime::Runtime;
 
 use crate::{
     harness::{Site, eventually},
@@ -103,6 +105,23 @@ fn a_client_keeps_trading_while_every_sequencer_that_it_knew_is_replaced() {
     // An old machine that never heard the news is told, though all whom it would talk to have moved.
     let (code, log) = site.watch(site.command("node --dir shop --name seq-0-0")).end();
     assert!(code == Some(1) && log.contains(REPLACED), "{log}");
+}
+
+#[test]
+fn a_client_reaches_a_new_machine_that_a_fork_found_on_a_runtime_since_ended() {
+    let (site, patience) = (Site::new(), Duration::from_secs(120));
+    let _up = site.up("up --dir shop --partitions 2 --lanes 1 --port PORT");
+    let lasting = Runtime::new().unwrap();
+    let client = lasting.block_on(Client::connect(&format!("127.0.0.1:{}", site.port))).unwrap();
+    site.signal("rep-0-1", Signal::KILL);
+    eventually(|| site.node("rep-0-1")["reachable"] == false);
+    let _new = site.spawn(&replace(&site, "rep-0-1", "new", 0));
+    site.await_serving("rep-0-1");
+
+    let by_a_fork = async { client.fork(Options::default()).compare_hashes(patience).await };
+    assert!(Runtime::new().unwrap().block_on(by_a_fork).unwrap().passed());
+    let comparison = lasting.block_on(client.compare_hashes(patience)).unwrap();
+    assert!(comparison.passed(), "{comparison:?}");
 }
 
 #[test]
