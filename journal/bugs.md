@@ -114,7 +114,7 @@ Each was reproduced on real processes, and each fix has a test.
 | **A write was answered *committed* and never ran.** In `?id=`, bytes that are not UTF-8 were replaced, so `%FF` and `%FE` were one id. A look-up of either found nothing. | Such a query is `invalid`. |
 | One read stopped all three replicas for 6 s. It named 990 prefixes, each within the last, and each was scanned anew. | A prefix within one that has been gathered is not scanned. |
 | One `view` of 16,000 cold players made every other request wait 200 ms, for minutes. Its sequencer gave up on the scout after 100 ms, but the replicas went on, a row a turn, comparing every key with every other. | Replicas drop a scout after the same 100 ms, and search its keys. |
-| **An id took effect twice.** A hedged copy lay in the socket of a paused sequencer until the record of the other had expired, and got a fresh deadline when it was read. All 20 payments of 20 were made twice. | A sequencer that has stood still for half of `request_ttl_s` refuses requests for 2 s. A copy that is held that long on its way is still not recognised. |
+| **An id took effect twice.** A hedged copy lay in the socket of a paused sequencer until the record of the other had expired, and got a fresh deadline when it was read. All 20 payments of 20 were made twice. | A deadline now counts from before the pause (the third fix; see below). A copy that is held that long on its way is still not recognised. |
 
 Three were left open for a time, and two more were suspected. The figures are from two partitions and one lane on one
 shared machine.
@@ -134,9 +134,12 @@ shared machine.
 | **Acknowledged writes were lost** when a sequencer ran once as another user and its folder was then restored: [the note left behind](old-disks.md) vouched for the old disk. | the checker, `roll-back-zone-other-user` | A note that cannot be kept is removed, or the node does not start. |
 | A state fetch would have kept an old value that a player had made collide with the new, once the state hash was XXH3. | reading, before any run | The fetch compares rows by BLAKE3. |
 | With up to four lanes, one slow partition could fill the window that all share, and so block requests to the others. | reading, then a test | A partition has at most three quarters of it. |
-| A pause of less than half an id's lifetime could still run it twice, for a client that resends to the end of that lifetime. | reading | A sequencer refuses what has waited after any pause of 20 s. |
+| A pause of less than half an id's lifetime could still run it twice, for a client that resends to the end of that lifetime. | reading | At first, a sequencer refused what had waited after any pause of 20 s, which still asked clients to stop 20 s early. Now it dates what it reads from before the pause, however short. |
 | The records' index doubled under churn, 17 minutes into a steady load. | a long run | It is rebuilt at the size that it needs. |
 | A state fetch took all request records in one of its four streams, a chunk for each round trip, and was too slow. | seed 395400, after 95,000 had passed | The checkpoint's label divides them among four more. |
+| That dating missed a second pause, if it came between reading the clock and reading the sockets. An id could have run twice. | reading, then a test | A request is never dated later than the end of the turn before. |
+| A sequencer whose note could not be written stopped with "the operating system refused", naming no file, node or remedy. | `a_full_disk_stops_a_sequencer`, in the rare run where the note is written before the log | It stops as for any failed disk. |
+| The benchmark took a replaced replica for dead. A fork of the client had heard of it first, and had made the shared channel on its own runtime, which then ended. Our tests under load excuse dead replicas, and hid it. | the check on separate machines | Channels are made on the runtime that connected. |
 
 Seen and left: any local user can keep a sequencer that is not root from starting, by making a file with its note's name. A
 process that is killed while it is still catching up needs witnesses at its next start, though its disk is good.
@@ -173,10 +176,11 @@ process that is killed while it is still catching up needs witnesses at its next
 | The test of nested prefixes compares costs again, in the thread's CPU time. | As strict as in `86addd2`: only the clock differs. In a release build, nested costs 2.4 times the widest, against a limit of 20. On the code of `a6fff87` it fails, at about 1,700. But like the original it only counts the rows, where the test in between compared them. |
 | The simulator's `PowerCut` reboots every machine. | Sound, and stricter on the witnesses. No check, limit or draw is changed. With a bug planted so that only sound members are heard as witnesses, 70 of seeds 0 to 200 fail, and 66 without the change. A note outlived none of 134 cuts, and 69 of 147 without it. Unplanted, seeds 0 to 3,000 pass. A crash of every process at once that keeps notes is no longer dealt. |
 | The digest of the formats is pinned anew, still at version 3. | Sound, by reading. Two fields are renamed, and a tuple has become `Addressed`, with the same fields in the same order. Neither changes a byte, and the test now covers that shape too. |
+| The simulator hands a sequencer its submissions after its messages, as the server does. | At least as strict, by reading, and a bug is planted for it. It empties an inbox in one turn, so a backlog that lasts several is left to unit tests and real processes. |
 
 ## Planted, to test the simulator
 
-`make planted` plants 24 bugs. One survived 3,000 seeds at first: a slow load that brings back an old value.
+`make planted` plants 25 bugs. One survived 3,000 seeds at first: a slow load that brings back an old value.
 It needs one read to outlast a whole checkpoint, and a slow disk slowed both alike. So single jobs now stall.
 
 ## 100,000 seeds

@@ -76,3 +76,19 @@ We expected the client's throttle to win, since a sequencer must read a request 
 sequencers' CPU. But its share swung from one second to the next, commits fell from 110,000 to 80,000 a second, and a burst
 was no better, so it is gone. The target of 25 ms is **missed**. Trades share the sequencers' one thread with 275,000 claims
 a second each; refusing on the API's threads, before a request is sealed, is the next thing to try.
+
+A later profile of the flood showed both lanes' leaders and the hot replicas fully busy, and flat: planning 19%, sending 22%, and the
+flood itself a quarter. So refusing earlier would not be enough either, and we did not build it.
+
+## What a queue of parked requests is for
+
+The same queue must carry a drop over a failover, and must not make a flood wait for nothing. Both times we had taken one for the other.
+
+| Rule | What went wrong |
+|---|---|
+| a queue that has not emptied for 400 ms shrinks | On separate machines the hot replica has little slack, so a failover's backlog takes longer than that to work off. Six pauses and kills in mid-drop got 0.3% of claims refused |
+| **and only once it has cost someone a refusal** | none of 4.5M refused, though the worst second's p99 is 199 ms |
+| a queue for each obstacle | In a flood, claims also waited under the obstacles that trades meet, and took their room: 9 trades were refused |
+| **and a flood's requests queue apart under each** | no trade refused, in two runs |
+
+A flood is recognised by the eight obstacles that a sequencer remembers for `lockstep status`, so more floods than that at once share queues with trades.

@@ -40,4 +40,5 @@ sets it. One for a hot key or a dead partition does not, so those still shed onl
 | the client refuses locally (`495f6be`) | [its share swung](hot-keys.md#a-flood), and it would have to be written in every client |
 
 A flood on one key once got 66 ordinary trades refused. Its partition was 50 ms behind for a moment, so the claims queued
-under "partition unavailable" and filled that queue. A hot key is now the first obstacle that admission looks for.
+under "partition unavailable" and filled that queue. A hot key is now the first obstacle that admission looks for,
+and [its requests queue apart](hot-keys.md#what-a-queue-of-parked-requests-is-for).

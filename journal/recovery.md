@@ -35,15 +35,17 @@ Measured on separate machines: one partition of 200,000 players and 10 GB, each 
 4 GiB, a round trip of 2 to 3 ms, 2,000 trades/s, one run ([by second](../docs/figures/recovery-10-gb.csv)).
 To be 30 minutes behind, the replica missed 3.6M trades, made at 30,000 a second.
 
-| | Target | Measured |
-|---|---|---|
-| 3.6M trades behind, serves again | 2 min | 66 s. It received 822,570 rows and kept 578,353, the bulk among them |
-| empty, serves again | 5 min | 122 s |
-| p99 over the 300 s that hold both | 25 ms | **33.6 ms**; median 13.0; worst second 64; nothing failed |
+| | Target | Flat out (`4dfbd01`) | Paced to 64 MB/s, in eight streams (`f91bebb`) |
+|---|---|---|---|
+| 3.6M trades behind, serves again | 2 min | 66 s | 57 s |
+| empty, serves again | 5 min | 122 s | 173 s |
+| p99 over the five minutes that hold both | 25 ms | **33.6 ms**; worst second 64 | **42.0 ms**; worst second 82 |
+| p99 with no fetch, on the same machines | | 25.0 ms | 44.4 ms, just after loading |
 
-The p99 misses. In the quiet seconds at the end it was 14 to 19 ms. The donor hashes 10 GB on the core that also
-executes, and the third replica was compacting, so the first answer of two busy replicas is late too. We did not
-try to slow the fetch, which has time to spare, nor measure this on one machine, where the network costs 7 ms less.
+Nothing failed, but the p99 misses. Flat out, the donor hashes 10 GB on the core that also executes, and the first answer
+of two busy replicas is late too. So we spent some of the spare time on pacing. The two columns are from different machines, and
+the second's were so noisy that the generator itself ran 10 ms late at p99. A paced fetch did not show above that noise, which
+is all that this run can say.
 
 **The first attempt killed two of the three replicas.** Loading players is a small call that writes 5 MB, and the
 bound on unstored writes was looked at only between feeds. Now nothing runs while the journal is full. The survivor

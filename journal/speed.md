@@ -46,7 +46,38 @@ halve what a checkpoint writes by count, and decode requests on the sequencer wi
 **The stalls that we could not explain** are two. One disk holds every node, and while a checkpoint or a compaction is on it,
 all three fsyncs of a lane take 6 to 19 ms at once, twice in a row for each trade. And the 64 shards of the index of request
 ids all filled at the same moment on all three replicas, for turns of 10 to 36 ms. The shards now differ in size, so they
-grow one at a time. The disk remains.
+grow one at a time.
+
+## The third round: stalls on the core's thread
+
+A stall of 30 to 70 ms still came every 15 s, even with the data in memory and no disk. We logged every turn over 6 ms, and they
+were at the same instant in all nodes. It was our own cure from the first table: the allocator keeps freed memory for 15 s, then
+gives all of it back on whichever thread next frees something, and all nodes start together.
+
+| Stall | Cure |
+|---|---|
+| the allocator's purge, 15 to 70 ms | a thread of its own, at times that differ between nodes |
+| copying request records for a checkpoint, 12 to 17 ms | they are cut into chunks as they come |
+| a compaction's reads of 4 MB held up the logs' fsyncs for 9 to 15 ms | a new table is read back in pieces of 512 KB, and compaction's rate follows its backlog |
+| discarding a deleted table's blocks, 21 to 80 ms for every fsync on that disk | **none.** A sequencer should not share a disk with replicas |
+
+Turns over 6 ms fell from 163 and 49 in two runs of 24 s to 2. But p99 moved much less than we expected:
+
+| 150,000 trades/s on 8 cores of a noisy machine | p99 of each run, ms |
+|---|---|
+| before | 58, 51, 30, 32 |
+| no purge at all | 26, 80 |
+| compaction at idle priority | 40, 67 |
+| checkpoints too | 26, 24. Not kept: a busy replica might never take one |
+| the first two cures, and the rate | 22, 41, 30, 41, 34, 33 |
+| and reading back | 42, 19, 35, 33 |
+
+On the quiet machine, at 160,000, it went from 52, 67 and 317 to 59, 61 and 82, in different sittings: no gain that we can claim. At that rate 6.7
+of the 8 cores are busy on average, so a checkpoint's work has nowhere to go but in front of trades. Only a cheaper trade would cure that.
+With 16 partitions and cores to spare single runs were better: a drop's p99 went from 19.7 to 17.6 ms, and Zipf 0.99's from 34.5 to 11.2.
+
+The cures have a price. With 3 GB of items, replicas took 17 CPU-seconds and not 11, in one run of each. And the limit on compaction
+starts at 40 MB/s, so on paper merging 10 GB takes 53 s or more; the recovery figures are from before it.
 
 ## What did not work
 
