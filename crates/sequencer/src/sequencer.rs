@@ -80,10 +80,11 @@ impl Sequencer {
         }
     }
 
+    /// `waited` is how long the driver may have left it unread.
     #[inline]
-    pub fn submit(&mut self, now: Time, token: Token, submission: Submission) {
+    pub fn submit(&mut self, now: Time, token: Token, submission: Submission, waited: Duration) {
         self.context.now = now;
-        self.gateway.submit(token, submission, self.chain.head().time, &mut self.context);
+        self.gateway.submit(token, submission, waited, self.chain.head().time, &mut self.context);
     }
 
     /// Counts requests that the driver has refused by itself.

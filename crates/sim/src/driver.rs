@@ -116,7 +116,7 @@ impl World {
                 Input::Message(from, message) => sequencer.receive(time, from, *message),
                 Input::Submit(token, submission, timeout) => {
                     callers.insert(token, Some(time + timeout));
-                    sequencer.submit(time, token, submission);
+                    sequencer.submit(time, token, submission, std::time::Duration::ZERO);
                 }
                 Input::Synced(writes) => sequencer.synced(writes),
                 Input::Drain => sequencer.drain(),

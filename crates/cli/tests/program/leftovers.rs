@@ -8,10 +8,15 @@ use std::{
     time::Duration,
 };
 
+use futures::{SinkExt, channel::mpsc};
+use lockstep_api::{
+    self as api, lockstep_client::LockstepClient, mutation::Change, request::Operation,
+};
+use lockstep_model::Topology;
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
 
-use crate::harness::{Site, eventually};
+use crate::harness::{Running, Site, eventually};
 
 const MARKETPLACE: &[u8] = include_bytes!("../../../../examples/marketplace/marketplace.wasm");
 
@@ -26,15 +31,19 @@ fn answer(stream: TcpStream) -> Value {
     serde_json::from_str(reply.split_once("\r\n\r\n").unwrap().1).unwrap()
 }
 
-#[test]
-fn a_copy_that_waits_at_a_paused_sequencer_does_not_run_once_its_id_is_forgotten() {
-    let site = Site::new();
-    assert!(site.up("up --dir first --port PORT").stop(Signal::INT));
+fn up_with_ids_kept_for_2_s(site: &Site, flags: &str) -> Running {
+    assert!(site.up(&format!("up --dir first {flags}")).stop(Signal::INT));
     let cluster = fs::read_to_string(site.path("first/cluster.toml")).unwrap();
     fs::create_dir(site.path("shop")).unwrap();
     let cluster = cluster.replace("[settings]", "[settings]\nrequest_ttl_s = 2");
     fs::write(site.path("shop/cluster.toml"), cluster).unwrap();
-    let _up = site.up("up --dir shop --port PORT");
+    site.up("up --dir shop --port PORT")
+}
+
+#[test]
+fn a_copy_that_waits_at_a_paused_sequencer_does_not_run_once_its_id_is_forgotten() {
+    let site = Site::new();
+    let _up = up_with_ids_kept_for_2_s(&site, "--port PORT");
 
     let mut sequencers = ["seq-0-0", "seq-0-1", "seq-0-2"].map(|name| site.node(name));
     sequencers.sort_by_key(|node| node["lane_leader"] == true || node["epoch_leader"] == true);
@@ -57,6 +66,71 @@ fn a_copy_that_waits_at_a_paused_sequencer_does_not_run_once_its_id_is_forgotten
 
     assert_eq!(site.expect(0, "get coins").out, "20\n");
     eventually(|| answer(send(paused, "GET /v1/keys/coins", ""))["value"] == "20");
+}
+
+#[test]
+fn a_copy_behind_slow_requests_on_its_connection_does_not_run_once_its_id_is_forgotten() {
+    let site = Site::new();
+    let _up = up_with_ids_kept_for_2_s(&site, "--partitions 2 --lanes 1 --port PORT");
+    let partition_of =
+        |key: &str| Topology { partitions: 2, lanes: 1 }.partition_of(key.as_bytes());
+    let mut keys = (0..).map(|number: u32| number.to_string());
+    let stuck = keys.find(|key| partition_of(key) != partition_of("coins")).unwrap();
+    for zone in 0..3 {
+        site.signal(&format!("rep-{}-{zone}", partition_of(&stuck)), Signal::KILL);
+    }
+
+    let node = site.node("seq-0-0");
+    let pay = json!({"id": "{coins}1", "mutations": [{"key": "coins", "add": 1}]}).to_string();
+    // Each of these waits 400 ms for its partition.
+    let slow = format!("GET /v1/keys/{stuck}?timeout_ms=400 HTTP/1.1\r\nhost: localhost\r\n\r\n");
+    let held = send(&node, &format!("{}POST /v1/update", slow.repeat(80)), &pay);
+    eventually(|| answer(send(&node, "POST /v1/update", &pay))["status"] == "committed");
+
+    let replies = read_to_string(held).unwrap();
+    assert!(replies.contains("partition_unavailable") && replies.matches("HTTP/1.").count() == 81);
+    eventually(|| answer(send(&node, "GET /v1/keys/coins", ""))["status"] == "committed");
+    assert_eq!(site.expect(0, "get coins").out, "1\n");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_copy_on_a_pipeline_that_is_not_read_does_not_run_once_its_id_is_forgotten() {
+    let site = Site::new();
+    let _up = up_with_ids_kept_for_2_s(&site, "--port PORT");
+    let node = site.node("seq-0-0");
+    let large = "x".repeat(250_000);
+    eventually(|| answer(send(&node, "PUT /v1/keys/large", &large))["status"] == "committed");
+
+    let request = |id: &'static str, operation| api::Request {
+        id: id.into(),
+        operation: Some(operation),
+        ..Default::default()
+    };
+    let read = api::Read { keys: vec!["large".into()], prefixes: Vec::new() };
+    let add = api::Mutation { key: "coins".into(), change: Some(Change::Add(1)) };
+    let pay = request("1", Operation::Update(api::Update { checks: vec![], mutations: vec![add] }));
+    let address = format!("http://{}", node["address"].as_str().unwrap());
+    let connect = async || LockstepClient::connect(address.clone()).await.unwrap();
+    let (mut requests, stream) = mpsc::unbounded();
+    let mut stalled = connect().await.max_decoding_message_size(usize::MAX);
+    let mut answers = stalled.pipeline(stream).await.unwrap().into_inner();
+
+    // Their answers fill the stream's window, and the node stops reading it.
+    let reads = vec![request("", Operation::Read(read)); 100];
+    requests.send(api::Requests { requests: reads }).await.unwrap();
+    thread::sleep(Duration::from_secs(3));
+    requests.send(api::Requests { requests: vec![pay.clone()] }).await.unwrap();
+    drop(requests);
+    let mut other = connect().await;
+    while other.execute(pay.clone()).await.unwrap().get_ref().status() != api::Status::Committed {}
+    thread::sleep(Duration::from_secs(25));
+
+    let on_an_idle_connection =
+        other.execute(request("", Operation::ListModules(api::ListModules {})));
+    let refusal = on_an_idle_connection.await.unwrap().into_inner().reason;
+    assert!(refusal.is_none_or(|reason| reason.code != "overloaded"));
+    while answers.message().await.unwrap().is_some() {}
+    assert_eq!(site.expect(0, "get coins").out, "1\n");
 }
 
 #[test]

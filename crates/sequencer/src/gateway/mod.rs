@@ -90,17 +90,18 @@ impl Gateway {
         &mut self,
         token: Token,
         submission: Submission,
+        waited: Duration,
         log_time: LogTime,
         context: &mut Context,
     ) {
         if self.draining {
             return reply(token, Answer::Refused(Refusal::Draining), context);
         }
-        if self.requests.is_full() {
+        let life_left = context.settings.copy_lifetime.saturating_sub(waited);
+        if self.requests.is_full() || life_left.is_zero() {
             return reply(token, Answer::Refused(Refusal::Overloaded), context);
         }
-        let deadline =
-            self.arrival.earliest(log_time, context.now) + context.settings.copy_lifetime;
+        let deadline = self.arrival.earliest(log_time, context.now) + life_left;
         if deadline < log_time {
             return reply(token, Answer::Refused(Refusal::NoLeader), context);
         }

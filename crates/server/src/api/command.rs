@@ -1,6 +1,6 @@
 //! What the API's threads hand to the core's, and the report that they get back.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Instant};
 
 use lockstep_api as api;
 use lockstep_executor::NoHash;
@@ -32,6 +32,8 @@ impl Command {
 pub struct Batch {
     pub mailbox: Arc<Mailbox>,
     pub submissions: Vec<(Ticket, Submission)>,
+    /// None of them reached this machine before this.
+    pub arrived: Instant,
     /// How many more were refused as too many. The core only counts them.
     pub shed: usize,
 }

@@ -36,7 +36,11 @@ use tokio::{
 };
 use tower::{BoxError, ServiceExt, service_fn};
 
-use super::{Client, Frontend, guard};
+use super::{
+    Client, Frontend,
+    backlog::{Backlog, Watched},
+    guard,
+};
 
 const STREAMS_PER_CONNECTION: u32 = 4096;
 const STREAM_WINDOW_BYTES: u32 = 2 << 20;
@@ -81,13 +85,14 @@ pub struct Site {
 pub struct Connection {
     site: Arc<Site>,
     number: u64,
+    backlog: Arc<Backlog>,
     known: AtomicBool,
     crowded: Notify,
 }
 
 impl Connection {
-    pub fn new(site: Arc<Site>, number: u64) -> Arc<Connection> {
-        Arc::new(Connection { site, number, known: false.into(), crowded: Notify::new() })
+    pub fn new(site: Arc<Site>, number: u64, backlog: Arc<Backlog>) -> Arc<Connection> {
+        Arc::new(Connection { site, number, backlog, known: false.into(), crowded: Notify::new() })
     }
 
     /// Closes it, if it is still a stranger.
@@ -139,6 +144,8 @@ impl Connection {
             .max_concurrent_streams(STREAMS_PER_CONNECTION)
             .initial_stream_window_size(STREAM_WINDOW_BYTES)
             .initial_connection_window_size(CONNECTION_WINDOW_BYTES);
+        let (reader, writer) = tokio::io::split(stream);
+        let stream = tokio::io::join(Watched::new(reader, self.backlog.clone()), writer);
         let service = service_fn(move |request: Request<_>| {
             self.clone().call(request.map(Body::new), encrypted).map(Ok::<_, Infallible>)
         });
@@ -151,7 +158,8 @@ impl Connection {
         match guard::admit(frontend, &head, encrypted) {
             Ok(Some(grant)) => {
                 self.known.store(true, Relaxed);
-                head.extensions.insert(Client { number: self.number, grant });
+                let backlog = self.backlog.clone();
+                head.extensions.insert(Client { number: self.number, grant, backlog });
             }
             // Nothing that a stranger sends is worth the memory.
             Ok(None) => body = Body::empty(),

@@ -97,7 +97,7 @@ fn a_crowd_of_silent_strangers_pushes_out_only_its_own() {
 #[tokio::test]
 async fn revocation_wakes_and_ends_a_pipeline_on_which_nothing_is_happening() {
     let frontend = Arc::new(frontend("seq-0-0", &Reactor::new().unwrap()));
-    let client = Client { number: 0, grant: frontend.anyone.clone() };
+    let client = Client::anyone(&frontend);
     let pipeline = Pipeline::new(frontend.clone(), client, stream::pending());
     let listening = tokio::spawn(pipeline.collect::<Vec<_>>());
     tokio::task::yield_now().await;

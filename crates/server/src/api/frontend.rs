@@ -132,12 +132,13 @@ impl Frontend {
         }
     }
 
-    pub(super) async fn submit_one(&self, submission: Submission) -> Answer {
+    pub(super) async fn submit_one(&self, submission: Submission, arrived: Instant) -> Answer {
         let mailbox = Mailbox::new(&self.unread);
         let ticket = Ticket { sequence: 0, request_bytes: 0, received: Instant::now() };
         self.submit(Batch {
             mailbox: mailbox.clone(),
             submissions: vec![(ticket, submission)],
+            arrived,
             shed: 0,
         });
         let (_, answer, _) = poll_fn(|context| mailbox.poll_take(context)).await.remove(0);
@@ -148,7 +149,9 @@ impl Frontend {
     pub(super) async fn execute(&self, request: api::Request, client: &Client) -> api::Answer {
         let sequence = request.sequence;
         let answer = match self.route(&request, client) {
-            Route::Submit(submission) => convert::answer(self.submit_one(submission).await),
+            Route::Submit(submission) => {
+                convert::answer(self.submit_one(submission, client.backlog.since()).await)
+            }
             Route::Deploy => deploy::deploy(self, request, client).await,
             Route::Refuse(answer) => *answer,
         };

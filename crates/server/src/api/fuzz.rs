@@ -23,7 +23,7 @@ static NODE: LazyLock<(Arc<Frontend>, Router, Runtime)> = LazyLock::new(|| {
 });
 
 fn client() -> Client {
-    Client { number: 0, grant: NODE.0.anyone.clone() }
+    Client::anyone(&NODE.0)
 }
 
 /// Takes one message of a pipeline, and returns the transactions that would be ordered.

@@ -19,6 +19,7 @@ use tower::service_fn;
 
 use super::{
     Client, Frontend,
+    backlog::{Backlog, Watched},
     pipeline::Pipeline,
     wire::{self, Undecoded},
 };
@@ -46,7 +47,10 @@ async fn call(
         }
         "Pipeline" => {
             let open = |request: tonic::Request<Streaming<Bytes>>| async move {
-                Ok(Pipeline::new(frontend.clone(), client.clone(), request.into_inner()).into())
+                let backlog = Backlog::within(client.backlog.clone());
+                let input = Watched::new(request.into_inner(), backlog.clone());
+                Ok(Pipeline::new(frontend.clone(), Client { backlog, ..client.clone() }, input)
+                    .into())
             };
             grpc().streaming(service_fn(open), request).await.into_response()
         }

@@ -91,9 +91,10 @@ pub struct Waiters {
 
 impl Waiters {
     pub fn submit(&mut self, now: Time, batch: Batch, sequencer: &mut Sequencer) {
+        let waited = batch.arrived.elapsed();
         for (ticket, submission) in batch.submissions {
             let token = self.waiting.insert((batch.mailbox.clone(), ticket));
-            sequencer.submit(now, Token(token as u64), submission);
+            sequencer.submit(now, Token(token as u64), submission, waited);
         }
     }
 

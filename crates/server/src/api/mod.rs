@@ -4,6 +4,7 @@
 //! transactions, encoding answers. HTTP is translated to and from the gRPC messages, so the two
 //! cannot drift apart. `docs/api.md` is the contract.
 
+mod backlog;
 mod command;
 mod connection;
 mod console;
@@ -43,4 +44,13 @@ use crate::security::Grant;
 struct Client {
     number: u64,
     grant: Arc<Grant>,
+    backlog: Arc<backlog::Backlog>,
+}
+
+#[cfg(any(test, fuzzing))]
+impl Client {
+    fn anyone(frontend: &Frontend) -> Client {
+        let backlog = backlog::Backlog::new(std::time::Instant::now());
+        Client { number: 0, grant: frontend.anyone.clone(), backlog }
+    }
 }

@@ -109,7 +109,7 @@ impl<Input: Stream<Item = Result<Bytes, Status>> + Unpin> Pipeline<Input> {
         if self.input.is_some() && self.revocation.as_mut().poll(context).is_ready() {
             (self.input, self.failure) = (None, Some(Status::unauthenticated(api::BAD_TOKEN)));
         }
-        let received = Instant::now();
+        let (arrived, received) = (self.client.backlog.since(), Instant::now());
         let mut submissions = Vec::new();
         let (mut taken, mut shed) = (0, 0);
         while taken < BATCH_REQUESTS
@@ -150,7 +150,12 @@ impl<Input: Stream<Item = Result<Bytes, Status>> + Unpin> Pipeline<Input> {
             context.waker().wake_by_ref();
         }
         if !submissions.is_empty() || shed > 0 {
-            self.frontend.submit(Batch { mailbox: self.mailbox.clone(), submissions, shed });
+            self.frontend.submit(Batch {
+                mailbox: self.mailbox.clone(),
+                submissions,
+                arrived,
+                shed,
+            });
         }
     }
 

@@ -6,7 +6,7 @@ use std::{
     io, net,
     sync::{Arc, Weak},
     thread::{self, JoinHandle},
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use rustix::process::{Resource, Signal, getrlimit};
@@ -19,6 +19,7 @@ use tokio::{
 
 use super::{
     Command, Frontend,
+    backlog::{Backlog, Watched},
     connection::{Connection, Limits, Site},
     grpc, http, standard, tokens,
 };
@@ -108,11 +109,16 @@ async fn accept(listener: TcpListener, site: Arc<Site>, workers: Vec<Handle>) {
     let places = Arc::new(Semaphore::new(descriptors as usize / 2));
     let most_strangers = site.limits.strangers.min(places.available_permits() / 2);
     let mut newest: VecDeque<Weak<Connection>> = VecDeque::new();
+    let mut listener = Watched::new(listener, Backlog::new(Instant::now()));
     for (number, worker) in (0..).zip(workers.iter().cycle()) {
         let place = places.clone().acquire_owned().await;
-        match listener.accept().await.and_then(|(stream, _)| stream.into_std()) {
-            Ok(stream) => {
-                let connection = Connection::new(site.clone(), number);
+        match listener
+            .accept()
+            .await
+            .and_then(|(stream, backlog)| Ok((stream.into_std()?, backlog)))
+        {
+            Ok((stream, backlog)) => {
+                let connection = Connection::new(site.clone(), number, backlog);
                 newest.push_back(Arc::downgrade(&connection));
                 if newest.len() > most_strangers
                     && let Some(oldest) = newest.pop_front().and_then(|it| it.upgrade())

@@ -235,11 +235,7 @@ fn a_pipeline_stops_reading_while_its_window_is_full() {
     let flood = stream::repeat_with(|| {
         Ok(api::Requests { requests: vec![read(0, "k"); 1000] }.encode_to_vec().into())
     });
-    let mut pipeline = Pipeline::new(
-        frontend.clone(),
-        Client { number: 0, grant: frontend.anyone.clone() },
-        flood,
-    );
+    let mut pipeline = Pipeline::new(frontend.clone(), Client::anyone(&frontend), flood);
     let mut run = || {
         (0..1000).for_each(|_| _ = pipeline.next().now_or_never());
         let batches = frontend.commands.take().into_iter().map(|command| match command {

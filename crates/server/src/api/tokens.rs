@@ -158,7 +158,7 @@ impl<'a> Desk<'a> {
         let txn = Txn::on_tokens(op, convert::nonce());
         let timeout = deadline.saturating_duration_since(Instant::now());
         let submission = self.frontend.submission(&txn, Wait::Outcome, timeout, OWN_NUMBER);
-        self.frontend.submit_one(submission).await
+        self.frontend.submit_one(submission, Instant::now().into()).await
     }
 }
 

@@ -1,0 +1,101 @@
+//! How long a request may have lain unread in this node.
+//!
+//! The node stops reading when it must: the listener while all places are taken, HTTP/1 during a
+//! request, a pipeline that is full or not listened to. A repeat that waited there until its id was
+//! forgotten would run again. So a request is as old as the last time that its source was empty.
+
+use std::{
+    io,
+    pin::Pin,
+    sync::{Arc, Mutex},
+    task::{Context, Poll},
+    time::{Duration, Instant},
+};
+
+use futures::{Stream, StreamExt};
+use tokio::{
+    io::{AsyncRead, ReadBuf},
+    net::{TcpListener, TcpStream},
+    time::{Interval, MissedTickBehavior, interval},
+};
+
+/// An idle source is looked at this often, so requests seem up to twice this older than they are.
+const LOOK_EVERY: Duration = Duration::from_secs(1);
+
+pub struct Backlog {
+    since: Mutex<Instant>,
+    /// That of a stream's connection.
+    outer: Option<Arc<Backlog>>,
+}
+
+impl Backlog {
+    pub fn new(since: Instant) -> Arc<Backlog> {
+        Arc::new(Backlog { since: since.into(), outer: None })
+    }
+
+    pub fn within(outer: Arc<Backlog>) -> Arc<Backlog> {
+        Arc::new(Backlog { since: outer.since().into(), outer: Some(outer) })
+    }
+
+    /// Nothing that has just been read came before this.
+    pub fn since(&self) -> Instant {
+        let own = *self.since.lock().unwrap();
+        self.outer.as_ref().map_or(own, |outer| own.min(outer.since()))
+    }
+}
+
+/// A source that keeps its [`Backlog`] up to date.
+pub struct Watched<Source> {
+    source: Source,
+    backlog: Arc<Backlog>,
+    /// Published one look later, when what was read just before it has been dated.
+    found_empty: Instant,
+    looks: Interval,
+}
+
+impl<Source> Watched<Source> {
+    pub fn new(source: Source, backlog: Arc<Backlog>) -> Watched<Source> {
+        let mut looks = interval(LOOK_EVERY);
+        looks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        Watched { source, found_empty: backlog.since(), backlog, looks }
+    }
+
+    /// A source also seems empty to a task that has used up its turn, but then so does the timer.
+    fn observe<T>(&mut self, poll: Poll<T>, context: &mut Context) -> Poll<T> {
+        while poll.is_pending() && self.looks.poll_tick(context).is_ready() {
+            let before = std::mem::replace(&mut self.found_empty, Instant::now());
+            *self.backlog.since.lock().unwrap() = before;
+        }
+        poll
+    }
+}
+
+impl Watched<TcpListener> {
+    /// The connection comes with a backlog of its own.
+    pub async fn accept(&mut self) -> io::Result<(TcpStream, Arc<Backlog>)> {
+        let accept =
+            |context: &mut Context| self.observe(self.source.poll_accept(context), context);
+        let (stream, _) = std::future::poll_fn(accept).await?;
+        Ok((stream, Backlog::new(self.backlog.since())))
+    }
+}
+
+impl<Source: AsyncRead + Unpin> AsyncRead for Watched<Source> {
+    fn poll_read(
+        mut self: Pin<&mut Self>,
+        context: &mut Context,
+        buffer: &mut ReadBuf,
+    ) -> Poll<io::Result<()>> {
+        let poll = Pin::new(&mut self.source).poll_read(context, buffer);
+        self.observe(poll, context)
+    }
+}
+
+impl<Source: Stream + Unpin> Stream for Watched<Source> {
+    type Item = Source::Item;
+
+    fn poll_next(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<Option<Source::Item>> {
+        let poll = self.source.poll_next_unpin(context);
+        self.observe(poll, context)
+    }
+}
