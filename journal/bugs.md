@@ -140,7 +140,8 @@ shared machine.
 | That dating missed a second pause, if it came between reading the clock and reading the sockets. An id could have run twice. | reading, then a test | A request is never dated later than the end of the turn before. |
 | A sequencer whose note could not be written stopped with "the operating system refused", naming no file, node or remedy. | `a_full_disk_stops_a_sequencer`, in the rare run where the note is written before the log | It stops as for any failed disk. |
 | The benchmark took a replaced replica for dead. A fork of the client had heard of it first, and had made the shared channel on its own runtime, which then ended. Our tests under load excuse dead replicas, and hid it. | the check on separate machines | Channels are made on the runtime that connected. |
-| **An id ran twice,** with no sequencer paused. Its repeat was sent in time, on an HTTP/1.1 connection behind requests for a stopped partition, and was read 90 s later. A gRPC pipeline whose answers were not read did the same. We had fixed pauses three times, and never asked where else a node leaves a request unread. | the check on one machine, seeds 580 and 582 | The listener, each connection and each pipeline note when they were last empty, and a request's 20 s count from then. Dating it by the bytes that a buffer can hold would refuse less, but needs the size of every buffer on the way. |
+| **An id ran twice,** with no sequencer paused. Its repeat was sent in time, on an HTTP/1.1 connection behind requests for a stopped partition, and was read 90 s later. A gRPC pipeline whose answers were not read did the same. We had fixed pauses three times, and never asked where else a node leaves a request unread. | the check on one machine, seeds 580 and 582 | The listener, each connection and each pipeline note when they were last empty, and a request's 20 s count from then. Dating it by the bytes that a buffer can hold would refuse less, but needs the size of every buffer on the way. The price: a pause is counted twice, so a sequencer that wakes after 8 s or more may refuse for a moment, and a connection that pipelines HTTP/1.1 without a break is refused every 20 s. |
+| **That fix let an id run twice too.** A stream counted as empty while its request lay in a connection that was not being read. It then waited in the stream, and the first wait was forgotten. | reading, then a run | A stream is empty only as of its connection's date. The listener's begins before the port is opened. |
 
 Seen and left: any local user can keep a sequencer that is not root from starting, by making a file with its note's name. A
 process that is killed while it is still catching up needs witnesses at its next start, though its disk is good.

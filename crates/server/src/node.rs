@@ -8,6 +8,7 @@ use std::{
     net::{SocketAddr, TcpListener},
     path::PathBuf,
     sync::Arc,
+    time::Instant,
 };
 
 use lockstep_model::{NodeId, store::Fault};
@@ -95,7 +96,7 @@ pub struct Node {
 /// Runs a node on the calling thread, until SIGINT or SIGTERM or until it fails. It logs through
 /// `tracing`.
 pub fn run_node(cluster: &ClusterFile, options: &NodeOptions) -> Result<(), NodeError> {
-    let name = options.name;
+    let (name, started) = (options.name, Instant::now());
     let [api, peers] = claim_ports(cluster, options)?;
     let tls = protect(options, [&api, &peers])?;
     let folder = Folder::open(&options.folder, &identity(cluster, name))?;
@@ -107,6 +108,7 @@ pub fn run_node(cluster: &ClusterFile, options: &NodeOptions) -> Result<(), Node
     let roster = Roster::load(&options.folder, name)?;
     let known = roster.known.clone();
     let mut frontend = Frontend::new(cluster.clone(), name, known.clone(), commands.clone());
+    frontend.listening_since = started;
     let mut transport = Transport::new(cluster.clone(), name, roster, peers, &reactor)?;
     if let Some(tls) = tls {
         let keyring = Keyring::open(&options.folder, &tls, reactor.inbox());

@@ -19,12 +19,12 @@ use tokio::{
     time::{Interval, MissedTickBehavior, interval},
 };
 
-/// An idle source is looked at this often, so requests seem up to twice this older than they are.
+/// An idle source is looked at this often. Each source on its way ages a request by up to two looks.
 const LOOK_EVERY: Duration = Duration::from_secs(1);
 
 pub struct Backlog {
     since: Mutex<Instant>,
-    /// That of a stream's connection.
+    /// That of a stream's connection. An empty stream says nothing of what still waits there.
     outer: Option<Arc<Backlog>>,
 }
 
@@ -39,8 +39,7 @@ impl Backlog {
 
     /// Nothing that has just been read came before this.
     pub fn since(&self) -> Instant {
-        let own = *self.since.lock().unwrap();
-        self.outer.as_ref().map_or(own, |outer| own.min(outer.since()))
+        *self.since.lock().unwrap()
     }
 }
 
@@ -63,7 +62,8 @@ impl<Source> Watched<Source> {
     /// A source also seems empty to a task that has used up its turn, but then so does the timer.
     fn observe<T>(&mut self, poll: Poll<T>, context: &mut Context) -> Poll<T> {
         while poll.is_pending() && self.looks.poll_tick(context).is_ready() {
-            let before = std::mem::replace(&mut self.found_empty, Instant::now());
+            let as_of = self.backlog.outer.as_deref().map_or_else(Instant::now, Backlog::since);
+            let before = std::mem::replace(&mut self.found_empty, as_of);
             *self.backlog.since.lock().unwrap() = before;
         }
         poll
@@ -97,5 +97,30 @@ impl<Source: Stream + Unpin> Stream for Watched<Source> {
     fn poll_next(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<Option<Source::Item>> {
         let poll = self.source.poll_next_unpin(context);
         self.observe(poll, context)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::{FutureExt, stream};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_stream_is_no_fresher_than_its_connection_was_when_the_stream_was_empty() {
+        let start = Instant::now();
+        let connection = Backlog::new(start);
+        let backlog = Backlog::within(connection.clone());
+        let mut idle = Watched::new(stream::pending::<()>(), backlog.clone());
+        let mut look = async || {
+            tokio::time::sleep(LOOK_EVERY + LOOK_EVERY / 10).await;
+            assert!(idle.next().now_or_never().is_none());
+            backlog.since()
+        };
+        assert_eq!([look().await, look().await], [start; 2]);
+
+        let caught_up = Instant::now();
+        *connection.since.lock().unwrap() = caught_up;
+        assert_eq!([backlog.since(), look().await, look().await], [start, start, caught_up]);
     }
 }

@@ -50,6 +50,8 @@ pub struct Frontend {
     pub(super) keyring: Option<Arc<Keyring>>,
     /// The CA's certificate, with which the console reaches the other nodes.
     pub ca: Option<PathBuf>,
+    /// From when callers may have been waiting at its port.
+    pub listening_since: Instant,
     pub(super) anyone: Arc<Grant>,
     pub(super) replacements: Replacements,
     pub(super) commands: Arc<Inbox<Command>>,
@@ -72,6 +74,7 @@ impl Frontend {
             tls: None,
             keyring: None,
             ca: None,
+            listening_since: Instant::now(),
             anyone,
             commands,
             unread,
@@ -148,9 +151,11 @@ impl Frontend {
 
     pub(super) async fn execute(&self, request: api::Request, client: &Client) -> api::Answer {
         let sequence = request.sequence;
+        // Only a request with an id can be a repeat.
+        let arrived = if request.id.is_empty() { Instant::now() } else { client.backlog.since() };
         let answer = match self.route(&request, client) {
             Route::Submit(submission) => {
-                convert::answer(self.submit_one(submission, client.backlog.since()).await)
+                convert::answer(self.submit_one(submission, arrived).await)
             }
             Route::Deploy => deploy::deploy(self, request, client).await,
             Route::Refuse(answer) => *answer,

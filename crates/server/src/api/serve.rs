@@ -6,7 +6,7 @@ use std::{
     io, net,
     sync::{Arc, Weak},
     thread::{self, JoinHandle},
-    time::{Duration, Instant},
+    time::Duration,
 };
 
 use rustix::process::{Resource, Signal, getrlimit};
@@ -109,7 +109,7 @@ async fn accept(listener: TcpListener, site: Arc<Site>, workers: Vec<Handle>) {
     let places = Arc::new(Semaphore::new(descriptors as usize / 2));
     let most_strangers = site.limits.strangers.min(places.available_permits() / 2);
     let mut newest: VecDeque<Weak<Connection>> = VecDeque::new();
-    let mut listener = Watched::new(listener, Backlog::new(Instant::now()));
+    let mut listener = Watched::new(listener, Backlog::new(site.frontend.listening_since));
     for (number, worker) in (0..).zip(workers.iter().cycle()) {
         let place = places.clone().acquire_owned().await;
         match listener
