@@ -38,4 +38,4 @@ messages and not of trades. At 1.2M offered, 1.07M committed, and at 1.6M, 1.12M
 [the shared window](overload.md), which allows for 60 ms, refused the rest. Nothing failed otherwise, and no check.
 
 Pauses and kills hid in that noise for trades, none of which failed. Claims have less slack: a key's window is 512 for each of ten
-sequencers, which at 60,000 a second is 85 ms, and 0.5% of claims were refused, nearly all after a leader's fault.
+sequencers, which at 60,000 a second is 85 ms, and 0.6% of claims were refused, nearly all after a leader's fault.

@@ -51,3 +51,9 @@ which we measured the first apart:
 | and a timeout is at least 2.5 times the leader's longest recent silence; a batch is sent a second time on an election, but again only once it is known to be lost; a large reply is not repeated for 100 ms | 340,000; 500,000 | 303,000; 306,000 | none; none |
 
 Overload has [its own file](overload.md).
+
+## Coming back
+
+A sequencer that returns pulls all that it missed as fast as its peers can send it, and they do that on the thread that orders trades. In
+mid-drop, one that was away for 18 s cost a second's p99 of 49 ms, paused or killed, and two after 22 s cost 145. On two-core machines in a
+flood, trades were refused. Pacing the catch-up would cure that, but leave the lane for longer with no member to spare. We have not built it.
