@@ -84,7 +84,7 @@ starts at 40 MB/s, so on paper merging 10 GB takes 53 s or more; the recovery fi
 - **Huge pages.** We expected fewer TLB misses to pay. CPU was the same (40.0 against 39.9) and p99 was 342 ms against 45.
   This virtual machine gives free memory back to its host, so a fresh 2 MB page is very slow to touch.
 - **Thin link-time optimisation** showed no gain through the noise, and rebuilds everything.
-- **Inlining the marketplace's helpers** took a trade from 1.17 to 1.15 µs. **Pausing the router for 500 µs** and **one batch an
+- **Inlining the marketplace's small functions** took a trade from 1.17 to 1.15 µs. **Pausing the router for 500 µs** and **one batch an
   epoch** changed CPU by less than the noise, and the second added 2 ms.
 - **Checkpoints by size came at the same moment** on all three replicas, which defeats first-answer-wins. Each zone now has
   its own threshold.
