@@ -142,6 +142,7 @@ shared machine.
 | The benchmark took a replaced replica for dead. A fork of the client had heard of it first, and had made the shared channel on its own runtime, which then ended. Our tests under load excuse dead replicas, and hid it. | the check on separate machines | Channels are made on the runtime that connected. |
 | **An id ran twice,** with no sequencer paused. Its repeat was sent in time, on an HTTP/1.1 connection behind requests for a stopped partition, and was read 90 s later. A gRPC pipeline whose answers were not read did the same. We had fixed pauses three times, and never asked where else a node leaves a request unread. | the check on one machine, seeds 580 and 582 | The listener, each connection and each pipeline note when they were last empty, and a request's 20 s count from then. Dating it by the bytes that a buffer can hold would refuse less, but needs the size of every buffer on the way. The price: a pause is counted twice, so a sequencer that wakes after 8 s or more may refuse for a moment, and a connection that pipelines HTTP/1.1 without a break is refused every 20 s. |
 | **That fix let an id run twice too.** A stream counted as empty while its request lay in a connection that was not being read. It then waited in the stream, and the first wait was forgotten. | reading, then a run | A stream is empty only as of its connection's date. The listener's begins before the port is opened. |
+| The same fix failed 34 trades as a sequencer woke from 25 s. It refused them as `overloaded`, on which a client gives up. | the check on separate machines | It refuses as `no_leader`, and clients go elsewhere. |
 
 Seen and left: any local user can keep a sequencer that is not root from starting, by making a file with its note's name. A
 process that is killed while it is still catching up needs witnesses at its next start, though its disk is good.
@@ -179,6 +180,7 @@ process that is killed while it is still catching up needs witnesses at its next
 | The simulator's `PowerCut` reboots every machine. | Sound, and stricter on the witnesses. No check, limit or draw is changed. With a bug planted so that only sound members are heard as witnesses, 70 of seeds 0 to 200 fail, and 66 without the change. A note outlived none of 134 cuts, and 69 of 147 without it. Unplanted, seeds 0 to 3,000 pass. A crash of every process at once that keeps notes is no longer dealt. |
 | The digest of the formats is pinned anew, still at version 3. | Sound, by reading. Two fields are renamed, and a tuple has become `Addressed`, with the same fields in the same order. Neither changes a byte, and the test now covers that shape too. |
 | The simulator hands a sequencer its submissions after its messages, as the server does. | At least as strict, by reading, and a bug is planted for it. It empties an inbox in one turn, so a backlog that lasts several is left to unit tests and real processes. |
+| The tests of unread requests, and the fixtures that follow their interface. | As strict as before, by reading, and the new ones can fail. The simulator always says that a request has not waited, so this is left to them. |
 
 ## Planted, to test the simulator
 

@@ -62,7 +62,8 @@ fn a_copy_that_waits_at_a_paused_sequencer_does_not_run_once_its_id_is_forgotten
     // A record outlasts `request_ttl_s` by the 20 s for which a copy may run.
     thread::sleep(Duration::from_secs(25));
     kill_process(pid, Signal::CONT).unwrap();
-    held.into_iter().map(answer).for_each(drop);
+    // A client gives up on `overloaded`, where another sequencer would have served it.
+    assert!(held.into_iter().all(|held| answer(held)["reason"]["code"] != "overloaded"));
 
     assert_eq!(site.expect(0, "get coins").out, "20\n");
     eventually(|| answer(send(paused, "GET /v1/keys/coins", ""))["value"] == "20");
@@ -128,7 +129,7 @@ async fn a_copy_on_a_pipeline_that_is_not_read_does_not_run_once_its_id_is_forgo
     let on_an_idle_connection =
         other.execute(request("", Operation::ListModules(api::ListModules {})));
     let refusal = on_an_idle_connection.await.unwrap().into_inner().reason;
-    assert!(refusal.is_none_or(|reason| reason.code != "overloaded"));
+    assert!(refusal.is_none_or(|reason| !reason.message.contains("lain unread")));
     while answers.message().await.unwrap().is_some() {}
     assert_eq!(site.expect(0, "get coins").out, "1\n");
 }

@@ -97,13 +97,13 @@ impl Gateway {
         if self.draining {
             return reply(token, Answer::Refused(Refusal::Draining), context);
         }
-        let life_left = context.settings.copy_lifetime.saturating_sub(waited);
-        if self.requests.is_full() || life_left.is_zero() {
+        if self.requests.is_full() {
             return reply(token, Answer::Refused(Refusal::Overloaded), context);
         }
+        let life_left = context.settings.copy_lifetime.saturating_sub(waited);
         let deadline = self.arrival.earliest(log_time, context.now) + life_left;
-        if deadline < log_time {
-            return reply(token, Answer::Refused(Refusal::NoLeader), context);
+        if life_left.is_zero() || deadline < log_time {
+            return reply(token, Answer::Refused(Refusal::Late), context);
         }
         // A flood is mostly refused, so that is made cheap.
         if !self.parking.is_empty()

@@ -64,6 +64,9 @@ pub enum Refusal {
     PartitionUnavailable(PartitionId),
     #[error("this sequencer cannot reach a majority: try another, or try again later")]
     NoLeader,
+    /// Not overload, on which a client gives up: another sequencer may well be fine.
+    #[error("the request may have lain unread here for too long: send it again")]
+    Late,
     #[error("this sequencer is stopping: try another")]
     Draining,
     #[error("the keys that the procedure needs kept changing: try again, or declare them")]
@@ -118,7 +121,7 @@ impl Refusal {
             Refusal::Overloaded | Refusal::TooMany => "overloaded",
             Refusal::HotKey => "hot_key",
             Refusal::PartitionUnavailable(_) => "partition_unavailable",
-            Refusal::NoLeader => "no_leader",
+            Refusal::NoLeader | Refusal::Late => "no_leader",
             Refusal::Draining => "draining",
             Refusal::Stale => "stale",
             Refusal::IdReused => "id_reused",
