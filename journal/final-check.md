@@ -1,108 +1,85 @@
 # The last check from outside
 
-Someone who had not read the database's source listed what the documents promise, and ran the unchanged
-checker on commit `f91bebb`, after the last fix, which changed how a replica fetches a sibling's state.
-**No run lost anything or gave a wrong answer, and service always returned.**
+Someone who had not read the source listed what the documents promise, and ran the unchanged
+checker and throwaway scripts on commit `95d4610`, on 24 shared cores at a load average of up to 180.
+Every seed was run once, all but 580 and 582 were new, and these are all the runs.
+**All seven promises held, and service always returned.** Two sentences of api.md said too little (seed 704):
 
-All nodes and clients ran on 12 cores of one shared machine, up to nine clusters at once, at a load
-average that reached about 150. Every seed was new and was run once, and these are all the runs.
+1. It lists what ends a gRPC call with an error. So does an `Execute` whose message has not come in 30 s.
+2. After a pause of only 10 or 14 s, a sequencer refused 63 and 18 requests as `overloaded`, with 32 in flight.
 
 ## The promises
 
 [The checker's list](../checker/README.md#the-promises) holds all seven promises and the claims of service.
-Of what it leaves out, this check adds overload, old ids, and SIGTERM.
 
-| Promise | Held in every run by |
+| Promise | Checked by |
 |---|---|
 | 1. What is acknowledged is never lost or reversed | `saved`, `tally`, `replay`; the benchmark's balances |
 | 2. Strictly serializable | `porcupine`, `positions`, `replay` |
 | 3, 4. Replicas have the same state and verdicts | `hashes`, `lockstep verify` |
-| 5. No wrong answer without a majority; a refusal has no effect | `majority`, `refused` |
+| 5. No wrong answer without a majority; a refusal has no effect | `majority`, `refused`; the floods |
 | 6. An id takes effect once and keeps its answer | `ids`; the repeats below |
-| 7. An old or empty disk catches up first | `caught-up`, `replay`; the repeats to rebuilt replicas. See the surprise below |
+| 7. An old or empty disk catches up first | `caught-up`, `replay`; the repeats to rebuilt replicas |
 | Coins are conserved, and an item has one owner | `market`; the benchmark's check |
-| Service goes on without a minority, and returns unaided; no node exits | `incidents`; the write to 16 tags |
+| Service goes on without a minority, and returns unaided; no node exits | `incidents`; a write to 16 tags |
 
 ## The checker's own faults
 
-Each run dealt all 51 faults once, in three hands, with none skipped. All 14 checks passed in every hand.
-
-| Seed | Lanes | Partitions | Attempts recorded | Writes committed |
-|---|---|---|---|---|
-| 400 | 1 | 1 | 150,477 | 37,198 |
-| 406 | 1 | 2 | 137,072 | 33,566 |
-| 407 | 1 | 3 | 128,028 | 30,664 |
-| 401 | 1 | 4 | 136,426 | 32,410 |
-| 408 | 2 | 1 | 156,548 | 37,749 |
-| 402 | 2 | 2 | 159,673 | 38,780 |
-| 403 | 2 | 3 | 146,298 | 35,025 |
-| 409 | 2 | 4 | 132,386 | 30,137 |
-| 404 | 3 | 1 | 166,790 | 39,446 |
-| 420 | 3 | 2 | 152,110 | 33,900 |
-| 421 | 3 | 3 | 155,123 | 35,631 |
-| 405 | 3 | 4 | 153,523 | 34,525 |
+Seeds 600 to 609, 620 and 621 ran every shape of 1 to 3 lanes and 1 to 4 partitions. Each dealt all 51 faults once, in
+three hands. All 14 checks passed in every hand, over 1,623,892 attempts and 378,166 committed writes.
 
 ## Faults during overload
 
-`checker load` and `lockstep bench` ran against one cluster for 90 or 100 s, while a throwaway script dealt
-62 faults in all. `make chaos` does not repeat them. Only one zone ever lost disks.
+`checker load` and `lockstep bench` ran against one cluster for 70 to 100 s. Only one zone lost disks.
+Seeds 610 to 615 dealt 78 faults: 33 wipes of replicas, most with a kill or pause aimed at the fetch (two missed), 14 roll-backs
+of replicas, 6 reboots of everything with wipes, and 25 others. Seeds 616 and 617 killed a replica, its partition or
+everything 38 times, half in a checkpoint and half in a compaction.
 
-| Fault | Times |
-|---|---|
-| wipe a replica | 6 |
-| wipe a replica, and once its fetch has begun kill the donor; or the replica itself | 7; 6, of which one saw no fetch and killed nothing |
-| wipe a zone's replicas, and pause all their siblings once they serve | 7, of which two paused nobody: they did not serve within 8 s |
-| roll a replica back by seconds; a zone's replicas to before the load | 6; 5 |
-| reboot everything, and wipe a sequencer and a zone's replicas | 7 |
-| kill, pause or reboot a leader; pause a replica or a majority; kill a zone or everything; roll a sequencer back | 18 |
+A run had to pass `checker check`, the benchmark's check and `lockstep verify`, with no exit, panic or mismatch. A write
+to 16 tags had to commit within 90 s after every fault, and while a minority was stopped. Updates with ids were
+repeated throughout, and all again once every replica outside that zone was killed. **All passed.**
 
-A run had to pass `checker check`, the benchmark's own check and `lockstep verify`, with no exit, panic or
-mismatch. A write to 16 tags had to commit within 90 s after every fault, and also while a leader,
-a zone or one replica was stopped, except in roll-backs and the faults aimed at a fetch.
+| Seed | Lanes | Partitions | Offered each second | Faults | Checker's attempts | Sent, committed, refused (millions) |
+|---|---|---|---|---|---|---|
+| 610 | 2 | 3 | 80,000 claims, 5,000 trades | 13 | 56,219 | 7.8, 2.2, 5.4 |
+| 611 | 1 | 2 | 15,000 trades, bursts of 10 times | 14 | 63,957 | 6.4, 2.8, 3.6 |
+| 612 | 3 | 4 | 60,000 trades at Zipf 0.99, and reads | 16 | 50,003 | 7.0, 1.1, 5.8 |
+| 613 | 1 | 1 | 200,000 claims, 10,000 trades | 9 | 35,447 | 19.1, 1.5, 17.0 |
+| 614 | 2 | 4 | 60,000 trades, bursts of 5 times | 11 | 48,644 | 13.2, 3.6, 9.3 |
+| 615 | 3 | 2 | 80,000 trades, 90% crossing, buys, swaps | 15 | 58,954 | 8.1, 1.3, 6.6 |
+| 616 | 1 | 2 | 15,000 trades, some large | 23 | 78,213 | 1.1, 0.9, 0.1 |
+| 617 | 2 | 3 | 30,000 trades, 20,000 claims | 15 | 75,218 | 3.6, 2.5, 1.0 |
 
-The script also sent updates with ids before and during the load, a quarter of them aborts, and repeated them
-at random. At the end it **killed every replica outside the zone that had been wiped**, and sent every id again, so that
-only fetched records could answer for the older ones. Each had to get its first outcome and position, and to have taken
-effect once or not at all, as answered. **All passed.** Replicas began 91 fetches.
+Seeds 650 to 652 offered 150,000 to 300,000 writes a second to one key, through 30 kills, pauses and drains. Of 32 million,
+19.4 million were refused, and **none of those took effect.** Every one that was saved or committed took effect once.
 
-| Seed | Lanes | Partitions | Offered each second | Faults | Checker's attempts | Benchmark: sent, committed, refused (millions) | Repeats: all, and at the end |
-|---|---|---|---|---|---|---|---|
-| 410 | 2 | 3 | 80,000 claims, 5,000 trades | 10 | 43,653 | 7.8, 0.8, 3.7 | 3,856, 2,260 |
-| 411 | 1 | 2 | 15,000 trades, bursts of 10 times | 11 | 43,673 | 6.4, 2.0, 4.2 | 2,567, 1,559 |
-| 412 | 3 | 4 | 60,000 trades at Zipf 0.99, and reads | 16 | 64,608 | 7.1, 2.5, 4.1 | 3,775, 2,179 |
-| 413 | 1 | 1 | 200,000 claims, 10,000 trades | 8 | 50,052 | 19.2, 3.0, 15.7 | 3,047, 1,833 |
-| 414 | 2 | 4 | 60,000 trades among 800,000 players, bursts of 5 times | 7 | 37,717 | 13.2, 1.3, 8.3 | 2,432, 1,535 |
-| 415 | 3 | 2 | 80,000 trades at Zipf 0.99, 90% crossing, fees, buys, swaps | 10 | 50,489 | 8.1, 1.0, 6.1 | 3,208, 1,957 |
+## Ids
 
-**The slowest return** was in seed 414: after everything was rebooted and a zone wiped, the write to 16 tags committed
-38 s after the kill, having been tried for 19 s. One fetch there took 29 s. Every other such write took 1.6 s at most.
-After a fault it was sent once the sequencers served and the replicas had had up to 6 s more, together up to 17 s.
+**No id ran twice, and no refusal took effect.** A record outlives its time by 20 s (seed 646).
 
-**One surprise,** as on `6ae4376`. In every run, every replica of some partition had at least once just reported
-`serving: false` when that write was sent, and except in the case above it committed within 1.6 s. So a replica seems
-to give verdicts on keys that are free while it works off a backlog on others. No answer was wrong, but "catches up before
-it answers" in promise 7 is then true of a key and not of the whole node.
+- **Seeds 580 and 582** ran again unchanged. All twelve repeats were refused as `overloaded`.
+- **Old ids.** Seed 630 repeated 100 updates after each of 37 faults, and last at 590 s. All 3,800 got the first answer.
+- **A paused sequencer.** With `request_ttl_s` from 4 to 30, requests sent in time waited in its sockets through pauses
+  of 0.4 to 58 s in all (seeds 643 to 645, 670 to 679 and 681; 38,000 ids).
+- **Unread requests.** Seeds 690 to 697, 699 and 703 left 5,932 requests behind slow requests, deploys or unread answers, or
+  outside a full set of connections: HTTP/1.1, HTTP/2, gRPC pipelines and unary calls, each with and without pauses. They lay
+  until their id was forgotten, or nearly (695, 699). 5,180 were refused, 584 got the
+  right answer, and 168 lost their call or connection. Seed 694 failed to stall its pipeline. Seed 698 was stopped:
+  its script paused the wrong partition and read the wrong keys. The right ones had each been written once.
+- **Healthy connections.** Seed 700 kept 36 for about two minutes, busy or idle for up to 130 s, and committed 5.5 million requests.
+  Only the one that api.md warns of was refused: HTTP/1.1, with four ids always in flight, lost a fifth of them. Nothing was refused
+  after a request that took 20 s (701), and refusals ended within 3 s of a pause of 25 s (702).
 
-## Old ids
+## Replacing a replica
 
-Seed 430, 2 lanes and 2 partitions, no other load: 100 updates with ids, a quarter of them aborts, were sent
-again after each of 33 faults, and last at 500 s. The faults were kills, pauses, wipes, a sequencer's roll-back, and
-a SIGTERM to every node in turn, which must exit 0. All 3,400 repeats got the first answer, and each update had
-taken effect once or not at all, as answered.
+Seeds 660, 662 and 664 to 666 replaced 24 killed or paused replicas under the benchmark, two of them during its check.
+It passed, and each old node that woke exited. Seeds 661 and 663 replaced five each, the last one too late for the check.
+As documented, 661 failed it at once, and 663 passed with `--allow-dead 1`.
 
 ## The checker can still fail
 
-Seed 410's history passes untouched. It was doctored in one way at a time:
-
-| Doctored | Rejected by |
-|---|---|
-| an acknowledged write is missing at the end | `tally` |
-| a committed write is told *refused* | `tally` |
-| an audit shows one coin more | `porcupine`, `replay`, `market` |
-| a write is placed before earlier acks | `positions` |
-| an id is answered at two positions | `ids` |
-| one replica's hash differs | `hashes` |
-| an ack falls inside an outage | `majority` |
+Seed 610's history passes untouched, and failed when doctored in each of seven ways: a lost write, a false refusal,
+a coin more, a write before earlier acks, an id at two positions, a differing hash, and an ack in an outage.
 
 ## What is not covered
 
@@ -110,12 +87,16 @@ Seed 410's history passes untouched. It was doctored in one way at a time:
 - **Waits and size.** No wait was judged, and no cluster had more than 21 nodes.
 - **During overload:** network cuts, flipped bits, and a dead member beside a second fault. There `majority`
   and `caught-up` had nothing to judge, and the benchmark's requests were judged by its own check alone.
-- **An id's last 100 s,** which were checked on `6ae4376` only.
-- A jumping clock, a full disk, TLS and tokens, a new address for clients, the repair of a replica whose hash
+- A repeat behind 65,536 requests in flight on one pipeline.
+- A jumping clock, a full disk, TLS and tokens, the repair of a replica whose hash
   differs, the Go and Python clients, and the rest of the checker's list of what it leaves out.
 
 ## Earlier checks
 
+- On `545b221` (seeds 500 to 582), **two things failed.** In seeds 580 and 582 an id ran twice: its repeat lay unread behind slow
+  HTTP/1.1 requests until the id was forgotten. That has been fixed. In 561 and 563 the benchmark's check did not wait
+  for a dead replica, as it was said to. The document was corrected.
+- On `f91bebb`, all 19 runs passed: the whole deck on twelve shapes, 62 faults during overload, and old ids (seeds 400 to 430).
 - On `6ae4376`, all 22 runs passed: the whole deck on twelve shapes (seeds 300 to 309, 320 and 321), 125 faults during
   overload (310 to 318), and ids repeated up to an age of 590 s (330). The seven doctored histories were rejected.
 - On `e5baa7a`, seeds 100 to 107 and 110 to 113 passed. **Seed 108 failed:** with two zones killed and one
@@ -125,3 +106,48 @@ Seed 410's history passes untouched. It was doctored in one way at a time:
   had not written it. It is as strict as before, and rejected six doctored histories. Only reads reach that limit.
 
 ## On separate machines
+
+Someone who had not read the source checked commit `95d4610`, after the last fix, on 16 virtual machines: 2 lanes and 3 partitions on 15 with two cores each, and
+the clients on one with eight, joined by tunnels that use the same cores. **Nothing was lost, no answer was wrong, and every check passed.**
+Each run was made once, on one cluster, with a fresh seed and a new schedule. `checker load` ran beside `lockstep bench` (3,000 trades/s and 6,000 claims/s on one key, with *floods* of
+20 times that for 8 s, and no `--allow-dead`) and a probe that sent each sequencer ten updates with ids a second. A power cut dropped unsynced writes and the notes. The faults, by second:
+
+- **F.** Power: a sequencer (41), a replica (52), a lane's majority (95), a partition (151), everything (211 in a flood, and 311). Pauses of 0.5 to 3 s (63 to 73); of 24 to 25 s for the epoch
+  leader (166), two sequencers (230) and everything (265). Cuts: one way (75, 85), a zone (140), all three zones (195). Slow disks on a lane's majority and a partition (107 to 132).
+  Lost, repeated and reordered packets (297). A replica's machine destroyed (328) and replaced with `lockstep replace` (379). Floods: 50, 120, 205, 246.
+- **G.** Two full disks (7). A sequencer's old disk, while one peer had been cut off and the other was paused (33 to 56). A replica's old disk (62). All clocks three hours on, a zone's nine
+  back, then all set right (69 to 86). Pauses of 24 s: a lane's majority (92), every sequencer (302). A sequencer's machine destroyed (124) and replaced (180), then a replica's (203, 264). Power: everything (289). Floods: 12, 70, 172, 280.
+
+| Run | Seed | Seconds | Checker's attempts, writes committed | Trades and claims: due, committed (millions) | `checker check`, probe, `verify` | Benchmark's check |
+|---|---|---|---|---|---|---|
+| F | 490803 | 400 | 397,663, 103,426 | 9.1, 5.7 | passed | passed, 9 replicas compared |
+| G | 356749 | 330 | 311,359, 82,240 | 8.4, 5.6 | passed | passed, 9 replicas compared |
+
+| Promise | Held by |
+|---|---|
+| 1, 2. Durable and strictly serializable; coins and items conserved | `saved`, `tally`, `porcupine`, `positions`, `replay`, `market`; the benchmark's balances |
+| 3, 4. Same state and verdicts | 13,192 comparisons of hashes; `lockstep verify`; no panic or mismatch in the logs |
+| 5. Never wrong without a majority | `refused`; of 20,935 attempts inside six total outages, none was acknowledged during them |
+| 6. An id takes effect once | `ids`; the probe's 37,093 commits, sent again at the end, kept their positions and had one effect each; the late repeats below |
+| 7. An old or empty disk catches up | `saved`, `tally` and `replay`. The old disk and its cut-off peer won no election until the peer that knew better woke |
+| A full disk stops its node | both exited with code 1 and `the disk failed`, naming a path, and caught up once there was room. No other node exited |
+| The checker can fail | F's history with a commit told *refused* fails `tally` and `enough`; with one coin more, `replay` and `market` |
+
+**Late repeats,** on one-machine clusters that remember ids for 30 s. Repeats sent in time lay unread for some 45 s: 12 behind unread answers on HTTP/1.1, 3 on a gRPC pipeline whose answers were not read, and 420
+at paused sequencers. All were refused, and each id had one effect. A control id did run again, except where every sequencer was paused. 12 more, behind a request for a stopped partition, were refused as
+`partition_unavailable`, so they do not show the fix at work. The two HTTP cases were run twice: the first time their `Host` header was wrong, and they were refused for that.
+
+**`overloaded` without a fault or flood.** In 220 calm seconds, most with one machine dead, the benchmark failed no trade, and no request of the probe or the checker with an ordinary timeout got it. Nor did HTTP
+connections that were busy or idle for 55 s. But **a healthy cluster gives it to some requests whose `timeout_ms` is 20 or less,** about six of the checker's a second, and the API's table does not name that cause.
+
+**The longest waits.** Nothing was acknowledged for 24.1 s in a pause of 24 s, 9.2 s in a power cut of 5 s, and 9.2 s in a cut of 9 s. Outside floods, a fault of one node, one zone or a lane's majority
+held no trade over 240 ms and failed none, with two exceptions. **34 failed as the epoch leader woke from 25 s,** which the last check did not see; a sequencer that woke from a long pause refused for up to 4 s.
+And about 40% failed for 18 s while the old disk's lane could feed nobody, a documented limit. Trades also failed while a partition was down, and in floods that met a fault. The median second's p99 was 56 to 59 ms.
+
+**The earlier checks.** That of `545b221` made two such runs (D and E, seeds 619908 and 228841), and everything passed; it did not try the unread repeats, whose bug was found afterwards. That of `2c6cf32` made three
+(A to C, seeds 616344, 582776 and 618674) and one of ids resent into pauses. Nothing was lost or wrong, but **B failed the benchmark's own check,** which took a replaced, live replica for dead: a bug in the client, since
+fixed. It also found that a paused sequencer did not always refuse what waited, and that a lane's lost majority can hold up the other lanes; the documents were corrected. And waking from a long pause in a flood fails
+trades that the pause had not: 94,609 at worst then, and 221 in the two seconds in which two sequencers woke in F, on a different schedule.
+
+**Not covered:** speed targets, TLS and tokens, SIGTERM, flipped bits, a new address, a replaced machine that returns, a dead member beside a power cut, `--trust-disk`, an id's last three minutes at the default, and the Go and
+Python clients. G's last flood was meant to meet the pause of every sequencer, as in E, but the schedule slipped. `majority` and `caught-up` had nothing to judge. The three destroyed machines' logs were last searched just before their end.
