@@ -13,6 +13,7 @@ use lockstep_api::{
     self as api, lockstep_client::LockstepClient, mutation::Change, request::Operation,
 };
 use lockstep_model::Topology;
+use lockstep_sequencer::Refusal;
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
 
@@ -129,7 +130,8 @@ async fn a_copy_on_a_pipeline_that_is_not_read_does_not_run_once_its_id_is_forgo
     let on_an_idle_connection =
         other.execute(request("", Operation::ListModules(api::ListModules {})));
     let refusal = on_an_idle_connection.await.unwrap().into_inner().reason;
-    assert!(refusal.is_none_or(|reason| !reason.message.contains("lain unread")));
+    let reason = refusal.unwrap_or_default();
+    assert!(reason.code != "overloaded" && reason.message != Refusal::Late.to_string());
     while answers.message().await.unwrap().is_some() {}
     assert_eq!(site.expect(0, "get coins").out, "1\n");
 }
