@@ -144,7 +144,8 @@ shared machine.
 | **That fix let an id run twice too.** A stream counted as empty while its request lay in a connection that was not being read. It then waited in the stream, and the first wait was forgotten. | reading, then a run | A stream is empty only as of its connection's date. The listener's begins before the port is opened. |
 | The same fix failed 34 trades as a sequencer woke from 25 s. It refused them as `overloaded`, on which a client gives up. | the check on separate machines | It refuses as `no_leader`, and clients go elsewhere. |
 
-Seen and left: any local user can keep a sequencer that is not root from starting, by making a file with its note's name. A
+Seen and left: a request that has nearly lain unread for too long is let in, expires, and is then refused as `overloaded`. On a saturated
+machine that failed 7 to 16 trades in 3 of 44 runs in which a leader woke from 10 s or more. Any local user can keep a sequencer that is not root from starting, by making a file with its note's name. A
 process that is killed while it is still catching up needs witnesses at its next start, though its disk is good.
 
 ## Changed tests, checked by someone who did not write the change
@@ -189,62 +190,61 @@ It needs one read to outlast a whole checkpoint, and a slow disk slowed both ali
 
 ## 100,000 seeds
 
-`lockstep-sim --seeds 300000..400000`, on `f91bebb`. The same seeds on `6ae4376` stopped at 395400, as told above. Other ranges
-passed on earlier code, after two sweeps that failed: 5 of 30,000 seeds, and 2 of some 40,000. Later changes to the cores
-need a run of their own.
+`lockstep-sim --seeds 600000..700000`, on `8038cd5`. Other ranges passed on earlier code, after three sweeps that failed: 5 of
+30,000 seeds, 2 of some 40,000, and seed 395400. Later changes to the cores need a run of their own.
 
 ```
 faults injected
-          67868 crash                             66880 drain
-          67375 ambush                            66370 power_cut
-          66099 zone_down                         66181 majority_down
-          66980 partition_down                    66806 pause
-          66155 group_paused                      66330 clock_jump
-          66564 isolation                         66719 one_way
-          66017 split                             67420 cut_links
-          67252 slow_links                        66963 slow_disk
-          67003 disk_failure                      56214 empty_disk
-          56085 old_disk                          66756 amnesia
-          52994 corruption                        10486 silent_rot
+          67158 crash                             66082 drain
+          66235 ambush                            66321 power_cut
+          66418 zone_down                         66586 majority_down
+          65330 partition_down                    66401 pause
+          67200 group_paused                      66468 clock_jump
+          66200 isolation                         66178 one_way
+          67332 split                             66243 cut_links
+          67279 slow_links                        66450 slow_disk
+          65694 disk_failure                      55439 empty_disk
+          56051 old_disk                          67603 amnesia
+          52692 corruption                        10870 silent_rot
 seen from outside
-     3298118554 message_sent                  139850396 message_lost
-       37727631 message_repeated               14939966 message_held
-          45403 torn_tail                         57974 disk_failed
-          53525 corruption_found                   1925 rot_repaired
-         192181 damage_repaired               100136631 answer_checked
-      385223501 verdict_checked               284464874 hash_checked
-       32581757 epoch                          12835855 repeat_answered
-        1797214 id_reused                        287828 id_forgotten
-         561553 copy_expired                    4512683 run_stale
-           6529 too_large                        748626 module_deployed
+     3288606957 message_sent                  139770799 message_lost
+       37460692 message_repeated               15003232 message_held
+          44951 torn_tail                         57105 disk_failed
+          53187 corruption_found                   1933 rot_repaired
+         192015 damage_repaired               100128525 answer_checked
+      384001981 verdict_checked               283519638 hash_checked
+       32488444 epoch                          12815751 repeat_answered
+        1790941 id_reused                        284943 id_forgotten
+         521988 copy_expired                    4469963 run_stale
+           6334 too_large                        742025 module_deployed
 counted by the nodes
-       38699786 committed                       4639539 aborted
-       10392262 saved                          31829295 refused
-        9601058 unknown                        37268863 parked
-        4763176 resubmitted                    20596818 scout_leg
-        4132266 stale_run                        344253 expired_copy
-              0 copies_differed                 4936167 campaigned
-         815969 elected                          159259 resigned
-         371627 wound_back                       150043 recalled
-          48004 fenced                            41779 entries_overwritten
-         202022 log_reset                      31062609 log_trimmed
-       32631861 epoch_cut                       4405426 epochs_pulled
-         543335 epochs_skipped                 13393353 parts_pulled
-        4221281 stashed                          668676 stash_restored
-      217370510 executed                      194609411 queued
-       92131343 lent                             850970 renewed
-       80949071 hosted                         25982009 loaded
-       14844028 evicted                         2540734 shed
-       17588684 records_expired                76290065 parcels_wanted
-        6293731 parcels_resent                    25800 parcels_gone
-        1723298 parcel_pieces                  52419146 checkpointed
-       12413519 checkpointed_mid_epoch           265117 restored_mid_epoch
-        3257348 feeder_changed                   413595 slices_gone
-         205611 fetch_started                      4114 fetch_abandoned
-         181139 fetch_finished                 19587065 fetched_rows
-       14313338 fetch_kept_rows                  377049 donated
-          15963 scrubbed                       14733303 hashes_agreed
-           5738 hashes_differed
+       38612843 committed                       4651189 aborted
+       10358851 saved                          31951219 refused
+        9599373 unknown                        37120038 parked
+        4708743 resubmitted                    20578238 scout_leg
+        4092560 stale_run                        304600 expired_copy
+              0 copies_differed                 4936593 campaigned
+         812696 elected                          159448 resigned
+         369882 wound_back                       149810 recalled
+          48287 fenced                            42561 entries_overwritten
+         201190 log_reset                      30842266 log_trimmed
+       32539465 epoch_cut                       4353539 epochs_pulled
+         538708 epochs_skipped                 13262714 parts_pulled
+        4171047 stashed                          671605 stash_restored
+      216719413 executed                      193786396 queued
+       91676824 lent                             867229 renewed
+       80530910 hosted                         25753789 loaded
+       14669661 evicted                         2511361 shed
+       17489839 records_expired                75738595 parcels_wanted
+        6282276 parcels_resent                    26167 parcels_gone
+        1712660 parcel_pieces                  52468760 checkpointed
+       12506045 checkpointed_mid_epoch           265071 restored_mid_epoch
+        3271812 feeder_changed                   409948 slices_gone
+         205061 fetch_started                      4107 fetch_abandoned
+         180422 fetch_finished                 18989392 fetched_rows
+       13136193 fetch_kept_rows                  375766 donated
+          16046 scrubbed                       14743233 hashes_agreed
+           5700 hashes_differed
 
-100000 seeds passed (5000 played twice, alike) and 0 failed: 567974 simulated seconds in 784s
+100000 seeds passed (5000 played twice, alike) and 0 failed: 567509 simulated seconds in 979s
 ```

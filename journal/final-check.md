@@ -1,18 +1,19 @@
 # The last check from outside
 
 Someone who had not read the source listed what the documents promise, and ran the unchanged
-checker and throwaway scripts on commit `95d4610`, on 24 shared cores at a load average of up to 180.
+checker and throwaway scripts on commit `8038cd5`, on 22 shared cores at a load average of up to 250.
 Every seed was run once, all but 580 and 582 were new, and these are all the runs.
-**All seven promises held, and service always returned.** Two sentences of api.md said too little (seed 704):
+**All seven promises held, and service always returned.** The last fix is not complete:
 
-1. It lists what ends a gRPC call with an error. So does an `Execute` whose message has not come in 30 s.
-2. After a pause of only 10 or 14 s, a sequencer refused 63 and 18 requests as `overloaded`, with 32 in flight.
+1. **A sequencer that wakes can still fail a few trades.** A leader woke from 10, 18 or 25 s under 2,000 trades a second
+   (seeds 910 to 942, 950 to 961). In 40 runs nothing failed. In four, 42 of 286,000 trades were refused as it woke:
+   `overloaded` in 916, 931 (10 s) and 929 (18 s), `partition_unavailable` in 921 (25 s). All four had a load average over 150.
+2. **`overloaded` is still said without overload,** at the default timeout: 3 to 42 times after a pause of 10 s (902, 904, 905),
+   and 14 times to requests unread for about 20 s (895, 900). api.md gives that code only to a "very short" timeout.
 
 ## The promises
 
-[The checker's list](../checker/README.md#the-promises) holds all seven promises and the claims of service.
-
-| Promise | Checked by |
+| [Promise](../checker/README.md#the-promises) | Checked by |
 |---|---|
 | 1. What is acknowledged is never lost or reversed | `saved`, `tally`, `replay`; the benchmark's balances |
 | 2. Strictly serializable | `porcupine`, `positions`, `replay` |
@@ -21,19 +22,18 @@ Every seed was run once, all but 580 and 582 were new, and these are all the run
 | 6. An id takes effect once and keeps its answer | `ids`; the repeats below |
 | 7. An old or empty disk catches up first | `caught-up`, `replay`; the repeats to rebuilt replicas |
 | Coins are conserved, and an item has one owner | `market`; the benchmark's check |
-| Service goes on without a minority, and returns unaided; no node exits | `incidents`; a write to 16 tags |
+| Service goes on without a minority, and returns; no node exits | `incidents`; a write to 16 tags |
 
 ## The checker's own faults
 
-Seeds 600 to 609, 620 and 621 ran every shape of 1 to 3 lanes and 1 to 4 partitions. Each dealt all 51 faults once, in
-three hands. All 14 checks passed in every hand, over 1,623,892 attempts and 378,166 committed writes.
+Seeds 800 to 809, 820 and 821 ran every shape of 1 to 3 lanes and 1 to 4 partitions. Each dealt all 51 faults, in
+three hands. All 14 checks passed in every hand, over 1,738,481 attempts and 409,373 committed writes.
 
 ## Faults during overload
 
-`checker load` and `lockstep bench` ran against one cluster for 70 to 100 s. Only one zone lost disks.
-Seeds 610 to 615 dealt 78 faults: 33 wipes of replicas, most with a kill or pause aimed at the fetch (two missed), 14 roll-backs
-of replicas, 6 reboots of everything with wipes, and 25 others. Seeds 616 and 617 killed a replica, its partition or
-everything 38 times, half in a checkpoint and half in a compaction.
+`checker load` and `lockstep bench` ran together for 70 to 100 s. Only one zone lost disks.
+Seeds 810 to 815 dealt 65 faults: 26 wipes of replicas, most with a kill or pause aimed at the fetch (three missed), 12 roll-backs,
+6 reboots of everything with wipes, and 21 others. Seeds 816 and 817 dealt 27 kills in checkpoints and compactions.
 
 A run had to pass `checker check`, the benchmark's check and `lockstep verify`, with no exit, panic or mismatch. A write
 to 16 tags had to commit within 90 s after every fault, and while a minority was stopped. Updates with ids were
@@ -41,58 +41,57 @@ repeated throughout, and all again once every replica outside that zone was kill
 
 | Seed | Lanes | Partitions | Offered each second | Faults | Checker's attempts | Sent, committed, refused (millions) |
 |---|---|---|---|---|---|---|
-| 610 | 2 | 3 | 80,000 claims, 5,000 trades | 13 | 56,219 | 7.8, 2.2, 5.4 |
-| 611 | 1 | 2 | 15,000 trades, bursts of 10 times | 14 | 63,957 | 6.4, 2.8, 3.6 |
-| 612 | 3 | 4 | 60,000 trades at Zipf 0.99, and reads | 16 | 50,003 | 7.0, 1.1, 5.8 |
-| 613 | 1 | 1 | 200,000 claims, 10,000 trades | 9 | 35,447 | 19.1, 1.5, 17.0 |
-| 614 | 2 | 4 | 60,000 trades, bursts of 5 times | 11 | 48,644 | 13.2, 3.6, 9.3 |
-| 615 | 3 | 2 | 80,000 trades, 90% crossing, buys, swaps | 15 | 58,954 | 8.1, 1.3, 6.6 |
-| 616 | 1 | 2 | 15,000 trades, some large | 23 | 78,213 | 1.1, 0.9, 0.1 |
-| 617 | 2 | 3 | 30,000 trades, 20,000 claims | 15 | 75,218 | 3.6, 2.5, 1.0 |
+| 810 | 2 | 3 | 80,000 claims, 5,000 trades | 11 | 49,135 | 7.8, 1.3, 4.3 |
+| 811 | 1 | 2 | 15,000 trades, bursts of 10 times | 13 | 48,522 | 6.4, 2.0, 4.3 |
+| 812 | 3 | 4 | 60,000 trades at Zipf 0.99, and reads | 12 | 42,972 | 7.0, 0.9, 5.4 |
+| 813 | 1 | 1 | 200,000 claims, 10,000 trades | 8 | 41,296 | 19.1, 2.2, 13.4 |
+| 814 | 2 | 4 | 60,000 trades, bursts of 5 times | 9 | 44,602 | 13.2, 2.4, 9.1 |
+| 815 | 3 | 2 | 80,000 trades, 90% crossing, buys, swaps | 12 | 56,304 | 8.1, 1.1, 5.6 |
+| 816 | 1 | 2 | 15,000 trades, some large | 15 | 62,238 | 1.1, 0.8, 0.2 |
+| 817 | 2 | 3 | 30,000 trades, 20,000 claims | 12 | 37,562 | 3.5, 1.4, 2.1 |
 
-Seeds 650 to 652 offered 150,000 to 300,000 writes a second to one key, through 30 kills, pauses and drains. Of 32 million,
-19.4 million were refused, and **none of those took effect.** Every one that was saved or committed took effect once.
+Seeds 850 to 852 offered 150,000 to 300,000 writes a second to one key, through 28 kills, pauses and drains. Of 31 million,
+23 million were refused, and **none of those took effect.** Every one that was saved or committed took effect once.
 
 ## Ids
 
-**No id ran twice, and no refusal took effect.** A record outlives its time by 20 s (seed 646).
+**No id ran twice, and no refusal took effect.** A record outlives its time by 20 s (seed 846).
 
-- **Seeds 580 and 582** ran again unchanged. All twelve repeats were refused as `overloaded`.
-- **Old ids.** Seed 630 repeated 100 updates after each of 37 faults, and last at 590 s. All 3,800 got the first answer.
-- **A paused sequencer.** With `request_ttl_s` from 4 to 30, requests sent in time waited in its sockets through pauses
-  of 0.4 to 58 s in all (seeds 643 to 645, 670 to 679 and 681; 38,000 ids).
-- **Unread requests.** Seeds 690 to 697, 699 and 703 left 5,932 requests behind slow requests, deploys or unread answers, or
-  outside a full set of connections: HTTP/1.1, HTTP/2, gRPC pipelines and unary calls, each with and without pauses. They lay
-  until their id was forgotten, or nearly (695, 699). 5,180 were refused, 584 got the
-  right answer, and 168 lost their call or connection. Seed 694 failed to stall its pipeline. Seed 698 was stopped:
-  its script paused the wrong partition and read the wrong keys. The right ones had each been written once.
-- **Healthy connections.** Seed 700 kept 36 for about two minutes, busy or idle for up to 130 s, and committed 5.5 million requests.
-  Only the one that api.md warns of was refused: HTTP/1.1, with four ids always in flight, lost a fifth of them. Nothing was refused
-  after a request that took 20 s (701), and refusals ended within 3 s of a pause of 25 s (702).
+- **Seeds 580 and 582** ran again unchanged. All twelve repeats were refused as `no_leader`.
+- **Old ids.** Seed 830 repeated 100 updates after each of 39 faults, and last at 590 s. All 4,000 got the first answer.
+- **A paused sequencer.** Requests waited through pauses of 0.9 to 56 s (843 to 845, 870 to 879, 881, 882; 37,500 ids).
+  Seed 881 lost its connection; each key had been written once. 882 was added for it.
+- **Unread requests.** Seeds 890 to 897, 899 and 903 left 5,932 requests unread, by HTTP and gRPC, until their id was
+  forgotten, or nearly. 5,089 were refused, 703 got the right answer, and 140 lost their call or connection. 894 failed to stall.
+- **Healthy connections.** Seed 900 kept 36, busy or idle for up to 130 s, and committed 2.8 million requests.
+  Only the one that api.md warns of was refused, one time in seven. Nothing was refused
+  after a request that took 20 s (901), and refusals ended within 3 s of a pause of 25 s (902).
 
 ## Replacing a replica
 
-Seeds 660, 662 and 664 to 666 replaced 24 killed or paused replicas under the benchmark, two of them during its check.
-It passed, and each old node that woke exited. Seeds 661 and 663 replaced five each, the last one too late for the check.
-As documented, 661 failed it at once, and 663 passed with `--allow-dead 1`.
+Seeds 860, 862 and 864 to 866 replaced 22 replicas under the benchmark, two during its check. It passed, though 862 and 866 were
+overloaded, and each old node that woke exited. As documented, a dead replica failed it in 861, and not with `--allow-dead 1` (863).
 
-## The checker can still fail
+## The checks themselves
 
-Seed 610's history passes untouched, and failed when doctored in each of seven ways: a lost write, a false refusal,
-a coin more, a write before earlier acks, an id at two positions, a differing hash, and an ack in an outage.
+Seed 810's history passes untouched, and failed when doctored in each of seven ways.
+In seed 919 the paused node died of a SIGHUP from the script's shell, as a paused `sleep` did. It is not counted.
+
+`8038cd5` changed two tests. The paused sequencer's is stricter. **The unread pipeline's is a little weaker:** it now lets
+`overloaded` pass on the idle connection, and rests on a message's wording.
 
 ## What is not covered
 
 - **`fsync`.** A killed process keeps its page cache, so no run above says anything of a power cut.
 - **Waits and size.** No wait was judged, and no cluster had more than 21 nodes.
-- **During overload:** network cuts, flipped bits, and a dead member beside a second fault. There `majority`
-  and `caught-up` had nothing to judge, and the benchmark's requests were judged by its own check alone.
-- A repeat behind 65,536 requests in flight on one pipeline.
-- A jumping clock, a full disk, TLS and tokens, the repair of a replica whose hash
-  differs, the Go and Python clients, and the rest of the checker's list of what it leaves out.
+- **During overload:** network cuts, flipped bits, a dead member beside a second fault, `majority` and `caught-up`.
+  The benchmark's requests were judged by its own check alone.
+- A repeat behind 65,536 requests on one pipeline, a jumping clock, a full disk, TLS and tokens, the repair of a replica
+  whose hash differs, the Go and Python clients, and the rest of the checker's list of what it leaves out.
 
 ## Earlier checks
 
+- On `95d4610` (seeds 600 to 704), all seven promises held. Its finding led to this fix.
 - On `545b221` (seeds 500 to 582), **two things failed.** In seeds 580 and 582 an id ran twice: its repeat lay unread behind slow
   HTTP/1.1 requests until the id was forgotten. That has been fixed. In 561 and 563 the benchmark's check did not wait
   for a dead replica, as it was said to. The document was corrected.
