@@ -9,7 +9,7 @@ Every seed was run once, all but 580 and 582 were new, and these are all the run
    (seeds 910 to 942, 950 to 961). In 40 runs nothing failed. In four, 42 of 286,000 trades were refused as it woke:
    `overloaded` in 916, 931 (10 s) and 929 (18 s), `partition_unavailable` in 921 (25 s). All four had a load average over 150.
 2. **`overloaded` is still said without overload,** at the default timeout: 3 to 42 times after a pause of 10 s (902, 904, 905),
-   and 14 times to requests unread for about 20 s (895, 900). api.md gives that code only to a "very short" timeout.
+   and 14 times to requests unread for about 20 s (895, 900). api.md gave that code only to a "very short" timeout, and has been corrected.
 
 ## The promises
 
@@ -78,7 +78,7 @@ Seed 810's history passes untouched, and failed when doctored in each of seven w
 In seed 919 the paused node died of a SIGHUP from the script's shell, as a paused `sleep` did. It is not counted.
 
 `8038cd5` changed two tests. The paused sequencer's is stricter. **The unread pipeline's is a little weaker:** it now lets
-`overloaded` pass on the idle connection, and rests on a message's wording.
+`overloaded` pass on the idle connection, and rests on a message's wording. `1b5e368` put the old condition back, and a second reader found it as strict as before.
 
 ## What is not covered
 
@@ -106,47 +106,46 @@ In seed 919 the paused node died of a SIGHUP from the script's shell, as a pause
 
 ## On separate machines
 
-Someone who had not read the source checked commit `95d4610`, after the last fix, on 16 virtual machines: 2 lanes and 3 partitions on 15 with two cores each, and
+Someone who had not read the source checked commit `8038cd5`, after the last fix, on 16 virtual machines: 2 lanes and 3 partitions on 15 with two cores each, and
 the clients on one with eight, joined by tunnels that use the same cores. **Nothing was lost, no answer was wrong, and every check passed.**
 Each run was made once, on one cluster, with a fresh seed and a new schedule. `checker load` ran beside `lockstep bench` (3,000 trades/s and 6,000 claims/s on one key, with *floods* of
 20 times that for 8 s, and no `--allow-dead`) and a probe that sent each sequencer ten updates with ids a second. A power cut dropped unsynced writes and the notes. The faults, by second:
 
-- **F.** Power: a sequencer (41), a replica (52), a lane's majority (95), a partition (151), everything (211 in a flood, and 311). Pauses of 0.5 to 3 s (63 to 73); of 24 to 25 s for the epoch
-  leader (166), two sequencers (230) and everything (265). Cuts: one way (75, 85), a zone (140), all three zones (195). Slow disks on a lane's majority and a partition (107 to 132).
-  Lost, repeated and reordered packets (297). A replica's machine destroyed (328) and replaced with `lockstep replace` (379). Floods: 50, 120, 205, 246.
-- **G.** Two full disks (7). A sequencer's old disk, while one peer had been cut off and the other was paused (33 to 56). A replica's old disk (62). All clocks three hours on, a zone's nine
-  back, then all set right (69 to 86). Pauses of 24 s: a lane's majority (92), every sequencer (302). A sequencer's machine destroyed (124) and replaced (180), then a replica's (203, 264). Power: everything (289). Floods: 12, 70, 172, 280.
+- **H.** Pauses of 24 s: the epoch leader (22), everything (221), two sequencers (288); of 0.5 to 3 s (109 to 120). Power: a replica (59), a sequencer (75), a lane's majority (124), a partition (187),
+  everything (258 in a flood, and 322). Cuts: one way (86, 97), a zone (173), all three zones (205). Slow disks on a lane's majority and a partition (138 to 164).
+  Lost, repeated and reordered packets (275). A replica's machine destroyed (336) and replaced with `lockstep replace` (390). Floods: 62, 142, 252, 306.
+- **I.** Two full disks (9). A sequencer's old disk, while one peer had been cut off and the other was paused (39 to 65). A replica's old disk (72). A lane's majority paused for 23 s (80). All clocks two hours
+  back, a zone's eleven on, then all set right (108 to 122). A sequencer's machine destroyed (129) and replaced (185), then a replica's (256, 312). Floods: 14, 108, 186, 271, 310.
+- **J.** I's schedule slipped, and its last two faults came after its load. So they got a run of their own: power to everything (10), and every sequencer paused for 24 s (27). Floods: 7, 46.
 
 | Run | Seed | Seconds | Checker's attempts, writes committed | Trades and claims: due, committed (millions) | `checker check`, probe, `verify` | Benchmark's check |
 |---|---|---|---|---|---|---|
-| F | 490803 | 400 | 397,663, 103,426 | 9.1, 5.7 | passed | passed, 9 replicas compared |
-| G | 356749 | 330 | 311,359, 82,240 | 8.4, 5.6 | passed | passed, 9 replicas compared |
+| H | 401600 | 400 | 455,034, 119,009 | 9.1, 6.0 | passed | passed, 9 replicas compared |
+| I | 823264 | 340 | 399,461, 109,875 | 9.9, 7.0 | passed | passed, 9 replicas compared |
+| J | 594983 | 66 | 50,514, 9,964 | 3.3, 0.8 | passed | passed, 9 replicas compared |
 
 | Promise | Held by |
 |---|---|
 | 1, 2. Durable and strictly serializable; coins and items conserved | `saved`, `tally`, `porcupine`, `positions`, `replay`, `market`; the benchmark's balances |
-| 3, 4. Same state and verdicts | 13,192 comparisons of hashes; `lockstep verify`; no panic or mismatch in the logs |
-| 5. Never wrong without a majority | `refused`; of 20,935 attempts inside six total outages, none was acknowledged during them |
-| 6. An id takes effect once | `ids`; the probe's 37,093 commits, sent again at the end, kept their positions and had one effect each; the late repeats below |
-| 7. An old or empty disk catches up | `saved`, `tally` and `replay`. The old disk and its cut-off peer won no election until the peer that knew better woke |
+| 3, 4. Same state and verdicts | 14,874 comparisons of hashes; `lockstep verify`; no panic or mismatch in the logs |
+| 5. Never wrong without a majority | `refused`; of 25,312 attempts inside six total outages, none was acknowledged during them |
+| 6. An id takes effect once | `ids`; the probe's 41,109 commits, sent again at the end, kept their positions and had one effect each |
+| 7. An old or empty disk catches up | `saved`, `tally` and `replay`, after two old disks and three empty ones. The old disk and its cut-off peer won no election while the peer that knew better slept |
+| What may have lain unread is refused as `no_leader` | all 3,351 such refusals to the probe had that code, and none took effect. They ended within 4 s of waking |
 | A full disk stops its node | both exited with code 1 and `the disk failed`, naming a path, and caught up once there was room. No other node exited |
-| The checker can fail | F's history with a commit told *refused* fails `tally` and `enough`; with one coin more, `replay` and `market` |
+| The checker can fail | H's history with a commit told *refused* fails `tally`; with one coin more, `replay` and `market` |
 
-**Late repeats,** on one-machine clusters that remember ids for 30 s. Repeats sent in time lay unread for some 45 s: 12 behind unread answers on HTTP/1.1, 3 on a gRPC pipeline whose answers were not read, and 420
-at paused sequencers. All were refused, and each id had one effect. A control id did run again, except where every sequencer was paused. 12 more, behind a request for a stopped partition, were refused as
-`partition_unavailable`, so they do not show the fix at work. The two HTTP cases were run twice: the first time their `Host` header was wrong, and they were refused for that.
+**The last fix. No trade failed as the epoch leader woke,** where 34 had, and the slowest took 217 ms. None failed as a lane's majority woke. That is one trial of each.
+**Waking in a flood still fails trades that the pause had not:** 26,257 in the two seconds in which two sequencers woke in H, while the servers refused 75,000 requests as `overloaded`. In J almost all failed until the flood ended, 4 s after the pause.
 
-**`overloaded` without a fault or flood.** In 220 calm seconds, most with one machine dead, the benchmark failed no trade, and no request of the probe or the checker with an ordinary timeout got it. Nor did HTTP
-connections that were busy or idle for 55 s. But **a healthy cluster gives it to some requests whose `timeout_ms` is 20 or less,** about six of the checker's a second, and the API's table does not name that cause.
+**The longest waits.** Nothing was acknowledged for 24.1 s in a pause of 24 s, 7.9 s in a power cut of 5 s, and 9.7 s in a cut of 9 s. Outside floods, a fault of one node, one zone or a lane's majority held no trade over 300 ms and
+failed none, except that about 70% failed for 20 s while the old disk's lane could feed nobody, a documented limit. Trades also failed while a partition was down, and in the flood on slow disks. The median second's p99 was 38 ms in H and 40 ms in I.
 
-**The longest waits.** Nothing was acknowledged for 24.1 s in a pause of 24 s, 9.2 s in a power cut of 5 s, and 9.2 s in a cut of 9 s. Outside floods, a fault of one node, one zone or a lane's majority
-held no trade over 240 ms and failed none, with two exceptions. **34 failed as the epoch leader woke from 25 s,** which the last check did not see; a sequencer that woke from a long pause refused for up to 4 s.
-And about 40% failed for 18 s while the old disk's lane could feed nobody, a documented limit. Trades also failed while a partition was down, and in floods that met a fault. The median second's p99 was 56 to 59 ms.
+**The earlier checks.** That of `95d4610` made two runs (F and G, seeds 490803 and 356749) and passed, but saw the 34 trades fail, and a cause of `overloaded` that the API's table did not name: a very short `timeout_ms`. On one
+machine, its 435 repeats that lay unread beyond their ids' life were all refused, and each id had one effect. That of `545b221` made two (D and E, seeds 619908 and 228841), and everything passed; it did not try unread repeats,
+whose bug was found afterwards. That of `2c6cf32` made three (A to C, seeds 616344, 582776 and 618674) and one of ids resent into pauses. Nothing was lost or wrong, but **B failed the benchmark's own check,** which took a
+replaced, live replica for dead: a bug in the client, since fixed. It also found that a paused sequencer did not always refuse what waited, and that a lane's lost majority can hold up the other lanes; the documents were
+corrected. Waking in a flood failed 94,609 trades at worst then, and 221 in F, each on a different schedule.
 
-**The earlier checks.** That of `545b221` made two such runs (D and E, seeds 619908 and 228841), and everything passed; it did not try the unread repeats, whose bug was found afterwards. That of `2c6cf32` made three
-(A to C, seeds 616344, 582776 and 618674) and one of ids resent into pauses. Nothing was lost or wrong, but **B failed the benchmark's own check,** which took a replaced, live replica for dead: a bug in the client, since
-fixed. It also found that a paused sequencer did not always refuse what waited, and that a lane's lost majority can hold up the other lanes; the documents were corrected. And waking from a long pause in a flood fails
-trades that the pause had not: 94,609 at worst then, and 221 in the two seconds in which two sequencers woke in F, on a different schedule.
-
-**Not covered:** speed targets, TLS and tokens, SIGTERM, flipped bits, a new address, a replaced machine that returns, a dead member beside a power cut, `--trust-disk`, an id's last three minutes at the default, and the Go and
-Python clients. G's last flood was meant to meet the pause of every sequencer, as in E, but the schedule slipped. `majority` and `caught-up` had nothing to judge. The three destroyed machines' logs were last searched just before their end.
+**Not covered:** speed targets, TLS and tokens, SIGTERM, flipped bits, a new address, a replaced machine that returns, a dead member beside a power cut, `--trust-disk`, an id's last three minutes at the default, repeats that
+outlive their ids, and the Go and Python clients. `majority` and `caught-up` had nothing to judge. The three destroyed machines' logs were last searched just before their end.
