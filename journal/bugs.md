@@ -143,6 +143,7 @@ shared machine.
 | **An id ran twice,** with no sequencer paused. Its repeat was sent in time, on an HTTP/1.1 connection behind requests for a stopped partition, and was read 90 s later. A gRPC pipeline whose answers were not read did the same. We had fixed pauses three times, and never asked where else a node leaves a request unread. | the check on one machine, seeds 580 and 582 | The listener, each connection and each pipeline note when they were last empty, and a request's 20 s count from then. Dating it by the bytes that a buffer can hold would refuse less, but needs the size of every buffer on the way. The price: a pause is counted twice, so a sequencer that wakes after 8 s or more may refuse for a moment, and a connection that pipelines HTTP/1.1 without a break is refused every 20 s. |
 | **That fix let an id run twice too.** A stream counted as empty while its request lay in a connection that was not being read. It then waited in the stream, and the first wait was forgotten. | reading, then a run | A stream is empty only as of its connection's date. The listener's begins before the port is opened. |
 | The same fix failed 34 trades as a sequencer woke from 25 s. It refused them as `overloaded`, on which a client gives up. | the check on separate machines | It refuses as `no_leader`, and clients go elsewhere. |
+| **An upgrade would have discarded every replica's data.** The fix for seed 395400 added a field to the checkpoint's label and left the format version at 3, so an older folder was let in and then read as corrupt. The test of formats does not see the executor's, and still does not. | reading | The version is 4, and such a folder is refused untouched. |
 
 Seen and left: a request that has nearly lain unread for too long is let in, expires, and is then refused as `overloaded`. On a saturated
 machine that failed 7 to 16 trades in 3 of 44 runs in which a leader woke from 10 s or more. Any local user can keep a sequencer that is not root from starting, by making a file with its note's name. A

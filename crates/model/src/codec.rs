@@ -8,7 +8,7 @@ use crate::Blob;
 
 /// The version of every format and of the engine's behaviour. Nodes and folders of another
 /// version are refused.
-pub const FORMAT_VERSION: u32 = 3;
+pub const FORMAT_VERSION: u32 = 4;
 
 #[derive(Debug, thiserror::Error)]
 #[error("malformed data: {0}")]

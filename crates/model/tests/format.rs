@@ -34,7 +34,7 @@ fn a_change_to_any_format_comes_with_a_new_version() {
     let digest = Digest::of(&[shapes.as_bytes()]).to_string();
     assert_eq!(
         (FORMAT_VERSION, &digest[..16]),
-        (3, "061831d0ff064829"),
+        (4, "061831d0ff064829"),
         "a format has changed: raise FORMAT_VERSION, and put it here with the new digest"
     );
 }
