@@ -18,6 +18,7 @@ use lockstep_model::{
     Digest, codec,
     store::{Fault, Promises},
 };
+use lockstep_storage::files::disk_fault;
 use rustix::fs::OFlags;
 use serde::{Deserialize, Serialize};
 
@@ -98,7 +99,7 @@ impl Memento {
             return Ok(());
         }
         (self.note.promises, self.note.replacements) = (promises, replacements);
-        self.write().map_err(|error| Fault::Disk(format!("{}: {error}", self.path.display())))
+        self.write().map_err(disk_fault(&self.path))
     }
 
     fn write(&self) -> io::Result<()> {

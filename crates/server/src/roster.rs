@@ -16,8 +16,8 @@ use std::{
     sync::{Arc, RwLock},
 };
 
-use lockstep_model::{NodeId, store::Fault};
-use lockstep_storage::sealed;
+use lockstep_model::NodeId;
+use lockstep_storage::{files::disk_fault, sealed};
 use serde::{Deserialize, Serialize};
 
 use crate::{NodeEntry, NodeError};
@@ -116,7 +116,7 @@ impl Roster {
         if !self.news.is_empty() {
             let stored = Stored { mine: self.mine, replacements: self.known.all() };
             sealed::write(&self.path, &toml::to_string(&stored).expect("it is plain TOML"))
-                .map_err(|error| Fault::Disk(format!("{}: {error}", self.path.display())))?;
+                .map_err(disk_fault(&self.path))?;
             self.check_mine()?;
         }
         Ok(std::mem::take(&mut self.news))

@@ -47,6 +47,6 @@ pub(crate) fn remove_dir_if_present(dir: &Path) -> io::Result<()> {
 }
 
 /// Turns an I/O error on `path` into a fault.
-pub(crate) fn disk_fault(path: &Path) -> impl Fn(io::Error) -> Fault {
+pub fn disk_fault(path: &Path) -> impl Fn(io::Error) -> Fault {
     move |error| Fault::Disk(format!("{}: {error}", path.display()))
 }
