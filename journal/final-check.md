@@ -89,6 +89,12 @@ In seed 919 the paused node died of a SIGHUP from the script's shell, as a pause
 - A repeat behind 65,536 requests on one pipeline, a jumping clock, a full disk, TLS and tokens, the repair of a replica
   whose hash differs, the Go and Python clients, and the rest of the checker's list of what it leaves out.
 
+## After the format version was raised
+
+That fix, `cc3668a`, got a shorter check, on one machine only. The whole deck passed on six shapes (seeds 1000 to 1005, 957,117 attempts), and so did
+28 faults during overload (1010, 1011). Folders of version 3 were refused and left untouched, and the old build then served them. The test of formats is as
+strict as before, and as blind to the checkpoint's label.
+
 ## Earlier checks
 
 - On `95d4610` (seeds 600 to 704), all seven promises held. Its finding led to this fix.
