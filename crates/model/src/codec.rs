@@ -10,6 +10,26 @@ use crate::Blob;
 /// version are refused.
 pub const FORMAT_VERSION: u32 = 4;
 
+/// For each crate's test of what it stores or sends. Two builds that differ in a format but not in
+/// its version would accept each other, and then fail to understand each other, or misunderstand.
+///
+/// Name every enum that the types contain. A type that checks its input is given by an example.
+#[macro_export]
+macro_rules! assert_formats {
+    ($pinned:expr, [$($type:ty),*] $(, $example:expr)*) => {{
+        let mut tracer = serde_reflection::Tracer::new(Default::default());
+        $(tracer.trace_simple_type::<$type>().unwrap();)*
+        $(tracer.trace_value(&mut Default::default(), &$example).unwrap();)*
+        let shapes = format!("{:?}", tracer.registry().unwrap());
+        let digest = $crate::Digest::of(&[shapes.as_bytes()]).to_string();
+        assert_eq!(
+            ($crate::codec::FORMAT_VERSION, &digest[..16]),
+            $pinned,
+            "a format has changed: raise FORMAT_VERSION, and put it here with the new digest"
+        );
+    }};
+}
+
 #[derive(Debug, thiserror::Error)]
 #[error("malformed data: {0}")]
 pub struct Malformed(#[from] postcard::Error);

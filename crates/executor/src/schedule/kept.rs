@@ -19,7 +19,7 @@ use lockstep_model::{
     message::{Mark, Piece, fingerprint},
     slice::ParcelId,
 };
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 const CHUNK_BYTES: usize = 16 << 10;
 const REPLY_BYTES: usize = 4 << 20;
@@ -45,10 +45,21 @@ struct Pile {
 
 /// A run of parcels, in no particular order, and the span of their epochs.
 #[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(bound = "B: AsRef<[u8]> + From<Bytes>")]
 struct Chunk<B> {
     first: Epoch,
     last: Epoch,
+    #[serde(serialize_with = "as_bytes", deserialize_with = "from_bytes")]
     parcels: B,
+}
+
+/// A `Vec` would go one byte at a time, to the same result.
+fn as_bytes<S: Serializer>(run: &impl AsRef<[u8]>, out: S) -> Result<S::Ok, S::Error> {
+    out.serialize_bytes(run.as_ref())
+}
+
+fn from_bytes<'a, B: From<Bytes>, D: Deserializer<'a>>(input: D) -> Result<B, D::Error> {
+    Bytes::deserialize(input).map(B::from)
 }
 
 impl Kept {

@@ -351,3 +351,14 @@ impl Scheduler {
         }
     }
 }
+
+#[test]
+fn a_change_to_a_checkpoints_format_comes_with_a_new_version() {
+    use lockstep_model::{
+        NodeId, assert_formats,
+        txn::{Condition, Mutation, Op},
+    };
+
+    use crate::checkpoint::{Label, Summary};
+    assert_formats!((4, "5d78c1768a5223d2"), [NodeId, Condition, Mutation, Op, Duty, Summary, Label]);
+}

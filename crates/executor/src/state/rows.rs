@@ -171,6 +171,6 @@ mod tests {
             ));
         }
         assert_eq!(rows.from(b"").count(), map.len());
-        assert_eq!(rows.bytes(), rows.from(b"").map(PackedRow::bytes).sum());
+        assert_eq!(rows.bytes(), rows.from(b"").map(PackedRow::bytes).sum::<usize>());
     }
 }

@@ -293,3 +293,15 @@ fn of_two_machines_that_claim_a_name_at_once_the_lesser_stops() {
     turn_until(greater, &mut peer, |_, peer| peer.heard.len() == 1);
     assert_turned_away(lesser, &mut peer);
 }
+
+#[test]
+fn a_change_to_what_surrounds_the_messages_comes_with_a_new_version() {
+    let name = "seq-0-0".parse().unwrap();
+    let node = crate::NodeEntry { name, api: String::new(), peer: String::new() };
+    let news = vec![crate::roster::Replacement { incarnation: Default::default(), node }];
+    lockstep_model::assert_formats!(
+        (4, "4152027f08eba07e"),
+        [NodeId, Hello],
+        Item::Replacements(news)
+    );
+}

@@ -222,3 +222,8 @@ fn after_the_disk_fills_no_write_is_acknowledged_again() {
     store.file = healthy;
     assert!(store.write(&write).is_err());
 }
+
+#[test]
+fn a_change_to_a_records_format_comes_with_a_new_version() {
+    lockstep_model::assert_formats!((4, "402a2d213deede97"), [LogId, record::Record]);
+}
