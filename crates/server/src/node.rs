@@ -108,7 +108,6 @@ pub fn run_node(cluster: &ClusterFile, options: &NodeOptions) -> Result<(), Node
     let roster = Roster::load(&options.folder, name)?;
     let known = roster.known.clone();
     let mut frontend = Frontend::new(cluster.clone(), name, known.clone(), commands.clone());
-    frontend.listening_since = started;
     let mut transport = Transport::new(cluster.clone(), name, roster, peers, &reactor)?;
     if let Some(tls) = tls {
         let keyring = Keyring::open(&options.folder, &tls, reactor.inbox());
@@ -118,7 +117,7 @@ pub fn run_node(cluster: &ClusterFile, options: &NodeOptions) -> Result<(), Node
     if let Protection::Secure(certs) = &options.protection {
         frontend.ca = Some(certs.ca());
     }
-    let server = Server::start(api, frontend)?;
+    let server = Server::start(api, started, frontend)?;
     server.stop_on_signals()?;
 
     let mut node = Node { name, cluster, known, folder, reactor, transport, commands };

@@ -3,7 +3,7 @@
 use std::{
     io::{Read, Write},
     net::TcpStream,
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use futures::{StreamExt, stream};
@@ -22,7 +22,9 @@ const LAST: &str = "GET /v1/cluster HTTP/1.1\r\nConnection: close\r\n\r\n";
 fn node(limits: Limits) -> impl Fn(&str) -> TcpStream {
     let (reactor, listener) = (Reactor::new().unwrap(), address::listen_anywhere());
     let address = listener.local_addr().unwrap();
-    let server = Server::start_with(listener, frontend("seq-0-0", &reactor), limits).unwrap();
+    let server =
+        Server::start_with(listener, Instant::now(), frontend("seq-0-0", &reactor), limits)
+            .unwrap();
     move |text| {
         let _alive = (&server, &reactor);
         let mut stream = TcpStream::connect(address).unwrap();

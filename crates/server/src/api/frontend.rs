@@ -50,8 +50,6 @@ pub struct Frontend {
     pub(super) keyring: Option<Arc<Keyring>>,
     /// The CA's certificate, with which the console reaches the other nodes.
     pub ca: Option<PathBuf>,
-    /// From when callers may have been waiting at its port.
-    pub listening_since: Instant,
     pub(super) anyone: Arc<Grant>,
     pub(super) replacements: Replacements,
     pub(super) commands: Arc<Inbox<Command>>,
@@ -74,7 +72,6 @@ impl Frontend {
             tls: None,
             keyring: None,
             ca: None,
-            listening_since: Instant::now(),
             anyone,
             commands,
             unread,

@@ -6,7 +6,7 @@ use std::{
     io, net,
     sync::{Arc, Weak},
     thread::{self, JoinHandle},
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use rustix::process::{Resource, Signal, getrlimit};
@@ -41,12 +41,18 @@ struct Worker {
 }
 
 impl Server {
-    pub fn start(listener: net::TcpListener, frontend: Frontend) -> io::Result<Server> {
-        Server::start_with(listener, frontend, Limits::default())
+    /// Callers may have been waiting at the listener `since` then.
+    pub fn start(
+        listener: net::TcpListener,
+        since: Instant,
+        frontend: Frontend,
+    ) -> io::Result<Server> {
+        Server::start_with(listener, since, frontend, Limits::default())
     }
 
     pub(super) fn start_with(
         listener: net::TcpListener,
+        since: Instant,
         frontend: Frontend,
         limits: Limits,
     ) -> io::Result<Server> {
@@ -61,7 +67,8 @@ impl Server {
 
         let handles: Vec<_> = workers.iter().map(|worker| worker.handle.clone()).collect();
         let _context = workers[0].handle.enter();
-        tokio::spawn(accept(TcpListener::from_std(listener)?, site, handles));
+        let listener = Watched::new(TcpListener::from_std(listener)?, Backlog::new(since));
+        tokio::spawn(accept(listener, site, handles));
         tokio::spawn(tokens::refresh(frontend.clone()));
         Ok(Server { frontend, workers })
     }
@@ -103,13 +110,12 @@ impl Worker {
     }
 }
 
-async fn accept(listener: TcpListener, site: Arc<Site>, workers: Vec<Handle>) {
+async fn accept(mut listener: Watched<TcpListener>, site: Arc<Site>, workers: Vec<Handle>) {
     // Clients get half of the descriptors at most, so that they cannot starve the disk or the peers.
     let descriptors = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX).min(1 << 20);
     let places = Arc::new(Semaphore::new(descriptors as usize / 2));
     let most_strangers = site.limits.strangers.min(places.available_permits() / 2);
     let mut newest: VecDeque<Weak<Connection>> = VecDeque::new();
-    let mut listener = Watched::new(listener, Backlog::new(site.frontend.listening_since));
     for (number, worker) in (0..).zip(workers.iter().cycle()) {
         let place = places.clone().acquire_owned().await;
         match listener

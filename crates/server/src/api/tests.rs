@@ -9,7 +9,7 @@ use std::{
     },
     task::Waker,
     thread,
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use futures::{FutureExt, StreamExt, stream};
@@ -60,7 +60,12 @@ fn node(name: &str, answers: Vec<Answer>) -> Fixture {
     });
     let listener = address::listen_anywhere();
     let address = listener.local_addr().unwrap().to_string();
-    Fixture { address, submitted, stopped, _server: Server::start(listener, frontend).unwrap() }
+    Fixture {
+        address,
+        submitted,
+        stopped,
+        _server: Server::start(listener, Instant::now(), frontend).unwrap(),
+    }
 }
 
 impl Fixture {
