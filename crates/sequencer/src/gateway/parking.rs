@@ -12,6 +12,8 @@ use lockstep_model::Time;
 
 use super::{Handle, Obstacle, Submission, admission::PATIENCE};
 
+/// How long a key counts as flooded after a request was last parked for it.
+const FLOOD_LASTS: Duration = Duration::from_secs(2);
 const NOTE_LIFETIME: Duration = Duration::from_secs(2);
 /// A queue that has not emptied in this long, and has turned callers away, is not working off a
 /// failover. It only adds delay, so it shrinks, and callers are refused at once.
@@ -31,6 +33,8 @@ pub struct Queue {
 #[derive(Default)]
 pub struct Parking {
     queues: BTreeMap<Queue, Parked>,
+    /// When each hot key was last an obstacle.
+    floods: BTreeMap<u64, Time>,
     notes: Vec<Note>,
 }
 
@@ -61,9 +65,8 @@ impl Parking {
 
     #[inline]
     pub fn queue_for(&self, obstacle: Obstacle, submission: &Submission, refusable: bool) -> Queue {
-        let writes =
-            |met| matches!(met, Obstacle::HotKey(key) if submission.written.contains(&key));
-        let flood = writes(obstacle) || self.notes.iter().any(|note| writes(note.obstacle));
+        let flood = matches!(obstacle, Obstacle::HotKey(_))
+            || submission.written.iter().any(|key| self.floods.contains_key(key));
         Queue { obstacle, refusable, flood }
     }
 
@@ -94,7 +97,18 @@ impl Parking {
     pub fn enter(&mut self, queue: Queue, handle: Handle, submission: &Submission, now: Time) {
         let empty = Parked { handles: VecDeque::new(), since: now, overflowed: false };
         self.queues.entry(queue).or_insert(empty).handles.push_back(handle);
-        let obstacle = queue.obstacle;
+        if let Obstacle::HotKey(key) = queue.obstacle {
+            self.floods.insert(key, now);
+        }
+        self.note(queue.obstacle, submission, now);
+    }
+
+    /// Call it every few milliseconds while there are requests.
+    pub fn forget_old_floods(&mut self, now: Time) {
+        self.floods.retain(|_, met| now - *met < FLOOD_LASTS);
+    }
+
+    fn note(&mut self, obstacle: Obstacle, submission: &Submission, now: Time) {
         self.notes.retain(|note| now - note.last_met < NOTE_LIFETIME);
         if let Some(known) = self.notes.iter_mut().find(|note| note.obstacle == obstacle) {
             known.last_met = now;
@@ -161,6 +175,9 @@ mod tests {
     #[test]
     fn a_flood_leaves_others_room_to_wait_for_its_partition() {
         let (mut parking, now) = (Parking::default(), Time::default());
+        for client in 0..MOST_NOTES as u64 {
+            offer(&mut parking, 1, "other", Obstacle::BusyClient(client), now);
+        }
         let hot = Obstacle::HotKey(fingerprint(b"stock"));
         assert_eq!(offer(&mut parking, 1000, "stock", hot, now), ROOM);
         assert_eq!(offer(&mut parking, 1000, "stock", DOWN, now), ROOM);
