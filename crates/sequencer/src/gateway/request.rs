@@ -159,7 +159,7 @@ impl Request {
             (None, 0, _) if self.recon.is_some() && self.copies > 0 => {
                 Answer::Refused(Refusal::Stale)
             }
-            (None, 0, _) => Answer::Refused(Refusal::Overloaded),
+            (None, 0, _) => Answer::Refused(Refusal::Late),
         }
     }
 }

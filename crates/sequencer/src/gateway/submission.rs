@@ -65,7 +65,7 @@ pub enum Refusal {
     #[error("this sequencer cannot reach a majority: try another, or try again later")]
     NoLeader,
     /// Not overload, on which a client gives up: another sequencer may well be fine.
-    #[error("the request may have lain unread here for too long: send it again")]
+    #[error("the request may have waited here for too long: send it again")]
     Late,
     #[error("this sequencer is stopping: try another")]
     Draining,
