@@ -1,11 +1,14 @@
 //! A table with a place for each loan of the recent epochs, for short cuts that may be missed.
 //!
-//! An epoch numbers its loans from 0, and they pass in about that order. So a row of places for each
-//! epoch stays in the processor's cache, where one hash table of them all would not.
+//! Loans pass in about the order of their epochs. So a table for each epoch stays in the processor's
+//! cache, where one table of them all would not.
 
 use std::{collections::BTreeMap, time::Duration};
 
-use crate::{Epoch, Time, slice::ParcelId};
+use crate::{
+    Epoch, HashMap, Time,
+    slice::{LoanNumber, ParcelId},
+};
 
 pub struct ByLoan<T> {
     epochs: BTreeMap<Epoch, Row<T>>,
@@ -17,9 +20,7 @@ pub struct ByLoan<T> {
 struct Row<T> {
     /// The period in which it was last written.
     written: u64,
-    /// By loan. A node of a large cluster sees few of them, so only those have a value.
-    places: Vec<Option<u32>>,
-    values: Vec<T>,
+    places: HashMap<LoanNumber, T>,
 }
 
 impl<T> Default for ByLoan<T> {
@@ -31,24 +32,15 @@ impl<T> Default for ByLoan<T> {
 impl<T: Default> ByLoan<T> {
     #[inline]
     pub fn get(&self, id: ParcelId) -> Option<&T> {
-        let row = self.epochs.get(&id.epoch)?;
-        row.places.get(id.loan.0 as usize)?.map(|place| &row.values[place as usize])
+        self.epochs.get(&id.epoch)?.places.get(&id.loan)
     }
 
     /// It is kept at least through the period after this one.
     #[inline]
     pub fn place(&mut self, id: ParcelId) -> &mut T {
-        let Row { written, places, values } = self.epochs.entry(id.epoch).or_default();
-        let at = id.loan.0 as usize;
-        *written = self.period;
-        if at >= places.len() {
-            places.resize((at + 1).next_multiple_of(64), None);
-        }
-        let place = places[at].get_or_insert_with(|| {
-            values.push(T::default());
-            values.len() as u32 - 1
-        });
-        &mut values[*place as usize]
+        let row = self.epochs.entry(id.epoch).or_default();
+        row.written = self.period;
+        row.places.entry(id.loan).or_default()
     }
 
     /// Begins a new period of this length, if the present one is over.

@@ -39,7 +39,7 @@ pub struct Seat {
     pub expired: bool,
 }
 
-/// Names a loan within its epoch.
+/// Names a loan within its epoch. The numbers have gaps.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct LoanNumber(pub u32);
 

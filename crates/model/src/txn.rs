@@ -31,6 +31,16 @@ pub struct Footprint {
     pub everywhere: bool,
 }
 
+/// An encoded [`Footprint`], read without copying its keys.
+#[derive(Deserialize)]
+pub struct Outline<'a> {
+    pub request: Option<Request>,
+    /// The fields of each [`Access`].
+    #[serde(borrow)]
+    pub accesses: SmallVec<[(&'a [u8], bool, bool); 8]>,
+    pub everywhere: bool,
+}
+
 /// A key, or all the keys with a prefix, that a transaction may touch.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Access {

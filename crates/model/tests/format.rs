@@ -14,7 +14,7 @@ use lockstep_model::{
 #[test]
 fn a_change_to_any_format_comes_with_a_new_version() {
     assert_formats! {
-        (4, "061831d0ff064829"),
+        (5, "061831d0ff064829"),
         [
             NodeId, LogId, RaftKind, Trouble, LaneEntry, Consensus, Order, Down, Up, Relayed,
             Sibling, Tokens, Message, Condition, Mutation, Op, Txn, Lend, Borrowing, Renewal,
@@ -25,5 +25,5 @@ fn a_change_to_any_format_comes_with_a_new_version() {
 
 #[test]
 fn so_does_a_change_to_what_is_encoded_inside_a_row() {
-    assert_formats!((4, "4b4d891014038329"), [AbortCode, Output, Outcome, Record]);
+    assert_formats!((5, "4b4d891014038329"), [AbortCode, Output, Outcome, Record]);
 }

@@ -360,5 +360,8 @@ fn a_change_to_a_checkpoints_format_comes_with_a_new_version() {
     };
 
     use crate::checkpoint::{Label, Summary};
-    assert_formats!((4, "5d78c1768a5223d2"), [NodeId, Condition, Mutation, Op, Duty, Summary, Label]);
+    assert_formats!(
+        (5, "5d78c1768a5223d2"),
+        [NodeId, Condition, Mutation, Op, Duty, Summary, Label]
+    );
 }

@@ -3,8 +3,10 @@
 //! The result is a pure function of the log, so the three sequencers of a lane make the same slices
 //! without talking, and a restarted one makes them again.
 
+mod circles;
 mod parts;
 mod plan;
+mod sieve;
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -14,9 +16,9 @@ use lockstep_model::{
     log::{self, Batch, BatchId, EpochRecord, LaneEntry, Offsets, Part, Section, Stash},
     message::Mark,
     slice::{Borrowing, Lend, Seat, Slice},
-    txn::Footprint,
 };
 use parts::Parts;
+use plan::Crossing;
 
 use crate::{context::Context, epochs::Chain};
 
@@ -143,26 +145,13 @@ fn slice(
     lane: LaneId,
 ) -> Vec<(PartitionId, Slice)> {
     let mut drafts = BTreeMap::<PartitionId, Draft>::new();
-    let mut crossing: Vec<(Seat, Footprint, &[u8])> = Vec::new();
+    let (mut seats, mut txns) = (Vec::new(), Vec::new());
     for (batch, offsets) in log::order(batches) {
         let expired = record.time > batch.deadline;
         let seat =
             |ordinal| Seat { index: offsets.index_of(ordinal), batch: batch.id, ordinal, expired };
-        for (txn, ordinal) in batch.crossing.encoded_txns().zip(0..) {
-            let footprint: Footprint = codec::decode(txn).expect("a sequencer encoded this");
-            if !footprint.everywhere {
-                crossing.push((seat(ordinal), footprint, txn));
-                continue;
-            }
-            // A deploy takes no locks and counts from its position, so it can go ahead of the rest.
-            for partition in topology.fed_by(lane) {
-                drafts.entry(partition).or_default().host(
-                    seat(ordinal),
-                    &Borrowing::default(),
-                    txn,
-                );
-            }
-        }
+        seats.extend((0..batch.crossing.count).map(seat));
+        txns.extend(batch.crossing.encoded_txns());
         for (partition, section) in &batch.locals {
             drafts
                 .entry(*partition)
@@ -172,14 +161,21 @@ fn slice(
         }
     }
 
-    let footprints: Vec<&Footprint> = crossing.iter().map(|(_, footprint, _)| footprint).collect();
-    let plan = plan::plan(&footprints, topology);
+    let mut crossing = sieve::sift(&txns, lane, topology);
+    // A deploy takes no locks and counts from its position, so it can go ahead of the rest.
+    for Crossing { index, .. } in crossing.extract_if(.., |txn| txn.footprint.everywhere) {
+        for partition in topology.fed_by(lane) {
+            let draft = drafts.entry(partition).or_default();
+            draft.host(seats[index], &Borrowing::default(), txns[index]);
+        }
+    }
+    let plan = plan::plan(&crossing, topology);
     for (home, lend) in plan.lends.iter().filter(|(home, _)| topology.feeder_of(*home) == lane) {
         drafts.entry(*home).or_default().lend(lend);
     }
-    for ((seat, _, txn), (host, borrowing)) in crossing.iter().zip(&plan.hosts) {
+    for (&Crossing { index, .. }, (host, borrowing)) in crossing.iter().zip(&plan.hosts) {
         if topology.feeder_of(*host) == lane {
-            drafts.entry(*host).or_default().host(*seat, borrowing, txn);
+            drafts.entry(*host).or_default().host(seats[index], borrowing, txns[index]);
         }
     }
 

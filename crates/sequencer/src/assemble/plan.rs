@@ -4,7 +4,8 @@
 //! makes one trip an epoch however many transactions want it, and a hot key makes none, because its
 //! partition is the host. A key that is only read is copied, and joins nothing.
 //!
-//! Every sequencer plans the whole epoch, and gets the same plan.
+//! Transactions that share no tag and no request id have no effect on each other's plan. So lanes
+//! that plan different parts of an epoch agree where those overlap.
 
 use lockstep_model::{
     Digest, HashMap, PartitionId, Topology,
@@ -13,6 +14,17 @@ use lockstep_model::{
     txn::{Access, Footprint},
 };
 use smallvec::SmallVec;
+
+use super::circles::Circles;
+
+pub struct Crossing {
+    /// Among all the crossing transactions of its epoch.
+    pub index: usize,
+    /// The loans that it opens are numbered from here. There is room for one for each access, and
+    /// one for the request.
+    pub first_loan: u32,
+    pub footprint: Footprint,
+}
 
 pub struct Plan {
     /// For each transaction.
@@ -41,19 +53,20 @@ struct Unit {
 /// For each of a transaction's accesses, and then its request, the unit's index.
 type Uses = SmallVec<[usize; 8]>;
 
-pub fn plan(txns: &[&Footprint], topology: Topology) -> Plan {
+pub fn plan(txns: &[Crossing], topology: Topology) -> Plan {
     let (units, uses) = find_units(txns, topology);
-    let hosts = choose_hosts(&units, &uses);
+    let hosts = choose_hosts(txns, &units, &uses);
     arrange_loans(txns, &units, &uses, hosts)
 }
 
-fn find_units(txns: &[&Footprint], topology: Topology) -> (Vec<Unit>, Vec<Uses>) {
-    let prefixes = txns.iter().flat_map(|txn| &txn.accesses).filter(|access| access.prefix);
+fn find_units(txns: &[Crossing], topology: Topology) -> (Vec<Unit>, Vec<Uses>) {
+    let prefixes =
+        txns.iter().flat_map(|txn| &txn.footprint.accesses).filter(|access| access.prefix);
     let scanned: HashMap<&[u8], ()> = prefixes.map(|access| (tag_of(&access.key), ())).collect();
 
     let mut by_name = HashMap::with_capacity_and_hasher(txns.len() * 5, Default::default());
     let mut units: Vec<Unit> = Vec::with_capacity(txns.len() * 5);
-    let uses = txns.iter().enumerate().map(|(user, txn)| {
+    let uses = txns.iter().map(|txn| &txn.footprint).enumerate().map(|(user, txn)| {
         let keys = txn.accesses.iter().map(|access| {
             let tag = tag_of(&access.key);
             let name =
@@ -86,49 +99,39 @@ fn find_units(txns: &[&Footprint], topology: Topology) -> (Vec<Unit>, Vec<Uses>)
 
 /// A bundle's host is the home of its busiest written unit. A lone transaction goes where most of
 /// its units are.
-fn choose_hosts(units: &[Unit], uses: &[Uses]) -> Vec<PartitionId> {
-    let mut parents: Vec<usize> = (0..uses.len()).collect();
+fn choose_hosts(txns: &[Crossing], units: &[Unit], uses: &[Uses]) -> Vec<PartitionId> {
+    let mut bundles = Circles::new(uses.len());
     for (user, used) in uses.iter().enumerate() {
         for unit in used.iter().map(|&index| &units[index]).filter(|unit| unit.written) {
-            let (a, b) = (root(&mut parents, user), root(&mut parents, unit.first_user));
-            parents[a.max(b)] = a.min(b);
+            bundles.join(user, unit.first_user);
         }
     }
     let mut busiest: Vec<Option<&Unit>> = vec![None; uses.len()];
     for unit in units.iter().filter(|unit| unit.written && unit.users > 1) {
-        let best = &mut busiest[root(&mut parents, unit.first_user)];
+        let best = &mut busiest[bundles.first(unit.first_user)];
         if best.is_none_or(|best| unit.users > best.users) {
             *best = Some(unit);
         }
     }
-    let hosts =
-        uses.iter().enumerate().map(|(user, used)| match busiest[root(&mut parents, user)] {
-            Some(unit) => unit.home,
-            None => {
-                let mut homes: SmallVec<[PartitionId; 8]> =
-                    used.iter().map(|&index| units[index].home).collect();
-                homes.sort_unstable();
-                let runs = homes.chunk_by(|a, b| a == b);
-                // Ties go by the transaction's place, so that no partition always gets the work.
-                runs.max_by_key(|run| (run.len(), (run[0].index() + user) % 2)).expect("it crosses")
-                    [0]
-            }
-        });
+    let hosts = uses.iter().enumerate().map(|(user, used)| match busiest[bundles.first(user)] {
+        Some(unit) => unit.home,
+        None => {
+            let mut homes: SmallVec<[PartitionId; 8]> =
+                used.iter().map(|&index| units[index].home).collect();
+            homes.sort_unstable();
+            let runs = homes.chunk_by(|a, b| a == b);
+            // Ties go by the transaction's place, so that no partition always gets the work.
+            let turn = |home: PartitionId| (home.index() + txns[user].index) % 2;
+            runs.max_by_key(|run| (run.len(), turn(run[0]))).expect("it crosses")[0]
+        }
+    });
     hosts.collect()
-}
-
-fn root(parents: &mut [usize], mut member: usize) -> usize {
-    while parents[member] != member {
-        parents[member] = parents[parents[member]];
-        member = parents[member];
-    }
-    member
 }
 
 /// A unit with several users is a loan of its own to each host. The rest of what a transaction
 /// needs from one partition travels together.
 fn arrange_loans(
-    txns: &[&Footprint],
+    txns: &[Crossing],
     units: &[Unit],
     uses: &[Uses],
     hosts: Vec<PartitionId>,
@@ -141,8 +144,12 @@ fn arrange_loans(
     let mut newest_sole: Vec<Option<usize>> = Vec::new();
     let mut shared: HashMap<(usize, PartitionId), usize> = HashMap::default();
     let mut placed = Vec::with_capacity(txns.len());
+    // For each use of a loan, in order, its index in `lends`.
+    let mut used_lends = Vec::with_capacity(txns.len());
 
-    for ((txn, used), host) in txns.iter().zip(uses).zip(hosts) {
+    for ((Crossing { first_loan, footprint: txn, .. }, used), host) in
+        txns.iter().zip(uses).zip(hosts)
+    {
         let mut borrowing = Borrowing::default();
         let first_new = lends.len();
         for (place, &index) in used.iter().enumerate() {
@@ -160,8 +167,8 @@ fn arrange_loans(
                 }
                 false => *shared.entry((index, host)).or_insert(lends.len()),
             };
-            let loan = LoanNumber(number as u32);
             if number == lends.len() {
+                let loan = LoanNumber(first_loan + (number - first_new) as u32);
                 lends.push((home, Lend { loan, host, accesses: Vec::new(), request: None, sole }));
                 users.push(0);
                 places.push(0);
@@ -173,6 +180,7 @@ fn arrange_loans(
                 None => lend.request = txn.request.map(|request| request.id),
             }
 
+            let loan = lend.loan;
             if borrowing.loans.get(places[number]).is_none_or(|used| used.loan != loan) {
                 places[number] = borrowing.loans.len();
                 borrowing.loans.push(LoanUse {
@@ -183,6 +191,7 @@ fn arrange_loans(
                     users: 0,
                 });
                 users[number] += 1;
+                used_lends.push(number);
             }
             let source = places[number];
             borrowing.loans[source].write |= access.is_none_or(|access| access.write);
@@ -194,8 +203,8 @@ fn arrange_loans(
     for (_, lend) in lends.iter_mut().filter(|(_, lend)| !lend.sole) {
         Access::normalize(&mut lend.accesses);
     }
-    for used in placed.iter_mut().flat_map(|(_, borrowing)| &mut borrowing.loans) {
-        let number = used.loan.0 as usize;
+    let loan_uses = placed.iter_mut().flat_map(|(_, borrowing)| &mut borrowing.loans);
+    for (used, number) in loan_uses.zip(used_lends) {
         (used.returns, used.users) = (lends[number].1.returns(), users[number]);
     }
     Plan { hosts: placed, lends }
@@ -207,12 +216,17 @@ mod tests {
 
     const TOPOLOGY: Topology = Topology { partitions: 200, lanes: 1 };
 
-    fn plan_of(txns: Vec<Vec<Access>>) -> Plan {
-        let footprints = txns.into_iter().map(|mut accesses| {
+    fn epoch_of(txns: Vec<Vec<Access>>) -> Vec<Crossing> {
+        let crossing = |(index, mut accesses)| {
             Access::normalize(&mut accesses);
-            Footprint { accesses, ..Footprint::default() }
-        });
-        plan(&footprints.collect::<Vec<_>>().iter().collect::<Vec<_>>(), TOPOLOGY)
+            let footprint = Footprint { accesses, ..Footprint::default() };
+            Crossing { index, first_loan: 5000 * index as u32, footprint }
+        };
+        txns.into_iter().enumerate().map(crossing).collect()
+    }
+
+    fn plan_of(txns: Vec<Vec<Access>>) -> Plan {
+        plan(&epoch_of(txns), TOPOLOGY)
     }
 
     #[test]
@@ -266,11 +280,10 @@ mod tests {
     fn wide_transactions_cost_no_more_for_each_key_than_narrow_ones() {
         let cost = |txns: usize, keys: usize| {
             let accesses = (0..keys).map(|key| Access::read(key.to_string())).collect();
-            let footprint = Footprint { accesses, ..Footprint::default() };
-            let footprints = vec![&footprint; txns];
+            let epoch = epoch_of(vec![accesses; txns]);
             let time = |_| {
                 let start = cpu_time::ThreadTime::now();
-                std::hint::black_box(plan(&footprints, TOPOLOGY));
+                std::hint::black_box(plan(&epoch, TOPOLOGY));
                 start.elapsed()
             };
             (0..5).map(time).min().unwrap()

@@ -1,0 +1,103 @@
+//! Which of an epoch's crossing transactions a lane has to plan.
+//!
+//! If every lane planned them all, that work would grow with the square of the cluster. But a
+//! transaction's plan depends only on its *circle*, those that a chain of shared tags or request ids
+//! links it to, and concerns only the partitions that they name. Finding the circles takes a hash of
+//! each tag, and no key is copied. Two hashes that collide only make a circle larger.
+
+use lockstep_model::{
+    HashMap, LaneId, Slot, Topology, codec, message::fingerprint, tag_of, txn::Outline,
+};
+
+use super::{circles::Circles, plan::Crossing};
+
+/// Of the encoded `txns`, those that run everywhere, and those whose circle names a partition that
+/// `lane` feeds.
+pub fn sift(txns: &[&[u8]], lane: LaneId, topology: Topology) -> Vec<Crossing> {
+    let mut first_users = HashMap::with_capacity_and_hasher(3 * txns.len(), Default::default());
+    let mut circles = Circles::new(txns.len());
+    let mut concerned = vec![false; txns.len()];
+    let (mut first_loans, mut next_loan) = (Vec::with_capacity(txns.len()), 0);
+    for (index, txn) in txns.iter().enumerate() {
+        let outline: Outline = codec::decode(txn).expect("a sequencer encoded this");
+        first_loans.push(next_loan);
+        next_loan += outline.accesses.len() as u32 + 1;
+        concerned[index] = outline.everywhere;
+
+        let mut meet = |name: &[u8], slot| {
+            circles.join(index, *first_users.entry(fingerprint(name)).or_insert(index));
+            concerned[index] |= topology.feeder_of(topology.partition_of_slot(slot)) == lane;
+        };
+        let mut last_tag = None;
+        for tag in outline.accesses.iter().map(|(key, ..)| tag_of(key)) {
+            if last_tag.replace(tag) != Some(tag) {
+                meet(tag, Slot::of_tag(tag));
+            }
+        }
+        if let Some(request) = outline.request {
+            meet(&request.id.0, request.slot);
+        }
+    }
+
+    for index in 0..txns.len() {
+        concerned[circles.first(index)] |= concerned[index];
+    }
+    let kept = (0..txns.len()).filter(|&index| concerned[circles.first(index)]);
+    kept.map(|index| Crossing {
+        index,
+        first_loan: first_loans[index],
+        footprint: codec::decode(txns[index]).expect("it has an outline"),
+    })
+    .collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use lockstep_model::{
+        PartitionId,
+        txn::{Access, Draft, Op},
+    };
+
+    use super::{super::plan::plan, *};
+
+    const TOPOLOGY: Topology = Topology { partitions: 40, lanes: 10 };
+
+    fn random_epoch(players: u32, random: &mut fastrand::Rng) -> Vec<bytes::Bytes> {
+        let txn = |_| {
+            let access = |_| {
+                let key = format!("{{{}}}/{}", random.u32(..players), random.u8(..2));
+                let access = if random.bool() { Access::read(key) } else { Access::write(key) };
+                if random.u8(..10) == 0 { access.as_prefix() } else { access }
+            };
+            let accesses = (0..3).map(access).collect();
+            let id = random.bool().then(|| random.u32(..players).to_string().into());
+            let (module, procedure) = ("shop".into(), "trade".into());
+            let op = Op::Call { module, procedure, args: Vec::new(), discover: false };
+            codec::encode(&Draft { id, accesses, op }.seal(random.u128(..)).unwrap())
+        };
+        (0..100).map(txn).collect()
+    }
+
+    #[test]
+    fn a_lane_plans_for_its_partitions_what_it_would_if_it_planned_everything() {
+        let mut random = fastrand::Rng::with_seed(1);
+        for players in [10, 300, 600, 1000, 3000, 1_000_000] {
+            let epoch = random_epoch(players, &mut random);
+            let txns: Vec<&[u8]> = epoch.iter().map(|txn| &txn[..]).collect();
+            let all = sift(&txns, LaneId(0), Topology { lanes: 1, ..TOPOLOGY });
+            assert_eq!(all.len(), txns.len());
+            for lane in TOPOLOGY.all_lanes() {
+                let is_fed = |partition: PartitionId| TOPOLOGY.feeder_of(partition) == lane;
+                let own_share = |txns: &[Crossing]| {
+                    let mut plan = plan(txns, TOPOLOGY);
+                    plan.lends.retain(|(home, _)| is_fed(*home));
+                    let hosts = txns.iter().map(|txn| txn.index).zip(plan.hosts);
+                    (plan.lends, hosts.filter(|(_, (host, _))| is_fed(*host)).collect::<Vec<_>>())
+                };
+                let some = sift(&txns, lane, TOPOLOGY);
+                assert_eq!(own_share(&some), own_share(&all));
+                assert!(players < 1_000_000 || some.len() < txns.len() / 2);
+            }
+        }
+    }
+}
