@@ -23,8 +23,13 @@ const KEY_WINDOWS_PER_PARTITION: u32 = 3;
 /// Every sequencer plans every key of an epoch's crossing transactions in one turn, which must be
 /// much shorter than an election timeout. So wide ones share a window, counted in keys.
 const KEY_WINDOWS_FOR_WIDE: u32 = 4;
-/// The shared window has room for this much of the recent answers, on top of its least size.
-const SHARED_WAIT: Duration = Duration::from_millis(60);
+/// The shared window has room for the answers of a recent stretch of time, on top of its least size.
+/// The stretch must outlast a request's whole way, or work is refused while replicas are idle. That
+/// way takes a few times as long as getting a batch ordered, which no backlog in a replica slows.
+const WAIT_PER_ORDERING_DELAY: u32 = 4;
+const LEAST_SHARED_WAIT: Duration = Duration::from_millis(60);
+/// Well short of the timeouts that would take a queue for a failure.
+const MOST_SHARED_WAIT: Duration = Duration::from_millis(200);
 const LEAST_SHARED_WINDOW: u32 = 2048;
 const MOST_SHARED_WINDOW: u32 = 32_768;
 /// A client may hold this many times the room that is left, so there is always some for another.
@@ -43,7 +48,7 @@ pub struct Admission {
     partitions: Vec<u32>,
     clients: HashMap<u64, u32>,
     total: u32,
-    /// The weight that has left, fading over `SHARED_WAIT`, and when it last faded.
+    /// The weight that has left, fading over the shared wait, and when it last faded.
     answered: (u32, Time),
     wide_keys: u32,
     reports: BTreeMap<NodeId, (Time, Vec<(PartitionId, Trouble)>)>,
@@ -144,9 +149,11 @@ impl Admission {
     }
 
     /// Call it every few milliseconds while there are requests.
-    pub fn fade(&mut self, now: Time) {
+    pub fn fade(&mut self, ordering_delay: Duration, now: Time) {
+        let wait =
+            (WAIT_PER_ORDERING_DELAY * ordering_delay).clamp(LEAST_SHARED_WAIT, MOST_SHARED_WAIT);
         let (weight, faded) = self.answered;
-        let kept = SHARED_WAIT.saturating_sub(now - faded).div_duration_f32(SHARED_WAIT);
+        let kept = wait.saturating_sub(now - faded).div_duration_f32(wait);
         self.answered = ((weight as f32 * kept) as u32, now);
     }
 

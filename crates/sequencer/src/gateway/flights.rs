@@ -35,7 +35,7 @@ pub struct Flights {
     /// By lane.
     suspect_until: Vec<Time>,
     /// A moving average of the time from proposal to epoch.
-    usual_delay: Duration,
+    pub usual_delay: Duration,
     /// When an epoch was last assembled. Without epochs, no lane is to blame for a delay.
     progress_at: Time,
 }

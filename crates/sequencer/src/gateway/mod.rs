@@ -160,7 +160,7 @@ impl Gateway {
         let now = context.now;
         if now >= self.next_sweep {
             self.next_sweep = now + SWEEP_INTERVAL;
-            self.admission.fade(now);
+            self.admission.fade(self.flights.usual_delay, now);
             self.parking.forget_old_floods(now);
             for (handle, number) in self.flights.write_off(outlook, now) {
                 self.retry(handle, number, context);
