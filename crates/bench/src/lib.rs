@@ -123,8 +123,8 @@ impl Run {
     async fn deploy(&self) -> Result<()> {
         let modules = self.cluster().commit(lockstep_client::Request::list_modules()).await;
         modules.context("the cluster is not taking requests")?;
-        let deployed = self.client.deploy("marketplace", market::MODULE).await;
-        deployed.map(drop).context("cannot deploy the marketplace")
+        let deployed = self.cluster().deploy("marketplace", market::MODULE).await;
+        deployed.context("cannot deploy the marketplace")
     }
 
     /// Makes the run's drop, fee wallet and large items.

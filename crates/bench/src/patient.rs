@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
-use lockstep_client::{Answer, Client, Committed, Options, Read, Request, api::Row};
+use lockstep_client::{Answer, Client, Committed, Error, Options, Read, Request, api::Row};
 
 use crate::market::{Text, join};
 
@@ -64,6 +64,22 @@ impl Patient<'_> {
 
     pub async fn commit(self, request: impl Into<Request>) -> Result<Committed> {
         Ok(self.outcome(request).await?.committed()?)
+    }
+
+    /// A deploy needs every partition, and another share's loading may have put one behind.
+    pub async fn deploy(self, name: &str, code: &'static [u8]) -> Result<()> {
+        let deadline = Instant::now() + self.patience;
+        loop {
+            match self.client.deploy(name, code).await {
+                Err(Error::NotCommitted(answer))
+                    if matches!(&*answer, Answer::Refused(why) if why.retryable)
+                        && Instant::now() < deadline =>
+                {
+                    tokio::time::sleep(PAUSE).await
+                }
+                result => return Ok(result.map(drop)?),
+            }
+        }
     }
 
     /// Reads in as many transactions as it takes, so the rows must not be changing.
