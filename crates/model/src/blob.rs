@@ -56,12 +56,18 @@ pub fn equal(a: &[u8], b: &[u8]) -> bool {
     if a.len() != b.len() {
         return false;
     }
-    let ends = |key: &[u8]| Some((*key.first_chunk::<8>()?, *key.last_chunk::<8>()?));
     match a.len() {
-        ..8 => a.iter().eq(b),
-        8..=16 => ends(a) == ends(b),
+        ..4 => a.iter().eq(b),
+        4..8 => ends::<4>(a) == ends(b),
+        8..=16 => ends::<8>(a) == ends(b),
         _ => compare(a, b).is_eq(),
     }
+}
+
+/// Together they cover a string of up to twice `N` bytes.
+#[inline(always)]
+fn ends<const N: usize>(bytes: &[u8]) -> Option<([u8; N], [u8; N])> {
+    Some((*bytes.first_chunk()?, *bytes.last_chunk()?))
 }
 
 impl Ord for Blob {

@@ -36,10 +36,10 @@ impl Scheduler {
     }
 
     /// Gets the processor fetching the memory that these tasks are about to use.
-    pub(super) fn warm(&self, tasks: &[Task]) {
+    pub(super) fn warm<'a>(&self, tasks: impl Iterator<Item = &'a Task> + Clone) {
         let State { cache, records, .. } = &self.performer.state;
-        cache.warm(tasks.iter().flat_map(Task::own_tags));
-        records.warm(tasks.iter().filter_map(Task::own_request));
+        cache.warm(tasks.clone().flat_map(Task::own_tags));
+        records.warm(tasks.filter_map(Task::own_request));
     }
 
     /// Starts loading a task's cold keys while it waits for other things.

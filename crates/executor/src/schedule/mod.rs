@@ -203,8 +203,12 @@ impl Scheduler {
 
     /// Attempts up to `most` of the tasks that hold their locks.
     pub fn run_ready(&mut self, most: usize, turn: &mut Turn) {
-        for _ in 0..most {
+        for attempts in 0..most {
             self.ready.extend(self.performer.inbox.woken.drain(..));
+            if attempts % WARMED_TOGETHER == 0 {
+                let next = self.ready.iter().take(WARMED_TOGETHER);
+                self.warm(next.map(|id| &self.tasks[id.0].task));
+            }
             let has_room = self.has_room();
             let Some(id) = self.ready.pop_front_if(|_| has_room) else { break };
             let Queued { task, lent, .. } = &mut self.tasks[id.0];
@@ -242,7 +246,7 @@ impl Scheduler {
             group.extend(tasks.by_ref().take(WARMED_TOGETHER));
             let Some(epoch) = group.first().map(|task| task.epoch) else { break };
             count += group.len();
-            self.warm(&group);
+            self.warm(group.iter());
             let (mut change, mut finished) = (StateHash::default(), 0);
             for task in group.drain(..) {
                 let mut lent = false;
