@@ -17,7 +17,8 @@ use super::{Refusal, Submission};
 
 /// For the whole cluster: about 25 ms of what one partition can run.
 const KEY_WINDOW: u32 = 4096;
-const LEAST_KEY_WINDOW: u32 = 512;
+/// With many lanes a request's way is longer, and a drop needs more of them under way.
+const LEAST_KEY_WINDOW: u32 = 1024;
 /// A hot key leaves room in its partition's window for other keys.
 const KEY_WINDOWS_PER_PARTITION: u32 = 3;
 /// Every sequencer plans every key of an epoch's crossing transactions in one turn, which must be
@@ -289,6 +290,20 @@ mod tests {
         assert_eq!(admission.obstacle(&read("{local}", 4096)), None);
         admission.leave(&wide);
         assert_eq!(admission.obstacle(&wide), None);
+    }
+
+    #[test]
+    fn the_shared_window_holds_a_longer_stretch_of_answers_where_ordering_is_slow() {
+        let stretch_ms = |ordering_ms| {
+            let mut admission = Admission::new(Topology { partitions: 8, lanes: 4 });
+            for millis in 0..3000 {
+                let now = Time { micros: 1000 * millis };
+                admission.fade(Duration::from_millis(ordering_ms), now);
+                admission.answered.0 += 100;
+            }
+            (admission.shared_window() - LEAST_SHARED_WINDOW).div_ceil(1000) * 10
+        };
+        assert_eq!([0, 15, 30, 50, 500].map(stretch_ms), [60, 60, 120, 200, 200]);
     }
 
     #[test]
