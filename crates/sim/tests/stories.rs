@@ -395,3 +395,10 @@ fn a_lender_that_keeps_too_much_lends_no_more_to_that_host_and_serves_everyone_e
     world.run_for(SECOND);
     assert!(tokens.iter().all(|&token| world.answer(token).is_some_and(committed)));
 }
+
+#[test]
+fn a_request_whose_time_runs_out_before_it_is_sent_on_is_not_told_of_overload() {
+    let mut world = running(SMALL);
+    let via = world.lane_leader(LaneId(0)).unwrap();
+    assert_eq!(ask(&mut world, via, put("key", "1"), 0), Answer::Refused(Refusal::Late));
+}

@@ -79,6 +79,13 @@ mod tests {
     }
 
     #[test]
+    fn a_deploy_concerns_every_lane() {
+        let op = Op::Deploy { name: "shop".into(), version: 1, code: Default::default() };
+        let deploy = codec::encode(&Draft { id: None, accesses: Vec::new(), op }.seal(0).unwrap());
+        assert!(TOPOLOGY.all_lanes().all(|lane| sift(&[&deploy], lane, TOPOLOGY).len() == 1));
+    }
+
+    #[test]
     fn a_lane_plans_for_its_partitions_what_it_would_if_it_planned_everything() {
         let mut random = fastrand::Rng::with_seed(1);
         for players in [10, 300, 600, 1000, 3000, 1_000_000] {
@@ -86,6 +93,8 @@ mod tests {
             let txns: Vec<&[u8]> = epoch.iter().map(|txn| &txn[..]).collect();
             let all = sift(&txns, LaneId(0), Topology { lanes: 1, ..TOPOLOGY });
             assert_eq!(all.len(), txns.len());
+            let lends = plan(&all, TOPOLOGY).lends;
+            assert!(lends.is_sorted_by(|(_, one), (_, next)| one.loan < next.loan));
             for lane in TOPOLOGY.all_lanes() {
                 let is_fed = |partition: PartitionId| TOPOLOGY.feeder_of(partition) == lane;
                 let own_share = |txns: &[Crossing]| {

@@ -21,8 +21,8 @@ const KEY_WINDOW: u32 = 4096;
 const LEAST_KEY_WINDOW: u32 = 1024;
 /// A hot key leaves room in its partition's window for other keys.
 const KEY_WINDOWS_PER_PARTITION: u32 = 3;
-/// Every sequencer plans every key of an epoch's crossing transactions in one turn, which must be
-/// much shorter than an election timeout. So wide ones share a window, counted in keys.
+/// A sequencer may have to plan every key of an epoch's crossing transactions in one turn, which
+/// must be much shorter than an election timeout. So wide ones share a window, counted in keys.
 const KEY_WINDOWS_FOR_WIDE: u32 = 4;
 /// The shared window has room for the answers of a recent stretch of time, on top of its least size.
 /// The stretch must outlast a request's whole way, or work is refused while replicas are idle. That
