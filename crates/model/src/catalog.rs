@@ -2,7 +2,7 @@
 //!
 //! A deploy names the version that it creates, and only the next version can be created. That
 //! makes a repeated or late copy harmless without a request record, which only one partition
-//! could consult.
+//! could consult. The API sees to it that the version before has been created already.
 
 use std::collections::BTreeMap;
 

@@ -793,7 +793,7 @@ type Deploy struct {
 	Name string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	// A WebAssembly module.
 	Code []byte `protobuf:"bytes,2,opt,name=code,proto3" json:"code,omitempty"`
-	// The version to create, which aborts unless it is the next one or already has this code.
+	// The version to create, which must be the next one, or already have this code.
 	// 0 means whichever is next. A deploy takes no id: naming the version makes a repeat harmless.
 	Version uint32 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
 }

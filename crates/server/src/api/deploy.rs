@@ -1,7 +1,10 @@
 //! Deploys. A module is checked before it is ordered, so that a bad one never reaches the log.
 //!
-//! The log knows only deploys of a named version, which are harmless to repeat. "Whichever is next"
-//! is built here from those: list, deploy the next, and start again if another deploy came first.
+//! The log knows only deploys of a named version. "Whichever is next" is built here from those: list,
+//! deploy the next, and start again if another deploy came first.
+//!
+//! Invariant: no deploy enters the log before the version that precedes it exists. Only then do all
+//! its copies fare alike. One that came too early would abort, and a later copy of it could commit.
 
 use std::time::Instant;
 
@@ -34,28 +37,31 @@ pub async fn deploy(frontend: &Frontend, request: api::Request, client: &Client)
         let timeout = deadline.saturating_duration_since(Instant::now());
         frontend.submit_one(frontend.submission(&txn, wait, timeout, client.number), Instant::now())
     };
-    if version > 0 {
-        let wait = if request.saved_only { Wait::Saved } else { Wait::Outcome };
-        return convert::answer(run(deploy(version), wait).await);
-    }
-
     let digest = Digest::of(&[&code]);
     while Instant::now() < deadline {
-        let modules = match run(Op::ListModules, Wait::Outcome).await {
-            Answer::Decided(_, Ok(Output::Modules(modules))) => modules,
+        let current = match run(Op::ListModules, Wait::Outcome).await {
+            Answer::Decided(_, Ok(Output::Modules(modules))) => {
+                modules.into_iter().find(|module| module.name == name)
+            }
             refused @ Answer::Refused(_) => return convert::answer(refused),
             _ => break,
         };
-        let next = match modules.into_iter().find(|module| module.name == name) {
-            Some(current) if current.digest == digest => {
-                let deployed = current.deployed;
-                return convert::answer(Answer::Decided(
-                    deployed,
-                    Ok(Output::Modules(vec![current])),
-                ));
-            }
-            current => current.map_or(1, |current| current.version + 1),
-        };
+        let next = current.as_ref().map_or(1, |current| current.version + 1);
+        if version > next {
+            let message =
+                format!("the next version of `{name}` is {next}: cannot deploy {version}");
+            return convert::refused("version_ahead", message, false);
+        }
+        if version > 0 {
+            let wait = if request.saved_only { Wait::Saved } else { Wait::Outcome };
+            return convert::answer(run(deploy(version), wait).await);
+        }
+        if let Some(same) = current.filter(|current| current.digest == digest) {
+            return convert::answer(Answer::Decided(
+                same.deployed,
+                Ok(Output::Modules(vec![same])),
+            ));
+        }
         match run(deploy(next), Wait::Outcome).await {
             Answer::Decided(_, Err(abort)) if abort.code == AbortCode::VersionConflict => {}
             answer => return convert::answer(answer),

@@ -65,7 +65,9 @@ impl From<&api::Answer> for Reply {
             (api::Status::Refused, "unauthenticated") => StatusCode::UNAUTHORIZED,
             (api::Status::Refused, "forbidden") => StatusCode::FORBIDDEN,
             (api::Status::Refused, "not_a_sequencer") => StatusCode::MISDIRECTED_REQUEST,
-            (api::Status::Refused, "id_reused") => StatusCode::UNPROCESSABLE_ENTITY,
+            (api::Status::Refused, "id_reused" | "version_ahead") => {
+                StatusCode::UNPROCESSABLE_ENTITY
+            }
             (api::Status::Refused, "overloaded" | "hot_key") => StatusCode::TOO_MANY_REQUESTS,
             (api::Status::Refused, _) => StatusCode::SERVICE_UNAVAILABLE,
         };

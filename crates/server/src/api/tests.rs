@@ -184,17 +184,27 @@ fn a_node_whose_core_is_silent_is_alive_but_not_ready() {
     assert!(node.http("GET /metrics", "").1.as_str().unwrap().contains("\nlockstep_serving 0\n"));
 }
 
+/// One exported procedure, `(func (export "p") (param i32))`, which does nothing.
+const MODULE: &[u8] = b"\0asm\x01\0\0\0\x01\x05\x01\x60\x01\x7f\0\x03\x02\x01\0\x07\x05\x01\x01p\0\0\x0a\x04\x01\x02\0\x0b";
+
+#[test]
+fn a_deploy_that_skips_a_version_stays_out_of_the_log_where_a_late_copy_could_commit() {
+    let node = node("seq-0-0", vec![Answer::Decided(AT, Ok(Output::Modules(Vec::new())))]);
+
+    let (code, reply) = node.http("PUT /v1/modules/m?version=2", MODULE);
+    assert_eq!((code, &reply["reason"]["code"]), (422, &json!("version_ahead")), "{reply}");
+    assert_eq!(node.submitted.load(SeqCst), 1, "only the listing");
+}
+
 #[test]
 fn a_deploy_that_loses_the_race_to_the_same_code_succeeds() {
-    // One exported procedure, `(func (export "p") (param i32))`, which does nothing.
-    let code = b"\0asm\x01\0\0\0\x01\x05\x01\x60\x01\x7f\0\x03\x02\x01\0\x07\x05\x01\x01p\0\0\x0a\x04\x01\x02\0\x0b";
     let theirs =
-        ModuleInfo { name: "m".into(), version: 1, digest: Digest::of(&[code]), deployed: AT };
+        ModuleInfo { name: "m".into(), version: 1, digest: Digest::of(&[MODULE]), deployed: AT };
     let list = |modules| Answer::Decided(Position::default(), Ok(Output::Modules(modules)));
     let conflict = Answer::Decided(AT, Err(Abort::new(AbortCode::VersionConflict, "")));
     let node = node("seq-0-0", vec![list(Vec::new()), conflict, list(vec![theirs])]);
 
-    let (code, reply) = node.http("PUT /v1/modules/m", code);
+    let (code, reply) = node.http("PUT /v1/modules/m", MODULE);
     assert_eq!((code, &reply["modules"][0]["version"]), (200, &json!(1)), "{reply}");
     assert_eq!((&reply["position"]["epoch"], node.submitted.load(SeqCst)), (&json!(7), 3));
 }
