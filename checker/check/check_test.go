@@ -88,7 +88,7 @@ var (
 type honest struct {
 	story
 	write, read, repeat, reuse, savedWrite, savedLookUp, refusedLookUp, keys *Attempt
-	stamp, tally, secondClaim, poorBuyer, market, inOutage                   *Attempt
+	stamp, tally, secondClaim, poorBuyer, market, inOutage, skip             *Attempt
 	returned, lastHash                                                       *Hash
 	outage                                                                   *Outage
 }
@@ -110,6 +110,8 @@ func newHonest() *honest {
 	h.add(Event{Outage: h.outage})
 	h.send("keys", "", Request{Kind: Deploy, Module: "m", Version: 1, Stamp: 71}, Answer{Status: Committed, Modules: []Module{{Name: "m", Version: 1}}})
 	h.send("keys", "", Request{Kind: Deploy, Module: "m", Version: 1, Stamp: 72}, failed(Aborted, "version_conflict"))
+	h.skip = h.send("keys", "", Request{Kind: Deploy, Module: "m", Version: 3, Stamp: 73}, failed(Refused, "version_ahead"))
+	h.skip.HTTPStatus, h.skip.Answer.Reason.Retryable = http.StatusUnprocessableEntity, false
 	h.stamp = h.send("keys", "", call("m.stamp"), Answer{Status: Committed, Result: "71"})
 	h.keys = h.send("keys", Final, readAll, rows("{a}", "saved", "{b}", "new"))
 
@@ -186,6 +188,17 @@ func TestDoctoredHistoriesAreRejected(t *testing.T) {
 		{"a reuse gets the first answer", "ids", func(h *honest) { h.reuse.Answer = h.write.Answer }},
 		{"a look-up sees the future", "ids", func(h *honest) { h.savedLookUp.Answer.Position = &Position{Epoch: 5} }},
 		{"a losing deploy's code runs", "porcupine replay", func(h *honest) { h.stamp.Answer.Result = "72" }},
+		{"a deploy that skips a version aborts", "porcupine replay", func(h *honest) {
+			h.skip.Answer, h.skip.HTTPStatus = failed(Aborted, "version_conflict"), http.StatusConflict
+			h.skip.Answer.Position = &Position{Epoch: h.stamp.Answer.Position.Epoch - 1}
+		}},
+		{"a deploy that skips a version commits", "porcupine replay", func(h *honest) {
+			h.skip.Answer = Answer{Status: Committed, Modules: []Module{{Name: "m", Version: 3}}}
+			h.skip.Answer.Position = &Position{Epoch: h.stamp.Answer.Position.Epoch - 1}
+		}},
+		{"the next version is called ahead", "answers", func(h *honest) { h.skip.Request.Version = 2 }},
+		{"version_ahead is retryable", "answers", func(h *honest) { h.skip.Answer.Reason.Retryable = true }},
+		{"version_ahead has another HTTP code", "answers", func(h *honest) { h.skip.HTTPStatus = http.StatusServiceUnavailable }},
 		{"an unanswered write runs twice", "tally", func(h *honest) { h.tally.Answer.Rows[1].Value, h.tally.Answer.Rows[4].Value = "2", "2" }},
 		{"an unanswered write runs in part", "tally", func(h *honest) { h.tally.Answer.Rows[1].Value = "" }},
 		{"a saved write without an id vanishes", "tally", func(h *honest) { h.tally.Answer.Rows[0].Value, h.tally.Answer.Rows[3].Value = "", "" }},
@@ -215,6 +228,14 @@ func TestDoctoredHistoriesAreRejected(t *testing.T) {
 				t.Errorf("%s: %s passes. What failed: %v", test.lie, name, found)
 			}
 		}
+	}
+}
+
+func TestADeployMayBeAheadOfAVersionNotYetAcknowledged(t *testing.T) {
+	h := newHonest()
+	h.skip.Request.Version, h.skip.SentNs = 2, h.outage.ToNs+1
+	if found := failures(h.events)["answers"]; found != "" {
+		t.Fatal(found)
 	}
 }
 

@@ -124,7 +124,7 @@ const leastCommits = 1000
 
 // Each of these must have happened, or some check had nothing to look at.
 var expected = strings.Fields(`read update deploy list_modules look_up stamp trade transfer claim
-	list cancel buy swap view inventory saved aborted id_reused grpc http`)
+	list cancel buy swap view inventory saved aborted id_reused version_ahead grpc http`)
 
 func enough(r *record, v *Verdict) {
 	seen, statuses := map[string]bool{}, map[Status]int{}

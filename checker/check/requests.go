@@ -146,14 +146,34 @@ func tally(r *record, v *Verdict) {
 	v.cover("%d writes that were never retried, most without an id", counted)
 }
 
-// answers checks the form of every answer.
+// answers checks the form of every answer, and the grounds of every `version_ahead`.
 func answers(r *record, v *Verdict) {
 	for _, attempt := range r.attempts {
 		if flaw := flawOf(attempt); flaw != "" {
 			v.fail("%s: op %d %s => %d %s", flaw, attempt.Op, brief(attempt.Request), attempt.HTTPStatus, brief(attempt.Answer))
 		}
+		if attempt.Answer.Code() == "version_ahead" {
+			if known := r.knownVersion(attempt.Request.Module, attempt.SentNs); attempt.Request.Version <= known+1 {
+				v.fail("op %d %s was called ahead, though sent after version %d was acknowledged", attempt.Op, brief(attempt.Request), known)
+			}
+		}
 	}
 	v.cover("%d attempts", len(r.attempts))
+}
+
+// knownVersion is the newest that a listing, or a deploy's commit or conflict, had shown before a time.
+func (r *record) knownVersion(module string, beforeNs int64) (known int64) {
+	for _, t := range r.transactions {
+		if t.Request.Module != module || t.outcome == nil || t.ackNs >= beforeNs {
+			continue
+		}
+		for _, version := range []int64{t.Request.Version, t.outcome.VersionOf(module)} {
+			if version > known {
+				known = version
+			}
+		}
+	}
+	return known
 }
 
 func flawOf(attempt *Attempt) string {
@@ -167,6 +187,11 @@ func flawOf(attempt *Attempt) string {
 	switch {
 	case answer.Status == Committed && attempt.Request.Kind == LookUp && answer.Found == nil:
 		expected = http.StatusNotFound
+	case answer.Code() == "version_ahead":
+		if answer.Status != Refused || answer.Reason.Retryable || attempt.Request.Kind != Deploy {
+			return "version_ahead is not a deploy's refusal for good"
+		}
+		expected = http.StatusUnprocessableEntity
 	case answer.Status == Refused && answer.Code() == "id_reused":
 		expected = http.StatusUnprocessableEntity
 	case answer.Status == Refused && (answer.Reason == nil || !answer.Reason.Retryable):

@@ -8,7 +8,6 @@ import . "lockstep/checker/history"
 func modulesStep(c *client, w *world, _ int) {
 	switch roll := c.Intn(100); {
 	case roll < 20:
-		// Only a version that is at most the next has one outcome however often it is sent.
 		seen := w.version.Load()
 		deploy := Request{Kind: Deploy, Module: w.Name, Version: seen + 1, Stamp: c.load.unique()}
 		if seen > 0 && c.chance(20) {
@@ -19,6 +18,22 @@ func modulesStep(c *client, w *world, _ int) {
 		}
 	case roll < 35:
 		c.once(c.load.newOperation(w.Name, "", Request{Kind: ListModules, Module: w.Name}))
+	case roll < 40:
+		// This skips a version, unless another client has just deployed it. If refused it is not sent
+		// again, which would hide an effect. If unknown it may yet run, so the gap is filled to settle it.
+		seen := w.version.Load()
+		deploy := func(version int64) operation {
+			return c.load.newOperation(w.Name, "", Request{Kind: Deploy, Module: w.Name, Version: version, Stamp: c.load.unique()})
+		}
+		skip := deploy(seen + 2)
+		answer := c.once(skip)
+		if answer.Status == Unknown {
+			c.persist(deploy(seen + 1))
+			answer = c.persist(skip)
+		}
+		if answer.Status.IsOutcome() {
+			w.version.CompareAndSwap(seen, seen+2)
+		}
 	default:
 		call := Request{Kind: Call, Body: Body{Procedure: w.Name + ".stamp"}}
 		if c.chance(70) {

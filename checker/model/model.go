@@ -234,7 +234,12 @@ func stampKey(module string, version int64) string { return fmt.Sprint(module, "
 func (t *transaction) deploy(request Request) {
 	key, stamp := stampKey(request.Module, request.Version), fmt.Sprint(request.Stamp)
 	t.Version = request.Version
-	if request.Version == t.number(request.Module)+1 {
+	next := t.number(request.Module) + 1
+	// No abort has this reason, so no outcome is right.
+	if !t.require(request.Version <= next, "no outcome, since the version is beyond the next") {
+		return
+	}
+	if request.Version == next {
 		t.add(request.Module, 1)
 		t.put(key, stamp)
 	}
