@@ -11,7 +11,7 @@ use std::{
     pin::Pin,
     sync::Arc,
     task::{Context, Poll},
-    time::Instant,
+    time::{Duration, Instant},
     vec,
 };
 
@@ -34,6 +34,9 @@ const WINDOW_BYTES: usize = 64 << 20;
 const WINDOW_DEPLOYS: usize = 16;
 /// The allowance grows by one for this many other answers, to find out whether there is room again.
 const ANSWERS_PER_RAISE: usize = 16;
+/// An allowance lapses. Requests that wait for a dead partition can fill it, and then no answer comes
+/// to raise it, though the core would admit what names other partitions.
+const ALLOWANCE_LASTS: Duration = Duration::from_millis(500);
 const LEAST_ALLOWANCE: usize = 256;
 /// Requests handed over at once, after which other connections get their turn.
 const BATCH_REQUESTS: usize = 512;
@@ -55,8 +58,14 @@ pub struct Pipeline<Input> {
     deploys: FuturesUnordered<BoxFuture<'static, api::Answer>>,
     in_flight: usize,
     in_flight_bytes: usize,
-    /// How many were in flight when the core last said "too many", and the answers since.
-    allowed: usize,
+    allowance: Option<Allowance>,
+}
+
+/// Set when the core says "too many".
+struct Allowance {
+    since: Instant,
+    /// How many were in flight then, and the answers since.
+    requests: usize,
     answered: usize,
 }
 
@@ -75,8 +84,7 @@ impl<Input: Stream<Item = Result<Bytes, Status>> + Unpin> Pipeline<Input> {
             deploys: FuturesUnordered::new(),
             in_flight: 0,
             in_flight_bytes: 0,
-            allowed: WINDOW_REQUESTS,
-            answered: 0,
+            allowance: None,
         }
     }
 
@@ -110,6 +118,10 @@ impl<Input: Stream<Item = Result<Bytes, Status>> + Unpin> Pipeline<Input> {
             (self.input, self.failure) = (None, Some(Status::unauthenticated(api::BAD_TOKEN)));
         }
         let (arrived, received) = (self.client.backlog.since(), Instant::now());
+        self.allowance.take_if(|allowance| received - allowance.since > ALLOWANCE_LASTS);
+        let allowed = self.allowance.as_ref().map_or(WINDOW_REQUESTS, |allowance| {
+            allowance.requests + allowance.answered / ANSWERS_PER_RAISE
+        });
         let mut submissions = Vec::new();
         let (mut taken, mut shed) = (0, 0);
         while taken < BATCH_REQUESTS
@@ -117,7 +129,7 @@ impl<Input: Stream<Item = Result<Bytes, Status>> + Unpin> Pipeline<Input> {
             && let Some(encoded) = self.next_request(context)
         {
             taken += 1;
-            if self.in_flight >= self.allowed + self.answered / ANSWERS_PER_RAISE {
+            if self.in_flight >= allowed {
                 let refusal = convert::answer(Answer::Refused(Refusal::TooMany));
                 answers.push(api::Answer { sequence: wire::sequence_of(encoded), ..refusal });
                 shed += 1;
@@ -175,9 +187,11 @@ impl<Input: Stream<Item = Result<Bytes, Status>> + Unpin> Pipeline<Input> {
         {
             self.in_flight -= 1;
             self.in_flight_bytes -= ticket.request_bytes;
-            self.answered += 1;
             if answer == Answer::Refused(Refusal::TooMany) {
-                (self.allowed, self.answered) = (self.in_flight.max(LEAST_ALLOWANCE), 0);
+                let (since, requests) = (Instant::now(), self.in_flight.max(LEAST_ALLOWANCE));
+                self.allowance = Some(Allowance { since, requests, answered: 0 });
+            } else if let Some(allowance) = &mut self.allowance {
+                allowance.answered += 1;
             }
             let answer = api::Answer { sequence: ticket.sequence, ..convert::answer(answer) };
             bytes += answer.encoded_len();
