@@ -324,7 +324,12 @@ impl Sequencer {
         if let Some((cycle, leader)) = self.feeder.longest_cycle.take().zip(self.chain.leader()) {
             context.send(leader, Order::Cycle(cycle));
         }
-        let troubles = self.feeder.troubles(context.now);
+        // Its replicas would take seconds to notice, and what names them would fill the windows.
+        let troubles = if self.assembler.is_stalled(context.now) {
+            context.topology.fed_by(context.lane).map(|fed| (fed, Trouble::Unavailable)).collect()
+        } else {
+            self.feeder.troubles(context.now)
+        };
         if !regular && troubles == self.troubles {
             return context.wake_by(self.next_trouble_check);
         }

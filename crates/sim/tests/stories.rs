@@ -402,3 +402,19 @@ fn a_request_whose_time_runs_out_before_it_is_sent_on_is_not_told_of_overload() 
     let via = world.lane_leader(LaneId(0)).unwrap();
     assert_eq!(ask(&mut world, via, put("key", "1"), 0), Answer::Refused(Refusal::Late));
 }
+
+#[test]
+fn what_names_the_partition_of_a_lane_that_cannot_assemble_soon_stays_out_of_the_log() {
+    let mut world = running(WIDE);
+    let lane = |lane| Zone::ALL.map(|zone| NodeId::Sequencer(LaneId(lane), zone));
+    for from in lane(1) {
+        lane(2).into_iter().for_each(|to| world.cut(from, to, 10 * SECOND));
+    }
+    let via = lane(0)[0];
+    ask(&mut world, lane(1)[0], put(&key_on(WIDE, 0), "1"), SECOND);
+    world.run_for(400 * MS);
+
+    let unfed = ask(&mut world, via, put(&key_on(WIDE, 2), "1"), 5 * SECOND);
+    assert_eq!(unfed, Answer::Refused(Refusal::PartitionUnavailable(PartitionId(2))));
+    assert_eq!(value_of(&mut world, via, &key_on(WIDE, 0)), "1");
+}
