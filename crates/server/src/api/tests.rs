@@ -331,3 +331,24 @@ fn the_status_says_over_http_too_how_many_machines_were_replaced() {
     let status = api::NodeStatus { replacements: 2, ..Default::default() };
     assert_eq!(json::status(&status)["replacements"], 2);
 }
+
+#[tokio::test]
+async fn a_pipeline_whose_allowance_is_full_of_unanswered_requests_reaches_the_core_again() {
+    let reactor = Reactor::new().unwrap();
+    let frontend = Arc::new(frontend("seq-0-0", &reactor));
+    let (input, messages) = futures::channel::mpsc::unbounded();
+    let mut pipeline = Pipeline::new(frontend.clone(), Client::anyone(&frontend), messages);
+    let mut send = |count| {
+        let requests = api::Requests { requests: (0..count).map(|at| read(at, "k")).collect() };
+        input.unbounded_send(Ok(requests.encode_to_vec().into())).unwrap();
+        pipeline.next().now_or_never();
+        frontend.commands.take()
+    };
+    let Some(Command::Submit(mut stuck)) = send(300).pop() else { panic!("none was submitted") };
+    let (ticket, _) = stuck.submissions.pop().unwrap();
+    stuck.mailbox.put(ticket, Answer::Refused(lockstep_sequencer::Refusal::TooMany));
+    send(0);
+
+    thread::sleep(Duration::from_secs(1));
+    assert_eq!(send(10).iter().map(Command::submissions).sum::<usize>(), 10);
+}
