@@ -20,14 +20,14 @@ func modulesStep(c *client, w *world, _ int) {
 		c.once(c.load.newOperation(w.Name, "", Request{Kind: ListModules, Module: w.Name}))
 	case roll < 40:
 		// This skips a version, unless another client has just deployed it. If refused it is not sent
-		// again, which would hide an effect. If unknown it may yet run, so the gap is filled to settle it.
+		// again, which would hide an effect. If unknown or saved its fate is open, so the gap is filled to settle it.
 		seen := w.version.Load()
 		deploy := func(version int64) operation {
 			return c.load.newOperation(w.Name, "", Request{Kind: Deploy, Module: w.Name, Version: version, Stamp: c.load.unique()})
 		}
 		skip := deploy(seen + 2)
 		answer := c.once(skip)
-		if answer.Status == Unknown {
+		if answer.Status == Unknown || answer.Status == Saved {
 			c.persist(deploy(seen + 1))
 			answer = c.persist(skip)
 		}
