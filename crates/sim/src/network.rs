@@ -41,6 +41,7 @@ impl Network {
         let weather = self.weather;
         let link = self.link(from, to);
         tally.saw(Seen::MessageSent);
+        tally.seen[Seen::ByteSent] += bytes as u64;
         if now < link.cut_until || dice.per_mille(weather.lost_per_mille) {
             tally.saw(Seen::MessageLost);
             return [None, None];

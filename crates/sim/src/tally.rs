@@ -12,6 +12,7 @@ use crate::{Incident, Micros};
 #[strum(serialize_all = "snake_case")]
 pub enum Seen {
     MessageSent,
+    ByteSent,
     MessageLost,
     MessageRepeated,
     MessageHeld,

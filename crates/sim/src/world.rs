@@ -134,7 +134,7 @@ impl World {
     }
 
     /// The counts so far.
-    fn tally(&self) -> Tally {
+    pub fn tally(&self) -> Tally {
         let mut tally = Tally { simulated_us: self.now, ..self.tally.clone() };
         self.machines.iter().for_each(|machine| tally.counters.merge(&machine.counters(self.now)));
         tally

@@ -8,7 +8,7 @@ use lockstep_model::{
     txn::{Access, Check, Condition, Draft, Mutation, Op},
 };
 use lockstep_sequencer::{Answer, Refusal, Token, Wait};
-use lockstep_sim::{Backup, MS, Micros, SECOND, Scenario, World};
+use lockstep_sim::{Backup, MS, Micros, SECOND, Scenario, Seen, World};
 
 const SMALL: Topology = Topology { lanes: 1, partitions: 2 };
 const WIDE: Topology = Topology { lanes: 3, partitions: 4 };
@@ -417,4 +417,23 @@ fn what_names_the_partition_of_a_lane_that_cannot_assemble_soon_stays_out_of_the
     let unfed = ask(&mut world, via, put(&key_on(WIDE, 2), "1"), 5 * SECOND);
     assert_eq!(unfed, Answer::Refused(Refusal::PartitionUnavailable(PartitionId(2))));
     assert_eq!(value_of(&mut world, via, &key_on(WIDE, 0)), "1");
+}
+
+#[test]
+fn a_sequencer_that_wakes_is_not_sent_the_log_again_for_each_heartbeat_that_it_slept_through() {
+    let mut scenario = Scenario::calm(1, SMALL);
+    scenario.settings.replay_epochs = 10_000;
+    let mut world = World::new(scenario);
+    world.demand_serving();
+    world.run_for(SECOND);
+    let sent_in = |world: &mut World, span_us| {
+        let before = world.tally().seen[Seen::ByteSent];
+        world.run_for(span_us);
+        world.tally().seen[Seen::ByteSent] - before
+    };
+    let leader = world.lane_leader(LaneId(0)).unwrap();
+    world.pause(leader, 10 * SECOND);
+    let asleep = sent_in(&mut world, 10 * SECOND - MS);
+    let waking = sent_in(&mut world, SECOND);
+    assert!(waking < 2 * asleep, "{waking} bytes in one second, and {asleep} in the ten before");
 }

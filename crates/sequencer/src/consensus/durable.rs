@@ -185,8 +185,9 @@ fn start(id: u64, log: Log) -> RawNode<Log> {
         applied: log.base().index,
         pre_vote: true,
         skip_bcast_commit: true,
-        max_size_per_msg: 1 << 20,
-        max_inflight_msgs: 256,
+        // A member that is far behind is sent this much in one turn, which everyone waits for.
+        max_size_per_msg: 32 << 10,
+        max_inflight_msgs: 128,
         ..raft::Config::default()
     };
     RawNode::new(&config, log, &slog::Logger::root(slog::Discard, slog::o!()))

@@ -44,6 +44,8 @@ pub struct Group {
     /// By seat, for a leader: when each member was last heard from, and its last probe's boot.
     heard: Vec<Time>,
     boots: Vec<u64>,
+    /// By seat, for a leader: who has answered a heartbeat since the last one was sent.
+    answered: Vec<bool>,
     next_heartbeat: Time,
     busy_at: Time,
     /// Set once the process is about to stop. It still follows and votes, but never leads.
@@ -73,6 +75,7 @@ impl Group {
             led_at: now,
             heard: vec![now; seats],
             boots: vec![0; seats],
+            answered: vec![false; seats],
             next_heartbeat: now,
             busy_at: now,
             retired: false,
@@ -208,6 +211,7 @@ impl Group {
         self.timer.idle = now - self.busy_at >= IDLE_AFTER;
         self.next_heartbeat = now + self.timer.heartbeat_interval();
         context.wake_by(self.next_heartbeat);
+        self.answered.fill(false);
         self.raft.node.ping();
         self.settle(context);
     }
@@ -249,6 +253,12 @@ impl Group {
                 if message.term == self.term() =>
             {
                 self.heard[seat] = now;
+                // A member that wakes answers thousands at once, and for each Raft would send it
+                // the same entries again.
+                let is_heartbeat = message.kind == RaftKind::HeartbeatResponse;
+                if is_heartbeat && std::mem::replace(&mut self.answered[seat], true) {
+                    return;
+                }
                 let matched =
                     self.raft.node.raft.prs().get(member).map_or(0, |progress| progress.matched);
                 if message.reject.is_some() && message.index <= matched {
