@@ -86,6 +86,9 @@ impl World {
         }
         process.due = Micros::MAX;
         let _tracing = self.tracing_as(node);
+        if self.dice.percent(50) {
+            self.group_by_sender(node);
+        }
         let turn = match node {
             NodeId::Sequencer(..) => self.sequencer_turn(node),
             NodeId::Replica(..) => self.replica_turn(node),
@@ -103,6 +106,17 @@ impl World {
             }
             Err(fault) => self.failed(node, fault),
         }
+    }
+
+    /// The server reads one connection after another, so one peer's newest messages can come before
+    /// another's oldest.
+    fn group_by_sender(&mut self, node: NodeId) {
+        let (mut inbox, salt) = (std::mem::take(&mut self.process(node).inbox), self.dice.any());
+        inbox.sort_by_key(|input| match input {
+            Input::Message(from, _) => Some(self.index(*from) as u64 ^ salt),
+            _ => None,
+        });
+        self.process(node).inbox = inbox;
     }
 
     fn sequencer_turn(&mut self, node: NodeId) -> Result<Time, Fault> {

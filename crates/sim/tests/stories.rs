@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use lockstep_model::{
-    Event, LaneId, NodeId, Output, PartitionId, Topology, Zone,
+    Event, LaneId, NodeId, Output, PartitionId, Settings, Topology, Zone,
     txn::{Access, Check, Condition, Draft, Mutation, Op},
 };
 use lockstep_sequencer::{Answer, Refusal, Token, Wait};
@@ -436,4 +436,23 @@ fn a_sequencer_that_wakes_is_not_sent_the_log_again_for_each_heartbeat_that_it_s
     let asleep = sent_in(&mut world, 10 * SECOND - MS);
     let waking = sent_in(&mut world, SECOND);
     assert!(waking < 2 * asleep, "{waking} bytes in one second, and {asleep} in the ten before");
+}
+
+#[test]
+fn a_sequencer_that_slept_through_a_change_of_epoch_leader_asks_for_epochs_only_a_few_times() {
+    // Which leader's connection it reads first depends on the seed.
+    for seed in 1..=8 {
+        let mut world =
+            World::new(Scenario { settings: Settings::default(), ..Scenario::calm(seed, WIDE) });
+        world.demand_serving();
+        world.run_for(SECOND);
+        world.pause(NodeId::Sequencer(LaneId(1), Zone(0)), 2 * SECOND);
+        world.run_for(SECOND);
+        world.pause(world.epoch_leader().unwrap(), 200 * MS);
+        world.run_for(SECOND - MS);
+        let before = world.tally().counters.get(Event::EpochsPulled);
+        world.run_for(SECOND);
+        let asked = world.tally().counters.get(Event::EpochsPulled) - before;
+        assert!(asked < 10, "it asked {asked} times with seed {seed}");
+    }
 }

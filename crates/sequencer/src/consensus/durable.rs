@@ -186,6 +186,7 @@ fn start(id: u64, log: Log) -> RawNode<Log> {
         pre_vote: true,
         skip_bcast_commit: true,
         // A member that is far behind is sent this much in one turn, which everyone waits for.
+        // It is more if single entries are larger.
         max_size_per_msg: 32 << 10,
         max_inflight_msgs: 128,
         ..raft::Config::default()

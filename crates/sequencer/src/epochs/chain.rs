@@ -110,7 +110,8 @@ impl Chain {
         while self.records.pop_front_if(|(record, _)| record.epoch < horizon).is_some() {}
 
         if head < self.newest {
-            self.next_ask = if head > before { context.now } else { self.next_ask };
+            // A reply that helped earns the next question. Announcements that were slept through do not.
+            self.next_ask = if head > before && !from_leader { context.now } else { self.next_ask };
             self.ask(from, context);
         } else if head > before && self.leader.is_some() {
             self.current_at = Some(context.now);
