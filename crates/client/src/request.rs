@@ -65,6 +65,7 @@ impl Request {
     }
 
     /// Creates exactly this version. [`Client::deploy`](crate::Client::deploy) finds the next one.
+    /// Do not pass 0: the client may send a request twice, and a late copy could undo a newer deploy.
     pub fn deploy(name: &str, code: Bytes, version: u32) -> Request {
         Request::new(DEPLOY, api::Deploy { name: name.into(), code, version }.encode_to_vec())
     }
