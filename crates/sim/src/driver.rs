@@ -86,7 +86,7 @@ impl World {
         }
         process.due = Micros::MAX;
         let _tracing = self.tracing_as(node);
-        if self.dice.percent(50) {
+        if self.dice.percent(self.scenario.by_sender_percent) {
             self.group_by_sender(node);
         }
         let turn = match node {

@@ -25,6 +25,8 @@ pub struct Scenario {
     /// The longest that an input waits for its node's next turn. Inputs that wait together are
     /// handled together.
     pub turn_us: Micros,
+    /// The share of turns in which a node reads its inbox sender by sender.
+    pub by_sender_percent: u64,
     pub weather: Weather,
 
     /// How long faults go on.
@@ -73,6 +75,7 @@ impl Scenario {
             disk_us: dice.spread(100, 6 * MS),
             stalled_jobs_percent: dice.pick(&[0, 0, 2, 10]),
             turn_us: dice.spread(10, MS),
+            by_sender_percent: 50,
             weather: Weather {
                 lost_per_mille: dice.pick(&[0, 0, 0, 2, 10, 30, 100]),
                 repeated_per_mille: dice.pick(&[0, 0, 5, 50]),
@@ -103,6 +106,7 @@ impl Scenario {
             disk_us: MS,
             stalled_jobs_percent: 0,
             turn_us: 100,
+            by_sender_percent: 50,
             weather: Weather::default(),
             storm_us: 0,
             incidents: EnumMap::default(),

@@ -441,9 +441,10 @@ fn a_sequencer_that_wakes_is_not_sent_the_log_again_for_each_heartbeat_that_it_s
 #[test]
 fn a_sequencer_that_slept_through_a_change_of_epoch_leader_asks_for_epochs_only_a_few_times() {
     // Which leader's connection it reads first depends on the seed.
-    for seed in 1..=8 {
-        let mut world =
-            World::new(Scenario { settings: Settings::default(), ..Scenario::calm(seed, WIDE) });
+    for seed in 1..=16 {
+        let mut scenario = Scenario::calm(seed, WIDE);
+        (scenario.settings, scenario.by_sender_percent) = (Settings::default(), 100);
+        let mut world = World::new(scenario);
         world.demand_serving();
         world.run_for(SECOND);
         world.pause(NodeId::Sequencer(LaneId(1), Zone(0)), 2 * SECOND);
@@ -454,5 +455,6 @@ fn a_sequencer_that_slept_through_a_change_of_epoch_leader_asks_for_epochs_only_
         world.run_for(SECOND);
         let asked = world.tally().counters.get(Event::EpochsPulled) - before;
         assert!(asked < 10, "it asked {asked} times with seed {seed}");
+        world.demand_serving();
     }
 }
