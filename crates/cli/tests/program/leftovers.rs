@@ -71,6 +71,27 @@ fn a_copy_that_waits_at_a_paused_sequencer_does_not_run_once_its_id_is_forgotten
 }
 
 #[test]
+fn a_sequencer_that_wakes_does_not_hang_up_on_callers_that_it_had_just_accepted() {
+    let site = Site::new();
+    let _up = site.up("up --dir shop --port PORT");
+    let node = site.node("seq-0-0");
+    let connect = |_| TcpStream::connect(node["address"].as_str().unwrap()).unwrap();
+    let callers: Vec<TcpStream> = (0..20).map(connect).collect();
+    // Connections are accepted in order.
+    eventually(|| answer(send(&node, "GET /v1/keys/coins", ""))["status"] == "committed");
+
+    let pid = Pid::from_raw(node["pid"].as_i64().unwrap() as i32).unwrap();
+    kill_process(pid, Signal::STOP).unwrap();
+    // A caller has 10 s for its first call.
+    thread::sleep(Duration::from_secs(11));
+    for mut caller in &callers {
+        write!(caller, "GET /v1/keys/coins HTTP/1.0\r\n\r\n").unwrap();
+    }
+    kill_process(pid, Signal::CONT).unwrap();
+    assert!(callers.into_iter().all(|caller| answer(caller)["status"].is_string()));
+}
+
+#[test]
 fn a_copy_behind_slow_requests_on_its_connection_does_not_run_once_its_id_is_forgotten() {
     let site = Site::new();
     let _up = up_with_ids_kept_for_2_s(&site, "--partitions 2 --lanes 1 --port PORT");

@@ -32,7 +32,7 @@ use tokio::{
     io::{AsyncRead, AsyncWrite},
     net::TcpStream,
     sync::Notify,
-    time::{sleep, timeout},
+    time::sleep,
 };
 use tower::{BoxError, ServiceExt, service_fn};
 
@@ -105,7 +105,8 @@ impl Connection {
         tokio::select! {
             biased;
             result = &mut serving => return result,
-            _ = timeout(self.site.limits.stranger_time, self.crowded.notified()) => {}
+            () = sleep_while_running(self.site.limits.stranger_time) => {}
+            () = self.crowded.notified() => {}
         }
         if self.known.load(Relaxed) { serving.await } else { Err("it showed no token".into()) }
     }
@@ -173,6 +174,14 @@ impl Connection {
         // A page from elsewhere could otherwise frame the console, and have its buttons clicked.
         response.headers_mut().insert(header::X_FRAME_OPTIONS, HeaderValue::from_static("DENY"));
         response.map(|body| frontend.unread.meter(body))
+    }
+}
+
+/// A pause of this process counts for one step at most, since the caller is not to blame for it.
+async fn sleep_while_running(time: Duration) {
+    const STEPS: u32 = 10;
+    for _ in 0..STEPS {
+        sleep(time / STEPS).await;
     }
 }
 
