@@ -311,7 +311,12 @@ async fn pipelines_that_read_nothing_spend_the_same_budget() {
     while node.submitted.load(SeqCst) < 4 * callers.len() {
         tokio::task::yield_now().await;
     }
-    assert_eq!(node.http("POST /v1/read", r#"{"keys": ["k"]}"#).0, 504);
+    // An answer is not charged while it is being encoded, so the budget must be spent and stay so.
+    let is_spent = |_| {
+        thread::sleep(Duration::from_millis(20));
+        node.http("POST /v1/read", r#"{"keys": ["k"]}"#).0 == 504
+    };
+    assert!((0..100).any(|_| (0..25).all(is_spent)), "unread answers are not charged");
     drop(callers);
     assert_budget_comes_back(&node);
 }

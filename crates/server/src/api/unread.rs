@@ -2,8 +2,9 @@
 //!
 //! A small request can have a huge answer, and its size is known only once it has run. So a large
 //! answer is charged from when the core gives it until the socket has taken its last byte: first in
-//! its mailbox, and then as the encoded frames of a response. An answer that finds the budget spent
-//! becomes `Unknown`. Small answers are neither charged nor dropped.
+//! its mailbox, and then as the encoded frames of a response. Only the message that a thread is
+//! encoding escapes. An answer that finds the budget spent becomes `Unknown`. Small answers are
+//! neither charged nor dropped.
 
 use std::{
     pin::Pin,
