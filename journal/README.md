@@ -16,8 +16,8 @@ One file for each decision: the problem, the options with their numbers, the cho
 | [replacing machines](replacing-machines.md) | one name, one live process |
 | [bugs](bugs.md), [fuzzing](fuzzing.md), [the latest check](final-check.md) | what was wrong, and what found it |
 | [hot keys](hot-keys.md) | bundles, renewals, direct loans, floods |
-| [stragglers](stragglers.md) | the epoch log against waiting for every lane; parking; timeouts |
+| [stragglers](stragglers.md) | the epoch log against waiting for every lane; parking; timeouts; coming back |
 | [overload](overload.md) | a window that follows the answers, and cheap refusals |
 | [speed](speed.md) | each bottleneck, epochs and lanes, and where the design ends |
-| [the fleet](fleet.md) | 630 processes on 60 machines, where messages cost more than trades |
+| [the fleet](fleet.md) | 630 processes on real machines, where messages cost more than trades; three sizes, and the sieve |
 | [security](security.md), [on call](on-call.md), [building on it](building-on-it.md) | tokens, the console, the clients |

@@ -143,10 +143,13 @@ shared machine.
 | **An id ran twice,** with no sequencer paused. Its repeat was sent in time, on an HTTP/1.1 connection behind requests for a stopped partition, and was read 90 s later. A gRPC pipeline whose answers were not read did the same. We had fixed pauses three times, and never asked where else a node leaves a request unread. | the check on one machine, seeds 580 and 582 | The listener, each connection and each pipeline note when they were last empty, and a request's 20 s count from then. Dating it by the bytes that a buffer can hold would refuse less, but needs the size of every buffer on the way. The price: a pause is counted twice, so a sequencer that wakes after 8 s or more may refuse for a moment, and a connection that pipelines HTTP/1.1 without a break is refused every 20 s. |
 | **That fix let an id run twice too.** A stream counted as empty while its request lay in a connection that was not being read. It then waited in the stream, and the first wait was forgotten. | reading, then a run | A stream is empty only as of its connection's date. The listener's begins before the port is opened. |
 | The same fix failed 34 trades as a sequencer woke from 25 s. It refused them as `overloaded`, on which a client gives up. | the check on separate machines | It refuses as `no_leader`, and clients go elsewhere. |
-| **An upgrade would have discarded every replica's data.** The fix for seed 395400 added a field to the checkpoint's label and left the format version at 3, so an older folder was let in and then read as corrupt. The test of formats does not see the executor's, and still does not. | reading | The version is 4, and such a folder is refused untouched. |
+| **An upgrade would have discarded every replica's data.** The fix for seed 395400 added a field to the checkpoint's label and left the format version at 3, so an older folder was let in and then read as corrupt. The test of formats did not see the executor's. | reading | The version was raised, and such a folder is refused untouched. The formats of checkpoints, log records and connections are now pinned too; those of the note and the table of tokens are not. |
+| A request that had nearly lain unread for too long was let in, expired, and was refused as `overloaded`. | the check on one machine | It is refused as `no_leader`. |
+| **A deploy was answered *aborted*, and then committed.** It skipped a version. Its first copy aborted, and a second ran once the version between had been deployed. A deploy has no id, since naming the version was thought to make it safe to repeat. | reading, then 8 of 12 timings in the simulator | Such a deploy is refused as `version_ahead` and never enters the log. The checker now sends them. |
+| A cut between two lanes starved the partitions that it did not concern. | the check on separate machines | [The stalled lane reports it.](stragglers.md#two-lanes-cut-from-each-other) |
+| A sequencer that woke made its leaders send it the same data thousands of times, and trades were refused meanwhile. | the check on one machine, seed 1435; then reading | See [coming back](stragglers.md#coming-back). |
 
-Seen and left: a request that has nearly lain unread for too long is let in, expires, and is then refused as `overloaded`. On a saturated
-machine that failed 7 to 16 trades in 3 of 44 runs in which a leader woke from 10 s or more. Any local user can keep a sequencer that is not root from starting, by making a file with its note's name. A
+Seen and left: the Rust client's `Request::deploy` takes version 0, which is not safe to hedge, and says so. Any local user can keep a sequencer that is not root from starting, by making a file with its note's name. A
 process that is killed while it is still catching up needs witnesses at its next start, though its disk is good.
 
 ## Changed tests, checked by someone who did not write the change
@@ -183,6 +186,10 @@ process that is killed while it is still catching up needs witnesses at its next
 | The digest of the formats is pinned anew, still at version 3. | Sound, by reading. Two fields are renamed, and a tuple has become `Addressed`, with the same fields in the same order. Neither changes a byte, and the test now covers that shape too. |
 | The simulator hands a sequencer its submissions after its messages, as the server does. | At least as strict, by reading, and a bug is planted for it. It empties an inbox in one turn, so a backlog that lasts several is left to unit tests and real processes. |
 | The tests of unread requests, and the fixtures that follow their interface. | As strict as before, by reading, and the new ones can fail. The simulator always says that a request has not waited, so this is left to them. |
+| The tests of formats, plans and parking, and their fixtures, follow new interfaces. The API's descriptions gain `version_ahead`. | As strict as before, by reading, and the last stricter. |
+| The checker settles a skipping deploy that was answered *saved*. | The test was wrong: it settled only *unknown* ones, and seeds 1411, 1426 and 1460 failed for it. As strict as before, since only the load changes. Those seeds now pass but met no such deploy; seed 1651 met 78. |
+| The simulator reads an inbox sender by sender in half of the turns. | No looser: no check, limit or fault is gone. The extra draw changes every seed. Its story first passed with a sequencer left behind, and met its case in one seed of eight; both are mended. |
+| A script for separate machines syncs the old disk that it restores. | The test was wrong: without Lockstep too, a power cut emptied the copy. As strict, since the node is dead meanwhile. |
 
 ## Planted, to test the simulator
 

@@ -26,12 +26,23 @@ timeout to tell load from failure. It is simpler to see that nothing inside wait
 what it has answered in the last 60 ms. By Little's law that bounds the wait at any capacity. The floor is twice a key's
 window, so that a stuck hot key leaves room for others.
 
+## How long is a request's way?
+
+60 ms suits one machine. On a hundred busy ones the way is longer with no queue at all, and [a third of the work was refused](fleet.md#three-sizes) while
+replicas idled. A fixed 200 ms would make every overload that much slower. The time that requests take would be the wrong measure too, since a queue
+lengthens it, and the window would chase its own tail. The time to get a batch *ordered* does not depend on the replicas' backlog. So the allowance is four times that,
+between 60 and 200 ms.
+
+It has a price where sequencers and replicas share 4 cores, since there a burst does slow the ordering. Refusals' p99 went from 0.85 to 1.5 s to 1.8 to 2.2 s, and recovery came up
+to a second later.
+
 ## Making a refusal cheap
 
 Reading, checking and hashing a request costs a sequencer about 5 µs, so refusing 350,000 a second would take nearly half of
 those 4 cores. Once the core has told a connection "too many", the connection remembers how many it had in flight, refuses
 any more after reading only their sequence numbers, and raises that allowance by one for every 16 answers. Only that refusal
-sets it. One for a hot key or a dead partition does not, so those still shed only themselves.
+sets it. One for a hot key or a dead partition does not, so those still shed only themselves. The allowance lapses after 500 ms, or
+requests that wait for a dead partition could keep it full.
 
 | Also tried | |
 |---|---|

@@ -79,6 +79,24 @@ With 16 partitions and cores to spare single runs were better: a drop's p99 went
 The cures have a price. With 3 GB of items, replicas took 17 CPU-seconds and not 11, in one run of each. And the limit on compaction
 starts at 40 MB/s, so on paper merging 10 GB takes 53 s or more; the recovery figures are from before it.
 
+## The fourth round: let the compiler do it
+
+The profile was flat, with no function over 7%. That is the case for building from a recorded profile, which helps every function a little.
+
+| CPU-s per million, 160,000 trades/s on a Xeon, in alternate runs | Uniform | Zipf 0.99 |
+|---|---|---|
+| plain | 40.6, 40.7, 38.6 | 42.9, 45.7 |
+| [with a profile](../profiles) | 35.9, 34.2, 37.3 | 42.9, 39.4 |
+
+Only our own crates get it. Instrumenting the WebAssembly interpreter breaks its tail calls, and it overflows the stack. The price is a
+binary file in the tree that slowly goes stale. Fetching the rows of queued tasks together, as for new ones, seemed to save replicas 3%,
+which is within the noise.
+
+On the quiet machine the gain is smaller than the difference between sittings. Uniform trades at 160,000 cost 41 to 45 before. Three
+sittings since gave 36 to 41 (`37ca24c`; p99 76, 35, 37), 42 to 45 (`efb1c76`) and 37 to 42 (`14af20e`), for nearly the same program.
+At 120,000, where the cores have slack, it is clearer: 45 to 50 before, and 38 to 44 in all nine runs since. The goal of 33 is still missed.
+With no crossing trades it is met, at 31 to 33 (`37ca24c`), so what is missing is the cost of loans.
+
 ## What did not work
 
 - **Huge pages.** We expected fewer TLB misses to pay. CPU was the same (40.0 against 39.9) and p99 was 342 ms against 45.
@@ -104,9 +122,9 @@ sequencer talks to every other. So what sequencers pass on is paced by their num
 
 On paper, from the figures above.
 
-**At 10 times Kestrel** (4M trades/s, 2,000 partitions, 100 lanes) two things break. Every sequencer plans every crossing
-transaction: 600,000 a second at about 1 µs and 150 bytes is most of a core and 90 MB/s each, and if 95% crossed, the same
-ceiling comes at 630,000 trades/s. And 300 sequencers that all talk to each other get one message to each peer every 8 ms.
+**At 10 times Kestrel** (4M trades/s, 2,000 partitions, 100 lanes) two things break. Every sequencer still receives every
+crossing transaction and hashes its tags, though it [plans only its share](fleet.md#three-sizes): 600,000 a second is 90 MB/s each, and if
+95% crossed, the same ceiling comes at 630,000 trades/s. And 300 sequencers that all talk to each other get one message to each peer every 8 ms.
 The cure for both is a tier of planners. Bundles never span connected components, so keys can be hashed among planners, with
 one round to merge the components that they share. Parcels would go by a two-level tree.
 

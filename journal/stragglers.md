@@ -54,6 +54,30 @@ Overload has [its own file](overload.md).
 
 ## Coming back
 
-A sequencer that returns pulls all that it missed as fast as its peers can send it, and they do that on the thread that orders trades. In
-mid-drop, one that was away for 18 s cost a second's p99 of 49 ms, paused or killed, and two after 22 s cost 145. On two-core machines in a
-flood, trades were refused. Pacing the catch-up would cure that, but leave the lane for longer with no member to spare. We have not built it.
+A sequencer that woke from a long pause stalled everyone: for 200 ms on an idle machine, and for seconds, with refused trades, on a starved one. For
+a long time we took that for the price of catching up flat out, and mended only the wording of the refusals. Then we sampled every sequencer's thread
+at the moment of waking. It was the *leader* that was saturated, reading its log. The sleeper answers each heartbeat that it slept through, some 2,500 in
+25 s, and for every answer Raft sent it the same entries again.
+
+| A lane's leader is paused for 25 s, under 20,000 trades/s | Worst second's p99 in each run, ms |
+|---|---|
+| before | 137, 95, 171 |
+| one answer counts for each heartbeat sent | 57, 91, 163 |
+| and at most 16 MB in flight, not 256 | 47, 77 |
+| **and at most 4 MB** | 40, 57, 56, 42 |
+
+The pause itself costs about 40. We feared that the small window would starve a follower with a slow disk. With 200 ms fsyncs and the other follower killed,
+all three sizes refused about as many trades (97,000 to 120,000 in 8 s), because admission's windows are the limit there. The window counts messages,
+so entries over 32 KB make it larger.
+
+With eight clusters and 48 busy loops on 8 cores, trades failed in 4 of 16 runs before, and in none of 16 after. With twelve clusters, one run of each build still lost thousands.
+
+A reader then looked for the same pattern elsewhere, and found it. If the epoch leader changed during the pause, and the sleeper read the new one's connection first,
+it asked for the missing epochs once for each old announcement: 693 times, and 49 MB in one turn. The simulator could not have found that, because it gave a node its messages
+in order of arrival. It now sometimes gives them sender by sender. **Whatever answers a message must expect thousands of stale ones at once.** Stale scouts are still passed on and run, at most 1,024 of them.
+
+## Two lanes cut from each other
+
+A lane that lacks another's parts can feed nobody, but its replicas took 2 s to notice. By then what named them had filled every window, and trades on other partitions were refused too.
+The lane now says so itself after 150 ms. On separate machines, 91 to 98% of the trades on a healthy partition then committed. In a flood of 24,000 a second on each partition only 3 to 6% did,
+probably because more tags get stuck than the 256 that a replica names.
