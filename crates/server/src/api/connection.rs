@@ -12,7 +12,7 @@ use std::{
         atomic::{AtomicBool, Ordering::Relaxed},
     },
     task::Poll,
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use axum::{
@@ -177,11 +177,14 @@ impl Connection {
     }
 }
 
-/// A pause of this process counts for one step at most, since the caller is not to blame for it.
+/// A step that overslept is taken again, since a pause of this process is not the caller's fault.
 async fn sleep_while_running(time: Duration) {
     const STEPS: u32 = 10;
-    for _ in 0..STEPS {
-        sleep(time / STEPS).await;
+    let (step, mut taken) = (time / STEPS, 0);
+    while taken < STEPS {
+        let started = Instant::now();
+        sleep(step).await;
+        taken += u32::from(started.elapsed() < 2 * step);
     }
 }
 
