@@ -148,6 +148,7 @@ shared machine.
 | **A deploy was answered *aborted*, and then committed.** It skipped a version. Its first copy aborted, and a second ran once the version between had been deployed. A deploy has no id, since naming the version was thought to make it safe to repeat. | reading, then 8 of 12 timings in the simulator | Such a deploy is refused as `version_ahead` and never enters the log. The checker now sends them. |
 | A cut between two lanes starved the partitions that it did not concern. | the check on separate machines | [The stalled lane reports it.](stragglers.md#two-lanes-cut-from-each-other) |
 | A sequencer that woke made its leaders send it the same data thousands of times, and trades were refused meanwhile. | the check on one machine, seed 1435; then reading | See [coming back](stragglers.md#coming-back). |
+| A node that woke from over 10 s hung up on callers that it had just accepted, as if they had dawdled. | `a_copy_that_waits_at_a_paused_sequencer_…` on two cores; then seed 1957, for the first fix still charged a second for each pause | Their time runs only while the node does. |
 
 Seen and left: the Rust client's `Request::deploy` takes version 0, which is not safe to hedge, and says so. Any local user can keep a sequencer that is not root from starting, by making a file with its note's name. A
 process that is killed while it is still catching up needs witnesses at its next start, though its disk is good.
@@ -188,8 +189,10 @@ process that is killed while it is still catching up needs witnesses at its next
 | The tests of unread requests, and the fixtures that follow their interface. | As strict as before, by reading, and the new ones can fail. The simulator always says that a request has not waited, so this is left to them. |
 | The tests of formats, plans and parking, and their fixtures, follow new interfaces. The API's descriptions gain `version_ahead`. | As strict as before, by reading, and the last stricter. |
 | The checker settles a skipping deploy that was answered *saved*. | The test was wrong: it settled only *unknown* ones, and seeds 1411, 1426 and 1460 failed for it. As strict as before, since only the load changes. Those seeds now pass but met no such deploy; seed 1651 met 78. |
-| The simulator reads an inbox sender by sender in half of the turns. | No looser: no check, limit or fault is gone. The extra draw changes every seed. Its story first passed with a sequencer left behind, and met its case in one seed of eight; both are mended. |
+| The simulator reads an inbox sender by sender in half of the turns. | No looser: no check, limit or fault is gone. The extra draw changes every seed. Its story first passed with a sequencer left behind, and met its case in one seed of eight. It now demands service, and fails on 5 seeds of 16 without the fix. |
 | A script for separate machines syncs the old disk that it restores. | The test was wrong: without Lockstep too, a power cut emptied the copy. As strict, since the node is dead meanwhile. |
+| Schedule 1824 demands an epoch leader only once a majority is back. | The test was wrong: it had stopped three of five. Same seed, load and limits. |
+| `pipelines_that_read_nothing_…` demands that the budget stays spent for 25 probes, and not at one instant. | The test was wrong, and failed 14 times in 120 under load: an answer is uncharged while it is encoded. By reading, the new one fails if either mailboxes or frames go uncharged. |
 
 ## Planted, to test the simulator
 
@@ -198,61 +201,62 @@ It needs one read to outlast a whole checkpoint, and a slow disk slowed both ali
 
 ## 100,000 seeds
 
-`lockstep-sim --seeds 600000..700000`, on `8038cd5`. Other ranges passed on earlier code, after three sweeps that failed: 5 of
-30,000 seeds, 2 of some 40,000, and seed 395400. Later changes to the cores need a run of their own.
+`lockstep-sim --seeds 1000000..1100000`, on `5dcdadf`, since when the cores have not changed. Other ranges passed on earlier code, after three sweeps that failed: 5 of
+30,000 seeds, 2 of some 40,000, and seed 395400.
 
 ```
 faults injected
-          67158 crash                             66082 drain
-          66235 ambush                            66321 power_cut
-          66418 zone_down                         66586 majority_down
-          65330 partition_down                    66401 pause
-          67200 group_paused                      66468 clock_jump
-          66200 isolation                         66178 one_way
-          67332 split                             66243 cut_links
-          67279 slow_links                        66450 slow_disk
-          65694 disk_failure                      55439 empty_disk
-          56051 old_disk                          67603 amnesia
-          52692 corruption                        10870 silent_rot
+          66148 crash                             66373 drain
+          66208 ambush                            65727 power_cut
+          65931 zone_down                         65652 majority_down
+          66907 partition_down                    67006 pause
+          66009 group_paused                      67225 clock_jump
+          66665 isolation                         65996 one_way
+          66334 split                             65521 cut_links
+          66280 slow_links                        66389 slow_disk
+          67036 disk_failure                      56096 empty_disk
+          56369 old_disk                          67734 amnesia
+          52670 corruption                        10945 silent_rot
 seen from outside
-     3288606957 message_sent                  139770799 message_lost
-       37460692 message_repeated               15003232 message_held
-          44951 torn_tail                         57105 disk_failed
-          53187 corruption_found                   1933 rot_repaired
-         192015 damage_repaired               100128525 answer_checked
-      384001981 verdict_checked               283519638 hash_checked
-       32488444 epoch                          12815751 repeat_answered
-        1790941 id_reused                        284943 id_forgotten
-         521988 copy_expired                    4469963 run_stale
-           6334 too_large                        742025 module_deployed
+     3286995352 message_sent               375106833391 byte_sent
+      139240758 message_lost                   37748154 message_repeated
+       14719436 message_held                      44452 torn_tail
+          58223 disk_failed                       53244 corruption_found
+           2041 rot_repaired                     192839 damage_repaired
+      100204308 answer_checked                382680099 verdict_checked
+      284140412 hash_checked                   32375551 epoch
+       12681658 repeat_answered                 1781551 id_reused
+         282748 id_forgotten                     533733 copy_expired
+        4511750 run_stale                          6031 too_large
+         738729 module_deployed
 counted by the nodes
-       38612843 committed                       4651189 aborted
-       10358851 saved                          31951219 refused
-        9599373 unknown                        37120038 parked
-        4708743 resubmitted                    20578238 scout_leg
-        4092560 stale_run                        304600 expired_copy
-              0 copies_differed                 4936593 campaigned
-         812696 elected                          159448 resigned
-         369882 wound_back                       149810 recalled
-          48287 fenced                            42561 entries_overwritten
-         201190 log_reset                      30842266 log_trimmed
-       32539465 epoch_cut                       4353539 epochs_pulled
-         538708 epochs_skipped                 13262714 parts_pulled
-        4171047 stashed                          671605 stash_restored
-      216719413 executed                      193786396 queued
-       91676824 lent                             867229 renewed
-       80530910 hosted                         25753789 loaded
-       14669661 evicted                         2511361 shed
-       17489839 records_expired                75738595 parcels_wanted
-        6282276 parcels_resent                    26167 parcels_gone
-        1712660 parcel_pieces                  52468760 checkpointed
-       12506045 checkpointed_mid_epoch           265071 restored_mid_epoch
-        3271812 feeder_changed                   409948 slices_gone
-         205061 fetch_started                      4107 fetch_abandoned
-         180422 fetch_finished                 18989392 fetched_rows
-       13136193 fetch_kept_rows                  375766 donated
-          16046 scrubbed                       14743233 hashes_agreed
-           5700 hashes_differed
+       38515430 committed                       4634786 aborted
+       10318095 saved                          32365630 refused
+        9415073 unknown                        37724121 parked
+        4594280 resubmitted                    20701485 scout_leg
+        4141559 stale_run                        321697 expired_copy
+              0 copies_differed                 4935715 campaigned
+         815349 elected                          159800 resigned
+         370655 wound_back                       149835 recalled
+          47141 fenced                            42235 entries_overwritten
+         202226 log_reset                      31084976 log_trimmed
+       32425735 epoch_cut                       4349770 epochs_pulled
+         541216 epochs_skipped                 13321930 parts_pulled
+        4198153 stashed                          671553 stash_restored
+      215956840 executed                      194154730 queued
+       92112447 lent                             850317 renewed
+       80760108 hosted                         26270761 loaded
+       15130341 evicted                         2609595 shed
+       17398671 records_expired                74461109 parcels_wanted
+        6310899 parcels_resent                    25900 parcels_gone
+        1756462 parcel_pieces                  52949097 checkpointed
+       12608362 checkpointed_mid_epoch           265890 restored_mid_epoch
+        3265780 feeder_changed                   412943 slices_gone
+         206402 fetch_started                      4142 fetch_abandoned
+         181672 fetch_finished                 18382217 fetched_rows
+       13457295 fetch_kept_rows                  378206 donated
+          16098 scrubbed                       14807367 hashes_agreed
+           6052 hashes_differed
 
-100000 seeds passed (5000 played twice, alike) and 0 failed: 567509 simulated seconds in 979s
+100000 seeds passed (5000 played twice, alike) and 0 failed: 566982 simulated seconds in 652s
 ```

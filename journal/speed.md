@@ -92,9 +92,9 @@ Only our own crates get it. Instrumenting the WebAssembly interpreter breaks its
 binary file in the tree that slowly goes stale. Fetching the rows of queued tasks together, as for new ones, seemed to save replicas 3%,
 which is within the noise.
 
-On the quiet machine the gain is smaller than the difference between sittings. Uniform trades at 160,000 cost 41 to 45 before. Three
-sittings since gave 36 to 41 (`37ca24c`; p99 76, 35, 37), 42 to 45 (`efb1c76`) and 37 to 42 (`14af20e`), for nearly the same program.
-At 120,000, where the cores have slack, it is clearer: 45 to 50 before, and 38 to 44 in all nine runs since. The goal of 33 is still missed.
+On the quiet machine the gain is smaller than the difference between sittings. Uniform trades at 160,000 cost 41 to 45 before. Four
+sittings since gave 36 to 41 (`37ca24c`; p99 76, 35, 37), 42 to 45 (`efb1c76`), 37 to 42 (`14af20e`) and 39 to 41 (`6c633be`), for nearly the same program.
+At 120,000, where the cores have slack, it is clearer: 45 to 50 before, and 37 to 44 in all twelve runs since. The goal of 33 is still missed.
 With no crossing trades it is met, at 31 to 33 (`37ca24c`), so what is missing is the cost of loans.
 
 ## What did not work
