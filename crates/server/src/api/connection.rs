@@ -177,14 +177,15 @@ impl Connection {
     }
 }
 
-/// A step that overslept is taken again, since a pause of this process is not the caller's fault.
-async fn sleep_while_running(time: Duration) {
-    const STEPS: u32 = 10;
-    let (step, mut taken) = (time / STEPS, 0);
-    while taken < STEPS {
+/// A step that overslept does not count, since a pause of this process is not the caller's fault.
+async fn sleep_while_running(mut left: Duration) {
+    const STEP: Duration = Duration::from_millis(50);
+    while !left.is_zero() {
         let started = Instant::now();
-        sleep(step).await;
-        taken += u32::from(started.elapsed() < 2 * step);
+        sleep(STEP.min(left)).await;
+        if started.elapsed() < 4 * STEP {
+            left = left.saturating_sub(started.elapsed());
+        }
     }
 }
 
