@@ -148,7 +148,7 @@ shared machine.
 | **A deploy was answered *aborted*, and then committed.** It skipped a version. Its first copy aborted, and a second ran once the version between had been deployed. A deploy has no id, since naming the version was thought to make it safe to repeat. | reading, then 8 of 12 timings in the simulator | Such a deploy is refused as `version_ahead` and never enters the log. The checker now sends them. |
 | A cut between two lanes starved the partitions that it did not concern. | the check on separate machines | [The stalled lane reports it.](stragglers.md#two-lanes-cut-from-each-other) |
 | A sequencer that woke made its leaders send it the same data thousands of times, and trades were refused meanwhile. | the check on one machine, seed 1435; then reading | See [coming back](stragglers.md#coming-back). |
-| A node that woke from over 10 s hung up on callers that it had just accepted, as if they had dawdled. | `a_copy_that_waits_at_a_paused_sequencer_…` on two cores; then seed 1957, for the first fix still charged a second for each pause | Their time runs only while the node does. |
+| A node that woke from over 10 s hung up on callers that it had just accepted, as if they had dawdled. | `a_copy_that_waits_at_a_paused_sequencer_…` on two cores; then seeds 1957, 2051 and 2060, for two fixes counted in whole seconds | Their time runs only while the node does, in steps of 50 ms. |
 
 Seen and left: the Rust client's `Request::deploy` takes version 0, which is not safe to hedge, and says so. Any local user can keep a sequencer that is not root from starting, by making a file with its note's name. A
 process that is killed while it is still catching up needs witnesses at its next start, though its disk is good.
