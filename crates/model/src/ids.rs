@@ -36,6 +36,17 @@ number! {
     Epoch(u64)
 }
 
+number! {
+    /// Whose request it is: the number of its token. Shared resources are divided between tenants.
+    Tenant(u32)
+}
+
+impl Tenant {
+    /// Every caller of a cluster that has no tokens.
+    pub const ANYONE: Tenant = Tenant(0);
+    pub const ROOT: Tenant = Tenant(1);
+}
+
 impl LaneId {
     pub fn index(self) -> usize {
         self.0.into()

@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use crate::LogTime;
+use crate::{LogTime, Memory};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Settings {
@@ -16,15 +16,8 @@ pub struct Settings {
     /// How long the first follower in rank waits for a silent leader, on a healthy machine.
     pub election_timeout: Duration,
 
-    /// Memory for a replica's cached rows.
-    pub cache_bytes: usize,
-    /// Memory for a replica's request records. Beyond it, the partition refuses new requests.
-    pub record_bytes: usize,
     /// The longest time between two checkpoints.
     pub checkpoint_interval: Duration,
-    /// A checkpoint is taken early once this much has been written since the last, or received in
-    /// parcels.
-    pub checkpoint_bytes: usize,
     /// How far a partition's slowest replica may fall behind the others' checkpoints and still
     /// catch up by replay.
     pub replay_epochs: u64,
@@ -33,8 +26,7 @@ pub struct Settings {
     /// Records that expire together are stored in pieces of this size. A parcel of over four times
     /// as much is not sent whole.
     pub piece_bytes: usize,
-    /// Untrimmed log in one lane. Beyond it, the lane refuses new requests.
-    pub log_bytes: usize,
+    pub memory: Memory,
 }
 
 impl Default for Settings {
@@ -44,24 +36,16 @@ impl Default for Settings {
             request_ttl: Duration::from_secs(600),
             copy_lifetime: Duration::from_secs(20),
             election_timeout: Duration::from_millis(40),
-            cache_bytes: 512 << 20,
-            record_bytes: 2 << 30,
             checkpoint_interval: Duration::from_secs(10),
-            checkpoint_bytes: 64 << 20,
             replay_epochs: 4000,
             fetch_chunk_bytes: 4 << 20,
             piece_bytes: 4 << 20,
-            log_bytes: 3 << 30,
+            memory: Memory::of(Memory::REPLICA_DEFAULT_BYTES),
         }
     }
 }
 
 impl Settings {
-    /// Memory for the parcels that a replica keeps: a few of their receivers' checkpoints' worth.
-    pub fn kept_bytes(&self) -> usize {
-        4 * self.checkpoint_bytes
-    }
-
     /// When a request record made at `made` stops counting. It outlives every copy submitted
     /// within `request_ttl` of the first, and the time is rounded up so that records expire in bulk.
     pub fn record_expiry(&self, made: LogTime) -> LogTime {

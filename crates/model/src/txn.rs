@@ -214,6 +214,11 @@ impl Footprint {
 }
 
 impl Op {
+    /// Whether it reads or changes the catalog, of which every partition has a copy, and no rows.
+    pub fn is_on_catalog(&self) -> bool {
+        matches!(self, Op::Deploy { .. } | Op::ListModules)
+    }
+
     pub fn discovers(&self) -> bool {
         matches!(self, Op::Call { discover: true, .. })
     }

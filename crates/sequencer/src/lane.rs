@@ -59,7 +59,7 @@ impl Lane {
     }
 
     pub fn is_full(&self, context: &Context) -> bool {
-        self.group.log().bytes() > context.settings.log_bytes
+        self.group.log().bytes() > context.settings.memory.log_bytes
     }
 
     /// Appends a batch, at most once: only one leader has `term`, and it takes each number once.

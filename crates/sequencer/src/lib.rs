@@ -16,7 +16,7 @@ mod gateway;
 mod lane;
 mod sequencer;
 
-pub use gateway::{Answer, Refusal, Submission, Token, Wait};
+pub use gateway::{Answer, Caller, Refusal, Submission, Token, Wait};
 use lockstep_model::{
     Blob, Counters, Epoch, NodeId,
     message::Message,

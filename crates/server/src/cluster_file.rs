@@ -11,7 +11,7 @@ use std::{
     time::Duration,
 };
 
-use lockstep_model::{NodeId, Settings, Slot, Topology};
+use lockstep_model::{Memory, NodeId, Settings, Slot, Topology};
 use lockstep_storage::files;
 use serde::{Deserialize, Serialize};
 
@@ -138,7 +138,12 @@ impl ClusterFile {
             election_timeout: millis(tuning.election_timeout_ms, default.election_timeout),
             checkpoint_interval: seconds(tuning.checkpoint_interval_s, default.checkpoint_interval),
             request_ttl: seconds(tuning.request_ttl_s, default.request_ttl),
-            cache_bytes: tuning.cache_mb.map_or(default.cache_bytes, |mb| (mb << 20) as usize),
+            memory: Memory {
+                cache_bytes: tuning
+                    .cache_mb
+                    .map_or(default.memory.cache_bytes, |mb| (mb << 20) as usize),
+                ..default.memory
+            },
             ..default
         }
     }
@@ -229,7 +234,7 @@ mod tests {
         let loaded = ClusterFile::load(&path).unwrap();
         assert_eq!(loaded, file);
         assert_eq!(loaded.nodes[0].api, "127.0.0.1:7000");
-        assert_eq!(loaded.settings(), Settings { cache_bytes: 3 << 20, ..Settings::default() });
+        assert_eq!(loaded.settings().memory.cache_bytes, 3 << 20);
     }
 
     #[test]

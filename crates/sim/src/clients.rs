@@ -8,7 +8,7 @@ use lockstep_model::{
     LogTime, NodeId, codec,
     txn::{Draft, Txn},
 };
-use lockstep_sequencer::{Answer, Submission, Token, Wait};
+use lockstep_sequencer::{Answer, Caller, Submission, Token, Wait};
 use tracing::debug;
 
 use crate::{
@@ -53,8 +53,9 @@ impl World {
         let token = self.audit.submitted(txn.clone(), via, self.ledger.head().time);
         let _tracing = self.tracing_as(via);
         debug!("is given {token:?} for {wait:?} within {} ms: {txn:?}", timeout_us / MS);
-        let (timeout, client) = (Duration::from_micros(timeout_us), self.dice.between(0, 3));
-        let submission = Submission::new(txn, self.scenario.topology, wait, timeout, client);
+        let (timeout, connection) = (Duration::from_micros(timeout_us), self.dice.between(0, 3));
+        let caller = Caller { connection, ..Caller::default() };
+        let submission = Submission::new(txn, self.scenario.topology, wait, timeout, caller);
         match &mut self.machine_mut(via).process {
             Some(process) => _ = process.callers.insert(token, None),
             None => self.audit.answered(token, Answer::Unknown),

@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use enum_map::EnumMap;
-use lockstep_model::{Settings, Topology};
+use lockstep_model::{Memory, Settings, Topology};
 
 use crate::{Incident, MS, Micros, SECOND, dice::Dice, workload::Kind};
 
@@ -121,23 +121,32 @@ impl Scenario {
 fn settings(dice: &mut Dice, bulky: bool) -> Settings {
     let mut millis = |least, most| Duration::from_millis(dice.spread(least, most));
     let least_chunk_bytes = if bulky { 64 << 10 } else { 64 };
-    let settings = Settings {
-        epoch_interval: millis(2, 20),
-        request_ttl: millis(500, 6000),
-        copy_lifetime: millis(300, 4000),
-        election_timeout: millis(30, 100),
-        checkpoint_interval: millis(20, 600),
-        cache_bytes: dice.spread(256, 256 << 10) as usize,
-        record_bytes: if dice.percent(5) { 16 << 10 } else { 1 << 30 },
-        checkpoint_bytes: dice.spread(512, 1 << 20) as usize,
-        replay_epochs: dice.spread(1, 200),
-        fetch_chunk_bytes: dice.spread(least_chunk_bytes, 128 * least_chunk_bytes) as usize,
-        log_bytes: if !bulky && dice.percent(20) {
-            dice.spread(32 << 10, 512 << 10) as usize
-        } else {
-            1 << 30
+    let (epoch_interval, request_ttl) = (millis(2, 20), millis(500, 6000));
+    let (copy_lifetime, election_timeout) = (millis(300, 4000), millis(30, 100));
+    let checkpoint_interval = millis(20, 600);
+    let cache_bytes = dice.spread(256, 256 << 10) as usize;
+    let record_bytes = if dice.percent(5) { 16 << 10 } else { 1 << 30 };
+    let checkpoint_bytes = dice.spread(512, 1 << 20) as usize;
+    let replay_epochs = dice.spread(1, 200);
+    let fetch_chunk_bytes = dice.spread(least_chunk_bytes, 128 * least_chunk_bytes) as usize;
+    let small_log = !bulky && dice.percent(20);
+    let log_bytes = if small_log { dice.spread(32 << 10, 512 << 10) as usize } else { 1 << 30 };
+    Settings {
+        epoch_interval,
+        request_ttl,
+        copy_lifetime,
+        election_timeout,
+        checkpoint_interval,
+        replay_epochs,
+        fetch_chunk_bytes,
+        piece_bytes: fetch_chunk_bytes,
+        memory: Memory {
+            cache_bytes,
+            record_bytes,
+            checkpoint_bytes,
+            kept_bytes: 4 * checkpoint_bytes,
+            log_bytes,
+            ..Settings::default().memory
         },
-        ..Settings::default()
-    };
-    Settings { piece_bytes: settings.fetch_chunk_bytes, ..settings }
+    }
 }

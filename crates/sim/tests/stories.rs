@@ -349,7 +349,8 @@ fn a_replica_fetches_more_records_of_one_expiry_than_fit_in_a_frame() {
 /// Partition 0 holds the hoard. It may keep 8 MiB, and only bytes bring a checkpoint.
 fn running_with_little_room_for_loans() -> (World, NodeId) {
     let mut scenario = Scenario::calm(1, SMALL);
-    scenario.settings.checkpoint_bytes = 2 << 20;
+    scenario.settings.memory.checkpoint_bytes = 2 << 20;
+    scenario.settings.memory.kept_bytes = 8 << 20;
     scenario.settings.checkpoint_interval = Duration::from_secs(3600);
     let (mut world, via) = (World::new(scenario), NodeId::Sequencer(LaneId(0), Zone(0)));
     world.demand_serving();

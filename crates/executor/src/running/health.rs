@@ -49,12 +49,16 @@ impl Running {
     pub(super) fn trouble(&mut self, context: &Context) -> Option<Trouble> {
         let now = context.now;
         let stuck = self.scheduler.stuck_tags(now);
-        let full = self.scheduler.performer.state.records.bytes() > context.settings.record_bytes;
+        let full =
+            self.scheduler.performer.state.records.bytes() > context.settings.memory.record_bytes;
         if full || self.audit.is_mute(now) || !self.intake.is_current(self.admitted(), now) {
             return Some(Trouble::Unavailable);
         }
-        let full =
-            self.scheduler.performer.kept.full(context.settings.kept_bytes(), context.topology);
+        let full = self
+            .scheduler
+            .performer
+            .kept
+            .full(context.settings.memory.kept_bytes, context.topology);
         (!stuck.is_empty() || !full.is_empty()).then_some(Trouble::Partial { stuck, full })
     }
 

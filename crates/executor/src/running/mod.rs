@@ -274,13 +274,14 @@ impl Running {
         }
         let (settings, cache) = (&context.settings, &self.scheduler.performer.state.cache);
         // Written rows cannot be evicted, so a small cache needs them stored sooner.
-        let most_bytes = settings.checkpoint_bytes.min(settings.cache_bytes / 8);
+        let most_bytes = settings.memory.checkpoint_bytes.min(settings.memory.cache_bytes / 8);
         // Siblings write the same, and would otherwise all get there at the same moment.
         let staggered = |bytes: usize| bytes / 16 * [16, 13, 10][context.me.zone().index()];
         if std::mem::take(&mut self.checkpoint_wanted)
             || context.now >= self.next_checkpoint
             || cache.journal_bytes() > staggered(most_bytes)
-            || self.scheduler.performer.inbox.used_bytes > staggered(settings.checkpoint_bytes)
+            || self.scheduler.performer.inbox.used_bytes
+                > staggered(settings.memory.checkpoint_bytes)
             || self.donor.needs_checkpoint()
             || self.scrub == Scrub::Wanted
         {

@@ -102,7 +102,7 @@ impl Scheduler {
         now: Time,
     ) -> Scheduler {
         let state = State {
-            cache: Cache::new(settings.cache_bytes, seed),
+            cache: Cache::new(settings.memory.cache_bytes, seed),
             records,
             catalog: summary.catalog,
         };
@@ -122,7 +122,7 @@ impl Scheduler {
             ready: VecDeque::new(),
             loading: HashMap::default(),
             new_loads: Vec::new(),
-            most_journal_bytes: 2 * settings.checkpoint_bytes,
+            most_journal_bytes: 2 * settings.memory.checkpoint_bytes,
         };
         let (lent, replaying) = (false, true);
         for task in summary.tasks {

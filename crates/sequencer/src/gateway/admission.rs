@@ -133,9 +133,9 @@ impl Admission {
         if let Some(&partition) = submission.partitions.iter().find(busy) {
             return Some(Obstacle::BusyPartition(partition));
         }
-        let held = self.clients.get(&submission.client).copied().unwrap_or(0);
+        let held = self.clients.get(&submission.caller.connection).copied().unwrap_or(0);
         (held >= CLIENT_SHARE * self.shared_window().saturating_sub(self.total))
-            .then_some(Obstacle::BusyClient(submission.client))
+            .then_some(Obstacle::BusyClient(submission.caller.connection))
     }
 
     #[inline]
@@ -201,7 +201,7 @@ impl Admission {
         for partition in &submission.partitions {
             change(&mut self.partitions[partition.index()], weight);
         }
-        change(self.clients.entry(submission.client).or_default(), weight);
+        change(self.clients.entry(submission.caller.connection).or_default(), weight);
         change(&mut self.total, weight);
         change(&mut self.wide_keys, submission.wide_keys);
     }
@@ -278,7 +278,7 @@ mod tests {
         let read = |tag: &str, keys: u32| {
             let accesses = (0..keys).map(|key| Access::read(format!("{tag}{key}"))).collect();
             let txn = Draft { id: None, accesses, op: Op::Read }.seal(0).unwrap();
-            Submission::new(&txn, topology, Wait::Outcome, Duration::ZERO, 0)
+            Submission::new(&txn, topology, Wait::Outcome, Duration::ZERO, Default::default())
         };
         let (mut admission, wide) = (Admission::new(topology), read("", 4096));
         for _ in 0..4 {
@@ -315,7 +315,13 @@ mod tests {
                     let accesses = vec![Access::write(key.to_string())];
                     let op = Op::Update { checks: Vec::new(), mutations: Vec::new() };
                     let txn = Draft { id: None, accesses, op }.seal(0).unwrap();
-                    Submission::new(&txn, topology, Wait::Outcome, Duration::ZERO, 0)
+                    Submission::new(
+                        &txn,
+                        topology,
+                        Wait::Outcome,
+                        Duration::ZERO,
+                        Default::default(),
+                    )
                 })
             };
             let slow = |write: &Submission| write.partitions[..] == [PartitionId(0)];

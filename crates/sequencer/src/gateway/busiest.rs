@@ -97,7 +97,13 @@ mod tests {
     fn write(key: &str) -> Submission {
         let op = Op::Update { checks: Vec::new(), mutations: vec![Mutation::Add(key.into(), 1)] };
         let txn = Draft { id: None, accesses: Vec::new(), op }.seal(0).unwrap();
-        Submission::new(&txn, Topology { partitions: 1, lanes: 1 }, Wait::Outcome, WINDOW, 0)
+        Submission::new(
+            &txn,
+            Topology { partitions: 1, lanes: 1 },
+            Wait::Outcome,
+            WINDOW,
+            Default::default(),
+        )
     }
 
     #[test]

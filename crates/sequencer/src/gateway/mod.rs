@@ -29,7 +29,7 @@ use lockstep_model::{
 };
 use parking::Parking;
 use request::{Handle, Request, Requests, Stage};
-pub use submission::{Answer, Refusal, Submission, Token, Wait};
+pub use submission::{Answer, Caller, Refusal, Submission, Token, Wait};
 
 use crate::context::Context;
 

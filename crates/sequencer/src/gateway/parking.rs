@@ -151,7 +151,7 @@ mod tests {
         let op = Op::Update { checks: Vec::new(), mutations: vec![Mutation::Add(key.into(), 1)] };
         let txn = Draft { id: None, accesses: Vec::new(), op }.seal(0).unwrap();
         let topology = Topology { partitions: 1, lanes: 1 };
-        let write = Submission::new(&txn, topology, Wait::Outcome, PATIENCE, 0);
+        let write = Submission::new(&txn, topology, Wait::Outcome, PATIENCE, Default::default());
         let before = parking.total();
         for _ in 0..count {
             let queue = parking.queue_for(by, &write, true);

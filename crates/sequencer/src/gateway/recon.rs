@@ -79,7 +79,7 @@ impl Recon {
 
     /// The caller's submission, with all that has been declared since.
     pub fn resubmit(&self, old: &Submission, context: &Context) -> Submission {
-        Submission::new(&self.txn, context.topology, old.wait, old.timeout, old.client)
+        Submission::new(&self.txn, context.topology, old.wait, old.timeout, old.caller)
     }
 
     /// All three replicas are asked and the first to answer is used, as for everything else.

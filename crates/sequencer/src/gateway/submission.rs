@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use lockstep_model::{
-    Outcome, PartitionId, Position, Topology, codec, message::fingerprint, tag_of, txn::Txn,
+    Outcome, PartitionId, Position, Tenant, Topology, codec, message::fingerprint, tag_of, txn::Txn,
 };
 use smallvec::SmallVec;
 
@@ -12,6 +12,15 @@ const NARROW_KEYS: usize = 64;
 /// The driver's name for a caller who is waiting for an answer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Token(pub u64);
+
+/// Who sends a request. One caller's flood must shed only that caller.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Caller {
+    pub tenant: Tenant,
+    pub connection: u64,
+    /// An administrator's requests on the catalog go ahead of all others.
+    pub is_admin: bool,
+}
 
 /// Which answer a caller is content with.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -34,7 +43,7 @@ pub struct Submission {
     pub(super) discovers: bool,
     pub(super) wait: Wait,
     pub(super) timeout: Duration,
-    pub(super) client: u64,
+    pub(super) caller: Caller,
 }
 
 /// Every submission gets exactly one answer, at the latest when its timeout has passed.
@@ -76,8 +85,13 @@ pub enum Refusal {
 }
 
 impl Submission {
-    /// `client` names the connection, so that one client's flood sheds only itself.
-    pub fn new(txn: &Txn, topology: Topology, wait: Wait, timeout: Duration, client: u64) -> Self {
+    pub fn new(
+        txn: &Txn,
+        topology: Topology,
+        wait: Wait,
+        timeout: Duration,
+        caller: Caller,
+    ) -> Self {
         let footprint = &txn.footprint;
         let mut encoded = Vec::with_capacity(192);
         codec::append(&mut encoded, txn);
@@ -100,7 +114,7 @@ impl Submission {
             discovers: txn.op.discovers(),
             wait,
             timeout,
-            client,
+            caller,
         }
     }
 

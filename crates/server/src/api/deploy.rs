@@ -35,7 +35,8 @@ pub async fn deploy(frontend: &Frontend, request: api::Request, client: &Client)
     let run = |op, wait| {
         let txn = Draft { id: None, accesses: Vec::new(), op }.seal(0).expect("it passed before");
         let timeout = deadline.saturating_duration_since(Instant::now());
-        frontend.submit_one(frontend.submission(&txn, wait, timeout, client.number), Instant::now())
+        frontend
+            .submit_one(frontend.submission(&txn, wait, timeout, client.caller()), Instant::now())
     };
     let digest = Digest::of(&[&code]);
     while Instant::now() < deadline {

@@ -9,8 +9,8 @@ use std::{
 
 use lockstep_api::{self as api, node::Group, request::Operation};
 use lockstep_executor::NoHash;
-use lockstep_model::{Blob, Epoch, NodeId, Zone, txn::Txn};
-use lockstep_sequencer::{Answer, Refusal, Submission, Wait};
+use lockstep_model::{Blob, Epoch, NodeId, Tenant, Zone, txn::Txn};
+use lockstep_sequencer::{Answer, Caller, Refusal, Submission, Wait};
 use tokio::{sync::oneshot, time};
 use tokio_rustls::TlsAcceptor;
 use tonic::Status;
@@ -63,7 +63,7 @@ impl Frontend {
         replacements: Replacements,
         commands: Arc<Inbox<Command>>,
     ) -> Frontend {
-        let anyone = Arc::new(Grant::new("anyone", Rights::ADMIN));
+        let anyone = Arc::new(Grant::new("anyone", Rights::ADMIN, Tenant::ANYONE));
         let unread = Unread::default();
         Frontend {
             me,
@@ -108,7 +108,12 @@ impl Frontend {
             (Ok(_), Some(Operation::Deploy(_))) => Route::Deploy,
             (Ok(txn), _) => {
                 let wait = if request.saved_only { Wait::Saved } else { Wait::Outcome };
-                Route::Submit(self.submission(&txn, wait, convert::timeout(request), client.number))
+                Route::Submit(self.submission(
+                    &txn,
+                    wait,
+                    convert::timeout(request),
+                    client.caller(),
+                ))
             }
         }
     }
@@ -118,9 +123,9 @@ impl Frontend {
         txn: &Txn,
         wait: Wait,
         timeout: Duration,
-        client: u64,
+        caller: Caller,
     ) -> Submission {
-        Submission::new(txn, self.cluster.topology(), wait, timeout, client)
+        Submission::new(txn, self.cluster.topology(), wait, timeout, caller)
     }
 
     /// Every submission will be answered in the batch's mailbox.

@@ -34,10 +34,11 @@ use std::sync::Arc;
 
 pub use command::{Batch, Command, Report};
 pub use frontend::Frontend;
+use lockstep_sequencer::Caller;
 pub use mailbox::Waiters;
 pub use serve::Server;
 
-use crate::security::Grant;
+use crate::security::{Grant, Role};
 
 /// Who is calling: on which connection, and with what rights.
 #[derive(Clone)]
@@ -45,6 +46,13 @@ struct Client {
     number: u64,
     grant: Arc<Grant>,
     backlog: Arc<backlog::Backlog>,
+}
+
+impl Client {
+    fn caller(&self) -> Caller {
+        let is_admin = self.grant.rights.role == Role::Admin;
+        Caller { tenant: self.grant.tenant, connection: self.number, is_admin }
+    }
 }
 
 #[cfg(any(test, fuzzing))]

@@ -15,10 +15,10 @@ use axum::{
 use bytes::Bytes;
 use lockstep_api as api;
 use lockstep_model::{
-    AbortCode, Blob, Output,
+    AbortCode, Blob, Output, Tenant,
     txn::{Check, Condition, Mutation, Op, TOKENS_KEY, Txn},
 };
-use lockstep_sequencer::{Answer, Wait};
+use lockstep_sequencer::{Answer, Caller, Wait};
 use prost::Message;
 use serde::Deserialize;
 use serde_json::Value;
@@ -32,8 +32,8 @@ const TIMEOUT: Duration = Duration::from_secs(10);
 const REFRESH_INTERVAL: Duration = Duration::from_secs(2);
 /// Far more than any token takes, and little enough to decode without counting.
 const MOST_BYTES: usize = 64 << 10;
-/// Counted by admission like a connection, and the number of none.
-const OWN_NUMBER: u64 = u64::MAX;
+/// The node itself. No connection has this number.
+const NODE: Caller = Caller { tenant: Tenant::ROOT, connection: u64::MAX, is_admin: true };
 
 pub fn routes(frontend: Arc<Frontend>) -> Router {
     Router::new()
@@ -93,7 +93,7 @@ impl<'a> Desk<'a> {
     /// From this node's copy, so that it works whatever else is down.
     fn list(&self) -> api::TokenList {
         let table = self.keyring.table();
-        let token = |(name, _, Rights { role, procedures, read }): (&str, _, _)| api::Token {
+        let token = |(name, _, Rights { role, procedures, read }, _): (&str, _, _, _)| api::Token {
             name: name.into(),
             role: role.name().into(),
             procedures,
@@ -157,7 +157,7 @@ impl<'a> Desk<'a> {
     async fn run(&self, op: Op, deadline: Instant) -> Answer {
         let txn = Txn::on_tokens(op, convert::nonce());
         let timeout = deadline.saturating_duration_since(Instant::now());
-        let submission = self.frontend.submission(&txn, Wait::Outcome, timeout, OWN_NUMBER);
+        let submission = self.frontend.submission(&txn, Wait::Outcome, timeout, NODE);
         self.frontend.submit_one(submission, Instant::now().into()).await
     }
 }

@@ -4,7 +4,7 @@
 //! atomic load and a match on its operation.
 
 use lockstep_api::{self as api, request::Operation};
-use lockstep_model::txn::validate_name;
+use lockstep_model::{Tenant, txn::validate_name};
 use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
 
@@ -32,6 +32,7 @@ pub struct Rights {
 pub struct Grant {
     pub name: String,
     pub rights: Rights,
+    pub tenant: Tenant,
     /// It has no permits, and is closed on revocation: cheap to test, and it can be waited for.
     alive: Semaphore,
 }
@@ -98,8 +99,8 @@ impl Rights {
 }
 
 impl Grant {
-    pub fn new(name: &str, rights: Rights) -> Grant {
-        Grant { name: name.into(), rights, alive: Semaphore::new(0) }
+    pub fn new(name: &str, rights: Rights, tenant: Tenant) -> Grant {
+        Grant { name: name.into(), rights, tenant, alive: Semaphore::new(0) }
     }
 
     pub fn is_revoked(&self) -> bool {

@@ -118,8 +118,9 @@ impl Keyring {
 impl Held {
     fn replace(&mut self, table: Table, root_hash: &str) {
         let mut before = std::mem::take(&mut self.grants);
-        for (name, hash, rights) in table.in_force(root_hash) {
-            let grant = before.remove(hash).unwrap_or_else(|| Grant::new(name, rights).into());
+        for (name, hash, rights, tenant) in table.in_force(root_hash) {
+            let grant =
+                before.remove(hash).unwrap_or_else(|| Grant::new(name, rights, tenant).into());
             self.grants.insert(hash.into(), grant);
         }
         before.values().for_each(|gone| gone.revoke());

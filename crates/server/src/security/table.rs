@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 
 use base64::{Engine, prelude::BASE64_URL_SAFE_NO_PAD as BASE64};
 use bytes::Bytes;
-use lockstep_model::{limits, txn::validate_name};
+use lockstep_model::{Tenant, limits, txn::validate_name};
 use ring::{digest, rand};
 use serde::{Deserialize, Serialize};
 
@@ -29,6 +29,7 @@ pub struct Table {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Entry {
+    pub tenant: Tenant,
     pub hash: String,
     pub rights: Rights,
 }
@@ -59,15 +60,21 @@ impl Table {
     pub fn in_force<'a>(
         &'a self,
         root_hash: &'a str,
-    ) -> impl Iterator<Item = (&'a str, &'a str, Rights)> {
+    ) -> impl Iterator<Item = (&'a str, &'a str, Rights, Tenant)> {
         let root_stands = !self.revoked_roots.iter().any(|revoked| revoked == root_hash);
-        let others = self.tokens.iter().map(|(name, it)| (&**name, &*it.hash, it.rights.clone()));
-        root_stands.then_some((ROOT, root_hash, Rights::ADMIN)).into_iter().chain(others)
+        let others =
+            self.tokens.iter().map(|(name, it)| (&**name, &*it.hash, it.rights.clone(), it.tenant));
+        root_stands
+            .then_some((ROOT, root_hash, Rights::ADMIN, Tenant::ROOT))
+            .into_iter()
+            .chain(others)
     }
 
     pub fn with(mut self, name: &str, hash: &str, rights: Rights) -> Result<Table, String> {
         validate_name(&name.into()).map_err(|invalid| invalid.0)?;
-        let entry = Entry { hash: hash.into(), rights };
+        // Versions only grow, so no number is ever given twice.
+        let tenant = Tenant(Tenant::ROOT.0 + 1 + self.version as u32);
+        let entry = Entry { tenant, hash: hash.into(), rights };
         if name == ROOT || self.tokens.insert(name.into(), entry).is_some() {
             return Err(format!("the name `{name}` is taken: revoke that token, or use another"));
         }
