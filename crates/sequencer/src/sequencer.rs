@@ -18,7 +18,7 @@ use crate::{
     lane::Lane,
 };
 
-const PULSE_INTERVAL: Duration = Duration::from_millis(100);
+pub const PULSE_INTERVAL: Duration = Duration::from_millis(100);
 /// How often to look for a change in the replicas' troubles, while they have work.
 const TROUBLE_INTERVAL: Duration = Duration::from_millis(10);
 /// Epochs assembled in one turn, so that a replay does not starve heartbeats.

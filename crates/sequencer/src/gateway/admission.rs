@@ -9,11 +9,11 @@
 //! capacity is, overload waits here, where it can be refused, and not further on, where it would be
 //! taken for a failure and sent again.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::time::Duration;
 
-use lockstep_model::{HashMap, NodeId, PartitionId, Time, Topology, Zone, message::Trouble};
+use lockstep_model::{HashMap, NodeId, PartitionId, Time, Topology, message::Trouble};
 
-use super::{Refusal, Submission};
+use super::{Refusal, Submission, health::Health};
 
 /// For the whole cluster: about 25 ms of what one partition can run.
 const KEY_WINDOW: u32 = 4096;
@@ -38,8 +38,6 @@ const CLIENT_SHARE: u32 = 4;
 const SKETCH_WIDTH: usize = 4096;
 pub const PATIENCE: Duration = Duration::from_millis(400);
 const LONG_PATIENCE: Duration = Duration::from_secs(2);
-/// Pulses come every 100 ms.
-const REPORT_LIFETIME: Duration = Duration::from_millis(250);
 
 pub struct Admission {
     topology: Topology,
@@ -52,9 +50,7 @@ pub struct Admission {
     /// The weight that has left, fading over the shared wait, and when it last faded.
     answered: (u32, Time),
     wide_keys: u32,
-    reports: BTreeMap<NodeId, (Time, Vec<(PartitionId, Trouble)>)>,
-    /// What every feeder that is heard from agrees on.
-    troubles: BTreeMap<PartitionId, Trouble>,
+    health: Health,
 }
 
 /// What stands in a request's way. Requests with the same obstacle share a bounded place to wait.
@@ -83,8 +79,7 @@ impl Admission {
             total: 0,
             answered: (0, Time::default()),
             wide_keys: 0,
-            reports: BTreeMap::new(),
-            troubles: BTreeMap::new(),
+            health: Health::new(topology),
         }
     }
 
@@ -104,13 +99,14 @@ impl Admission {
         }
         if submission.partitions.is_empty() {
             // A deploy goes to every partition, and would pile up in the stash of one that is down.
-            let down = self.troubles.iter().find(|(_, trouble)| **trouble == Trouble::Unavailable);
-            if let Some((&partition, _)) = down {
+            let is_down =
+                |&it: &PartitionId| self.health.trouble(it) == Some(&Trouble::Unavailable);
+            if let Some(partition) = self.topology.all_partitions().find(is_down) {
                 return Some(Obstacle::Unavailable(partition));
             }
         }
         for &partition in &submission.partitions {
-            match self.troubles.get(&partition) {
+            match self.health.trouble(partition) {
                 Some(Trouble::Unavailable) => return Some(Obstacle::Unavailable(partition)),
                 Some(Trouble::Partial { stuck, full }) => {
                     if let Some(&tag) =
@@ -173,23 +169,8 @@ impl Admission {
     }
 
     pub fn hear(&mut self, from: NodeId, troubles: Vec<(PartitionId, Trouble)>, now: Time) {
-        self.reports.insert(from, (now, troubles));
-        self.reports.retain(|_, (at, _)| now - *at < REPORT_LIFETIME);
+        self.health.hear(from, troubles, now);
         self.clients.retain(|_, held| *held > 0);
-
-        let named = self.reports.values().flat_map(|(_, troubles)| troubles);
-        let agreed = named.filter_map(|&(partition, _)| {
-            let lane = self.topology.feeder_of(partition);
-            let reports = Zone::ALL
-                .iter()
-                .filter_map(|&zone| self.reports.get(&NodeId::Sequencer(lane, zone)));
-            let views = reports.map(|(_, troubles)| {
-                troubles.iter().find(|(p, _)| *p == partition).map(|(_, t)| t)
-            });
-            let views: Vec<&Trouble> = views.collect::<Option<_>>()?;
-            Some((partition, Trouble::mildest(views.into_iter()).clone()))
-        });
-        self.troubles = agreed.collect();
     }
 
     #[inline]

@@ -10,6 +10,7 @@ mod admission;
 mod arrival;
 mod busiest;
 mod flights;
+mod health;
 mod parking;
 mod recon;
 mod request;

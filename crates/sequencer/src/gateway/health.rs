@@ -1,0 +1,119 @@
+//! What a gateway knows about the health of each partition.
+//!
+//! Only the three sequencers that feed a partition can see its replicas. They list its troubles in
+//! their pulses, and the partition is as healthy as the best of their recent reports says. If none
+//! of the three has reported recently, nobody is known to be feeding the partition, so it counts as
+//! unavailable. Otherwise a dead lane would look like a healthy one, and requests for its
+//! partitions would enter the log and hold keys on other partitions.
+//!
+//! A report ages only while this sequencer is running. After a pause, the silence was its own.
+
+use std::time::Duration;
+
+use lockstep_model::{NodeId, PartitionId, Time, Topology, message::Trouble};
+
+use crate::sequencer::PULSE_INTERVAL;
+
+/// Long enough that one lost pulse does not matter.
+const REPORT_LIFETIME: Duration = PULSE_INTERVAL.saturating_mul(5).checked_div(2).unwrap();
+
+pub struct Health {
+    topology: Topology,
+    /// The latest report of each sequencer, by lane and then by zone.
+    reports: Vec<[Option<Report>; 3]>,
+    /// How long this sequencer has been listening, not counting its own pauses.
+    listened: Duration,
+    last_pulse_at: Time,
+    /// By partition.
+    troubles: Vec<Option<Trouble>>,
+}
+
+struct Report {
+    /// The value of `Health::listened` at which the report stops counting.
+    expires: Duration,
+    troubles: Vec<(PartitionId, Trouble)>,
+}
+
+impl Health {
+    /// Nothing is judged until the first pulse, which is the sequencer's own, in its first turn.
+    pub fn new(topology: Topology) -> Health {
+        Health {
+            topology,
+            reports: topology.all_lanes().map(|_| Default::default()).collect(),
+            listened: Duration::ZERO,
+            last_pulse_at: Time::default(),
+            troubles: vec![None; topology.partitions.into()],
+        }
+    }
+
+    /// Takes in the troubles that a pulse lists, and judges every partition again.
+    pub fn hear(&mut self, from: NodeId, troubles: Vec<(PartitionId, Trouble)>, now: Time) {
+        let NodeId::Sequencer(lane, zone) = from else { panic!("{from} sends no pulses") };
+        // A running sequencer hears its own pulse in every interval, so a longer gap was a pause.
+        self.listened += (now - self.last_pulse_at).min(PULSE_INTERVAL);
+        self.last_pulse_at = now;
+        let expires = self.listened + REPORT_LIFETIME;
+        self.reports[lane.index()][zone.index()] = Some(Report { expires, troubles });
+
+        for partition in self.topology.all_partitions() {
+            self.troubles[partition.index()] = self.judge(partition).cloned();
+        }
+    }
+
+    /// What is wrong with the partition, or `None` if it is known to be healthy.
+    #[inline]
+    pub fn trouble(&self, partition: PartitionId) -> Option<&Trouble> {
+        self.troubles[partition.index()].as_ref()
+    }
+
+    fn judge(&self, partition: PartitionId) -> Option<&Trouble> {
+        let reports = self.reports[self.topology.feeder_of(partition).index()].iter().flatten();
+        let views = reports.filter(|report| self.listened < report.expires).map(|report| {
+            report.troubles.iter().find(|(named, _)| *named == partition).map(|(_, it)| it)
+        });
+        // With no recent report at all, the mildest trouble is `Unavailable`.
+        Some(Trouble::mildest(views.collect::<Option<Vec<_>>>()?.into_iter()))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use lockstep_model::{LaneId, Zone};
+
+    use super::*;
+
+    const TOPOLOGY: Topology = Topology { partitions: 4, lanes: 2 };
+
+    fn hear_lanes(health: &mut Health, lanes: &[u16], millis: u64) {
+        for &lane in lanes {
+            let from = NodeId::Sequencer(LaneId(lane), Zone(0));
+            health.hear(from, Vec::new(), Time { micros: 1000 * millis });
+        }
+    }
+
+    fn unavailable(health: &Health) -> Vec<u16> {
+        let is_down = |&it: &PartitionId| health.trouble(it) == Some(&Trouble::Unavailable);
+        TOPOLOGY.all_partitions().filter(is_down).map(|partition| partition.0).collect()
+    }
+
+    #[test]
+    fn the_partitions_of_a_silent_lane_are_unavailable_until_it_is_heard_again() {
+        let mut health = Health::new(TOPOLOGY);
+        hear_lanes(&mut health, &[0, 1], 1000);
+        assert_eq!(unavailable(&health), []);
+        for millis in [1100, 1200, 1300] {
+            hear_lanes(&mut health, &[0], millis);
+        }
+        assert_eq!(unavailable(&health), [1, 3]);
+        hear_lanes(&mut health, &[1], 1310);
+        assert_eq!(unavailable(&health), []);
+    }
+
+    #[test]
+    fn a_sequencer_that_wakes_from_a_pause_does_not_blame_the_other_lanes() {
+        let mut health = Health::new(TOPOLOGY);
+        hear_lanes(&mut health, &[0, 1], 1000);
+        hear_lanes(&mut health, &[0], 9000);
+        assert_eq!(unavailable(&health), []);
+    }
+}
