@@ -20,7 +20,8 @@ use crate::{
 };
 
 const BATCH_PLAYERS: usize = 1000;
-const BATCH_FILLER_BYTES: usize = 4 << 20;
+/// Filler takes three fuel a byte, and a batch's rows must have some left.
+const BATCH_FILLER_BYTES: usize = 2 << 20;
 const BATCHES_PER_PARTITION: usize = 2;
 const BATCHES_AT_ONCE: usize = 128;
 

@@ -108,7 +108,7 @@ impl Summary {
 impl Checkpoint {
     pub fn take(scheduler: &mut Scheduler) -> Checkpoint {
         let summary = scheduler.summary();
-        scheduler.performer.inbox.used_bytes = 0;
+        (scheduler.performer.inbox.used_bytes, scheduler.slice_bytes) = (0, 0);
         let state = &mut scheduler.performer.state;
         let (journal, generation) = state.cache.take_journal();
         let (records, record_quartiles) = (state.records.take_changes(), state.records.quartiles());

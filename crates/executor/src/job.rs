@@ -12,7 +12,7 @@ use lockstep_model::{
 use crate::{
     checkpoint::{self, Checkpoint, Summary},
     repair::{self, Donation, Survey},
-    state::{Generation, Load, Loaded, Records},
+    state::{Generation, LoadGroup, Loaded, Records},
 };
 
 /// Jobs may run in any order and side by side. Each result goes to [`Replica::finished`].
@@ -32,7 +32,7 @@ pub enum Urgency {
 
 pub(crate) enum Work {
     Restore(Settings),
-    Load(Vec<Load>, Generation),
+    Load(Vec<LoadGroup>, Generation),
     Checkpoint {
         checkpoint: Box<Checkpoint>,
         offer: bool,
@@ -50,9 +50,17 @@ pub(crate) enum Work {
 
 pub(crate) enum Product {
     Restored(Option<Box<(Summary, Records)>>),
-    Loaded(Vec<Loaded>, Generation),
-    Checkpointed { generation: Generation, mark: Mark, offer: Option<(Bytes, Arc<dyn View>)> },
-    Patched { stream: usize, survey: Option<Survey> },
+    /// With the bytes that were reserved for them.
+    Loaded(Vec<Loaded>, Generation, usize),
+    Checkpointed {
+        generation: Generation,
+        mark: Mark,
+        offer: Option<(Bytes, Arc<dyn View>)>,
+    },
+    Patched {
+        stream: usize,
+        survey: Option<Survey>,
+    },
     Donated(NodeId, Sibling),
     Scrubbed,
 }
@@ -70,9 +78,10 @@ impl Job {
             Work::Restore(settings) => {
                 Product::Restored(checkpoint::restore(&**store, &settings)?.map(Box::new))
             }
-            Work::Load(loads, started) => {
-                let loaded = loads.into_iter().map(|load| load.run(&**store));
-                Product::Loaded(loaded.collect::<Result<_, _>>()?, started)
+            Work::Load(groups, started) => {
+                let reserved_bytes = groups.iter().map(LoadGroup::max_bytes).sum();
+                let loaded = groups.into_iter().flat_map(|group| group.run(&**store));
+                Product::Loaded(loaded.collect::<Result<_, _>>()?, started, reserved_bytes)
             }
             Work::Checkpoint { checkpoint, offer } => {
                 let generation = checkpoint.generation;

@@ -42,6 +42,8 @@ pub struct Status {
     pub hash_disputes: u64,
     pub cache_bytes: u64,
     pub record_bytes: u64,
+    /// The most that any tenant has used of its quota of records. At 100 its requests are refused.
+    pub record_quota_percent: u64,
     /// Loans and returns kept for other partitions to replay.
     pub kept_bytes: u64,
     /// What a person should know: why it is not serving, how far a fetch is, what does not match.

@@ -19,6 +19,7 @@ use crate::{
 };
 
 const REPORT_INTERVAL: Duration = Duration::from_secs(1);
+const RECORD_QUOTA_WARNING_PERCENT: u64 = 60;
 
 pub struct Replica {
     context: Context,
@@ -187,6 +188,12 @@ impl Replica {
                 status.hash_disputes = running.audit.notes().count() as u64;
                 status.cache_bytes = performer.state.cache.bytes() as u64;
                 status.record_bytes = performer.state.records.bytes() as u64;
+                let quota_use = performer.state.records.quota_use();
+                let percent = quota_use.map(|(_, percent)| percent as u64).max().unwrap_or(0);
+                status.record_quota_percent = percent;
+                status.notes.extend((percent >= RECORD_QUOTA_WARNING_PERCENT).then(|| {
+                    format!("a token has used {percent}% of its quota of request records")
+                }));
                 status.kept_bytes = performer.kept.bytes() as u64;
                 status.notes.extend(impediment.into_iter().chain(running.audit.notes()));
             }

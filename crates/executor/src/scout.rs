@@ -2,54 +2,57 @@
 //! learn which keys it touches. Nothing that it reads or decides is ever given as an answer.
 
 use lockstep_model::{
-    Epoch, PartitionId, Position, Runtime, Topology, Workspace, limits::Size, message::Scout,
+    Epoch, PartitionId, Position, Runtime, Size, Topology, Workspace, message::Scout,
 };
 
-use crate::state::{Load, State};
+use crate::state::{LoadGroup, State};
 
-/// A procedure that keeps finding new keys is submitted with those found so far.
-const MOST_RUNS: usize = 16;
-
-/// Reads what the scout is missing here and runs it again, until the rest is elsewhere.
+/// Reads what the scout is missing here and runs it again, until the rest is elsewhere or the leg
+/// has had its runs.
 pub fn advance(
     scout: &mut Scout,
     state: &mut State,
     topology: Topology,
     partition: PartitionId,
     runtime: &mut dyn Runtime,
-) -> Result<(), Load> {
+) -> Result<(), LoadGroup> {
     let mut workspace = Workspace::default();
     let mut size = Size::default();
     scout.known.iter().flat_map(|(_, rows)| rows).for_each(|(key, value)| size.add(key, value));
-    for run in 0..MOST_RUNS {
+    for run in 0..Scout::RUNS_PER_LEG {
         let own = scout.missing().filter(|access| topology.partition_of(&access.key) == partition);
         let own: Vec<_> = own.cloned().collect();
         if own.is_empty() && run > 0 {
             break;
         }
-        for access in own {
-            if size.too_large() {
-                break;
+        for (index, access) in own.iter().enumerate() {
+            workspace.reset(scout.allowance);
+            if let Err(load) = state.gather(access, &mut workspace) {
+                return Err(state.cold_rows(Some(load), own[index..].iter(), scout.allowance));
             }
-            workspace.reset();
-            state.gather(&access, &mut workspace)?;
             let rows = workspace.rows();
             rows.iter().for_each(|(key, value)| size.add(key, value));
-            scout.known.push((access, rows));
+            if size.exceeds(scout.allowance) {
+                // The trip ends here, without those rows. The run in the order finds any other keys.
+                scout.known = scout.touched.iter().map(|it| (it.clone(), Vec::new())).collect();
+                return Ok(());
+            }
+            scout.known.push((access.clone(), rows));
         }
 
         let mut view = Workspace::scouting();
+        view.set_allowance(scout.allowance);
         for (key, value) in scout.known.iter().flat_map(|(_, rows)| rows) {
             view.give_row(key.clone(), value.clone());
         }
         let latest = Position { epoch: Epoch(u64::MAX), index: 0 };
         match state.catalog.find(&scout.module, latest) {
-            Some(module) if !size.too_large() => {
+            Some(module) => {
                 // Whether it commits or aborts, only the keys matter.
                 let _ = runtime.call(module, &scout.procedure, &scout.args, &mut view);
                 scout.touched = view.take_touched();
             }
-            // The run in the order will abort and say why, or else find the remaining keys.
+            // The run in the order will abort and say why.
             _ => scout.touched = scout.known.iter().map(|(access, _)| access.clone()).collect(),
         }
     }
@@ -59,14 +62,14 @@ pub fn advance(
 #[cfg(test)]
 mod tests {
     use lockstep_model::{
-        Blob, Halt, Settings, StateHash,
+        Allowance, Blob, Halt, Settings, StateHash,
         catalog::{Catalog, Module},
-        limits::{TXN_BYTES, VALUE_BYTES},
+        limits::VALUE_BYTES,
         txn::Access,
     };
 
     use super::*;
-    use crate::state::{Cache, Loaded, Records};
+    use crate::state::{Cache, Load, Loaded, Records};
 
     struct NeverRuns;
 
@@ -83,7 +86,7 @@ mod tests {
     }
 
     #[test]
-    fn a_scout_stops_gathering_once_it_has_more_than_a_transaction_may_read() {
+    fn a_scout_stops_gathering_once_it_has_more_than_its_allowance() {
         let key = Blob::from(format!("{{a}}{}", "x".repeat(200)));
         let rows = vec![(key.clone(), vec![0; VALUE_BYTES].into())];
         let mut cache = Cache::new(0, 1);
@@ -95,10 +98,18 @@ mod tests {
         // Each of these prefixes holds the one row.
         let touched = (3..200).map(|end| Access::read(&key[..end]).as_prefix()).collect();
         let (module, procedure, args, known) = Default::default();
-        let mut scout = Scout { leg: 0, module, procedure, args, known, touched };
+        let mut scout = Scout {
+            leg: 0,
+            allowance: Allowance::at_level(7),
+            module,
+            procedure,
+            args,
+            known,
+            touched,
+        };
         let topology = Topology { partitions: 1, lanes: 1 };
         advance(&mut scout, &mut state, topology, PartitionId(0), &mut NeverRuns).unwrap();
-        assert!(scout.known.len() <= TXN_BYTES / VALUE_BYTES, "{}", scout.known.len());
+        assert!(scout.known.iter().all(|(_, rows)| rows.is_empty()), "it carries no rows back");
         assert!(scout.missing().next().is_none(), "its trip is over");
     }
 }

@@ -8,7 +8,7 @@ use crate::Blob;
 
 /// The version of every format and of the engine's behaviour. Nodes and folders of another
 /// version are refused.
-pub const FORMAT_VERSION: u32 = 5;
+pub const FORMAT_VERSION: u32 = 6;
 
 /// For each crate's test of what it stores or sends. Two builds that differ in a format but not in
 /// its version would accept each other, and then fail to understand each other, or misunderstand.
@@ -44,6 +44,11 @@ pub fn encode<T: Serialize + ?Sized>(value: &T) -> Bytes {
     let mut out = Vec::with_capacity(128);
     append(&mut out, value);
     out.into()
+}
+
+pub fn encoded_len<T: Serialize + ?Sized>(value: &T) -> usize {
+    postcard::serialize_with_flavor(value, postcard::ser_flavors::Size::default())
+        .expect("our types always encode")
 }
 
 /// Like [`encode`], but with no allocation for a short value.

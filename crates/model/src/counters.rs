@@ -18,6 +18,10 @@ pub enum Event {
     Resubmitted,
     ScoutLeg,
     StaleRun,
+    /// A copy needed more than its allowance, and the request was admitted again with more.
+    AllowanceRaised,
+    /// A flow was made to rest after a request that was larger than its window.
+    FlowRested,
     ExpiredCopy,
     /// Two replicas gave different verdicts or parcels. Never expected.
     CopiesDiffered,
@@ -45,6 +49,8 @@ pub enum Event {
     Executed,
     Queued,
     Lent,
+    /// A portion of a loan was left out, because it was larger than its allowance.
+    PortionLeftOut,
     Renewed,
     Hosted,
     Loaded,

@@ -4,13 +4,14 @@ use crate::{
     Abort, AbortCode, Blob, Halt, Outcome, Output, Position, Verdict, Workspace,
     catalog::{Catalog, Module},
     codec, limits,
-    txn::{Check, Condition, Mutation, Op, Record, Txn},
+    txn::{Check, Condition, Footprint, Mutation, Op, Record, Txn},
 };
 
 /// Runs users' procedures.
 ///
 /// The result and the workspace's contents must be a pure function of the module, the procedure,
-/// the arguments and the workspace: never of earlier calls, the machine or the time.
+/// the arguments and the workspace: never of earlier calls, the machine or the time. A call stops
+/// when it has used the fuel of the workspace's allowance, and tells the workspace what it spent.
 pub trait Runtime: Send {
     fn call(
         &mut self,
@@ -39,19 +40,12 @@ pub fn evaluate(
     if expired {
         return (Verdict::Expired, None);
     }
-    let request = txn.footprint.request;
-    if txn.op == Op::LookUp {
-        let found = prior.map(|record| (record.position, record.outcome));
-        return (Verdict::Decided(position, Ok(Output::Record(found))), None);
-    }
-    if let (Some(request), Some(prior)) = (request, prior) {
-        if request.fingerprint != prior.fingerprint {
-            return (Verdict::IdReused, None);
-        }
-        let outcome = codec::decode(&prior.outcome).expect("records hold encoded outcomes");
-        return (Verdict::Decided(prior.position, outcome), None);
+    let Footprint { allowance, tenant, request, .. } = txn.footprint;
+    if let Some(verdict) = answer_from_record(txn, position, prior, workspace) {
+        return (verdict, None);
     }
 
+    workspace.set_allowance(allowance);
     if txn.op.discovers() {
         workspace.note_undeclared();
     }
@@ -60,11 +54,17 @@ pub fn evaluate(
         result = result.and_then(fit_record);
     }
     let mut wanted = workspace.take_touched();
-    if result.is_err() || !wanted.is_empty() {
+    wanted.truncate(limits::KEYS);
+    let wanted_bytes = wanted.iter().map(|access| access.key.len()).sum();
+    workspace.note_returned(result.as_ref().map_or(0, bytes_of).max(wanted_bytes));
+    let is_over_allowance = workspace.is_over_allowance();
+    if result.is_err() || !wanted.is_empty() || is_over_allowance {
         workspace.discard_changes();
     }
+    if is_over_allowance {
+        return (Verdict::OverAllowance, None);
+    }
     if !wanted.is_empty() {
-        wanted.truncate(limits::KEYS);
         return (Verdict::Stale(wanted), None);
     }
     let outcome: Outcome = match result {
@@ -86,9 +86,37 @@ pub fn evaluate(
     };
     let record = request.map(|request| {
         let outcome = codec::encode_blob(&outcome);
-        Record { id: request.id, fingerprint: request.fingerprint, position, outcome }
+        Record { id: request.id, tenant, fingerprint: request.fingerprint, position, outcome }
     });
     (Verdict::Decided(position, outcome), record)
+}
+
+/// The verdict on a look-up or a repeat, neither of which touches a row.
+#[inline]
+fn answer_from_record(
+    txn: &Txn,
+    position: Position,
+    prior: Option<Record>,
+    workspace: &mut Workspace,
+) -> Option<Verdict> {
+    let returned_bytes = prior.as_ref().map_or(0, |record| record.outcome.len());
+    let verdict = match (txn.footprint.request, prior) {
+        (_, prior) if txn.op == Op::LookUp => {
+            let found = prior.map(|record| (record.position, record.outcome));
+            Verdict::Decided(position, Ok(Output::Record(found)))
+        }
+        (Some(request), Some(prior)) if request.fingerprint != prior.fingerprint => {
+            return Some(Verdict::IdReused);
+        }
+        (Some(_), Some(prior)) => {
+            let outcome = codec::decode(&prior.outcome).expect("records hold encoded outcomes");
+            Verdict::Decided(prior.position, outcome)
+        }
+        _ => return None,
+    };
+    workspace.reset(txn.footprint.allowance);
+    workspace.note_returned(returned_bytes);
+    Some(if workspace.is_over_allowance() { Verdict::OverAllowance } else { verdict })
 }
 
 fn run(
@@ -124,13 +152,18 @@ fn run(
     }
 }
 
-/// Admission sees only the request, and one of a few bytes can have an output of megabytes.
-fn fit_record(output: Output) -> Result<Output, Halt> {
-    let bytes = match &output {
+#[inline]
+fn bytes_of(output: &Output) -> usize {
+    match output {
         Output::Value(value) => value.len(),
         Output::Rows(rows) => rows.iter().map(|(key, value)| key.len() + value.len()).sum(),
-        Output::Modules(_) | Output::Record(_) => codec::encode_blob(&output).len(),
-    };
+        _ => codec::encoded_len(output),
+    }
+}
+
+/// A record stays in memory for minutes, so it may hold much less than an answer may.
+fn fit_record(output: Output) -> Result<Output, Halt> {
+    let bytes = bytes_of(&output);
     if bytes <= limits::RECORDED_BYTES {
         return Ok(output);
     }

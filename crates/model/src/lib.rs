@@ -4,6 +4,7 @@
 //! crate defines both sides of it: what is in the log ([`txn`], [`log`]) and what one transaction
 //! does ([`evaluate()`]). It also holds what the nodes say to each other ([`message`]).
 
+mod allowance;
 pub mod blob;
 mod by_loan;
 pub mod catalog;
@@ -25,6 +26,7 @@ mod time;
 pub mod txn;
 mod workspace;
 
+pub use allowance::{Allowance, Size};
 pub use blob::{Blob, Row};
 pub use by_loan::ByLoan;
 pub use counters::{Counters, Event};

@@ -14,27 +14,16 @@ pub const KEYS: usize = 4096;
 pub const TXN_BYTES: usize = 8 << 20;
 /// Rows that a transaction reads, and rows that it writes: each on its own.
 pub const TXN_ROWS: usize = 16_384;
+/// A transaction that names up to this many partitions may read all of that from any one of them.
+/// Each doubling of their number halves what it may read from one, down to [`PARTITION_BYTES`].
+pub const FULL_PARTITIONS: usize = 8;
+pub const PARTITION_BYTES: usize = 1 << 20;
+/// What a procedure may spend. Most instructions cost 1, and 1 takes about a nanosecond at most.
+/// Instrumented for fuzzing it takes a hundred, and endless loops would use up the whole run.
+pub const FUEL: u64 = if cfg!(fuzzing) { 500_000 } else { 16_000_000 };
 /// What a procedure returns.
 pub const RESULT_BYTES: usize = 4 << 20;
 /// What a transaction returns if it has a request record, which keeps that in memory for minutes.
 pub const RECORDED_BYTES: usize = 64 << 10;
 /// The message of an abort. Longer ones are cut.
 pub const MESSAGE_BYTES: usize = 512;
-
-/// A running total of rows, held against the limits.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct Size {
-    rows: usize,
-    bytes: usize,
-}
-
-impl Size {
-    pub fn add(&mut self, key: &[u8], value: &[u8]) {
-        self.rows += 1;
-        self.bytes += key.len() + value.len();
-    }
-
-    pub fn too_large(self) -> bool {
-        self.rows > TXN_ROWS || self.bytes > TXN_BYTES
-    }
-}

@@ -20,9 +20,12 @@ pub struct Memory {
     pub checkpoint_bytes: usize,
     /// The parcels that a replica keeps for their receivers to replay.
     pub kept_bytes: usize,
-    /// Each of a replica's queues: waiting tasks, parcels that have arrived, rows that are being
-    /// read from disk, and verdicts that have not been sent.
-    pub queue_bytes: usize,
+    /// A replica's unfinished tasks.
+    pub task_bytes: usize,
+    /// The parcels that have reached a replica and not been used.
+    pub inbox_bytes: usize,
+    /// The rows that a replica is reading from disk.
+    pub load_bytes: usize,
     /// A replica's compiled modules.
     pub module_bytes: usize,
 
@@ -47,7 +50,9 @@ impl Memory {
             record_bytes: 20 * part,
             checkpoint_bytes: part,
             kept_bytes: 4 * part,
-            queue_bytes: part,
+            task_bytes: 2 * part,
+            inbox_bytes: part,
+            load_bytes: part,
             module_bytes: 2 * part,
             log_bytes: 12 * part,
             pending_bytes: 4 * part,

@@ -6,7 +6,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Blob, Digest, Epoch, LaneId, LogTime, NodeId, PartitionId, Row, StateHash, Zone,
+    Allowance, Blob, Digest, Epoch, LaneId, LogTime, NodeId, PartitionId, Row, StateHash, Tenant,
+    Zone,
     codec::Raw,
     log::{Batch, Cut, EpochRecord, Part, Stamp},
     slice::{ParcelId, Slice},
@@ -44,6 +45,8 @@ pub struct Addressed<'a> {
     pub boot: u64,
     pub batch: u64,
     pub ordinal: u32,
+    /// The least allowance that covers what the run did. Replicas need not agree on it.
+    pub cost: Allowance,
     #[serde(borrow)]
     pub verdict: Raw<'a>,
 }
@@ -164,6 +167,23 @@ pub struct Pulse {
     /// The partitions that the sender's lane feeds do not need the log up to here.
     pub releasable: Epoch,
     pub troubles: Vec<(PartitionId, Trouble)>,
+    /// The flows of which the sender has had requests lately, with the weight that it admitted.
+    pub flows: Vec<(Flow, u32)>,
+}
+
+/// A tenant's cheap requests, or its expensive ones. Admission shares the cluster between flows.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Flow {
+    pub tenant: Tenant,
+    pub heavy: bool,
+}
+
+/// A share of a replica's memory that requests fill, and that stays filled after they have run.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Quota {
+    Records,
+    /// The parcels that are kept for other partitions to replay.
+    Loans,
 }
 
 /// What a checkpoint needs no parcels or slices for: the epochs up to `through`, except parcels of
@@ -179,12 +199,14 @@ pub struct Mark {
 pub enum Trouble {
     /// The replica is silent, far behind or full.
     Unavailable,
-    /// It can take other requests than these. Both are ascending.
+    /// It can take other requests than these. All are ascending.
     Partial {
         /// Transactions that write these tags, given by [`fingerprint`], have waited a long time.
         stuck: Vec<u64>,
         /// It has no room to keep more parcels for these partitions.
         full: Vec<PartitionId>,
+        /// These tenants have used up their part of a quota. [`Tenant::ANYONE`] stands for all.
+        over_quota: Vec<(Quota, Tenant)>,
     },
 }
 
@@ -254,6 +276,8 @@ pub struct Piece {
 pub struct Scout {
     /// Names this leg of the trip.
     pub leg: u64,
+    /// Bounds each run, and all the rows that the scout carries.
+    pub allowance: Allowance,
     pub module: Blob,
     pub procedure: Blob,
     pub args: Vec<Blob>,
@@ -316,7 +340,9 @@ impl Trouble {
     /// A partition is as well as its best replica. With none, it is unavailable.
     pub fn mildest<'a>(troubles: impl Iterator<Item = &'a Trouble>) -> &'a Trouble {
         let severity = |trouble: &&Trouble| match trouble {
-            Trouble::Partial { stuck, full } => (full.len(), stuck.len()),
+            Trouble::Partial { stuck, full, over_quota } => {
+                (full.len() + over_quota.len(), stuck.len())
+            }
             Trouble::Unavailable => (usize::MAX, 0),
         };
         troubles.min_by_key(severity).unwrap_or(&Trouble::Unavailable)
@@ -324,6 +350,10 @@ impl Trouble {
 }
 
 impl Scout {
+    /// A call that needs more than this, 512 rows or 256 KiB, finds its keys in the order instead.
+    pub const MAX_ALLOWANCE: Allowance = Allowance::at_level(5);
+    /// How often one leg may run the procedure. Admission charges for them all.
+    pub const RUNS_PER_LEG: u32 = 4;
     /// A leg that takes longer is given up on, and the run in the order finds the keys instead.
     pub const PATIENCE: Duration = Duration::from_millis(100);
 

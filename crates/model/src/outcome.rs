@@ -12,6 +12,8 @@ pub enum Verdict {
     Decided(Position, Outcome),
     /// Reconnaissance was out of date: the call wanted these too. Nothing was written or recorded.
     Stale(Vec<Access>),
+    /// The copy needed more than its allowance. Nothing was written or recorded.
+    OverAllowance,
     /// The copy reached the order after its deadline. Nothing was written or recorded.
     Expired,
     /// The id belongs to a different request. Nothing was written or recorded.

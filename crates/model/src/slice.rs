@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use crate::{
-    Blob, Change, Digest, Epoch, LogTime, PartitionId,
+    Allowance, Blob, Change, Digest, Epoch, LogTime, PartitionId, Tenant,
     log::{BatchId, Section},
     txn::{Access, Record},
 };
@@ -52,8 +52,22 @@ pub struct Lend {
     pub accesses: Vec<Access>,
     /// The id of a request whose record goes along.
     pub request: Option<Digest>,
-    /// Whether only one transaction uses the loan.
-    pub sole: bool,
+    /// The largest allowance among the transactions that use it, and the tenant of that one.
+    pub allowance: Allowance,
+    pub tenant: Tenant,
+    /// Empty if every user reads all of the accesses, which is then the loan's only portion.
+    pub portions: Vec<Portion>,
+}
+
+/// What one transaction reads of a loan that it shares with others, which read other rows.
+///
+/// Rows are lent portion by portion, and a portion that adds more rows than its allowance is left
+/// out. Earlier transactions have not declared those rows and cannot shrink them, so its own
+/// transaction would certainly pass its allowance. No loan is thus larger than its users' allowances.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Portion {
+    pub allowance: Allowance,
+    pub accesses: Vec<Access>,
 }
 
 /// Where a hosted transaction finds each of its rows.
@@ -75,6 +89,8 @@ pub struct LoanUse {
     pub returns: bool,
     /// How many transactions use it. It goes back after the last.
     pub users: u32,
+    /// Which of the loan's portions this transaction reads.
+    pub portion: u32,
 }
 
 /// Names a parcel at its receiver: the loan at the host, the return at home.
@@ -91,6 +107,8 @@ pub struct Parcel {
     /// In key order.
     pub rows: Vec<Change>,
     pub record: Option<Record>,
+    /// The portions of a loan that were left out as too large, ascending.
+    pub left_out: Vec<u32>,
 }
 
 /// A loan told ahead of its turn: its rows, except keys that the host holds under earlier loans.

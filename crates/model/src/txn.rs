@@ -8,7 +8,10 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use crate::{Blob, Digest, PartitionId, Position, Slot, Topology, blob, codec, limits, placement};
+use crate::{
+    Allowance, Blob, Digest, PartitionId, Position, Slot, Tenant, Topology, blob, codec, limits,
+    placement,
+};
 
 /// The row that holds a secure cluster's tokens. No draft and no procedure can name it, and no
 /// prefix covers it, since it has no `{tag}`. Only [`Txn::on_tokens`] reaches it.
@@ -23,6 +26,9 @@ pub struct Txn {
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Footprint {
+    /// First, and one byte long, so that a sequencer can change it for each copy in place.
+    pub allowance: Allowance,
+    pub tenant: Tenant,
     /// The request record, which is locked and lent like a written key.
     pub request: Option<Request>,
     /// Sorted, and with no key or prefix twice.
@@ -34,6 +40,8 @@ pub struct Footprint {
 /// An encoded [`Footprint`], read without copying its keys.
 #[derive(Deserialize)]
 pub struct Outline<'a> {
+    pub allowance: Allowance,
+    pub tenant: Tenant,
     pub request: Option<Request>,
     /// The fields of each [`Access`].
     #[serde(borrow)]
@@ -117,6 +125,8 @@ pub struct Request {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Record {
     pub id: Digest,
+    /// Whose quota of records it counts against.
+    pub tenant: Tenant,
     pub fingerprint: [u8; 8],
     pub position: Position,
     /// An encoded [`Outcome`](crate::Outcome).
@@ -185,17 +195,40 @@ impl Access {
 }
 
 impl Txn {
+    /// Appends its encoding as a request of `tenant`.
+    #[inline]
+    pub fn encode_for(&self, tenant: Tenant, out: &mut Vec<u8>) {
+        let Footprint { allowance, tenant: _, request, accesses, everywhere } = &self.footprint;
+        codec::append(out, &(allowance, tenant, request, accesses, everywhere, &self.op));
+    }
+
+    /// Changes the allowance of an encoded transaction.
+    #[inline]
+    pub fn set_allowance(encoded: &mut [u8], allowance: Allowance) {
+        encoded[0] = allowance.level();
+    }
+
     /// A read of [`TOKENS_KEY`], or an update of it alone. For `nonce`, see [`Draft::seal`].
     pub fn on_tokens(op: Op, nonce: u128) -> Txn {
         let (write, slot) = (op != Op::Read, Slot::of_key(TOKENS_KEY));
         let request =
             write.then_some(Request { slot, id: Digest(nonce.to_le_bytes()), fingerprint: [0; 8] });
         let accesses = vec![Access { key: TOKENS_KEY.into(), prefix: false, write }];
-        Txn { footprint: Footprint { request, accesses, everywhere: false }, op }
+        Txn { footprint: Footprint { request, accesses, ..Footprint::default() }, op }
     }
 }
 
 impl Footprint {
+    /// What it may read from any one partition: see [`Allowance::per_partition`].
+    #[inline]
+    pub fn allowance_per_partition(&self, topology: Topology) -> Allowance {
+        // The request's record may be on a partition of its own.
+        match self.accesses.len() + 1 {
+            ..=limits::FULL_PARTITIONS => self.allowance,
+            _ => self.allowance.per_partition(self.partitions(topology).len()),
+        }
+    }
+
     /// The partitions touched, in order. A transaction that touches nothing runs on partition 0.
     pub fn partitions(&self, topology: Topology) -> SmallVec<[PartitionId; 4]> {
         let keys = self.accesses.iter().map(|access| Slot::of_key(&access.key));
@@ -288,7 +321,10 @@ impl Draft {
             }
             None => None,
         };
-        Ok(Txn { footprint: Footprint { request, accesses, everywhere }, op })
+        Ok(Txn {
+            footprint: Footprint { request, accesses, everywhere, ..Footprint::default() },
+            op,
+        })
     }
 }
 

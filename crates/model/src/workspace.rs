@@ -7,9 +7,8 @@
 use std::{collections::BTreeMap, ops::Bound};
 
 use crate::{
-    Abort, AbortCode, Blob, Row, blob,
-    limits::{self, Size},
-    txn::Access,
+    Abort, AbortCode, Allowance, Blob, Row, Size, Topology, blob, limits,
+    txn::{Access, Footprint},
 };
 
 /// So few are quicker to look through than to search.
@@ -39,8 +38,13 @@ pub struct Workspace {
     created: BTreeMap<Blob, Option<Blob>>,
     readable: Prefixes,
     writable: Prefixes,
+    allowance: Allowance,
     read: Size,
     written: Size,
+    returned_bytes: usize,
+    fuel: u64,
+    /// See [`Workspace::note_overhead`].
+    overhead_fuel: u64,
     /// If set, an undeclared key is noted here and reads as absent.
     touched: Option<Vec<Access>>,
     /// Whether declared keys are noted too.
@@ -58,17 +62,84 @@ struct Cell {
 
 impl Workspace {
     /// Empties the workspace for the next transaction, keeping its buffers.
-    pub fn reset(&mut self) {
+    pub fn reset(&mut self, allowance: Allowance) {
         self.discard_changes();
         self.readable.0.clear();
         self.writable.0.clear();
-        (self.read, self.written) = Default::default();
+        self.allowance = allowance;
+        (self.read, self.written, self.returned_bytes, self.fuel, self.overhead_fuel) =
+            Default::default();
         (self.touched, self.scouting) = (None, false);
     }
 
     /// A workspace for reconnaissance, in which nothing is undeclared.
     pub fn scouting() -> Workspace {
         Workspace { touched: Some(Vec::new()), scouting: true, ..Workspace::default() }
+    }
+
+    #[inline]
+    pub fn allowance(&self) -> Allowance {
+        self.allowance
+    }
+
+    #[inline]
+    pub fn set_allowance(&mut self, allowance: Allowance) {
+        self.allowance = allowance;
+    }
+
+    /// For a [`Runtime`](crate::Runtime): the fuel that the call has used, or more than its
+    /// allowance if it ran out.
+    #[inline]
+    pub fn spend_fuel(&mut self, fuel: u64) {
+        self.fuel += fuel;
+    }
+
+    /// For a runtime: work that only some replicas do, such as compiling a module. It counts
+    /// towards [`Workspace::cost`], and never towards the outcome.
+    pub fn note_overhead(&mut self, fuel: u64) {
+        self.overhead_fuel += fuel;
+    }
+
+    pub(crate) fn note_returned(&mut self, bytes: usize) {
+        self.returned_bytes = bytes;
+    }
+
+    /// Whether the run must be repeated with a larger allowance.
+    #[inline]
+    pub(crate) fn is_over_allowance(&self) -> bool {
+        Allowance::covering(self.size(), self.fuel) > self.allowance
+    }
+
+    /// The least allowance that covers the work done so far.
+    #[inline]
+    pub fn cost(&self) -> Allowance {
+        Allowance::covering(self.size(), self.fuel + self.overhead_fuel)
+    }
+
+    #[inline]
+    fn size(&self) -> Size {
+        self.read.max(self.written).max(Size { rows: 0, bytes: self.returned_bytes })
+    }
+
+    /// Notes that the rows are more than may be read, without giving them.
+    pub fn set_overfull(&mut self) {
+        self.read.bytes = self.read.bytes.max(self.allowance.bytes() + 1);
+    }
+
+    /// Holds the rows that have been given against what may be read from each partition.
+    #[inline]
+    pub fn check_partitions(&mut self, footprint: &Footprint, topology: Topology) {
+        let allowance = footprint.allowance_per_partition(topology);
+        if self.overfull() || !self.read.exceeds(allowance) {
+            return;
+        }
+        let mut sizes = vec![Size::default(); topology.partitions.into()];
+        for (key, value) in self.cells.iter().filter_map(Cell::row) {
+            sizes[topology.partition_of(&key).index()].add(&key, &value);
+        }
+        if sizes.iter().any(|size| size.exceeds(allowance)) {
+            self.set_overfull();
+        }
     }
 
     /// Lets a run go on past undeclared keys, to learn all that it wants.
@@ -117,11 +188,11 @@ impl Workspace {
         self.declare_key(&Access::read(key), Some(value))
     }
 
-    /// Whether the rows given are more than a transaction may read. It will then abort, so there is
-    /// no need to gather the rest.
+    /// Whether the rows given are more than the transaction may read. It will then not run, so there
+    /// is no need to gather the rest.
     #[inline]
     pub fn overfull(&self) -> bool {
-        self.read.too_large()
+        self.read.exceeds(self.allowance)
     }
 
     #[inline]
@@ -172,8 +243,8 @@ impl Workspace {
             let message = format!("the key or value of `{}` is over the limit", Blob::from(key));
             return Err(Halt::abort(AbortCode::TooLarge, message));
         }
-        if self.written.too_large() {
-            return Err(too_large("writes"));
+        if self.written.exceeds(self.allowance) {
+            return Err(too_large("writes", ""));
         }
         match found {
             Some(at) => (self.cells[at].value, self.cells[at].changed) = (value, true),
@@ -228,7 +299,8 @@ impl Workspace {
     }
 
     pub(crate) fn check_size(&self) -> Result<(), Halt> {
-        if self.overfull() { Err(too_large("reads")) } else { Ok(()) }
+        const SHARE: &str = ", or more than its share of that from one of many partitions";
+        if self.overfull() { Err(too_large("reads", SHARE)) } else { Ok(()) }
     }
 
     fn rows_under(&self, prefix: &[u8]) -> Vec<Row> {
@@ -299,9 +371,9 @@ impl Prefixes {
     }
 }
 
-fn too_large(verb: &str) -> Halt {
+fn too_large(verb: &str, or_else: &str) -> Halt {
     let (rows, bytes) = (limits::TXN_ROWS, limits::TXN_BYTES);
-    let message = format!("the transaction {verb} more than {rows} rows or {bytes} bytes");
+    let message = format!("the transaction {verb} more than {rows} rows or {bytes} bytes{or_else}");
     Halt::abort(AbortCode::TooLarge, message)
 }
 

@@ -4,7 +4,8 @@ use lockstep_model::{
     AbortCode, NodeId, Outcome, Output, Verdict, assert_formats,
     log::LaneEntry,
     message::{
-        Addressed, Consensus, Down, Message, Order, RaftKind, Relayed, Sibling, Tokens, Trouble, Up,
+        Addressed, Consensus, Down, Message, Order, Quota, RaftKind, Relayed, Sibling, Tokens,
+        Trouble, Up,
     },
     slice::{Borrowing, Lend, Renewal},
     store::LogId,
@@ -14,9 +15,9 @@ use lockstep_model::{
 #[test]
 fn a_change_to_any_format_comes_with_a_new_version() {
     assert_formats! {
-        (5, "061831d0ff064829"),
+        (6, "873e8bb89bc0865a"),
         [
-            NodeId, LogId, RaftKind, Trouble, LaneEntry, Consensus, Order, Down, Up, Relayed,
+            NodeId, LogId, RaftKind, Quota, Trouble, LaneEntry, Consensus, Order, Down, Up, Relayed,
             Sibling, Tokens, Message, Condition, Mutation, Op, Txn, Lend, Borrowing, Renewal,
             AbortCode, Output, Outcome, Verdict, Addressed
         ]
@@ -25,5 +26,5 @@ fn a_change_to_any_format_comes_with_a_new_version() {
 
 #[test]
 fn so_does_a_change_to_what_is_encoded_inside_a_row() {
-    assert_formats!((5, "4b4d891014038329"), [AbortCode, Output, Outcome, Record]);
+    assert_formats!((6, "f473bd6165983e9f"), [AbortCode, Output, Outcome, Record]);
 }

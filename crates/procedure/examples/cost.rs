@@ -106,7 +106,7 @@ fn report(name: &str, code: &[u8], call: &str, rows: &Rows) {
     let (mut sandbox, mut workspace) = (Sandbox::new(), Workspace::default());
     let mut ending = None;
     let time = best(|| {
-        workspace.reset();
+        workspace.reset(Default::default());
         for (access, value) in &rows {
             if access.prefix {
                 workspace.declare_prefix(access, []);

@@ -12,7 +12,6 @@ use wasmi::{Caller, Engine, Error, Linker, Memory, TrapCode};
 use crate::{
     call::{Call, Handle, NONE, Result, Stop},
     growth::Growth,
-    limits,
 };
 
 /// The only import that changes the instance.
@@ -84,7 +83,7 @@ fn metered<T>(
         Some(call) => function(Guest { call, memory }).and_then(|value| {
             let owed = HOST_CALL_FUEL + mem::take(&mut call.owed_fuel);
             let left = fuel.checked_sub(owed as u64);
-            Ok((value, left.ok_or_else(|| Stop::out_of_fuel(limits::CALL_FUEL))?))
+            Ok((value, left.ok_or_else(|| Stop::out_of_fuel(call.workspace.allowance().fuel()))?))
         }),
         None => Err(Stop::trap("only a procedure can call the host")),
     };

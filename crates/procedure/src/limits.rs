@@ -1,9 +1,7 @@
 //! Limits on a module and on one call. Outcomes depend on them, and on the version of `wasmi`, so
 //! changing either means a new [`FORMAT_VERSION`](lockstep_model::codec::FORMAT_VERSION).
 
-/// What one call may spend. Most instructions cost 1, and 1 takes about a nanosecond at most.
-/// Instrumented for fuzzing it takes a hundred, and endless loops would use up the whole run.
-pub const CALL_FUEL: u64 = if cfg!(fuzzing) { 500_000 } else { 50_000_000 };
+pub use lockstep_model::limits::FUEL as CALL_FUEL;
 /// What a module's start function may spend.
 pub const START_FUEL: u64 = 1_000_000;
 

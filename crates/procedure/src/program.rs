@@ -28,6 +28,8 @@ pub struct Program {
     /// Each procedure's entry in the shared instance, or `None` if it needs one of its own.
     procedures: BTreeMap<Blob, Option<Entry>>,
     resident_bytes: usize,
+    /// What a new instance costs a procedure that needs one.
+    instance_fuel: u64,
 }
 
 struct Instance {
@@ -71,7 +73,10 @@ impl Program {
         let compiled_bytes = 16 * code.len();
         let resident_bytes =
             compiled_bytes + limits::STACK_BYTES + shared.store.data().growth.memory_bytes();
-        Ok(Program { module, linker, shared, procedures, resident_bytes })
+        let start_fuel = limits::START_FUEL - shared.store.get_fuel().expect("fuel is on");
+        let memory_fuel = shared.store.data().growth.memory_bytes() / abi::COPIED_BYTES_PER_FUEL;
+        let instance_fuel = start_fuel + (memory_fuel + code.len()) as u64;
+        Ok(Program { module, linker, shared, procedures, resident_bytes, instance_fuel })
     }
 
     pub fn procedure_names(&self) -> Vec<String> {
@@ -83,6 +88,11 @@ impl Program {
         self.resident_bytes
     }
 
+    /// Roughly what compiling and starting it took, in fuel.
+    pub fn compilation_fuel(&self) -> u64 {
+        self.instance_fuel + self.resident_bytes as u64 / 8
+    }
+
     /// Runs a procedure, lending it `call`. Returns its result and the fuel that it used.
     pub fn run(
         &mut self,
@@ -90,13 +100,16 @@ impl Program {
         arguments: u32,
         call: &mut Option<Box<Call>>,
     ) -> (Result<Blob>, u64) {
+        let fuel = call.as_ref().expect("no call is running").workspace.allowance().fuel();
         match self.procedures.get(procedure) {
-            Some(&Some(entry)) => self.shared.run(entry, arguments, call),
+            Some(&Some(entry)) => self.shared.run(entry, arguments, call, fuel, 0),
+            Some(None) if fuel < self.instance_fuel => (Err(Stop::out_of_fuel(fuel)), 0),
             Some(None) => {
                 let started = Instance::start(&self.linker, &self.module);
                 let mut instance = started.expect("a module that started once starts again");
                 let entry = str::from_utf8(procedure).ok().and_then(|name| instance.entry(name));
-                instance.run(entry.expect("all instances export the same"), arguments, call)
+                let entry = entry.expect("all instances export the same");
+                instance.run(entry, arguments, call, fuel, self.instance_fuel)
             }
             None => {
                 let names = self.procedure_names().join(", ");
@@ -170,21 +183,23 @@ impl Instance {
         entry: Entry,
         arguments: u32,
         call: &mut Option<Box<Call>>,
+        fuel: u64,
+        fuel_used: u64,
     ) -> (Result<Blob>, u64) {
         let store = &mut self.store;
         store.data_mut().call = call.take();
-        store.set_fuel(limits::CALL_FUEL).expect("fuel is on");
+        store.set_fuel(fuel - fuel_used).expect("fuel is on");
         let returned = match entry {
             Entry::Silent(function) => function.call(&mut *store, arguments).map(|()| NONE),
             Entry::Returning(function) => function.call(&mut *store, arguments),
         };
-        let fuel_used = limits::CALL_FUEL - store.get_fuel().expect("fuel is on");
+        let fuel_used = fuel - store.get_fuel().expect("fuel is on");
         let host = store.data_mut();
         let call = call.insert(host.call.take().expect("the call was lent above"));
         let result = match returned {
             Ok(NONE) => Ok(Blob::default()),
             Ok(handle) => call.strings.get(handle).and_then(checked_result),
-            Err(error) => Err(explain(host, &error, limits::CALL_FUEL)),
+            Err(error) => Err(explain(host, &error, fuel)),
         };
         (result, fuel_used)
     }

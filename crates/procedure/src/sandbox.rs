@@ -53,7 +53,7 @@ impl Runtime for Sandbox {
         workspace: &mut Workspace,
     ) -> Result<Blob, Halt> {
         self.fuel_used = 0;
-        let program = load(&mut self.cache, module).as_mut();
+        let program = load(&mut self.cache, module, workspace).as_mut();
         let program = program
             .map_err(|invalid| Halt::abort(AbortCode::InvalidModule, invalid.to_string()))?;
 
@@ -64,6 +64,16 @@ impl Runtime for Sandbox {
         (result, self.fuel_used) = program.run(procedure, args.len() as u32, &mut self.call);
         let call = self.call.as_mut().expect("the call has ended");
         mem::swap(&mut call.workspace, workspace);
+        // An instruction that lacks the fuel leaves what there is unspent.
+        let ran_out = matches!(
+            result.as_ref().map_err(|stop| &**stop),
+            Err(Stop::Failed(AbortCode::OutOfFuel, _))
+        );
+        workspace.spend_fuel(if ran_out {
+            workspace.allowance().fuel() + 1
+        } else {
+            self.fuel_used
+        });
         let result = result.map_err(|stop| explain(*stop, &module.info.name, procedure, call));
         call.clear();
         result
@@ -84,11 +94,17 @@ fn explain(stop: Stop, module: &Blob, procedure: &Blob, call: &Call) -> Halt {
     Halt::abort(code, format!("`{module}.{procedure}` {reason}"))
 }
 
-fn load<'a>(cache: &'a mut Vec<(Digest, Box<Compiled>)>, module: &Module) -> &'a mut Compiled {
+fn load<'a>(
+    cache: &'a mut Vec<(Digest, Box<Compiled>)>,
+    module: &Module,
+    workspace: &mut Workspace,
+) -> &'a mut Compiled {
     match cache.iter().rposition(|(digest, _)| *digest == module.info.digest) {
         Some(at) => cache[at..].rotate_left(1),
         None => {
-            cache.push((module.info.digest, Box::new(Program::compile(&module.code))));
+            let compiled = Program::compile(&module.code);
+            workspace.note_overhead(compiled.as_ref().map_or(0, Program::compilation_fuel));
+            cache.push((module.info.digest, Box::new(compiled)));
             // A refusal counts as a small module, which bounds the number of entries too.
             let bytes = |(_, compiled): &(Digest, Box<Compiled>)| match &**compiled {
                 Ok(program) => program.resident_bytes(),
@@ -116,7 +132,7 @@ mod tests {
         let modules: Vec<Module> = (0..7).map(module_of_16_mib).collect();
         let mut cache = Vec::new();
         for number in [0, 1, 2, 3, 4, 0, 5, 6] {
-            assert!(load(&mut cache, &modules[number]).is_ok());
+            assert!(load(&mut cache, &modules[number], &mut Workspace::default()).is_ok());
         }
         let kept: Vec<Digest> = cache.iter().map(|(digest, _)| *digest).collect();
         assert_eq!(kept, [3, 4, 0, 5, 6].map(|number| modules[number].info.digest));

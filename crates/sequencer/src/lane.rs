@@ -58,8 +58,9 @@ impl Lane {
         }
     }
 
-    pub fn is_full(&self, context: &Context) -> bool {
-        self.group.log().bytes() > context.settings.memory.log_bytes
+    /// Gateways stop at the log's share. A little more is left for an administrator's requests.
+    fn is_full(&self, context: &Context) -> bool {
+        self.group.log().bytes() > context.settings.memory.log_bytes / 8 * 9
     }
 
     /// Appends a batch, at most once: only one leader has `term`, and it takes each number once.

@@ -4,7 +4,7 @@ use std::{collections::VecDeque, time::Duration};
 
 use lockstep_model::{
     Counters, Event, LaneId, NodeId, PartitionId, Settings, Time, Topology,
-    message::{Message, Order, Pulse, Relayed, Trouble},
+    message::{Flow, Message, Order, Pulse, Relayed, Trouble},
     store::{Fault, LogId, Promises},
 };
 
@@ -37,7 +37,9 @@ pub struct Sequencer {
     router: Router,
     next_pulse: Time,
     next_trouble_check: Time,
+    /// What the last pulse said.
     troubles: Vec<(PartitionId, Trouble)>,
+    flows: Vec<Flow>,
 }
 
 impl Sequencer {
@@ -76,6 +78,7 @@ impl Sequencer {
             next_pulse: now,
             next_trouble_check: now,
             troubles: Vec::new(),
+            flows: Vec::new(),
             context,
         }
     }
@@ -161,7 +164,7 @@ impl Sequencer {
     pub fn is_drained(&self) -> bool {
         let mut groups = self.cutter.iter().map(|cutter| &cutter.group).chain([&self.lane.group]);
         self.gateway.draining
-            && self.gateway.pending() == 0
+            && !self.gateway.owes_answers()
             && groups.all(|group| group.leader().is_some() && !group.is_leader())
     }
 
@@ -246,12 +249,12 @@ impl Sequencer {
                 self.chain.receive(from, records, oldest, from_leader, context, observe);
             }
             (Order::WantEpochs { after }, _) => self.chain.send_after(from, after, context),
-            (Order::Pulse(Pulse { head, releasable, troubles }), cutter) => {
-                self.chain.hear_of(from, head, context);
-                self.gateway.hear_troubles(from, troubles, context.now);
+            (Order::Pulse(pulse), cutter) => {
+                self.chain.hear_of(from, pulse.head, context);
                 if let Some(cutter) = cutter {
-                    cutter.hear_releasable(from_lane, releasable);
+                    cutter.hear_releasable(from_lane, pulse.releasable);
                 }
+                self.gateway.hear_pulse(from, pulse, context);
             }
         }
     }
@@ -309,7 +312,9 @@ impl Sequencer {
             assembled_terms: assembled.cuts.iter().map(|cut| cut.entry.term).collect(),
             leaders: self.context.topology.all_lanes().map(leader).collect(),
             log_time: self.chain.is_in_touch(self.context.now).then_some(head.time),
-            log_is_full: self.lane.is_full(&self.context),
+            head: head.epoch,
+            horizon: self.chain.oldest().epoch,
+            log_bytes: group.log().bytes(),
         }
     }
 
@@ -330,10 +335,14 @@ impl Sequencer {
         } else {
             self.feeder.troubles(context.now)
         };
-        if !regular && troubles == self.troubles {
+        // The others must hear of a new flow at once, or each would grant it a whole floor.
+        let flows = self.gateway.flows(self.chain.oldest().epoch, context.now);
+        let has_new_flow = flows.iter().any(|(flow, _)| self.flows.binary_search(flow).is_err());
+        if !regular && troubles == self.troubles && !has_new_flow {
             return context.wake_by(self.next_trouble_check);
         }
         self.troubles = troubles;
+        self.flows = flows.iter().map(|&(flow, _)| flow).collect();
         if regular {
             self.next_pulse = context.now + PULSE_INTERVAL;
         }
@@ -341,6 +350,7 @@ impl Sequencer {
             head: self.chain.head().epoch,
             releasable: self.feeder.releasable(self.assembler.done()),
             troubles: self.troubles.clone(),
+            flows,
         };
         for node in self.context.topology.sequencers() {
             self.context.send(node, Order::Pulse(pulse.clone()));

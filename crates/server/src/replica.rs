@@ -79,6 +79,7 @@ fn report(status: Status) -> Report {
         sizes: vec![
             ("cache_bytes", status.cache_bytes),
             ("record_bytes", status.record_bytes),
+            ("record_quota_percent", status.record_quota_percent),
             ("kept_bytes", status.kept_bytes),
             ("hash_disputes", status.hash_disputes),
         ],

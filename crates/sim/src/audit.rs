@@ -6,8 +6,8 @@
 use std::time::Duration;
 
 use lockstep_model::{
-    AbortCode, Digest, HashMap, LogTime, NodeId, Position, Verdict, codec,
-    txn::{Op, Txn},
+    AbortCode, Allowance, Digest, HashMap, LogTime, NodeId, Position, Verdict, codec,
+    txn::{Footprint, Op, Txn},
 };
 use lockstep_sequencer::{Answer, Refusal, Token};
 
@@ -40,11 +40,11 @@ struct Copies {
     runs: Vec<Run>,
 }
 
-/// The same for every copy of a request, whatever reconnaissance added to it.
+/// The same for every copy of a request, whatever reconnaissance or admission added to it.
 fn identity(txn: &Txn) -> Digest {
     match txn.footprint.request {
         Some(request) => Digest::of(&[&request.id.0, &request.fingerprint]),
-        None => Digest::of(&[&codec::encode(txn)]),
+        None => Digest::of(&[&codec::encode(&(&txn.footprint.accesses, &txn.op))]),
     }
 }
 
@@ -74,10 +74,18 @@ impl Audit {
         let (key, position) = ((identity(&run.txn), run.origin), run.position);
         let tokens = self.copies.get(&key).map_or(&[][..], |copies| &copies.tokens);
         let faithful = tokens.first().map(|&token| self.txn(token)).is_some_and(|sent| {
-            let declared = (&sent.footprint, &run.txn.footprint);
-            sent.op == run.txn.op && (sent.op.discovers() || declared.0 == declared.1)
+            let Footprint { allowance, tenant, .. } = run.txn.footprint;
+            let declared = Footprint { allowance, tenant, ..sent.footprint.clone() };
+            sent.op == run.txn.op && (sent.op.discovers() || declared == run.txn.footprint)
         });
         assert!(faithful, "nobody submitted what ran at {position}: {:?}", run.txn);
+        // An allowance may delay a request, but must never be the reason for its outcome.
+        if let Verdict::Decided(first, Err(abort)) = &run.verdict
+            && abort.code == AbortCode::OutOfFuel
+        {
+            let is_full = run.txn.footprint.allowance == Allowance::FULL;
+            assert!(is_full || *first < position, "{position} aborted for its allowance");
+        }
         if run.took_effect {
             self.check_effect(&run, tokens);
             if let Some(request) = run.txn.footprint.request {
@@ -107,7 +115,12 @@ impl Audit {
                 self.told = self.told.max(Some(*position));
             }
             Answer::Saved(position) => {
-                let last = |run: &Run| !matches!(run.verdict, Verdict::Stale(_) | Verdict::Expired);
+                let last = |run: &Run| {
+                    !matches!(
+                        run.verdict,
+                        Verdict::Stale(_) | Verdict::Expired | Verdict::OverAllowance
+                    )
+                };
                 assert!(runs.any(|run| run.position <= *position && last(run)), "{}", unfounded());
                 self.told = self.told.max(Some(*position));
             }
@@ -148,11 +161,15 @@ impl Audit {
 fn count(run: &Run, tally: &mut Tally) {
     match &run.verdict {
         Verdict::Stale(_) => tally.saw(Seen::RunStale),
+        Verdict::OverAllowance => tally.saw(Seen::OverAllowance),
         Verdict::Expired => tally.saw(Seen::CopyExpired),
         Verdict::IdReused => tally.saw(Seen::IdReused),
         Verdict::Decided(first, _) if *first < run.position => tally.saw(Seen::RepeatAnswered),
         Verdict::Decided(_, Err(abort)) if abort.code == AbortCode::TooLarge => {
             tally.saw(Seen::TooLarge);
+        }
+        Verdict::Decided(_, Err(abort)) if abort.code == AbortCode::OutOfFuel => {
+            tally.saw(Seen::OutOfFuel);
         }
         Verdict::Decided(..) if run.took_effect && run.txn.footprint.everywhere => {
             tally.saw(Seen::ModuleDeployed);

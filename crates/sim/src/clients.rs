@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use enum_map::EnumMap;
 use lockstep_model::{
-    LogTime, NodeId, codec,
+    LogTime, NodeId, Tenant, codec,
     txn::{Draft, Txn},
 };
 use lockstep_sequencer::{Answer, Caller, Submission, Token, Wait};
@@ -50,11 +50,27 @@ impl World {
 
     /// Gives a request to a sequencer. If that is down, the answer is [`Answer::Unknown`].
     pub fn submit(&mut self, via: NodeId, txn: &Txn, wait: Wait, timeout_us: Micros) -> Token {
+        let tenant = match self.scenario.tenants {
+            0 => Tenant::ANYONE,
+            count => Tenant(self.dice.between(1, count.into()) as u32),
+        };
+        self.submit_as(tenant, via, txn, wait, timeout_us)
+    }
+
+    /// The same, with a chosen token. Only the root token is an administrator's.
+    pub fn submit_as(
+        &mut self,
+        tenant: Tenant,
+        via: NodeId,
+        txn: &Txn,
+        wait: Wait,
+        timeout_us: Micros,
+    ) -> Token {
         let token = self.audit.submitted(txn.clone(), via, self.ledger.head().time);
         let _tracing = self.tracing_as(via);
         debug!("is given {token:?} for {wait:?} within {} ms: {txn:?}", timeout_us / MS);
         let (timeout, connection) = (Duration::from_micros(timeout_us), self.dice.between(0, 3));
-        let caller = Caller { connection, ..Caller::default() };
+        let caller = Caller { tenant, connection, is_admin: tenant <= Tenant::ROOT };
         let submission = Submission::new(txn, self.scenario.topology, wait, timeout, caller);
         match &mut self.machine_mut(via).process {
             Some(process) => _ = process.callers.insert(token, None),

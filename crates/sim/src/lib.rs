@@ -31,6 +31,7 @@ pub use nemesis::Incident;
 pub use scenario::Scenario;
 pub use sweep::{Failure, Sweep, sweep};
 pub use tally::{Seen, Tally};
+pub use workload::Kind;
 pub use world::World;
 
 /// The world's own time, which no node can read.

@@ -113,6 +113,8 @@ impl Oracle {
                 workspace.declare_key(access, self.rows.get(&access.key).cloned());
             }
         }
+        workspace.set_allowance(txn.footprint.allowance);
+        workspace.check_partitions(&txn.footprint, self.topology);
         let request = txn.footprint.request;
         let prior = request.and_then(|request| self.records.get(&(request.slot, request.id)));
         let prior = prior.filter(|(_, expiry)| *expiry > time).map(|(record, _)| record.clone());

@@ -23,6 +23,7 @@ impl Runtime for Procedures {
             (b"hand_over", [from, to]) => hand_over(rows, salt, from, to)?,
             (b"chase", [start, next]) => chase(rows, start, next)?,
             (b"fill", [prefix, count, bytes]) => fill(rows, prefix, number(count), number(bytes))?,
+            (b"spin", [key, fuel]) => spin(rows, key, number(fuel))?,
             _ => return Err(Halt::abort(AbortCode::UnknownProcedure, procedure.to_string())),
         };
         Ok(format!("{salt}:{result}").into())
@@ -96,4 +97,14 @@ fn fill(rows: &mut Workspace, prefix: &[u8], count: u64, bytes: u64) -> Result<u
         rows.set(&join(prefix, 100_000 + row), Some(value.clone()))?;
     }
     Ok(count)
+}
+
+/// Writes, and then burns fuel, so that a run that passes its allowance has something to undo.
+fn spin(rows: &mut Workspace, key: &[u8], fuel: u64) -> Result<u64, Halt> {
+    let turns = rows.add(key, 1)?;
+    rows.spend_fuel(fuel.min(rows.allowance().fuel() + 1));
+    if fuel > rows.allowance().fuel() {
+        return Err(Halt::abort(AbortCode::OutOfFuel, "it spun for too long"));
+    }
+    Ok(turns.unsigned_abs())
 }

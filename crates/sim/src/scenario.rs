@@ -35,6 +35,8 @@ pub struct Scenario {
     pub incident_gap_us: Micros,
 
     pub tags: u64,
+    /// How many tokens the requests come with. With none, the cluster is open.
+    pub tenants: u32,
     pub kinds: EnumMap<Kind, u64>,
     pub request_gap_us: Micros,
 }
@@ -86,6 +88,7 @@ impl Scenario {
             incidents,
             incident_gap_us: dice.spread(150 * MS, 1500 * MS),
             tags: dice.spread(2, 16),
+            tenants: dice.pick(&[0, 0, 1, 2, 3]),
             kinds,
             request_gap_us: dice.spread(3 * MS, 40 * MS),
         }
@@ -112,7 +115,10 @@ impl Scenario {
             incidents: EnumMap::default(),
             incident_gap_us: SECOND,
             tags: 12,
-            kinds: EnumMap::from_fn(|kind| u64::from(!matches!(kind, Kind::Hoard | Kind::Bulk))),
+            tenants: 0,
+            kinds: EnumMap::from_fn(|kind| {
+                u64::from(!matches!(kind, Kind::Hoard | Kind::Bulk | Kind::Spin | Kind::Wide))
+            }),
             request_gap_us: 5 * MS,
         }
     }
@@ -146,6 +152,9 @@ fn settings(dice: &mut Dice, bulky: bool) -> Settings {
             checkpoint_bytes,
             kept_bytes: 4 * checkpoint_bytes,
             log_bytes,
+            task_bytes: dice.spread(4 << 10, 16 << 20) as usize,
+            inbox_bytes: dice.spread(256, 16 << 20) as usize,
+            load_bytes: dice.spread(4 << 10, 16 << 20) as usize,
             ..Settings::default().memory
         },
     }

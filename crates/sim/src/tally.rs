@@ -32,6 +32,8 @@ pub enum Seen {
     IdForgotten,
     CopyExpired,
     RunStale,
+    OverAllowance,
+    OutOfFuel,
     TooLarge,
     ModuleDeployed,
 }

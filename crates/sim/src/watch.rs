@@ -47,7 +47,7 @@ impl World {
             Message::Down(Down::Forked) => panic!("{from} tells {to} that their histories differ"),
             Message::Sibling(Sibling::Hash(epoch, hash)) => self.check_hash(from, *epoch, *hash),
             Message::Verdicts { origin, verdicts } => {
-                for Addressed { boot, batch, ordinal, verdict } in codec::each(verdicts) {
+                for Addressed { boot, batch, ordinal, verdict, .. } in codec::each(verdicts) {
                     let verdict: Verdict = codec::decode(verdict.0).expect("a verdict");
                     let serial = self.oracle.verdict((*origin, boot, batch, ordinal));
                     assert_eq!(Some(&verdict), serial, "{from} differs from the serial run");

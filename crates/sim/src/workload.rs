@@ -21,6 +21,10 @@ pub enum Kind {
     Chase,
     /// A call that touches a key that it did not declare.
     Trespass,
+    /// A call whose cost is anything from that of a trade to more than the limit.
+    Spin,
+    /// So many keys that those which it shares are lent together.
+    Wide,
     Deploy,
     ListModules,
     LookUp,
@@ -132,6 +136,20 @@ impl Workload {
                 let accesses = vec![Access::write(known.clone())];
                 call("stir", vec![known.clone(), known, other], accesses, self.dice.percent(30))
             }
+            Kind::Spin => {
+                let (key, fuel) = (self.under("coins"), self.dice.spread(1000, 4 * limits::FUEL));
+                let accesses = vec![Access::write(key.clone()), Access::read(self.key())];
+                call("spin", vec![key, fuel.to_string().into()], accesses, self.dice.percent(20))
+            }
+            Kind::Wide => {
+                let padding = (0..16).map(|number| format!("{{t{}}}/{number}", self.tags).into());
+                let mut keys: Vec<Blob> = padding.collect();
+                keys.extend((0..8).map(|_| self.key()));
+                let mut accesses: Vec<_> = keys.into_iter().map(Access::read).collect();
+                accesses.push(Access::write(self.key()));
+                let args = accesses[23..].iter().map(|access| access.key.clone()).collect();
+                call("stir", args, accesses, false)
+            }
             Kind::Deploy => deploy(version + self.dice.pick(&[0, 1, 1, 1, 2]), self.dice.any() % 4),
             Kind::ListModules => Draft { id: None, accesses: Vec::new(), op: Op::ListModules },
             Kind::LookUp => Draft { id: None, accesses: Vec::new(), op: Op::LookUp },
@@ -220,7 +238,7 @@ impl Workload {
 
     fn mutation(&mut self) -> Mutation {
         match self.dice.between(0, 19) {
-            0 => Mutation::Put(self.key(), vec![b'z'; self.dice.spread(1, 8000) as usize].into()),
+            0 => Mutation::Put(self.key(), vec![b'z'; self.dice.spread(1, 12_000) as usize].into()),
             1..4 => Mutation::Delete(self.key()),
             4..10 => Mutation::Put(self.key(), self.number()),
             _ => Mutation::Add(self.key(), self.dice.between(1, 9) as i64),

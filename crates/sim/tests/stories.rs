@@ -187,7 +187,13 @@ fn every_machine_can_be_replaced_by_an_empty_one_in_turn() {
 
 #[test]
 fn the_logs_stay_bounded_while_a_partition_is_down_for_minutes() {
-    let mut world = running(SMALL);
+    // Deploys go on while a partition is down, up to a fraction of the log's size. The log is made
+    // small enough for the first minute's to reach that.
+    let mut scenario = Scenario::calm(1, SMALL);
+    scenario.settings.memory.log_bytes = 256 << 10;
+    let mut world = World::new(scenario);
+    world.demand_serving();
+    world.run_for(SECOND);
     let via = NodeId::Sequencer(LaneId(0), Zone(0));
     for zone in Zone::ALL {
         world.crash(NodeId::Replica(PartitionId(1), zone), 121 * SECOND);
@@ -259,15 +265,20 @@ fn keys_abroad() -> impl Iterator<Item = Access> {
     (0..20).map(|number| Access::read(format!("{}{number}", tag_on(1))))
 }
 
-/// Two transactions in one epoch, which share a loan of all that [`hoard`] wrote. Both commit.
+/// Reads every other row of those that [`hoard`] wrote, on partition 1, and commits.
+fn borrow_half(half: u32) -> Draft {
+    let key = |row: u32| Access::read(format!("{}{}", tag_on(0), 100_000 + 2 * row + half));
+    let mut accesses: Vec<_> = (0..16).map(key).chain(keys_abroad()).collect();
+    accesses.push(Access::read(format!("{}none", tag_on(0))).as_prefix());
+    let checks = accesses[..16].iter().map(|access| access.key.clone());
+    let checks = checks.map(|key| Check { key, condition: Condition::Exists }).collect();
+    Draft { accesses, ..update(checks, Vec::new()) }
+}
+
+/// Two transactions, which between them borrow all that [`hoard`] wrote.
 fn borrow_the_hoard(world: &mut World, via: NodeId) -> [Token; 2] {
     [0, 1].map(|half| {
-        let key = |row: u32| Access::read(format!("{}{}", tag_on(0), 100_000 + 2 * row + half));
-        let mut accesses: Vec<_> = (0..16).map(key).chain(keys_abroad()).collect();
-        accesses.push(Access::read(format!("{}none", tag_on(0))).as_prefix());
-        let checks = accesses[..16].iter().map(|access| access.key.clone());
-        let checks = checks.map(|key| Check { key, condition: Condition::Exists }).collect();
-        let txn = world.seal(Draft { accesses, ..update(checks, Vec::new()) });
+        let txn = world.seal(borrow_half(half));
         world.submit(via, &txn, Wait::Outcome, 20 * SECOND)
     })
 }
@@ -305,9 +316,12 @@ fn a_replica_fetches_state_from_siblings_that_keep_more_parcels_than_fit_in_a_fr
     for zone in Zone::ALL {
         world.crash(NodeId::Replica(PartitionId(1), zone), 30 * SECOND);
     }
-    borrow_the_hoard(&mut world, via);
+    // No verdict will come to ask for a larger allowance, and a copy that is to be saved has it all.
+    for (half, via) in (0..2).zip(SMALL.sequencers().skip(1)) {
+        let txn = world.seal(borrow_half(half));
+        world.submit(via, &txn, Wait::Saved, 20 * SECOND);
+    }
     world.run_for(5 * SECOND);
-
     let replica = NodeId::Replica(PartitionId(0), Zone(2));
     world.restore(replica, Backup::default(), MS);
     world.run_for(10 * SECOND);
@@ -335,6 +349,8 @@ fn a_replica_fetches_more_records_of_one_expiry_than_fit_in_a_frame() {
     for number in 0..80 {
         let txn = world.seal(Draft { id: Some(format!("{key}{number}").into()), ..get(&key) });
         world.submit(via, &txn, Wait::Saved, SECOND);
+        // Few enough at a time that their verdicts fit in a frame.
+        world.run_for(2 * MS);
     }
     world.run_for(5 * SECOND);
 

@@ -1,7 +1,10 @@
 //! What a running replica is fit for: to serve, to be given more work, to give its state to a
 //! sibling, or only to fetch another's.
 
-use lockstep_model::{Epoch, StateHash, Time, message::Trouble};
+use lockstep_model::{
+    Epoch, StateHash, Time,
+    message::{Quota, Trouble},
+};
 
 use super::{MOST_UNFINISHED, Running};
 use crate::{context::Context, schedule::NoHash};
@@ -49,17 +52,17 @@ impl Running {
     pub(super) fn trouble(&mut self, context: &Context) -> Option<Trouble> {
         let now = context.now;
         let stuck = self.scheduler.stuck_tags(now);
-        let full =
-            self.scheduler.performer.state.records.bytes() > context.settings.memory.record_bytes;
-        if full || self.audit.is_mute(now) || !self.intake.is_current(self.admitted(), now) {
+        if self.audit.is_mute(now) || !self.intake.is_current(self.admitted(), now) {
             return Some(Trouble::Unavailable);
         }
-        let full = self
-            .scheduler
-            .performer
-            .kept
-            .full(context.settings.memory.kept_bytes, context.topology);
-        (!stuck.is_empty() || !full.is_empty()).then_some(Trouble::Partial { stuck, full })
+        let (performer, room) = (&self.scheduler.performer, context.settings.memory.kept_bytes);
+        let full = performer.kept.full(room, context.topology);
+        let records = performer.state.records.quota_use().filter(|&(_, percent)| percent >= 100);
+        let over_quota: Vec<_> = (records.map(|(tenant, _)| (Quota::Records, tenant)))
+            .chain(performer.senders.over_quota(room).map(|tenant| (Quota::Loans, tenant)))
+            .collect();
+        let is_troubled = !stuck.is_empty() || !full.is_empty() || !over_quota.is_empty();
+        is_troubled.then_some(Trouble::Partial { stuck, full, over_quota })
     }
 
     pub(super) fn is_fit_to_donate(&self, now: Time) -> bool {

@@ -23,7 +23,9 @@ impl Running {
         match message {
             Message::Down(Down::Feed(feed)) => self.intake.receive(from.zone(), feed, now),
             Message::Down(Down::Marks(marks)) => {
-                self.scheduler.performer.kept.trim(&marks);
+                let performer = &mut self.scheduler.performer;
+                performer.kept.trim(&marks);
+                performer.senders.scale_to(performer.kept.bytes());
                 if let Some(own) = marks.get(context.partition.index()) {
                     self.released = self.released.union(own);
                 }

@@ -71,6 +71,7 @@ impl Running {
                 summary,
                 records,
                 &context.settings,
+                context.topology,
                 context.random.u64(..),
                 now,
             ),
@@ -99,9 +100,9 @@ impl Running {
 
     pub fn finished(&mut self, product: Product, context: &mut Context) {
         match product {
-            Product::Loaded(loaded, started) => {
+            Product::Loaded(loaded, started, reserved_bytes) => {
                 context.counters.add(Event::Loaded, loaded.len());
-                loaded.into_iter().for_each(|loaded| self.scheduler.loaded(loaded, started));
+                self.scheduler.loaded(loaded, started, reserved_bytes);
             }
             Product::Checkpointed { generation, mark, offer } => {
                 context.counters.count(Event::Checkpointed);
@@ -159,7 +160,7 @@ impl Running {
     }
 
     fn has_room(&self) -> bool {
-        self.scheduler.unfinished() < MOST_UNFINISHED && self.scheduler.has_room()
+        self.scheduler.unfinished() < MOST_UNFINISHED && self.scheduler.can_queue()
     }
 
     /// New slices come before queued tasks, so that the queue of a hot key delays no other key.
@@ -169,7 +170,11 @@ impl Running {
         let replaying = !self.intake.is_current(self.admitted(), *now);
         let turn = &mut Turn { now: *now, replaying, runtime: &mut **runtime, counters };
         let mut admitted = 0;
-        while admitted < ADMITTED_PER_TURN && self.has_room() && !self.scheduler.is_crowded() {
+        while admitted < ADMITTED_PER_TURN
+            && self.has_room()
+            && self.scheduler.can_run()
+            && !self.scheduler.is_crowded()
+        {
             let left = self.scheduler.locals_left();
             if left > FEW_LOCALS && !self.scheduler.performer.outgoing.parcels.is_empty() {
                 break;
@@ -201,11 +206,20 @@ impl Running {
                 continue;
             }
             let (topology, partition) = (context.topology, context.partition);
-            let state = &mut self.scheduler.performer.state;
+            let performer = &mut self.scheduler.performer;
+            if performer.outgoing.is_due() {
+                context.wake_by(context.now);
+                self.scouts.push_back((to, came, scout));
+                continue;
+            }
+            let state = &mut performer.state;
             match scout::advance(&mut scout, state, topology, partition, &mut *context.runtime) {
-                Ok(()) => self.relay(to, to.zone(), Relayed::Scout(scout), context),
-                Err(load) => {
-                    self.scheduler.request(load);
+                Ok(()) => {
+                    performer.outgoing.charge(scout.allowance.raised_by(2));
+                    self.relay(to, to.zone(), Relayed::Scout(scout), context);
+                }
+                Err(loads) => {
+                    self.scheduler.request(loads, None);
                     self.scouts.push_back((to, came, scout));
                 }
             }
@@ -232,8 +246,9 @@ impl Running {
         let now = context.now;
         if now >= self.next_watch {
             self.next_watch = now + WATCH_INTERVAL;
+            let oldest_open = self.scheduler.ledger.complete().next();
             for ((from, attempt, offset), wanted) in
-                self.scheduler.performer.inbox.take_overdue(now)
+                self.scheduler.performer.inbox.take_overdue(oldest_open, now)
             {
                 let (zone, via) = (
                     context.me.zone().plus(attempt),
@@ -275,13 +290,21 @@ impl Running {
         let (settings, cache) = (&context.settings, &self.scheduler.performer.state.cache);
         // Written rows cannot be evicted, so a small cache needs them stored sooner.
         let most_bytes = settings.memory.checkpoint_bytes.min(settings.memory.cache_bytes / 8);
+        // Lenders, sequencers and this replica each hold a copy of something until it is stored.
+        let performer = &self.scheduler.performer;
+        let copied_bytes = [
+            performer.inbox.used_bytes,
+            self.scheduler.slice_bytes,
+            performer.state.records.unstored_bytes(),
+        ];
         // Siblings write the same, and would otherwise all get there at the same moment.
         let staggered = |bytes: usize| bytes / 16 * [16, 13, 10][context.me.zone().index()];
         if std::mem::take(&mut self.checkpoint_wanted)
             || context.now >= self.next_checkpoint
             || cache.journal_bytes() > staggered(most_bytes)
-            || self.scheduler.performer.inbox.used_bytes
-                > staggered(settings.memory.checkpoint_bytes)
+            || copied_bytes
+                .into_iter()
+                .any(|bytes| bytes > staggered(settings.memory.checkpoint_bytes))
             || self.donor.needs_checkpoint()
             || self.scrub == Scrub::Wanted
         {

@@ -3,6 +3,9 @@
 //! Parcels usually come unasked, from whichever replica of the sender is first. One that is late is
 //! asked for, from each of the sender's replicas and over each path in turn. A large one comes
 //! only when asked for, and each of its pieces prompts the request for the next.
+//!
+//! Since a parcel can always be asked for again, the inbox drops those for which it has no room. It
+//! still takes those of the oldest unfinished epoch, which depends on no later one.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -20,8 +23,6 @@ use super::{TaskId, renewals::Renewals};
 
 const PATIENCE: Duration = Duration::from_millis(40);
 const LONGEST_PATIENCE: Duration = Duration::from_millis(400);
-/// Parcels for epochs that have not been admitted are dropped beyond this, and asked for later.
-const MOST_EARLY: usize = 100_000;
 const MOST_WANTED_AT_ONCE: usize = 8192;
 const ENCODED: &str = "a replica encoded this";
 
@@ -30,6 +31,9 @@ type Map<T> = IndexMap<ParcelId, T, foldhash::fast::RandomState>;
 
 #[derive(Default)]
 pub struct Inbox {
+    /// Of the parcels that are here, as they arrived.
+    bytes: usize,
+    max_bytes: usize,
     awaited: Map<Awaited>,
     here: Map<Holding>,
     pub renewals: Renewals,
@@ -60,6 +64,8 @@ pub struct Holding {
     changed_keys: SmallVec<[Blob; 2]>,
     changed_record: bool,
     finished_users: u32,
+    /// What the parcel took when it arrived.
+    arrived_bytes: usize,
 }
 
 /// Late parcels by their sender, the number of times that they have been asked for before, and how
@@ -67,8 +73,9 @@ pub struct Holding {
 pub type Wanted = BTreeMap<(PartitionId, u32, u64), Vec<ParcelId>>;
 
 impl Inbox {
-    pub fn restore(here: Vec<(ParcelId, Holding)>) -> Inbox {
-        Inbox { here: here.into_iter().collect(), ..Inbox::default() }
+    pub fn restore(here: Vec<(ParcelId, Holding)>, max_bytes: usize) -> Inbox {
+        let bytes = here.iter().map(|(_, holding)| holding.arrived_bytes).sum();
+        Inbox { here: here.into_iter().collect(), bytes, max_bytes, ..Inbox::default() }
     }
 
     /// What a checkpoint must hold.
@@ -93,11 +100,13 @@ impl Inbox {
     }
 
     /// Takes in a run of parcels.
-    pub fn receive(&mut self, parcels: &[u8], admitted: Epoch) {
+    pub fn receive(&mut self, parcels: &[u8], oldest_open: Epoch, admitted: Epoch) {
         for (sent_as, bytes) in codec::each::<(ParcelId, &[u8])>(parcels) {
             let id = sent_as.renewed().unwrap_or(sent_as);
-            let is_early = id.epoch > admitted && self.here.len() < MOST_EARLY;
-            if !is_early && !self.awaits(id) {
+            // Parcels that come before their slice leave room for those that tasks are waiting for.
+            let is_early = id.epoch > admitted && self.bytes < self.max_bytes / 2;
+            if !(is_early || self.awaits(id) && id.epoch <= self.last_epoch_with_room(oldest_open))
+            {
                 continue;
             }
             let parcel = match id == sent_as {
@@ -134,13 +143,31 @@ impl Inbox {
     fn deliver(&mut self, id: ParcelId, parcel: Parcel) {
         self.woken
             .extend(self.awaited.swap_remove(&id).into_iter().flat_map(|awaited| awaited.waiters));
-        let changed_keys = SmallVec::new();
-        self.here.entry(id).or_insert(Holding {
-            parcel,
-            changed_keys,
-            changed_record: false,
-            finished_users: 0,
+        self.here.entry(id).or_insert_with(|| {
+            let arrived_bytes = size_of::<Holding>() + bytes_of(&parcel);
+            self.bytes += arrived_bytes;
+            let changed_keys = SmallVec::new();
+            Holding {
+                parcel,
+                changed_keys,
+                changed_record: false,
+                finished_users: 0,
+                arrived_bytes,
+            }
         });
+    }
+
+    #[inline]
+    fn remove(&mut self, id: ParcelId) -> Holding {
+        let holding = self.here.swap_remove(&id).expect("the parcel is here");
+        self.bytes -= holding.arrived_bytes;
+        self.used_bytes += bytes_of(&holding.parcel);
+        holding
+    }
+
+    #[inline]
+    fn last_epoch_with_room(&self, oldest_open: Epoch) -> Epoch {
+        if self.bytes < self.max_bytes { Epoch(u64::MAX) } else { oldest_open }
     }
 
     #[inline]
@@ -149,9 +176,7 @@ impl Inbox {
     }
 
     pub fn discard(&mut self, id: ParcelId) -> Parcel {
-        let holding = self.here.swap_remove(&id).expect("the parcel is here");
-        self.used_bytes += holding.bytes();
-        holding.parcel
+        self.remove(id).parcel
     }
 
     /// Notes that one user of a loan has finished. After the last, gives what to return, if anything.
@@ -162,13 +187,11 @@ impl Inbox {
         if holding.finished_users < used.users {
             return None;
         }
-        self.used_bytes += holding.bytes();
-        let Holding { mut parcel, changed_keys, changed_record, .. } =
-            self.here.swap_remove(&id)?;
+        let Holding { mut parcel, changed_keys, changed_record, .. } = self.remove(id);
         if !used.returns {
             return None;
         }
-        for (heir, renewal) in self.renewals.spend(id, &parcel.rows) {
+        for (heir, renewal) in self.renewals.spend(id, &parcel) {
             // One that is not awaited has been overtaken by the loan itself, or is too early to keep.
             if let Some(parcel) = self.renewals.resolve(heir, renewal).filter(|_| self.awaits(heir))
             {
@@ -177,6 +200,7 @@ impl Inbox {
         }
         parcel.rows.retain(|(key, _)| changed_keys.binary_search(key).is_ok());
         parcel.record.take_if(|_| !changed_record);
+        parcel.left_out.clear();
         Some(parcel)
     }
 
@@ -185,10 +209,13 @@ impl Inbox {
     }
 
     /// The parcels that it is time to ask for.
-    pub fn take_overdue(&mut self, now: Time) -> Wanted {
-        let mut wanted = Wanted::new();
-        let mut overdue: Vec<_> =
-            self.awaited.iter_mut().filter(|(_, awaited)| awaited.due <= now).collect();
+    pub fn take_overdue(&mut self, oldest_open: Epoch, now: Time) -> Wanted {
+        let (mut wanted, last) = (Wanted::new(), self.last_epoch_with_room(oldest_open));
+        let mut overdue: Vec<_> = self
+            .awaited
+            .iter_mut()
+            .filter(|(id, awaited)| awaited.due <= now && id.epoch <= last)
+            .collect();
         overdue.sort_unstable_by_key(|(id, _)| **id);
         for (&id, awaited) in overdue.into_iter().take(MOST_WANTED_AT_ONCE) {
             wanted.entry((awaited.from, awaited.attempts, awaited.offset())).or_default().push(id);
@@ -205,26 +232,33 @@ impl Awaited {
     }
 }
 
-impl Holding {
-    /// About what its sender keeps.
-    #[inline]
-    fn bytes(&self) -> usize {
-        let row = |(key, value): &Change| key.len() + value.as_ref().map_or(0, |value| value.len());
-        let record = self.parcel.record.as_ref().map_or(0, |record| record.outcome.len());
-        size_of::<ParcelId>() + self.parcel.rows.iter().map(row).sum::<usize>() + record
-    }
+/// About what its sender keeps.
+#[inline]
+fn bytes_of(parcel: &Parcel) -> usize {
+    let row = |(key, value): &Change| key.len() + value.as_ref().map_or(0, |value| value.len());
+    let record = parcel.record.as_ref().map_or(0, |record| record.outcome.len());
+    size_of::<ParcelId>() + parcel.rows.iter().map(row).sum::<usize>() + record
+}
 
-    /// Puts the rows of one access in the workspace.
+impl Holding {
+    /// Puts the rows of one access in the workspace. `portion` is the transaction's.
     #[inline]
-    pub fn gather(&self, access: &Access, workspace: &mut Workspace) {
+    pub fn gather(&self, access: &Access, portion: u32, workspace: &mut Workspace) {
+        if self.parcel.left_out.binary_search(&portion).is_ok() {
+            workspace.set_overfull();
+        }
+        if workspace.overfull() {
+            return;
+        }
         let rows = &self.parcel.rows;
         let from = rows.partition_point(|(key, _)| *key < access.key);
         let mut covered = rows[from..].iter().take_while(|(key, _)| access.covers(key));
         if access.prefix && workspace.has_prefix(&access.key) {
             workspace.declare_prefix(access, []);
         } else if access.prefix {
+            // One row too many is enough to tell that there are too many.
             let present = covered.filter_map(|(key, value)| Some((key.clone(), value.clone()?)));
-            workspace.declare_prefix(access, present);
+            workspace.declare_prefix(access, present.take(workspace.allowance().rows() + 1));
         } else {
             workspace.declare_key(access, covered.next().and_then(|(_, value)| value.clone()));
         }
@@ -268,7 +302,11 @@ mod tests {
         let rows = |byte: u8| vec![("key".into(), Some(vec![byte; 3000].into()))];
         let [wrong, right] = [1, 2].map(|byte| {
             let mut kept = Kept::default();
-            kept.keep_large(to, id, codec::encode(&Parcel { rows: rows(byte), record: None }));
+            kept.keep_large(
+                to,
+                id,
+                codec::encode(&Parcel { rows: rows(byte), ..Parcel::default() }),
+            );
             kept
         });
         let mut inbox = Inbox::default();

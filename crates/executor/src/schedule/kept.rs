@@ -5,16 +5,17 @@
 //! [`Mark`] passes them. Replicas drop them at different times, so they are not in the state hash.
 //!
 //! A receiver that has used many checkpoints early. If too much is kept even so, sequencers are told
-//! to admit nothing that would add to it: see [`Kept::full`].
+//! to admit nothing that would add to it: see [`Kept::full`]. Long before that, they refuse only
+//! the tenant that causes it: see [`Senders`].
 //!
-//! A shared loan has no limit on its size, nor has its return. So a large parcel is only kept, and
+//! A shared loan can be as large as all its users' allowances together, and so can its return. So a large parcel is only kept, and
 //! its receiver asks for it a piece at a time.
 
 use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
 use lockstep_model::{
-    Epoch, PartitionId, Topology,
+    Epoch, PartitionId, Tenant, Topology,
     codec::{self, Raw},
     message::{Mark, Piece, fingerprint},
     slice::ParcelId,
@@ -28,7 +29,7 @@ const REPLY_BYTES: usize = 4 << 20;
 const FIRST_PIECE_BYTES: usize = 1 << 10;
 const MOST_PIECE_BYTES: usize = 512 << 10;
 /// At this many times its room, a sender takes part in no new crossing transaction.
-const OVERRUN: usize = 4;
+const OVERRUN: usize = 2;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Kept(BTreeMap<PartitionId, Pile>);
@@ -132,6 +133,36 @@ impl Kept {
         } else {
             (0..topology.partitions).map(PartitionId).collect()
         }
+    }
+}
+
+/// On whose behalf parcels have been sent lately. Parcels are dropped by the chunk, so a tenant's
+/// part of what is kept is estimated from its part of what was sent.
+#[derive(Default)]
+pub struct Senders {
+    recent_bytes: BTreeMap<Tenant, usize>,
+}
+
+impl Senders {
+    #[inline]
+    pub fn add(&mut self, tenant: Tenant, bytes: usize) {
+        *self.recent_bytes.entry(tenant).or_default() += bytes;
+    }
+
+    /// Forgets the oldest, in proportion, down to what is still kept.
+    pub fn scale_to(&mut self, kept_bytes: usize) {
+        let sent_bytes: usize = self.recent_bytes.values().sum();
+        self.recent_bytes.retain(|_, bytes| {
+            *bytes = (*bytes as u128 * kept_bytes.min(sent_bytes) as u128
+                / sent_bytes.max(1) as u128) as usize;
+            *bytes > 0
+        });
+    }
+
+    /// The tenants that take more than a quarter of the `room`, ascending.
+    pub fn over_quota(&self, room: usize) -> impl Iterator<Item = Tenant> {
+        let large = self.recent_bytes.iter().filter(move |(_, bytes)| **bytes > room / 4);
+        large.map(|(&tenant, _)| tenant).filter(|&tenant| tenant != Tenant::ANYONE)
     }
 }
 

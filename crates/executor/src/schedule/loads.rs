@@ -1,31 +1,67 @@
 //! Having the rows in memory when a task's turn comes.
 //!
 //! Nothing here waits for the disk. A cold row is asked for as soon as a task is queued, once however
-//! many want it, and is not evicted while it is locked.
+//! many want it, and is not evicted while it is locked. Loads reserve the most that they can read,
+//! and wait their turn while the replica's share for loads is taken.
 
-use lockstep_model::Counters;
+use std::collections::{VecDeque, hash_map::Entry};
+
+use lockstep_model::{Counters, HashMap};
 
 use super::{Scheduler, Task, TaskId, locks::Kind};
-use crate::state::{Generation, Load, Loaded, State};
+use crate::state::{Generation, Load, LoadGroup, Loaded, State};
+
+#[derive(Default)]
+pub struct Loads {
+    /// Loads that are running or queued, and the tasks that wait for each.
+    waiters: HashMap<Load, Vec<TaskId>>,
+    queued: VecDeque<LoadGroup>,
+    reserved_bytes: usize,
+}
 
 impl Scheduler {
-    /// Makes sure that a load is under way, and gives the list of those who wait for it.
-    pub fn request(&mut self, load: Load) -> &mut Vec<TaskId> {
-        self.loading.entry(load).or_insert_with_key(|load| {
-            self.new_loads.push(load.clone());
-            Vec::new()
-        })
+    /// Makes sure that these loads are under way. A `waiter` is woken once the first has finished.
+    pub fn request(&mut self, LoadGroup { loads, allowance }: LoadGroup, waiter: Option<TaskId>) {
+        let Loads { waiters, queued, .. } = &mut self.loads;
+        let (mut group, mut waiter) = (LoadGroup { loads: Vec::new(), allowance }, waiter);
+        for load in loads {
+            let entry = waiters.entry(load);
+            if let Entry::Vacant(new) = &entry {
+                match new.key().clone() {
+                    // These are small, and can run side by side.
+                    tag @ Load::Tag(_) => {
+                        queued.push_back(LoadGroup { loads: vec![tag], allowance })
+                    }
+                    load => group.loads.push(load),
+                }
+            }
+            entry.or_default().extend(waiter.take());
+        }
+        // Its task has rows locked in the cache already, so it goes before any that would add more.
+        if !group.loads.is_empty() {
+            queued.push_front(group);
+        }
     }
 
-    pub fn take_loads(&mut self) -> Option<(Vec<Load>, Generation)> {
-        let loads = std::mem::take(&mut self.new_loads);
-        let cache = &mut self.performer.state.cache;
-        (!loads.is_empty()).then(|| cache.start_loads(loads.len())).map(|started| (loads, started))
+    /// The loads that can start now.
+    pub fn take_loads(&mut self) -> Option<(Vec<LoadGroup>, Generation)> {
+        let Loads { queued, reserved_bytes, .. } = &mut self.loads;
+        let mut groups = Vec::new();
+        while let Some(group) = queued.pop_front_if(|_| *reserved_bytes < self.memory.load_bytes) {
+            *reserved_bytes += group.max_bytes();
+            groups.push(group);
+        }
+        let count = groups.iter().map(|group| group.loads.len()).sum();
+        (count > 0).then(|| (groups, self.performer.state.cache.start_loads(count)))
     }
 
-    pub fn loaded(&mut self, loaded: Loaded, started: Generation) {
-        self.ready.extend(self.loading.remove(&loaded.load).expect("the load was requested"));
-        self.performer.state.cache.fill(loaded, started);
+    pub fn loaded(&mut self, loaded: Vec<Loaded>, started: Generation, reserved_bytes: usize) {
+        self.loads.reserved_bytes -= reserved_bytes;
+        for loaded in loaded {
+            let waiters = self.loads.waiters.remove(&loaded.load);
+            self.ready.extend(waiters.expect("the load was requested"));
+            self.performer.state.cache.fill(loaded, started);
+        }
     }
 
     /// Makes room in the cache, keeping what queued tasks need.
@@ -42,15 +78,15 @@ impl Scheduler {
         records.warm(tasks.filter_map(Task::own_request));
     }
 
-    /// Starts loading a task's cold keys while it waits for other things.
+    /// Starts loading a task's cold rows while it waits for other things. They stay in the cache for
+    /// as long as it waits, so this is not done once such rows have overfilled the cache.
     pub(super) fn prefetch(&mut self, id: TaskId) {
-        let cache = &mut self.performer.state.cache;
-        let cold = self.tasks[id.0].task.own_accesses().filter_map(|access| match access.prefix {
-            true => cache.scan(&access.key, |_, _| false).err(),
-            false => cache.need(&access.key).err(),
-        });
-        for load in cold.collect::<Vec<_>>() {
-            self.request(load);
+        let (task, state) = (&self.tasks[id.0].task, &mut self.performer.state);
+        if state.cache.excess_bytes() < self.memory.load_bytes
+            && self.loads.reserved_bytes < self.memory.load_bytes
+        {
+            let cold = state.cold_rows(None, task.own_accesses(), task.allowance());
+            self.request(cold, None);
         }
     }
 }

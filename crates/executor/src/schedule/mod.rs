@@ -24,9 +24,10 @@ use inbox::Inbox;
 pub use kept::Kept;
 use ledger::Ledger;
 pub use ledger::{NoHash, Sums};
+use loads::Loads;
 use locks::{Claims, Kind, Lock, Locks};
 use lockstep_model::{
-    Counters, Event, HashMap, LogTime, Runtime, Settings, StateHash, Time, log::Stamp,
+    Counters, Event, LogTime, Memory, Runtime, Settings, StateHash, Time, Topology, log::Stamp,
     message::Feed,
 };
 use perform::{Need, Performer};
@@ -38,7 +39,7 @@ use task::{Duty, Locals};
 
 use crate::{
     checkpoint::Summary,
-    state::{Cache, Load, Records, State},
+    state::{Cache, Records, State},
 };
 
 const CROWDED_LOCKS: usize = 1024;
@@ -63,15 +64,16 @@ pub struct Scheduler {
     locks: Locks,
     /// Tasks that hold all their locks and are not known to need anything else.
     ready: VecDeque<TaskId>,
-    /// Loads that are running or about to, and who waits for each.
-    loading: HashMap<Load, Vec<TaskId>>,
-    new_loads: Vec<Load>,
-    /// With this much waiting for a checkpoint, nothing runs: a small call can write megabytes.
-    most_journal_bytes: usize,
+    loads: Loads,
+    memory: Memory,
+    task_bytes: usize,
+    /// Of the slices since the last checkpoint. Sequencers keep them until the next.
+    pub slice_bytes: usize,
 }
 
 struct Queued {
     task: Task,
+    bytes: usize,
     order: u64,
     locks: Claims,
     ungranted: usize,
@@ -98,6 +100,7 @@ impl Scheduler {
         summary: Summary,
         records: Records,
         settings: &Settings,
+        topology: Topology,
         seed: u64,
         now: Time,
     ) -> Scheduler {
@@ -106,9 +109,9 @@ impl Scheduler {
             records,
             catalog: summary.catalog,
         };
-        let inbox = Inbox::restore(summary.holdings);
+        let inbox = Inbox::restore(summary.holdings, settings.memory.inbox_bytes);
         let mut scheduler = Scheduler {
-            performer: Performer::new(state, inbox, summary.kept, settings.piece_bytes),
+            performer: Performer::new(state, inbox, summary.kept, settings.piece_bytes, topology),
             ledger: Ledger::new(summary.sums),
             cycles: Cycles::default(),
             admitted: summary.admitted,
@@ -120,9 +123,10 @@ impl Scheduler {
             queued_so_far: 0,
             locks: Locks::default(),
             ready: VecDeque::new(),
-            loading: HashMap::default(),
-            new_loads: Vec::new(),
-            most_journal_bytes: 2 * settings.memory.checkpoint_bytes,
+            loads: Loads::default(),
+            memory: settings.memory,
+            task_bytes: 0,
+            slice_bytes: 0,
         };
         let (lent, replaying) = (false, true);
         for task in summary.tasks {
@@ -170,8 +174,20 @@ impl Scheduler {
         self.locks.len() > CROWDED_LOCKS.max(2 * self.tasks.len()) && self.has_ready()
     }
 
+    /// Whether tasks may run. They must wait for a checkpoint once too much has been written, since
+    /// a small call can write megabytes.
     pub fn has_room(&self) -> bool {
-        self.performer.state.cache.journal_bytes() <= self.most_journal_bytes
+        self.performer.state.cache.journal_bytes() <= 2 * self.memory.checkpoint_bytes
+    }
+
+    /// Whether tasks may run before the results so far have been sent.
+    pub fn can_run(&self) -> bool {
+        self.has_room() && !self.performer.outgoing.is_due()
+    }
+
+    /// Whether more tasks may be admitted. Those that are here never wait for later ones.
+    pub fn can_queue(&self) -> bool {
+        self.has_room() && self.task_bytes < self.memory.task_bytes
     }
 
     pub fn locals_left(&self) -> usize {
@@ -187,6 +203,7 @@ impl Scheduler {
         for slice in &feed.slices {
             count += self.admit_locals(usize::MAX, turn);
             self.locals = Locals::of(slice);
+            self.slice_bytes += slice.bytes();
             self.ledger.admit(slice.epoch, slice.time, slice.tasks());
             count += self.take_in(Task::crossing(slice), turn);
         }
@@ -209,16 +226,13 @@ impl Scheduler {
                 let next = self.ready.iter().take(WARMED_TOGETHER);
                 self.warm(next.map(|id| &self.tasks[id.0].task));
             }
-            let has_room = self.has_room();
-            let Some(id) = self.ready.pop_front_if(|_| has_room) else { break };
+            let can_run = self.can_run();
+            let Some(id) = self.ready.pop_front_if(|_| can_run) else { break };
             let Queued { task, lent, .. } = &mut self.tasks[id.0];
             match self.performer.attempt(task, lent, turn.runtime, turn.counters) {
                 Ok(change) => self.finish(id, change, turn.now),
                 Err(Need::Parcel(parcel)) => self.performer.inbox.wake_when_here(parcel, id),
-                Err(Need::Load(load)) => {
-                    self.request(load).push(id);
-                    self.prefetch(id);
-                }
+                Err(Need::Load(loads)) => self.request(loads, Some(id)),
             }
         }
         if self.tasks.is_empty() {
@@ -228,7 +242,7 @@ impl Scheduler {
     }
 
     pub fn receive_parcels(&mut self, parcels: &[u8]) {
-        self.performer.inbox.receive(parcels, self.admitted.epoch);
+        self.performer.inbox.receive(parcels, self.ledger.complete().next(), self.admitted.epoch);
     }
 
     /// Drops the request records and module code that no task can need any more.
@@ -251,7 +265,7 @@ impl Scheduler {
             for task in group.drain(..) {
                 let mut lent = false;
                 // Deploys take no locks, so only running them at once keeps them in order.
-                if (self.has_room() || task.is_deploy())
+                if (self.can_run() || task.is_deploy())
                     && self.is_free(&task)
                     && let Ok(done) =
                         self.performer.attempt(&task, &mut lent, turn.runtime, turn.counters)
@@ -313,8 +327,11 @@ impl Scheduler {
         counters.add(Event::Renewed, usize::from(renewed));
         self.queued_so_far += 1;
         self.stuck.watch(id, self.queued_so_far, now);
+        let bytes = task.bytes();
+        self.task_bytes += bytes;
         self.tasks.insert(Queued {
             task,
+            bytes,
             order: self.queued_so_far,
             locks,
             ungranted,
@@ -332,7 +349,8 @@ impl Scheduler {
     }
 
     fn finish(&mut self, id: TaskId, change: StateHash, now: Time) {
-        let Queued { task, locks, granted, renewed, stuck, .. } = self.tasks.remove(id.0);
+        let Queued { task, bytes, locks, granted, renewed, stuck, .. } = self.tasks.remove(id.0);
+        self.task_bytes -= bytes;
         if stuck {
             self.stuck.freed(&task);
         }
@@ -365,7 +383,7 @@ fn a_change_to_a_checkpoints_format_comes_with_a_new_version() {
 
     use crate::checkpoint::{Label, Summary};
     assert_formats!(
-        (5, "5d78c1768a5223d2"),
+        (6, "6a15fe98b0b5544b"),
         [NodeId, Condition, Mutation, Op, Duty, Summary, Label]
     );
 }

@@ -3,7 +3,8 @@
 use std::collections::BTreeMap;
 
 use lockstep_model::{
-    Counters, Event, NodeId, PartitionId, Position, Runtime, StateHash, Verdict, Workspace,
+    Allowance, Counters, Event, NodeId, PartitionId, Position, Runtime, Size, StateHash, Tenant,
+    Topology, Verdict, Workspace,
     codec::{self, Raw},
     evaluate,
     message::Addressed,
@@ -13,28 +14,25 @@ use lockstep_model::{
 
 use super::{
     inbox::Inbox,
-    kept::Kept,
+    kept::{Kept, Senders},
     task::{Duty, Run, Task},
 };
-use crate::state::{Load, State};
+use crate::state::{LoadGroup, State};
 
-/// A slice runs in one go, and a request of a few bytes can have a verdict of megabytes. So beyond
-/// this much in one turn, large verdicts are dropped, and their gateways send the requests again.
-const MOST_LARGE_VERDICT_BYTES: usize = 128 << 20;
-const LARGE_VERDICT_BYTES: usize = 4 << 10;
-/// A parcel is sent whole, and unasked, up to this many times `piece_bytes`. By default that is
-/// twice what one transaction may read.
+/// A parcel is sent whole, and unasked, up to this many times `piece_bytes` and up to this size. A
+/// whole one is copied to nine sequencers' connections, and everything behind it on those waits.
 const WHOLE_PIECES: usize = 4;
+const MAX_WHOLE_BYTES: usize = 1 << 20;
 
 /// What a task needs before it can finish.
 pub enum Need {
-    Load(Load),
+    Load(LoadGroup),
     Parcel(ParcelId),
 }
 
-impl From<Load> for Need {
-    fn from(load: Load) -> Need {
-        Need::Load(load)
+impl From<LoadGroup> for Need {
+    fn from(loads: LoadGroup) -> Need {
+        Need::Load(loads)
     }
 }
 
@@ -43,7 +41,22 @@ impl From<Load> for Need {
 pub struct Outgoing {
     pub verdicts: BTreeMap<NodeId, Vec<u8>>,
     pub parcels: BTreeMap<PartitionId, Vec<u8>>,
-    large_verdict_bytes: usize,
+    /// The allowances that the work behind them needed, added up in bytes.
+    cost_bytes: usize,
+}
+
+impl Outgoing {
+    #[inline]
+    pub fn charge(&mut self, cost: Allowance) {
+        self.cost_bytes += cost.bytes();
+    }
+
+    /// Whether as much work has been done as the largest transaction may do. The turn then ends,
+    /// which bounds both the wait of these results and the memory that they take.
+    #[inline]
+    pub fn is_due(&self) -> bool {
+        self.cost_bytes >= Allowance::FULL.bytes()
+    }
 }
 
 /// Everything that tasks work on.
@@ -51,21 +64,39 @@ pub struct Performer {
     pub state: State,
     pub inbox: Inbox,
     pub kept: Kept,
+    pub senders: Senders,
     pub outgoing: Outgoing,
+    topology: Topology,
     piece_bytes: usize,
     workspace: Workspace,
     encoded: Vec<u8>,
 }
 
 impl Performer {
-    pub fn new(state: State, inbox: Inbox, kept: Kept, piece_bytes: usize) -> Performer {
-        let (outgoing, workspace, encoded) = Default::default();
-        Performer { state, inbox, kept, outgoing, piece_bytes, workspace, encoded }
+    pub fn new(
+        state: State,
+        inbox: Inbox,
+        kept: Kept,
+        piece_bytes: usize,
+        topology: Topology,
+    ) -> Performer {
+        let (senders, outgoing, workspace, encoded) = Default::default();
+        Performer {
+            state,
+            inbox,
+            kept,
+            senders,
+            outgoing,
+            topology,
+            piece_bytes,
+            workspace,
+            encoded,
+        }
     }
 
     #[inline]
     pub fn goes_whole(&self, parcel: &[u8]) -> bool {
-        parcel.len() <= WHOLE_PIECES * self.piece_bytes
+        parcel.len() <= MAX_WHOLE_BYTES.min(WHOLE_PIECES * self.piece_bytes)
     }
 
     /// Finishes the task and gives its change to the state hash, or changes no state and says what
@@ -87,7 +118,7 @@ impl Performer {
             }
             Duty::Lend(lend) => {
                 if !*lent {
-                    self.lend(task, lend)?;
+                    self.lend(task, lend, counters)?;
                     counters.count(Event::Lent);
                     *lent = true;
                 }
@@ -110,7 +141,7 @@ impl Performer {
         let mut change = StateHash::default();
         if let Op::Deploy { name, version, code } = &txn.op {
             let verdict = state.catalog.deploy(name, *version, code, position, &mut change);
-            self.report(seat, &verdict);
+            self.report(seat, Allowance::MIN, &verdict);
             return Ok(change);
         }
 
@@ -119,12 +150,19 @@ impl Performer {
             return Err(Need::Parcel(late));
         }
         const HERE: &str = "all its loans are here";
-        workspace.reset();
+        workspace.reset(txn.footprint.allowance);
         for (index, access) in txn.footprint.accesses.iter().enumerate() {
-            match borrowing.source(index) {
-                Some(source) => inbox.get(loan(source)).expect(HERE).gather(access, workspace),
-                None => state.gather(access, workspace)?,
+            if let Some(source) = borrowing.source(index) {
+                let portion = borrowing.loans[source].portion;
+                inbox.get(loan(source)).expect(HERE).gather(access, portion, workspace);
+            } else if let Err(load) = state.gather(access, workspace) {
+                return Err(state
+                    .cold_rows(Some(load), task.own_accesses(), task.allowance())
+                    .into());
             }
+        }
+        if !borrowing.loans.is_empty() {
+            workspace.check_partitions(&txn.footprint, self.topology);
         }
         let prior = txn.footprint.request.and_then(|request| match run.request_source() {
             Some(source) => inbox.get(loan(source)).expect(HERE).record(),
@@ -147,25 +185,39 @@ impl Performer {
         }
         for (index, used) in borrowing.loans.iter().enumerate() {
             if let Some(parcel) = self.inbox.finish_use(loan(index), used) {
-                self.send(used.home, loan(index), &parcel);
+                self.send(used.home, loan(index), &parcel, txn.footprint.tenant);
             }
         }
-        self.report(seat, &verdict);
+        self.report(seat, self.workspace.cost(), &verdict);
         Ok(change)
     }
 
-    fn lend(&mut self, task: &Task, lend: &Lend) -> Result<(), Need> {
+    fn lend(&mut self, task: &Task, lend: &Lend, counters: &mut Counters) -> Result<(), Need> {
         let Performer { state, workspace, .. } = self;
-        workspace.reset();
-        if lend.sole {
-            lend.accesses.iter().try_for_each(|access| state.gather(access, workspace))?;
+        let mut parcel = Parcel::default();
+        if lend.portions.is_empty() {
+            workspace.reset(lend.allowance);
+            if let Err(load) = lend.accesses.iter().try_for_each(|it| state.gather(it, workspace)) {
+                return Err(state
+                    .cold_rows(Some(load), lend.accesses.iter(), lend.allowance)
+                    .into());
+            }
+            if workspace.overfull() {
+                parcel.left_out.push(0);
+            } else {
+                parcel
+                    .rows
+                    .extend(workspace.rows().into_iter().map(|(key, value)| (key, Some(value))));
+            }
         } else {
-            state.gather_shared(&lend.accesses, workspace)?;
+            parcel = state.gather_portions(&lend.portions)?;
         }
-        let rows = workspace.rows().into_iter().map(|(key, value)| (key, Some(value))).collect();
-        let record = lend.request.and_then(|id| state.records.get(id, task.time));
-        let id = task.parcel(lend.loan);
-        self.send(lend.host, id, &Parcel { rows, record });
+        parcel.record = lend.request.and_then(|id| state.records.get(id, task.time));
+        counters.add(Event::PortionLeftOut, parcel.left_out.len());
+        if !parcel.left_out.is_empty() {
+            self.outgoing.charge(lend.allowance);
+        }
+        self.send(lend.host, task.parcel(lend.loan), &parcel, lend.tenant);
         Ok(())
     }
 
@@ -177,9 +229,10 @@ impl Performer {
         let id = task.parcel(lend.loan);
         // The old values must be here, to take them out of the hash.
         for (key, _) in self.inbox.get(id).ok_or(Need::Parcel(id))?.rows() {
-            self.state.cache.need(key)?;
+            let alone = |load| LoadGroup { loads: vec![load], allowance: Allowance::MIN };
+            self.state.cache.need(key).map_err(alone)?;
         }
-        let Parcel { rows, record } = self.inbox.discard(id);
+        let Parcel { rows, record, .. } = self.inbox.discard(id);
         for (key, value) in &rows {
             self.state.cache.write(key, value.as_ref(), &mut change);
         }
@@ -189,9 +242,12 @@ impl Performer {
         Ok(change)
     }
 
-    fn send(&mut self, to: PartitionId, id: ParcelId, parcel: &Parcel) {
+    fn send(&mut self, to: PartitionId, id: ParcelId, parcel: &Parcel, tenant: Tenant) {
         self.encoded.clear();
         codec::append(&mut self.encoded, parcel);
+        let size = Size { rows: parcel.rows.len(), bytes: self.encoded.len() };
+        self.outgoing.charge(Allowance::covering(size, 0));
+        self.senders.add(tenant, size.bytes);
         if !self.goes_whole(&self.encoded) {
             return self.kept.keep_large(to, id, std::mem::take(&mut self.encoded).into());
         }
@@ -200,44 +256,13 @@ impl Performer {
     }
 
     #[inline]
-    fn report(&mut self, seat: &Seat, verdict: &Verdict) {
+    fn report(&mut self, seat: &Seat, cost: Allowance, verdict: &Verdict) {
         self.encoded.clear();
         codec::append(&mut self.encoded, verdict);
-        if self.encoded.len() > LARGE_VERDICT_BYTES {
-            self.outgoing.large_verdict_bytes += self.encoded.len();
-            if self.outgoing.large_verdict_bytes > MOST_LARGE_VERDICT_BYTES {
-                return;
-            }
-        }
+        self.outgoing.charge(cost);
         let (boot, batch) = (seat.batch.boot, seat.batch.number);
-        let item = Addressed { boot, batch, ordinal: seat.ordinal, verdict: Raw(&self.encoded) };
+        let item =
+            Addressed { boot, batch, ordinal: seat.ordinal, cost, verdict: Raw(&self.encoded) };
         codec::append(self.outgoing.verdicts.entry(seat.batch.origin).or_default(), &item);
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use lockstep_model::{LaneId, Output, Settings, Zone, limits, log::BatchId};
-
-    use super::*;
-    use crate::state::{Cache, Records};
-
-    #[test]
-    fn a_slice_of_huge_reads_does_not_pile_up_its_verdicts_or_crowd_out_small_ones() {
-        let records = Records::new(&Settings::default(), StateHash::default());
-        let state = State { cache: Cache::new(0, 1), records, catalog: Default::default() };
-        let mut performer = Performer::new(state, Inbox::default(), Kept::default(), 1 << 20);
-        let origin = NodeId::Sequencer(LaneId(0), Zone(0));
-        let batch = BatchId { origin, boot: 1, number: 1 };
-        let seat = Seat { index: 0, batch, ordinal: 0, expired: false };
-        let value = Output::Value(vec![0; limits::RESULT_BYTES].into());
-        let huge = Verdict::Decided(Position::default(), Ok(value));
-
-        (0..80).for_each(|count| performer.report(&seat.plus(count), &huge));
-        performer.report(&seat.plus(80), &Verdict::Expired);
-
-        let run = &performer.outgoing.verdicts[&origin];
-        assert!(run.len() <= 256 << 20, "{} bytes", run.len());
-        assert_eq!(codec::each::<Addressed>(run).last().unwrap().ordinal, 80);
     }
 }

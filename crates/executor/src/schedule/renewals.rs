@@ -5,7 +5,7 @@
 //! loan to the same host, it says at once: "that key is whatever you leave it as". The host can then
 //! put the later loan together by itself.
 //!
-//! A renewal is only a short cut. The loan itself still follows, with the same content, so a renewal
+//! A renewal is only a short cut. The loan itself still follows, and leads to the same outcomes, so a renewal
 //! can be lost or forgotten, and neither checkpoints nor replays know of them.
 
 use std::time::Duration;
@@ -13,7 +13,6 @@ use std::time::Duration;
 use lockstep_model::{
     Blob, ByLoan, Change, Time,
     codec::{self, Raw},
-    limits,
     slice::{Lend, Parcel, ParcelId, Renewal},
     txn::Access,
 };
@@ -25,6 +24,9 @@ use super::{Scheduler, Task, TaskId, locks::Lock};
 const KEEP_SPENT: Duration = Duration::from_millis(60);
 /// Under a backlog a renewal waits long, and that is when falling back on the round trip hurts most.
 const KEEP_WAITING: Duration = Duration::from_secs(1);
+
+/// A larger loan goes home before it is lent again.
+const MAX_RENEWED_BYTES: usize = 64 << 10;
 
 /// A loan's encoded rows. Few are ever looked at, and most need no allocation.
 type Spent = SmallVec<[u8; 80]>;
@@ -57,10 +59,12 @@ impl Renewals {
 
     /// Notes what a loan was left as, and gives the renewals that were waiting for it.
     #[inline]
-    pub fn spend(&mut self, id: ParcelId, rows: &[Change]) -> Vec<(ParcelId, Renewal)> {
+    pub fn spend(&mut self, id: ParcelId, loan: &Parcel) -> Vec<(ParcelId, Renewal)> {
+        let Parcel { rows, left_out, .. } = loan;
         let bytes =
             rows.iter().map(|(key, value)| key.len() + value.as_ref().map_or(0, |it| it.len()));
-        if bytes.sum::<usize>() > limits::TXN_BYTES {
+        // A row that was left out would pass for one that does not exist.
+        if bytes.sum::<usize>() > MAX_RENEWED_BYTES || !left_out.is_empty() {
             return Vec::new();
         }
         self.encoded.clear();
@@ -96,10 +100,15 @@ impl Scheduler {
     fn send_renewal(&mut self, task: &Task, lend: &Lend, inherited: Vec<(Blob, ParcelId)>) -> bool {
         let state = &mut self.performer.state;
         let record = lend.request.and_then(|id| state.records.get(id, task.time));
-        let mut parcel = Parcel { rows: Vec::new(), record };
+        let mut parcel = Parcel { record, ..Parcel::default() };
+        let mut bytes = 0;
         let is_at_home = |access: &&Access| inherited.iter().all(|(key, _)| *key != access.key);
         for Access { key, .. } in lend.accesses.iter().filter(is_at_home) {
             let Ok(value) = state.cache.get(key) else { return false };
+            bytes += value.map_or(0, <[u8]>::len);
+            if bytes > MAX_RENEWED_BYTES.min(lend.allowance.bytes()) {
+                return false;
+            }
             parcel.rows.extend(value.map(|value| (key.clone(), Some(value.into()))));
         }
         let renewal = codec::encode(&Renewal { parcel, inherited });

@@ -7,15 +7,17 @@ use std::collections::VecDeque;
 
 use bytes::Buf;
 use lockstep_model::{
-    Digest, Epoch, LogTime, blob, codec, limits,
+    Allowance, Blob, Digest, Epoch, LogTime, blob, codec, limits,
     log::Section,
     slice::{Borrowing, Lend, LoanNumber, LoanUse, ParcelId, Seat, Slice},
     tag_of,
-    txn::{Access, Txn},
+    txn::{Access, Op, Txn},
 };
 use serde::{Deserialize, Serialize};
 
 use super::locks::{Kind, Mode, Name};
+
+const LOCK_BYTES: usize = 128;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Task {
@@ -113,11 +115,40 @@ impl Task {
         loans.iter().filter(|used| used.users > 1)
     }
 
+    #[inline]
+    pub fn allowance(&self) -> Allowance {
+        match &self.duty {
+            Duty::Run(run) => run.txn.footprint.allowance,
+            Duty::Lend(lend) => lend.allowance,
+        }
+    }
+
+    /// About the memory that it takes while it is queued, with its locks.
+    pub fn bytes(&self) -> usize {
+        // A key is also the name of a lock, which has a queue.
+        let key = |access: &Access| size_of::<Access>() + 2 * access.key.heap_bytes() + LOCK_BYTES;
+        let blob = |blob: &Blob| size_of::<Blob>() + blob.heap_bytes();
+        let contents: usize = match &self.duty {
+            Duty::Lend(lend) => {
+                let portions = lend.portions.iter().flat_map(|portion| &portion.accesses);
+                lend.accesses.iter().chain(portions).map(key).sum()
+            }
+            Duty::Run(Run { txn, .. }) => {
+                let arguments = match &txn.op {
+                    Op::Call { args, .. } => args.iter().map(blob).sum(),
+                    op => codec::encoded_len(op),
+                };
+                txn.footprint.accesses.iter().map(key).sum::<usize>() + arguments
+            }
+        };
+        size_of::<Task>() + contents
+    }
+
     pub fn is_deploy(&self) -> bool {
         matches!(&self.duty, Duty::Run(run) if run.txn.footprint.everywhere)
     }
 
-    /// Its loan, if that names few enough keys that it is never cut short, and no prefix.
+    /// Its loan, if that names few keys and no prefix.
     pub fn renewable(&self) -> Option<&Lend> {
         const MOST_KEYS: usize = limits::TXN_BYTES / limits::VALUE_BYTES / 2;
         let Duty::Lend(lend) = &self.duty else { return None };

@@ -84,6 +84,11 @@ impl Cache {
         self.bytes
     }
 
+    /// How far it is over its limit, with rows that are locked or not yet stored.
+    pub fn excess_bytes(&self) -> usize {
+        self.bytes.saturating_sub(self.limit)
+    }
+
     pub fn journal_bytes(&self) -> usize {
         self.journal.bytes()
     }
@@ -118,6 +123,11 @@ impl Cache {
             Coverage::Whole => Ok(()),
             Coverage::Ranges(_) => self.get(key).map(drop),
         }
+    }
+
+    /// Fails if any row with this prefix is cold.
+    pub fn need_prefix(&mut self, prefix: &Blob) -> Result<(), Load> {
+        self.scan_from(prefix, &layout::after_prefix(prefix), |_, _| true)
     }
 
     /// Visits the rows with a prefix, in order, until `visit` returns false.
@@ -199,7 +209,7 @@ impl Cache {
         let before = group.bytes();
         let Coverage::Ranges(ranges) = &mut group.covered else { return };
         let absent = match &load {
-            Load::Key(key) if rows.is_empty() => Some((key.clone(), None)),
+            Load::Key(key) if rows.is_empty() && stopped_at.is_none() => Some((key.clone(), None)),
             _ => None,
         };
         for (key, value) in rows.into_iter().map(|(key, value)| (key, Some(value))).chain(absent) {
@@ -218,7 +228,9 @@ impl Cache {
             },
             Load::Prefix { prefix, from } => {
                 let end = stopped_at.unwrap_or_else(|| layout::after_prefix(&prefix).into());
-                cover(ranges, from..end);
+                if from < end {
+                    cover(ranges, from..end);
+                }
             }
         }
         self.bytes = self.bytes + group.bytes() - before;

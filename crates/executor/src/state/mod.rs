@@ -12,10 +12,20 @@ mod packed;
 mod records;
 mod rows;
 
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Bound,
+};
+
 pub use cache::{Cache, Generation, Pin};
 pub use journal::Journal;
-pub use load::{Load, Loaded};
-use lockstep_model::{Blob, Workspace, catalog::Catalog, limits::Size, txn::Access};
+pub use load::{Load, LoadGroup, Loaded};
+use lockstep_model::{
+    Allowance, Blob, Size, Workspace,
+    catalog::Catalog,
+    slice::{Parcel, Portion},
+    txn::Access,
+};
 pub use records::{Records, hash_of_chunk};
 
 pub struct State {
@@ -46,53 +56,118 @@ impl State {
         })
     }
 
-    /// Gathers rows that several transactions will share.
-    ///
-    /// A prefix with too many rows aborts whoever declares it, so it need not be lent whole. But
-    /// transactions that declare less of it may delete rows first. So their rows are gathered
-    /// first, and the prefix is cut short only once the *other* rows are too many.
-    pub fn gather_shared(
+    /// The loads that these accesses need, starting with `first`. The accesses are in key order.
+    pub fn cold_rows<'a>(
         &mut self,
-        accesses: &[Access],
-        workspace: &mut Workspace,
-    ) -> Result<(), Load> {
-        let keys: Vec<&Blob> = accesses.iter().filter(|it| !it.prefix).map(|it| &it.key).collect();
-        let mut rows = Vec::new();
-        for &key in &keys {
-            rows.extend(self.cache.get(key)?.map(|value| (key.clone(), Blob::from(value))));
-        }
-        // Going backwards, the prefixes within this one are the last that were met. Their rows are
-        // stepped over, so that each row is visited once however deep they nest.
-        let (mut whole, mut cut_short): (Vec<&Blob>, Option<&Blob>) = (Vec::new(), None);
-        for access in accesses.iter().rev().filter(|access| access.prefix) {
-            if cut_short.is_some_and(|narrower| access.covers(narrower)) {
-                continue;
-            }
-            let (mut others, mut next) = (Size::default(), Some(access.key.to_vec()));
-            while let Some(start) = next.filter(|_| !others.too_large()) {
-                let inner = whole.pop_if(|narrower| access.covers(narrower));
-                self.cache.scan_from(&access.key, &start, |key, value| {
-                    if inner.is_some_and(|inner| *key >= **inner) {
-                        return false;
-                    }
-                    if keys.binary_search_by(|named| named[..].cmp(key)).is_err() {
-                        others.add(key, value);
-                        rows.push((key.into(), value.into()));
-                    }
-                    !others.too_large()
-                })?;
-                next = inner.map(|inner| layout::after_prefix(inner));
-            }
-            match others.too_large() {
-                true => cut_short = Some(&access.key),
-                false => whole.push(&access.key),
-            }
-        }
-        // The workspace takes rows fastest in order.
-        rows.sort_unstable_by(|a, b| a.0.cmp(&b.0));
-        rows.into_iter().for_each(|(key, value)| _ = workspace.give_row(key, value));
-        Ok(())
+        first: Option<Load>,
+        accesses: impl Iterator<Item = &'a Access>,
+        allowance: Allowance,
+    ) -> LoadGroup {
+        let cold = outermost(accesses).filter_map(|access| match access.prefix {
+            true => self.cache.need_prefix(&access.key).err(),
+            false => self.cache.need(&access.key).err(),
+        });
+        LoadGroup { loads: first.into_iter().chain(cold).collect(), allowance }
     }
+
+    /// Gathers a loan portion by portion, leaving out those that are too large: see [`Portion`].
+    pub fn gather_portions(&mut self, portions: &[Portion]) -> Result<Parcel, LoadGroup> {
+        let (mut lent, mut left_out) = (Lent::default(), Vec::new());
+        for (number, portion) in (0..).zip(portions) {
+            match self.rows_beyond(&lent, portion) {
+                Ok(Some(rows)) => lent.add(rows, portion),
+                Ok(None) => left_out.push(number),
+                Err(load) => {
+                    let Portion { accesses, allowance } = portion;
+                    return Err(self.cold_rows(Some(load), accesses.iter(), *allowance));
+                }
+            }
+        }
+        let rows = lent.rows.into_iter().map(|(key, value)| (key, Some(value))).collect();
+        Ok(Parcel { rows, record: None, left_out })
+    }
+
+    /// The portion's rows that are not lent yet, or `None` if those pass its allowance.
+    fn rows_beyond(&mut self, lent: &Lent, portion: &Portion) -> Result<Option<Rows>, Load> {
+        let (mut rows, mut size) = (Rows::new(), Size::default());
+        let mut take = |key: &[u8], value: &[u8]| {
+            if !lent.rows.contains_key(key) && rows.insert(key.into(), value.into()).is_none() {
+                size.add(key, value);
+            }
+            !size.exceeds(portion.allowance)
+        };
+        for Access { key, prefix, .. } in outermost(portion.accesses.iter()) {
+            let mut fits = true;
+            if lent.covers(key) {
+                continue;
+            } else if *prefix {
+                // Prefixes that are lent whole are stepped over, so that their rows are visited once
+                // however many portions contain them.
+                let mut start = key.to_vec();
+                for end in lent.prefixes_within(key).map(Some).chain([None]) {
+                    self.cache.scan_from(key, &start, |key, value| {
+                        let is_before_end = end.is_none_or(|end| *key < **end);
+                        fits = !is_before_end || take(key, value);
+                        is_before_end && fits
+                    })?;
+                    let Some(end) = end.filter(|_| fits) else { break };
+                    start = layout::after_prefix(end);
+                }
+            } else if let Some(value) = self.cache.get(key)? {
+                fits = take(key, value);
+            }
+            if !fits {
+                return Ok(None);
+            }
+        }
+        Ok(Some(rows))
+    }
+}
+
+type Rows = BTreeMap<Blob, Blob>;
+
+/// What has been gathered of a loan so far.
+#[derive(Default)]
+struct Lent {
+    rows: Rows,
+    /// The prefixes of which every row is here. None starts with another.
+    prefixes: BTreeSet<Blob>,
+}
+
+impl Lent {
+    fn add(&mut self, rows: Rows, portion: &Portion) {
+        self.rows.extend(rows);
+        for Access { key, .. } in portion.accesses.iter().filter(|access| access.prefix) {
+            if !self.covers(key) {
+                for inner in self.prefixes_within(key).cloned().collect::<Vec<_>>() {
+                    self.prefixes.remove(&inner);
+                }
+                self.prefixes.insert(key.clone());
+            }
+        }
+    }
+
+    fn covers(&self, key: &Blob) -> bool {
+        let last = self.prefixes.range::<Blob, _>(..=key).next_back();
+        last.is_some_and(|prefix| key.starts_with(prefix))
+    }
+
+    fn prefixes_within(&self, outer: &Blob) -> impl Iterator<Item = &Blob> {
+        let after = self.prefixes.range::<Blob, _>((Bound::Included(outer), Bound::Unbounded));
+        after.take_while(move |inner| inner.starts_with(outer))
+    }
+}
+
+/// Leaves out the accesses that lie within an earlier prefix. They are in key order.
+fn outermost<'a>(accesses: impl Iterator<Item = &'a Access>) -> impl Iterator<Item = &'a Access> {
+    let mut outer: Option<&Access> = None;
+    accesses.filter(move |access| {
+        let is_within = outer.is_some_and(|outer| outer.covers(&access.key));
+        if access.prefix && !is_within {
+            outer = Some(access);
+        }
+        !is_within
+    })
 }
 
 #[cfg(test)]
@@ -127,6 +202,19 @@ mod tests {
     }
 
     #[test]
+    fn a_portion_is_left_out_only_if_the_rows_that_no_earlier_one_names_pass_its_allowance() {
+        let keys = |stem, count| (0..count).map(move |number| format!("{{a}}{stem}{number}"));
+        let mut state = warm(keys("x", 16).chain(keys("y", 16)).chain(keys("z", 17)));
+        let portion = |prefix: &str| Portion {
+            allowance: Allowance::MIN,
+            accesses: vec![Access::write(prefix).as_prefix()],
+        };
+        // The first two might delete their rows, but nothing can shrink the 17 under `z`.
+        let parcel = state.gather_portions(&["{a}x", "{a}y", "{a}", "{a}z1"].map(portion)).unwrap();
+        assert_eq!((parcel.rows.len(), parcel.left_out), (16 + 16 + 8, vec![2]));
+    }
+
+    #[test]
     fn a_shared_loan_of_nested_prefixes_costs_about_as_much_as_its_widest() {
         let name = |depth| format!("{{a}}{}", "m".repeat(depth));
         let prefix = |depth| Access::read(name(depth)).as_prefix();
@@ -134,10 +222,11 @@ mod tests {
         let beside = (0..990).flat_map(|at| ["a", "z"].map(|end| format!("{}{end}", name(at))));
         let mut state = warm(deep.chain(beside));
         let mut cost = |accesses: Vec<Access>| {
+            let portion = |access| Portion { allowance: Allowance::FULL, accesses: vec![access] };
+            let portions: Vec<_> = accesses.into_iter().rev().map(portion).collect();
             let time = |_| {
-                let (start, mut workspace) = (cpu_time::ThreadTime::now(), Workspace::default());
-                state.gather_shared(&accesses, &mut workspace).unwrap();
-                assert_eq!(workspace.rows().len(), 6000 + 2 * 990);
+                let start = cpu_time::ThreadTime::now();
+                assert_eq!(state.gather_portions(&portions).unwrap().rows.len(), 6000 + 2 * 990);
                 start.elapsed()
             };
             (0..3).map(time).min().unwrap()

@@ -6,11 +6,13 @@
 //!
 //! A burst can put any amount in one bucket, so a bucket is a run of pages. That bounds both an
 //! offset in the index and a stored chunk.
+//!
+//! A record cannot be evicted, so each tenant has a quota: see [`Records::quota_use`].
 
 use std::{collections::BTreeMap, ops::RangeBounds};
 
 use lockstep_model::{
-    Blob, Change, Digest, LogTime, Settings, StateHash,
+    Blob, Change, Digest, LogTime, Settings, StateHash, Tenant,
     codec::{self, Raw},
     txn::Record,
 };
@@ -20,6 +22,9 @@ use super::{index::Index, layout};
 
 /// An index entry, at the table's average load.
 const INDEX_BYTES: usize = 24;
+
+/// A tenant other than the largest may hold this many times the room that is left.
+const SMALLER_TENANTS_SHARE: usize = 4;
 
 pub struct Records {
     settings: Settings,
@@ -33,6 +38,9 @@ pub struct Records {
     /// Chunks for the next checkpoint to store or delete.
     changes: BTreeMap<Blob, Option<Blob>>,
     bytes: usize,
+    tenant_bytes: BTreeMap<Tenant, usize>,
+    /// Of the records since the last checkpoint, which copies them.
+    unstored_bytes: usize,
     encoded: Vec<u8>,
 }
 
@@ -71,12 +79,35 @@ impl Records {
             retired,
             changes: BTreeMap::new(),
             bytes: 0,
+            tenant_bytes: BTreeMap::new(),
+            unstored_bytes: 0,
             encoded: Vec::new(),
         }
     }
 
     pub fn bytes(&self) -> usize {
         self.bytes
+    }
+
+    pub fn unstored_bytes(&self) -> usize {
+        self.unstored_bytes
+    }
+
+    /// How much of its quota each tenant has used, in percent, ascending by tenant.
+    /// [`Tenant::ANYONE`] stands for all together, whose quota is the whole share of memory.
+    ///
+    /// The largest tenant may hold as much as is left free, so it can never take over half. A
+    /// smaller one may hold more than is left, so that it is not refused for the largest one's sake.
+    pub fn quota_use(&self) -> impl Iterator<Item = (Tenant, usize)> {
+        let room = self.settings.memory.record_bytes;
+        let largest = self.tenant_bytes.values().copied().max().unwrap_or(0);
+        let named = self.tenant_bytes.iter().filter(|(tenant, _)| **tenant != Tenant::ANYONE);
+        let named = named.map(move |(&tenant, &bytes)| {
+            let share = if bytes == largest { 1 } else { SMALLER_TENANTS_SHARE };
+            let quota = room.saturating_sub(self.bytes - bytes) * share / (share + 1);
+            (tenant, 100 * bytes / quota.max(1))
+        });
+        [(Tenant::ANYONE, 100 * self.bytes / room)].into_iter().chain(named)
     }
 
     pub fn retired(&self) -> StateHash {
@@ -108,6 +139,7 @@ impl Records {
             self.cut_chunks(..newest);
         }
         let hash = self.append(expiry, &encoded);
+        self.unstored_bytes += encoded.len();
         self.encoded = encoded;
         hash
     }
@@ -143,8 +175,12 @@ impl Records {
                     let record = codec::take(&mut rest).expect("records are encoded here");
                     self.index.remove(id_of(record).short(), Place { page, offset });
                     self.bytes -= record.len() + INDEX_BYTES;
+                    let held =
+                        self.tenant_bytes.get_mut(&tenant_of(record)).expect("it was counted");
+                    *held -= record.len() + INDEX_BYTES;
                 }
             }
+            self.tenant_bytes.retain(|_, held| *held > 0);
             self.retired += bucket.hash;
             self.changes
                 .extend(bucket.chunks.iter().map(|&at| (layout::chunk_key(expiry, at), None)));
@@ -168,6 +204,7 @@ impl Records {
     /// The writes that bring the store up to date, in key order.
     pub fn take_changes(&mut self) -> Vec<Change> {
         self.cut_chunks(..);
+        self.unstored_bytes = 0;
         std::mem::take(&mut self.changes).into_iter().collect()
     }
 
@@ -211,6 +248,7 @@ impl Records {
         bucket.hash += hash;
         self.index.insert(id.short(), Place { page, offset });
         self.bytes += record.len() + INDEX_BYTES;
+        *self.tenant_bytes.entry(tenant_of(record)).or_default() += record.len() + INDEX_BYTES;
         hash
     }
 
@@ -228,6 +266,11 @@ impl Records {
 #[inline]
 fn id_of(record: &[u8]) -> Digest {
     Digest(*record.first_chunk().expect("a record starts with its id"))
+}
+
+#[inline]
+fn tenant_of(record: &[u8]) -> Tenant {
+    codec::decode(&record[size_of::<Digest>()..]).expect("a record's tenant follows its id")
 }
 
 /// What a stored chunk adds to the state hash, or `None` if it is not a run of records.
@@ -250,6 +293,7 @@ mod tests {
         let (time, outcome) = (LogTime::default(), Blob::from(vec![7; outcome_bytes]));
         let record = |number: u32| Record {
             id: Digest::of(&[&number.to_le_bytes()]),
+            tenant: Tenant::ANYONE,
             fingerprint: [0; 8],
             position: Position::default(),
             outcome: outcome.clone(),

@@ -50,7 +50,7 @@ fn what_cannot_be_run_safely_is_refused_with_the_reason() {
 fn an_endless_loop_runs_out_of_fuel_and_the_next_call_has_all_of_its_own() {
     let mut world = procedure("", "(loop (br_if 0 (local.get $count))) (i32.const 0)");
     let message = world.aborts("f forever", "", AbortCode::OutOfFuel);
-    assert!(message.starts_with("`m.f` used all of its 50000000 fuel"), "{message}");
+    assert!(message.starts_with("`m.f` used all of its 16000000 fuel"), "{message}");
     world.commits("f", "");
     assert!(world.sandbox.fuel_used() < 10);
 }
@@ -97,12 +97,15 @@ fn every_way_of_taking_memory_has_a_limit() {
     for work in [
         "(drop (memory.grow (i32.const 1)))",
         "(drop (table.grow (ref.null func) (i32.const 100)))",
-        "(drop (call $print_number (i64.const 1)))",
-        "(drop (call $buffer_new))",
         &format!("(drop {page})"),
         &format!("(call $buffer_append (call $buffer_new) {page})"),
     ] {
         procedure("(table 1 funcref)", &forever(work)).aborts("f", "", AbortCode::OutOfMemory);
+    }
+
+    // Handles are so small that the fuel runs out first.
+    for work in ["(drop (call $print_number (i64.const 1)))", "(drop (call $buffer_new))"] {
+        procedure("", &forever(work)).aborts("f", "", AbortCode::OutOfFuel);
     }
 
     let puts = forever(&format!("(call $put (i32.const 1) {page})"));

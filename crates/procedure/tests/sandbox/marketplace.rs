@@ -223,7 +223,7 @@ fn a_swap_of_1500_keys_and_4_mb_needs_little_of_the_fuel() {
         keys += &format!(" {{{from}}}/i/{from} {{{to}}}/i/{from} ?{{{to}}}/coins");
     }
     world.commits(&call, &keys);
-    assert!(world.sandbox.fuel_used() < CALL_FUEL / 10);
+    assert!(world.sandbox.fuel_used() < CALL_FUEL / 4);
     assert_eq!(world.commits("inventory 0", "?{0}/i/*"), "499");
     assert_eq!(world.rows[&Blob::from("{0}/i/499")], data);
 }
@@ -254,13 +254,13 @@ fn seed(
 }
 
 #[test]
-fn one_call_can_seed_as_much_as_a_transaction_can_write() {
-    for (players, items, filler_bytes) in [(4096, 3, 0), (165, 4, 50_000), (2300, 5, 3400)] {
+fn one_call_can_seed_as_many_rows_as_a_transaction_can_write_or_over_4_mb() {
+    for (players, items, filler_bytes) in [(4096, 3, 0), (90, 4, 50_000), (1000, 0, 4200)] {
         let mut world = World::new(MARKETPLACE);
         assert_eq!(seed(&mut world, players, items, filler_bytes), Ok(players.to_string()));
         assert_eq!(world.rows.len(), players * (1 + items + filler_bytes.min(1)));
     }
-    let too_much = seed(&mut World::new(MARKETPLACE), 170, 4, 50_000);
+    let too_much = seed(&mut World::new(MARKETPLACE), 4096, 4, 0);
     assert!(matches!(too_much, Err(Halt::Abort(abort)) if abort.code == AbortCode::TooLarge));
 }
 

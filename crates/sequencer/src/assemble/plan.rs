@@ -9,13 +9,17 @@
 
 use lockstep_model::{
     Digest, HashMap, PartitionId, Topology,
-    slice::{Borrowing, Lend, LoanNumber, LoanUse},
+    slice::{Borrowing, Lend, LoanNumber, LoanUse, Portion},
     tag_of,
     txn::{Access, Footprint},
 };
 use smallvec::SmallVec;
 
 use super::circles::Circles;
+
+/// A transaction with more accesses than this is *wide*. A loan of one key may be as large as its
+/// user's whole allowance, so the keys that a wide transaction shares are lent together.
+const MAX_NARROW_ACCESSES: usize = 16;
 
 pub struct Crossing {
     /// Among all the crossing transactions of its epoch.
@@ -44,10 +48,20 @@ enum Name<'a> {
 
 struct Unit {
     home: PartitionId,
+    is_tag: bool,
     written: bool,
     users: u32,
+    first_wide_user: Option<usize>,
     first_user: usize,
     last_user: usize,
+}
+
+/// Units with several users that are lent to a host together.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+enum Group {
+    Unit(usize),
+    /// Those of one home that this transaction was the first wide one to name.
+    Wide(usize, PartitionId),
 }
 
 /// For each of a transaction's accesses, and then its request, the unit's index.
@@ -56,7 +70,7 @@ type Uses = SmallVec<[usize; 8]>;
 pub fn plan(txns: &[Crossing], topology: Topology) -> Plan {
     let (units, uses) = find_units(txns, topology);
     let hosts = choose_hosts(txns, &units, &uses);
-    arrange_loans(txns, &units, &uses, hosts)
+    arrange_loans(txns, &units, &uses, hosts, topology)
 }
 
 fn find_units(txns: &[Crossing], topology: Topology) -> (Vec<Unit>, Vec<Uses>) {
@@ -79,8 +93,10 @@ fn find_units(txns: &[Crossing], topology: Topology) -> (Vec<Unit>, Vec<Uses>) {
             let index = *by_name.entry(name).or_insert_with(|| {
                 units.push(Unit {
                     home,
+                    is_tag: matches!(name, Name::Tag(_)),
                     written: false,
                     users: 1,
+                    first_wide_user: None,
                     first_user: user,
                     last_user: user,
                 });
@@ -89,6 +105,9 @@ fn find_units(txns: &[Crossing], topology: Topology) -> (Vec<Unit>, Vec<Uses>) {
             let unit = &mut units[index];
             unit.users += u32::from(std::mem::replace(&mut unit.last_user, user) != user);
             unit.written |= write;
+            if txn.accesses.len() > MAX_NARROW_ACCESSES {
+                unit.first_wide_user.get_or_insert(user);
+            }
             index
         });
         indexes.collect()
@@ -128,13 +147,14 @@ fn choose_hosts(txns: &[Crossing], units: &[Unit], uses: &[Uses]) -> Vec<Partiti
     hosts.collect()
 }
 
-/// A unit with several users is a loan of its own to each host. The rest of what a transaction
-/// needs from one partition travels together.
+/// A unit with several users is a loan of its own to each host, unless one of them is wide. The rest
+/// of what a transaction needs from one partition travels together.
 fn arrange_loans(
     txns: &[Crossing],
     units: &[Unit],
     uses: &[Uses],
     hosts: Vec<PartitionId>,
+    topology: Topology,
 ) -> Plan {
     let mut lends: Vec<(PartitionId, Lend)> = Vec::new();
     let mut users: Vec<u32> = Vec::new();
@@ -142,7 +162,7 @@ fn arrange_loans(
     let mut places: Vec<usize> = Vec::new();
     // By home, the newest loan that has only one user.
     let mut newest_sole: Vec<Option<usize>> = Vec::new();
-    let mut shared: HashMap<(usize, PartitionId), usize> = HashMap::default();
+    let mut shared: HashMap<(Group, PartitionId), usize> = HashMap::default();
     let mut placed = Vec::with_capacity(txns.len());
     // For each use of a loan, in order, its index in `lends`.
     let mut used_lends = Vec::with_capacity(txns.len());
@@ -150,14 +170,19 @@ fn arrange_loans(
     for ((Crossing { first_loan, footprint: txn, .. }, used), host) in
         txns.iter().zip(uses).zip(hosts)
     {
+        let (allowance, tenant) = (txn.allowance_per_partition(topology), txn.tenant);
         let mut borrowing = Borrowing::default();
         let first_new = lends.len();
         for (place, &index) in used.iter().enumerate() {
-            let (home, sole) = (units[index].home, units[index].users == 1);
+            let Unit { home, is_tag, first_wide_user, .. } = units[index];
+            let sole = units[index].users == 1;
             if home == host {
                 borrowing.sources.push(None);
                 continue;
             }
+            let access = txn.accesses.get(place);
+            // A loan holds one request's record at most, so shared ones are never grouped.
+            let wide_user = first_wide_user.filter(|_| access.is_some());
             let number = match sole {
                 true => {
                     newest_sole.resize(newest_sole.len().max(home.index() + 1), None);
@@ -165,33 +190,41 @@ fn arrange_loans(
                     newest.take_if(|loan| *loan < first_new);
                     *newest.get_or_insert(lends.len())
                 }
-                false => *shared.entry((index, host)).or_insert(lends.len()),
+                false => {
+                    let group =
+                        wide_user.map_or(Group::Unit(index), |user| Group::Wide(user, home));
+                    *shared.entry((group, host)).or_insert(lends.len())
+                }
             };
             if number == lends.len() {
                 let loan = LoanNumber(first_loan + (number - first_new) as u32);
-                lends.push((home, Lend { loan, host, accesses: Vec::new(), request: None, sole }));
+                let (accesses, portions) = (Vec::new(), Vec::new());
+                let lend =
+                    Lend { loan, host, accesses, request: None, allowance, tenant, portions };
+                lends.push((home, lend));
                 users.push(0);
                 places.push(0);
             }
-            let (lend, access) = (&mut lends[number].1, txn.accesses.get(place));
-            match access {
-                Some(access) if lend.accesses.last() == Some(access) => {}
-                Some(access) => lend.accesses.push(access.clone()),
-                None => lend.request = txn.request.map(|request| request.id),
-            }
 
+            let lend = &mut lends[number].1;
             let loan = lend.loan;
             if borrowing.loans.get(places[number]).is_none_or(|used| used.loan != loan) {
+                let portion = lend.portions.len() as u32;
+                if !sole && (is_tag || wide_user.is_some()) {
+                    lend.portions.push(Portion { allowance, accesses: Vec::new() });
+                }
+                if allowance > lend.allowance {
+                    (lend.allowance, lend.tenant) = (allowance, tenant);
+                }
                 places[number] = borrowing.loans.len();
-                borrowing.loans.push(LoanUse {
-                    loan,
-                    home,
-                    write: false,
-                    returns: false,
-                    users: 0,
-                });
+                let (write, returns) = (false, false);
+                borrowing.loans.push(LoanUse { loan, home, write, returns, users: 0, portion });
                 users[number] += 1;
                 used_lends.push(number);
+            }
+            match access {
+                Some(access) => add_access(lend, access),
+                None => lend.request = txn.request.map(|request| request.id),
             }
             let source = places[number];
             borrowing.loans[source].write |= access.is_none_or(|access| access.write);
@@ -200,7 +233,7 @@ fn arrange_loans(
         placed.push((host, borrowing));
     }
 
-    for (_, lend) in lends.iter_mut().filter(|(_, lend)| !lend.sole) {
+    for ((_, lend), _) in lends.iter_mut().zip(&users).filter(|(_, users)| **users > 1) {
         Access::normalize(&mut lend.accesses);
     }
     let loan_uses = placed.iter_mut().flat_map(|(_, borrowing)| &mut borrowing.loans);
@@ -208,6 +241,17 @@ fn arrange_loans(
         (used.returns, used.users) = (lends[number].1.returns(), users[number]);
     }
     Plan { hosts: placed, lends }
+}
+
+/// Adds an access of the loan's latest user.
+#[inline]
+fn add_access(lend: &mut Lend, access: &Access) {
+    if let Some(portion) = lend.portions.last_mut() {
+        portion.accesses.push(access.clone());
+    }
+    if lend.accesses.last() != Some(access) {
+        lend.accesses.push(access.clone());
+    }
 }
 
 #[cfg(test)]
@@ -266,14 +310,17 @@ mod tests {
     }
 
     #[test]
-    fn wide_reads_of_the_same_keys_share_one_loan_of_each() {
+    fn wide_reads_of_the_same_keys_share_one_loan_from_each_partition() {
         let keys = || (0..4096).map(|key| Access::read(key.to_string())).collect();
         let plan = plan_of(vec![keys(), keys(), keys()]);
         for (host, borrowing) in &plan.hosts {
             let lent = plan.lends.iter().filter(|(_, lend)| lend.host == *host);
             assert!(lent.map(|(_, lend)| lend.loan).eq(borrowing.loans.iter().map(|it| it.loan)));
+            assert_eq!(borrowing.loans.len(), 199);
         }
-        assert!(plan.lends.iter().all(|(_, lend)| lend.accesses.len() == 1));
+        for (_, Lend { accesses, portions, .. }) in &plan.lends {
+            assert!(!portions.is_empty() && portions.iter().all(|it| it.accesses == *accesses));
+        }
     }
 
     #[test]

@@ -1,19 +1,36 @@
 //! Which requests may enter the log now.
 //!
 //! Once ordered, a transaction must run, so this is the only place that can protect the cluster.
-//! Each key, partition and client has a window of unanswered requests, so that a flood fills only
-//! its own. And what names a partition that is down, or a key that is stuck behind one, stays out,
-//! because once in it would hold its other keys too.
+//! Each copy of a request is given an [`Allowance`], which bounds its work, and is charged for it in
+//! units of weight. It then needs room in each of these:
 //!
-//! The window that all clients share follows the rate of answers. So however small the cluster's
-//! capacity is, overload waits here, where it can be refused, and not further on, where it would be
-//! taken for a failure and sent again.
+//! - its tenant's share (see `tenants`), so that one caller cannot make another wait;
+//! - for a light request, the windows of its keys, its partitions and its connection, so that a flood
+//!   fills only its own, and the window that all share, so that overload waits here, where it can be
+//!   refused, and not further on, where it would be taken for a failure and sent again;
+//! - its tenant's quotas of the memory that stays filled after it has run.
+//!
+//! What names a partition that is down, or a key that is stuck behind one, stays out too, because
+//! once in it would hold its other keys. An administrator's requests on the catalog need none of
+//! this, and have a window of their own: they are how an operator ends an overload.
+//!
+//! Invariant: a charge is held until its copy's verdict has come or the copy is given up for lost,
+//! whether or not the caller is still waiting.
 
 use std::time::Duration;
 
-use lockstep_model::{HashMap, NodeId, PartitionId, Time, Topology, message::Trouble};
+use lockstep_model::{
+    Allowance, Epoch, Event, HashMap, Memory, NodeId, PartitionId, Tenant, Time, Topology,
+    message::{Flow, Pulse, Quota, Trouble},
+};
 
-use super::{Refusal, Submission, health::Health};
+use super::{
+    Outlook, Refusal, Submission, Wait,
+    health::Health,
+    limiter::{Limiter, kept_after},
+    tenants::{Account, Class, Tenants},
+};
+use crate::context::Context;
 
 /// For the whole cluster: about 25 ms of what one partition can run.
 const KEY_WINDOW: u32 = 4096;
@@ -21,20 +38,22 @@ const KEY_WINDOW: u32 = 4096;
 const LEAST_KEY_WINDOW: u32 = 1024;
 /// A hot key leaves room in its partition's window for other keys.
 const KEY_WINDOWS_PER_PARTITION: u32 = 3;
-/// A sequencer may have to plan every key of an epoch's crossing transactions in one turn, which
-/// must be much shorter than an election timeout. So wide ones share a window, counted in keys.
-const KEY_WINDOWS_FOR_WIDE: u32 = 4;
-/// The shared window has room for the answers of a recent stretch of time, on top of its least size.
-/// The stretch must outlast a request's whole way, or work is refused while replicas are idle. That
-/// way takes a few times as long as getting a batch ordered, which no backlog in a replica slows.
+/// The shared window's target delay must outlast a request's whole way, or work is refused while
+/// replicas are idle. That way takes a few times as long as getting a batch ordered, which no
+/// backlog in a replica slows.
 const WAIT_PER_ORDERING_DELAY: u32 = 4;
 const LEAST_SHARED_WAIT: Duration = Duration::from_millis(60);
 /// Well short of the timeouts that would take a queue for a failure.
 const MOST_SHARED_WAIT: Duration = Duration::from_millis(200);
 const LEAST_SHARED_WINDOW: u32 = 2048;
-const MOST_SHARED_WINDOW: u32 = 32_768;
 /// A client may hold this many times the room that is left, so there is always some for another.
 const CLIENT_SHARE: u32 = 4;
+/// Room for a few of the largest modules.
+const CATALOG_WINDOW: u32 = 4096;
+/// Once the log is half full, a tenant may fill only this fraction of it through one sequencer.
+const LOG_QUOTA_DIVISOR: usize = 8;
+/// The deploys that one sequencer admits while a partition is down may take this fraction of the log.
+const UNDELIVERED_DIVISOR: usize = 64;
 const SKETCH_WIDTH: usize = 4096;
 pub const PATIENCE: Duration = Duration::from_millis(400);
 const LONG_PATIENCE: Duration = Duration::from_secs(2);
@@ -46,11 +65,25 @@ pub struct Admission {
     keys: Vec<[u32; 2]>,
     partitions: Vec<u32>,
     clients: HashMap<u64, u32>,
-    total: u32,
-    /// The weight that has left, fading over the shared wait, and when it last faded.
-    answered: (u32, Time),
-    wide_keys: u32,
+    shared: Limiter,
+    catalog: Limiter,
+    /// Of the deploys admitted since every partition was last available. Each stays in the log until
+    /// the partitions that are down have come back for it.
+    undelivered_bytes: usize,
+    max_undelivered_bytes: usize,
+    pub tenants: Tenants,
     health: Health,
+    faded: Time,
+}
+
+/// What one copy of a request is admitted with.
+#[derive(Clone, Copy, Debug)]
+pub struct Charge {
+    pub allowance: Allowance,
+    weight: u32,
+    /// Whether the allowance is the full one on credit: see [`Admission::raise_if_free`].
+    on_credit: bool,
+    since: Time,
 }
 
 /// What stands in a request's way. Requests with the same obstacle share a bounded place to wait.
@@ -60,7 +93,11 @@ pub enum Obstacle {
     Stuck(PartitionId, u64),
     /// The first keeps too many parcels for the second.
     KeptFull(PartitionId, PartitionId),
-    Wide,
+    /// The tenant has its share in flight: of light requests on a partition, or of a heavier class.
+    PartitionShare(PartitionId),
+    Share(Class),
+    OverQuota(PartitionId, Quota),
+    BusyCatalog,
     HotKey(u64),
     BusyPartition(PartitionId),
     BusyClient(u64),
@@ -68,18 +105,34 @@ pub enum Obstacle {
     NoLeader,
 }
 
+impl Charge {
+    /// For the reconnaissance of the same request, which runs the procedure several times a leg.
+    pub fn times(self, runs: u32) -> Charge {
+        Charge { weight: self.weight * runs, ..self }
+    }
+
+    #[inline]
+    pub fn flow(&self, submission: &Submission) -> Flow {
+        let heavy = Class::of(self.weight) != Class::Light && !submission.is_urgent;
+        Flow { tenant: submission.caller.tenant, heavy }
+    }
+}
+
 impl Admission {
-    pub fn new(topology: Topology) -> Admission {
+    pub fn new(topology: Topology, memory: &Memory) -> Admission {
         Admission {
             topology,
             key_window: (KEY_WINDOW / u32::from(topology.lanes)).max(LEAST_KEY_WINDOW),
             keys: vec![[0; 2]; SKETCH_WIDTH],
             partitions: vec![0; topology.partitions.into()],
             clients: HashMap::default(),
-            total: 0,
-            answered: (0, Time::default()),
-            wide_keys: 0,
+            shared: Limiter::default(),
+            catalog: Limiter::default(),
+            undelivered_bytes: 0,
+            max_undelivered_bytes: memory.log_bytes / UNDELIVERED_DIVISOR,
+            tenants: Tenants::new(topology),
             health: Health::new(topology),
+            faded: Time::default(),
         }
     }
 
@@ -88,8 +141,56 @@ impl Admission {
         (4 * self.key_window).max(self.shared_window()) as usize
     }
 
+    /// What the request's next copy would be charged, given that it needs at least `least`.
     #[inline]
-    pub fn obstacle(&self, submission: &Submission) -> Option<Obstacle> {
+    pub fn quote(&self, submission: &Submission, least: Allowance, now: Time) -> Charge {
+        let (allowance, weight) = if submission.is_urgent {
+            (Allowance::FULL, submission.weight(Allowance::MIN))
+        } else {
+            let account = self.tenants.find(submission.caller.tenant);
+            let estimate = account.map(|account| account.estimates.allowance(submission.kind));
+            let allowance = estimate.map_or(least, |estimate| estimate.max(least));
+            (allowance, submission.weight(allowance))
+        };
+        Charge { allowance, weight, on_credit: false, since: now }
+    }
+
+    /// A partition that is known to be healthy, for a request that any could answer.
+    pub fn any_healthy_partition(&self, context: &mut Context) -> PartitionId {
+        let healthy: Vec<_> =
+            self.topology.all_partitions().filter(|&it| !self.is_down(it)).collect();
+        context.random.choice(healthy).unwrap_or_default()
+    }
+
+    fn is_down(&self, partition: PartitionId) -> bool {
+        self.health.trouble(partition) == Some(&Trouble::Unavailable)
+    }
+
+    fn first_down(&self) -> Option<PartitionId> {
+        self.topology.all_partitions().find(|&partition| self.is_down(partition))
+    }
+
+    #[inline]
+    pub fn obstacle(&mut self, submission: &Submission, charge: &Charge) -> Option<Obstacle> {
+        let (flow, now) = (charge.flow(submission), charge.since);
+        if submission.is_urgent {
+            if submission.partitions.is_empty()
+                && self.undelivered_bytes > self.max_undelivered_bytes
+            {
+                return self.first_down().map(Obstacle::Unavailable);
+            }
+            let busy = self.catalog.in_flight() >= CATALOG_WINDOW;
+            return self.trouble(submission).or(busy.then_some(Obstacle::BusyCatalog));
+        }
+        let account = self.tenants.open(flow);
+        if flow.heavy {
+            let class = Class::of(charge.weight);
+            let busy = !account.has_room_for(class, now);
+            return self.trouble(submission).or(busy.then_some(Obstacle::Share(class)));
+        }
+        let over_share = account.busy_partition(&submission.partitions, now);
+        let tenant_holds = if account.has_neighbours() { account.light_in_flight } else { 0 };
+
         // First, or a flood would also fill the queue of whatever else holds it up for a moment.
         let load_of = |key| (0..2).map(|row| self.keys[cell(key, row)][row]).min();
         if let Some(&key) =
@@ -97,68 +198,147 @@ impl Admission {
         {
             return Some(Obstacle::HotKey(key));
         }
-        if submission.partitions.is_empty() {
-            // A deploy goes to every partition, and would pile up in the stash of one that is down.
-            let is_down =
-                |&it: &PartitionId| self.health.trouble(it) == Some(&Trouble::Unavailable);
-            if let Some(partition) = self.topology.all_partitions().find(is_down) {
-                return Some(Obstacle::Unavailable(partition));
-            }
+        if let Some(obstacle) = self.trouble(submission) {
+            return Some(obstacle);
         }
-        for &partition in &submission.partitions {
-            match self.health.trouble(partition) {
-                Some(Trouble::Unavailable) => return Some(Obstacle::Unavailable(partition)),
-                Some(Trouble::Partial { stuck, full }) => {
-                    if let Some(&tag) =
-                        submission.tags.iter().find(|tag| stuck.binary_search(tag).is_ok())
-                    {
-                        return Some(Obstacle::Stuck(partition, tag));
-                    }
-                    let mut others = submission.partitions.iter().filter(|&&to| to != partition);
-                    if let Some(&to) = others.find(|to| full.binary_search(to).is_ok()) {
-                        return Some(Obstacle::KeptFull(partition, to));
-                    }
-                }
-                None => {}
-            }
-        }
-        if submission.wide_keys > 0 && self.wide_keys >= KEY_WINDOWS_FOR_WIDE * self.key_window {
-            return Some(Obstacle::Wide);
+        if let Some(partition) = over_share {
+            return Some(Obstacle::PartitionShare(partition));
         }
         let busy = |p: &&PartitionId| self.partitions[p.index()] >= self.partition_window();
         if let Some(&partition) = submission.partitions.iter().find(busy) {
             return Some(Obstacle::BusyPartition(partition));
         }
-        let held = self.clients.get(&submission.caller.connection).copied().unwrap_or(0);
-        (held >= CLIENT_SHARE * self.shared_window().saturating_sub(self.total))
-            .then_some(Obstacle::BusyClient(submission.caller.connection))
+        let connection = submission.caller.connection;
+        let held = self.clients.get(&connection).copied().unwrap_or(0).max(tenant_holds);
+        (held >= CLIENT_SHARE * self.shared_window().saturating_sub(self.shared.in_flight()))
+            .then_some(Obstacle::BusyClient(connection))
     }
 
+    /// Whether the lane's log has no room for this request. A tenant that fills it is stopped first.
     #[inline]
-    pub fn enter(&mut self, submission: &Submission) {
-        self.adjust(submission, |load, weight| *load += weight);
+    pub fn log_is_full(&self, submission: &Submission, outlook: &Outlook, room: usize) -> bool {
+        let is_greedy =
+            |it: &Account| it.has_neighbours() && it.logged_bytes() > room / LOG_QUOTA_DIVISOR;
+        outlook.log_bytes > room / 2
+            && !submission.is_urgent
+            && (outlook.log_bytes > room
+                || self.tenants.find(submission.caller.tenant).is_some_and(is_greedy))
     }
 
+    /// What the request's partitions have reported that would hold it up.
     #[inline]
-    pub fn leave(&mut self, submission: &Submission) {
-        self.adjust(submission, |load, weight| *load -= weight);
-        self.answered.0 = self.answered.0.saturating_add(submission.weight());
+    fn trouble(&self, submission: &Submission) -> Option<Obstacle> {
+        submission.partitions.iter().find_map(|&partition| {
+            let Trouble::Partial { stuck, full, over_quota } = self.health.trouble(partition)?
+            else {
+                return Some(Obstacle::Unavailable(partition));
+            };
+            if let Some(&tag) = submission.tags.iter().find(|tag| stuck.binary_search(tag).is_ok())
+            {
+                return Some(Obstacle::Stuck(partition, tag));
+            }
+            let mut others = submission.partitions.iter().filter(|&&to| to != partition);
+            if let Some(&to) = others.find(|to| full.binary_search(to).is_ok()) {
+                return Some(Obstacle::KeptFull(partition, to));
+            }
+            over_quota.iter().find_map(|&(quota, tenant)| {
+                let adds_to_it = match quota {
+                    Quota::Records => submission.recorded_on == Some(partition),
+                    Quota::Loans => submission.partitions.len() > 1,
+                };
+                let is_over = [Tenant::ANYONE, submission.caller.tenant].contains(&tenant);
+                (adds_to_it && is_over).then_some(Obstacle::OverQuota(partition, quota))
+            })
+        })
     }
 
-    /// Call it every few milliseconds while there are requests.
-    pub fn fade(&mut self, ordering_delay: Duration, now: Time) {
+    /// Raises an admissible copy's allowance to the full one, if its tenant has room for that.
+    ///
+    /// Only a copy that cannot pass its allowance can be reported as *saved*, and never has to run
+    /// again. So each tenant may have one such copy in flight *on credit*, without being charged for
+    /// it unless it proves heavy. That covers every request of a caller who sends one at a time.
+    /// Beyond that, a caller who asks to hear *saved* is charged for a huge request while it can be,
+    /// and is otherwise given the outcome instead.
+    #[inline]
+    pub fn raise_if_free(&mut self, submission: &Submission, charge: &mut Charge) {
+        if charge.allowance == Allowance::FULL {
+            return;
+        }
+        let account = self.tenants.account(submission.caller.tenant);
+        if account.has_credit(charge.since) && Class::of(charge.weight) != Class::Huge {
+            account.has_credit_out = true;
+            (charge.allowance, charge.on_credit) = (Allowance::FULL, true);
+        } else if submission.wait == Wait::Saved && account.has_room_for(Class::Huge, charge.since)
+        {
+            (charge.allowance, charge.weight) =
+                (Allowance::FULL, submission.weight(Allowance::FULL));
+        }
+    }
+
+    /// The request has no [`Admission::obstacle`].
+    #[inline]
+    pub fn enter(&mut self, submission: &Submission, charge: &Charge) {
+        if submission.is_urgent {
+            if submission.partitions.is_empty() && self.first_down().is_some() {
+                self.undelivered_bytes += submission.encoded.len();
+            }
+            return self.catalog.enter(charge.weight);
+        }
+        let Flow { tenant, heavy } = charge.flow(submission);
+        self.tenants.account(tenant).enter(&submission.partitions, charge.weight);
+        if !heavy {
+            self.shared.enter(charge.weight);
+            self.adjust(submission, |load| *load += charge.weight);
+        }
+    }
+
+    /// Ends a charge. `cost` is what the copy's run needed, if its verdict has come.
+    #[inline]
+    pub fn leave(
+        &mut self,
+        submission: &Submission,
+        charge: Charge,
+        cost: Option<Allowance>,
+        context: &mut Context,
+    ) {
+        if submission.is_urgent {
+            return self.catalog.leave(charge.weight, 0);
+        }
+        let (Flow { tenant, heavy }, now) = (charge.flow(submission), context.now);
+        let account = self.tenants.account(tenant);
+        account.has_credit_out &= !charge.on_credit;
+        let done = cost.map_or(charge.weight, |cost| submission.weight(cost));
+        let rests = account.rest_after(done, now - charge.since, now);
+        context.counters.add(Event::FlowRested, usize::from(rests));
+        account.leave(&submission.partitions, charge.weight, done);
+        if !heavy {
+            self.shared.leave(charge.weight, charge.weight);
+            self.adjust(submission, |load| *load -= charge.weight);
+        }
+    }
+
+    /// Notes what a run of this request needed, for the estimates of later ones.
+    #[inline]
+    pub fn learn(&mut self, submission: &Submission, needed: Allowance) {
+        if let Some(account) = self.tenants.find_mut(submission.caller.tenant) {
+            account.estimates.learn(submission.kind, needed);
+        }
+    }
+
+    /// Call it every few milliseconds while there are requests, and before each pulse.
+    pub fn fade(&mut self, ordering_delay: Duration, horizon: Epoch, now: Time) {
         let wait =
             (WAIT_PER_ORDERING_DELAY * ordering_delay).clamp(LEAST_SHARED_WAIT, MOST_SHARED_WAIT);
-        let (weight, faded) = self.answered;
-        let kept = wait.saturating_sub(now - faded).div_duration_f32(wait);
-        self.answered = ((weight as f32 * kept) as u32, now);
+        let elapsed = now - std::mem::replace(&mut self.faded, now);
+        self.shared.fade(kept_after(elapsed, wait));
+        // A contended tenant must yield before the window that all share fills.
+        self.tenants.fade(elapsed, wait / 2, horizon, now);
     }
 
     /// Even at its least, a stuck hot key leaves room for others.
     #[inline]
     fn shared_window(&self) -> u32 {
-        let least = LEAST_SHARED_WINDOW.max(2 * self.key_window);
-        least.saturating_add(self.answered.0).min(MOST_SHARED_WINDOW)
+        self.shared.window(LEAST_SHARED_WINDOW.max(2 * self.key_window))
     }
 
     /// Less than one client's share of the shared window, if there are other partitions to spare.
@@ -168,23 +348,24 @@ impl Admission {
         if self.topology.partitions > 1 { own.min(self.shared_window() / 4 * 3) } else { own }
     }
 
-    pub fn hear(&mut self, from: NodeId, troubles: Vec<(PartitionId, Trouble)>, now: Time) {
-        self.health.hear(from, troubles, now);
+    pub fn hear(&mut self, from: NodeId, Pulse { troubles, flows, .. }: Pulse, context: &Context) {
+        self.health.hear(from, troubles, context.now);
+        if self.undelivered_bytes > 0 && self.first_down().is_none() {
+            self.undelivered_bytes = 0;
+        }
+        self.tenants.hear(from, if from == context.me { Vec::new() } else { flows }, context.now);
         self.clients.retain(|_, held| *held > 0);
     }
 
     #[inline]
-    fn adjust(&mut self, submission: &Submission, change: impl Fn(&mut u32, u32)) {
-        let weight = submission.weight();
+    fn adjust(&mut self, submission: &Submission, change: impl Fn(&mut u32)) {
         for &key in &submission.written {
-            (0..2).for_each(|row| change(&mut self.keys[cell(key, row)][row], weight));
+            (0..2).for_each(|row| change(&mut self.keys[cell(key, row)][row]));
         }
         for partition in &submission.partitions {
-            change(&mut self.partitions[partition.index()], weight);
+            change(&mut self.partitions[partition.index()]);
         }
-        change(self.clients.entry(submission.caller.connection).or_default(), weight);
-        change(&mut self.total, weight);
-        change(&mut self.wide_keys, submission.wide_keys);
+        change(self.clients.entry(submission.caller.connection).or_default());
     }
 }
 
@@ -196,17 +377,20 @@ impl Obstacle {
             }
             Obstacle::HotKey(_) => Refusal::HotKey,
             Obstacle::BusyClient(_) => Refusal::TooMany,
+            Obstacle::PartitionShare(_) | Obstacle::Share(_) => Refusal::OverShare,
+            Obstacle::OverQuota(partition, Quota::Records) => Refusal::RecordQuota(partition),
+            Obstacle::OverQuota(partition, Quota::Loans) => Refusal::LoanQuota(partition),
             Obstacle::BusyPartition(_)
             | Obstacle::KeptFull(..)
-            | Obstacle::Wide
+            | Obstacle::BusyCatalog
             | Obstacle::LogFull => Refusal::Overloaded,
             Obstacle::NoLeader => Refusal::NoLeader,
         }
     }
 
-    /// How long a request waits for it to clear: long enough to sit out a failover.
+    /// How long a request waits for it to clear: long enough to sit out a failover, or a rest.
     pub fn patience(self) -> Duration {
-        let is_slow = matches!(self, Obstacle::NoLeader | Obstacle::Wide);
+        let is_slow = matches!(self, Obstacle::NoLeader | Obstacle::Share(_));
         if is_slow { LONG_PATIENCE } else { PATIENCE }
     }
 
@@ -216,6 +400,10 @@ impl Obstacle {
         let key_with = |is_it: &dyn Fn(&[u8]) -> bool| {
             let keys = submission.txn().footprint.accesses.into_iter().map(|access| access.key);
             keys.into_iter().find(|key| is_it(key)).unwrap_or_default()
+        };
+        let caller = match submission.caller.tenant {
+            Tenant::ANYONE => "a caller".into(),
+            tenant => format!("token number {tenant}"),
         };
         match self {
             Obstacle::Unavailable(partition) => {
@@ -230,7 +418,19 @@ impl Obstacle {
             Obstacle::KeptFull(partition, to) => {
                 format!("partition {partition} has no room to keep more loans for partition {to}")
             }
-            Obstacle::Wide => "too many keys of crossing transactions are in flight".into(),
+            Obstacle::Share(_) => {
+                format!("{caller} has its share of expensive requests in flight")
+            }
+            Obstacle::PartitionShare(partition) => {
+                format!("{caller} has its share of partition {partition}")
+            }
+            Obstacle::OverQuota(partition, Quota::Records) => {
+                format!("{caller} has used its quota of request records on partition {partition}")
+            }
+            Obstacle::OverQuota(partition, Quota::Loans) => {
+                format!("{caller} has used its quota of loans on partition {partition}")
+            }
+            Obstacle::BusyCatalog => "too many deploys are in flight".into(),
             Obstacle::HotKey(hot) => {
                 format!("`{}` is a hot key", key_with(&|key| fingerprint(key) == hot))
             }
@@ -253,34 +453,43 @@ mod tests {
 
     use super::{super::Wait, *};
 
+    fn admission(topology: Topology) -> Admission {
+        Admission::new(topology, &Memory::of(Memory::MIN_BUDGET_BYTES))
+    }
+
+    /// Admits the request, unless something is in its way.
+    fn offer(admission: &mut Admission, submission: &Submission) -> Result<Charge, Obstacle> {
+        let charge = admission.quote(submission, submission.least_allowance, Time::default());
+        admission.obstacle(submission, &charge).map_or(Ok(()), Err)?;
+        admission.enter(submission, &charge);
+        Ok(charge)
+    }
+
     #[test]
     fn wide_crossing_reads_go_a_few_at_a_time_and_hold_up_nobody_else() {
         let topology = Topology { partitions: 2, lanes: 1 };
-        let read = |tag: &str, keys: u32| {
-            let accesses = (0..keys).map(|key| Access::read(format!("{tag}{key}"))).collect();
+        let read = |keys: u32| {
+            let accesses = (0..keys).map(|key| Access::read(key.to_string())).collect();
             let txn = Draft { id: None, accesses, op: Op::Read }.seal(0).unwrap();
             Submission::new(&txn, topology, Wait::Outcome, Duration::ZERO, Default::default())
         };
-        let (mut admission, wide) = (Admission::new(topology), read("", 4096));
+        let (mut admission, wide) = (admission(topology), read(4096));
         for _ in 0..4 {
-            assert_eq!(admission.obstacle(&wide), None);
-            admission.enter(&wide);
+            assert!(offer(&mut admission, &wide).is_ok());
         }
-        assert_eq!(admission.obstacle(&wide), Some(Obstacle::Wide));
-        assert_eq!(admission.obstacle(&read("", 64)), None);
-        assert_eq!(admission.obstacle(&read("{local}", 4096)), None);
-        admission.leave(&wide);
-        assert_eq!(admission.obstacle(&wide), None);
+        assert_eq!(offer(&mut admission, &wide).unwrap_err(), Obstacle::Share(Class::Huge));
+        assert!(offer(&mut admission, &read(16)).is_ok());
     }
 
     #[test]
     fn the_shared_window_holds_a_longer_stretch_of_answers_where_ordering_is_slow() {
         let stretch_ms = |ordering_ms| {
-            let mut admission = Admission::new(Topology { partitions: 8, lanes: 4 });
+            let mut admission = admission(Topology { partitions: 8, lanes: 4 });
             for millis in 0..3000 {
                 let now = Time { micros: 1000 * millis };
-                admission.fade(Duration::from_millis(ordering_ms), now);
-                admission.answered.0 += 100;
+                admission.fade(Duration::from_millis(ordering_ms), Epoch(0), now);
+                admission.shared.enter(100);
+                admission.shared.leave(100, 100);
             }
             (admission.shared_window() - LEAST_SHARED_WINDOW).div_ceil(1000) * 10
         };
@@ -306,15 +515,14 @@ mod tests {
                 })
             };
             let slow = |write: &Submission| write.partitions[..] == [PartitionId(0)];
-            let mut admission = Admission::new(topology);
+            let mut admission = admission(topology);
             for write in writes().filter(slow) {
-                if admission.obstacle(&write).is_some() {
+                if offer(&mut admission, &write).is_err() {
                     break;
                 }
-                admission.enter(&write);
             }
             let other = writes().find(|write| !write.partitions.contains(&PartitionId(0)));
-            assert_eq!(admission.obstacle(&other.unwrap()), None, "{lanes} lanes");
+            assert!(offer(&mut admission, &other.unwrap()).is_ok(), "{lanes} lanes");
         }
     }
 }

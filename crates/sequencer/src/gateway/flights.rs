@@ -3,10 +3,11 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use lockstep_model::{
-    LaneId, LogTime, NodeId, PartitionId, Time,
+    Allowance, LaneId, LogTime, NodeId, PartitionId, Time,
     codec::{self, Raw},
     log::{Batch, BatchId, Section},
     message::Order,
+    txn::Txn,
 };
 
 use super::{Handle, Outlook, Submission};
@@ -20,7 +21,7 @@ const VERDICT_PATIENCE: Duration = Duration::from_millis(500);
 const SUSPECT_FOR: Duration = Duration::from_millis(250);
 /// An answered batch stays this long, to compare the later copies of its verdicts.
 const COMPARE_FOR: Duration = Duration::from_millis(200);
-const FORGET_AFTER: Duration = Duration::from_secs(10);
+pub const FORGET_AFTER: Duration = Duration::from_secs(10);
 
 /// A lane's leader.
 #[derive(Clone, Copy)]
@@ -56,6 +57,7 @@ pub struct Flight {
 
 pub struct Member {
     pub handle: Handle,
+    pub allowance: Allowance,
     /// Its fingerprint, once it has come.
     pub first_verdict: Option<u64>,
 }
@@ -64,7 +66,7 @@ pub struct Member {
 #[derive(Default)]
 pub struct Builder {
     /// By partition, with crossing transactions under `None`, which sorts first.
-    sections: BTreeMap<Option<PartitionId>, (Vec<u8>, Vec<Handle>)>,
+    sections: BTreeMap<Option<PartitionId>, (Vec<u8>, Vec<Member>)>,
     bytes: usize,
     /// The earliest of its requests'.
     deadline: Option<LogTime>,
@@ -77,13 +79,16 @@ impl Builder {
         &mut self,
         handle: Handle,
         submission: &Submission,
+        allowance: Allowance,
         deadline: LogTime,
         retries: u32,
     ) {
         let only = if let [only] = submission.partitions[..] { Some(only) } else { None };
-        let (txns, handles) = self.sections.entry(only).or_default();
+        let (txns, members) = self.sections.entry(only).or_default();
         codec::append(txns, &Raw(&submission.encoded));
-        handles.push(handle);
+        let start = txns.len() - submission.encoded.len();
+        Txn::set_allowance(&mut txns[start..], allowance);
+        members.push(Member { handle, allowance, first_verdict: None });
         self.bytes += submission.encoded.len();
         self.deadline = Some(self.deadline.map_or(deadline, |other| other.min(deadline)));
         self.retries = self.retries.max(retries);
@@ -139,14 +144,13 @@ impl Flights {
             local_count: 0,
         };
         let mut members = Vec::new();
-        for (partition, (txns, handles)) in builder.sections {
+        for (partition, (txns, of_section)) in builder.sections {
             let section = Section {
                 first_ordinal: members.len() as u32,
-                count: handles.len() as u32,
+                count: of_section.len() as u32,
                 txns: txns.into(),
             };
-            members
-                .extend(handles.into_iter().map(|handle| Member { handle, first_verdict: None }));
+            members.extend(of_section);
             match partition {
                 None => batch.crossing = section,
                 Some(partition) => {

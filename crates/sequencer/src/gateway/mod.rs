@@ -9,26 +9,29 @@
 mod admission;
 mod arrival;
 mod busiest;
+mod estimates;
 mod flights;
 mod health;
+mod limiter;
 mod parking;
 mod recon;
 mod request;
 mod submission;
+mod tenants;
 mod verdicts;
 
 use std::time::Duration;
 
-use admission::{Admission, Obstacle};
+use admission::{Admission, Charge, Obstacle};
 use arrival::ArrivalClock;
 use busiest::Busiest;
 pub use flights::Leader;
-use flights::{Builder, Flights};
+use flights::{Builder, FORGET_AFTER, Flights};
 use lockstep_model::{
-    Event, LaneId, LogTime, NodeId, PartitionId, Time,
-    message::{Scout, Trouble},
+    Epoch, Event, LaneId, LogTime, NodeId, Time,
+    message::{Flow, Pulse, Scout},
 };
-use parking::Parking;
+use parking::{Parking, Queue};
 use request::{Handle, Request, Requests, Stage};
 pub use submission::{Answer, Caller, Refusal, Submission, Token, Wait};
 
@@ -62,17 +65,20 @@ pub struct Outlook {
     pub assembled_terms: Vec<u64>,
     /// The newest epoch's time, if this sequencer is in touch with the epoch log.
     pub log_time: Option<LogTime>,
-    pub log_is_full: bool,
+    pub head: Epoch,
+    pub horizon: Epoch,
+    /// Of this sequencer's own lane.
+    pub log_bytes: usize,
 }
 
 impl Gateway {
     pub fn new(context: &Context) -> Gateway {
         Gateway {
-            requests: Requests::new(),
+            requests: Requests::new(context.settings.memory.pending_bytes),
             arrival: ArrivalClock::new(&context.settings, context.now),
             arrivals: Vec::new(),
             parking: Parking::default(),
-            admission: Admission::new(context.topology),
+            admission: Admission::new(context.topology, &context.settings.memory),
             flights: Flights::new(context),
             next_batch: context.now,
             next_sweep: context.now,
@@ -84,6 +90,16 @@ impl Gateway {
 
     pub fn pending(&self) -> usize {
         self.requests.len()
+    }
+
+    pub fn owes_answers(&self) -> bool {
+        self.requests.iter().any(|(_, request)| request.token.is_some())
+    }
+
+    /// The flows that have been active here lately, for this sequencer's pulse.
+    pub fn flows(&mut self, horizon: Epoch, now: Time) -> Vec<(Flow, u32)> {
+        self.admission.fade(self.flights.usual_delay, horizon, now);
+        self.admission.tenants.flows().collect()
     }
 
     /// `log_time` is that of the newest epoch known, however old.
@@ -98,7 +114,9 @@ impl Gateway {
         if self.draining {
             return reply(token, Answer::Refused(Refusal::Draining), context);
         }
-        if self.requests.is_full() {
+        let charge = self.admission.quote(&submission, submission.least_allowance, context.now);
+        let flow = charge.flow(&submission);
+        if !self.requests.has_room_for(&submission, flow) {
             return reply(token, Answer::Refused(Refusal::Overloaded), context);
         }
         let life_left = context.settings.copy_lifetime.saturating_sub(waited);
@@ -108,34 +126,24 @@ impl Gateway {
         }
         // A flood is mostly refused, so that is made cheap.
         if !self.parking.is_empty()
-            && let Some(obstacle) = self.admission.obstacle(&submission)
-            && let queue = self.parking.queue_for(obstacle, &submission, true)
+            && !submission.runs_anywhere
+            && let Some(obstacle) = self.admission.obstacle(&submission, &charge)
+            && let queue = self.parking.queue_for(obstacle, &submission, flow, true)
             && self.parking.turns_away(queue, self.admission.parking_room(), context.now)
         {
             self.busiest.see(&submission, context.now);
             return reply(token, Answer::Refused(obstacle.refusal()), context);
         }
         self.next_expiry = self.next_expiry.min(context.now + submission.timeout);
-        let slot = self.requests.insert(token, submission, deadline, context.now);
-        match &mut self.requests[slot].recon {
-            Some(recon) => {
-                self.next_expiry = self.next_expiry.min(context.now + EXPIRY_INTERVAL);
-                recon.start(slot as u32, context);
-            }
-            None => {
-                self.busiest.see(&self.requests[slot].submission, context.now);
-                self.enqueue(slot);
-            }
+        if !submission.discovers {
+            self.busiest.see(&submission, context.now);
         }
+        let slot = self.requests.insert(token, submission, flow, deadline, context.now);
+        self.scout_or_enqueue(slot, context);
     }
 
-    pub fn hear_troubles(
-        &mut self,
-        from: NodeId,
-        troubles: Vec<(PartitionId, Trouble)>,
-        now: Time,
-    ) {
-        self.admission.hear(from, troubles, now);
+    pub fn hear_pulse(&mut self, from: NodeId, pulse: Pulse, context: &Context) {
+        self.admission.hear(from, pulse, context);
     }
 
     pub fn hear_scout(&mut self, scout: Scout, context: &mut Context) {
@@ -161,7 +169,7 @@ impl Gateway {
         let now = context.now;
         if now >= self.next_sweep {
             self.next_sweep = now + SWEEP_INTERVAL;
-            self.admission.fade(self.flights.usual_delay, now);
+            self.admission.fade(self.flights.usual_delay, outlook.horizon, now);
             self.parking.forget_old_floods(now);
             for (handle, number) in self.flights.write_off(outlook, now) {
                 self.retry(handle, number, context);
@@ -193,7 +201,7 @@ impl Gateway {
             // While the first in a queue is held up by the same thing, so are those behind it.
             while let Some(handle) = self.parking.first(queue) {
                 let held_by = self.consider(handle, lane, outlook, &mut builder, context);
-                if held_by == Some(queue.obstacle) {
+                if held_by.is_some_and(|it| it.is_like(queue)) {
                     break;
                 }
                 self.parking.leave(queue);
@@ -210,7 +218,7 @@ impl Gateway {
         }
     }
 
-    /// Admits a request, or answers it if it has waited long enough, or says what it must wait for.
+    /// Admits a request, or answers it if it has waited long enough, or says where it must wait.
     #[inline]
     fn consider(
         &mut self,
@@ -219,20 +227,35 @@ impl Gateway {
         outlook: &Outlook,
         builder: &mut Builder,
         context: &mut Context,
-    ) -> Option<Obstacle> {
+    ) -> Option<Queue> {
         let request = self.requests.find(handle)?;
         let Stage::Waiting(blocked) = request.stage else { unreachable!("it is in a queue") };
+        let submission = &mut request.submission;
+        if submission.runs_anywhere {
+            submission.partitions[0] = self.admission.any_healthy_partition(context);
+        }
+        let least_allowance = request.least_allowance.max(submission.least_allowance);
+        let mut charge = self.admission.quote(submission, least_allowance, context.now);
+        let flow = charge.flow(submission);
+        let log_room = context.settings.memory.log_bytes;
         let obstacle = match lane {
             None => Some(Obstacle::NoLeader),
-            Some(_) if outlook.log_is_full => Some(Obstacle::LogFull),
-            Some(_) => self.admission.obstacle(&request.submission),
+            Some(_) if self.admission.log_is_full(submission, outlook, log_room) => {
+                Some(Obstacle::LogFull)
+            }
+            Some(_) => self.admission.obstacle(submission, &charge),
         };
         let mut gives_up = outlook.log_time > Some(request.deadline);
         if let Some(obstacle) = obstacle {
             let since = blocked.map_or(context.now, |(_, since)| since);
             request.stage = Stage::Waiting(Some((obstacle, since)));
             if request.live_copies == 0 && context.now - since > obstacle.patience() {
-                self.parking.outwaited(self.parking.queue_for(obstacle, &request.submission, true));
+                self.parking.outwaited(self.parking.queue_for(
+                    obstacle,
+                    &request.submission,
+                    flow,
+                    true,
+                ));
                 gives_up = true;
             }
         }
@@ -242,23 +265,29 @@ impl Gateway {
             return None;
         }
         if let (None, Some(lane)) = (obstacle, lane) {
-            self.admission.enter(&request.submission);
-            builder.add(handle, &request.submission, request.deadline, request.live_copies);
+            let Request { submission, deadline, live_copies, .. } = request;
+            self.admission.raise_if_free(submission, &mut charge);
+            self.admission.enter(submission, &charge);
+            if let Some(account) = self.admission.tenants.find_mut(flow.tenant) {
+                account.note_logged(submission.encoded.len(), outlook.head);
+            }
+            builder.add(handle, submission, charge.allowance, *deadline, *live_copies);
+            request.charge = Some(charge);
             request.stage = Stage::Sent(self.flights.next_number());
             (request.copies, request.live_copies) = (request.copies + 1, request.live_copies + 1);
             if builder.is_full() {
                 self.flights.propose(std::mem::take(builder), lane, &outlook.leaders, context);
             }
         }
-        obstacle
+        let refusable = request.live_copies == 0;
+        obstacle.map(|it| self.parking.queue_for(it, &request.submission, flow, refusable))
     }
 
-    fn park(&mut self, handle: Handle, obstacle: Option<Obstacle>, context: &mut Context) {
-        let Some(obstacle) = obstacle else { return };
+    fn park(&mut self, handle: Handle, queue: Option<Queue>, context: &mut Context) {
+        let Some(queue) = queue else { return };
         let request = &self.requests[handle.slot as usize];
-        let queue = self.parking.queue_for(obstacle, &request.submission, request.live_copies == 0);
         if self.parking.turns_away(queue, self.admission.parking_room(), context.now) {
-            self.finish(handle.slot as usize, Answer::Refused(obstacle.refusal()), context);
+            self.finish(handle.slot as usize, Answer::Refused(queue.obstacle.refusal()), context);
         } else {
             self.parking.enter(queue, handle, &request.submission, context.now);
         }
@@ -274,7 +303,7 @@ impl Gateway {
             return self.finish(handle.slot as usize, Answer::Unknown, context);
         }
         context.counters.count(Event::Resubmitted);
-        self.admission.leave(&request.submission);
+        self.end_charge(handle.slot as usize, context);
         self.enqueue(handle.slot as usize);
     }
 
@@ -305,11 +334,51 @@ impl Gateway {
                 continue;
             }
             let answer = request.last_answer();
-            self.finish(slot, answer, context);
+            match request.token.take_if(|_| request.charge.is_some()) {
+                // Its copy or its scout runs all the same. If its charge ended now, a caller could fill the
+                // log with work by giving each request a millisecond.
+                Some(token) => {
+                    request.expires = now + FORGET_AFTER;
+                    reply(token, answer, context);
+                }
+                None => self.finish(slot, answer, context),
+            }
         }
     }
 
-    fn end_scouting(&mut self, slot: usize, context: &Context) {
+    /// Sends out a scout if the request discovers its keys, and if that can be admitted at once.
+    #[inline]
+    fn scout_or_enqueue(&mut self, slot: usize, context: &mut Context) {
+        let Request { submission, recon, least_allowance, stage, charge, .. } =
+            &mut self.requests[slot];
+        let Some(recon) = recon else { return self.enqueue(slot) };
+        let quote = self.admission.quote(submission, *least_allowance, context.now);
+        let quote = quote.times(Scout::RUNS_PER_LEG);
+        if quote.allowance > Scout::MAX_ALLOWANCE
+            || self.admission.obstacle(submission, &quote).is_some()
+        {
+            return self.enqueue(slot);
+        }
+        self.admission.enter(submission, &quote);
+        (*stage, *charge) = (Stage::Scouting, Some(quote));
+        self.next_expiry = self.next_expiry.min(context.now + EXPIRY_INTERVAL);
+        recon.start(slot as u32, submission, quote.allowance, context);
+    }
+
+    /// Gives back the request's charge, if it holds one, without knowing what its copy cost.
+    #[inline]
+    fn end_charge(&mut self, slot: usize, context: &mut Context) {
+        let request = &mut self.requests[slot];
+        if let Some(charge) = request.charge.take() {
+            self.admission.leave(&request.submission, charge, None, context);
+        }
+    }
+
+    fn end_scouting(&mut self, slot: usize, context: &mut Context) {
+        if self.requests[slot].token.is_none() {
+            return self.finish(slot, Answer::Unknown, context);
+        }
+        self.end_charge(slot, context);
         let request = &mut self.requests[slot];
         let recon = request.recon.as_mut().expect("it was scouting");
         recon.leg = None;
@@ -327,11 +396,8 @@ impl Gateway {
 
     #[inline]
     fn finish(&mut self, slot: usize, answer: Answer, context: &mut Context) {
-        let request = self.requests.remove(slot);
-        if let Stage::Sent(_) = request.stage {
-            self.admission.leave(&request.submission);
-        }
-        if let Some(token) = request.token {
+        self.end_charge(slot, context);
+        if let Some(token) = self.requests.remove(slot).token {
             reply(token, answer, context);
         }
     }

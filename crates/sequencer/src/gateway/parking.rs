@@ -8,7 +8,7 @@ use std::{
     time::Duration,
 };
 
-use lockstep_model::Time;
+use lockstep_model::{Time, message::Flow};
 
 use super::{Handle, Obstacle, Submission, admission::PATIENCE};
 
@@ -24,10 +24,19 @@ const MOST_NOTES: usize = 8;
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Queue {
     pub obstacle: Obstacle,
+    /// Each flow queues apart, so that no other can take its room.
+    flow: Flow,
     /// Those who may be refused queue apart from those who may not, who stay much longer.
     refusable: bool,
     /// A flood on a key queues apart too, whatever holds it up, or it would leave others no room.
     flood: bool,
+}
+
+impl Queue {
+    /// Whether whatever holds up the first in one holds up the first in the other.
+    pub fn is_like(self, other: Queue) -> bool {
+        (self.obstacle, self.flow) == (other.obstacle, other.flow)
+    }
 }
 
 #[derive(Default)]
@@ -64,10 +73,16 @@ impl Parking {
     }
 
     #[inline]
-    pub fn queue_for(&self, obstacle: Obstacle, submission: &Submission, refusable: bool) -> Queue {
+    pub fn queue_for(
+        &self,
+        obstacle: Obstacle,
+        submission: &Submission,
+        flow: Flow,
+        refusable: bool,
+    ) -> Queue {
         let flood = matches!(obstacle, Obstacle::HotKey(_))
             || submission.written.iter().any(|key| self.floods.contains_key(key));
-        Queue { obstacle, refusable, flood }
+        Queue { obstacle, flow, refusable, flood }
     }
 
     /// Whether one more is refused, given `room` for so many in each queue.
@@ -154,7 +169,12 @@ mod tests {
         let write = Submission::new(&txn, topology, Wait::Outcome, PATIENCE, Default::default());
         let before = parking.total();
         for _ in 0..count {
-            let queue = parking.queue_for(by, &write, true);
+            let queue = parking.queue_for(
+                by,
+                &write,
+                Flow { tenant: Default::default(), heavy: false },
+                true,
+            );
             if !parking.turns_away(queue, ROOM, now) {
                 parking.enter(queue, Handle::default(), &write, now);
             }

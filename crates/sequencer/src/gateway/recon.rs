@@ -4,11 +4,14 @@
 //! the keys that it touched. Only the *set of keys* is validated: if the real run wants another, it
 //! is stale and changes nothing. It is also the freshest of scouts, so the call goes straight round
 //! again with all the keys seen so far.
+//!
+//! A scout is admitted like other work, and carries an allowance. A call that is too expensive to
+//! scout for, or that cannot be admitted at once, is submitted without, and stale runs find its keys.
 
 use lockstep_model::{
-    Event, NodeId, PartitionId, Time, Zone, limits,
+    Allowance, Event, NodeId, PartitionId, Time, Zone, limits,
     message::{Message, Relayed, Scout},
-    txn::{Access, Op, Txn},
+    txn::{Access, Op},
 };
 
 use super::Submission;
@@ -17,9 +20,10 @@ use crate::context::Context;
 const MOST_STALE_RUNS: u32 = 24;
 const MOST_LEGS: u32 = 256;
 
+#[derive(Default)]
 pub struct Recon {
-    /// With every access found so far.
-    txn: Txn,
+    /// The accesses that have been found, and that the submission does not declare yet.
+    found: Vec<Access>,
     stale_runs: u32,
     legs: u32,
     /// The leg that is under way.
@@ -34,20 +38,21 @@ pub struct Leg {
 }
 
 impl Recon {
-    pub fn new(submission: &Submission) -> Recon {
-        Recon { txn: submission.txn(), stale_runs: 0, legs: 0, leg: None }
-    }
-
     /// Sends a scout out. `request` is how the gateway will know it again.
-    pub fn start(&mut self, request: u32, context: &mut Context) {
-        let Op::Call { module, procedure, args, .. } = self.txn.op.clone() else {
+    pub fn start(
+        &mut self,
+        request: u32,
+        submission: &Submission,
+        allowance: Allowance,
+        context: &mut Context,
+    ) {
+        let Op::Call { module, procedure, args, .. } = submission.txn().op else {
             unreachable!("only calls discover")
         };
-        let scout =
-            Scout { leg: 0, module, procedure, args, known: Vec::new(), touched: Vec::new() };
+        let (known, touched) = (Vec::new(), Vec::new());
+        let scout = Scout { leg: 0, allowance, module, procedure, args, known, touched };
         // Any partition can make the first run, and one that the call needs anyway is up.
-        let partition = self.txn.footprint.partitions(context.topology)[0];
-        self.send(request, scout, partition, context);
+        self.send(request, scout, submission.partitions[0], context);
     }
 
     /// Sends a scout that has come back on its way, or ends the trip and returns true.
@@ -68,18 +73,20 @@ impl Recon {
     }
 
     /// Ends the trip, with these added to what is declared.
-    fn declare(&mut self, mut accesses: Vec<Access>) {
-        accesses.extend_from_slice(&self.txn.footprint.accesses);
-        Access::normalize(&mut accesses);
-        if accesses.len() <= limits::KEYS {
-            self.txn.footprint.accesses = accesses;
-        }
+    fn declare(&mut self, accesses: Vec<Access>) {
+        self.found = accesses;
         self.leg = None;
     }
 
-    /// The caller's submission, with all that has been declared since.
-    pub fn resubmit(&self, old: &Submission, context: &Context) -> Submission {
-        Submission::new(&self.txn, context.topology, old.wait, old.timeout, old.caller)
+    /// The caller's submission, with all that has been found since.
+    pub fn resubmit(&mut self, old: &Submission, context: &Context) -> Submission {
+        let (mut txn, mut accesses) = (old.txn(), std::mem::take(&mut self.found));
+        accesses.extend_from_slice(&txn.footprint.accesses);
+        Access::normalize(&mut accesses);
+        if accesses.len() <= limits::KEYS {
+            txn.footprint.accesses = accesses;
+        }
+        Submission::new(&txn, context.topology, old.wait, old.timeout, old.caller)
     }
 
     /// All three replicas are asked and the first to answer is used, as for everything else.

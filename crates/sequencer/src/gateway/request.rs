@@ -3,22 +3,28 @@
 //! Batches and queues may outlive a request, and its slot is used again. So they hold a [`Handle`],
 //! which never finds a later request in the same slot.
 
-use std::ops::{Index, IndexMut};
+use std::{
+    collections::BTreeMap,
+    ops::{Index, IndexMut},
+};
 
-use lockstep_model::{LogTime, Position, Time};
+use lockstep_model::{Allowance, LogTime, Position, Time, message::Flow};
 use slab::Slab;
 
-use super::{Answer, Obstacle, Refusal, Submission, Token, recon::Recon};
+use super::{Answer, Charge, Obstacle, Refusal, Submission, Token, recon::Recon};
 
-/// Beyond either, a submission is refused on arrival.
-const MOST_REQUESTS: usize = 100_000;
-const MOST_REQUEST_BYTES: usize = 512 << 20;
+/// Room is reserved for this many, and a sole flow can have no more.
+const MAX_REQUESTS: usize = 100_000;
+/// What a request takes beside its encoded transaction, here and in the driver.
+const OVERHEAD_BYTES: usize = 1024;
 
 /// By slot.
 pub struct Requests {
     slots: Slab<Request>,
-    /// Of their encoded transactions.
+    /// What they take, in all and by the flow that each arrived in.
     bytes: usize,
+    flow_bytes: BTreeMap<Flow, usize>,
+    max_bytes: usize,
     last_serial: u32,
 }
 
@@ -32,13 +38,18 @@ pub struct Handle {
 
 pub struct Request {
     serial: u32,
-    /// Taken by the answer. After "saved" the request stays, to keep its place in the windows.
+    /// Taken by the answer. A request stays for as long as it holds a charge, answered or not.
     pub token: Option<Token>,
     pub submission: Submission,
     pub expires: Time,
     /// No copy may run later, however often it is sent, or it could outlive the record of its id.
     pub deadline: LogTime,
     pub stage: Stage,
+    /// Held while it is scouting or sent.
+    pub charge: Option<Charge>,
+    /// Earlier copies have shown that it needs this much.
+    pub least_allowance: Allowance,
+    flow: Flow,
     /// Copies sent, and those among them that are not known to have done nothing.
     pub copies: u32,
     pub live_copies: u32,
@@ -57,8 +68,9 @@ pub enum Stage {
 
 impl Requests {
     /// Memory that is never touched costs nothing, and growing in a burst would stall a turn.
-    pub fn new() -> Requests {
-        Requests { slots: Slab::with_capacity(MOST_REQUESTS), bytes: 0, last_serial: 0 }
+    pub fn new(max_bytes: usize) -> Requests {
+        let (slots, flow_bytes) = (Slab::with_capacity(MAX_REQUESTS), BTreeMap::new());
+        Requests { slots, bytes: 0, flow_bytes, max_bytes, last_serial: 0 }
     }
 
     pub fn len(&self) -> usize {
@@ -69,8 +81,30 @@ impl Requests {
         self.slots.is_empty()
     }
 
-    pub fn is_full(&self) -> bool {
-        self.len() >= MOST_REQUESTS || self.bytes >= MOST_REQUEST_BYTES
+    /// A flow may hold as much as it leaves free, so there is always some room for another.
+    #[inline]
+    pub fn has_room_for(&self, submission: &Submission, flow: Flow) -> bool {
+        let held = self.flow_bytes.get(&flow).copied().filter(|_| !submission.is_urgent);
+        self.bytes + held.unwrap_or(0) + 2 * self.bytes_of(submission) <= self.max_bytes
+    }
+
+    #[inline]
+    fn bytes_of(&self, submission: &Submission) -> usize {
+        (submission.encoded.len() + OVERHEAD_BYTES).max(self.max_bytes / 2 / MAX_REQUESTS)
+    }
+
+    #[inline]
+    fn reserve(&mut self, submission: &Submission, flow: Flow) {
+        let bytes = self.bytes_of(submission);
+        self.bytes += bytes;
+        *self.flow_bytes.entry(flow).or_default() += bytes;
+    }
+
+    #[inline]
+    fn release(&mut self, submission: &Submission, flow: Flow) {
+        let bytes = self.bytes_of(submission);
+        self.bytes -= bytes;
+        *self.flow_bytes.get_mut(&flow).expect("it was reserved") -= bytes;
     }
 
     pub fn iter(&self) -> impl Iterator<Item = (usize, &Request)> {
@@ -83,21 +117,25 @@ impl Requests {
         &mut self,
         token: Token,
         submission: Submission,
+        flow: Flow,
         deadline: LogTime,
         now: Time,
     ) -> usize {
         self.last_serial = self.last_serial.wrapping_add(1);
-        self.bytes += submission.encoded.len();
+        self.reserve(&submission, flow);
         self.slots.insert(Request {
             serial: self.last_serial,
             token: Some(token),
             expires: now + submission.timeout,
             deadline,
-            stage: Stage::Scouting,
+            stage: Stage::Waiting(None),
+            charge: None,
+            least_allowance: submission.least_allowance,
+            flow,
             copies: 0,
             live_copies: 0,
             saved: None,
-            recon: submission.discovers.then(|| Box::new(Recon::new(&submission))),
+            recon: submission.discovers.then(Box::default),
             submission,
         })
     }
@@ -118,18 +156,20 @@ impl Requests {
     }
 
     pub fn replace_submission(&mut self, slot: usize, submission: Submission) {
-        self.bytes += submission.encoded.len();
+        let flow = self.slots[slot].flow;
+        self.reserve(&submission, flow);
         let old = std::mem::replace(&mut self.slots[slot].submission, submission);
-        self.bytes -= old.encoded.len();
+        self.release(&old, flow);
     }
 
     #[inline]
     pub fn remove(&mut self, slot: usize) -> Request {
         let request = self.slots.remove(slot);
-        self.bytes -= request.submission.encoded.len();
+        self.release(&request.submission, request.flow);
         // Iterating visits vacant slots too, and a burst leaves many.
         if self.slots.is_empty() {
             self.slots.clear();
+            self.flow_bytes.clear();
         }
         request
     }

@@ -3,11 +3,20 @@
 use std::time::Duration;
 
 use lockstep_model::{
-    Outcome, PartitionId, Position, Tenant, Topology, codec, message::fingerprint, tag_of, txn::Txn,
+    Allowance, Outcome, PartitionId, Position, Size, Tenant, Topology, codec,
+    message::fingerprint,
+    tag_of,
+    txn::{Op, Txn},
 };
 use smallvec::SmallVec;
 
-const NARROW_KEYS: usize = 64;
+/// A request weighs one more for each of these that it carries. Its bytes are written to three
+/// logs, and each of its keys is planned, locked and perhaps read from disk.
+const BYTES_PER_WEIGHT: usize = 1024;
+const FREE_KEYS: usize = 8;
+/// An allowance weighs one for each of these that it may move. The least weighs just one: it has
+/// room to spare for a trade, so that a trade never has to run twice.
+const ALLOWED_BYTES_PER_WEIGHT: usize = 2048;
 
 /// The driver's name for a caller who is waiting for an answer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -38,8 +47,17 @@ pub struct Submission {
     /// The fingerprints of the keys that it writes, and of the tags that it touches.
     pub(super) written: SmallVec<[u64; 4]>,
     pub(super) tags: SmallVec<[u64; 2]>,
-    /// How many keys it names, if it crosses partitions and they are many. Otherwise 0.
-    pub(super) wide_keys: u32,
+    /// The partition on which it would leave a request record.
+    pub(super) recorded_on: Option<PartitionId>,
+    /// A hash of its procedure, or else of its kind of operation, by which costs are estimated.
+    pub(super) kind: u64,
+    /// What its size and its keys suggest that it needs, and its weight apart from any allowance.
+    pub(super) least_allowance: Allowance,
+    own_weight: u32,
+    /// Whether it only reads the catalog, so that any partition can answer it.
+    pub(super) runs_anywhere: bool,
+    /// Whether it is an administrator's request on the catalog.
+    pub(super) is_urgent: bool,
     pub(super) discovers: bool,
     pub(super) wait: Wait,
     pub(super) timeout: Duration,
@@ -67,6 +85,18 @@ pub enum Refusal {
     /// Whatever they name, this client's next requests would be refused too.
     #[error("too many requests at once: try again later")]
     TooMany,
+    #[error(
+        "this token has its share of the cluster's work in flight: send less, or try again later"
+    )]
+    OverShare,
+    #[error(
+        "this token has used its quota of request records on partition {0}: wait for some to expire, and give read-only requests no id and their keys"
+    )]
+    RecordQuota(PartitionId),
+    #[error(
+        "this token has had partition {0} lend too much data to other partitions: try again later"
+    )]
+    LoanQuota(PartitionId),
     #[error("one of the keys has more requests than it can take: try again later")]
     HotKey,
     #[error("partition {0} is down or waiting for one that is: try again later")]
@@ -94,7 +124,7 @@ impl Submission {
     ) -> Self {
         let footprint = &txn.footprint;
         let mut encoded = Vec::with_capacity(192);
-        codec::append(&mut encoded, txn);
+        txn.encode_for(caller.tenant, &mut encoded);
         let mut tags = SmallVec::new();
         for tag in footprint.accesses.iter().map(|access| fingerprint(tag_of(&access.key))) {
             if tags.last() != Some(&tag) {
@@ -104,10 +134,18 @@ impl Submission {
         let written = footprint.accesses.iter().filter(|access| access.write);
         let partitions =
             if footprint.everywhere { SmallVec::new() } else { footprint.partitions(topology) };
-        let keys = footprint.accesses.len();
+        let size = Size { rows: footprint.accesses.len(), bytes: encoded.len() };
+        let record = footprint.request.filter(|_| txn.op != Op::LookUp);
+        let is_on_catalog = txn.op.is_on_catalog() && footprint.request.is_none();
         Submission {
             encoded,
-            wide_keys: if keys > NARROW_KEYS && partitions.len() > 1 { keys as u32 } else { 0 },
+            recorded_on: record.map(|request| topology.partition_of_slot(request.slot)),
+            kind: kind_of(txn),
+            least_allowance: Allowance::covering(size, 0),
+            own_weight: (size.bytes / BYTES_PER_WEIGHT + size.rows.saturating_sub(FREE_KEYS))
+                as u32,
+            runs_anywhere: is_on_catalog && !footprint.everywhere,
+            is_urgent: is_on_catalog && caller.is_admin,
             partitions,
             written: written.map(|access| fingerprint(&access.key)).collect(),
             tags,
@@ -122,9 +160,27 @@ impl Submission {
         codec::decode(&self.encoded).expect("encoded here")
     }
 
-    /// What it counts for in admission: about how many ordinary trades it costs.
-    pub(super) fn weight(&self) -> u32 {
-        1 + (self.encoded.len() / 1024) as u32
+    /// What a copy with this allowance counts for in admission: about how many trades it costs.
+    #[inline]
+    pub(super) fn weight(&self, allowance: Allowance) -> u32 {
+        let work = if allowance == Allowance::MIN {
+            1
+        } else {
+            allowance.bytes() / ALLOWED_BYTES_PER_WEIGHT
+        };
+        self.own_weight + work as u32
+    }
+}
+
+fn kind_of(txn: &Txn) -> u64 {
+    match &txn.op {
+        Op::Call { module, procedure, .. } => {
+            fingerprint(module).rotate_left(1) ^ fingerprint(procedure)
+        }
+        Op::Read if txn.footprint.accesses.iter().any(|access| access.prefix) => 0,
+        Op::Read => 1,
+        Op::Update { .. } => 2,
+        _ => 3,
     }
 }
 
@@ -132,7 +188,8 @@ impl Refusal {
     /// The name that clients see.
     pub fn code(&self) -> &'static str {
         match self {
-            Refusal::Overloaded | Refusal::TooMany => "overloaded",
+            Refusal::Overloaded | Refusal::TooMany | Refusal::OverShare => "overloaded",
+            Refusal::RecordQuota(_) | Refusal::LoanQuota(_) => "over_quota",
             Refusal::HotKey => "hot_key",
             Refusal::PartitionUnavailable(_) => "partition_unavailable",
             Refusal::NoLeader | Refusal::Late => "no_leader",

@@ -2,14 +2,22 @@
 //! and then three copies of each verdict. The first is acted on, and the others are compared with it.
 
 use lockstep_model::{
-    Epoch, Event, Position, Verdict,
+    Allowance, Epoch, Event, Position, Verdict,
     codec::{self, Raw},
     log::{BatchId, Offsets},
     message::{Addressed, fingerprint},
 };
 
-use super::{Answer, Gateway, Handle, Refusal, Stage, Wait, flights::Member, reply};
+use super::{
+    Answer, Gateway, Handle, Refusal, Stage, Wait,
+    flights::{FORGET_AFTER, Member},
+    reply,
+};
 use crate::context::Context;
+
+/// A copy that passes its allowance gets eight times as much. So a request runs five times at most,
+/// and the runs that are wasted cost a seventh of the last one's allowance.
+const LEVELS_PER_RAISE: u8 = 3;
 
 impl Gateway {
     /// Takes note of an epoch. The requests in the batches that it covers are now saved.
@@ -27,9 +35,10 @@ impl Gateway {
             else {
                 continue;
             };
-            for (&Member { handle, .. }, ordinal) in flight.members.iter().zip(0..) {
-                // A run that may turn out stale promises nothing.
-                let Some(request) = self.requests.find(handle).filter(|r| r.recon.is_none()) else {
+            for (&Member { handle, allowance, .. }, ordinal) in flight.members.iter().zip(0..) {
+                // A run that may turn out stale, or pass its allowance, promises nothing.
+                let request = self.requests.find(handle).filter(|_| allowance == Allowance::FULL);
+                let Some(request) = request.filter(|request| request.recon.is_none()) else {
                     continue;
                 };
                 let position = *request
@@ -38,6 +47,7 @@ impl Gateway {
                 if let Some(token) =
                     request.token.take_if(|_| request.submission.wait == Wait::Saved)
                 {
+                    request.expires = context.now + FORGET_AFTER;
                     reply(token, Answer::Saved(position), context);
                 }
             }
@@ -45,13 +55,13 @@ impl Gateway {
     }
 
     pub fn hear_verdicts(&mut self, verdicts: &[u8], context: &mut Context) {
-        for Addressed { boot, batch: number, ordinal, verdict: Raw(verdict) } in
+        for Addressed { boot, batch: number, ordinal, cost, verdict: Raw(verdict) } in
             codec::each(verdicts)
         {
             let Some(flight) = self.flights.get(number).filter(|_| boot == context.boot) else {
                 continue;
             };
-            let Member { handle, first_verdict } = &mut flight.members[ordinal as usize];
+            let Member { handle, allowance, first_verdict } = &mut flight.members[ordinal as usize];
             let copy = fingerprint(verdict);
             match *first_verdict {
                 Some(first) if first == copy => {}
@@ -62,18 +72,34 @@ impl Gateway {
                 None => {
                     *first_verdict = Some(copy);
                     flight.unanswered -= 1;
-                    let handle = *handle;
+                    let (handle, raised) = (*handle, allowance.raised_by(LEVELS_PER_RAISE));
                     let verdict = codec::decode(verdict).expect("a replica encoded this");
-                    self.decide(handle, number, verdict, context);
+                    self.decide(handle, number, verdict, cost, raised, context);
                 }
             }
         }
     }
 
     #[inline]
-    fn decide(&mut self, handle: Handle, number: u64, verdict: Verdict, context: &mut Context) {
+    fn decide(
+        &mut self,
+        handle: Handle,
+        number: u64,
+        verdict: Verdict,
+        cost: Allowance,
+        raised: Allowance,
+        context: &mut Context,
+    ) {
         let Some(request) = self.requests.find(handle) else { return };
-        let slot = handle.slot as usize;
+        let (slot, is_latest_copy) = (handle.slot as usize, request.stage == Stage::Sent(number));
+        match verdict {
+            Verdict::Decided(..) => self.admission.learn(&request.submission, cost),
+            Verdict::OverAllowance => self.admission.learn(&request.submission, raised),
+            _ => {}
+        }
+        if let Some(charge) = request.charge.take_if(|_| is_latest_copy) {
+            self.admission.leave(&request.submission, charge, Some(cost), context);
+        }
         match verdict {
             Verdict::Decided(position, outcome) => {
                 self.finish(slot, Answer::Decided(position, outcome), context)
@@ -88,17 +114,25 @@ impl Gateway {
                 request.live_copies -= 1;
                 self.retry(handle, number, context);
             }
+            Verdict::OverAllowance | Verdict::Stale(_) if !is_latest_copy => {
+                request.live_copies -= 1
+            }
+            Verdict::OverAllowance | Verdict::Stale(_) if request.token.is_none() => {
+                self.finish(slot, Answer::Unknown, context)
+            }
+            Verdict::OverAllowance => {
+                context.counters.count(Event::AllowanceRaised);
+                request.live_copies -= 1;
+                request.least_allowance = raised.max(cost);
+                self.scout_or_enqueue(slot, context);
+            }
             Verdict::Stale(wanted) => {
                 context.counters.count(Event::StaleRun);
                 request.live_copies -= 1;
-                if request.stage != Stage::Sent(number) {
-                    return;
-                }
                 let recon = request.recon.as_mut().expect("only reconnaissance goes stale");
                 if !recon.went_stale(wanted) && request.live_copies == 0 {
                     return self.finish(slot, Answer::Refused(Refusal::Stale), context);
                 }
-                self.admission.leave(&request.submission);
                 self.end_scouting(slot, context);
             }
         }

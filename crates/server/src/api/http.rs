@@ -68,7 +68,9 @@ impl From<&api::Answer> for Reply {
             (api::Status::Refused, "id_reused" | "version_ahead") => {
                 StatusCode::UNPROCESSABLE_ENTITY
             }
-            (api::Status::Refused, "overloaded" | "hot_key") => StatusCode::TOO_MANY_REQUESTS,
+            (api::Status::Refused, "overloaded" | "hot_key" | "over_quota") => {
+                StatusCode::TOO_MANY_REQUESTS
+            }
             (api::Status::Refused, _) => StatusCode::SERVICE_UNAVAILABLE,
         };
         Reply(code, json::answer(answer))

@@ -16,7 +16,7 @@ use super::Report;
 use crate::vitals::{self, Totals, WAIT_BOUNDS_MS};
 
 /// Those of a report's sizes that it has.
-const SIZES: [(&str, &str); 9] = [
+const SIZES: [(&str, &str); 10] = [
     ("disk_free_bytes", "Space left on the file system of the node's folder"),
     ("disk_size_bytes", "The size of the file system of the node's folder"),
     ("log_bytes", "The lane's log that is not trimmed yet. At 3 GiB the lane refuses requests"),
@@ -24,6 +24,7 @@ const SIZES: [(&str, &str); 9] = [
     ("parked_requests", "Requests held back by admission, which are refused if that lasts"),
     ("cache_bytes", "Rows held in memory"),
     ("record_bytes", "Request ids remembered. At 2 GiB the partition refuses requests"),
+    ("record_quota_percent", "The most that any token has used of its quota of request records"),
     ("kept_bytes", "Loans and returns kept for other partitions to replay"),
     ("hash_disputes", "Siblings whose state hash differs from this replica's now"),
 ];
@@ -49,9 +50,10 @@ const REPLICA_COUNTS: [Count; 6] = [
     ("hash_mismatches", "hashes_differed", "Times that a sibling's state hash began to differ"),
 ];
 const STATUSES: [&str; 5] = ["committed", "aborted", "saved", "refused", "unknown"];
-const REFUSALS: [&str; 7] = [
+const REFUSALS: [&str; 8] = [
     "overloaded",
     "hot_key",
+    "over_quota",
     "partition_unavailable",
     "no_leader",
     "draining",

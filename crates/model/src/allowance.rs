@@ -1,0 +1,126 @@
+//! How much work one copy of a request may cause.
+//!
+//! Whatever is in the log must run, on three replicas and again after each restart. Requests differ
+//! a thousandfold in cost, and the cost depends on data that a sequencer never sees. An estimate
+//! alone would not protect a partition, since a caller can make a cheap procedure turn expensive.
+//!
+//! So the estimate is binding, like a gas limit. Each copy of a request enters the log with an
+//! [`Allowance`], for which admission has charged its sender. A run that would pass its allowance
+//! stops, changes nothing and leaves no record, and the sequencer admits the request again with a
+//! larger one. The log therefore never holds more work than was admitted.
+//!
+//! Callers see none of this: a request's outcome is always the one that it would have with
+//! [`Allowance::FULL`] at the position where it finally runs.
+
+use serde::{Deserialize, Serialize};
+
+use crate::limits;
+
+/// A share of the [`limits`] on one transaction: of its fuel, and of the rows and bytes that it
+/// reads, writes and returns. Each level doubles the one below.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Allowance(u8);
+
+/// A running total of rows, to hold against an allowance.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Size {
+    pub rows: usize,
+    pub bytes: usize,
+}
+
+impl Allowance {
+    /// 16 rows, 8 KiB and about 16,000 fuel, which is four times what a trade needs.
+    pub const MIN: Allowance = Allowance(0);
+    /// The limits themselves. A run that passes these aborts.
+    pub const FULL: Allowance = Allowance(10);
+
+    /// Levels beyond the last give [`Allowance::FULL`].
+    pub const fn at_level(level: u8) -> Allowance {
+        if level < Allowance::FULL.0 { Allowance(level) } else { Allowance::FULL }
+    }
+
+    pub fn level(self) -> u8 {
+        self.0
+    }
+
+    pub fn raised_by(self, levels: u8) -> Allowance {
+        Allowance::at_level(self.0 + levels)
+    }
+
+    #[inline]
+    pub fn fuel(self) -> u64 {
+        limits::FUEL >> self.halvings()
+    }
+
+    #[inline]
+    pub fn bytes(self) -> usize {
+        limits::TXN_BYTES >> self.halvings()
+    }
+
+    #[inline]
+    pub fn rows(self) -> usize {
+        limits::TXN_ROWS >> self.halvings()
+    }
+
+    /// The least allowance that covers both, or the full one if none does.
+    #[inline]
+    pub fn covering(size: Size, fuel: u64) -> Allowance {
+        let mut allowance = Allowance::MIN;
+        while allowance < Allowance::FULL && (size.exceeds(allowance) || fuel > allowance.fuel()) {
+            allowance.0 += 1;
+        }
+        allowance
+    }
+
+    /// What a transaction that names this many partitions may read from any one of them.
+    ///
+    /// Each partition lends its rows without knowing what the others lend. If each could send a
+    /// whole allowance, the host of a transaction that names 200 would receive 1.6 GB.
+    pub fn per_partition(self, partitions: usize) -> Allowance {
+        let halvings = partitions.div_ceil(limits::FULL_PARTITIONS).next_power_of_two().ilog2();
+        let least = Allowance::covering(Size { rows: 0, bytes: limits::PARTITION_BYTES }, 0);
+        self.min(Allowance(Allowance::FULL.0.saturating_sub(halvings as u8)).max(least))
+    }
+
+    #[inline]
+    fn halvings(self) -> u8 {
+        Allowance::FULL.0 - self.0
+    }
+}
+
+impl Default for Allowance {
+    fn default() -> Allowance {
+        Allowance::FULL
+    }
+}
+
+impl Size {
+    #[inline]
+    pub fn add(&mut self, key: &[u8], value: &[u8]) {
+        self.rows += 1;
+        self.bytes += key.len() + value.len();
+    }
+
+    #[inline]
+    pub fn exceeds(self, allowance: Allowance) -> bool {
+        self.rows > allowance.rows() || self.bytes > allowance.bytes()
+    }
+
+    /// The larger of each.
+    #[inline]
+    pub fn max(self, other: Size) -> Size {
+        Size { rows: self.rows.max(other.rows), bytes: self.bytes.max(other.bytes) }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn what_all_partitions_may_lend_to_one_transaction_grows_slowly_with_their_number() {
+        let mib = |partitions| Allowance::FULL.per_partition(partitions).bytes() >> 20;
+        assert_eq!([1, 8, 9, 16, 17, 33, 200].map(mib), [8, 8, 4, 4, 2, 1, 1]);
+        assert_eq!(Allowance::MIN.per_partition(200), Allowance::MIN);
+    }
+}

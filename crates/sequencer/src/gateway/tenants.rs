@@ -1,0 +1,307 @@
+//! Shares the cluster between tenants, so that no caller's requests can make another's wait long.
+//!
+//! Each tenant has two [`Flow`]s: its *light* requests, such as trades, and its *heavy* ones. A light
+//! flow has a [`Limiter`] for each partition, so that one slow partition leaves it room on the
+//! others. A heavy flow's limiters cover all partitions, since large requests and answers also load
+//! the sequencers. Its *huge* requests, each of which stalls a replica for milliseconds, have a
+//! limiter of their own, whose window never grows.
+//!
+//! The limiters are tight only while a flow is *contended*, that is, while someone else could be
+//! hurt: another tenant or, for a heavy flow, its own tenant's light one. Sequencers list their
+//! recent flows in their pulses, so each knows of traffic that enters elsewhere. It also knows its own
+//! part of each flow, and takes that part of the flow's floor. A tenant thus gains nothing by sending
+//! through every sequencer at once.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
+};
+
+use lockstep_model::{Epoch, NodeId, PartitionId, Tenant, Time, Topology, message::Flow};
+
+use super::{
+    estimates::Estimates,
+    limiter::{Limiter, kept_after},
+};
+
+/// What a contended flow may keep queued at a partition, through all sequencers together: a few
+/// milliseconds of work.
+const CONTENDED_FLOOR: u32 = 512;
+/// Enough for a sequencer that has had little of a flow to take on more.
+const MIN_FLOOR: u32 = CONTENDED_FLOOR / 16;
+/// A heavy flow that is alone, such as a bulk load, may have a few of the largest requests in flight.
+const UNCONTENDED_FLOOR: u32 = 16_384;
+/// How long a flow's traffic is remembered, here and in other sequencers' pulses.
+const USAGE_FADES_OVER: Duration = Duration::from_secs(2);
+/// A tenant's bytes in the log are counted in steps of this many epochs.
+const LOGGED_STEP_EPOCHS: u64 = 16;
+
+const MAX_LIGHT_WEIGHT: u32 = 32;
+
+/// Which of a tenant's limiters a request must pass.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Class {
+    Light,
+    Heavy,
+    Huge,
+}
+
+impl Class {
+    #[inline]
+    pub fn of(weight: u32) -> Class {
+        match weight {
+            ..=MAX_LIGHT_WEIGHT => Class::Light,
+            weight if weight <= CONTENDED_FLOOR => Class::Heavy,
+            _ => Class::Huge,
+        }
+    }
+}
+
+pub struct Tenants {
+    topology: Topology,
+    /// Of the tenants that have sent something here lately.
+    accounts: BTreeMap<Tenant, Account>,
+    /// Each other sequencer's flows, and when it listed them.
+    reports: BTreeMap<NodeId, (Time, Vec<(Flow, u32)>)>,
+    /// Every flow that is active anywhere, with its usage at the other sequencers.
+    active: BTreeMap<Flow, u32>,
+}
+
+pub struct Account {
+    pub estimates: Estimates,
+    /// By partition.
+    light: Vec<Limiter>,
+    pub light_in_flight: u32,
+    heavy: Limiter,
+    huge: Limiter,
+    /// Whether a request is in flight with a full allowance that it was not charged for.
+    pub has_credit_out: bool,
+    /// The weight admitted lately, and the floor if the flow is contended: light first, then heavy.
+    usage: [f32; 2],
+    floors: [Option<u32>; 2],
+    /// The bytes sent to the log and not trimmed yet, by the epoch at which they were sent.
+    logged: VecDeque<(Epoch, usize)>,
+    logged_bytes: usize,
+}
+
+impl Tenants {
+    pub fn new(topology: Topology) -> Tenants {
+        let (accounts, reports, active) = Default::default();
+        Tenants { topology, accounts, reports, active }
+    }
+
+    /// Opens the account of the flow's tenant if need be, and counts the flow as active.
+    #[inline]
+    pub fn open(&mut self, flow: Flow) -> &mut Account {
+        let is_active = |account: &Account| account.usage[usize::from(flow.heavy)] >= 1.0;
+        if !self.accounts.get(&flow.tenant).is_some_and(is_active) {
+            let new = || Account::new(self.topology);
+            // Enough to last a few sweeps, and too little to matter for the flow's floor.
+            self.accounts.entry(flow.tenant).or_insert_with(new).usage[usize::from(flow.heavy)] =
+                2.0;
+            self.divide_floors();
+        }
+        self.account(flow.tenant)
+    }
+
+    /// For a tenant that has been opened, or has a request in flight.
+    #[inline]
+    pub fn account(&mut self, tenant: Tenant) -> &mut Account {
+        self.accounts.get_mut(&tenant).expect("an account outlives its requests")
+    }
+
+    #[inline]
+    pub fn find(&self, tenant: Tenant) -> Option<&Account> {
+        self.accounts.get(&tenant)
+    }
+
+    #[inline]
+    pub fn find_mut(&mut self, tenant: Tenant) -> Option<&mut Account> {
+        self.accounts.get_mut(&tenant)
+    }
+
+    /// The flows that have been active here, with their usage, for this sequencer's pulse.
+    pub fn flows(&self) -> impl Iterator<Item = (Flow, u32)> {
+        let flows = self.accounts.iter().flat_map(|(&tenant, account)| {
+            [false, true]
+                .map(|heavy| (Flow { tenant, heavy }, account.usage[usize::from(heavy)] as u32))
+        });
+        flows.filter(|&(_, usage)| usage > 0)
+    }
+
+    /// Takes in the flows in another sequencer's pulse.
+    pub fn hear(&mut self, from: NodeId, flows: Vec<(Flow, u32)>, now: Time) {
+        self.reports.insert(from, (now, flows));
+        self.divide_floors();
+    }
+
+    /// Lets `elapsed` pass, and forgets what the log has dropped by its `horizon`.
+    pub fn fade(&mut self, elapsed: Duration, target_delay: Duration, horizon: Epoch, now: Time) {
+        let (kept, usage_kept) =
+            (kept_after(elapsed, target_delay), kept_after(elapsed, USAGE_FADES_OVER));
+        self.reports.retain(|_, (at, _)| now - *at < USAGE_FADES_OVER);
+        self.accounts.retain(|_, account| {
+            account.light.iter_mut().chain([&mut account.heavy]).for_each(|it| it.fade(kept));
+            account.usage =
+                account.usage.map(|usage| if usage < 1.0 { 0.0 } else { usage * usage_kept });
+            while let Some((_, bytes)) = account.logged.pop_front_if(|(sent, _)| *sent < horizon) {
+                account.logged_bytes -= bytes;
+            }
+            account.usage != [0.0; 2]
+                || account.light_in_flight + u32::from(account.has_credit_out) > 0
+                || !(account.heavy.is_idle(now) && account.huge.is_idle(now))
+                || account.logged_bytes > 0
+        });
+    }
+
+    /// Works out which flows are contended, and this sequencer's part of their floors.
+    fn divide_floors(&mut self) {
+        self.active = self.flows().map(|(flow, _)| (flow, 0)).collect();
+        for &(flow, usage) in self.reports.values().flat_map(|(_, flows)| flows) {
+            let elsewhere = self.active.entry(flow).or_default();
+            *elsewhere = elsewhere.saturating_add(usage);
+        }
+        for (&tenant, account) in &mut self.accounts {
+            for heavy in [false, true] {
+                let flow = Flow { tenant, heavy };
+                let could_hurt = |other: &Flow| other.tenant != tenant || (heavy && !other.heavy);
+                let here = account.usage[usize::from(heavy)].max(1.0);
+                let elsewhere = self.active.get(&flow).map_or(0.0, |&usage| usage as f32);
+                let floor = (CONTENDED_FLOOR as f32 * here / (here + elsewhere)) as u32;
+                account.floors[usize::from(heavy)] =
+                    self.active.keys().any(could_hurt).then_some(floor.max(MIN_FLOOR));
+            }
+        }
+    }
+}
+
+impl Account {
+    fn new(topology: Topology) -> Account {
+        Account {
+            estimates: Estimates::default(),
+            light: vec![Limiter::default(); topology.partitions.into()],
+            light_in_flight: 0,
+            heavy: Limiter::default(),
+            huge: Limiter::default(),
+            has_credit_out: false,
+            usage: [0.0; 2],
+            floors: [None; 2],
+            logged: VecDeque::new(),
+            logged_bytes: 0,
+        }
+    }
+
+    /// Whether any other tenant is active.
+    #[inline]
+    pub fn has_neighbours(&self) -> bool {
+        self.floors[0].is_some()
+    }
+
+    fn heavy_floor(&self) -> u32 {
+        self.floors[1].unwrap_or(UNCONTENDED_FLOOR)
+    }
+
+    /// Whether one more heavy or huge request may enter.
+    pub fn has_room_for(&self, class: Class, now: Time) -> bool {
+        let limiter = if class == Class::Huge { &self.huge } else { &self.heavy };
+        limiter.has_room(self.heavy_floor(), now)
+    }
+
+    /// Whether one more request may have the full allowance without being charged for it.
+    #[inline]
+    pub fn has_credit(&self, now: Time) -> bool {
+        !self.has_credit_out && self.huge.is_idle(now)
+    }
+
+    /// The first of these partitions on which the light flow has used up its share.
+    #[inline]
+    pub fn busy_partition(&self, partitions: &[PartitionId], now: Time) -> Option<PartitionId> {
+        let floor = self.floors[0]?;
+        partitions.iter().copied().find(|it| !self.light[it.index()].has_room(floor, now))
+    }
+
+    #[inline]
+    pub fn enter(&mut self, partitions: &[PartitionId], weight: u32) {
+        let class = Class::of(weight);
+        self.usage[usize::from(class != Class::Light)] += weight as f32;
+        match class {
+            Class::Light => {
+                self.light_in_flight += weight;
+                partitions.iter().for_each(|it| self.light[it.index()].enter(weight));
+            }
+            Class::Heavy => self.heavy.enter(weight),
+            Class::Huge => self.huge.enter(weight),
+        }
+    }
+
+    /// `done` is the weight that the request proved to have.
+    #[inline]
+    pub fn leave(&mut self, partitions: &[PartitionId], weight: u32, done: u32) {
+        match Class::of(weight) {
+            Class::Light => {
+                self.light_in_flight -= weight;
+                partitions.iter().for_each(|it| self.light[it.index()].leave(weight, weight));
+            }
+            // An allowance is meant to be twice what is needed.
+            Class::Heavy => self.heavy.leave(weight, 2 * done),
+            Class::Huge => self.huge.leave(weight, 0),
+        }
+    }
+
+    /// Rests if that much work, which `took` this long, is more than its window. Says whether it is.
+    #[inline]
+    pub fn rest_after(&mut self, done: u32, took: Duration, now: Time) -> bool {
+        let floor = self.heavy_floor();
+        match Class::of(done) {
+            Class::Light => false,
+            Class::Heavy => self.heavy.rest_after(done, took, floor, now),
+            Class::Huge => self.huge.rest_after(done, took, floor, now),
+        }
+    }
+
+    pub fn logged_bytes(&self) -> usize {
+        self.logged_bytes
+    }
+
+    #[inline]
+    pub fn note_logged(&mut self, bytes: usize, head: Epoch) {
+        self.logged_bytes += bytes;
+        match self.logged.back_mut().filter(|(last, _)| head <= *last) {
+            Some((_, total)) => *total += bytes,
+            None => self.logged.push_back((Epoch(head.0 + LOGGED_STEP_EPOCHS), bytes)),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use lockstep_model::{LaneId, Zone};
+
+    use super::*;
+
+    const GAME: Flow = Flow { tenant: Tenant(2), heavy: false };
+    const BULK: Flow = Flow { heavy: true, ..GAME };
+
+    fn hear(tenants: &mut Tenants, zone: u8, flow: Flow, usage: u32) {
+        tenants.hear(
+            NodeId::Sequencer(LaneId(0), Zone(zone)),
+            vec![(flow, usage)],
+            Time::default(),
+        );
+    }
+
+    #[test]
+    fn a_flow_is_limited_only_while_it_could_hurt_another_and_shares_its_floor_between_sequencers()
+    {
+        let mut tenants = Tenants::new(Topology { partitions: 1, lanes: 1 });
+        tenants.open(BULK).enter(&[], 998);
+        assert_eq!(tenants.open(BULK).floors, [None, None]);
+
+        hear(&mut tenants, 1, GAME, 100);
+        assert_eq!(tenants.open(BULK).floors, [None, Some(CONTENDED_FLOOR)]);
+        hear(&mut tenants, 2, BULK, 3000);
+        assert_eq!(tenants.open(BULK).floors, [None, Some(CONTENDED_FLOOR / 4)]);
+        assert!(tenants.open(Flow { tenant: Tenant(3), ..GAME }).has_neighbours());
+        assert!(tenants.open(GAME).has_neighbours());
+    }
+}

@@ -1,0 +1,212 @@
+//! What one caller can and cannot do to the others, told on a calm cluster under load.
+
+use lockstep_model::{
+    AbortCode, Event, LaneId, NodeId, PartitionId, Tenant, Topology, Zone, limits,
+    txn::{Access, Draft, Mutation, Op},
+};
+use lockstep_sequencer::{Answer, Refusal, Token, Wait};
+use lockstep_sim::{Kind, MS, Micros, SECOND, Scenario, Seen, World};
+
+const SMALL: Topology = Topology { lanes: 1, partitions: 2 };
+const VIA: NodeId = NodeId::Sequencer(LaneId(0), Zone(0));
+const GAME: Tenant = Tenant(2);
+const HOSTILE: Tenant = Tenant(3);
+
+/// The background load comes with the root token, and has deployed the module.
+fn running(topology: Topology, change: impl FnOnce(&mut Scenario)) -> World {
+    let mut scenario = Scenario { tenants: 1, ..Scenario::calm(1, topology) };
+    scenario.kinds[Kind::Deploy] = 0;
+    change(&mut scenario);
+    let mut world = World::new(scenario);
+    world.demand_serving();
+    world.run_for(SECOND);
+    world
+}
+
+fn send(world: &mut World, tenant: Tenant, via: NodeId, draft: Draft, timeout_us: Micros) -> Token {
+    let txn = world.seal(draft);
+    world.submit_as(tenant, via, &txn, Wait::Outcome, timeout_us)
+}
+
+fn ask(world: &mut World, tenant: Tenant, draft: Draft) -> Answer {
+    let token = send(world, tenant, VIA, draft, 10 * SECOND);
+    world.demand("it is answered", |world| world.answer(token).is_some());
+    world.answer(token).unwrap().clone()
+}
+
+fn call(procedure: &str, args: &[&str], accesses: Vec<Access>) -> Draft {
+    let args = args.iter().map(|&argument| argument.into()).collect();
+    let op = Op::Call { module: "shop".into(), procedure: procedure.into(), args, discover: false };
+    Draft { id: None, accesses, op }
+}
+
+fn spin(fuel: u64) -> Draft {
+    call("spin", &["{spin}", &fuel.to_string()], vec![Access::write("{spin}")])
+}
+
+fn fill(tag: &str, rows: usize, bytes: usize) -> Draft {
+    let args = [tag, &rows.to_string(), &bytes.to_string()];
+    call("fill", &args, vec![Access::write(tag).as_prefix()])
+}
+
+fn put(key: &str, value: Vec<u8>) -> Draft {
+    let mutations = vec![Mutation::Put(key.into(), value.into())];
+    Draft { id: None, accesses: Vec::new(), op: Op::Update { checks: Vec::new(), mutations } }
+}
+
+fn read(accesses: Vec<Access>) -> Draft {
+    Draft { id: None, accesses, op: Op::Read }
+}
+
+fn tag_on(topology: Topology, partition: u16) -> String {
+    let mut tags = (0..).map(|number| format!("{{tenant-{number}}}"));
+    tags.find(|tag| topology.partition_of(tag.as_bytes()).0 == partition).unwrap()
+}
+
+fn committed(answer: &Answer) -> bool {
+    matches!(answer, Answer::Decided(_, Ok(_)))
+}
+
+fn aborted_with(answer: &Answer, code: AbortCode) -> bool {
+    matches!(answer, Answer::Decided(_, Err(abort)) if abort.code == code)
+}
+
+/// Each of these has run an endless loop to its end.
+fn full_runs(world: &World) -> u64 {
+    world.tally().seen[Seen::OutOfFuel]
+}
+
+#[test]
+fn a_cheap_procedure_that_turns_expensive_gets_few_full_runs_however_it_is_sent() {
+    for timeout_us in [4 * MS, 5 * SECOND] {
+        let mut world = running(SMALL, |_| {});
+        for fuel in [100, 2 * limits::FUEL] {
+            for via in SMALL.sequencers().collect::<Vec<_>>().into_iter().cycle().take(3000) {
+                send(&mut world, HOSTILE, via, spin(fuel), timeout_us);
+                world.run_for(300);
+            }
+        }
+        assert!(committed(&ask(&mut world, GAME, put("{ann}/coins", vec![1]))));
+        assert!((1..40).contains(&full_runs(&world)), "{} full runs", full_runs(&world));
+        world.settle();
+    }
+}
+
+#[test]
+fn requests_that_need_more_than_the_estimate_get_the_outcome_that_they_would_have_had() {
+    let mut world = running(SMALL, |_| {});
+    let fuels = [1, 100_000, limits::FUEL, limits::FUEL + 1];
+    let tokens = fuels.map(|fuel| send(&mut world, GAME, VIA, spin(fuel), 10 * SECOND));
+    world.run_for(5 * SECOND);
+    let answers = tokens.map(|token| world.answer(token).unwrap());
+    assert!(answers[..3].iter().all(|answer| committed(answer)), "{answers:?}");
+    assert!(aborted_with(answers[3], AbortCode::OutOfFuel), "{answers:?}");
+    assert!(world.tally().counters.get(Event::AllowanceRaised) >= 4);
+}
+
+#[test]
+fn only_the_token_that_fills_a_partition_with_records_is_refused_and_a_warning_comes_first() {
+    let mut world = running(SMALL, |scenario| scenario.settings.memory.record_bytes = 8 << 20);
+    let (key, replica) = (tag_on(SMALL, 0), NodeId::Replica(PartitionId(0), Zone(0)));
+    assert!(committed(&ask(&mut world, GAME, put(&key, vec![7; 60_000]))));
+
+    let recorded_read = |number: u32| Draft {
+        id: Some(format!("{key}{number}").into()),
+        ..read(vec![Access::read(&*key)])
+    };
+    let mut warned = false;
+    let refusal = (0..100).find_map(|number| {
+        let answer = ask(&mut world, HOSTILE, recorded_read(number));
+        let notes = world.replica_status(replica).unwrap().notes;
+        warned |= committed(&answer) && notes.iter().any(|note| note.contains("quota"));
+        (!committed(&answer)).then_some(answer)
+    });
+    assert_eq!(refusal, Some(Answer::Refused(Refusal::RecordQuota(PartitionId(0)))));
+    assert!(warned);
+
+    // The records say whose they are, so a restart changes nothing.
+    for _ in 0..2 {
+        assert!(committed(&ask(&mut world, GAME, put(&format!("{key}/coins"), vec![1]))));
+        assert!(committed(&ask(&mut world, HOSTILE, read(vec![Access::read(&*key)]))));
+        assert_eq!(ask(&mut world, HOSTILE, recorded_read(100)), refusal.clone().unwrap());
+        SMALL.replicas().for_each(|node| world.crash(node, 10 * MS));
+        world.run_for(SECOND);
+        world.demand_serving();
+    }
+}
+
+#[test]
+fn a_token_that_has_too_much_lent_is_refused_while_another_still_crosses() {
+    let mut world = running(SMALL, |scenario| scenario.settings.memory.kept_bytes = 8 << 20);
+    let [home, host] = [0, 1].map(|partition| tag_on(SMALL, partition));
+    assert!(committed(&ask(&mut world, GAME, fill(&home, 16, 64 << 10))));
+    // With one replica the host still runs, but lets its lenders forget nothing.
+    for zone in [Zone(1), Zone(2)] {
+        world.crash(NodeId::Replica(PartitionId(1), zone), 60 * SECOND);
+    }
+    let borrow = |access: Access| {
+        read([access, Access::read(format!("{host}1")), Access::read(format!("{host}2"))].into())
+    };
+    let hoard = || borrow(Access::read(&*home).as_prefix());
+    let refusal = (0..6).map(|_| ask(&mut world, HOSTILE, hoard())).find(|it| !committed(it));
+    assert_eq!(refusal, Some(Answer::Refused(Refusal::LoanQuota(PartitionId(0)))));
+    assert!(committed(&ask(&mut world, GAME, borrow(Access::read(format!("{home}/coins"))))));
+}
+
+#[test]
+fn rows_that_no_transaction_may_read_are_never_lent() {
+    let mut world = running(SMALL, |_| {});
+    let [home, host] = [0, 1].map(|partition| tag_on(SMALL, partition));
+    for part in 0..4 {
+        assert!(committed(&ask(&mut world, GAME, fill(&format!("{home}{part}/"), 20, 256 << 10))));
+    }
+    // Two transactions of one epoch share the tag, and each names 10 MiB of it.
+    let sent_before = world.tally().seen[Seen::ByteSent];
+    let tokens = [0, 2].map(|first| {
+        let parts =
+            (first..first + 2).map(|part| Access::read(format!("{home}{part}/")).as_prefix());
+        let abroad = (0..3).map(|number| Access::read(format!("{host}{number}")));
+        send(&mut world, HOSTILE, VIA, read(parts.chain(abroad).collect()), 10 * SECOND)
+    });
+    world.demand("both are answered", |world| tokens.iter().all(|&it| world.answer(it).is_some()));
+    assert!(tokens.iter().all(|&it| aborted_with(world.answer(it).unwrap(), AbortCode::TooLarge)));
+    assert!(world.tally().seen[Seen::ByteSent] - sent_before < 4 << 20);
+}
+
+#[test]
+fn a_transaction_that_names_many_partitions_may_read_less_from_each() {
+    let topology = Topology { lanes: 1, partitions: 10 };
+    let mut world = running(topology, |_| {});
+    assert!(committed(&ask(&mut world, GAME, fill(&tag_on(topology, 0), 20, 256 << 10))));
+    for (partitions, fits) in [(8, true), (9, false)] {
+        let prefixes = (0..partitions).map(|at| Access::read(tag_on(topology, at)).as_prefix());
+        let answer = ask(&mut world, GAME, read(prefixes.collect()));
+        assert!(if fits { committed(&answer) } else { aborted_with(&answer, AbortCode::TooLarge) });
+    }
+}
+
+#[test]
+fn an_administrator_deploys_and_lists_modules_past_a_flood_and_a_dead_partition() {
+    for dead in [0, 1] {
+        let mut world = running(SMALL, |_| {});
+        for zone in Zone::ALL {
+            world.crash(NodeId::Replica(PartitionId(dead), zone), 5 * SECOND);
+        }
+        world.run_for(SECOND);
+        let key = tag_on(SMALL, 1 - dead);
+        for _ in 0..2000 {
+            let endless = call("spin", &[&key, "99000000"], vec![Access::write(&*key)]);
+            send(&mut world, Tenant::ROOT, VIA, endless, 5 * SECOND);
+        }
+        world.run_for(100 * MS);
+        for op in
+            [Op::Deploy { name: "fix".into(), version: 1, code: "fix".into() }, Op::ListModules]
+        {
+            let token =
+                send(&mut world, Tenant::ROOT, VIA, Draft { op, ..read(Vec::new()) }, SECOND);
+            world.run_for(50 * MS);
+            assert!(world.answer(token).is_some_and(committed), "{:?}", world.answer(token));
+        }
+        world.settle();
+    }
+}
