@@ -50,6 +50,7 @@ pub struct Running {
     /// Set from a request for a checkpoint until that one has been started.
     checkpoint_wanted: bool,
     next_watch: Time,
+    oldest_open_when_asked: Epoch,
     /// The slices up to here, and this parcel, are said to be gone.
     gone_through: Epoch,
     gone_parcel: Option<ParcelId>,
@@ -83,6 +84,7 @@ impl Running {
             next_checkpoint: now + first_checkpoint,
             checkpoint_wanted: false,
             next_watch: now,
+            oldest_open_when_asked: Epoch(0),
             gone_through: Epoch(0),
             gone_parcel: None,
             released: Mark::default(),
@@ -138,6 +140,7 @@ impl Running {
         self.execute(context);
         self.run_scouts(context);
         self.send_results(context);
+        self.ask_for_parcels(context);
         self.watch(context);
         self.intake.poll(self.admitted(), context);
 
@@ -241,24 +244,32 @@ impl Running {
         }
     }
 
-    /// Asks for late parcels, reports trouble, and drops what has expired.
+    /// A replay that has used up its parcels asks for more at once. If it waited for the next look,
+    /// one with little room for tasks or parcels could be slower than the cluster, and never end.
+    fn ask_for_parcels(&mut self, context: &mut Context) {
+        let (now, oldest_open) = (context.now, self.scheduler.ledger.complete().next());
+        let is_starved = oldest_open > self.oldest_open_when_asked
+            && !self.scheduler.has_ready()
+            && !self.intake.is_current(self.admitted(), now);
+        if now < self.next_watch && !is_starved {
+            return;
+        }
+        self.oldest_open_when_asked = oldest_open;
+        let overdue = self.scheduler.performer.inbox.take_overdue(oldest_open, now);
+        for ((from, attempt, offset), wanted) in overdue {
+            let (zone, via) =
+                (context.me.zone().plus(attempt), context.me.zone().plus(attempt + attempt / 3));
+            context.counters.add(Event::ParcelsWanted, wanted.len());
+            let request = Relayed::WantParcels { wanted, offset };
+            self.relay(NodeId::Replica(from, zone), via, request, context);
+        }
+    }
+
+    /// Reports trouble, and drops what has expired.
     fn watch(&mut self, context: &mut Context) {
         let now = context.now;
         if now >= self.next_watch {
             self.next_watch = now + WATCH_INTERVAL;
-            let oldest_open = self.scheduler.ledger.complete().next();
-            for ((from, attempt, offset), wanted) in
-                self.scheduler.performer.inbox.take_overdue(oldest_open, now)
-            {
-                let (zone, via) = (
-                    context.me.zone().plus(attempt),
-                    context.me.zone().plus(attempt + attempt / 3),
-                );
-                context.counters.add(Event::ParcelsWanted, wanted.len());
-                let request = Relayed::WantParcels { wanted, offset };
-                self.relay(NodeId::Replica(from, zone), via, request, context);
-            }
-
             let trouble = self.trouble(context);
             if let Some(cycle) =
                 self.scheduler.cycles.take(now).filter(|_| trouble != Some(Trouble::Unavailable))

@@ -105,9 +105,14 @@ impl Inbox {
             let id = sent_as.renewed().unwrap_or(sent_as);
             // Parcels that come before their slice leave room for those that tasks are waiting for.
             let is_early = id.epoch > admitted && self.bytes < self.max_bytes / 2;
-            if !(is_early || self.awaits(id) && id.epoch <= self.last_epoch_with_room(oldest_open))
-            {
-                continue;
+            if !is_early {
+                let has_room = id.epoch <= self.last_epoch_with_room(oldest_open);
+                let Some(awaited) = self.awaited.get_mut(&id) else { continue };
+                if !has_room {
+                    // It is asked for again as soon as there is room.
+                    awaited.due = Time::default();
+                    continue;
+                }
             }
             let parcel = match id == sent_as {
                 true => Some(codec::decode(bytes).expect(ENCODED)),

@@ -27,7 +27,7 @@ use lockstep_model::{
 use super::{
     Outlook, Refusal, Submission, Wait,
     health::Health,
-    limiter::{Limiter, kept_after},
+    limiter::{Limiter, MAX_REST, kept_after},
     tenants::{Account, Class, Tenants},
 };
 use crate::context::Context;
@@ -390,8 +390,12 @@ impl Obstacle {
 
     /// How long a request waits for it to clear: long enough to sit out a failover, or a rest.
     pub fn patience(self) -> Duration {
-        let is_slow = matches!(self, Obstacle::NoLeader | Obstacle::Share(_));
-        if is_slow { LONG_PATIENCE } else { PATIENCE }
+        match self {
+            Obstacle::NoLeader => LONG_PATIENCE,
+            // One who sends huge requests one after another is slowed down, and never refused.
+            Obstacle::Share(Class::Huge) => MAX_REST + PATIENCE,
+            _ => PATIENCE,
+        }
     }
 
     /// For a person. `submission` is one that it holds up.

@@ -19,7 +19,7 @@ use lockstep_model::Time;
 /// However much is answered, a window stays small enough to be worked off before a timeout.
 pub const MAX_WINDOW: u32 = 32_768;
 /// A request that was slow for another reason, such as a failover, must not cost minutes of rest.
-const MAX_REST: Duration = Duration::from_secs(4);
+pub const MAX_REST: Duration = Duration::from_secs(4);
 
 #[derive(Clone, Default)]
 pub struct Limiter {
