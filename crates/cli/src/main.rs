@@ -5,6 +5,7 @@ mod certs;
 mod connect;
 mod exit;
 mod memory;
+mod modules;
 mod new;
 mod node;
 mod output;
@@ -56,6 +57,10 @@ enum Command {
     New(new::Args),
     Try(trial::Args),
     Deploy(transact::Deploy),
+    Modules(modules::List),
+    Rollback(modules::RollBack),
+    Disable(modules::Disable),
+    Enable(modules::Enable),
     Call(transact::Call),
     Get(transact::Get),
     Put(transact::Put),
@@ -85,6 +90,10 @@ fn run(command: Command) -> anyhow::Result<Exit> {
         Command::New(args) => new::run(args),
         Command::Try(args) => trial::run(args),
         Command::Deploy(args) => block_on(args.run()),
+        Command::Modules(args) => block_on(args.run()),
+        Command::Rollback(args) => block_on(args.run()),
+        Command::Disable(args) => block_on(args.run()),
+        Command::Enable(args) => block_on(args.run()),
         Command::Call(args) => block_on(args.run()),
         Command::Get(args) => block_on(args.run()),
         Command::Put(args) => block_on(args.run()),

@@ -6,11 +6,12 @@
 use std::{ffi::OsString, fs, os::unix::ffi::OsStrExt, path::PathBuf, time::Duration};
 
 use anyhow::Context;
-use lockstep_client::{self as client, Answer, Error, Read, Request, Update};
+use lockstep_client::{self as client, Answer, Read, Request, Update};
 
 use crate::{
     connect::{Connection, seconds},
     exit::Exit,
+    modules,
     output::{legible, note, say, say_bytes, table},
 };
 
@@ -40,12 +41,10 @@ impl Deploy {
         let code = fs::read(file).with_context(|| format!("cannot read {}", file.display()))?;
         let stem = file.file_stem().unwrap_or_default().to_string_lossy();
         let name = self.name.as_deref().unwrap_or(&stem);
-        let answer = match self.connection.open().await?.deploy(name, code).await {
-            Ok(committed) => Answer::Committed(committed),
-            Err(Error::NotCommitted(answer)) => *answer,
-            Err(error) => return Err(error.into()),
-        };
-        Ok(report(&answer, &self.connection))
+        modules::report_change(
+            self.connection.open().await?.deploy(name, code).await,
+            &self.connection,
+        )
     }
 }
 
@@ -218,18 +217,15 @@ impl Once {
     }
 }
 
-fn report(answer: &Answer, connection: &Connection) -> Exit {
+pub fn report(answer: &Answer, connection: &Connection) -> Exit {
     if connection.json {
         say(lockstep_server::answer_json(&answer.clone().into()));
         return Exit::of(answer);
     }
-    if let Answer::Committed(committed) = answer {
-        if !committed.result.is_empty() {
-            say_bytes(&committed.result);
-        }
-        for module in &committed.modules {
-            say(format_args!("{} version {} ({})", module.name, module.version, module.digest));
-        }
+    if let Answer::Committed(committed) = answer
+        && !committed.result.is_empty()
+    {
+        say_bytes(&committed.result);
     }
     note(answer);
     Exit::of(answer)

@@ -29,7 +29,7 @@ pub struct Committed {
     pub result: Bytes,
     /// What a read found, in key order.
     pub rows: Vec<api::Row>,
-    /// The modules listed, or the one deployed.
+    /// The modules listed, or the version that a change to a module created.
     pub modules: Vec<api::Module>,
     /// What a look-up found.
     pub found: Option<Box<Answer>>,

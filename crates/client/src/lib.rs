@@ -189,6 +189,40 @@ impl Client {
         self.execute(Request::deploy(name, code, version)).await.committed()
     }
 
+    /// Makes earlier code the next version of a module: that of version `to`, or by default the code
+    /// that was replaced when the current code was deployed.
+    ///
+    /// One call rolls back at most once, however often the client resends it. A second call without
+    /// `to` goes further back, so after an unknown answer, list the modules before calling again.
+    pub async fn roll_back(&self, name: &str, to: Option<u32>) -> Result<Committed, Error> {
+        let modules = self.list_modules().await?;
+        let current = modules.iter().find(|module| module.name == name);
+        let version = current.map_or(1, |module| module.version + 1);
+        self.execute(Request::roll_back(name, to, version)).await.committed()
+    }
+
+    /// Makes calls of `MODULE.PROCEDURE` abort with `procedure_disabled`, until it is enabled.
+    pub async fn disable(&self, procedure: &str) -> Result<Committed, Error> {
+        self.set_disabled(procedure, true).await
+    }
+
+    pub async fn enable(&self, procedure: &str) -> Result<Committed, Error> {
+        self.set_disabled(procedure, false).await
+    }
+
+    async fn set_disabled(&self, procedure: &str, disabled: bool) -> Result<Committed, Error> {
+        // The server explains a name that is malformed or unknown.
+        let (name, short) = procedure.split_once('.').unwrap_or_default();
+        let version = match self.list_modules().await?.iter().find(|module| module.name == name) {
+            Some(module) if module.disabled.iter().any(|it| it == short) == disabled => {
+                module.version
+            }
+            Some(module) => module.version + 1,
+            None => 1,
+        };
+        self.execute(Request::set_disabled(procedure, disabled, version)).await.committed()
+    }
+
     /// What became of a request id. `None` means that it has not run so far, or is forgotten.
     pub async fn look_up(&self, id: impl AsRef<[u8]>) -> Result<Option<Answer>, Error> {
         Ok(self.execute(Request::look_up(id)).await.committed()?.found.map(|found| *found))

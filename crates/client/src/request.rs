@@ -21,6 +21,9 @@ const CALL: u32 = 7;
 const DEPLOY: u32 = 8;
 const LIST_MODULES: u32 = 9;
 const LOOK_UP: u32 = 10;
+const ROLL_BACK: u32 = 11;
+const DISABLE: u32 = 12;
+const ENABLE: u32 = 13;
 
 /// A transaction, ready to send. Made from a [`Read`], an [`Update`] or a [`Call`].
 #[derive(Clone, Debug, Default)]
@@ -68,6 +71,21 @@ impl Request {
     /// Do not pass 0: the client may send a request twice, and a late copy could undo a newer deploy.
     pub fn deploy(name: &str, code: Bytes, version: u32) -> Request {
         Request::new(DEPLOY, api::Deploy { name: name.into(), code, version }.encode_to_vec())
+    }
+
+    /// Creates exactly this version, with the code of version `to`, or by default the code that was
+    /// replaced when the current code was deployed. Do not pass version 0: the client may send a
+    /// request twice, and each copy would roll back once.
+    pub fn roll_back(name: &str, to: Option<u32>, version: u32) -> Request {
+        let roll_back = api::RollBack { name: name.into(), to: to.unwrap_or(0), version };
+        Request::new(ROLL_BACK, roll_back.encode_to_vec())
+    }
+
+    /// Creates exactly this version of the module, with `MODULE.PROCEDURE` disabled or enabled. Do
+    /// not pass version 0: a late copy could undo a newer change.
+    pub fn set_disabled(procedure: &str, disabled: bool, version: u32) -> Request {
+        let switch = api::ProcedureSwitch { procedure: procedure.into(), version };
+        Request::new(if disabled { DISABLE } else { ENABLE }, switch.encode_to_vec())
     }
 
     /// Sets the id under which the request takes effect at most once. Start it with the `{tag}` of
@@ -334,6 +352,8 @@ mod tests {
             mutations: vec![api::Mutation { key: "k".into(), change: Some(Change::Add(-3)) }],
         });
         let deploy = api::Deploy { name: "m".into(), code: vec![7; 500].into(), version: 2 };
+        let roll_back = api::RollBack { name: "m".into(), to: 1, version: 3 };
+        let switch = api::ProcedureSwitch { procedure: "m.p".into(), version: 4 };
         let built_call = Call::new("m.p").arg("a").write("w").write_prefix("{w}");
         let built_call = built_call.read("r").read_prefix("{r}").discover();
 
@@ -342,6 +362,9 @@ mod tests {
             (Read::new().key("k").prefix("{p}").into(), read),
             (Update::new().at_least("k", 3).add("k", -3).into(), update),
             (Request::deploy("m", deploy.code.clone(), 2), Operation::Deploy(deploy)),
+            (Request::roll_back("m", Some(1), 3), Operation::RollBack(roll_back)),
+            (Request::set_disabled("m.p", true, 4), Operation::Disable(switch.clone())),
+            (Request::set_disabled("m.p", false, 4), Operation::Enable(switch)),
             (Request::list_modules(), Operation::ListModules(api::ListModules {})),
             (Request::look_up("mine"), Operation::LookUp(api::LookUp {})),
         ] {

@@ -46,8 +46,8 @@ pub fn advance(
             view.give_row(key.clone(), value.clone());
         }
         let latest = Position { epoch: Epoch(u64::MAX), index: 0 };
-        match state.catalog.find(&scout.module, latest) {
-            Some(module) => {
+        match state.catalog.callable(&scout.module, &scout.procedure, latest) {
+            Ok(module) => {
                 // Whether it commits or aborts, only the keys matter.
                 let _ = runtime.call(module, &scout.procedure, &scout.args, &mut view);
                 scout.touched = view.take_touched();
@@ -63,9 +63,9 @@ pub fn advance(
 mod tests {
     use lockstep_model::{
         Allowance, Blob, Halt, Settings, StateHash,
-        catalog::{Catalog, Module},
+        catalog::{Catalog, Module, Revision},
         limits::VALUE_BYTES,
-        txn::Access,
+        txn::{Access, Op},
     };
 
     use super::*;
@@ -81,8 +81,36 @@ mod tests {
             _: &[Blob],
             _: &mut Workspace,
         ) -> Result<Blob, Halt> {
-            panic!("no module is deployed")
+            panic!("no procedure may run")
         }
+    }
+
+    #[test]
+    fn a_scout_does_not_run_a_disabled_procedure() {
+        let mut catalog = Catalog::default();
+        let deploy = Op::Deploy { name: "m".into(), version: 1, code: "code".into() };
+        let revision = Revision::Disable("p".into());
+        for (op, index) in
+            [deploy, Op::Revise { name: "m".into(), version: 2, revision }].iter().zip(0..)
+        {
+            catalog.change(op, Position { epoch: Epoch(1), index }, &mut StateHash::default());
+        }
+        let records = Records::new(&Settings::default(), StateHash::default());
+        let mut state = State { cache: Cache::new(0, 1), records, catalog };
+
+        let (args, known, touched, allowance) = Default::default();
+        let mut scout = Scout {
+            leg: 0,
+            module: "m".into(),
+            procedure: "p".into(),
+            allowance,
+            args,
+            known,
+            touched,
+        };
+        let topology = Topology { partitions: 1, lanes: 1 };
+        advance(&mut scout, &mut state, topology, PartitionId(0), &mut NeverRuns).unwrap();
+        assert!(scout.missing().next().is_none(), "its trip is over");
     }
 
     #[test]

@@ -22,7 +22,7 @@ pub trait Runtime: Send {
     ) -> Result<Blob, Halt>;
 }
 
-/// Runs a transaction, other than a deploy, at `position`.
+/// Runs a transaction, other than a change to the catalog, at `position`.
 ///
 /// `prior` is the live record of its request id, if any, and `expired` says whether this copy
 /// missed its deadline. Afterwards the workspace holds the changes to apply, and the record to
@@ -141,14 +141,14 @@ fn run(
             Ok(Output::Value(Blob::default()))
         }
         Op::Call { module: name, procedure, args, .. } => {
-            let Some(module) = catalog.find(name, position) else {
-                let message = format!("no module `{name}` is deployed");
-                return Err(Halt::abort(AbortCode::UnknownProcedure, message));
-            };
+            let module = catalog.callable(name, procedure, position).map_err(Halt::Abort)?;
             runtime.call(module, procedure, args, workspace).map(Output::Value)
         }
         Op::ListModules => Ok(Output::Modules(catalog.list(position))),
-        Op::Deploy { .. } | Op::LookUp => unreachable!("these touch no rows"),
+        Op::ReadModule { name, newer_than } => {
+            Ok(Output::Module(catalog.read(name, *newer_than, position)))
+        }
+        Op::Deploy { .. } | Op::Revise { .. } | Op::LookUp => unreachable!("these touch no rows"),
     }
 }
 

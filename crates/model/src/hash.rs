@@ -79,8 +79,9 @@ impl StateHash {
         StateHash(xxh3_128(record))
     }
 
-    pub fn of_module(name: &[u8], version: u32, code: Digest) -> StateHash {
-        Digest::of(&[b"m", &version.to_le_bytes(), &code.0, name]).into()
+    /// `description` is one version's encoded description, which includes the digest of its code.
+    pub fn of_module(description: &[u8]) -> StateHash {
+        Digest::of(&[b"m", description]).into()
     }
 }
 

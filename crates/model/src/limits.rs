@@ -8,6 +8,14 @@ pub const ID_BYTES: usize = 256;
 pub const NAME_BYTES: usize = 64;
 pub const MODULE_BYTES: usize = 1 << 20;
 
+/// How many different builds of a module the catalog keeps, the current one included.
+pub const KEPT_DIGESTS: usize = 4;
+/// The catalog is in every replica's memory and in every checkpoint, so the API bounds the number
+/// of modules, their code together, and the procedures that one module has disabled.
+pub const MODULES: usize = 1024;
+pub const CATALOG_BYTES: usize = 32 << 20;
+pub const DISABLED_PROCEDURES: usize = 256;
+
 /// Keys and prefixes declared, and also arguments passed.
 pub const KEYS: usize = 4096;
 /// What a request carries, what a transaction reads, and what it writes: each on its own.

@@ -3,7 +3,12 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Blob, Position, Row, catalog::ModuleInfo, limits, txn::Access};
+use crate::{
+    Blob, Position, Row,
+    catalog::{Module, ModuleInfo},
+    limits,
+    txn::Access,
+};
 
 /// What running one copy of a request at its place in the order came to.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -28,10 +33,12 @@ pub enum Output {
     Value(Blob),
     /// The rows that exist among those asked for, in key order.
     Rows(Vec<Row>),
-    /// The current version of each module, or the one just deployed.
+    /// The current version of each module, or the one just created.
     Modules(Vec<ModuleInfo>),
     /// What became of a request id, if it is on record. The outcome is encoded.
     Record(Option<(Position, Blob)>),
+    /// A module's current version with its code, unless the reader has that version already.
+    Module(Option<Box<Module>>),
 }
 
 /// Why a transaction changed nothing.
@@ -57,6 +64,9 @@ pub enum AbortCode {
     OutOfMemory,
     Trap,
     TooLarge,
+    ProcedureDisabled,
+    /// A roll-back found no such version, or its code is no longer kept.
+    VersionUnavailable,
 }
 
 impl Abort {

@@ -9,13 +9,10 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use crate::{
-    Allowance, Blob, Digest, PartitionId, Position, Slot, Tenant, Topology, blob, codec, limits,
-    placement,
+    Allowance, Blob, Digest, PartitionId, Position, Slot, Tenant, Topology, blob,
+    catalog::{self, Revision},
+    codec, limits, placement,
 };
-
-/// The row that holds a secure cluster's tokens. No draft and no procedure can name it, and no
-/// prefix covers it, since it has no `{tag}`. Only [`Txn::on_tokens`] reaches it.
-pub const TOKENS_KEY: &[u8] = b"\xfflockstep/tokens";
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Txn {
@@ -33,7 +30,7 @@ pub struct Footprint {
     pub request: Option<Request>,
     /// Sorted, and with no key or prefix twice.
     pub accesses: Vec<Access>,
-    /// Whether every partition runs it, as for a deploy.
+    /// Whether every partition runs it, as for a change to the catalog.
     pub everywhere: bool,
 }
 
@@ -83,6 +80,17 @@ pub enum Op {
     ListModules,
     /// Returns what is on record for the request id.
     LookUp,
+    /// Creates a version of a module from code that the catalog already has.
+    Revise {
+        name: Blob,
+        version: u32,
+        revision: Revision,
+    },
+    /// Returns a module's current version with its code, if that is later than `newer_than`.
+    ReadModule {
+        name: Blob,
+        newer_than: u32,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -171,9 +179,6 @@ impl Access {
         if self.key.is_empty() {
             return Err(Invalid("a key cannot be empty".into()));
         }
-        if *self.key == *TOKENS_KEY {
-            return Err(Invalid(format!("the key `{}` is the cluster's own", self.key)));
-        }
         if self.prefix && placement::explicit_tag(&self.key).is_none() {
             let prefix = &self.key;
             return Err(Invalid(format!(
@@ -208,13 +213,16 @@ impl Txn {
         encoded[0] = allowance.level();
     }
 
-    /// A read of [`TOKENS_KEY`], or an update of it alone. For `nonce`, see [`Draft::seal`].
-    pub fn on_tokens(op: Op, nonce: u128) -> Txn {
-        let (write, slot) = (op != Op::Read, Slot::of_key(TOKENS_KEY));
-        let request =
-            write.then_some(Request { slot, id: Digest(nonce.to_le_bytes()), fingerprint: [0; 8] });
-        let accesses = vec![Access { key: TOKENS_KEY.into(), prefix: false, write }];
-        Txn { footprint: Footprint { request, accesses, ..Footprint::default() }, op }
+    /// Reads the table of tokens, if its version is later than `newer_than`. No draft can do that.
+    pub fn read_tokens(newer_than: u32) -> Txn {
+        let op = Op::ReadModule { name: catalog::TOKENS.into(), newer_than };
+        Txn { footprint: Footprint::default(), op }
+    }
+
+    /// Makes `table` this version of the table of tokens, if the version is the next one.
+    pub fn write_tokens(version: u32, table: Bytes) -> Txn {
+        let op = Op::Deploy { name: catalog::TOKENS.into(), version, code: table };
+        Txn { footprint: Footprint { everywhere: true, ..Footprint::default() }, op }
     }
 }
 
@@ -249,7 +257,11 @@ impl Footprint {
 impl Op {
     /// Whether it reads or changes the catalog, of which every partition has a copy, and no rows.
     pub fn is_on_catalog(&self) -> bool {
-        matches!(self, Op::Deploy { .. } | Op::ListModules)
+        self.changes_catalog() || matches!(self, Op::ListModules | Op::ReadModule { .. })
+    }
+
+    pub fn changes_catalog(&self) -> bool {
+        matches!(self, Op::Deploy { .. } | Op::Revise { .. })
     }
 
     pub fn discovers(&self) -> bool {
@@ -280,6 +292,13 @@ impl Op {
                 validate_name(name)?;
                 within("a module", code.len(), limits::MODULE_BYTES, "bytes")?;
             }
+            Op::Revise { name, revision, .. } => {
+                validate_name(name)?;
+                if let Revision::Disable(procedure) | Revision::Enable(procedure) = revision {
+                    validate_name(procedure)?;
+                }
+            }
+            Op::ReadModule { name, .. } => validate_name(name)?,
         }
         Ok(())
     }
@@ -303,7 +322,7 @@ impl Draft {
         within("a transaction", supplied.len(), limits::TXN_BYTES, "bytes")?;
         let fingerprint = Digest::of(&[&supplied]).short().to_le_bytes();
 
-        let everywhere = matches!(op, Op::Deploy { .. });
+        let everywhere = op.changes_catalog();
         let request = match id {
             _ if everywhere => {
                 accesses.clear();

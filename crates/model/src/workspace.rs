@@ -401,17 +401,6 @@ mod tests {
     }
 
     #[test]
-    fn reconnaissance_cannot_discover_the_row_of_tokens() {
-        let (mut workspace, key) = (Workspace::scouting(), crate::txn::TOKENS_KEY);
-        assert!(matches!(workspace.get(key), Err(Halt::Abort(_))));
-        assert!(matches!(workspace.set(key, None), Err(Halt::Abort(_))));
-        for length in 0..=key.len() {
-            assert!(matches!(workspace.scan(&key[..length]), Err(Halt::Abort(_))));
-        }
-        assert_eq!(workspace.take_touched(), []);
-    }
-
-    #[test]
     fn created_keys_take_their_place_among_the_declared_ones() {
         let mut workspace = Workspace::default();
         let prefix = Access::write("{a}/").as_prefix();

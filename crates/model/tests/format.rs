@@ -2,6 +2,7 @@
 
 use lockstep_model::{
     AbortCode, NodeId, Outcome, Output, Verdict, assert_formats,
+    catalog::Revision,
     log::LaneEntry,
     message::{
         Addressed, Consensus, Down, Message, Order, Quota, RaftKind, Relayed, Sibling, Tokens,
@@ -15,16 +16,16 @@ use lockstep_model::{
 #[test]
 fn a_change_to_any_format_comes_with_a_new_version() {
     assert_formats! {
-        (6, "873e8bb89bc0865a"),
+        (6, "eae14cbb39b327d0"),
         [
             NodeId, LogId, RaftKind, Quota, Trouble, LaneEntry, Consensus, Order, Down, Up, Relayed,
-            Sibling, Tokens, Message, Condition, Mutation, Op, Txn, Lend, Borrowing, Renewal,
-            AbortCode, Output, Outcome, Verdict, Addressed
+            Sibling, Tokens, Message, Condition, Mutation, Revision, Op, Txn, Lend, Borrowing,
+            Renewal, AbortCode, Output, Outcome, Verdict, Addressed
         ]
     }
 }
 
 #[test]
 fn so_does_a_change_to_what_is_encoded_inside_a_row() {
-    assert_formats!((6, "f473bd6165983e9f"), [AbortCode, Output, Outcome, Record]);
+    assert_formats!((6, "689d8ff6b13ca1ba"), [AbortCode, Output, Outcome, Record]);
 }

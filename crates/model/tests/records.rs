@@ -37,7 +37,8 @@ fn call(procedure: &str, discover: bool) -> Op {
 /// The outcome, the record, and how many rows changed.
 fn run(id: Option<&str>, access: Access, op: Op, bytes: usize) -> (Outcome, Option<Record>, usize) {
     let (mut catalog, deployed) = (Catalog::default(), Position::default());
-    catalog.deploy(&"m".into(), 1, &Default::default(), deployed, &mut Default::default());
+    let deploy = Op::Deploy { name: "m".into(), version: 1, code: Default::default() };
+    catalog.change(&deploy, deployed, &mut Default::default());
     let mut workspace = Workspace::default();
     workspace.declare_key(&access, Some(vec![0; bytes].into()));
     let txn = Draft { id: id.map(Into::into), accesses: vec![access], op }.seal(1).unwrap();

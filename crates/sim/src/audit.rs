@@ -6,7 +6,9 @@
 use std::time::Duration;
 
 use lockstep_model::{
-    AbortCode, Allowance, Digest, HashMap, LogTime, NodeId, Position, Verdict, codec,
+    AbortCode, Allowance, Digest, HashMap, LogTime, NodeId, Position, Verdict,
+    catalog::Revision,
+    codec,
     txn::{Footprint, Op, Txn},
 };
 use lockstep_sequencer::{Answer, Refusal, Token};
@@ -165,15 +167,20 @@ fn count(run: &Run, tally: &mut Tally) {
         Verdict::Expired => tally.saw(Seen::CopyExpired),
         Verdict::IdReused => tally.saw(Seen::IdReused),
         Verdict::Decided(first, _) if *first < run.position => tally.saw(Seen::RepeatAnswered),
-        Verdict::Decided(_, Err(abort)) if abort.code == AbortCode::TooLarge => {
-            tally.saw(Seen::TooLarge);
-        }
-        Verdict::Decided(_, Err(abort)) if abort.code == AbortCode::OutOfFuel => {
-            tally.saw(Seen::OutOfFuel);
-        }
-        Verdict::Decided(..) if run.took_effect && run.txn.footprint.everywhere => {
-            tally.saw(Seen::ModuleDeployed);
-        }
+        Verdict::Decided(_, Err(abort)) => match abort.code {
+            AbortCode::TooLarge => tally.saw(Seen::TooLarge),
+            AbortCode::OutOfFuel => tally.saw(Seen::OutOfFuel),
+            AbortCode::VersionUnavailable => tally.saw(Seen::RollBackUnavailable),
+            AbortCode::ProcedureDisabled => tally.saw(Seen::CallDisabled),
+            _ => {}
+        },
+        Verdict::Decided(..) if run.took_effect => match run.txn.op {
+            Op::Deploy { .. } => tally.saw(Seen::ModuleDeployed),
+            Op::Revise { revision: Revision::RollBack { .. }, .. } => {
+                tally.saw(Seen::ModuleRolledBack)
+            }
+            _ => {}
+        },
         Verdict::Decided(..) => {}
     }
 }

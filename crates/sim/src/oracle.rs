@@ -11,7 +11,7 @@ use lockstep_model::{
     catalog::Catalog,
     codec, evaluate,
     log::{self, Batch, EpochRecord},
-    txn::{Op, Record, Txn},
+    txn::{Record, Txn},
 };
 
 use crate::procedures::Procedures;
@@ -87,9 +87,9 @@ impl Oracle {
             let txn: Txn = codec::decode(txn).expect("the log holds transactions");
             let (position, time) = (Position { epoch: record.epoch, index }, record.time);
             let (verdict, took_effect) = match &txn.op {
-                Op::Deploy { name, version, code } => {
+                op if op.changes_catalog() => {
                     let mut added = StateHash::default();
-                    let verdict = self.catalog.deploy(name, *version, code, position, &mut added);
+                    let verdict = self.catalog.change(op, position, &mut added);
                     self.current.iter_mut().for_each(|hash| *hash += added);
                     (verdict, added != StateHash::default())
                 }

@@ -36,6 +36,9 @@ pub enum Seen {
     OutOfFuel,
     TooLarge,
     ModuleDeployed,
+    ModuleRolledBack,
+    RollBackUnavailable,
+    CallDisabled,
 }
 
 #[derive(Clone, Debug, Default)]

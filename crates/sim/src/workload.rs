@@ -2,7 +2,9 @@
 
 use enum_map::Enum;
 use lockstep_model::{
-    Blob, limits,
+    Blob,
+    catalog::Revision,
+    limits,
     txn::{Access, Check, Condition, Draft, Mutation, Op},
 };
 
@@ -25,7 +27,9 @@ pub enum Kind {
     Spin,
     /// So many keys that those which it shares are lent together.
     Wide,
+    /// A change to the module: a deploy, a roll-back, or disabling or enabling a procedure.
     Deploy,
+    /// A read of the catalog: the listing, or the module's code.
     ListModules,
     LookUp,
     BlindWrite,
@@ -150,8 +154,13 @@ impl Workload {
                 let args = accesses[23..].iter().map(|access| access.key.clone()).collect();
                 call("stir", args, accesses, false)
             }
-            Kind::Deploy => deploy(version + self.dice.pick(&[0, 1, 1, 1, 2]), self.dice.any() % 4),
-            Kind::ListModules => Draft { id: None, accesses: Vec::new(), op: Op::ListModules },
+            Kind::Deploy => self.change_module(version),
+            Kind::ListModules => {
+                let newer_than = self.dice.pick(&[0, version.saturating_sub(1), version]);
+                let read = Op::ReadModule { name: MODULE.into(), newer_than };
+                let op = if self.dice.percent(50) { Op::ListModules } else { read };
+                Draft { id: None, accesses: Vec::new(), op }
+            }
             Kind::LookUp => Draft { id: None, accesses: Vec::new(), op: Op::LookUp },
             Kind::BlindWrite => update(vec![Mutation::Put(blind_key(self.tag()), self.number())]),
             Kind::Hoard => {
@@ -161,6 +170,23 @@ impl Workload {
             Kind::Bulk if self.bulk_left == 0 => self.anonymous(Kind::Update, version),
             Kind::Bulk => self.bulk(),
         }
+    }
+
+    /// There are more builds than the catalog keeps, so that some roll-backs come too late.
+    fn change_module(&mut self, current: u32) -> Draft {
+        let version = current + self.dice.pick(&[0, 1, 1, 1, 2]);
+        let procedure = self.dice.pick(&["stir", "chase"]).into();
+        let revision = match self.dice.between(0, 9) {
+            0..5 => return deploy(version, self.dice.any() % (2 * limits::KEPT_DIGESTS as u64)),
+            5 => Revision::RollBack { to: None },
+            6 => {
+                Revision::RollBack { to: Some(self.dice.between(1, u64::from(current) + 1) as u32) }
+            }
+            7 => Revision::Disable(procedure),
+            _ => Revision::Enable(procedure),
+        };
+        let op = Op::Revise { name: MODULE.into(), version, revision };
+        Draft { id: None, accesses: Vec::new(), op }
     }
 
     /// Two fills of one shape pass a limit, so later reads of the whole prefix are too large.

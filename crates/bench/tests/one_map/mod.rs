@@ -142,6 +142,7 @@ fn transaction(request: api::Request) -> Txn {
         }
         Operation::ListModules(_) => Op::ListModules,
         Operation::LookUp(_) => Op::LookUp,
+        other => panic!("the benchmark does not send {other:?}"),
     };
     let id = (!request.id.is_empty()).then(|| request.id[..].into());
     Draft { id, accesses, op }.seal(0).unwrap()
@@ -155,8 +156,8 @@ impl State {
     fn run(&mut self, mut txn: Txn) -> Answer {
         self.epoch += 1;
         let at = Position { epoch: Epoch(self.epoch), index: 0 };
-        if let Op::Deploy { name, version, code } = &txn.op {
-            self.catalog.deploy(name, *version, code, at, &mut StateHash::default());
+        if txn.op.changes_catalog() {
+            self.catalog.change(&txn.op, at, &mut StateHash::default());
             return Answer::Committed(Committed::default());
         }
         let mut workspace = Workspace::default();

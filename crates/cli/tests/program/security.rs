@@ -2,13 +2,13 @@
 
 use std::{fs, os::unix::fs::PermissionsExt, path::Path};
 
-use lockstep_client::{Answer, Call, Read, Request, Update};
-use lockstep_model::{NodeId, Zone, txn::TOKENS_KEY};
+use lockstep_client::{Answer, Call, Read, Request};
+use lockstep_model::{NodeId, PartitionId, Zone, catalog::TOKENS};
 use rustix::process::Signal;
 
 use crate::{
     harness::{Site, eventually},
-    secure_shop::Shop,
+    secure_shop::{MODULE, Shop},
 };
 
 const PAY: &str = "call marketplace.transfer ann bob 1";
@@ -121,6 +121,10 @@ async fn each_role_can_do_its_own_job_and_no_more() {
         ("put {bob}/hat 9", [0, 4, 4, 4]),
         ("delete {bob}/hat", [0, 4, 4, 4]),
         ("deploy second marketplace.wasm", [0, 4, 4, 4]),
+        ("modules", [0, 4, 0, 0]),
+        ("rollback second --to 1", [0, 4, 4, 4]),
+        ("disable second.view", [0, 4, 4, 4]),
+        ("enable second.view", [0, 4, 4, 4]),
         ("status", [0, 0, 0, 0]),
         ("verify", [0, 4, 0, 0]),
         ("token list", [0, 4, 4, 4]),
@@ -135,6 +139,9 @@ async fn each_role_can_do_its_own_job_and_no_more() {
         ("seq-0-1", "PUT /v1/keys/k", [200, 403, 403, 403]),
         ("seq-0-1", "GET /v1/keys/k", [200, 403, 200, 200]),
         ("seq-0-1", "GET /v1/requests/unused", [404, 403, 404, 404]),
+        ("seq-0-1", "POST /v1/modules/second/rollback?to=1", [200, 403, 403, 403]),
+        ("seq-0-1", "POST /v1/procedures/second.view/disable", [200, 403, 403, 403]),
+        ("seq-0-1", "POST /v1/procedures/second.view/enable", [200, 403, 403, 403]),
         ("seq-0-1", "GET /v1/tokens", [200, 403, 403, 403]),
         ("seq-0-1", "DELETE /v1/tokens/nobody", [400, 403, 403, 403]),
         ("rep-0-1", "GET /metrics", [200, 403, 200, 200]),
@@ -149,12 +156,13 @@ async fn each_role_can_do_its_own_job_and_no_more() {
     assert_eq!(refusal(&reader.execute(squat).await), Some("forbidden"));
     assert_eq!(reader.look_up("order-1").await.unwrap(), None);
 
-    // Not even an admin reaches the tokens as data.
+    // Not even an admin reaches the tokens as a module.
     let admin = shop.client(&secrets[0]).await;
-    let requests: [Request; 3] = [
-        Read::new().key(TOKENS_KEY).into(),
-        Update::new().delete(TOKENS_KEY).into(),
-        Call::new("marketplace.view").arg("ann").write(TOKENS_KEY).into(),
+    let requests = [
+        Request::deploy(TOKENS, fs::read(MODULE).unwrap().into(), 7),
+        Request::roll_back(TOKENS, Some(1), 7),
+        Request::set_disabled(&format!("{TOKENS}.p"), true, 7),
+        Call::new(&format!("{TOKENS}.p")).into(),
     ];
     for request in requests {
         assert_eq!(refusal(&admin.execute(request).await), Some("invalid"));
@@ -234,14 +242,14 @@ fn a_sequencer_that_slept_through_a_revocation_runs_nothing_until_it_has_asked()
 }
 
 #[test]
-fn checkout_and_status_go_on_while_the_tokens_cannot_be_reached() {
+fn checkout_and_status_go_on_while_partitions_and_sequencers_are_lost() {
     let shop = Shop::open(2);
     let (site, topology) = (&shop.site, shop.cluster.topology());
     shop.token("checkout", CHECKOUT);
     shop.token("pager", "--role read-only");
-    let home = topology.partition_of(TOKENS_KEY);
+    let dead = PartitionId(0);
     let names = (0..).map(|number| format!("p{number}"));
-    let mut elsewhere = names.filter(|name| topology.partition_of(name.as_bytes()) != home);
+    let mut elsewhere = names.filter(|name| topology.partition_of(name.as_bytes()) != dead);
     let [payer, payee] = [(); 2].map(|()| elsewhere.next().unwrap());
     site.expect(0, &format!("call marketplace.create_player {payer} 100"));
     site.expect(0, &format!("call marketplace.create_player {payee} 0"));
@@ -249,7 +257,7 @@ fn checkout_and_status_go_on_while_the_tokens_cannot_be_reached() {
     let pay = format!("call marketplace.transfer {payer} {payee} 1 {keys} --token-file checkout");
 
     for zone in Zone::ALL {
-        site.signal(&NodeId::Replica(home, zone).to_string(), Signal::KILL);
+        site.signal(&NodeId::Replica(dead, zone).to_string(), Signal::KILL);
     }
     // One sequencer loses its copy as well, and gets it back from the others.
     site.signal("seq-0-0", Signal::KILL);
@@ -259,7 +267,6 @@ fn checkout_and_status_go_on_while_the_tokens_cannot_be_reached() {
     eventually(|| site.node("seq-0-0")["serving"] == true);
     site.expect(0, &format!("{pay} --endpoint {}", shop.cluster.nodes[0].api));
     eventually(|| site.node("seq-0-0")["counters"]["tokens_version"] == 2);
-    assert!(site.expect(5, "token revoke pager").err.contains("unchanged"));
 
     // Then the majority goes, and the last sequencer restarts with nobody to ask.
     site.signal("seq-0-1", Signal::KILL);
@@ -271,6 +278,26 @@ fn checkout_and_status_go_on_while_the_tokens_cannot_be_reached() {
     let reachable = status["nodes"].as_array().unwrap().iter().filter(|it| it["reachable"] == true);
     assert_eq!(reachable.count(), 4);
     assert!(site.expect(0, "token list").out.contains("pager"));
+}
+
+#[test]
+fn with_no_partition_running_tokens_still_spread_but_cannot_be_changed() {
+    let shop = Shop::open(1);
+    let site = &shop.site;
+    shop.token("pager", "--role read-only");
+    for zone in Zone::ALL {
+        site.signal(&NodeId::Replica(PartitionId(0), zone).to_string(), Signal::KILL);
+    }
+    // With the catalog out of reach, only the other sequencers can give this one its copy back.
+    site.signal("seq-0-0", Signal::KILL);
+    eventually(|| site.has_ended("seq-0-0"));
+    fs::remove_file(site.path("shop/seq-0-0/tokens.json")).unwrap();
+    let _restarted = site.spawn("node --dir shop --name seq-0-0");
+    site.await_serving("seq-0-0");
+    eventually(|| site.node("seq-0-0")["counters"]["tokens_version"] == 1);
+
+    assert!(site.expect(5, "token revoke pager").err.contains("unchanged"));
+    site.expect(0, "status --token-file pager");
 }
 
 #[test]

@@ -264,8 +264,9 @@ impl Scheduler {
             let (mut change, mut finished) = (StateHash::default(), 0);
             for task in group.drain(..) {
                 let mut lent = false;
-                // Deploys take no locks, so only running them at once keeps them in order.
-                if (self.can_run() || task.is_deploy())
+                // Changes to the catalog take no locks, so only running them at once keeps them in
+                // order. Reads of it must not wait for a checkpoint either: an operator needs them.
+                if (self.can_run() || task.is_on_catalog())
                     && self.is_free(&task)
                     && let Ok(done) =
                         self.performer.attempt(&task, &mut lent, turn.runtime, turn.counters)
@@ -378,12 +379,13 @@ impl Scheduler {
 fn a_change_to_a_checkpoints_format_comes_with_a_new_version() {
     use lockstep_model::{
         NodeId, assert_formats,
+        catalog::Revision,
         txn::{Condition, Mutation, Op},
     };
 
     use crate::checkpoint::{Label, Summary};
     assert_formats!(
-        (6, "6a15fe98b0b5544b"),
-        [NodeId, Condition, Mutation, Op, Duty, Summary, Label]
+        (6, "7cbd46b64d9bd84f"),
+        [NodeId, Condition, Mutation, Revision, Op, Duty, Summary, Label]
     );
 }

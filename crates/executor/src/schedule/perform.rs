@@ -9,7 +9,6 @@ use lockstep_model::{
     evaluate,
     message::Addressed,
     slice::{Lend, Parcel, ParcelId, Seat},
-    txn::Op,
 };
 
 use super::{
@@ -139,8 +138,8 @@ impl Performer {
         let position = Position { epoch: task.epoch, index: seat.index };
         let loan = |index: usize| task.parcel(borrowing.loans[index].loan);
         let mut change = StateHash::default();
-        if let Op::Deploy { name, version, code } = &txn.op {
-            let verdict = state.catalog.deploy(name, *version, code, position, &mut change);
+        if txn.op.changes_catalog() {
+            let verdict = state.catalog.change(&txn.op, position, &mut change);
             self.report(seat, Allowance::MIN, &verdict);
             return Ok(change);
         }

@@ -144,8 +144,8 @@ impl Task {
         size_of::<Task>() + contents
     }
 
-    pub fn is_deploy(&self) -> bool {
-        matches!(&self.duty, Duty::Run(run) if run.txn.footprint.everywhere)
+    pub fn is_on_catalog(&self) -> bool {
+        matches!(&self.duty, Duty::Run(run) if run.txn.op.is_on_catalog())
     }
 
     /// Its loan, if that names few keys and no prefix.

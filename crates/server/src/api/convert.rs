@@ -7,7 +7,7 @@ use bytes::Bytes;
 use lockstep_api::{self as api, check, mutation, request::Operation};
 use lockstep_model::{
     Blob, Outcome, Output, Position,
-    catalog::ModuleInfo,
+    catalog::{EarlierCode, ModuleInfo, Revision},
     codec,
     txn::{Access, Check, Condition, Draft, Invalid, Mutation, Op, Txn},
 };
@@ -48,17 +48,14 @@ pub fn transaction(request: &api::Request) -> Result<Txn, Invalid> {
             mutations: update.mutations.iter().map(mutation).collect::<Result<_, _>>()?,
         },
         Some(Operation::Call(call)) => {
-            let Some((module, procedure)) = call.procedure.split_once('.') else {
-                let name = Blob::from(&*call.procedure);
-                return Err(Invalid(format!("write the procedure `{name}` as MODULE.PROCEDURE")));
-            };
+            let (module, procedure) = split_procedure(&call.procedure)?;
             declare(&call.writes, Access::write);
             declare(&call.reads, Access::read);
             declare(&call.write_prefixes, |prefix| Access::write(prefix).as_prefix());
             declare(&call.read_prefixes, |prefix| Access::read(prefix).as_prefix());
             Op::Call {
-                module: module.into(),
-                procedure: procedure.into(),
+                module,
+                procedure,
                 args: call.args.iter().map(blob).collect(),
                 discover: call.discover || accesses.is_empty(),
             }
@@ -66,12 +63,34 @@ pub fn transaction(request: &api::Request) -> Result<Txn, Invalid> {
         Some(Operation::Deploy(api::Deploy { name, code, version })) => {
             Op::Deploy { name: name.as_str().into(), version: *version, code: code.clone() }
         }
+        Some(Operation::RollBack(api::RollBack { name, to, version })) => {
+            let revision = Revision::RollBack { to: (*to > 0).then_some(*to) };
+            Op::Revise { name: name.as_str().into(), version: *version, revision }
+        }
+        Some(Operation::Disable(switch)) => revise_procedure(switch, Revision::Disable)?,
+        Some(Operation::Enable(switch)) => revise_procedure(switch, Revision::Enable)?,
         Some(Operation::ListModules(_)) => Op::ListModules,
         Some(Operation::LookUp(_)) => Op::LookUp,
         None => return Err(Invalid("the request has no operation".into())),
     };
     let id = (!request.id.is_empty()).then(|| blob(&request.id));
     Draft { id, accesses, op }.seal(nonce())
+}
+
+fn split_procedure(name: &str) -> Result<(Blob, Blob), Invalid> {
+    let Some((module, procedure)) = name.split_once('.') else {
+        let name = Blob::from(name);
+        return Err(Invalid(format!("write the procedure `{name}` as MODULE.PROCEDURE")));
+    };
+    Ok((module.into(), procedure.into()))
+}
+
+fn revise_procedure(
+    switch: &api::ProcedureSwitch,
+    how: fn(Blob) -> Revision,
+) -> Result<Op, Invalid> {
+    let (name, procedure) = split_procedure(&switch.procedure)?;
+    Ok(Op::Revise { name, version: switch.version, revision: how(procedure) })
 }
 
 fn check(check: &api::Check) -> Result<Check, Invalid> {
@@ -149,6 +168,7 @@ fn decided(at: Position, outcome: Outcome) -> api::Answer {
             answer.rows = rows.into_iter().map(row).collect();
         }
         Ok(Output::Modules(modules)) => answer.modules = modules.iter().map(module).collect(),
+        Ok(Output::Module(_)) => unreachable!("only a node reads a module's code"),
         Ok(Output::Record(record)) => {
             answer.found = record.map(|(at, outcome)| {
                 Box::new(decided(at, codec::decode(&outcome).expect("records hold outcomes")))
@@ -171,11 +191,20 @@ fn reason(code: &str, message: String, retryable: bool) -> Option<api::Reason> {
 }
 
 fn module(info: &ModuleInfo) -> api::Module {
+    let earlier = |&EarlierCode { version, digest, size_bytes }: &EarlierCode| api::EarlierCode {
+        version,
+        digest: digest.to_string(),
+        size_bytes,
+    };
     api::Module {
         name: info.name.to_string(),
         version: info.version,
         digest: info.digest.to_string(),
         deployed: Some(position(info.deployed)),
+        size_bytes: info.size_bytes,
+        origin: info.origin,
+        disabled: info.disabled.iter().map(Blob::to_string).collect(),
+        restorable: info.restorable.iter().map(earlier).collect(),
     }
 }
 

@@ -7,7 +7,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use lockstep_api::{self as api, node::Group, request::Operation};
+use lockstep_api::{self as api, node::Group};
 use lockstep_executor::NoHash;
 use lockstep_model::{Blob, Epoch, NodeId, Tenant, Zone, txn::Txn};
 use lockstep_sequencer::{Answer, Caller, Refusal, Submission, Wait};
@@ -103,10 +103,10 @@ impl Frontend {
         if let Err(denial) = guard::permit(self, &client.grant, request) {
             return Route::Refuse(denial.into_answer().into());
         }
-        match (convert::transaction(request), &request.operation) {
-            (Err(invalid), _) => Route::Refuse(convert::invalid(invalid).into()),
-            (Ok(_), Some(Operation::Deploy(_))) => Route::Deploy,
-            (Ok(txn), _) => {
+        match convert::transaction(request) {
+            Err(invalid) => Route::Refuse(convert::invalid(invalid).into()),
+            Ok(txn) if txn.op.changes_catalog() => Route::Deploy,
+            Ok(txn) => {
                 let wait = if request.saved_only { Wait::Saved } else { Wait::Outcome };
                 Route::Submit(self.submission(
                     &txn,

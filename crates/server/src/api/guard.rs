@@ -45,7 +45,7 @@ fn need(path: &str) -> Need {
         ("openapi.json", None) => Need::AnyToken,
         (standard, _) if standard.starts_with("grpc.") => Need::AnyToken,
         ("v1", Some("call" | "read" | "update" | "keys" | "modules" | "requests"))
-        | ("v1", Some("cluster" | "status"))
+        | ("v1", Some("procedures" | "cluster" | "status"))
         | ("lockstep.v1.Lockstep", Some("Execute" | "Pipeline" | "Describe" | "GetStatus")) => {
             Need::AnyToken
         }

@@ -29,6 +29,9 @@ pub fn routes(frontend: Arc<Frontend>) -> Router {
         .route("/v1/keys/{*key}", get(get_key).put(put_key).delete(delete_key))
         .route("/v1/modules", get(list_modules))
         .route("/v1/modules/{name}", put(deploy))
+        .route("/v1/modules/{name}/rollback", post(roll_back))
+        .route("/v1/procedures/{name}/disable", post(disable))
+        .route("/v1/procedures/{name}/enable", post(enable))
         .route("/v1/requests/{*id}", get(look_up))
         .route("/v1/cluster", get(cluster))
         .route("/v1/status", get(status))
@@ -65,9 +68,10 @@ impl From<&api::Answer> for Reply {
             (api::Status::Refused, "unauthenticated") => StatusCode::UNAUTHORIZED,
             (api::Status::Refused, "forbidden") => StatusCode::FORBIDDEN,
             (api::Status::Refused, "not_a_sequencer") => StatusCode::MISDIRECTED_REQUEST,
-            (api::Status::Refused, "id_reused" | "version_ahead") => {
-                StatusCode::UNPROCESSABLE_ENTITY
-            }
+            (
+                api::Status::Refused,
+                "id_reused" | "version_ahead" | "not_deployed" | "catalog_full",
+            ) => StatusCode::UNPROCESSABLE_ENTITY,
             (api::Status::Refused, "overloaded" | "hot_key" | "over_quota") => {
                 StatusCode::TOO_MANY_REQUESTS
             }
@@ -126,6 +130,19 @@ impl<S: Send + Sync> FromRequest<S> for Body {
     }
 }
 
+/// A body of `{"to": 3}` that was silently ignored would restore the wrong code.
+struct NoBody;
+
+impl<S: Send + Sync> FromRequest<S> for NoBody {
+    type Rejection = Reply;
+    async fn from_request(request: Request, _: &S) -> Result<NoBody, Reply> {
+        axum::body::to_bytes(request.into_body(), 0).await.map(|_| NoBody).map_err(|_| {
+            let message = "this call takes no body: give its options in the query";
+            Reply::invalid(StatusCode::BAD_REQUEST, message.into())
+        })
+    }
+}
+
 /// The query string.
 struct Params<T>(T);
 
@@ -174,6 +191,14 @@ struct DeployOptions {
 
 #[derive(Default, Deserialize)]
 #[serde(default, deny_unknown_fields)]
+struct RollBackOptions {
+    to: u32,
+    version: u32,
+    timeout_ms: u32,
+}
+
+#[derive(Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
 struct AtEpoch {
     epoch: u64,
 }
@@ -187,6 +212,12 @@ struct NoParams {}
 fn tail(uri: &Uri) -> Bytes {
     let escaped = uri.path().splitn(4, '/').nth(3).expect("the route has a tail");
     percent_encoding::percent_decode_str(escaped).collect()
+}
+
+/// The segment that follows `/v1/COLLECTION/` in the path.
+fn name_in(uri: &Uri) -> String {
+    let escaped = uri.path().split('/').nth(3).expect("the route has a name");
+    percent_encoding::percent_decode_str(escaped).decode_utf8_lossy().into_owned()
 }
 
 async fn execute<T>(caller: Caller, _: Params<NoParams>, Body(body): Body) -> Handled
@@ -229,8 +260,32 @@ async fn list_modules(caller: Caller, Params(patience): Params<Patience>) -> Rep
 
 async fn deploy(caller: Caller, uri: Uri, params: Params<DeployOptions>, body: Body) -> Reply {
     let DeployOptions { version, timeout_ms } = params.0;
-    let name = String::from_utf8_lossy(&tail(&uri)).into_owned();
+    let name = name_in(&uri);
     let operation = Operation::Deploy(api::Deploy { name, code: body.0, version });
+    Reply::from(&caller.run(Patience { timeout_ms }.into(), operation).await)
+}
+
+async fn roll_back(caller: Caller, uri: Uri, params: Params<RollBackOptions>, _: NoBody) -> Reply {
+    let RollBackOptions { to, version, timeout_ms } = params.0;
+    let operation = Operation::RollBack(api::RollBack { name: name_in(&uri), to, version });
+    Reply::from(&caller.run(Patience { timeout_ms }.into(), operation).await)
+}
+
+async fn disable(caller: Caller, uri: Uri, params: Params<DeployOptions>, _: NoBody) -> Reply {
+    switch(caller, &uri, params.0, Operation::Disable).await
+}
+
+async fn enable(caller: Caller, uri: Uri, params: Params<DeployOptions>, _: NoBody) -> Reply {
+    switch(caller, &uri, params.0, Operation::Enable).await
+}
+
+async fn switch(
+    caller: Caller,
+    uri: &Uri,
+    DeployOptions { version, timeout_ms }: DeployOptions,
+    how: fn(api::ProcedureSwitch) -> Operation,
+) -> Reply {
+    let operation = how(api::ProcedureSwitch { procedure: name_in(uri), version });
     Reply::from(&caller.run(Patience { timeout_ms }.into(), operation).await)
 }
 

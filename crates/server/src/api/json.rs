@@ -221,8 +221,20 @@ fn position(at: api::Position) -> Value {
     json!({"epoch": at.epoch, "index": at.index})
 }
 
-fn module(api::Module { name, version, digest, deployed }: &api::Module) -> Value {
-    json!({"name": name, "version": version, "digest": digest, "deployed": deployed.map(position)})
+fn module(module: &api::Module) -> Value {
+    fn earlier(api::EarlierCode { version, digest, size_bytes }: &api::EarlierCode) -> Value {
+        json!({"version": version, "digest": digest, "size_bytes": size_bytes})
+    }
+    json!({
+        "name": module.name,
+        "version": module.version,
+        "digest": module.digest,
+        "deployed": module.deployed.map(position),
+        "size_bytes": module.size_bytes,
+        "origin": module.origin,
+        "disabled": module.disabled,
+        "restorable": module.restorable.iter().map(earlier).collect::<Value>(),
+    })
 }
 
 fn node(node: &api::Node) -> Value {

@@ -15,8 +15,9 @@ use std::{
 use futures::{FutureExt, StreamExt, stream};
 use lockstep_api::{self as api, lockstep_client::LockstepClient, request::Operation};
 use lockstep_model::{
-    Abort, AbortCode, Digest, Epoch, Output, Position, Topology,
-    catalog::ModuleInfo,
+    Abort, AbortCode, Epoch, Output, Position, Topology,
+    catalog::{EarlierCode, Module, ModuleInfo},
+    limits,
     txn::{Access, Check, Condition, Mutation, Op},
 };
 use lockstep_sequencer::Answer;
@@ -160,6 +161,8 @@ fn bad_input_is_explained_and_never_reaches_the_core() {
         ("PUT /v1/keys/k", &too_large[..300_000], 400, "a value can have at most"),
         ("PUT /v1/keys/k", &too_large, 413, "send at most"),
         ("PUT /v1/modules/m", "not WebAssembly", 400, "invalid module"),
+        ("POST /v1/modules/m/rollback", r#"{"to": 1}"#, 400, "takes no body"),
+        ("POST /v1/procedures/trade/disable", "", 400, "MODULE.PROCEDURE"),
         ("GET /v1/call", "", 405, "there is no `GET /v1/call`"),
         ("GET /v2", "", 404, "there is no"),
     ] {
@@ -198,8 +201,7 @@ fn a_deploy_that_skips_a_version_stays_out_of_the_log_where_a_late_copy_could_co
 
 #[test]
 fn a_deploy_that_loses_the_race_to_the_same_code_succeeds() {
-    let theirs =
-        ModuleInfo { name: "m".into(), version: 1, digest: Digest::of(&[MODULE]), deployed: AT };
+    let theirs = ModuleInfo { deployed: AT, ..Module::standalone("m", MODULE).info };
     let list = |modules| Answer::Decided(Position::default(), Ok(Output::Modules(modules)));
     let conflict = Answer::Decided(AT, Err(Abort::new(AbortCode::VersionConflict, "")));
     let node = node("seq-0-0", vec![list(Vec::new()), conflict, list(vec![theirs])]);
@@ -207,6 +209,42 @@ fn a_deploy_that_loses_the_race_to_the_same_code_succeeds() {
     let (code, reply) = node.http("PUT /v1/modules/m", MODULE);
     assert_eq!((code, &reply["modules"][0]["version"]), (200, &json!(1)), "{reply}");
     assert_eq!((&reply["position"]["epoch"], node.submitted.load(SeqCst)), (&json!(7), 3));
+}
+
+fn listing(modules: Vec<ModuleInfo>) -> Answer {
+    Answer::Decided(AT, Ok(Output::Modules(modules)))
+}
+
+#[test]
+fn a_roll_back_that_loses_a_race_is_not_tried_again_on_the_winners_version() {
+    let conflict = Answer::Decided(AT, Err(Abort::new(AbortCode::VersionConflict, "")));
+    let node = node("seq-0-0", vec![listing(vec![Module::standalone("m", MODULE).info]), conflict]);
+
+    let (code, reply) = node.http("POST /v1/modules/m/rollback", "");
+    assert_eq!((code, &reply["reason"]["code"]), (409, &json!("version_conflict")), "{reply}");
+    assert_eq!(node.submitted.load(SeqCst), 2);
+}
+
+#[test]
+fn a_full_catalog_refuses_more_code_but_takes_a_fix_that_is_no_larger() {
+    let small = |number: usize| Module::standalone(format!("m{number}"), b"tiny").info;
+    // Their current code is small, but each keeps a build of the largest size for a roll-back.
+    let once_large = |number| {
+        let size_bytes = limits::MODULE_BYTES as u32;
+        let restorable = vec![EarlierCode { version: 1, digest: Default::default(), size_bytes }];
+        ModuleInfo { version: 2, restorable, ..small(number) }
+    };
+    for modules in [
+        (0..limits::CATALOG_BYTES / limits::MODULE_BYTES).map(once_large).collect(),
+        (0..limits::MODULES).map(small).collect(),
+    ] {
+        let node = node("seq-0-0", vec![listing(modules)]);
+        let (code, reply) = node.http("PUT /v1/modules/another", MODULE);
+        assert_eq!((code, &reply["reason"]["code"]), (422, &json!("catalog_full")), "{reply}");
+        assert_eq!(node.submitted.load(SeqCst), 1, "only the listing");
+        assert_eq!(node.http("PUT /v1/modules/m0", MODULE).0, 200);
+        assert_eq!(node.submitted.load(SeqCst), 3);
+    }
 }
 
 #[tokio::test]

@@ -1,7 +1,8 @@
 //! Creating, listing and revoking tokens, over gRPC and HTTP.
 //!
-//! The table is one row, under a key that no draft and no procedure can name. A change reads it and
-//! writes it back if it is still the same, so changes are ordered and as durable as any other.
+//! The table is an entry of the catalog, under a name that no caller can use. A change reads the
+//! current version and creates the next, which fails if another change came first. So changes are
+//! ordered and as durable as any other, and any one running partition is enough to make them.
 
 use std::{sync::Arc, time::Duration};
 
@@ -14,10 +15,7 @@ use axum::{
 };
 use bytes::Bytes;
 use lockstep_api as api;
-use lockstep_model::{
-    AbortCode, Blob, Output, Tenant,
-    txn::{Check, Condition, Mutation, Op, TOKENS_KEY, Txn},
-};
+use lockstep_model::{AbortCode, Output, Tenant, txn::Txn};
 use lockstep_sequencer::{Answer, Caller, Wait};
 use prost::Message;
 use serde::Deserialize;
@@ -25,7 +23,7 @@ use serde_json::Value;
 use tokio::time::{Instant, sleep_until};
 use tonic::{Code, Status};
 
-use super::{Client, Frontend, convert, grpc, guard::Denial, json, wire};
+use super::{Client, Frontend, grpc, guard::Denial, json, wire};
 use crate::security::{self, Keyring, Rights, Table};
 
 const TIMEOUT: Duration = Duration::from_secs(10);
@@ -48,7 +46,7 @@ pub async fn refresh(frontend: Arc<Frontend>) {
     let Ok(desk) = Desk::new(&frontend) else { return };
     loop {
         let next = Instant::now() + REFRESH_INTERVAL;
-        _ = desk.read(next).await;
+        _ = desk.read(desk.keyring.version(), next).await;
         sleep_until(next).await;
     }
 }
@@ -110,25 +108,21 @@ impl<'a> Desk<'a> {
     ) -> Result<u64, Denial> {
         let deadline = Instant::now() + TIMEOUT;
         loop {
-            let (stored, table) = self.read(deadline).await?;
+            let table = self.read(0, deadline).await?.unwrap_or_default();
             // The read has brought this node up to date, and the write depends on it. So nobody
             // can make a token after the revocation of their own.
             if by.grant.is_revoked() {
                 return Err(Denial::unauthenticated(api::BAD_TOKEN));
             }
-            let (key, next) = (Blob::from(TOKENS_KEY), edit(table).map_err(invalid)?);
-            let condition = stored.map_or(Condition::Absent, Condition::Equals);
-            let op = Op::Update {
-                checks: vec![Check { key: key.clone(), condition }],
-                mutations: vec![Mutation::Put(key, next.encode()[..].into())],
-            };
-            match self.run(op, deadline).await {
+            let next = edit(table).map_err(invalid)?;
+            let write = Txn::write_tokens(catalog_version(next.version), next.encode());
+            match self.run(&write, deadline).await {
                 Answer::Decided(_, Ok(_)) => {
                     let version = next.version;
                     self.keyring.adopt(next);
                     return Ok(version);
                 }
-                Answer::Decided(_, Err(abort)) if abort.code == AbortCode::CheckFailed => {}
+                Answer::Decided(_, Err(abort)) if abort.code == AbortCode::VersionConflict => {}
                 Answer::Saved(_) | Answer::Unknown => {
                     return Err(Denial {
                         http: StatusCode::GATEWAY_TIMEOUT,
@@ -142,24 +136,30 @@ impl<'a> Desk<'a> {
         }
     }
 
-    /// The row as it is stored, and as a table, which is put in force here.
-    async fn read(&self, deadline: Instant) -> Result<(Option<Blob>, Table), Denial> {
-        let stored = match self.run(Op::Read, deadline).await {
-            Answer::Decided(_, Ok(Output::Rows(mut rows))) => rows.pop().map(|(_, value)| value),
+    /// The catalog's table, which is also put in force here, if it is later than `newer_than`.
+    async fn read(&self, newer_than: u64, deadline: Instant) -> Result<Option<Table>, Denial> {
+        let stored = match self.run(&Txn::read_tokens(catalog_version(newer_than)), deadline).await
+        {
+            Answer::Decided(_, Ok(Output::Module(stored))) => stored,
             answer => return Err(unavailable(answer)),
         };
-        let decode = |row: &Blob| Table::decode(row).expect("only this file writes the row");
-        let table = stored.as_ref().map(decode).unwrap_or_default();
-        self.keyring.adopt(table.clone());
-        Ok((stored, table))
+        Ok(stored.map(|stored| {
+            let table = Table::decode(&stored.code).expect("only this file writes the table");
+            assert_eq!(catalog_version(table.version), stored.info.version);
+            self.keyring.adopt(table.clone());
+            table
+        }))
     }
 
-    async fn run(&self, op: Op, deadline: Instant) -> Answer {
-        let txn = Txn::on_tokens(op, convert::nonce());
+    async fn run(&self, txn: &Txn, deadline: Instant) -> Answer {
         let timeout = deadline.saturating_duration_since(Instant::now());
-        let submission = self.frontend.submission(&txn, Wait::Outcome, timeout, NODE);
+        let submission = self.frontend.submission(txn, Wait::Outcome, timeout, NODE);
         self.frontend.submit_one(submission, Instant::now().into()).await
     }
+}
+
+fn catalog_version(table_version: u64) -> u32 {
+    table_version.try_into().unwrap_or(u32::MAX)
 }
 
 fn invalid(message: String) -> Denial {

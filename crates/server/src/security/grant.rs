@@ -87,6 +87,8 @@ impl Rights {
             }
             Operation::Update(_) => Some("update keys directly"),
             Operation::Deploy(_) => Some("deploy"),
+            Operation::RollBack(_) => Some("roll back"),
+            Operation::Disable(_) | Operation::Enable(_) => Some("disable or enable procedures"),
             // A look-up gives away any caller's result, so it is as much a read as the others.
             _ if !self.may_read() => Some("read, list modules or look up ids"),
             Operation::LookUp(_) => None,

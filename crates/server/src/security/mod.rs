@@ -1,8 +1,8 @@
 //! Who may talk to a node, and what they may ask. `docs/security.md` has the threat model.
 //!
 //! Nodes know each other by certificates, and clients by tokens. The table of tokens is changed in
-//! the order, like any row, but no check ever waits for it: each node holds a copy in its
-//! [`Keyring`], and [`Gossip`] keeps the copies current.
+//! the order, as an entry of the catalog, but no check ever waits for that: each node holds a copy
+//! in its [`Keyring`], and [`Gossip`] keeps the copies current.
 
 mod authority;
 mod gossip;

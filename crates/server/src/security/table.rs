@@ -21,7 +21,7 @@ const SPARE_BYTES: usize = 16 << 10;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Table {
-    /// The number of changes so far.
+    /// The number of changes so far, which is also the table's version in the catalog.
     pub version: u64,
     pub(super) tokens: BTreeMap<String, Entry>,
     pub(super) revoked_roots: Vec<String>,

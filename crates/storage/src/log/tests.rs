@@ -225,5 +225,5 @@ fn after_the_disk_fills_no_write_is_acknowledged_again() {
 
 #[test]
 fn a_change_to_a_records_format_comes_with_a_new_version() {
-    lockstep_model::assert_formats!((5, "402a2d213deede97"), [LogId, record::Record]);
+    lockstep_model::assert_formats!((6, "402a2d213deede97"), [LogId, record::Record]);
 }

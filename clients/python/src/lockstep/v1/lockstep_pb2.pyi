@@ -33,7 +33,7 @@ class Answers(_message.Message):
     def __init__(self, answers: _Optional[_Iterable[_Union[Answer, _Mapping]]] = ...) -> None: ...
 
 class Request(_message.Message):
-    __slots__ = ("sequence", "id", "saved_only", "timeout_ms", "read", "update", "call", "deploy", "list_modules", "look_up")
+    __slots__ = ("sequence", "id", "saved_only", "timeout_ms", "read", "update", "call", "deploy", "list_modules", "look_up", "roll_back", "disable", "enable")
     SEQUENCE_FIELD_NUMBER: _ClassVar[int]
     ID_FIELD_NUMBER: _ClassVar[int]
     SAVED_ONLY_FIELD_NUMBER: _ClassVar[int]
@@ -44,6 +44,9 @@ class Request(_message.Message):
     DEPLOY_FIELD_NUMBER: _ClassVar[int]
     LIST_MODULES_FIELD_NUMBER: _ClassVar[int]
     LOOK_UP_FIELD_NUMBER: _ClassVar[int]
+    ROLL_BACK_FIELD_NUMBER: _ClassVar[int]
+    DISABLE_FIELD_NUMBER: _ClassVar[int]
+    ENABLE_FIELD_NUMBER: _ClassVar[int]
     sequence: int
     id: bytes
     saved_only: bool
@@ -54,7 +57,10 @@ class Request(_message.Message):
     deploy: Deploy
     list_modules: ListModules
     look_up: LookUp
-    def __init__(self, sequence: _Optional[int] = ..., id: _Optional[bytes] = ..., saved_only: _Optional[bool] = ..., timeout_ms: _Optional[int] = ..., read: _Optional[_Union[Read, _Mapping]] = ..., update: _Optional[_Union[Update, _Mapping]] = ..., call: _Optional[_Union[Call, _Mapping]] = ..., deploy: _Optional[_Union[Deploy, _Mapping]] = ..., list_modules: _Optional[_Union[ListModules, _Mapping]] = ..., look_up: _Optional[_Union[LookUp, _Mapping]] = ...) -> None: ...
+    roll_back: RollBack
+    disable: ProcedureSwitch
+    enable: ProcedureSwitch
+    def __init__(self, sequence: _Optional[int] = ..., id: _Optional[bytes] = ..., saved_only: _Optional[bool] = ..., timeout_ms: _Optional[int] = ..., read: _Optional[_Union[Read, _Mapping]] = ..., update: _Optional[_Union[Update, _Mapping]] = ..., call: _Optional[_Union[Call, _Mapping]] = ..., deploy: _Optional[_Union[Deploy, _Mapping]] = ..., list_modules: _Optional[_Union[ListModules, _Mapping]] = ..., look_up: _Optional[_Union[LookUp, _Mapping]] = ..., roll_back: _Optional[_Union[RollBack, _Mapping]] = ..., disable: _Optional[_Union[ProcedureSwitch, _Mapping]] = ..., enable: _Optional[_Union[ProcedureSwitch, _Mapping]] = ...) -> None: ...
 
 class Read(_message.Message):
     __slots__ = ("keys", "prefixes")
@@ -126,6 +132,24 @@ class Deploy(_message.Message):
     version: int
     def __init__(self, name: _Optional[str] = ..., code: _Optional[bytes] = ..., version: _Optional[int] = ...) -> None: ...
 
+class RollBack(_message.Message):
+    __slots__ = ("name", "to", "version")
+    NAME_FIELD_NUMBER: _ClassVar[int]
+    TO_FIELD_NUMBER: _ClassVar[int]
+    VERSION_FIELD_NUMBER: _ClassVar[int]
+    name: str
+    to: int
+    version: int
+    def __init__(self, name: _Optional[str] = ..., to: _Optional[int] = ..., version: _Optional[int] = ...) -> None: ...
+
+class ProcedureSwitch(_message.Message):
+    __slots__ = ("procedure", "version")
+    PROCEDURE_FIELD_NUMBER: _ClassVar[int]
+    VERSION_FIELD_NUMBER: _ClassVar[int]
+    procedure: str
+    version: int
+    def __init__(self, procedure: _Optional[str] = ..., version: _Optional[int] = ...) -> None: ...
+
 class ListModules(_message.Message):
     __slots__ = ()
     def __init__(self) -> None: ...
@@ -181,16 +205,34 @@ class Row(_message.Message):
     def __init__(self, key: _Optional[bytes] = ..., value: _Optional[bytes] = ...) -> None: ...
 
 class Module(_message.Message):
-    __slots__ = ("name", "version", "digest", "deployed")
+    __slots__ = ("name", "version", "digest", "deployed", "size_bytes", "origin", "disabled", "restorable")
     NAME_FIELD_NUMBER: _ClassVar[int]
     VERSION_FIELD_NUMBER: _ClassVar[int]
     DIGEST_FIELD_NUMBER: _ClassVar[int]
     DEPLOYED_FIELD_NUMBER: _ClassVar[int]
+    SIZE_BYTES_FIELD_NUMBER: _ClassVar[int]
+    ORIGIN_FIELD_NUMBER: _ClassVar[int]
+    DISABLED_FIELD_NUMBER: _ClassVar[int]
+    RESTORABLE_FIELD_NUMBER: _ClassVar[int]
     name: str
     version: int
     digest: str
     deployed: Position
-    def __init__(self, name: _Optional[str] = ..., version: _Optional[int] = ..., digest: _Optional[str] = ..., deployed: _Optional[_Union[Position, _Mapping]] = ...) -> None: ...
+    size_bytes: int
+    origin: int
+    disabled: _containers.RepeatedScalarFieldContainer[str]
+    restorable: _containers.RepeatedCompositeFieldContainer[EarlierCode]
+    def __init__(self, name: _Optional[str] = ..., version: _Optional[int] = ..., digest: _Optional[str] = ..., deployed: _Optional[_Union[Position, _Mapping]] = ..., size_bytes: _Optional[int] = ..., origin: _Optional[int] = ..., disabled: _Optional[_Iterable[str]] = ..., restorable: _Optional[_Iterable[_Union[EarlierCode, _Mapping]]] = ...) -> None: ...
+
+class EarlierCode(_message.Message):
+    __slots__ = ("version", "digest", "size_bytes")
+    VERSION_FIELD_NUMBER: _ClassVar[int]
+    DIGEST_FIELD_NUMBER: _ClassVar[int]
+    SIZE_BYTES_FIELD_NUMBER: _ClassVar[int]
+    version: int
+    digest: str
+    size_bytes: int
+    def __init__(self, version: _Optional[int] = ..., digest: _Optional[str] = ..., size_bytes: _Optional[int] = ...) -> None: ...
 
 class DescribeRequest(_message.Message):
     __slots__ = ()
