@@ -140,8 +140,8 @@ func (t *transaction) add(attempt *Attempt) {
 	if answer.Status != Refused && t.startNs == never {
 		t.startNs = attempt.SentNs
 	}
-	// A deploy has no id, so the attempt that was saved need not be the one whose outcome is seen.
-	if placed(answer) && (answer.Status.IsOutcome() || t.Request.Kind != Deploy) {
+	// A change to a module has no id, so the attempt that was saved need not be the one whose outcome is seen.
+	if placed(answer) && (answer.Status.IsOutcome() || !t.Request.Kind.ChangesModule()) {
 		t.learn(answer, attempt.AnsweredNs)
 	}
 }

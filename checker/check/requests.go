@@ -161,10 +161,10 @@ func answers(r *record, v *Verdict) {
 	v.cover("%d attempts", len(r.attempts))
 }
 
-// knownVersion is the newest that a listing, or a deploy's commit or conflict, had shown before a time.
+// knownVersion is the newest that a listing, or a change's commit or conflict, had shown before a time.
 func (r *record) knownVersion(module string, beforeNs int64) (known int64) {
 	for _, t := range r.transactions {
-		if t.Request.Module != module || t.outcome == nil || t.ackNs >= beforeNs {
+		if t.Request.Module != module || t.outcome == nil || t.ackNs >= beforeNs || t.outcome.Code() == "version_unavailable" {
 			continue
 		}
 		for _, version := range []int64{t.Request.Version, t.outcome.VersionOf(module)} {

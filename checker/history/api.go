@@ -16,18 +16,28 @@ const (
 	Update      Kind = "update"
 	Call        Kind = "call"
 	Deploy      Kind = "deploy"
+	RollBack    Kind = "roll_back"
+	Disable     Kind = "disable"
+	Enable      Kind = "enable"
 	ListModules Kind = "list_modules"
 	LookUp      Kind = "look_up"
 )
+
+// ChangesModule tells whether a request of this kind names a version to create. It takes no id.
+func (k Kind) ChangesModule() bool {
+	return k == Deploy || k == RollBack || k == Disable || k == Enable
+}
 
 type Request struct {
 	Kind Kind `json:"kind"`
 	Body
 	// A deploy makes Version of Module a module whose procedure `stamp` returns Stamp. A listing
-	// is judged by what it says of Module.
+	// is judged by what it says of Module. A roll-back creates Version with the code of version To,
+	// and a disable or an enable creates it with `stamp` switched off or on.
 	Module  string `json:"module,omitempty"`
 	Version int64  `json:"version,omitempty"`
 	Stamp   int64  `json:"stamp,omitempty"`
+	To      int64  `json:"to,omitempty"`
 }
 
 // Body is what a POST carries.

@@ -104,8 +104,8 @@ func (c *client) persist(op operation) Answer {
 		if op.request.TimeoutMs < lastTimeoutMs {
 			op.request.TimeoutMs *= 2
 		}
-		// Without an id, each attempt is a transaction of its own. Only a deploy is safe to repeat.
-		if op.request.Kind == LookUp || op.request.ID == "" && op.request.Kind != Deploy {
+		// Without an id, each attempt is a transaction of its own. Only a change to a module is safe to repeat.
+		if op.request.Kind == LookUp || op.request.ID == "" && !op.request.Kind.ChangesModule() {
 			op.number = c.load.unique()
 		}
 	}

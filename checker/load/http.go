@@ -64,6 +64,10 @@ func route(request Request) (method, path string, body []byte) {
 	case Deploy:
 		path = fmt.Sprint("/v1/modules/", request.Module, query, "&version=", request.Version)
 		return http.MethodPut, path, stampModule(request.Stamp)
+	case RollBack:
+		return http.MethodPost, fmt.Sprint("/v1/modules/", request.Module, "/rollback", query, "&version=", request.Version, "&to=", request.To), nil
+	case Disable, Enable:
+		return http.MethodPost, fmt.Sprint("/v1/procedures/", request.Module, ".stamp/", string(request.Kind), query, "&version=", request.Version), nil
 	default:
 		return http.MethodPost, "/v1/" + string(request.Kind), []byte(JSON(padded(request.Body)))
 	}

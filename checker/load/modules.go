@@ -1,11 +1,12 @@
 // Clients race to deploy the next version of a module, while calling and listing it. Each version
-// returns a number of its own, so a call shows which one it ran.
+// returns a number of its own, so a call shows which one it ran. One client also rolls the module
+// back, and disables and enables its procedure.
 
 package load
 
 import . "lockstep/checker/history"
 
-func modulesStep(c *client, w *world, _ int) {
+func modulesStep(c *client, w *world, index int) {
 	switch roll := c.Intn(100); {
 	case roll < 20:
 		seen := w.version.Load()
@@ -34,12 +35,39 @@ func modulesStep(c *client, w *world, _ int) {
 		if answer.Status.IsOutcome() {
 			w.version.CompareAndSwap(seen, seen+2)
 		}
+	case roll < 65 && index == 0 && w.version.Load() > 0:
+		revise(c, w)
 	default:
 		call := Request{Kind: Call, Body: Body{Procedure: w.Name + ".stamp"}}
 		if c.chance(70) {
 			call.Reads = []string{c.key(w, 1), c.key(w, 1)}
 		}
 		c.read(w, "", call)
+	}
+}
+
+// revise is for one client only, which therefore knows whether the procedure is disabled. A request
+// for the state that a version already has would commit at the position of another's change.
+func revise(c *client, w *world) {
+	seen := w.version.Load()
+	request := Request{Kind: RollBack, Module: w.Name, Version: seen + 1}
+	switch {
+	case w.disabled.Load() && c.chance(70):
+		request.Kind = Enable
+	case !w.disabled.Load() && c.chance(30):
+		request.Kind = Disable
+	case c.chance(50):
+		// Some of these versions are too old to be kept, or do not exist.
+		if request.To = seen + 1 - int64(c.Intn(8)); request.To < 1 {
+			request.To = 1
+		}
+	}
+	answer := c.persist(c.load.newOperation(w.Name, "", request))
+	if answer.Status == Committed && request.Kind != RollBack {
+		w.disabled.Store(request.Kind == Disable)
+	}
+	if answer.Status == Committed || answer.Code() == "version_conflict" {
+		w.version.CompareAndSwap(seen, request.Version)
 	}
 }
 

@@ -45,6 +45,12 @@ func encodeRequest(sequence uint64, r Request) message {
 		return m.nested(7, call.text(5, r.ReadPrefixes...).flag(7, r.Discover))
 	case Deploy:
 		return m.nested(8, message{}.text(1, r.Module).nested(2, stampModule(r.Stamp)).number(3, uint64(r.Version)))
+	case RollBack:
+		return m.nested(11, message{}.text(1, r.Module).number(2, uint64(r.To)).number(3, uint64(r.Version)))
+	case Disable:
+		return m.nested(12, message{}.text(1, r.Module+".stamp").number(2, uint64(r.Version)))
+	case Enable:
+		return m.nested(13, message{}.text(1, r.Module+".stamp").number(2, uint64(r.Version)))
 	case ListModules:
 		return m.nested(9, nil)
 	default:

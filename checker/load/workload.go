@@ -29,8 +29,9 @@ type workload struct {
 
 type world struct {
 	World
-	audit   Request
-	version atomic.Int64 // the newest that a client has seen of the world's module
+	audit    Request
+	version  atomic.Int64 // the newest that a client has seen of the world's module
+	disabled atomic.Bool  // whether its procedure is disabled
 }
 
 func workloads(sequencers int) []workload {

@@ -37,6 +37,8 @@ func Run(state State, request Request) Effect {
 		t.call(request)
 	case Deploy:
 		t.deploy(request)
+	case RollBack, Disable, Enable:
+		t.revise(request)
 	case ListModules:
 		t.Version = t.number(request.Module)
 	default:
@@ -227,33 +229,15 @@ func (t *transaction) update(request Request) {
 	}
 }
 
-// A module's name holds its current version, and this key the stamp of one version. Neither has a
-// tag, so no read of a workload meets them.
-func stampKey(module string, version int64) string { return fmt.Sprint(module, " v", version) }
-
-func (t *transaction) deploy(request Request) {
-	key, stamp := stampKey(request.Module, request.Version), fmt.Sprint(request.Stamp)
-	t.Version = request.Version
-	next := t.number(request.Module) + 1
-	// No abort has this reason, so no outcome is right.
-	if !t.require(request.Version <= next, "no outcome, since the version is beyond the next") {
-		return
-	}
-	if request.Version == next {
-		t.add(request.Module, 1)
-		t.put(key, stamp)
-	}
-	deployed, _ := t.get(key)
-	t.require(deployed == stamp, "version_conflict")
-}
-
 func (t *transaction) call(request Request) {
 	module, procedure, _ := strings.Cut(request.Procedure, ".")
 	if module == "marketplace" {
 		t.marketplace(procedure, request.Args)
 		return
 	}
-	stamp, deployed := t.get(stampKey(module, t.number(module)))
-	t.require(deployed, "unknown_procedure")
-	t.Result = stamp
+	if t.require(t.number(module) > 0, "unknown_procedure") {
+		current := t.version(module, t.number(module))
+		t.require(!current.disabled, "procedure_disabled")
+		t.Result = fmt.Sprint(current.stamp)
+	}
 }
