@@ -16,6 +16,7 @@ None of the other options was built.
 | a row that every node polls | replicas cannot submit, and a node that restarts while that partition is down knows nobody |
 | **a row, with a copy on each node's disk, spread by gossip** | two mechanisms |
 
+(The table has since moved from its row to [the catalog](catalog.md).)
 The row decides, and the copies serve. The table is one value with a version, so merging two copies
 is taking the newer. One key without a tag is also simpler to protect than a range: no prefix can
 cover it, and the one check in `Access::validate` holds for declared and discovered keys alike.
