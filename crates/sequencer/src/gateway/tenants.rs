@@ -8,9 +8,8 @@
 //!
 //! The limiters are tight only while a flow is *contended*, that is, while someone else could be
 //! hurt: another tenant or, for a heavy flow, its own tenant's light one. Sequencers list their
-//! recent flows in their pulses, so each knows of traffic that enters elsewhere. It also knows its own
-//! part of each flow, and takes that part of the flow's floor. A tenant thus gains nothing by sending
-//! through every sequencer at once.
+//! recent flows in their pulses, so each knows of traffic that enters elsewhere. Those that carry a
+//! flow divide its floor between them, so a tenant gains nothing by sending through all at once.
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -63,8 +62,6 @@ pub struct Tenants {
     accounts: BTreeMap<Tenant, Account>,
     /// Each other sequencer's flows, and when it listed them.
     reports: BTreeMap<NodeId, (Time, Vec<(Flow, u32)>)>,
-    /// Every flow that is active anywhere, with its usage at the other sequencers.
-    active: BTreeMap<Flow, u32>,
 }
 
 pub struct Account {
@@ -86,8 +83,8 @@ pub struct Account {
 
 impl Tenants {
     pub fn new(topology: Topology) -> Tenants {
-        let (accounts, reports, active) = Default::default();
-        Tenants { topology, accounts, reports, active }
+        let (accounts, reports) = Default::default();
+        Tenants { topology, accounts, reports }
     }
 
     /// Opens the account of the flow's tenant if need be, and counts the flow as active.
@@ -156,20 +153,22 @@ impl Tenants {
 
     /// Works out which flows are contended, and this sequencer's part of their floors.
     fn divide_floors(&mut self) {
-        self.active = self.flows().map(|(flow, _)| (flow, 0)).collect();
-        for &(flow, usage) in self.reports.values().flat_map(|(_, flows)| flows) {
-            let elsewhere = self.active.entry(flow).or_default();
-            *elsewhere = elsewhere.saturating_add(usage);
-        }
+        let own: Vec<_> = self.flows().collect();
+        let elsewhere = || self.reports.values().flat_map(|(_, flows)| flows);
         for (&tenant, account) in &mut self.accounts {
             for heavy in [false, true] {
-                let flow = Flow { tenant, heavy };
-                let could_hurt = |other: &Flow| other.tenant != tenant || (heavy && !other.heavy);
-                let here = account.usage[usize::from(heavy)].max(1.0);
-                let elsewhere = self.active.get(&flow).map_or(0.0, |&usage| usage as f32);
-                let floor = (CONTENDED_FLOOR as f32 * here / (here + elsewhere)) as u32;
+                let could_hurt =
+                    |(other, _): &(Flow, u32)| other.tenant != tenant || (heavy && !other.heavy);
+                // A sequencer with as much of the flow as this one takes an equal part, and one with
+                // a trickle takes next to none. Parts in proportion to usage would starve a sequencer
+                // whose flow is resting, since that lowers its usage and so lengthens its next rest.
+                let here = account.usage[usize::from(heavy)].max(CONTENDED_FLOOR as f32);
+                let same = elsewhere().filter(|(flow, _)| *flow == Flow { tenant, heavy });
+                let parts =
+                    1.0 + same.map(|&(_, usage)| (usage as f32 / here).min(1.0)).sum::<f32>();
+                let floor = ((CONTENDED_FLOOR as f32 / parts) as u32).max(MIN_FLOOR);
                 account.floors[usize::from(heavy)] =
-                    self.active.keys().any(could_hurt).then_some(floor.max(MIN_FLOOR));
+                    own.iter().chain(elsewhere()).any(could_hurt).then_some(floor);
             }
         }
     }
@@ -300,7 +299,7 @@ mod tests {
         hear(&mut tenants, 1, GAME, 100);
         assert_eq!(tenants.open(BULK).floors, [None, Some(CONTENDED_FLOOR)]);
         hear(&mut tenants, 2, BULK, 3000);
-        assert_eq!(tenants.open(BULK).floors, [None, Some(CONTENDED_FLOOR / 4)]);
+        assert_eq!(tenants.open(BULK).floors, [None, Some(CONTENDED_FLOOR / 2)]);
         assert!(tenants.open(Flow { tenant: Tenant(3), ..GAME }).has_neighbours());
         assert!(tenants.open(GAME).has_neighbours());
     }
