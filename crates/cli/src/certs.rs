@@ -10,7 +10,8 @@ use crate::{exit::Exit, output::say};
 #[derive(clap::Args)]
 #[command(after_help = "\
 Writes the folder `certs` beside the cluster file, where nodes look for it. Run it again to renew the
-nodes' certificates, or after changing a host: it keeps the CA and the root token.
+nodes' certificates, or after changing a host: it keeps the CA and the root token. It also keeps every
+earlier --host, in `certs/hosts`, so that a renewal covers the machines that have replaced others.
 
 Example:
   lockstep plan a1 b1 c1 && lockstep certs --host db.example.com")]

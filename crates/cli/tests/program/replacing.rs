@@ -158,6 +158,12 @@ fn in_a_secure_cluster_the_new_machine_needs_a_certificate_for_its_host() {
     let (code, log) = start().end();
     assert!(code == Some(1) && log.contains("lockstep certs --host 127.0.0.2"), "{log}");
     site.expect(0, "certs --cluster shop/cluster.toml --host 127.0.0.2");
-    let _new = start();
+    let new = start();
+    eventually(|| node()["serving"] == true);
+
+    // A renewal names no host, and the cluster file still has the old one.
+    site.expect(0, "certs --cluster shop/cluster.toml");
+    new.stop(Signal::KILL);
+    let _renewed = start();
     eventually(|| node()["serving"] == true);
 }

@@ -4,6 +4,7 @@
 //! which clients check. Only nodes are ever given one, so to hold one is to be a member.
 
 use std::{
+    collections::BTreeSet,
     fs::DirBuilder,
     os::unix::fs::DirBuilderExt,
     path::{Path, PathBuf},
@@ -59,16 +60,29 @@ impl Certs {
         self.0.join(format!("{name}.pem"))
     }
 
-    /// Gives every node a new certificate, which is also good for the hosts in `aliases`. Makes the
-    /// authority and the root token only if there are none, so it is also the way to renew.
+    /// Lists the hosts, besides each node's own in the cluster file, that certificates are good for.
+    pub fn hosts(&self) -> PathBuf {
+        self.0.join("hosts")
+    }
+
+    /// Gives every node a new certificate, which is also good for the hosts in `aliases` and those
+    /// of earlier calls: a node that was replaced is at one of them, and no cluster file says so.
+    /// Makes the authority and the root token only if there are none, so it is also the way to renew.
     pub fn issue(&self, cluster: &ClusterFile, aliases: &[String]) -> Result<(), CertsError> {
         let created = DirBuilder::new().recursive(true).mode(0o700).create(&self.0);
         created.map_err(|cause| CertsError::Io { verb: "create", path: self.0.clone(), cause })?;
         let authority = self.authority(cluster)?;
+        let listed = if self.hosts().exists() { read(&self.hosts())? } else { String::new() };
+        let earlier = listed.split_whitespace();
+        let hosts: BTreeSet<&str> = earlier.chain(aliases.iter().map(String::as_str)).collect();
         for node in &cluster.nodes {
             let path = self.node(node.name);
-            let pem = certify(node, aliases, &authority).map_err(unusable(&path))?;
+            let pem = certify(node, &hosts, &authority).map_err(unusable(&path))?;
             write(&path, SECRET, pem.as_bytes())?;
+        }
+        if !aliases.is_empty() {
+            let lines: String = hosts.iter().flat_map(|host| [host, "\n"]).collect();
+            write(&self.hosts(), PUBLIC, lines.as_bytes())?;
         }
         if !self.root_hash().exists() {
             let (token, hash) = table::new_token();
@@ -96,13 +110,13 @@ impl Certs {
 
 fn certify(
     node: &NodeEntry,
-    aliases: &[String],
+    aliases: &BTreeSet<&str>,
     authority: &Issuer<KeyPair>,
 ) -> Result<String, rcgen::Error> {
     let host = address::host_of(&node.api);
     let mut names = vec![certified_name(node.name).to_str().into_owned(), host.into()];
     names.extend((host == "127.0.0.1").then(|| "localhost".into()));
-    names.extend_from_slice(aliases);
+    names.extend(aliases.iter().map(|&alias| alias.into()));
 
     let mut params = lasting(Certs::NODE_DAYS, &node.name.to_string());
     params.subject_alt_names = CertificateParams::new(names)?.subject_alt_names;
