@@ -13,6 +13,7 @@ One file for each decision: the problem, the options with their numbers, the cho
 | [first version](first-version.md) | `v0.1.0` and its figures |
 | [recovery](recovery.md) | checkpoints in mid-epoch, dead partitions, fetching state |
 | [old disks](old-disks.md) | witnesses, and the one case that no protocol can tell apart |
+| [lost data and recovery](lost-data.md) | why an empty machine is no witness, and `lockstep recover` |
 | [replacing machines](replacing-machines.md) | one name, one live process |
 | [bugs](bugs.md), [fuzzing](fuzzing.md), [the latest check](final-check.md) | what was wrong, and what found it |
 | [hot keys](hot-keys.md) | bundles, renewals, direct loans, floods |

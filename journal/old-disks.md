@@ -54,3 +54,4 @@ two memories, and [promise 7](../docs/guarantees.md) says so.
 
 `bare-majority` is back in the default deck, unchanged. In the simulator, 40% of crashes leave the machine's memory.
 What remains is [a reboot of a majority while a member stays dead](../docs/guarantees.md#where-it-needs-an-operator).
+We first advised replacing the dead member to end that wait. That advice [lost acknowledged writes](lost-data.md).

@@ -9,6 +9,7 @@ mod new;
 mod node;
 mod output;
 mod plan;
+mod recover;
 mod replace;
 mod shape;
 mod status;
@@ -50,6 +51,7 @@ enum Command {
     Token(token::Args),
     Node(node::Args),
     Replace(replace::Args),
+    Recover(recover::Args),
     Status(status::Args),
     Targets(targets::Args),
     Verify(verify::Args),
@@ -79,6 +81,7 @@ fn run(command: Command) -> anyhow::Result<Exit> {
         Command::Token(args) => block_on(token::run(args)),
         Command::Node(args) => node::run(args),
         Command::Replace(args) => replace::run(args),
+        Command::Recover(args) => block_on(recover::run(args)),
         Command::Status(args) => block_on(status::run(args)),
         Command::Targets(args) => block_on(targets::run(args)),
         Command::Verify(args) => block_on(verify::run(args)),

@@ -5,6 +5,7 @@ use std::{
     path::PathBuf,
 };
 
+use anyhow::ensure;
 use lockstep_model::NodeId;
 use lockstep_server::{Certs, ClusterFile, ClusterFileError, NodeOptions, Protection, run_node};
 use rustix::process::{Signal, set_parent_process_death_signal};
@@ -30,10 +31,13 @@ pub struct Args {
     name: NodeId,
     /// Let a sequencer vote without first checking its disk against its peers
     ///
-    /// Only for when too few peers survive to vouch for it. If the disk is in fact an old copy,
-    /// acknowledged transactions can be lost.
+    /// The last resort when a majority has lost its disks. Try `lockstep recover` first. If this disk
+    /// is old or empty, acknowledged writes can be lost, so this needs --accept-data-loss.
     #[arg(long)]
     trust_disk: bool,
+    /// Accept that --trust-disk can lose acknowledged writes
+    #[arg(long, requires = "trust_disk")]
+    accept_data_loss: bool,
     /// How `up` makes sure that it leaves no node behind
     #[arg(long, hide = true)]
     die_with_parent: bool,
@@ -108,6 +112,11 @@ pub fn run(args: Args) -> anyhow::Result<Exit> {
     if args.die_with_parent {
         set_parent_process_death_signal(Some(Signal::KILL))?;
     }
-    let Args { home, name, trust_disk, .. } = args;
+    let Args { home, name, trust_disk, accept_data_loss, .. } = args;
+    ensure!(
+        accept_data_loss || !trust_disk,
+        "--trust-disk skips every check of this disk, and can lose acknowledged writes. Try \
+         `lockstep recover` first. If a majority has lost its disks, add --accept-data-loss"
+    );
     home.serve(&home.cluster_file()?, &NodeOptions { trust_disk, ..home.options(name) })
 }

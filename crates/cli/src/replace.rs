@@ -1,16 +1,20 @@
 //! `lockstep replace`: gives a dead machine's node to this one, and runs it.
+//!
+//! A claim to a name shuts the old machine out for good, along with whatever only its disk holds.
+//! So the claim waits until the node's peers are known to hold everything that it did.
 
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use lockstep_client::Client;
-use lockstep_model::NodeId;
+use lockstep_client::{Client, NodeReport, api::NodeStatus};
+use lockstep_model::{NodeId, Topology, Zone};
 use lockstep_server::{ClusterFile, NodeEntry, NodeError, claim_name, claimed_address};
 
-use crate::{exit::Exit, node::Home};
+use crate::{exit::Exit, node::Home, output::note};
 
 /// How long a node has to answer before it counts as dead.
 const PATIENCE: Duration = Duration::from_secs(3);
+const POLL_INTERVAL: Duration = Duration::from_millis(500);
 
 /// Run a dead machine's node on this machine instead
 #[derive(clap::Args)]
@@ -19,6 +23,9 @@ Run it on the new machine, with the cluster running. The node catches up from it
 serves or votes. Every node and client learns the new address, so no cluster file needs editing, and
 if the old machine comes back, its node stops. To restart the new one, use the same command or
 `lockstep node`.
+
+While the old machine could hold the only copy of an acknowledged write, the command says so and
+waits. Start the node's peers, or after a power cut run `lockstep recover`, and it goes on by itself.
 
 In a secure cluster, first run `lockstep certs --host HOST` and copy the node's certificate here, and
 set LOCKSTEP_CA and LOCKSTEP_TOKEN. Any role's token will do.
@@ -34,11 +41,14 @@ pub struct Args {
     /// The port for clients. Peers use the next [default: the node's port in the cluster file]
     #[arg(long, value_name = "P", value_parser = clap::value_parser!(u16).range(1..65_535))]
     port: Option<u16>,
+    /// Do not wait for the node's peers. Acknowledged writes that only the old machine has are lost
+    #[arg(long)]
+    accept_data_loss: bool,
     #[command(flatten)]
     home: Home,
 }
 
-pub fn run(Args { name, host, port, home }: Args) -> anyhow::Result<Exit> {
+pub fn run(Args { name, host, port, accept_data_loss, home }: Args) -> anyhow::Result<Exit> {
     let file = home.cluster_file()?;
     let options = home.options(name);
     let listed = file.node(name).ok_or(NodeError::UnknownNode(name))?;
@@ -47,26 +57,115 @@ pub fn run(Args { name, host, port, home }: Args) -> anyhow::Result<Exit> {
         NodeEntry { name, api: format!("{host}:{port}"), peer: format!("{host}:{}", port + 1) };
 
     if claimed_address(&options)?.as_ref() != Some(&node) {
-        let earlier = crate::block_on(confirm_dead(&file, name))?;
+        let earlier = crate::block_on(await_replaceable(&file, name, accept_data_loss))?;
         claim_name(&file, &options, node, earlier)?;
     }
     home.serve(&file, &options)
 }
 
-/// Returns how often the node has been replaced before. Safety does not rest on this check, which
-/// only saves a healthy node from a slip of the hand.
-async fn confirm_dead(file: &ClusterFile, name: NodeId) -> anyhow::Result<u32> {
+/// Waits until the node may be replaced, and returns how often it has been replaced before. Fails
+/// as soon as the node answers, which saves a healthy node from a slip of the hand.
+async fn await_replaceable(
+    file: &ClusterFile,
+    name: NodeId,
+    accept_data_loss: bool,
+) -> anyhow::Result<u32> {
     let endpoints: Vec<&str> = file.nodes.iter().map(|node| node.api.as_str()).collect();
     let client = Client::connect(&endpoints.join(",")).await?;
     ensure!(client.cluster().id == file.id, "another cluster runs at this file's addresses");
 
-    let (name, reports) = (name.to_string(), client.statuses(PATIENCE).await);
-    let report = reports.into_iter().find(|report| report.node.name == name);
-    let report = report.with_context(|| format!("the running cluster has no {name}"))?;
-    ensure!(
-        report.status.ok().and_then(|status| status.node).is_none_or(|node| node.name != name),
-        "{name} is answering at {}: check the name, or stop that node first",
-        report.node.address
-    );
-    Ok(report.node.replacements)
+    let mut explained = None;
+    loop {
+        let reports = client.statuses(PATIENCE).await;
+        let report = reports.iter().find(|report| report.node.name == name.to_string());
+        let NodeReport { node, .. } =
+            report.with_context(|| format!("the running cluster has no {name}"))?;
+        ensure!(
+            status_of(&reports, name).is_none(),
+            "{name} is answering at {}: check the name, or stop that node first",
+            node.address
+        );
+        let status_of = |peer| status_of(&reports, peer);
+        let Some(risk) = risk(client.topology(), name, status_of).filter(|_| !accept_data_loss)
+        else {
+            return Ok(node.replacements);
+        };
+        if explained.replace(risk.clone()).as_ref() != Some(&risk) {
+            note(format_args!(
+                "waiting: {name} may hold the only copy of acknowledged writes, because {risk}.\n\
+                 Bring back the old machine or its peers, or if the cluster waits after a power cut, \
+                 run `lockstep recover`. This command then goes on by itself. To replace {name} now \
+                 and lose whatever only it holds, pass --accept-data-loss."
+            ));
+        }
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
+}
+
+/// `None` unless that very node answered: another may have taken over its address.
+fn status_of(reports: &[NodeReport], name: NodeId) -> Option<&NodeStatus> {
+    let name = name.to_string();
+    let mut statuses = reports.iter().flat_map(|report| &report.status);
+    statuses.find(|status| status.node.as_ref().is_some_and(|node| node.name == name))
+}
+
+/// Why the node's peers may lack something that it holds, if they may.
+fn risk<'a>(
+    topology: Topology,
+    name: NodeId,
+    status_of: impl Fn(NodeId) -> Option<&'a NodeStatus>,
+) -> Option<String> {
+    let count = |group: &[NodeId], test: fn(&NodeStatus) -> bool| {
+        group.iter().filter(|&&peer| peer != name && status_of(peer).is_some_and(test)).count()
+    };
+    match name {
+        NodeId::Replica(partition, _) => {
+            let siblings = Zone::ALL.map(|zone| NodeId::Replica(partition, zone));
+            (count(&siblings, |status| status.serving) == 0)
+                .then(|| format!("no other replica of partition {partition} is serving"))
+        }
+        NodeId::Sequencer(lane, _) => {
+            // Voters have forgotten nothing. If they are a majority without this node, then one of
+            // them was in every majority that this node was in.
+            let shortfall = |what: String, group: &[NodeId], votes| {
+                let (voters, needed) = (count(group, votes), group.len() / 2 + 1);
+                (group.contains(&name) && voters < needed).then(|| {
+                    format!("{what} needs {needed} other members that vote, and has {voters}")
+                })
+            };
+            let members = Zone::ALL.map(|zone| NodeId::Sequencer(lane, zone));
+            shortfall("the epoch log".into(), &topology.epoch_members(), |status| {
+                status.epoch_voter
+            })
+            .or_else(|| shortfall(format!("lane {lane}"), &members, |status| status.lane_voter))
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_node_is_replaced_only_when_its_peers_hold_all_that_it_could() {
+        let well = NodeStatus {
+            serving: true,
+            lane_voter: true,
+            epoch_voter: true,
+            ..NodeStatus::default()
+        };
+        let waiting = NodeStatus::default();
+        let risk = |name: &str, unwell: &[&str]| {
+            let is_unwell = |peer: NodeId| unwell.contains(&peer.to_string().as_str());
+            let status_of = |peer| Some(if is_unwell(peer) { &waiting } else { &well });
+            risk(Topology { lanes: 2, partitions: 1 }, name.parse().unwrap(), status_of)
+        };
+        assert_eq!(risk("rep-0-0", &["rep-0-1"]), None);
+        assert!(risk("rep-0-0", &["rep-0-1", "rep-0-2"]).unwrap().contains("partition 0"));
+        assert_eq!(risk("seq-0-1", &["seq-1-0"]), None);
+        assert!(risk("seq-0-1", &["seq-0-0"]).unwrap().contains("lane 0"));
+        assert!(risk("seq-0-1", &["seq-1-0", "seq-1-1"]).unwrap().contains("the epoch log"));
+        // This sequencer is no member of the epoch log.
+        assert_eq!(risk("seq-0-0", &["seq-1-0", "seq-1-1", "seq-1-2"]), None);
+    }
 }

@@ -26,6 +26,7 @@ mod hashes;
 mod link;
 mod nodes;
 mod pending;
+mod recovery;
 mod request;
 mod routes;
 mod tokens;

@@ -36,6 +36,9 @@ pub struct Status {
     /// Every transaction up to this epoch has run.
     pub complete: Epoch,
     pub checkpointed: Epoch,
+    /// The newest epoch that it has been fed, which is therefore committed. `None` until it has
+    /// read its checkpoint.
+    pub received: Option<Epoch>,
     /// How far `complete` is behind the newest epoch that it has heard of.
     pub lag_epochs: u64,
     /// Siblings whose state hash differs from its own.

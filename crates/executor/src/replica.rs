@@ -184,6 +184,7 @@ impl Replica {
                 status.serving = impediment.is_none() && !self.draining;
                 status.complete = running.scheduler.ledger.complete();
                 status.checkpointed = running.mark.through;
+                status.received = Some(running.received());
                 status.lag_epochs = running.lag_epochs(now);
                 status.hash_disputes = running.audit.notes().count() as u64;
                 status.cache_bytes = performer.state.cache.bytes() as u64;

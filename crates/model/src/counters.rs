@@ -34,6 +34,10 @@ pub enum Event {
     WoundBack,
     /// A restarted member's machine vouched for its disk.
     Recalled,
+    /// A restarted member's machine proved that its disk is an old copy.
+    ProvedOld,
+    /// A waiting member of the epoch log took an operator's word, through `lockstep recover`.
+    Recovered,
     Fenced,
     EntriesOverwritten,
     LogReset,

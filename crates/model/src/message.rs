@@ -119,6 +119,8 @@ pub struct Testimony {
     pub last: (u64, u64),
     /// Whether it has itself been checked since it started.
     pub sound: bool,
+    /// See [`Vote::intact`](crate::store::Vote::intact). Without it, the testimony bounds nothing.
+    pub intact: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

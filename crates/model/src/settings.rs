@@ -15,6 +15,9 @@ pub struct Settings {
     pub copy_lifetime: Duration,
     /// How long the first follower in rank waits for a silent leader, on a healthy machine.
     pub election_timeout: Duration,
+    /// The operator's word that no sequencer ever starts on an old copy of its disk. A sequencer
+    /// whose log is intact then votes without asking witnesses.
+    pub disks_never_restored: bool,
 
     /// The longest time between two checkpoints.
     pub checkpoint_interval: Duration,
@@ -36,6 +39,7 @@ impl Default for Settings {
             request_ttl: Duration::from_secs(600),
             copy_lifetime: Duration::from_secs(20),
             election_timeout: Duration::from_millis(40),
+            disks_never_restored: false,
             checkpoint_interval: Duration::from_secs(10),
             replay_epochs: 4000,
             fetch_chunk_bytes: 4 << 20,

@@ -79,6 +79,10 @@ pub struct Entry {
 pub struct Vote {
     pub term: u64,
     pub member: u64,
+    /// Whether the log is *intact*: as far as the member knows, the log holds all that the member
+    /// has ever acknowledged. False on an empty disk and on one that was proved old, until the
+    /// member has caught up. An old copy of an intact log also says true.
+    pub intact: bool,
 }
 
 /// A Raft log as read at start-up. It is not read again: what is retained stays in memory.
@@ -100,11 +104,20 @@ pub struct Finding {
     pub floor: (u64, u64),
 }
 
+/// What a member of a Raft group leaves in its machine's memory for its next process.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Promise {
+    pub finding: Finding,
+    /// A log that ends before this term and index is an old copy. `None` if the member's log was
+    /// not intact to begin with.
+    pub durable: Option<(u64, u64)>,
+}
+
 /// What a sequencer has promised in each of its groups, if it knows.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Promises {
-    pub lane: Option<Finding>,
-    pub epochs: Option<Finding>,
+    pub lane: Option<Promise>,
+    pub epochs: Option<Promise>,
 }
 
 /// One atomic change to a Raft log. Its parts apply in the order of the fields.

@@ -15,7 +15,7 @@ use lockstep_model::{
 #[test]
 fn a_change_to_any_format_comes_with_a_new_version() {
     assert_formats! {
-        (6, "873e8bb89bc0865a"),
+        (6, "fda71c329fc0c932"),
         [
             NodeId, LogId, RaftKind, Quota, Trouble, LaneEntry, Consensus, Order, Down, Up, Relayed,
             Sibling, Tokens, Message, Condition, Mutation, Op, Txn, Lend, Borrowing, Renewal,

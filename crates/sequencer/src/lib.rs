@@ -14,6 +14,7 @@ mod epochs;
 mod feed;
 mod gateway;
 mod lane;
+pub mod recovery;
 mod sequencer;
 
 pub use gateway::{Answer, Caller, Refusal, Submission, Token, Wait};

@@ -16,6 +16,7 @@ use crate::{
     feed::{Feeder, Router},
     gateway::{Gateway, Leader, Outlook, Submission, Token},
     lane::Lane,
+    recovery::{EpochLogEvidence, SequencerEvidence, Voucher},
 };
 
 pub const PULSE_INTERVAL: Duration = Duration::from_millis(100);
@@ -197,6 +198,34 @@ impl Sequencer {
         Promises { lane: self.lane.group.promised(), epochs }
     }
 
+    /// What this sequencer knows, for [`recovery::judge`](crate::recovery::judge).
+    pub fn evidence(&self) -> SequencerEvidence {
+        let epoch_log = self.cutter.as_ref().map(|cutter| EpochLogEvidence {
+            log: cutter.group.evidence(),
+            newest: cutter.newest_record(),
+        });
+        SequencerEvidence {
+            boot: self.context.boot,
+            lane: self.lane.group.evidence(),
+            epoch_log,
+            committed: self.chain.head().clone(),
+        }
+    }
+
+    /// Takes an operator's word in place of the epoch log's witnesses. Returns false, and does
+    /// nothing, unless this is the process whose evidence was judged and its log is intact.
+    pub fn vouch(&mut self, now: Time, Voucher { boot, finding }: Voucher) -> bool {
+        self.context.now = now;
+        let Some(Cutter { group, .. }) = &mut self.cutter else { return false };
+        let applies = boot == self.context.boot && group.log().vote.intact;
+        if applies {
+            tracing::warn!(?finding, "an operator vouches for this disk");
+            self.context.counters.count(Event::Recovered);
+            group.accept(finding, &mut self.context);
+        }
+        applies
+    }
+
     pub fn status(&self, now: Time) -> Status {
         let epoch_group = self.cutter.as_ref().map(|cutter| &cutter.group);
         let impediments = [
@@ -212,8 +241,8 @@ impl Sequencer {
             serving: impediments.iter().all(Option::is_none),
             lane_leader: self.lane.group.is_leader(),
             epoch_leader: epoch_group.is_some_and(|group| group.is_leader()),
-            lane_voter: self.lane.group.impediment().is_none(),
-            epoch_voter: epoch_group.is_some_and(|group| group.impediment().is_none()),
+            lane_voter: self.lane.group.is_voter(),
+            epoch_voter: epoch_group.is_some_and(|group| group.is_voter()),
             epoch: self.chain.head().epoch,
             lag_epochs: self.chain.head().epoch.0.saturating_sub(self.assembler.done().0),
             horizon: self.chain.oldest().epoch,

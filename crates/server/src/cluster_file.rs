@@ -38,6 +38,8 @@ pub struct Tuning {
     pub checkpoint_interval_s: Option<u64>,
     /// Outcomes depend on it, so it cannot change once the cluster has started.
     pub request_ttl_s: Option<u64>,
+    /// See [`Settings::disks_never_restored`].
+    pub disks_never_restored: Option<bool>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -138,6 +140,9 @@ impl ClusterFile {
             election_timeout: millis(tuning.election_timeout_ms, default.election_timeout),
             checkpoint_interval: seconds(tuning.checkpoint_interval_s, default.checkpoint_interval),
             request_ttl: seconds(tuning.request_ttl_s, default.request_ttl),
+            disks_never_restored: tuning
+                .disks_never_restored
+                .unwrap_or(default.disks_never_restored),
             memory: Memory {
                 cache_bytes: tuning
                     .cache_mb

@@ -1,8 +1,8 @@
 //! A note of what a sequencer has promised, kept in the machine's memory.
 //!
 //! It outlives the process but not the kernel, and no restore of a disk brings an older one back. So
-//! it can tell the next process that its disk has forgotten nothing, when the peers that would
-//! otherwise have to say so are dead.
+//! it can tell the next process whether its disk has forgotten anything, when the peers that
+//! would otherwise have to say so are dead.
 //!
 //! Losing a note is always safe. Leaving one that is out of date never is, since it would vouch for
 //! a copy of the disk from its time. A process that can neither keep the note nor remove it must not run.
@@ -136,13 +136,21 @@ fn open_private(path: &Path) -> io::Result<File> {
 
 #[cfg(test)]
 mod tests {
-    use lockstep_model::{Topology, store::Finding};
+    use lockstep_model::{
+        Topology,
+        store::{Finding, Promise},
+    };
 
     use super::*;
     use crate::{ClusterFile, roster::Roster};
 
-    const PROMISED: Promises =
-        Promises { lane: Some(Finding { term: 7, floor: (6, 1000) }), epochs: None };
+    const PROMISED: Promises = Promises {
+        lane: Some(Promise {
+            finding: Finding { term: 7, floor: (6, 1000) },
+            durable: Some((6, 1000)),
+        }),
+        epochs: None,
+    };
 
     fn nodes() -> Vec<NodeEntry> {
         ClusterFile::local(Topology { partitions: 1, lanes: 1 }, 7000).unwrap().nodes

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use lockstep_api::node_evidence::Role;
 use lockstep_executor::{Effects, Job, Replica, Status, Urgency};
 use lockstep_model::store::StateStore;
 use lockstep_procedure::Sandbox;
@@ -49,6 +50,11 @@ pub fn run(node: &mut Node) -> Result<(), NodeError> {
                     let epoch = epoch.unwrap_or_else(|| core.status(now).complete);
                     _ = reply.send(core.hash_at(epoch).map(|hash| (epoch, hash)));
                 }
+                Command::Evidence(reply) => {
+                    _ = reply
+                        .send(core.status(now).received.map(|epoch| Role::ReplicaEpoch(epoch.0)));
+                }
+                Command::Vouch(_, reply) => _ = reply.send(false),
                 Command::Drain => {
                     core.drain();
                     drain.begin(now);

@@ -1,5 +1,7 @@
 //! The event loop of a sequencer.
 
+use lockstep_api::node_evidence::Role;
+use lockstep_model::codec;
 use lockstep_sequencer::{Boot, Effects, Refusal, Sequencer, Status};
 use lockstep_storage::LogStore;
 
@@ -52,6 +54,10 @@ pub fn run(node: &mut Node, trust_disk: bool) -> Result<(), NodeError> {
                     _ = reply.send(vitals.add_to(report, reactor));
                 }
                 Command::Hash(..) => unreachable!("only replicas are asked for a hash"),
+                Command::Evidence(reply) => {
+                    _ = reply.send(Some(Role::Sequencer(codec::encode(&core.evidence()))));
+                }
+                Command::Vouch(voucher, reply) => _ = reply.send(core.vouch(now, voucher)),
                 Command::Drain => {
                     core.drain();
                     drain.begin(now);

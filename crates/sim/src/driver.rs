@@ -134,6 +134,7 @@ impl World {
                 }
                 Input::Synced(writes) => sequencer.synced(writes),
                 Input::Drain => sequencer.drain(),
+                Input::Vouch(voucher) => _ = sequencer.vouch(time, voucher),
                 Input::Finished(_) => unreachable!("sequencers have no jobs"),
             }
         }
@@ -169,7 +170,9 @@ impl World {
                 Input::Message(from, message) => replica.receive(time, from, *message),
                 Input::Finished(done) => replica.finished(time, done),
                 Input::Drain => replica.drain(),
-                Input::Submit(..) | Input::Synced(_) => unreachable!("replicas have no log"),
+                Input::Submit(..) | Input::Synced(_) | Input::Vouch(_) => {
+                    unreachable!("replicas have no log")
+                }
             }
         }
         let mut effects = lockstep_executor::Effects::default();

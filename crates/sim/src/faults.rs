@@ -3,12 +3,16 @@
 //! Each fault lasts a given time, and faults may overlap freely. The exception is destroying data:
 //! the promises assume that a majority of each group keeps its own, so see `can_damage`.
 
-use lockstep_model::{NodeId, store::Promises};
+use lockstep_model::{
+    NodeId,
+    store::{LogId, Promises},
+};
 use lockstep_sequencer::Answer;
 use tracing::info;
 
 use crate::{
     MS, Micros, Seen,
+    log_disk::Image,
     machine::{Backup, Damage, Input},
     state_disk::{Defect, StateDisk},
     world::{Event, Local, World, group_of},
@@ -103,7 +107,9 @@ impl World {
             let damaged = |other: &&NodeId| **other == node || !self.is_whole(**other);
             !group.contains(&node) || group.iter().filter(damaged).count() <= group.len() / 2
         };
-        spares(&group_of(node)) && spares(&self.epoch_members)
+        self.machine(node).predecessor.is_none()
+            && spares(&group_of(node))
+            && spares(&self.epoch_members)
     }
 
     /// Kills a node, which comes back with the disks of `backup`.
@@ -118,12 +124,54 @@ impl World {
         machine.damage = Some(Damage::Open);
     }
 
-    /// Ends every fault. Destroyed data stays destroyed.
+    /// Whether [`World::replace`] would be the only loss of this sequencer's data, in groups that
+    /// could not be taken for new ones.
+    pub(crate) fn can_replace(&self, node: NodeId) -> bool {
+        let is_founded = |group: &[NodeId], log| {
+            let has_entries =
+                |member: &NodeId| self.machine(*member).log_disk.durable.has_entries(log);
+            group.iter().filter(|member| self.is_whole(**member)).all(has_entries)
+        };
+        self.is_whole(node)
+            && self.machines.iter().all(|machine| machine.predecessor.is_none())
+            && is_founded(&group_of(node), LogId::Lane)
+            && is_founded(&self.epoch_members, LogId::Epochs)
+    }
+
+    /// Gives a sequencer's name to an empty machine, even if that leaves no majority with its data.
+    /// No answer may be wrong because of it, but service is owed only after [`World::bring_back`].
+    pub fn replace(&mut self, node: NodeId) {
+        self.kill(node, MS);
+        self.reboot(node);
+        let _tracing = self.tracing_as(node);
+        info!("is replaced by an empty machine");
+        self.tally.saw(Seen::MachineReplaced);
+        let machine = self.machine_mut(node);
+        machine.predecessor = Some(machine.log_disk.durable.clone());
+        machine.log_disk.replace(Image::default());
+        machine.damage = Some(Damage::Open);
+    }
+
+    /// Undoes [`World::replace`], unless the new machine has caught up by itself.
+    pub fn bring_back(&mut self, node: NodeId) {
+        let predecessor = self.machine_mut(node).predecessor.take();
+        let Some(predecessor) = predecessor.filter(|_| !self.is_whole(node)) else { return };
+        self.kill(node, MS);
+        self.reboot(node);
+        let _tracing = self.tracing_as(node);
+        info!("gets the logs of the machine that it replaced");
+        let machine = self.machine_mut(node);
+        machine.log_disk.replace(predecessor.merged_with(&machine.log_disk.durable));
+        machine.damage = None;
+    }
+
+    /// Ends every fault. Destroyed data stays destroyed, but a replaced machine's is brought back.
     pub fn heal(&mut self) {
         info!("the world heals at {} ms", self.now / MS);
         self.healed = true;
         self.network.heal();
         for node in self.scenario.topology.nodes() {
+            self.bring_back(node);
             if self.machine(node).process.as_ref().is_some_and(|p| p.down_once_drained.is_some()) {
                 self.crash(node, 0);
             }

@@ -15,6 +15,7 @@ mod log_disk;
 mod machine;
 mod nemesis;
 mod network;
+mod operator;
 mod oracle;
 mod procedures;
 mod scenario;

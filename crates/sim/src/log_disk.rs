@@ -5,7 +5,7 @@
 
 use std::collections::VecDeque;
 
-use lockstep_model::store::{EntryId, LogId, LogWrite, StoredLog};
+use lockstep_model::store::{EntryId, LogId, LogWrite, StoredLog, Vote};
 
 #[derive(Default)]
 pub struct LogDisk {
@@ -90,6 +90,30 @@ impl Image {
 
     pub fn holds(&self, log: LogId, id: EntryId) -> bool {
         self.chains[log as usize].holds(id)
+    }
+
+    pub fn has_entries(&self, log: LogId) -> bool {
+        self.chains[log as usize].last().index > 0
+    }
+
+    /// The disk of a member that has forgotten nothing of either machine's life: for each log, the
+    /// entries of the machine that is further ahead, and the later vote.
+    pub fn merged_with(mut self, successor: &Image) -> Image {
+        for log in [LogId::Lane, LogId::Epochs].map(|log| log as usize) {
+            let rank = |image: &Image| {
+                let last = image.chains[log].last();
+                (last.term, last.index)
+            };
+            let (earlier, later) = (self.logs[log].vote, successor.logs[log].vote);
+            if rank(successor) > rank(&self) {
+                self.logs[log] = successor.logs[log].clone();
+                self.chains[log] = successor.chains[log].clone();
+            }
+            let is_later = (later.term, later.member != 0) > (earlier.term, earlier.member != 0);
+            self.logs[log].vote =
+                Vote { intact: earlier.intact, ..if is_later { later } else { earlier } };
+        }
+        self
     }
 }
 

@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use lockstep_executor::{Done, Replica};
 use lockstep_model::{Counters, Epoch, NodeId, Time, log::Cut, message::Message, store::Promises};
-use lockstep_sequencer::{Sequencer, Submission, Token};
+use lockstep_sequencer::{Sequencer, Submission, Token, recovery::Voucher};
 
 use crate::{
     Micros,
@@ -23,6 +23,8 @@ pub struct Machine {
     pub state_disk: Arc<StateDisk>,
     /// Copies of the disks from earlier moments.
     pub backups: Vec<Backup>,
+    /// The logs of the machine that this one has replaced, until they are brought back.
+    pub predecessor: Option<Image>,
 
     pub down_until: Micros,
     pub paused_until: Micros,
@@ -87,6 +89,7 @@ pub enum Input {
     Synced(usize),
     Finished(Done),
     Drain,
+    Vouch(Voucher),
 }
 
 /// Starts at 0 with its process, runs at its own rate, and may jump forward.
@@ -106,6 +109,7 @@ impl Machine {
             log_disk: LogDisk::default(),
             state_disk: Arc::default(),
             backups: vec![Backup::default()],
+            predecessor: None,
             down_until: 0,
             paused_until: 0,
             disk_slow_until: 0,

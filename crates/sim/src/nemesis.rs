@@ -46,6 +46,9 @@ pub enum Incident {
     OldDisk,
     /// A bare majority commits; then one of it gets an old disk while the rest of it are paused.
     Amnesia,
+    /// The same, and an empty machine then replaces one of those that are paused. The data may now
+    /// be gone, and the cluster must then stay down until the old machine's disk is brought back.
+    HastyReplacement,
     /// A replica's store fails its checksums. A log that does is discarded, like an empty disk.
     Corruption,
     SilentRot,
@@ -68,7 +71,7 @@ impl World {
             | Incident::DiskFailure
             | Incident::Corruption
             | Incident::SilentRot => self.any_replica(),
-            Incident::Amnesia => self.any_sequencer(),
+            Incident::Amnesia | Incident::HastyReplacement => self.any_sequencer(),
             _ => self.any_victim(),
         };
         let destroys = matches!(
@@ -157,12 +160,13 @@ impl World {
                 let backup = self.dice.pick(&self.machines[index].backups);
                 self.swap_disk(node, backup, span_us / 4);
             }
-            Incident::Amnesia => {
+            Incident::Amnesia | Incident::HastyReplacement => {
                 let (knowing, ignorant) = self.divide_group(node);
                 let span_us = self.dice.spread(20 * MS, 500 * MS);
                 let backup = self.back_up(node).into();
                 ignorant.into_iter().for_each(|other| self.isolate(other, span_us));
-                self.after(span_us, Event::Forget { victim: node, backup, knowing });
+                let replace = incident == Incident::HastyReplacement;
+                self.after(span_us, Event::Forget { victim: node, backup, knowing, replace });
             }
             Incident::Corruption => {
                 self.machine(node).state_disk.state().defect = Some(Defect::Corrupt);
@@ -172,11 +176,23 @@ impl World {
         }
     }
 
-    pub(crate) fn forget(&mut self, victim: NodeId, backup: Backup, knowing: &[NodeId]) {
+    pub(crate) fn forget(
+        &mut self,
+        victim: NodeId,
+        backup: Backup,
+        knowing: &[NodeId],
+        replace: bool,
+    ) {
         if !self.healed && self.can_damage(victim) {
             let span_us = self.dice.between(200 * MS, 1500 * MS);
             knowing.iter().for_each(|&node| self.pause(node, span_us));
             self.swap_disk(victim, backup, MS);
+            let replaced = self.dice.pick(&knowing[1..]);
+            if replace && self.can_replace(replaced) {
+                self.replace(replaced);
+                let span_us = self.dice.between(200 * MS, 3 * SECOND);
+                self.after(span_us, Event::BringBack(replaced));
+            }
         }
     }
 
@@ -232,7 +248,7 @@ impl World {
         }
     }
 
-    /// Splits one of the node's groups into a bare majority with the node, and the rest.
+    /// Splits one of the node's groups into a bare majority with the node first, and the rest.
     fn divide_group(&mut self, node: NodeId) -> (Vec<NodeId>, Vec<NodeId>) {
         let epoch_log = self.epoch_members.contains(&node) && self.dice.percent(50);
         let mut group = if epoch_log { self.epoch_members.clone() } else { group_of(node).into() };

@@ -68,10 +68,14 @@ impl Scenario {
         // A replica with a rotten row is excused from the hash checks, so few seeds have one.
         incidents[Incident::SilentRot] *= u64::from(dice.percent(20));
 
+        let old_disks = [Incident::OldDisk, Incident::Amnesia, Incident::HastyReplacement];
+        let disks_never_restored =
+            old_disks.iter().all(|&kind| incidents[kind] == 0) && dice.percent(70);
+
         Scenario {
             seed,
             topology,
-            settings: settings(dice, kinds[Kind::Bulk] > 0),
+            settings: Settings { disks_never_restored, ..settings(dice, kinds[Kind::Bulk] > 0) },
             link_us: dice.spread(100, 4 * MS),
             frame_bytes: 1 << 30,
             disk_us: dice.spread(100, 6 * MS),
@@ -142,6 +146,7 @@ fn settings(dice: &mut Dice, bulky: bool) -> Settings {
         request_ttl,
         copy_lifetime,
         election_timeout,
+        disks_never_restored: false,
         checkpoint_interval,
         replay_epochs,
         fetch_chunk_bytes,

@@ -1,4 +1,5 @@
-//! The end of every run: heal the world, and demand that the cluster comes back unaided.
+//! The end of every run: heal the world, and demand that the cluster comes back.
+//! It gets no help, except in the one case for which the documents prescribe an operator.
 
 use lockstep_model::{
     NodeId,
@@ -22,6 +23,7 @@ impl World {
     /// If the cluster does not recover.
     pub fn settle(&mut self) {
         self.heal();
+        self.recover_if_prescribed();
         self.demand_serving();
 
         // Writing every blind key also brings any rot to light.

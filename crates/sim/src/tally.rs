@@ -21,6 +21,7 @@ pub enum Seen {
     CorruptionFound,
     RotRepaired,
     DamageRepaired,
+    MachineReplaced,
 
     AnswerChecked,
     VerdictChecked,

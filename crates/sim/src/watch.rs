@@ -174,8 +174,10 @@ impl World {
             (Some(Damage::Healing(epoch, cut)), NodeId::Sequencer(..)) => {
                 let (disk, homes) = (&machine.log_disk.durable, self.ledger.homes(epoch));
                 let whole = disk.holds(LogId::Lane, cut.entry)
+                    && disk.log(LogId::Lane).vote.intact
                     && (!self.epoch_members.contains(&node)
-                        || homes.iter().any(|&home| disk.holds(LogId::Epochs, home)));
+                        || (disk.log(LogId::Epochs).vote.intact
+                            && homes.iter().any(|&home| disk.holds(LogId::Epochs, home))));
                 machine.damage.filter(|_| !whole)
             }
             (Some(Damage::Healing(epoch, _)), NodeId::Replica(..)) => {

@@ -61,7 +61,10 @@ pub(crate) enum Event {
         victim: NodeId,
         backup: Box<Backup>,
         knowing: Vec<NodeId>,
+        replace: bool,
     },
+    /// The end of [`Incident::HastyReplacement`](crate::Incident::HastyReplacement).
+    BringBack(NodeId),
     Incident,
     Inspect,
     NewRequest,
@@ -165,7 +168,10 @@ impl World {
             },
             Event::Local { .. } => {}
             Event::Start(node) => self.start(node),
-            Event::Forget { victim, backup, knowing } => self.forget(victim, *backup, &knowing),
+            Event::Forget { victim, backup, knowing, replace } => {
+                self.forget(victim, *backup, &knowing, replace)
+            }
+            Event::BringBack(node) => self.bring_back(node),
             Event::Incident => self.incident(),
             Event::Inspect => self.inspect(),
             Event::NewRequest => self.new_request(),

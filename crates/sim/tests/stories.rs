@@ -7,7 +7,7 @@ use lockstep_model::{
     Event, LaneId, NodeId, Output, PartitionId, Settings, Topology, Zone,
     txn::{Access, Check, Condition, Draft, Mutation, Op},
 };
-use lockstep_sequencer::{Answer, Refusal, Token, Wait};
+use lockstep_sequencer::{Answer, Refusal, Token, Wait, recovery::Judgement};
 use lockstep_sim::{Backup, MS, Micros, SECOND, Scenario, Seen, World};
 
 const SMALL: Topology = Topology { lanes: 1, partitions: 2 };
@@ -171,6 +171,124 @@ fn old_disk_does_not_vote(rebooted: bool) {
     }
     world.demand_serving();
     assert_eq!(value_of(&mut world, forgetful, "sword"), "bob");
+    world.settle();
+}
+
+/// Two of a lane give the sword to Bob. The power then fails for all but one of the two, which is
+/// paused, and the other comes back on a disk from before. Returns the paused one and the rest.
+fn forget_bobs_sword(world: &mut World, replicas_remember: bool) -> (NodeId, [NodeId; 2]) {
+    let knowing = world.lane_leader(LaneId(0)).unwrap();
+    let [forgetful, ignorant] =
+        [1, 2].map(|steps| NodeId::Sequencer(LaneId(0), knowing.zone().plus(steps)));
+    assert!(committed(&ask(world, knowing, put("sword", "alice"), SECOND)));
+    world.kill(ignorant, 500 * MS);
+    world.reboot(ignorant);
+    world.demand("the other two have a leader", |world| world.epoch_leader().is_some());
+    let old_disk = world.back_up(forgetful);
+    assert!(committed(&ask(world, knowing, put("sword", "bob"), SECOND)));
+    if !replicas_remember {
+        SMALL.replicas().for_each(|node| world.crash(node, 20 * SECOND));
+    }
+
+    world.pause(knowing, 20 * SECOND);
+    world.restore(forgetful, old_disk, MS);
+    world.reboot(forgetful);
+    world.run_for(2 * SECOND);
+    (knowing, [forgetful, ignorant])
+}
+
+#[test]
+fn an_empty_machine_that_replaces_the_only_peer_that_knows_better_vouches_for_nobody() {
+    let mut world = running(SMALL);
+    let (knowing, [forgetful, _]) = forget_bobs_sword(&mut world, false);
+    world.replace(knowing);
+    world.run_for(25 * SECOND);
+    for node in SMALL.sequencers() {
+        let status = world.sequencer_status(node).unwrap();
+        assert!(!status.lane_voter && !status.epoch_voter, "{node}: {:?}", status.notes);
+    }
+
+    world.bring_back(knowing);
+    world.demand_serving();
+    assert_eq!(value_of(&mut world, forgetful, "sword"), "bob");
+    world.settle();
+}
+
+#[test]
+fn recover_refuses_an_old_disk_if_a_replica_has_seen_a_later_epoch() {
+    let mut world = running(SMALL);
+    let (_, mut waiting) = forget_bobs_sword(&mut world, true);
+    let judgement = world.recover(&[]);
+    let Judgement::OldDisk(proofs) = &judgement else { panic!("{judgement:?}") };
+    waiting.sort();
+    assert!(proofs.iter().any(|it| it.suspects == waiting && it.reason.starts_with("rep-")));
+
+    world.demand_serving();
+    assert_eq!(value_of(&mut world, waiting[0], "sword"), "bob");
+    world.settle();
+}
+
+/// Every machine reboots, and a member of the epoch log stays dead. Returns a sequencer that lives.
+fn cut_the_power_and_lose_a_sequencer(world: &mut World, topology: Topology) -> NodeId {
+    let (dead, via) = (topology.epoch_members()[0], topology.epoch_members()[1]);
+    assert!(committed(&ask(world, via, put("sword", "alice"), SECOND)));
+    for node in topology.nodes() {
+        world.kill(node, if node == dead { 600 * SECOND } else { 100 * MS });
+        world.reboot(node);
+    }
+    world.run_for(5 * SECOND);
+    via
+}
+
+#[test]
+fn recover_ends_the_wait_after_a_power_cut_with_a_sequencer_gone() {
+    for topology in [SMALL, WIDE] {
+        let mut world = running(topology);
+        assert_eq!(world.recover(&[]), Judgement::NothingWaits);
+        let via = cut_the_power_and_lose_a_sequencer(&mut world, topology);
+        assert_eq!(world.epoch_leader(), None);
+
+        assert!(matches!(world.recover(&topology.epoch_members()[2..]), Judgement::NoMajority(_)));
+        assert!(matches!(world.recover(&[]), Judgement::Recoverable(_)));
+        world.run_for(3 * SECOND);
+        assert_eq!(value_of(&mut world, via, "sword"), "alice");
+        world.settle();
+    }
+}
+
+#[test]
+fn where_disks_are_never_restored_a_power_cut_with_a_sequencer_gone_needs_no_operator() {
+    for topology in [SMALL, WIDE] {
+        let mut scenario = Scenario::calm(1, topology);
+        scenario.settings.disks_never_restored = true;
+        let mut world = World::new(scenario);
+        world.demand_serving();
+        let via = cut_the_power_and_lose_a_sequencer(&mut world, topology);
+        assert_eq!(value_of(&mut world, via, "sword"), "alice");
+        world.settle();
+    }
+}
+
+#[test]
+fn a_disk_that_its_machine_has_proved_old_is_not_believed_after_a_reboot_either() {
+    let mut scenario = Scenario::calm(1, SMALL);
+    scenario.settings.disks_never_restored = true;
+    let mut world = World::new(scenario);
+    world.demand_serving();
+    let [restored, others @ ..] = Zone::ALL.map(|zone| NodeId::Sequencer(LaneId(0), zone));
+    let old_disk = world.back_up(restored);
+    assert!(committed(&ask(&mut world, restored, put("sword", "bob"), SECOND)));
+    world.run_for(SECOND);
+
+    others.into_iter().for_each(|node| world.pause(node, 5 * SECOND));
+    world.restore(restored, old_disk, MS);
+    for _ in 0..2 {
+        world.run_for(SECOND);
+        let status = world.sequencer_status(restored).unwrap();
+        assert!(!status.lane_voter && !status.epoch_voter);
+        world.kill(restored, MS);
+        world.reboot(restored);
+    }
     world.settle();
 }
 

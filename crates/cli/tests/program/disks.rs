@@ -160,7 +160,8 @@ fn a_disk_is_not_trusted_once_the_node_itself_has_emptied_it() {
     fs::write(&path, identity).unwrap();
 
     // It has no witness, so only the flag could let it vote.
-    let _node = site.spawn(&format!("node --dir shop --name {SEQUENCER} --trust-disk"));
+    let _node =
+        site.spawn(&format!("node --dir shop --name {SEQUENCER} --trust-disk --accept-data-loss"));
     let cluster = ClusterFile::load(&site.path("shop/cluster.toml")).unwrap();
     let api = &cluster.node(SEQUENCER.parse().unwrap()).unwrap().api;
     let mut status = String::new();

@@ -8,6 +8,7 @@ mod mistakes;
 mod monitoring;
 mod ports;
 mod procedures;
+mod recovering;
 mod replacing;
 mod rolling;
 mod secure_shop;

@@ -96,6 +96,10 @@ impl Running {
         self.checkpoint_wanted = true;
     }
 
+    pub fn received(&self) -> Epoch {
+        self.intake.received()
+    }
+
     pub fn owes_checkpoint(&self) -> bool {
         self.checkpoint_wanted || self.checkpointing
     }

@@ -50,11 +50,26 @@ impl DurableRaft {
     /// Starts Raft afresh on the same log in a later term, forgetting what it took to be committed.
     pub fn restart_in(&mut self, term: u64, context: &mut Context) {
         let mut log = std::mem::take(self.node.mut_store());
-        log.vote = Vote { term, member: 0 };
+        log.vote = Vote { term, member: 0, ..log.vote };
         let write = LogWrite { vote: Some(log.vote), ..self.empty_write() };
         self.node = start(self.node.raft.id, log);
         self.unsynced.iter_mut().for_each(|write| write.batch = None);
         self.write(write, context);
+    }
+
+    /// Records whether the log is [intact](Vote::intact).
+    pub fn set_intact(&mut self, intact: bool, context: &mut Context) {
+        let vote = &mut self.node.mut_store().vote;
+        if std::mem::replace(&mut vote.intact, intact) != intact {
+            let vote = Some(*vote);
+            self.write(LogWrite { vote, ..self.empty_write() }, context);
+        }
+    }
+
+    /// The lowest [`Log::rank`] that a crash could leave on the disk now. It can be below
+    /// `synced_last`, because a leader may replace entries with others of an earlier term.
+    pub fn rank_after_crash(&self) -> (u64, u64) {
+        self.unsynced.iter().map(|write| write.last).fold(self.synced_last, Ord::min)
     }
 
     /// Carries out all that Raft has asked for.
@@ -63,7 +78,8 @@ impl DurableRaft {
             let mut ready = self.node.ready();
             let mut write = self.empty_write();
             let log = self.node.mut_store();
-            let vote = ready.hs().map(|state| Vote { term: state.term, member: state.vote });
+            let vote =
+                ready.hs().map(|state| Vote { term: state.term, member: state.vote, ..log.vote });
             write.vote = vote.filter(|&vote| vote != log.vote);
             log.vote = vote.unwrap_or(log.vote);
             if !ready.snapshot().is_empty() {

@@ -36,6 +36,8 @@ pub struct Group {
     seat: usize,
     standing: Standing,
     inquiry: Inquiry,
+    /// Set from when the machine's note shows the disk to be an old copy, until it has caught up.
+    proved_old: bool,
     timer: Timer,
     /// When the group last had a leader that this member could follow, or when it started.
     led_at: Time,
@@ -71,6 +73,7 @@ impl Group {
             seat,
             standing: if trusted { Standing::Sound } else { Standing::Unchecked },
             inquiry: Inquiry::new(context.boot, seats - 1, now),
+            proved_old: false,
             timer,
             led_at: now,
             heard: vec![now; seats],
@@ -293,6 +296,10 @@ impl Group {
         self.raft.flush(self.timer.idle, context);
         if matches!(self.standing, Standing::Below(floor) if self.raft.synced_last >= floor) {
             self.standing = Standing::Sound;
+        }
+        if self.standing == Standing::Sound {
+            self.proved_old = false;
+            self.raft.set_intact(true, context);
         }
     }
 

@@ -6,50 +6,106 @@
 use lockstep_model::{
     Event, Time,
     message::{Consensus, Testimony},
-    store::{Finding, LogId},
+    store::{Finding, LogId, Promise},
 };
 use raft::INVALID_ID;
 
 use super::{
     Group,
-    witness::{FENCE_AFTER, Standing, first_term_of, generation_of},
+    witness::{Conclusion, FENCE_AFTER, OwnLog, Standing, first_term_of, generation_of},
 };
-use crate::context::Context;
+use crate::{context::Context, recovery::LogEvidence};
 
 impl Group {
+    pub fn is_voter(&self) -> bool {
+        self.standing == Standing::Sound
+    }
+
     /// Why this member cannot vote freely, if it cannot.
     pub fn impediment(&self) -> Option<String> {
-        let silent = self.inquiry.silent().map(|peer| self.peer(peer).to_string());
-        match self.standing {
-            Standing::Sound => None,
-            Standing::Below(_) => Some("catching up before it votes".into()),
-            Standing::Unchecked if self.inquiry.majority_lost => {
-                Some("a majority has lost its disks: this needs an operator".into())
+        const ADVICE: &str = "if this lasts, run `lockstep recover`";
+        let peers = |test: fn(Option<Testimony>) -> bool| -> Vec<String> {
+            self.inquiry.peers(test).map(|peer| self.peer(peer).to_string()).collect()
+        };
+        let silent = peers(|heard| heard.is_none());
+        let lost = peers(|heard| heard.is_some_and(|peer| !peer.intact));
+        let has_history = self.last() > (0, 0)
+            || !peers(|heard| heard.is_some_and(|peer| peer.last > (0, 0))).is_empty();
+        let lost_count = lost.len() + usize::from(!self.log().vote.intact);
+        Some(match self.standing {
+            Standing::Sound => return None,
+            Standing::Below(_) if self.leader().is_some() => "catching up before it votes".into(),
+            Standing::Below(_) => {
+                format!("must catch up before it votes, and has no leader to follow ({ADVICE})")
             }
-            Standing::Unchecked => Some(format!(
+            Standing::Unchecked if has_history && lost_count > self.raft.members.len() / 2 => {
+                "a majority has lost its disks: this needs an operator".into()
+            }
+            Standing::Unchecked if !silent.is_empty() => format!(
                 "cannot tell whether its disk is old until it hears from {} \
-                 (if that is gone for good, replace it; see also `node --trust-disk`)",
-                silent.collect::<Vec<_>>().join(", ")
-            )),
+                 (if that is gone for good, run `lockstep recover`)",
+                silent.join(", ")
+            ),
+            Standing::Unchecked if !has_history || lost_count == 0 => {
+                "comparing its log with its peers'".into()
+            }
+            Standing::Unchecked if self.log().vote.intact => format!(
+                "cannot tell whether its disk is old, and {} lost the data that would show it \
+                 ({ADVICE})",
+                lost.join(", ")
+            ),
+            Standing::Unchecked => {
+                format!("has lost its data, and too few peers vote for it to catch up ({ADVICE})")
+            }
+        })
+    }
+
+    /// What `lockstep recover` needs to know of this member.
+    pub fn evidence(&self) -> LogEvidence {
+        let base = self.log().base();
+        LogEvidence {
+            voter: self.is_voter(),
+            intact: self.log().vote.intact,
+            proved_old: self.proved_old,
+            term: self.term(),
+            trimmed: (base.term, base.index),
+            last: self.last(),
         }
     }
 
     /// A bound on all that this member has promised so far, in this life and before.
-    pub fn promised(&self) -> Option<Finding> {
+    pub fn promised(&self) -> Option<Promise> {
         let floor = match self.standing {
             Standing::Unchecked => return None,
             Standing::Below(floor) => floor,
             Standing::Sound => self.raft.synced_last,
         };
-        Some(Finding { term: self.term(), floor })
+        let durable = self.log().vote.intact.then(|| self.raft.rank_after_crash());
+        Some(Promise { finding: Finding { term: self.term(), floor }, durable })
     }
 
-    /// Takes the word of its machine, which noted what the last process [`Group::promised`]. A disk
-    /// that falls short of that is old, and is left to the peers.
-    pub fn recall(&mut self, noted: Option<Finding>, context: &mut Context) {
-        if let Some(finding) = noted.filter(|finding| finding.floor <= self.last()) {
-            context.counters.count(Event::Recalled);
+    /// Uses what is known at start-up without asking the peers: the machine's note of what the last
+    /// process [`Group::promised`], and the operator's word that disks are never restored.
+    pub fn recall(&mut self, noted: Option<Promise>, context: &mut Context) {
+        if self.is_voter() {
+            // The operator vouches for this disk, whatever the note says.
+            return self.raft.set_intact(true, context);
+        }
+        // An empty disk is left to the peers: the note may be of an earlier cluster with this name.
+        let noted = noted.filter(|_| self.term() > 0);
+        if let Some(Promise { finding, durable }) = noted {
+            if self.log().vote.intact && durable.is_none_or(|durable| self.last() < durable) {
+                tracing::warn!(log = ?self.raft.id, "the disk is an old copy, and must catch up");
+                context.counters.count(Event::ProvedOld);
+                self.proved_old = true;
+                self.raft.set_intact(false, context);
+            }
+            context.counters.add(Event::Recalled, usize::from(finding.floor <= self.last()));
             self.accept(finding, context);
+        }
+        // With an empty log the group may still be new, and must then wait for all of its members.
+        if context.settings.disks_never_restored && self.log().vote.intact && self.last() > (0, 0) {
+            self.accept(Finding { term: self.term(), floor: self.last() }, context);
         }
     }
 
@@ -90,14 +146,14 @@ impl Group {
         self.settle(context);
     }
 
-    /// Asks the peers that have not testified, if it is time to.
+    /// Asks the peers whose testimony is missing or may yet improve, if it is time to.
     pub(super) fn probe(&mut self, context: &mut Context) {
         if !context.is_due(self.inquiry.next_probe) {
             return;
         }
         let may_fence = self.raft.id == LogId::Epochs && self.needs_fence(context.now);
         let probe = self.inquiry.probe(may_fence, context.now);
-        for peer in self.inquiry.silent() {
+        for peer in self.inquiry.peers(|heard| heard.is_none_or(|peer| !peer.sound)) {
             self.raft.send(self.peer(peer), probe.clone(), context);
         }
         context.wake_by(self.inquiry.next_probe);
@@ -111,12 +167,23 @@ impl Group {
         testimony: Testimony,
         context: &mut Context,
     ) {
-        let (peer, blank) = (seat - usize::from(seat > self.seat), self.term() == 0);
-        if let Some(found) = self.inquiry.hear(peer, boot, round, testimony, blank, context.now) {
-            self.accept(found, context);
-        } else if self.inquiry.founding && blank {
-            self.raft.restart_in(1, context);
-            self.seen = (1, false);
+        let peer = seat - usize::from(seat > self.seat);
+        let own_log = match (self.log().vote.intact, self.standing, self.last()) {
+            (true, ..) => OwnLog::Intact,
+            (false, Standing::Unchecked, (0, 0)) => OwnLog::Blank,
+            (false, ..) => OwnLog::Lost,
+        };
+        match self.inquiry.hear(peer, boot, round, testimony, own_log, context.now) {
+            Some(Conclusion::Bounded(finding)) => self.accept(finding, context),
+            Some(Conclusion::NewGroup) => {
+                // The library takes term 0 for "no term", and cannot send a message in it.
+                if self.term() == 0 {
+                    self.raft.restart_in(1, context);
+                    self.seen = (1, false);
+                }
+                self.raft.set_intact(true, context);
+            }
+            None => {}
         }
     }
 
@@ -135,9 +202,9 @@ impl Group {
             context.counters.count(Event::Fenced);
             self.enter_generation(generation_of(term), context);
         }
-        let sound = self.standing == Standing::Sound;
+        let (sound, intact) = (self.is_voter(), self.log().vote.intact);
         let testimony =
-            Testimony { boot: context.boot, term: self.term(), last: self.last(), sound };
+            Testimony { boot: context.boot, term: self.term(), last: self.last(), sound, intact };
         let reply = Consensus::Testimony { boot, round, testimony };
         self.raft.send_when_synced(self.raft.members[seat], reply, context);
     }

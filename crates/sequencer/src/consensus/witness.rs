@@ -1,20 +1,32 @@
 //! Why a restarted member may not vote at once, and how it earns that back.
 //!
-//! An old or empty disk looks healthy from inside, yet it may have forgotten votes and
-//! acknowledgements that others rely on. So after every start a member asks witnesses. Their highest
-//! term bounds the votes that it can have cast, and their best log is a *floor* that holds all it
-//! can have acknowledged. It then supports no candidate below the floor, itself included.
+//! An old disk looks healthy from inside, yet it may have forgotten votes and acknowledgements that
+//! others rely on. So after every start a member asks witnesses. Their highest term bounds the votes
+//! that it can have cast, and their best log is a *floor* that holds all it can have acknowledged.
+//! It then supports no candidate below the floor, itself included.
 //!
 //! Normally every peer testifies, twice from the same life: one that restarts in between could
-//! have counted a forgotten acknowledgement and then lost the entry itself.
+//! have counted a forgotten acknowledgement and then lost the entry itself. The peers need not have
+//! been checked themselves, which lets a whole group return from a power cut. That is safe because
+//! only a minority of disks is assumed to be old.
 //!
 //! If a peer is silent, it may be a leader that holds such an acknowledgement. The others then
 //! *fence* it, by moving to a new generation of terms before they testify. That takes enough sound
 //! witnesses to meet every majority: three of four, in the epoch log. A lane has too few, and is
 //! fenced by the epoch log instead, which knows all that was ever acknowledged to a client.
 //!
+//! **A member that has lost its data counts as a silent one.** Its predecessor may have been the only
+//! member that knew of another's old disk. So while its log is not
+//! [intact](lockstep_model::store::Vote::intact) its testimony bounds nothing, and only a quorum of
+//! sound witnesses can give it a floor. Emptying or replacing a machine therefore never lets a group
+//! decide anything that it could not have decided with that machine switched off.
+//!
+//! A new group is the exception, since all of its disks are empty. A member that finds every log
+//! empty marks its own as intact, and nobody votes until all have done so. So once there is an entry,
+//! a log that is not intact has been lost.
+//!
 //! The member's own machine is a witness too, if only the process has died. The driver notes each
-//! promise in memory before it is sent, and a disk that is no older than that note needs no other.
+//! promise in memory before it is sent, and that note is a floor which needs no other witness.
 
 use std::time::Duration;
 
@@ -46,6 +58,23 @@ pub enum Standing {
     Sound,
 }
 
+/// What the member that asks knows of its own log.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum OwnLog {
+    Intact,
+    /// Not intact, and the member knows that the group has had entries.
+    Lost,
+    /// Not intact and empty, so either lost or new.
+    Blank,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Conclusion {
+    Bounded(Finding),
+    /// Every log is empty, so the member has nothing to have forgotten.
+    NewGroup,
+}
+
 pub struct Inquiry {
     boot: u64,
     round: u64,
@@ -56,11 +85,6 @@ pub struct Inquiry {
     heard: Vec<Option<Testimony>>,
     /// The peers' boot numbers in the last complete round.
     boots: Vec<u64>,
-    /// Set while so many members are blank that a majority must have lost its disks.
-    pub majority_lost: bool,
-    /// Set while the group is new and some member is blank. None may vote yet: one that stayed
-    /// blank by being slow would later look as if it had lost its disk.
-    pub founding: bool,
 }
 
 impl Inquiry {
@@ -73,17 +97,15 @@ impl Inquiry {
             fence: None,
             heard: vec![None; peers],
             boots: Vec::new(),
-            majority_lost: false,
-            founding: false,
         }
     }
 
-    /// The peers that have not testified in this round.
-    pub fn silent(&self) -> impl Iterator<Item = usize> {
-        (0..self.heard.len()).filter(|&peer| self.heard[peer].is_none())
+    /// The peers whose testimony in this round, or lack of any, passes the test.
+    pub fn peers(&self, test: impl Fn(Option<Testimony>) -> bool) -> impl Iterator<Item = usize> {
+        (0..self.heard.len()).filter(move |&peer| test(self.heard[peer]))
     }
 
-    /// The probe to send to the silent peers now.
+    /// The probe to send now, to the peers that are not known to be sound.
     pub fn probe(&mut self, may_fence: bool, now: Time) -> Consensus {
         if now - self.started >= FENCE_AFTER {
             // Testimony that has grown old is asked for again, in case its witness is sound by now.
@@ -94,16 +116,15 @@ impl Inquiry {
         Consensus::Probe { boot: self.boot, round: self.round, fence: self.fence }
     }
 
-    /// `blank` says that this member has never seen a term.
     pub fn hear(
         &mut self,
         peer: usize,
         boot: u64,
         round: u64,
         testimony: Testimony,
-        blank: bool,
+        own_log: OwnLog,
         now: Time,
-    ) -> Option<Finding> {
+    ) -> Option<Conclusion> {
         if (boot, round) != (self.boot, self.round) {
             return None;
         }
@@ -112,24 +133,27 @@ impl Inquiry {
             && let Some(finding) = self.sound_quorum()
         {
             self.start_round(None, now);
-            return Some(finding);
+            return Some(Conclusion::Bounded(finding));
         }
 
         let all: Vec<Testimony> = self.heard.iter().copied().collect::<Option<_>>()?;
+        let peers_are_intact = all.iter().all(|testimony| testimony.intact);
+        let may_rely_on_them = own_log == OwnLog::Intact || self.sound_quorum().is_some();
+        let conclusion = if peers_are_intact && may_rely_on_them {
+            Conclusion::Bounded(best_of(&all))
+        } else if own_log == OwnLog::Blank && best_of(&all).floor == (0, 0) {
+            Conclusion::NewGroup
+        } else {
+            // The round stays open, as it does for a silent peer, and may end in a fence.
+            return None;
+        };
         let boots = all.iter().map(|testimony| testimony.boot).collect();
         let confirmed = std::mem::replace(&mut self.boots, boots) == self.boots;
         self.start_round(None, now);
         if !confirmed {
             self.next_probe = now;
-            return None;
         }
-        // Once there is an entry, every member has had a term.
-        let finding = best_of(&all);
-        let blanks =
-            all.iter().filter(|testimony| testimony.term == 0).count() + usize::from(blank);
-        self.majority_lost = finding.floor > (0, 0) && blanks > all.len() / 2;
-        self.founding = finding.floor == (0, 0) && blanks > 0;
-        (!self.majority_lost && !self.founding).then_some(finding)
+        confirmed.then_some(conclusion)
     }
 
     fn start_round(&mut self, fence: Option<u64>, now: Time) {

@@ -121,12 +121,16 @@ impl Cutter {
         self.reign = Some(reign);
     }
 
+    /// The newest record in this member's log, committed or not.
+    pub fn newest_record(&self) -> Option<EpochRecord> {
+        self.group.log().from(0).rev().find_map(|(_, entry)| EpochRecord::of(entry))
+    }
+
     fn begin_reign(&self, context: &Context) -> Reign {
         let log = self.group.log();
-        let last = log.from(0).rev().find_map(|(_, entry)| EpochRecord::of(entry));
         Reign {
             term: self.group.term(),
-            last: last.unwrap_or_else(|| EpochRecord::genesis(context.topology)),
+            last: self.newest_record().unwrap_or_else(|| EpochRecord::genesis(context.topology)),
             cut_at: Time::default(),
             clock: context.now,
             announced: log.base().index,

@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Instant};
 use lockstep_api as api;
 use lockstep_executor::NoHash;
 use lockstep_model::{Blob, Epoch, StateHash};
-use lockstep_sequencer::{Answer, Refusal, Submission};
+use lockstep_sequencer::{Answer, Refusal, Submission, recovery::Voucher};
 use tokio::sync::oneshot;
 
 use super::mailbox::{Mailbox, Ticket};
@@ -17,6 +17,10 @@ pub enum Command {
     Report(oneshot::Sender<Report>),
     /// Only of a replica. Without an epoch, at its newest.
     Hash(Option<Epoch>, oneshot::Sender<Result<(Epoch, StateHash), NoHash>>),
+    /// For `lockstep recover`. A replica has no evidence until it has read its checkpoint.
+    Evidence(oneshot::Sender<Option<api::node_evidence::Role>>),
+    /// The reply says whether the node took the voucher.
+    Vouch(Voucher, oneshot::Sender<bool>),
     /// Stop once that costs the clients nothing.
     Drain,
     Stop,

@@ -33,7 +33,7 @@ const QUEUED_COMMANDS: usize = 16_384;
 const QUERY_TIMEOUT: Duration = Duration::from_secs(1);
 const HASH_TIMEOUT: Duration = Duration::from_secs(2);
 const HASH_POLL_INTERVAL: Duration = Duration::from_millis(10);
-const CORE_IS_BUSY: &str = "the node is starting, repairing its folder or overloaded";
+pub(super) const CORE_IS_BUSY: &str = "the node is starting, repairing its folder or overloaded";
 
 /// What is to be done with a request.
 pub(super) enum Route {
@@ -43,7 +43,7 @@ pub(super) enum Route {
 }
 
 pub struct Frontend {
-    me: NodeId,
+    pub(super) me: NodeId,
     pub(super) cluster: Arc<ClusterFile>,
     /// Both are set in a secure cluster. In an open one, every caller has the grant `anyone`.
     pub(super) tls: Option<TlsAcceptor>,
@@ -249,7 +249,10 @@ impl Frontend {
         }
     }
 
-    async fn query<T>(&self, command: impl FnOnce(oneshot::Sender<T>) -> Command) -> Option<T> {
+    pub(super) async fn query<T>(
+        &self,
+        command: impl FnOnce(oneshot::Sender<T>) -> Command,
+    ) -> Option<T> {
         let (reply, answer) = oneshot::channel();
         self.commands.offer(command(reply), QUEUED_COMMANDS).ok()?;
         time::timeout(QUERY_TIMEOUT, answer).await.ok()?.ok()

@@ -50,6 +50,7 @@ fn need(path: &str) -> Need {
             Need::AnyToken
         }
         ("v1", Some("tokens")) | ("lockstep.v1.Tokens", _) => Need::Admin,
+        ("lockstep.v1.Recovery", _) => Need::Admin,
         _ => Need::Reader,
     }
 }
@@ -89,7 +90,7 @@ pub fn admit(
             Err(denial("forbidden", grant.may_not("read")))
         }
         (Need::Admin, Some(grant)) if grant.rights.role != Role::Admin => {
-            Err(denial("forbidden", grant.may_not("manage tokens")))
+            Err(denial("forbidden", grant.may_not("manage tokens or the cluster")))
         }
         (_, grant) => Ok(grant),
     }

@@ -22,6 +22,7 @@ pub mod json;
 mod mailbox;
 mod metrics;
 mod pipeline;
+mod recovery;
 mod serve;
 mod standard;
 #[cfg(test)]

@@ -21,7 +21,7 @@ use super::{
     Command, Frontend,
     backlog::{Backlog, Watched},
     connection::{Connection, Limits, Site},
-    grpc, http, standard, tokens,
+    grpc, http, recovery, standard, tokens,
 };
 use crate::threads;
 
@@ -62,6 +62,7 @@ impl Server {
         let frontend = Arc::new(frontend);
         let router = http::routes(frontend.clone()).merge(grpc::routes(frontend.clone()));
         let router = router.merge(tokens::routes(frontend.clone()));
+        let router = router.merge(recovery::routes(frontend.clone()));
         let router = router.merge(standard::routes(frontend.clone()));
         let site = Arc::new(Site { frontend: frontend.clone(), router, limits });
 

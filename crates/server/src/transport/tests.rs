@@ -300,7 +300,7 @@ fn a_change_to_what_surrounds_the_messages_comes_with_a_new_version() {
     let node = crate::NodeEntry { name, api: String::new(), peer: String::new() };
     let news = vec![crate::roster::Replacement { incarnation: Default::default(), node }];
     lockstep_model::assert_formats!(
-        (5, "4152027f08eba07e"),
+        (6, "4152027f08eba07e"),
         [NodeId, Hello],
         Item::Replacements(news)
     );

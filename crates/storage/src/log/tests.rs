@@ -44,7 +44,11 @@ fn any_write(logs: &Logs, rng: &mut Rng) -> LogWrite {
     }
     let from = if rng.u8(..8) == 0 { rng.u64(first..=last) } else { last } + 1;
     LogWrite {
-        vote: (rng.u8(..8) == 0).then(|| Vote { term: rng.u64(..9), member: rng.u64(..4) }),
+        vote: (rng.u8(..8) == 0).then(|| Vote {
+            term: rng.u64(..9),
+            member: rng.u64(..4),
+            intact: rng.bool(),
+        }),
         clear,
         base: base(first).filter(|_| clear || first != log.base.index),
         ..append(id, from..from + rng.u64(..4), rng)
@@ -225,5 +229,5 @@ fn after_the_disk_fills_no_write_is_acknowledged_again() {
 
 #[test]
 fn a_change_to_a_records_format_comes_with_a_new_version() {
-    lockstep_model::assert_formats!((5, "402a2d213deede97"), [LogId, record::Record]);
+    lockstep_model::assert_formats!((6, "6c62e43d8ae0da99"), [LogId, record::Record]);
 }

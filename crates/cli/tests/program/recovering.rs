@@ -1,0 +1,231 @@
+//! Power cuts after which a sequencer is gone, with and without an old disk among the others.
+
+use std::{
+    collections::BTreeMap,
+    fs,
+    io::{BufRead, BufReader},
+    process::Command,
+};
+
+use lockstep_model::Topology;
+use lockstep_server::ClusterFile;
+use rustix::process::{Pid, Signal, kill_process};
+
+use crate::harness::{Running, Site, eventually};
+
+const ONE_LANE: Topology = Topology { lanes: 1, partitions: 1 };
+const TWO_LANES: Topology = Topology { lanes: 2, partitions: 2 };
+const A: &str = "seq-0-0";
+const B: &str = "seq-0-1";
+const C: &str = "seq-0-2";
+const REPLICAS: [&str; 3] = ["rep-0-0", "rep-0-1", "rep-0-2"];
+
+/// A cluster whose nodes the test starts and stops one by one.
+struct Cluster {
+    nodes: BTreeMap<String, Running>,
+    file: ClusterFile,
+    site: Site,
+}
+
+impl Cluster {
+    fn new(topology: Topology, prepare: impl FnOnce(&mut Site, &mut ClusterFile)) -> Cluster {
+        let mut site = Site::new();
+        let mut file = ClusterFile::local(topology, site.port).unwrap();
+        // So that replicas keep no evidence, unless a test stops one gently.
+        file.settings.checkpoint_interval_s = Some(3600);
+        fs::create_dir(site.path("shop")).unwrap();
+        file.save(&site.path("shop/cluster.toml")).unwrap();
+        prepare(&mut site, &mut file);
+        file.save(&site.path("shop/cluster.toml")).unwrap();
+
+        let mut cluster = Cluster { nodes: BTreeMap::new(), file, site };
+        cluster.start_all_but(&[]);
+        topology
+            .nodes()
+            .for_each(|node| cluster.await_report(&node.to_string(), "\"serving\":true"));
+        cluster.put("alice");
+        cluster
+    }
+
+    fn start(&mut self, name: &str) {
+        self.nodes.insert(name.into(), self.site.spawn(&format!("node --dir shop --name {name}")));
+    }
+
+    fn start_all_but(&mut self, absent: &[&str]) {
+        let names: Vec<_> = self.file.topology().nodes().map(|node| node.to_string()).collect();
+        names
+            .iter()
+            .filter(|name| !absent.contains(&name.as_str()))
+            .for_each(|name| self.start(name));
+    }
+
+    /// Kills the node, and clears its machine's memory.
+    fn cut_power(&mut self, name: &str) {
+        self.nodes.remove(name);
+        _ = fs::remove_file(format!("/dev/shm/lockstep-{}-{name}", self.file.id));
+    }
+
+    fn cut_all_power(&mut self) {
+        self.file.topology().nodes().for_each(|node| self.cut_power(&node.to_string()));
+    }
+
+    fn signal(&self, name: &str, signal: Signal) {
+        kill_process(Pid::from_child(&self.nodes[name].0), signal).unwrap();
+    }
+
+    fn put(&self, owner: &str) {
+        eventually(|| {
+            self.site.command(&format!("put sword {owner}")).output().unwrap().status.success()
+        });
+    }
+
+    fn owner(&self) -> String {
+        let mut output = None;
+        eventually(|| {
+            output.insert(self.site.command("get sword").output().unwrap()).status.success()
+        });
+        String::from_utf8(output.unwrap().stdout).unwrap().trim().into()
+    }
+
+    /// Waits until the node's entry in `status --json` contains these words.
+    #[track_caller]
+    fn await_report(&self, name: &str, words: &str) {
+        eventually(|| {
+            let output = self.site.command("status --json").output().unwrap();
+            let status: serde_json::Value =
+                serde_json::from_slice(&output.stdout).unwrap_or_default();
+            let mut nodes = status["nodes"].as_array().into_iter().flatten();
+            nodes.any(|node| node["name"] == name && node.to_string().contains(words))
+        });
+    }
+
+    /// A and C give the sword to Bob while B is down. Then C is paused, and A and B return from a
+    /// power cut, A on a copy of its disk from when the sword was Alice's.
+    fn forget_bob(&mut self, before_the_cut: impl FnOnce(&mut Cluster)) {
+        self.cut_power(B);
+        self.nodes.remove(A);
+        let [disk, copy] = ["shop/seq-0-0", "copy"].map(|path| self.site.path(path));
+        assert!(Command::new("cp").arg("-a").args([&disk, &copy]).status().unwrap().success());
+        self.start(A);
+        self.put("bob");
+        before_the_cut(self);
+
+        self.signal(C, Signal::STOP);
+        REPLICAS.into_iter().chain([A]).for_each(|name| self.cut_power(name));
+        fs::remove_dir_all(&disk).unwrap();
+        fs::rename(copy, disk).unwrap();
+        self.start_all_but(&[C]);
+        [A, B].into_iter().for_each(|name| self.await_report(name, "until it hears from seq-0-2"));
+    }
+
+    fn replace(&self, name: &str, flags: &str) -> Running {
+        let port = self.site.port + 28;
+        let line = format!(
+            "replace {name} --host 127.0.0.1 --port {port} --cluster shop/cluster.toml --dir new{flags}"
+        );
+        self.site.watch(self.site.command(&line))
+    }
+}
+
+impl Drop for Cluster {
+    fn drop(&mut self) {
+        self.cut_all_power();
+    }
+}
+
+/// Reads a watched process's standard error up to the first line with these words.
+#[track_caller]
+fn await_line(process: &mut Running, words: &str) {
+    let lines = BufReader::with_capacity(1, process.0.stderr.as_mut().unwrap()).lines();
+    let mut lines = lines.map(Result::unwrap);
+    let found = lines.find(|line| line.contains(words) || line.contains("serves clients"));
+    assert!(found.as_ref().is_some_and(|line| line.contains(words)), "{found:?}");
+}
+
+#[test]
+fn replace_waits_while_the_old_machine_may_hold_the_only_copy() {
+    let mut cluster = Cluster::new(ONE_LANE, |_, _| {});
+    cluster.forget_bob(|_| {});
+    let mut replacement = cluster.replace(C, "");
+    await_line(&mut replacement, "--accept-data-loss");
+
+    cluster.signal(C, Signal::CONT);
+    let (code, log) = replacement.end();
+    assert!(code == Some(1) && log.contains("is answering"), "{log}");
+    assert_eq!(cluster.owner(), "bob");
+}
+
+#[test]
+fn an_empty_machine_does_not_vouch_for_an_old_disk() {
+    let mut cluster = Cluster::new(ONE_LANE, |_, _| {});
+    cluster.forget_bob(|_| {});
+    let _replacement = cluster.replace(C, " --accept-data-loss");
+    cluster.await_report(A, "seq-0-2 lost the data that would show it");
+    let read = cluster.site.command("get sword").output().unwrap();
+    assert!(matches!(read.status.code(), Some(4 | 5)), "{read:?}");
+}
+
+#[test]
+fn recover_refuses_a_disk_that_a_replica_proves_old() {
+    let mut cluster = Cluster::new(ONE_LANE, |_, _| {});
+    cluster.forget_bob(|cluster| {
+        // Each replica takes a last checkpoint, and at least one has run Bob's write.
+        for name in REPLICAS {
+            assert!(cluster.nodes.remove(name).unwrap().stop(Signal::TERM));
+        }
+    });
+    REPLICAS.into_iter().for_each(|name| cluster.await_report(name, "\"reachable\":true"));
+    let refusal = cluster.site.expect(1, "recover --accept-data-loss").err;
+    assert!(refusal.contains("provably an old copy") && refusal.contains("rep-0-"), "{refusal}");
+
+    cluster.signal(C, Signal::CONT);
+    assert_eq!(cluster.owner(), "bob");
+}
+
+#[test]
+fn recover_resumes_a_secure_cluster_after_a_power_cut_with_a_sequencer_gone() {
+    let mut cluster = Cluster::new(TWO_LANES, |site, _| {
+        site.expect(0, "certs --cluster shop/cluster.toml");
+        let root = fs::read_to_string(site.path("shop/certs/root.token")).unwrap();
+        site.env = vec![("LOCKSTEP_CA", "shop/certs/ca.pem".into()), ("LOCKSTEP_TOKEN", root)];
+    });
+    let reader = cluster.site.expect(0, "token create reader --role read-only").out;
+    fs::write(cluster.site.path("reader"), reader).unwrap();
+    assert!(cluster.site.expect(0, "recover").out.contains("Nothing is waiting"));
+
+    cluster.cut_all_power();
+    cluster.start_all_but(&[B, C, "seq-1-0"]);
+    ["seq-1-1", "seq-1-2", A]
+        .into_iter()
+        .for_each(|name| cluster.await_report(name, "lockstep recover"));
+    cluster.site.expect_error("recover --accept-data-loss", "not a majority");
+
+    cluster.start(C);
+    cluster.start("seq-1-0");
+    [C, "seq-1-0"].into_iter().for_each(|name| cluster.await_report(name, "lockstep recover"));
+    let mut replacement = cluster.replace(B, "");
+    await_line(&mut replacement, "lockstep recover");
+    cluster.site.expect(4, "recover --accept-data-loss --token-file reader");
+    let asked = cluster.site.expect(1, "recover");
+    assert!(asked.out.contains("ASSUME") && asked.err.contains("--accept-data-loss"), "{asked:?}");
+    cluster.await_report(C, "\"serving\":false");
+
+    cluster.site.expect(0, "recover --accept-data-loss");
+    assert_eq!(cluster.owner(), "alice");
+    cluster.await_report(B, "\"serving\":true");
+}
+
+#[test]
+fn where_disks_are_never_restored_the_cluster_returns_from_a_power_cut_unaided() {
+    let mut cluster =
+        Cluster::new(TWO_LANES, |_, file| file.settings.disks_never_restored = Some(true));
+    cluster.cut_all_power();
+    cluster.start_all_but(&[B]);
+    assert_eq!(cluster.owner(), "alice");
+}
+
+#[test]
+fn trusting_a_disk_needs_the_loss_to_be_accepted() {
+    Site::new()
+        .expect_error("node --dir shop --name seq-0-0 --trust-disk", "lose acknowledged writes");
+}

@@ -1,0 +1,82 @@
+//! The operator, who runs `lockstep recover` with the judgement that the real command uses.
+//!
+//! An operator who came whenever the cluster was stuck would hide bugs of liveness. So the decision
+//! to come is made here, from the simulator's own knowledge and by the rule in `docs/guarantees.md`:
+//! a member of the epoch log has lost its data, and fewer than a majority of the members vote.
+
+use lockstep_model::{NodeId, store::LogId};
+use lockstep_sequencer::recovery::{self, Evidence, Judgement};
+
+use crate::{
+    Micros, SECOND,
+    machine::{Core, Input},
+    world::World,
+};
+
+/// How long the cluster must have been waiting before the operator comes.
+const RESPONSE_US: Micros = 3 * SECOND;
+
+impl World {
+    /// Runs `lockstep recover --accept-data-loss`. It reaches the nodes that are running, except
+    /// those that are paused and those in `stopped`.
+    pub fn recover(&mut self, stopped: &[NodeId]) -> Judgement {
+        let mut evidence = Evidence::default();
+        for machine in &self.machines {
+            if stopped.contains(&machine.id) || self.now < machine.paused_until {
+                continue;
+            }
+            if let Some(Core::Sequencer(core)) = machine.process.as_ref().map(|it| &it.core) {
+                evidence.sequencers.insert(machine.id, core.evidence());
+            }
+            let received = machine.replica_status(self.now).and_then(|status| status.received);
+            evidence.replicas.extend(received.map(|epoch| (machine.id, epoch)));
+        }
+        let judgement = recovery::judge(self.scenario.topology, &evidence);
+        tracing::info!("the operator runs `recover`: {judgement:?}");
+        if let Judgement::Recoverable(plan) = &judgement {
+            for &(node, voucher) in &plan.vouchers {
+                self.give(node, Input::Vouch(voucher));
+            }
+        }
+        judgement
+    }
+
+    /// In a healed world, recovers the cluster if it stays in the state that needs an operator.
+    ///
+    /// # Panics
+    /// If the command refuses, although what it must assume is true.
+    pub(crate) fn recover_if_prescribed(&mut self) {
+        let all_vote = |world: &World| world.epoch_voters() == world.epoch_members.len();
+        let until = self.now + RESPONSE_US;
+        self.demand("the epoch log is complete, or the operator comes", |world| {
+            all_vote(world) || world.now >= until
+        });
+        if self.needs_operator() {
+            // The operator knows whose disks were restored or emptied, and leaves those nodes out.
+            let sequencers = self.scenario.topology.sequencers();
+            let damaged: Vec<_> = sequencers.filter(|&node| !self.is_whole(node)).collect();
+            let judgement = self.recover(&damaged);
+            assert!(
+                matches!(judgement, Judgement::Recoverable(_)),
+                "`recover` does not end the wait: {judgement:?}\n{}",
+                self.describe()
+            );
+        }
+    }
+
+    fn needs_operator(&self) -> bool {
+        let disk = |node: &NodeId| &self.machine(*node).log_disk.durable;
+        let is_intact = |node: &NodeId| disk(node).log(LogId::Epochs).vote.intact;
+        let members = || self.epoch_members.iter();
+        let setting_applies = self.scenario.settings.disks_never_restored
+            && members().all(|node| !is_intact(node) || disk(node).has_entries(LogId::Epochs));
+        members().any(|node| !self.is_whole(*node) && !is_intact(node))
+            && self.epoch_voters() <= self.epoch_members.len() / 2
+            && !setting_applies
+    }
+
+    fn epoch_voters(&self) -> usize {
+        let votes = |node: &&NodeId| self.sequencer_status(**node).is_some_and(|it| it.epoch_voter);
+        self.epoch_members.iter().filter(votes).count()
+    }
+}
