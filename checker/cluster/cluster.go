@@ -103,6 +103,13 @@ func (c *Cluster) Report(through *Node) (string, error) {
 	return string(output), err
 }
 
+// Recover runs `lockstep recover`, and returns what it printed. The error is nil if it exited with 0.
+func (c *Cluster) Recover(through *Node, flags ...string) (string, error) {
+	args := append([]string{"recover", "--endpoint", through.Address()}, flags...)
+	output, err := exec.Command(c.program, args...).CombinedOutput()
+	return string(output), err
+}
+
 // Stop kills every node and removes its note, and then reads the logs for panics that did not end
 // a process.
 func (c *Cluster) Stop() {

@@ -39,6 +39,14 @@ func (n *Node) Copy() error {
 	return nil
 }
 
+// SetAside leaves the node no folder, and keeps the one that it had for RollBack.
+func (n *Node) SetAside() error {
+	if err := os.RemoveAll(n.path(".old")); err != nil {
+		return err
+	}
+	return os.Rename(n.path(""), n.path(".old"))
+}
+
 func (n *Node) RollBack() error {
 	if err := n.Wipe(); err != nil {
 		return err

@@ -86,8 +86,8 @@ func (n *Node) Offer() error { return n.launch([]string{"node", "--name", n.Name
 
 // Replace runs `lockstep replace` for a dead node. Clients find it where it was. Its peers find it
 // on a new port, past the proxy, so that no later cut would hold.
-func (n *Node) Replace() error {
-	return n.launch([]string{"replace", n.Name, "--host", n.host, "--port", fmt.Sprint(firstPort)}, false)
+func (n *Node) Replace(flags ...string) error {
+	return n.launch(append([]string{"replace", n.Name, "--host", n.host, "--port", fmt.Sprint(firstPort)}, flags...), false)
 }
 
 func (n *Node) launch(args []string, mayRefuse bool) error {

@@ -24,7 +24,7 @@ var deck = map[string]func(*run){
 	"lose-lane":        func(r *run) { r.killOrPause(pick(r, r.Lanes)[r.Intn(2):]...); r.hold() },
 	"lose-partition":   func(r *run) { r.killOrPause(pick(r, r.Partitions)...); r.hold(); r.hold() },
 	"kill-all":         func(r *run) { r.kill(r.Nodes...); r.startSlowly(r.Nodes) },
-	"trusted-majority": func(r *run) { r.restartMajority("--trust-disk") },
+	"trusted-majority": func(r *run) { r.restartMajority("--trust-disk", "--accept-data-loss") },
 	"bare-majority":    func(r *run) { r.restartMajority() },
 	"storm":            storm,
 
@@ -46,7 +46,9 @@ var deck = map[string]func(*run){
 	privileged:                rollBackZoneOtherUser,
 
 	"power-cut":                   func(r *run) { r.powerCut() },
-	finale:                        powerCutAndReplace,
+	"power-cut-and-recover":       powerCutAndRecover,
+	"power-cut-and-replace":       powerCutAndReplace,
+	"roll-back-and-replace":       rollBackAndReplace,
 	"dead-and-rebooted-lane":      func(r *run) { r.deadAndRebooted(pick(r, r.Lanes)) },
 	"dead-and-rebooted-epoch-log": func(r *run) { r.deadAndRebooted(r.epochLog()) },
 	"lone-sequencer":              loneSequencer,
@@ -176,12 +178,14 @@ func (r *run) wipe(node *Node) {
 
 // killAllAndWipe takes one disk of every partition, and one sequencer's, in a crash of everything.
 func killAllAndWipe(r *run) {
+	epochLog, wiped := r.epochLog(), pick(r, r.Sequencers())
 	r.kill(r.Nodes...)
-	r.wipe(pick(r, r.Sequencers()))
+	r.wipe(wiped)
 	for _, partition := range r.Partitions {
 		r.wipe(r.expendable(partition))
 	}
 	r.startSlowly(r.Nodes)
+	r.recoverIfPrescribed(epochLog, wiped)
 }
 
 // longOutage keeps a partition down for many checkpoints, so that only the sequencers hold what it
@@ -189,9 +193,11 @@ func killAllAndWipe(r *run) {
 func longOutage(r *run) {
 	r.kill(pick(r, r.Partitions)...)
 	r.sleep(5000, 8000)
+	epochLog, wiped := r.epochLog(), pick(r, r.Sequencers())
 	r.kill(r.Sequencers()...)
-	r.wipe(pick(r, r.Sequencers()))
+	r.wipe(wiped)
 	r.startSlowly(r.Sequencers())
+	r.recoverIfPrescribed(epochLog, wiped)
 	r.hold()
 }
 

@@ -8,8 +8,8 @@ import "math/rand"
 // mostCards is a count and not a time, so that a seed means the same on every machine.
 const mostCards = 30
 
-// finale leaves a node outside the proxy, so it comes last in its round and ends its hand.
-const finale = "power-cut-and-replace"
+// A finale leaves a node outside the proxy, so it comes last in its round and ends its hand.
+var isFinale = map[string]bool{"power-cut-and-replace": true, "roll-back-and-replace": true}
 
 // privileged needs root. It has a hand of its own, so that the other hands are the same for everyone.
 const privileged = "roll-back-zone-other-user"
@@ -48,15 +48,18 @@ func Shuffle(seed int64, faults []string, rounds int) (hands []Hand) {
 	for round := 0; round < rounds; round++ {
 		var finales []card
 		for _, i := range order.Perm(len(names)) {
-			if next := (card{names[i], order.Int63()}); next.name == finale {
+			if next := (card{names[i], order.Int63()}); isFinale[next.name] {
 				finales = append(finales, next)
 			} else {
 				cards = append(cards, next)
 			}
 		}
-		for _, last := range finales {
-			cards = append(cards, last)
+		for i, last := range finales {
+			share := len(cards) / (len(finales) - i)
+			rest := cards[share:]
+			cards = append(cards[:share:share], last)
 			divide()
+			cards = rest
 		}
 	}
 	divide()

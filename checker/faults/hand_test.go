@@ -11,8 +11,8 @@ func TestHandsHoldTheWholeDeck(t *testing.T) {
 			}
 			for i, card := range hand.cards {
 				dealt[card.name]++
-				if card.name == finale && i != len(hand.cards)-1 {
-					t.Errorf("%s follows %s", hand.cards[i+1].name, finale)
+				if isFinale[card.name] && i != len(hand.cards)-1 {
+					t.Errorf("%s follows %s", hand.cards[i+1].name, card.name)
 				}
 			}
 		}

@@ -79,13 +79,6 @@ func (r *run) powerCut() (dead *Node) {
 	return dead
 }
 
-func powerCutAndReplace(r *run) {
-	dead := r.powerCut()
-	r.wipe(dead)
-	r.say("  replace %s", dead)
-	must(dead.Replace())
-}
-
 // deadAndRebooted kills one member of a group for good and reboots another. With one lane that may wait.
 func (r *run) deadAndRebooted(group []*Node) {
 	order := r.Perm(len(group))
