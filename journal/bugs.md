@@ -103,7 +103,7 @@ elsewhere found the other two. The simulator's stories tell them with frames of 
 
 Parcels that are each small can still add up to more than a frame, in a replica's turn or a router's. That
 message is lost like any other, and they are asked for again, about 4 MiB at a time. The memory that either
-extreme takes is still [not bounded](../docs/api.md#known-limits).
+extreme takes was not bounded until [allowances](admission.md) came.
 
 ## Found by a second reading
 

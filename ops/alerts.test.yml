@@ -174,3 +174,17 @@ tests:
         exp_alerts:
           - exp_labels: {cluster: a, severity: ticket, runbook: slow-or-refusing}
             exp_annotations: {summary: 'The slowest 1% of requests wait more than 25 ms.'}
+
+  - name: a token that nears its quota of records is reported before it is refused
+    interval: 30s
+    input_series:
+      - {series: 'lockstep_record_quota_percent{cluster="a", partition="3", node="rep-3-0"}', values: 0+10x10}
+    alert_rule_test:
+      - eval_time: 2m
+        alertname: LockstepRecordQuota
+        exp_alerts: []
+      - eval_time: 3m
+        alertname: LockstepRecordQuota
+        exp_alerts:
+          - exp_labels: {cluster: a, partition: "3", severity: ticket, runbook: over-quota}
+            exp_annotations: {summary: A token has used 60% of its quota of request records on partition 3.}

@@ -94,6 +94,12 @@ groups:
         annotations:
           summary: The event loop of {{ $labels.node }} is nearly always busy.
 
+      - alert: LockstepRecordQuota
+        expr: max by (cluster, partition) (lockstep_record_quota_percent) >= 60
+        labels: {severity: ticket, runbook: over-quota}
+        annotations:
+          summary: A token has used {{ $value }}% of its quota of request records on partition {{ $labels.partition }}.
+
       - alert: LockstepHotKey
         expr: sum by (cluster) (rate(lockstep_refusals_total{reason="hot_key"}[1m])) > 0
         for: 2m
