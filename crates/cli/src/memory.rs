@@ -2,10 +2,20 @@
 //!
 //! Left alone, the allocator returns freed memory on whichever thread frees some next. That took a
 //! core thread 15 to 70 ms, and nodes that had started together did it together.
+//!
+//! So a thread of our own returns freed memory: rarely while the process is far below its budget,
+//! and as soon as the process grows once it is not.
 
 #![allow(unsafe_code)]
 
-use std::{hint::black_box, thread, time::Duration};
+use std::{
+    hint::black_box,
+    sync::OnceLock,
+    thread,
+    time::{Duration, Instant},
+};
+
+use lockstep_server::resident_bytes;
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -16,6 +26,11 @@ const PURGE_DELAY: libmimalloc_sys::mi_option_t = 15;
 const KEEP_FREED_MS: i64 = 3_600_000;
 /// Longer than from one checkpoint to the next, so that what one frees, the next mostly reuses.
 const RETURN_EVERY_MS: std::ops::Range<u64> = 15_000..45_000;
+/// How often a node compares its resident memory with its budget.
+const CHECK_INTERVAL: Duration = Duration::from_millis(100);
+
+/// Only a node has a budget.
+static BUDGET_BYTES: OnceLock<u64> = OnceLock::new();
 
 /// Must be called before any thread is started.
 pub fn tune() {
@@ -25,11 +40,22 @@ pub fn tune() {
     thread.spawn(return_freed).expect("the system has a thread to spare");
 }
 
+pub fn set_budget(bytes: usize) {
+    BUDGET_BYTES.set(bytes as u64).expect("a process runs one node");
+}
+
 fn return_freed() {
     // The allocator ignores a thread that has never allocated.
     black_box(Box::new(0u8));
     loop {
-        thread::sleep(Duration::from_millis(fastrand::u64(RETURN_EVERY_MS)));
+        let due = Instant::now() + Duration::from_millis(fastrand::u64(RETURN_EVERY_MS));
+        // What is resident just after a collection is in use, so only growth can be worth another.
+        let in_use_bytes = resident_bytes();
+        let is_pressed =
+            |budget: &u64| resident_bytes() > (budget / 2).max(in_use_bytes + budget / 32);
+        while Instant::now() < due && !BUDGET_BYTES.get().is_some_and(is_pressed) {
+            thread::sleep(CHECK_INTERVAL);
+        }
         // SAFETY: any thread may call it at any time.
         unsafe { libmimalloc_sys::mi_collect(true) };
     }

@@ -7,11 +7,11 @@ use std::{
 
 use anyhow::ensure;
 use lockstep_model::NodeId;
-use lockstep_server::{Certs, ClusterFile, ClusterFileError, NodeOptions, Protection, run_node};
+use lockstep_server::{Certs, ClusterFile, NodeOptions, Protection, run_node};
 use rustix::process::{Signal, set_parent_process_death_signal};
 use tracing_subscriber::{EnvFilter, filter::LevelFilter};
 
-use crate::exit::Exit;
+use crate::{exit::Exit, memory};
 
 /// Run one node of a cluster
 #[derive(clap::Args)]
@@ -65,6 +65,10 @@ pub struct Home {
     /// Listen beyond loopback without certificates, so that anyone who gets there may do anything
     #[arg(long, conflicts_with = "certs")]
     insecure: bool,
+    /// This node's memory budget, at least 512 [default: `memory_mb` in the cluster file, or else
+    /// 4096 for a replica and 8192 for a sequencer]
+    #[arg(long, value_name = "MB")]
+    memory_mb: Option<u64>,
     /// How to write the log
     #[arg(long, value_name = "FORMAT", default_value = "text", env = "LOCKSTEP_LOG_FORMAT")]
     log_format: LogFormat,
@@ -75,8 +79,12 @@ impl Home {
         self.cluster.clone().unwrap_or(self.dir.join(ClusterFile::NAME))
     }
 
-    pub fn cluster_file(&self) -> Result<ClusterFile, ClusterFileError> {
-        ClusterFile::load(&self.cluster_path())
+    /// The cluster file, with this node's own budget if the flag gives one.
+    pub fn cluster_file(&self) -> anyhow::Result<ClusterFile> {
+        let mut file = ClusterFile::load(&self.cluster_path())?;
+        file.settings.memory_mb = self.memory_mb.or(file.settings.memory_mb);
+        file.settings.check_memory().map_err(anyhow::Error::msg)?;
+        Ok(file)
     }
 
     pub fn options(&self, name: NodeId) -> NodeOptions {
@@ -103,6 +111,7 @@ impl Home {
             LogFormat::Json => log.json().flatten_event(true).init(),
         }
 
+        memory::set_budget(file.settings_of(options.name).memory.budget_bytes);
         run_node(file, options)?;
         Ok(Exit::Done)
     }

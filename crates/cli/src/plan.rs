@@ -55,7 +55,7 @@ pub fn run(args: Args) -> anyhow::Result<Exit> {
     );
     let homes = homes(topology, &args.hosts)?;
     let mut file = ClusterFile::on_hosts(topology, &homes, args.port)?;
-    args.shape.tune(&mut file.settings);
+    args.shape.tune(&mut file.settings)?;
     file.save(&args.out)?;
 
     let mut nodes = BTreeMap::<_, Vec<_>>::new();

@@ -20,7 +20,10 @@ pub struct Shape {
     /// The least time between two epochs: less is quicker, more is cheaper
     #[arg(long, value_name = "MS", value_parser = value_parser!(u64).range(1..=1000))]
     epoch_ms: Option<u64>,
-    /// Memory for each replica's cached rows
+    /// Each node's memory budget, at least 512 [default: 4096 for a replica, 8192 for a sequencer]
+    #[arg(long, value_name = "MB")]
+    memory_mb: Option<u64>,
+    /// The part of a replica's budget that caches rows [default: an eighth]
     #[arg(long, value_name = "MB", value_parser = value_parser!(u64).range(1..=1 << 20))]
     cache_mb: Option<u64>,
 }
@@ -48,9 +51,11 @@ impl Shape {
         Ok(())
     }
 
-    pub fn tune(&self, tuning: &mut Tuning) {
+    pub fn tune(&self, tuning: &mut Tuning) -> anyhow::Result<()> {
         tuning.epoch_interval_ms = self.epoch_ms.or(tuning.epoch_interval_ms);
+        tuning.memory_mb = self.memory_mb.or(tuning.memory_mb);
         tuning.cache_mb = self.cache_mb.or(tuning.cache_mb);
+        tuning.check_memory().map_err(anyhow::Error::msg)
     }
 }
 
@@ -60,7 +65,13 @@ mod tests {
 
     #[test]
     fn lanes_grow_with_the_partitions() {
-        let shape = |partitions| Shape { partitions, lanes: None, epoch_ms: None, cache_mb: None };
+        let shape = |partitions| Shape {
+            partitions,
+            lanes: None,
+            epoch_ms: None,
+            memory_mb: None,
+            cache_mb: None,
+        };
         let lanes = [1, 2, 59, 200].map(|partitions| shape(Some(partitions)).topology().lanes);
         assert_eq!(lanes, [1, 2, 2, 10]);
     }

@@ -28,11 +28,20 @@ pub struct Memory {
     pub load_bytes: usize,
     /// A replica's compiled modules.
     pub module_bytes: usize,
+    /// The blocks, indexes and filters that a replica's store keeps in memory.
+    pub store_bytes: usize,
+    /// All that callers make a replica's API hold. Replicas only answer questions about themselves.
+    pub replica_api_bytes: usize,
 
     /// The untrimmed log of a sequencer's lane. Slices cut from other lanes' logs may take as much.
     pub log_bytes: usize,
     /// Requests that a sequencer has accepted and not answered.
     pub pending_bytes: usize,
+    /// All that callers make a sequencer's API hold: connections, requests and unread answers.
+    pub sequencer_api_bytes: usize,
+
+    /// Messages that a node of either role has not yet been able to send to its peers.
+    pub peer_bytes: usize,
 }
 
 impl Memory {
@@ -54,8 +63,26 @@ impl Memory {
             inbox_bytes: part,
             load_bytes: part,
             module_bytes: 2 * part,
+            store_bytes: part / 2,
+            replica_api_bytes: 4 * part,
             log_bytes: 12 * part,
             pending_bytes: 4 * part,
+            sequencer_api_bytes: 24 * part,
+            peer_bytes: 3 * part,
         }
+    }
+
+    /// The smallest budget that holds a cache of this size beside the other shares of `self`.
+    pub fn budget_with_cache(self, cache_bytes: usize) -> usize {
+        self.budget_bytes + cache_bytes.saturating_sub(self.cache_bytes)
+    }
+
+    /// Gives the cache of rows the size that an operator chose. If that is more than the cache's
+    /// share, all the other shares shrink in proportion.
+    pub fn with_cache(self, cache_bytes: usize) -> Memory {
+        let usual_rest = (self.budget_bytes - self.cache_bytes) as u128;
+        let rest = (self.budget_bytes.saturating_sub(cache_bytes) as u128).min(usual_rest);
+        let others = Memory::of((self.budget_bytes as u128 * rest / usual_rest) as usize);
+        Memory { budget_bytes: self.budget_bytes, cache_bytes, ..others }
     }
 }

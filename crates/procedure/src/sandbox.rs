@@ -15,11 +15,12 @@ use crate::{
 };
 
 /// Room for about a hundred small modules, or three of the largest.
-const CACHE_BYTES: usize = 96 << 20;
+const DEFAULT_CACHE_BYTES: usize = 96 << 20;
 
 pub struct Sandbox {
     /// The most recently used last.
     cache: Vec<(Digest, Box<Compiled>)>,
+    cache_bytes: usize,
     /// Kept for its buffers. Absent only while it is lent to an instance.
     call: Option<Box<Call>>,
     fuel_used: u64,
@@ -29,7 +30,12 @@ type Compiled = Result<Program, InvalidModule>;
 
 impl Sandbox {
     pub fn new() -> Sandbox {
-        Sandbox { cache: Vec::new(), call: Some(Box::default()), fuel_used: 0 }
+        Sandbox::with_cache(DEFAULT_CACHE_BYTES)
+    }
+
+    /// Keeps compiled modules up to `cache_bytes`, and the latest one whatever its size.
+    pub fn with_cache(cache_bytes: usize) -> Sandbox {
+        Sandbox { cache: Vec::new(), cache_bytes, call: Some(Box::default()), fuel_used: 0 }
     }
 
     /// The fuel that the latest call used, out of [`limits::CALL_FUEL`].
@@ -53,7 +59,7 @@ impl Runtime for Sandbox {
         workspace: &mut Workspace,
     ) -> Result<Blob, Halt> {
         self.fuel_used = 0;
-        let program = load(&mut self.cache, module, workspace).as_mut();
+        let program = load(&mut self.cache, self.cache_bytes, module, workspace).as_mut();
         let program = program
             .map_err(|invalid| Halt::abort(AbortCode::InvalidModule, invalid.to_string()))?;
 
@@ -96,6 +102,7 @@ fn explain(stop: Stop, module: &Blob, procedure: &Blob, call: &Call) -> Halt {
 
 fn load<'a>(
     cache: &'a mut Vec<(Digest, Box<Compiled>)>,
+    cache_bytes: usize,
     module: &Module,
     workspace: &mut Workspace,
 ) -> &'a mut Compiled {
@@ -110,7 +117,7 @@ fn load<'a>(
                 Ok(program) => program.resident_bytes(),
                 Err(_) => limits::STACK_BYTES,
             };
-            while cache.len() > 1 && cache.iter().map(bytes).sum::<usize>() > CACHE_BYTES {
+            while cache.len() > 1 && cache.iter().map(bytes).sum::<usize>() > cache_bytes {
                 drop(cache.remove(0));
             }
         }
@@ -132,7 +139,10 @@ mod tests {
         let modules: Vec<Module> = (0..7).map(module_of_16_mib).collect();
         let mut cache = Vec::new();
         for number in [0, 1, 2, 3, 4, 0, 5, 6] {
-            assert!(load(&mut cache, &modules[number], &mut Workspace::default()).is_ok());
+            assert!(
+                load(&mut cache, DEFAULT_CACHE_BYTES, &modules[number], &mut Workspace::default())
+                    .is_ok()
+            );
         }
         let kept: Vec<Digest> = cache.iter().map(|(digest, _)| *digest).collect();
         assert_eq!(kept, [3, 4, 0, 5, 6].map(|number| modules[number].info.digest));

@@ -34,12 +34,51 @@ pub struct ClusterFile {
 pub struct Tuning {
     pub epoch_interval_ms: Option<u64>,
     pub election_timeout_ms: Option<u64>,
+    /// Each node's memory budget. The default depends on the node's role.
+    pub memory_mb: Option<u64>,
+    /// A replica's cache of rows. It is a part of the budget, and enlarges a default budget.
     pub cache_mb: Option<u64>,
     pub checkpoint_interval_s: Option<u64>,
     /// Outcomes depend on it, so it cannot change once the cluster has started.
     pub request_ttl_s: Option<u64>,
     /// See [`Settings::disks_never_restored`].
     pub disks_never_restored: Option<bool>,
+}
+
+impl Tuning {
+    fn sequencer_memory(&self) -> Memory {
+        Memory::of(self.memory_mb.map_or(Memory::SEQUENCER_DEFAULT_BYTES, mb_to_bytes))
+    }
+
+    fn replica_memory(&self) -> Memory {
+        let usual = Memory::of(self.memory_mb.map_or(Memory::REPLICA_DEFAULT_BYTES, mb_to_bytes));
+        let Some(cache_bytes) = self.cache_mb.map(mb_to_bytes) else { return usual };
+        match self.memory_mb {
+            Some(_) => usual.with_cache(cache_bytes),
+            None => Memory::of(usual.budget_with_cache(cache_bytes)).with_cache(cache_bytes),
+        }
+    }
+
+    /// Checks that the budget is large enough for a node, and for the cache if that is set too.
+    pub fn check_memory(&self) -> Result<(), String> {
+        let min_mb = Memory::MIN_BUDGET_BYTES as u64 >> 20;
+        within("the memory budget (`memory_mb`, --memory-mb)", self.memory_mb, min_mb..=1 << 22)?;
+        within("`cache_mb`", self.cache_mb, 1..=1 << 20)?;
+        let Some((memory_mb, cache_mb)) = self.memory_mb.zip(self.cache_mb) else { return Ok(()) };
+        let smallest = Memory::of(Memory::MIN_BUDGET_BYTES);
+        let needed_mb = smallest.budget_with_cache(mb_to_bytes(cache_mb)) as u64 >> 20;
+        if memory_mb < needed_mb {
+            return Err(format!(
+                "a cache of {cache_mb} MB does not fit in a memory budget of {memory_mb} MB: \
+                 raise `memory_mb` to at least {needed_mb}, or lower `cache_mb`"
+            ));
+        }
+        Ok(())
+    }
+}
+
+fn mb_to_bytes(mb: u64) -> usize {
+    (mb << 20) as usize
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -130,7 +169,16 @@ impl ClusterFile {
         self.nodes.iter().find(|node| node.name == name)
     }
 
-    /// The protocol's settings, with this file's changes.
+    /// The settings with which one node runs. They differ between the roles only in `memory`.
+    pub fn settings_of(&self, name: NodeId) -> Settings {
+        let memory = match name {
+            NodeId::Sequencer(..) => self.settings.sequencer_memory(),
+            NodeId::Replica(..) => self.settings.replica_memory(),
+        };
+        Settings { memory, ..self.settings() }
+    }
+
+    /// The protocol's settings, with this file's changes. The memory is that of a replica.
     pub fn settings(&self) -> Settings {
         let (tuning, default) = (&self.settings, Settings::default());
         let millis = |value: Option<u64>, default| value.map_or(default, Duration::from_millis);
@@ -143,12 +191,7 @@ impl ClusterFile {
             disks_never_restored: tuning
                 .disks_never_restored
                 .unwrap_or(default.disks_never_restored),
-            memory: Memory {
-                cache_bytes: tuning
-                    .cache_mb
-                    .map_or(default.memory.cache_bytes, |mb| (mb << 20) as usize),
-                ..default.memory
-            },
+            memory: tuning.replica_memory(),
             ..default
         }
     }
@@ -160,7 +203,7 @@ impl ClusterFile {
         let tuning = &self.settings;
         within("`epoch_interval_ms`", tuning.epoch_interval_ms, 1..=1000)?;
         within("`election_timeout_ms`", tuning.election_timeout_ms, 10..=60_000)?;
-        within("`cache_mb`", tuning.cache_mb, 1..=1 << 20)?;
+        tuning.check_memory()?;
         within("`checkpoint_interval_s`", tuning.checkpoint_interval_s, 1..=3600)?;
         within("`request_ttl_s`", tuning.request_ttl_s, 1..=7 * 86_400)?;
 
@@ -243,6 +286,22 @@ mod tests {
     }
 
     #[test]
+    fn a_large_cache_enlarges_a_default_budget_and_takes_from_a_chosen_one() {
+        let mut file = ClusterFile::local(SMALL, 7000).unwrap();
+        let mut memory = |name: &str, memory_mb, cache_mb| {
+            file.settings = Tuning { memory_mb, cache_mb, ..Tuning::default() };
+            let memory = file.settings_of(name.parse().unwrap()).memory;
+            [memory.budget_bytes, memory.cache_bytes, memory.kept_bytes].map(|bytes| bytes >> 20)
+        };
+        assert_eq!(memory("rep-0-0", None, None), [4096, 512, 256]);
+        assert_eq!(memory("rep-0-0", None, Some(2048)), [5632, 2048, 256]);
+        assert_eq!(memory("rep-0-0", Some(4096), Some(2304)), [4096, 2304, 128]);
+        assert_eq!(memory("rep-0-0", Some(4096), Some(1)), [4096, 1, 256]);
+        assert_eq!(memory("seq-0-0", None, Some(2048))[0], 8192);
+        assert_eq!(memory("seq-0-0", Some(512), None)[0], 512);
+    }
+
+    #[test]
     fn the_copies_of_a_group_are_on_different_hosts() {
         let hosts = ["a", "b", "c", "d"].map(String::from);
         let file = ClusterFile::on_hosts(SMALL, &hosts, 7000).unwrap();
@@ -267,6 +326,8 @@ mod tests {
             ("lanes = 1", "lanes = 2", "seq-1-0 is missing"),
             ("partitions = 2", "partitions = 1", "there is no rep-1-0"),
             ("[settings]", "[settings]\ncache = 1", "unknown field `cache`"),
+            ("[settings]", "[settings]\nmemory_mb = 511", "must be 512 to"),
+            ("[settings]", "[settings]\nmemory_mb = 600\ncache_mb = 200", "at least 648"),
             ("rep-1-2", "rep-1-1", "rep-1-1 is listed twice"),
             ("rep-1-2", "replica", "not a node name"),
             (":7001", ":7000", "used twice"),

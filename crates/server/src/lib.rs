@@ -32,6 +32,7 @@ pub use node::{
     NodeError, NodeOptions, Protection, check_node, claim_name, claimed_address, run_node,
 };
 pub use security::{Certs, CertsError};
+pub use vitals::resident_bytes;
 
 /// Ways in for the targets in `fuzz/`.
 #[cfg(fuzzing)]

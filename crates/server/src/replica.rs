@@ -19,14 +19,15 @@ use crate::{
 
 pub fn run(node: &mut Node) -> Result<(), NodeError> {
     let Node { name, cluster, folder, reactor, transport, commands, .. } = node;
-    let store: Arc<dyn StateStore> = Arc::new(RocksStore::open(&folder.data_dir())?);
+    let (topology, settings) = (cluster.topology(), cluster.settings_of(*name));
+    let store = RocksStore::open_with_cache(&folder.data_dir(), settings.memory.store_bytes)?;
+    let store: Arc<dyn StateStore> = Arc::new(store);
     let finished = reactor.inbox();
     let run = move |job: Job| job.run(&store);
     let mut loads = Pool::new(jobs::LOADS, run.clone(), finished.clone());
     let mut background = Pool::new(jobs::BACKGROUND, run, finished.clone());
 
-    let (topology, settings) = (cluster.topology(), cluster.settings());
-    let sandbox = Box::new(Sandbox::new());
+    let sandbox = Box::new(Sandbox::with_cache(settings.memory.module_bytes));
     let mut deadline = reactor.now();
     let mut core = Replica::new(*name, topology, settings, sandbox, crate::entropy(), deadline);
     let mut effects = Effects::default();

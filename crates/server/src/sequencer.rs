@@ -28,7 +28,8 @@ pub fn run(node: &mut Node, trust_disk: bool) -> Result<(), NodeError> {
     let promised = memento.as_ref().map(Memento::promises).unwrap_or_default();
     let boot = Boot { lane_log, epoch_log, promised, trust_disk, seed: crate::entropy() };
     let mut deadline = reactor.now();
-    let mut core = Sequencer::new(*name, cluster.topology(), cluster.settings(), boot, deadline);
+    let settings = cluster.settings_of(*name);
+    let mut core = Sequencer::new(*name, cluster.topology(), settings, boot, deadline);
     let mut waiters = Waiters::default();
     let mut effects = Effects::default();
     let mut vitals = Vitals::new(folder.data_dir(), reactor);

@@ -32,7 +32,7 @@ use crate::{
     manifest,
 };
 
-const BLOCK_CACHE_BYTES: usize = 32 << 20;
+const DEFAULT_CACHE_BYTES: usize = 32 << 20;
 /// Every read may have to look in every unmerged file, so at this many a commit waits for
 /// compaction. RocksDB applies its own limit only to writes that go through a memtable.
 const UNMERGED_FILES: u64 = 32;
@@ -50,12 +50,17 @@ pub struct RocksStore {
 impl RocksStore {
     /// Opens the store in `dir`, or creates an empty one.
     pub fn open(dir: &Path) -> Result<RocksStore, Fault> {
+        RocksStore::open_with_cache(dir, DEFAULT_CACHE_BYTES)
+    }
+
+    /// Like [`RocksStore::open`], with `cache_bytes` for blocks, indexes and filters together.
+    pub fn open_with_cache(dir: &Path, cache_bytes: usize) -> Result<RocksStore, Fault> {
         let staging = dir.join("staging");
         files::remove_dir_if_present(&staging)
             .and_then(|()| files::create_dir(&staging))
             .map_err(disk_fault(&staging))?;
         manifest::check(dir)?;
-        let mut options = options()?;
+        let mut options = options(cache_bytes)?;
         // Tables with no manifest are a damaged store, not a new one.
         options.create_if_missing(!holds_tables(dir).map_err(disk_fault(dir))?);
         let db = DB::open(&options, dir).map_err(fault)?;
@@ -171,9 +176,9 @@ fn scan(
     rows.status().map_err(fault)
 }
 
-fn options() -> Result<Options, Fault> {
+fn options(cache_bytes: usize) -> Result<Options, Fault> {
     let mut table = BlockBasedOptions::default();
-    table.set_block_cache(&Cache::new_lru_cache(BLOCK_CACHE_BYTES));
+    table.set_block_cache(&Cache::new_lru_cache(cache_bytes));
     table.set_bloom_filter(10.0, false);
     table.set_index_type(BlockBasedIndexType::TwoLevelIndexSearch);
     table.set_partition_filters(true);

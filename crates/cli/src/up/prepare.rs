@@ -76,7 +76,7 @@ fn lay_out(args: &Args, existing: Option<&ClusterFile>) -> anyhow::Result<(Clust
     if let Some(existing) = existing {
         file = ClusterFile { nodes: file.nodes, ..existing.clone() };
     }
-    args.shape.tune(&mut file.settings);
+    args.shape.tune(&mut file.settings)?;
     Ok((file, port))
 }
 

@@ -81,6 +81,7 @@ impl Report {
             ("peer_messages_dropped", traffic.messages_dropped),
             ("peer_connections_refused", traffic.connections_refused),
         ]);
+        self.sizes.push(("peer_backlog_bytes", traffic.backlog_bytes));
         self
     }
 }

@@ -87,6 +87,10 @@ impl Outbox {
         self.bytes.is_empty()
     }
 
+    pub fn unsent_bytes(&self) -> usize {
+        self.bytes.len() - self.written
+    }
+
     /// Returns false if the value was dropped: the backlog is full, or no frame could hold it.
     pub fn push(&mut self, value: &impl Serialize) -> bool {
         let before = self.bytes.len();

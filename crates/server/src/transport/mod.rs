@@ -5,6 +5,10 @@
 //!
 //! The protocol tolerates loss, so nothing here blocks or resends. Messages are dropped when their
 //! peer's backlog is full or their connection fails.
+//!
+//! The backlogs share one part of the memory budget. A backlog is full once it is as large as what
+//! is left of that part, so peers that have stopped reading never take all of it. A short backlog
+//! always takes another message, of any size, so a peer that keeps up loses nothing.
 
 mod connection;
 mod frame;
@@ -41,6 +45,8 @@ const NEVER: Time = Time { micros: u64::MAX };
 const SILENCE: Duration = Duration::from_millis(200);
 const COMPLAINT_INTERVAL: Duration = Duration::from_secs(5);
 const SCRATCH_BYTES: usize = 128 << 10;
+/// A backlog below this size is never full.
+const MIN_BACKLOG_BYTES: usize = 256 << 10;
 /// Callers that have not said hello, beyond one for each node. The oldest gives way to a new one.
 const SPARE_STRANGERS: usize = 64;
 /// A handshake is work for the core's thread, so only so many begin in one turn.
@@ -54,6 +60,8 @@ pub struct Traffic {
     pub messages_sent: u64,
     pub messages_dropped: u64,
     pub connections_refused: u64,
+    /// What waits to be sent now, to all peers together.
+    pub backlog_bytes: u64,
 }
 
 pub struct Transport {
@@ -74,6 +82,7 @@ pub struct Transport {
     complain_at: Time,
     accept_at: Time,
     scratch: Vec<u8>,
+    max_backlog_bytes: usize,
     traffic: Traffic,
     identity: Option<Identity>,
     gossip: Option<Gossip>,
@@ -92,6 +101,7 @@ impl Transport {
         Ok(Transport {
             me,
             hello: Hello::new(&cluster, me, roster.mine),
+            max_backlog_bytes: cluster.settings_of(me).memory.peer_bytes,
             cluster,
             roster,
             registry: reactor.registry().try_clone()?,
@@ -117,7 +127,13 @@ impl Transport {
     }
 
     pub fn traffic(&self) -> Traffic {
-        self.traffic
+        Traffic { backlog_bytes: self.backlog_bytes() as u64, ..self.traffic }
+    }
+
+    fn backlog_bytes(&self) -> usize {
+        let connected = self.connections.iter().map(|(_, connection)| &connection.outbox);
+        let waiting = self.peers.values().map(|peer| &peer.waiting);
+        connected.chain(waiting).map(Outbox::unsent_bytes).sum()
     }
 
     /// Sleeps until there is something to do, at the latest until `deadline`. Then delivers what
@@ -161,22 +177,24 @@ impl Transport {
     /// Ends a turn: queues `messages`, and writes once to each connection that has something.
     pub fn send(&mut self, now: Time, messages: impl Iterator<Item = (NodeId, Message)>) {
         let gossip = self.gossip.as_mut().map(|gossip| gossip.speak(now));
+        // Adding up the backlogs visits every peer, so it is done only in a turn that finds a long one.
+        let mut total_bytes = None;
         for (to, message) in messages.chain(gossip.into_iter().flatten()) {
-            let peer = peer_entry(&mut self.peers, &self.cluster, &self.roster, to);
-            let outbox = match peer.active {
-                Some(key) => {
-                    let outbox = &mut self.connections[key].outbox;
-                    if outbox.is_empty() {
-                        self.to_write.push(key);
-                    }
-                    outbox
+            let mut outbox = self.outbox_to(to);
+            let unsent_bytes = outbox.unsent_bytes();
+            if unsent_bytes >= MIN_BACKLOG_BYTES {
+                let total_bytes = *total_bytes.get_or_insert_with(|| self.backlog_bytes());
+                if unsent_bytes + total_bytes >= self.max_backlog_bytes {
+                    self.traffic.messages_dropped += 1;
+                    continue;
                 }
-                None => {
-                    self.chores_at = self.chores_at.min(peer.dial_at);
-                    &mut peer.waiting
-                }
-            };
-            match outbox.push(&Item::Message(message)) {
+                outbox = self.outbox_to(to);
+            }
+            let queued = outbox.push(&Item::Message(message));
+            if let Some(total_bytes) = &mut total_bytes {
+                *total_bytes += outbox.unsent_bytes() - unsent_bytes;
+            }
+            match queued {
                 true => self.traffic.messages_sent += 1,
                 false => self.traffic.messages_dropped += 1,
             }
@@ -190,6 +208,20 @@ impl Transport {
         if now >= self.chores_at {
             self.do_chores(now);
         }
+    }
+
+    /// Where a message to this peer goes. Arranges for the write, or for the dial.
+    fn outbox_to(&mut self, to: NodeId) -> &mut Outbox {
+        let peer = peer_entry(&mut self.peers, &self.cluster, &self.roster, to);
+        let Some(key) = peer.active else {
+            self.chores_at = self.chores_at.min(peer.dial_at);
+            return &mut peer.waiting;
+        };
+        let outbox = &mut self.connections[key].outbox;
+        if outbox.is_empty() {
+            self.to_write.push(key);
+        }
+        outbox
     }
 
     fn read(

@@ -97,6 +97,23 @@ fn turn_until(a: &mut End, b: &mut End, mut done: impl FnMut(&mut End, &mut End)
 }
 
 #[test]
+fn peers_that_read_nothing_share_one_backlog_and_leave_room_for_a_peer_that_reads() {
+    let (mut cluster, [first, second, _deaf @ ..]) = cluster::<6>();
+    cluster.settings.memory_mb = Some(512);
+    let (mut a, mut b) = (End::new(&cluster, 0, first), End::new(&cluster, 1, second));
+    for deaf in &cluster.nodes[2..] {
+        (0..40).for_each(|_| a.say(deaf.name, note(0, 1 << 20)));
+    }
+    let share_bytes = cluster.settings_of(a.transport.me).memory.peer_bytes;
+    assert!(a.transport.backlog_bytes() <= share_bytes + (4 << 20));
+
+    let larger_than_the_share = note(1, share_bytes + 1);
+    a.say(b.transport.me, larger_than_the_share.clone());
+    turn_until(&mut a, &mut b, |_, b| !b.heard.is_empty());
+    assert!(b.heard == [larger_than_the_share]);
+}
+
+#[test]
 fn messages_wait_for_the_dial_and_the_reply_comes_back_on_the_same_connection() {
     let (cluster, [first, second]) = cluster();
     let (mut a, mut b) = (End::new(&cluster, 0, first), End::new(&cluster, 1, second));
