@@ -114,7 +114,8 @@ tests:
     input_series:
       - {series: 'lockstep_disk_size_bytes{node="seq-0-0"}', values: 100x10}
       - {series: 'lockstep_disk_free_bytes{node="seq-0-0"}', values: 50x4 5x6}
-      - {series: 'lockstep_log_bytes{node="seq-0-0", lane="0"}', values: 1000000000x4 2000000000x6}
+      - {series: 'lockstep_log_bytes{node="seq-0-0", lane="0"}', values: 40x4 60x6}
+      - {series: 'lockstep_log_limit_bytes{node="seq-0-0", lane="0"}', values: 100x10}
     alert_rule_test:
       - eval_time: 2m
         alertname: LockstepDiskFilling
@@ -132,6 +133,23 @@ tests:
         exp_alerts:
           - exp_labels: {lane: "0", severity: page, runbook: full-disk}
             exp_annotations: {summary: 'The log of lane 0 is half way to its limit.'}
+
+  - name: a node nears its own memory budget, while a larger node that uses more does not
+    interval: 30s
+    input_series:
+      - {series: 'process_resident_memory_bytes{node="rep-0-0"}', values: 80x4 95x6}
+      - {series: 'lockstep_memory_budget_bytes{node="rep-0-0"}', values: 100x10}
+      - {series: 'process_resident_memory_bytes{node="seq-0-0"}', values: 150x10}
+      - {series: 'lockstep_memory_budget_bytes{node="seq-0-0"}', values: 200x10}
+    alert_rule_test:
+      - eval_time: 2m
+        alertname: LockstepMemoryNearBudget
+        exp_alerts: []
+      - eval_time: 5m
+        alertname: LockstepMemoryNearBudget
+        exp_alerts:
+          - exp_labels: {node: rep-0-0, severity: page, runbook: memory}
+            exp_annotations: {summary: 'rep-0-0 uses 95% of its memory budget.'}
 
   - name: shedding a hot key wakes nobody, but overload does
     interval: 30s

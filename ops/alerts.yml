@@ -64,11 +64,18 @@ groups:
           summary: '{{ $labels.node }} has {{ $value | humanizePercentage }} of its disk left.'
 
       - alert: LockstepLogNotTrimmed
-        expr: max by (cluster, lane) (lockstep_log_bytes) > 1.5 * 2^30
+        expr: max by (cluster, lane) (lockstep_log_bytes / lockstep_log_limit_bytes) > 0.5
         for: 1m
         labels: {severity: page, runbook: full-disk}
         annotations:
           summary: The log of lane {{ $labels.lane }} is half way to its limit.
+
+      - alert: LockstepMemoryNearBudget
+        expr: process_resident_memory_bytes / lockstep_memory_budget_bytes > 0.9
+        for: 1m
+        labels: {severity: page, runbook: memory}
+        annotations:
+          summary: '{{ $labels.node }} uses {{ $value | humanizePercentage }} of its memory budget.'
 
       - alert: LockstepRequestsFailing
         expr: |

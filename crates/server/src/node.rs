@@ -16,8 +16,8 @@ use lockstep_storage::{Folder, FolderError, Identity};
 
 use crate::{
     Certs, CertsError, ClusterFile, NodeEntry, address,
-    api::{Command, Frontend, Server},
-    reactor::{Inbox, Reactor},
+    api::{Commands, Frontend, Server},
+    reactor::Reactor,
     replica,
     roster::{Replacements, Roster},
     security::{self, Gossip, Keyring},
@@ -90,7 +90,7 @@ pub struct Node {
     pub folder: Folder,
     pub reactor: Reactor,
     pub transport: Transport,
-    pub commands: Arc<Inbox<Command>>,
+    pub commands: Arc<Commands>,
 }
 
 /// Runs a node on the calling thread, until SIGINT or SIGTERM or until it fails. It logs through
@@ -104,7 +104,7 @@ pub fn run_node(cluster: &ClusterFile, options: &NodeOptions) -> Result<(), Node
     tracing::info!("{name} of cluster {} serves clients at {}", cluster.id, api.local_addr()?);
     let cluster = Arc::new(cluster.clone());
     let reactor = Reactor::new()?;
-    let commands = reactor.inbox();
+    let commands = Commands::new(reactor.inbox());
     let roster = Roster::load(&options.folder, name)?;
     let known = roster.known.clone();
     let mut frontend = Frontend::new(cluster.clone(), name, known.clone(), commands.clone());

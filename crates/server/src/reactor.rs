@@ -115,7 +115,7 @@ impl<T> Inbox<T> {
         let first = items.len() == 1;
         drop(items);
         if first {
-            self.waker.wake().expect("an event descriptor can be written");
+            self.wake();
         }
         Ok(())
     }
@@ -124,17 +124,9 @@ impl<T> Inbox<T> {
         mem::take(&mut self.items.lock().unwrap())
     }
 
-    /// Takes the oldest until their weights reach `most`. The rest end the next wait at once.
-    pub fn take_up_to(&self, most: usize, weight_of: impl Fn(&T) -> usize) -> Vec<T> {
-        let (mut items, mut weight) = (self.items.lock().unwrap(), 0);
-        let Some(full) = items.iter().position(|item| {
-            weight += weight_of(item);
-            weight - weight_of(item) >= most
-        }) else {
-            return mem::take(&mut items);
-        };
+    /// Ends the core thread's current or next wait.
+    pub fn wake(&self) {
         self.waker.wake().expect("an event descriptor can be written");
-        items.drain(..full).collect()
     }
 }
 

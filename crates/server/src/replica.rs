@@ -40,7 +40,7 @@ pub fn run(node: &mut Node) -> Result<(), NodeError> {
         for done in finished.take().into_iter().flatten() {
             core.finished(now, done?);
         }
-        for command in commands.take() {
+        for command in commands.take_turn() {
             match command {
                 Command::Submit(_) => unreachable!("only sequencers are given transactions"),
                 Command::Report(reply) => {

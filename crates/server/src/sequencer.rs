@@ -15,9 +15,6 @@ use crate::{
     vitals::Vitals,
 };
 
-/// A turn must stay far shorter than an election timeout, however much the clients send.
-const SUBMISSIONS_PER_TURN: usize = 1024;
-
 pub fn run(node: &mut Node, trust_disk: bool) -> Result<(), NodeError> {
     let Node { name, cluster, known, folder, reactor, transport, commands } = node;
     let (store, lane_log, epoch_log) = LogStore::open(&folder.data_dir())?;
@@ -43,7 +40,7 @@ pub fn run(node: &mut Node, trust_disk: bool) -> Result<(), NodeError> {
             core.synced(writes);
             vitals.synced(took);
         }
-        for command in commands.take_up_to(SUBMISSIONS_PER_TURN, Command::submissions) {
+        for command in commands.take_turn() {
             match command {
                 Command::Submit(batch) => {
                     core.count_refused(batch.shed);

@@ -1,5 +1,6 @@
 //! The program as a user meets it: real processes, sockets and folders.
 
+mod budgets;
 mod control;
 mod disks;
 mod harness;

@@ -29,9 +29,13 @@ pub struct Shop {
 
 impl Shop {
     pub fn open(partitions: u16) -> Shop {
+        Shop::open_with(&format!("--partitions {partitions}"))
+    }
+
+    /// `flags` are for `up`.
+    pub fn open_with(flags: &str) -> Shop {
         let mut site = Site::new();
-        let line =
-            format!("up --dir shop --port PORT --lanes 1 --partitions {partitions} --secure");
+        let line = format!("up --dir shop --port PORT --lanes 1 {flags} --secure");
         let up = site.up(&line);
         let root =
             fs::read_to_string(site.path("shop/certs/root.token")).unwrap().trim().to_owned();
@@ -64,6 +68,10 @@ impl Shop {
 
     /// The HTTP code of `line` sent to one node, or 0 if it does not listen.
     pub fn https(&self, node: &str, token: &str, line: &str) -> u16 {
+        self.connect_tls(node).map_or(0, |stream| ask(stream, token, line))
+    }
+
+    pub fn connect_tls(&self, node: &str) -> Option<StreamOwned<ClientConnection, TcpStream>> {
         let mut roots = RootCertStore::empty();
         roots
             .add(CertificateDer::from_pem_file(self.site.path("shop/certs/ca.pem")).unwrap())
@@ -72,7 +80,7 @@ impl Shop {
         let config = ClientConfig::builder().with_root_certificates(roots).with_no_client_auth();
         let session =
             ClientConnection::new(Arc::new(config), "localhost".try_into().unwrap()).unwrap();
-        self.connect(node).map_or(0, |socket| ask(StreamOwned::new(session, socket), token, line))
+        self.connect(node).map(|socket| StreamOwned::new(session, socket))
     }
 
     pub fn http(&self, node: &str, token: &str, line: &str) -> u16 {
@@ -84,7 +92,7 @@ impl Shop {
     }
 }
 
-fn ask(mut stream: impl Read + Write, token: &str, line: &str) -> u16 {
+pub fn ask(mut stream: impl Read + Write, token: &str, line: &str) -> u16 {
     let bearer =
         if token.is_empty() { "".into() } else { format!("Authorization: Bearer {token}\r\n") };
     let request = format!("{line} HTTP/1.1\r\nHost: localhost\r\n{bearer}\r\n");

@@ -59,6 +59,10 @@ impl<Source> Watched<Source> {
         Watched { source, found_empty: backlog.since(), backlog, looks }
     }
 
+    pub fn source_mut(&mut self) -> &mut Source {
+        &mut self.source
+    }
+
     /// A source also seems empty to a task that has used up its turn, but then so does the timer.
     fn observe<T>(&mut self, poll: Poll<T>, context: &mut Context) -> Poll<T> {
         while poll.is_pending() && self.looks.poll_tick(context).is_ready() {

@@ -5,11 +5,17 @@ use std::{sync::Arc, time::Instant};
 use lockstep_api as api;
 use lockstep_executor::NoHash;
 use lockstep_model::{Blob, Epoch, StateHash};
-use lockstep_sequencer::{Answer, Refusal, Submission, recovery::Voucher};
+use lockstep_sequencer::{Submission, recovery::Voucher};
 use tokio::sync::oneshot;
 
-use super::mailbox::{Mailbox, Ticket};
+use super::{
+    budget::Reservation,
+    mailbox::{Mailbox, Ticket},
+};
 use crate::{transport::Traffic, vitals::Totals};
+
+/// The core spends about as long on this many bytes of a request as on one small request.
+const BYTES_PER_WEIGHT: usize = 4096;
 
 pub enum Command {
     /// Only of a sequencer.
@@ -30,6 +36,23 @@ impl Command {
     pub fn submissions(&self) -> usize {
         if let Command::Submit(batch) = self { batch.submissions.len() } else { 0 }
     }
+
+    /// What the command costs the core, in small requests.
+    pub(super) fn weight(&self) -> usize {
+        let bytes = if let Command::Submit(batch) = self { batch.reservation.amount() } else { 0 };
+        self.submissions().max(bytes / BYTES_PER_WEIGHT).max(1)
+    }
+
+    /// Whether it is a query for whose answer nobody waits any more.
+    pub(super) fn is_abandoned(&self) -> bool {
+        match self {
+            Command::Report(reply) => reply.is_closed(),
+            Command::Hash(_, reply) => reply.is_closed(),
+            Command::Evidence(reply) => reply.is_closed(),
+            Command::Vouch(_, reply) => reply.is_closed(),
+            Command::Submit(_) | Command::Drain | Command::Stop => false,
+        }
+    }
 }
 
 /// Submissions from one caller.
@@ -40,20 +63,19 @@ pub struct Batch {
     pub arrived: Instant,
     /// How many more were refused as too many. The core only counts them.
     pub shed: usize,
+    /// Covers the submissions until the core has taken them, and accounts for them itself.
+    pub reservation: Reservation,
 }
 
 impl Batch {
-    pub fn refuse(self, refusal: Refusal) {
-        for (ticket, _) in self.submissions {
-            if let Some(waker) = self.mailbox.put(ticket, Answer::Refused(refusal)) {
-                waker.wake();
-            }
-        }
+    /// What a request of this encoded size takes while it waits in a batch. Short keys grow the most.
+    pub fn bytes_for(request_bytes: usize) -> usize {
+        size_of::<(Ticket, Submission)>() + 256 + request_bytes + request_bytes.min(64 << 10)
     }
 }
 
 /// How a node of either kind is doing.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Report {
     pub serving: bool,
     pub lane_leader: bool,

@@ -3,33 +3,37 @@
 use std::{
     future::poll_fn,
     path::PathBuf,
-    sync::Arc,
+    sync::{Arc, atomic::Ordering::Relaxed},
     time::{Duration, Instant},
 };
 
+use bytes::Bytes;
 use lockstep_api::{self as api, node::Group};
 use lockstep_executor::NoHash;
-use lockstep_model::{Blob, Epoch, NodeId, Tenant, Zone, txn::Txn};
-use lockstep_sequencer::{Answer, Caller, Refusal, Submission, Wait};
+use lockstep_model::{Blob, Epoch, Memory, NodeId, Tenant, Zone, limits, txn::Txn};
+use lockstep_sequencer::{Answer, Caller, Submission, Wait};
+use prost::Message;
 use tokio::{sync::oneshot, time};
 use tokio_rustls::TlsAcceptor;
 use tonic::Status;
 
 use super::{
-    Batch, Client, Command, Report, convert, deploy, guard,
-    mailbox::{Mailbox, Ticket, answer_bytes},
-    unread::Unread,
+    Batch, Client, Command, Commands, Report,
+    budget::{LARGE_BYTES, Reservation},
+    convert, deploy, guard,
+    mailbox::{Mailbox, Ticket},
+    tenants::{Tenancy, Tenants},
+    workers::on_helper,
 };
 use crate::{
     ClusterFile, NodeEntry,
-    reactor::Inbox,
     roster::Replacements,
     security::{Grant, Identity, Keyring, Rights},
     vitals,
 };
 
-/// With this many commands waiting for the core, further ones are refused.
-const QUEUED_COMMANDS: usize = 16_384;
+/// The least time between two of one tenant's queries, so that a flood of them costs the core little.
+const QUERY_INTERVAL: Duration = Duration::from_millis(2);
 const QUERY_TIMEOUT: Duration = Duration::from_secs(1);
 const HASH_TIMEOUT: Duration = Duration::from_secs(2);
 const HASH_POLL_INTERVAL: Duration = Duration::from_millis(10);
@@ -38,8 +42,27 @@ pub(super) const CORE_IS_BUSY: &str = "the node is starting, repairing its folde
 /// What is to be done with a request.
 pub(super) enum Route {
     Submit(Submission),
-    Deploy,
+    Deploy(Box<api::Request>),
     Refuse(Box<api::Answer>),
+}
+
+/// All that is kept of a request once it has been decoded and routed.
+pub(super) struct Routed {
+    pub sequence: u64,
+    pub has_id: bool,
+    pub request_bytes: usize,
+    pub route: Route,
+}
+
+/// Turns a body into its request, or into the answer that refuses it.
+pub(super) type Decode = fn(Bytes) -> Result<api::Request, Box<api::Answer>>;
+
+/// One tenant's questions to the core. Whoever asks holds the lock around this.
+#[derive(Default)]
+pub struct Queries {
+    last_asked: Option<Instant>,
+    /// The newest report, and when it was asked for.
+    report: Option<(Instant, Report)>,
 }
 
 pub struct Frontend {
@@ -52,8 +75,9 @@ pub struct Frontend {
     pub ca: Option<PathBuf>,
     pub(super) anyone: Arc<Grant>,
     pub(super) replacements: Replacements,
-    pub(super) commands: Arc<Inbox<Command>>,
-    pub(super) unread: Unread,
+    pub(super) commands: Arc<Commands>,
+    pub(super) tenants: Tenants,
+    memory: Memory,
 }
 
 impl Frontend {
@@ -61,10 +85,10 @@ impl Frontend {
         cluster: Arc<ClusterFile>,
         me: NodeId,
         replacements: Replacements,
-        commands: Arc<Inbox<Command>>,
+        commands: Arc<Commands>,
     ) -> Frontend {
         let anyone = Arc::new(Grant::new("anyone", Rights::ADMIN, Tenant::ANYONE));
-        let unread = Unread::default();
+        let memory = cluster.settings_of(me).memory;
         Frontend {
             me,
             cluster,
@@ -74,7 +98,8 @@ impl Frontend {
             ca: None,
             anyone,
             commands,
-            unread,
+            tenants: Tenants::new(api_bytes(me, &memory)),
+            memory,
         }
     }
 
@@ -90,14 +115,30 @@ impl Frontend {
         matches!(self.me, NodeId::Sequencer(..))
     }
 
+    /// On a replica, the message that sends a transaction elsewhere.
+    pub(super) fn redirection(&self) -> Option<String> {
+        let NodeId::Replica(partition, zone) = self.me else { return None };
+        let name = NodeId::Sequencer(self.cluster.topology().feeder_of(partition), zone);
+        let address = self.node(name).address;
+        Some(format!(
+            "{} is a replica: send transactions to a sequencer, such as {name} at {address}",
+            self.me
+        ))
+    }
+
+    /// Decodes and routes a body. Only what the core needs outlives the call.
+    pub(super) fn prepare(&self, body: Bytes, decode: Decode, client: &Client) -> Routed {
+        // A JSON body can be far longer than the transaction that it describes.
+        let request_bytes = body.len().min(limits::TXN_BYTES);
+        let (sequence, has_id, route) = match decode(body) {
+            Ok(request) => (request.sequence, !request.id.is_empty(), self.route(&request, client)),
+            Err(refusal) => (refusal.sequence, false, Route::Refuse(refusal)),
+        };
+        Routed { sequence, has_id, request_bytes, route }
+    }
+
     pub(super) fn route(&self, request: &api::Request, client: &Client) -> Route {
-        if let NodeId::Replica(partition, zone) = self.me {
-            let name = NodeId::Sequencer(self.cluster.topology().feeder_of(partition), zone);
-            let address = self.node(name).address;
-            let message = format!(
-                "{} is a replica: send transactions to a sequencer, such as {name} at {address}",
-                self.me
-            );
+        if let Some(message) = self.redirection() {
             return Route::Refuse(convert::refused("not_a_sequencer", message, false).into());
         }
         if let Err(denial) = guard::permit(self, &client.grant, request) {
@@ -105,7 +146,7 @@ impl Frontend {
         }
         match convert::transaction(request) {
             Err(invalid) => Route::Refuse(convert::invalid(invalid).into()),
-            Ok(txn) if txn.op.changes_catalog() => Route::Deploy,
+            Ok(txn) if txn.op.changes_catalog() => Route::Deploy(request.clone().into()),
             Ok(txn) => {
                 let wait = if request.saved_only { Wait::Saved } else { Wait::Outcome };
                 Route::Submit(self.submission(
@@ -129,40 +170,82 @@ impl Frontend {
     }
 
     /// Every submission will be answered in the batch's mailbox.
-    pub(super) fn submit(&self, batch: Batch) {
-        if let Err(Command::Submit(batch)) =
-            self.commands.offer(Command::Submit(batch), QUEUED_COMMANDS)
-        {
-            batch.refuse(Refusal::Overloaded);
-        }
+    pub(super) fn submit(&self, tenancy: &Tenancy, batch: Batch) {
+        self.commands.post(tenancy.tenant, Command::Submit(batch));
     }
 
+    /// Submits for the node itself, which waits behind no tenant and is never short of room.
     pub(super) async fn submit_one(&self, submission: Submission, arrived: Instant) -> Answer {
-        let mailbox = Mailbox::new(&self.unread);
-        let ticket = Ticket { sequence: 0, request_bytes: 0, received: Instant::now() };
-        self.submit(Batch {
-            mailbox: mailbox.clone(),
-            submissions: vec![(ticket, submission)],
-            arrived,
-            shed: 0,
-        });
-        let (_, answer, _) = poll_fn(|context| mailbox.poll_take(context)).await.remove(0);
-        // Those before it may have grown severalfold since it came, by being encoded as JSON.
-        if self.unread.has_room_for(answer_bytes(&answer)) { answer } else { Answer::Unknown }
+        self.submit_for(&self.tenants.node, submission, 0, arrived).await.0
+    }
+
+    async fn submit_for(
+        &self,
+        tenancy: &Tenancy,
+        submission: Submission,
+        request_bytes: usize,
+        arrived: Instant,
+    ) -> (Answer, Option<Reservation>) {
+        let mailbox = Mailbox::new(&tenancy.memory);
+        let ticket = Ticket { sequence: 0, request_bytes, received: Instant::now() };
+        // The submission takes the place of a body that had reserved at least as much.
+        let reservation = tenancy.memory.charge(Batch::bytes_for(request_bytes));
+        let submissions = vec![(ticket, submission)];
+        let batch = Batch { mailbox: mailbox.clone(), submissions, arrived, shed: 0, reservation };
+        self.submit(tenancy, batch);
+        let (_, answer, held) = poll_fn(|context| mailbox.poll_take(context)).await.remove(0);
+        (answer, held)
     }
 
     pub(super) async fn execute(&self, request: api::Request, client: &Client) -> api::Answer {
-        let sequence = request.sequence;
-        // Only a request with an id can be a repeat.
-        let arrived = if request.id.is_empty() { Instant::now() } else { client.backlog.since() };
-        let answer = match self.route(&request, client) {
-            Route::Submit(submission) => {
-                convert::answer(self.submit_one(submission, arrived).await)
-            }
-            Route::Deploy => deploy::deploy(self, request, client).await,
-            Route::Refuse(answer) => *answer,
+        let routed = Routed {
+            sequence: request.sequence,
+            has_id: !request.id.is_empty(),
+            request_bytes: request.encoded_len(),
+            route: self.route(&request, client),
         };
-        api::Answer { sequence, ..answer }
+        drop(request);
+        self.finish(routed, client.backlog.since(), client).await.0
+    }
+
+    /// Like [`Frontend::execute`], for a request that is still encoded. An answer that is not small
+    /// comes with its reservation.
+    pub(super) async fn execute_body(
+        self: &Arc<Self>,
+        body: Bytes,
+        decode: Decode,
+        client: &Client,
+    ) -> (api::Answer, Option<Reservation>) {
+        let unread_since = client.backlog.since();
+        let routed = if body.len() > LARGE_BYTES {
+            let (frontend, client) = (self.clone(), client.clone());
+            on_helper(move || frontend.prepare(body, decode, &client)).await
+        } else {
+            self.prepare(body, decode, client)
+        };
+        self.finish(routed, unread_since, client).await
+    }
+
+    async fn finish(
+        &self,
+        Routed { sequence, has_id, request_bytes, route }: Routed,
+        unread_since: Instant,
+        client: &Client,
+    ) -> (api::Answer, Option<Reservation>) {
+        // Only a request with an id can be a repeat.
+        let arrived = if has_id { unread_since } else { Instant::now() };
+        let (answer, reservation) = match route {
+            Route::Submit(submission) => {
+                let (answer, reservation) =
+                    self.submit_for(&client.tenancy, submission, request_bytes, arrived).await;
+                (convert::answer(answer), reservation)
+            }
+            Route::Deploy(request) => {
+                (Box::pin(deploy::deploy(self, *request, client)).await, None)
+            }
+            Route::Refuse(answer) => (*answer, None),
+        };
+        (api::Answer { sequence, ..answer }, reservation)
     }
 
     pub(super) fn describe(&self) -> api::Cluster {
@@ -175,9 +258,21 @@ impl Frontend {
         }
     }
 
-    pub(super) async fn report(&self) -> Report {
+    /// Callers that wait together share one report, which is newer than any of their calls.
+    pub(super) async fn report(&self, tenancy: &Tenancy) -> Report {
+        let called = Instant::now();
+        let ask = async {
+            let mut queries = tenancy.queries.lock().await;
+            if queries.report.as_ref().is_none_or(|(asked, _)| *asked < called) {
+                queries.report = Some(self.ask_core(tenancy, &mut queries, Command::Report).await?);
+            }
+            queries.report.as_ref().map(|(_, report)| report.clone())
+        };
         let silent = || Report { notes: vec![CORE_IS_BUSY.into()], ..Report::default() };
-        let mut report = self.query(Command::Report).await.unwrap_or_else(silent);
+        let mut report =
+            time::timeout(QUERY_TIMEOUT, ask).await.ok().flatten().unwrap_or_else(silent);
+        report.sizes.extend(self.memory_sizes());
+        report.counts.push(("api_refusals", self.tenants.refusals.load(Relaxed)));
         if let Some(keyring) = &self.keyring {
             report.sizes.push(("tokens_version", keyring.stored_version()));
             if !keyring.is_confirmed() {
@@ -188,8 +283,31 @@ impl Frontend {
         report
     }
 
-    pub(super) async fn status(&self) -> api::NodeStatus {
-        let report = self.report().await;
+    /// The budget, the limits of this role's shares, and what the API holds of its own.
+    fn memory_sizes(&self) -> impl Iterator<Item = (&'static str, u64)> {
+        let memory = &self.memory;
+        let mut sizes = vec![
+            ("memory_budget_bytes", memory.budget_bytes),
+            ("api_bytes", self.tenants.held_bytes()),
+            ("api_limit_bytes", api_bytes(self.me, memory)),
+            ("peer_backlog_limit_bytes", memory.peer_bytes),
+        ];
+        match self.me {
+            NodeId::Sequencer(..) => sizes.extend([
+                ("log_limit_bytes", memory.log_bytes),
+                ("pending_limit_bytes", memory.pending_bytes),
+            ]),
+            NodeId::Replica(..) => sizes.extend([
+                ("cache_limit_bytes", memory.cache_bytes),
+                ("record_limit_bytes", memory.record_bytes),
+                ("kept_limit_bytes", memory.kept_bytes),
+            ]),
+        }
+        sizes.into_iter().map(|(name, bytes)| (name, bytes as u64))
+    }
+
+    pub(super) async fn status(&self, tenancy: &Tenancy) -> api::NodeStatus {
+        let report = self.report(tenancy).await;
         let counters = report.counts.iter().chain(&report.sizes);
         api::NodeStatus {
             node: Some(self.node(self.me)),
@@ -218,7 +336,7 @@ impl Frontend {
     }
 
     /// Epoch 0 means the newest.
-    pub(super) async fn hash(&self, epoch: u64) -> Result<api::Hash, Status> {
+    pub(super) async fn hash(&self, tenancy: &Tenancy, epoch: u64) -> Result<api::Hash, Status> {
         let NodeId::Replica(partition, _) = self.me else {
             let message = format!("{} is a sequencer and holds no state: ask a replica", self.me);
             return Err(Status::failed_precondition(message));
@@ -226,7 +344,7 @@ impl Frontend {
         let wanted = (epoch > 0).then_some(Epoch(epoch));
         let deadline = Instant::now() + HASH_TIMEOUT;
         loop {
-            let reply = self.query(|reply| Command::Hash(wanted, reply)).await;
+            let reply = self.query_for(tenancy, |reply| Command::Hash(wanted, reply)).await;
             let error = match reply.ok_or_else(|| Status::unavailable(CORE_IS_BUSY))? {
                 Ok((Epoch(epoch), hash)) => {
                     return Ok(api::Hash {
@@ -249,13 +367,38 @@ impl Frontend {
         }
     }
 
+    /// Asks the core for the node itself, which waits behind no tenant.
     pub(super) async fn query<T>(
         &self,
         command: impl FnOnce(oneshot::Sender<T>) -> Command,
     ) -> Option<T> {
+        self.query_for(&self.tenants.node, command).await
+    }
+
+    async fn query_for<T>(
+        &self,
+        tenancy: &Tenancy,
+        command: impl FnOnce(oneshot::Sender<T>) -> Command,
+    ) -> Option<T> {
+        let ask =
+            async { self.ask_core(tenancy, &mut *tenancy.queries.lock().await, command).await };
+        time::timeout(QUERY_TIMEOUT, ask).await.ok().flatten().map(|(_, answer)| answer)
+    }
+
+    /// Returns when the core was asked, and its answer.
+    async fn ask_core<T>(
+        &self,
+        tenancy: &Tenancy,
+        queries: &mut Queries,
+        command: impl FnOnce(oneshot::Sender<T>) -> Command,
+    ) -> Option<(Instant, T)> {
+        if let Some(last) = queries.last_asked.filter(|last| last.elapsed() < QUERY_INTERVAL) {
+            time::sleep_until((last + QUERY_INTERVAL).into()).await;
+        }
         let (reply, answer) = oneshot::channel();
-        self.commands.offer(command(reply), QUEUED_COMMANDS).ok()?;
-        time::timeout(QUERY_TIMEOUT, answer).await.ok()?.ok()
+        let asked = *queries.last_asked.insert(Instant::now());
+        self.commands.post(tenancy.tenant, command(reply));
+        Some((asked, answer.await.ok()?))
     }
 
     fn node(&self, name: NodeId) -> api::Node {
@@ -267,6 +410,13 @@ impl Frontend {
             Some(latest) => node(&latest.node, latest.incarnation.number),
             None => node(listed, 0),
         }
+    }
+}
+
+fn api_bytes(name: NodeId, memory: &Memory) -> usize {
+    match name {
+        NodeId::Sequencer(..) => memory.sequencer_api_bytes,
+        NodeId::Replica(..) => memory.replica_api_bytes,
     }
 }
 

@@ -11,12 +11,12 @@ use lockstep_sequencer::{Answer, Refusal};
 use tokio::runtime::{self, Runtime};
 use tower::ServiceExt;
 
-use super::{Client, Command, Frontend, convert, http, json, wire};
+use super::{Client, Command, Commands, Frontend, convert, http, json, wire};
 use crate::{ClusterFile, reactor::Reactor};
 
 static NODE: LazyLock<(Arc<Frontend>, Router, Runtime)> = LazyLock::new(|| {
     let cluster = ClusterFile::local(Topology { partitions: 7, lanes: 1 }, 7000).unwrap();
-    let (name, commands) = (cluster.nodes[0].name, Reactor::new().unwrap().inbox());
+    let (name, commands) = (cluster.nodes[0].name, Commands::new(Reactor::new().unwrap().inbox()));
     let frontend = Arc::new(Frontend::new(cluster.into(), name, Default::default(), commands));
     let runtime = runtime::Builder::new_current_thread().enable_time().build().unwrap();
     (frontend.clone(), http::routes(frontend), runtime)

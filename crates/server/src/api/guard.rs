@@ -1,18 +1,19 @@
 //! What every call passes before it is routed: where it comes from, and whose token it has.
 //!
 //! A path that is not named here needs a token that may read, so a new route is closed until
-//! someone opens it. Transactions pass with any token, and are judged one by one in the frontend.
+//! someone opens it. A transaction is judged here if its route tells what it does, so that its body
+//! need not be read. Otherwise it passes with any token, and is judged in the frontend.
 
 use std::{net::IpAddr, sync::Arc};
 
 use axum::{
-    http::{HeaderMap, StatusCode, Version, header, request::Parts},
+    http::{HeaderMap, Method, StatusCode, Version, header, request::Parts},
     response::{IntoResponse, Response},
 };
-use lockstep_api::{self as api, BAD_TOKEN};
+use lockstep_api::{self as api, BAD_TOKEN, request::Operation};
 use tonic::{Code, Status};
 
-use super::{Frontend, convert, json};
+use super::{Frontend, convert, framing::NO_ROOM, json};
 use crate::{
     address,
     security::{Grant, Role},
@@ -55,7 +56,7 @@ fn need(path: &str) -> Need {
     }
 }
 
-/// The caller's grant. Only a call that needs none can pass without.
+/// The caller's grant. Only a call that needs none can pass without. [`authorize`] must follow.
 pub fn admit(
     frontend: &Frontend,
     call: &Parts,
@@ -86,14 +87,42 @@ pub fn admit(
         )),
         (_, None) if !confirmed => Err(Denial::unconfirmed()),
         (_, None) => Err(Denial::unauthenticated(BAD_TOKEN)),
-        (Need::Reader, Some(grant)) if !grant.rights.may_read() => {
-            Err(denial("forbidden", grant.may_not("read")))
-        }
-        (Need::Admin, Some(grant)) if grant.rights.role != Role::Admin => {
-            Err(denial("forbidden", grant.may_not("manage tokens or the cluster")))
-        }
         (_, grant) => Ok(grant),
     }
+}
+
+/// Whether the grant covers the call, as far as that can be told without its body.
+pub fn authorize(frontend: &Frontend, grant: &Grant, call: &Parts) -> Result<(), Denial> {
+    match need(call.uri.path()) {
+        Need::Reader if !grant.rights.may_read() => {
+            return Err(denial("forbidden", grant.may_not("read")));
+        }
+        Need::Admin if grant.rights.role != Role::Admin => {
+            return Err(denial("forbidden", grant.may_not("manage tokens or the cluster")));
+        }
+        _ => {}
+    }
+    let operation = match (&call.method, call.uri.path()) {
+        (&Method::POST, "/v1/read") => Operation::Read(Default::default()),
+        (&Method::POST, "/v1/update") => Operation::Update(Default::default()),
+        (&Method::POST, "/v1/call") => Operation::Call(Default::default()),
+        (&Method::PUT, path) if path.starts_with("/v1/keys/") => {
+            Operation::Update(Default::default())
+        }
+        (&Method::PUT, path) if path.starts_with("/v1/modules/") => {
+            Operation::Deploy(Default::default())
+        }
+        _ => return Ok(()),
+    };
+    if let Some(message) = frontend.redirection() {
+        let http = StatusCode::MISDIRECTED_REQUEST;
+        return Err(Denial { http, ..denial("not_a_sequencer", message) });
+    }
+    // Only the body says which procedure an application calls.
+    if matches!(operation, Operation::Call(_)) && grant.rights.role == Role::Application {
+        return Ok(());
+    }
+    permit(frontend, grant, &api::Request { operation: Some(operation), ..Default::default() })
 }
 
 /// Whether a transaction may go on. Its call may have been admitted long before.
@@ -165,8 +194,18 @@ impl Denial {
         Denial { http, grpc, ..denial("not_serving", format!("the node waits: {UNCONFIRMED}")) }
     }
 
+    pub fn no_room() -> Denial {
+        let (http, grpc) = (StatusCode::TOO_MANY_REQUESTS, Code::ResourceExhausted);
+        Denial { http, grpc, ..denial("overloaded", NO_ROOM) }
+    }
+
+    pub fn invalid(http: StatusCode, message: String) -> Denial {
+        Denial { http, grpc: Code::InvalidArgument, code: "invalid", message }
+    }
+
     pub fn into_answer(self) -> api::Answer {
-        convert::refused(self.code, self.message, self.grpc == Code::Unavailable)
+        let retryable = matches!(self.grpc, Code::Unavailable | Code::ResourceExhausted);
+        convert::refused(self.code, self.message, retryable)
     }
 
     /// In the protocol of the call.

@@ -1,7 +1,7 @@
 //! The HTTP routes. Every reply under `/v1`, errors included, is one line of JSON, and its HTTP code
 //! follows from what that says. Bodies are read whatever their content type, so `curl -d` is enough.
 
-use std::sync::Arc;
+use std::{io, sync::Arc};
 
 use axum::{
     Extension, Router,
@@ -13,10 +13,16 @@ use axum::{
 use bytes::Bytes;
 use lockstep_api::{self as api, mutation::Change, request::Operation};
 use lockstep_model::txn::Invalid;
+use lockstep_sequencer::Answer;
 use serde::{Deserialize, de::DeserializeOwned};
 use serde_json::{Value, json};
 
-use super::{Client, Frontend, convert, json, metrics};
+use super::{
+    Client, Frontend,
+    budget::{Account, Class, LARGE_BYTES, Reservation},
+    convert, json, metrics,
+    workers::on_helper,
+};
 
 type Shared = State<Arc<Frontend>>;
 type Handled = Result<Reply, Reply>;
@@ -85,6 +91,44 @@ impl IntoResponse for Reply {
     fn into_response(self) -> Response {
         (self.0, [(CONTENT_TYPE, "application/json")], format!("{}\n", self.1)).into_response()
     }
+}
+
+/// Encodes a large answer on the helper thread. JSON can be six times the size of the bytes that it
+/// stands for, so the text is measured and reserved before it is written.
+async fn large_reply(answer: api::Answer, held: Reservation, memory: Arc<Account>) -> Response {
+    struct Counter(usize);
+    impl io::Write for Counter {
+        fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+            self.0 += bytes.len();
+            Ok(bytes.len())
+        }
+        fn flush(&mut self) -> io::Result<()> {
+            Ok(())
+        }
+    }
+    let encode = move || {
+        let (Reply(code, value), mut length) = (Reply::from(&answer), Counter("\n".len()));
+        drop(answer);
+        serde_json::to_writer(&mut length, &value).expect("counting cannot fail");
+        let reservation = memory.reserve(Class::Large, length.0)?;
+        let mut text = Vec::with_capacity(length.0);
+        serde_json::to_writer(&mut text, &value).expect("a vector takes any text");
+        text.push(b'\n');
+        drop((value, held));
+        Some((code, text, reservation))
+    };
+    match on_helper(encode).await {
+        // The call takes over from this reservation as soon as it has the response.
+        Some((code, text, _reservation)) => {
+            (code, [(CONTENT_TYPE, "application/json")], text).into_response()
+        }
+        None => unknown(),
+    }
+}
+
+/// Stands in for a response for which there is no room.
+pub fn unknown() -> Response {
+    Reply::from(&convert::answer(Answer::Unknown)).into_response()
 }
 
 /// A connection's way to run transactions.
@@ -220,14 +264,22 @@ fn name_in(uri: &Uri) -> String {
     percent_encoding::percent_decode_str(escaped).decode_utf8_lossy().into_owned()
 }
 
-async fn execute<T>(caller: Caller, _: Params<NoParams>, Body(body): Body) -> Handled
+async fn execute<T>(caller: Caller, _: Params<NoParams>, Body(body): Body) -> Response
 where
     T: DeserializeOwned + Into<api::Request>,
 {
-    let request = serde_json::from_slice::<T>(&body).map(T::into).map_err(|error| {
-        Reply::invalid(StatusCode::BAD_REQUEST, format!("cannot read the JSON body: {error}"))
-    })?;
-    Ok(Reply::from(&caller.execute(request).await))
+    let decode = |body: Bytes| {
+        json::parse::<T>(&body).map(T::into).map_err(|error| {
+            convert::invalid(Invalid(format!("cannot read the JSON body: {error}"))).into()
+        })
+    };
+    let Caller { frontend, client } = caller;
+    match frontend.execute_body(body, decode, &client).await {
+        (answer, Some(held)) if held.amount() > LARGE_BYTES => {
+            large_reply(answer, held, client.tenancy.memory.clone()).await
+        }
+        (answer, _) => Reply::from(&answer).into_response(),
+    }
 }
 
 async fn get_key(caller: Caller, uri: Uri, Params(patience): Params<Patience>) -> Reply {
@@ -311,29 +363,31 @@ async fn cluster(frontend: Shared) -> Reply {
     Reply(StatusCode::OK, json::cluster(&frontend.describe()))
 }
 
-async fn status(frontend: Shared) -> Reply {
-    Reply(StatusCode::OK, json::status(&frontend.status().await))
+async fn status(Caller { frontend, client }: Caller) -> Reply {
+    Reply(StatusCode::OK, json::status(&frontend.status(&client.tenancy).await))
 }
 
-async fn hash(frontend: Shared, Params(at): Params<AtEpoch>) -> Handled {
-    let api::Hash { partition, epoch, hash } = frontend.hash(at.epoch).await.map_err(|error| {
-        let (http, code, retryable) = match error.code() {
-            tonic::Code::FailedPrecondition => {
-                (StatusCode::MISDIRECTED_REQUEST, "not_a_replica", false)
-            }
-            tonic::Code::OutOfRange => (StatusCode::GONE, "epoch_forgotten", false),
-            tonic::Code::DeadlineExceeded => {
-                (StatusCode::GATEWAY_TIMEOUT, "epoch_not_reached", true)
-            }
-            _ => (StatusCode::SERVICE_UNAVAILABLE, "not_serving", true),
-        };
-        Reply(http, json::answer(&convert::refused(code, error.message().into(), retryable)))
-    })?;
+async fn hash(Caller { frontend, client }: Caller, Params(at): Params<AtEpoch>) -> Handled {
+    let api::Hash { partition, epoch, hash } =
+        frontend.hash(&client.tenancy, at.epoch).await.map_err(|error| {
+            let (http, code, retryable) = match error.code() {
+                tonic::Code::FailedPrecondition => {
+                    (StatusCode::MISDIRECTED_REQUEST, "not_a_replica", false)
+                }
+                tonic::Code::OutOfRange => (StatusCode::GONE, "epoch_forgotten", false),
+                tonic::Code::DeadlineExceeded => {
+                    (StatusCode::GATEWAY_TIMEOUT, "epoch_not_reached", true)
+                }
+                _ => (StatusCode::SERVICE_UNAVAILABLE, "not_serving", true),
+            };
+            Reply(http, json::answer(&convert::refused(code, error.message().into(), retryable)))
+        })?;
     Ok(Reply(StatusCode::OK, json!({"partition": partition, "epoch": epoch, "hash": hash})))
 }
 
 async fn ready(frontend: Shared, known: Option<Extension<Client>>) -> (StatusCode, String) {
-    match frontend.report().await {
+    let tenancy = known.as_ref().map_or(&frontend.tenants.strangers, |client| &client.tenancy);
+    match frontend.report(tenancy).await {
         report if report.serving => (StatusCode::OK, "ok\n".into()),
         _ if known.is_none() => (StatusCode::SERVICE_UNAVAILABLE, "not serving\n".into()),
         report => {
@@ -342,8 +396,8 @@ async fn ready(frontend: Shared, known: Option<Extension<Client>>) -> (StatusCod
     }
 }
 
-async fn scrape(frontend: Shared) -> impl IntoResponse {
-    let text = metrics::render(frontend.report().await, frontend.is_sequencer());
+async fn scrape(Caller { frontend, client }: Caller) -> impl IntoResponse {
+    let text = metrics::render(frontend.report(&client.tenancy).await, frontend.is_sequencer());
     ([(CONTENT_TYPE, "application/openmetrics-text; version=1.0.0; charset=utf-8")], text)
 }
 

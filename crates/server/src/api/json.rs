@@ -11,6 +11,46 @@ use serde_json::{Value, json};
 
 use super::convert;
 
+/// An error may quote a string of up to this length.
+const MAX_QUOTED_BYTES: usize = 4096;
+
+/// Parses a request's body.
+///
+/// Serde's error for a misplaced string quotes all of it, at up to six times its length. So a body
+/// with long strings is first parsed without their contents, which finds any that is misplaced.
+pub fn parse<T: de::DeserializeOwned>(body: &[u8]) -> serde_json::Result<T> {
+    if body.len() > MAX_QUOTED_BYTES
+        && let Some(outline) = without_long_strings(body)
+    {
+        serde_json::from_slice::<T>(&outline)?;
+    }
+    serde_json::from_slice(body)
+}
+
+/// `None` if there is no long string.
+fn without_long_strings(text: &[u8]) -> Option<Vec<u8>> {
+    let (mut outline, mut copied, mut string_start) = (Vec::new(), 0, None);
+    let mut bytes = text.iter().enumerate();
+    while let Some((at, byte)) = bytes.next() {
+        match (byte, string_start) {
+            (b'\\', Some(_)) => _ = bytes.next(),
+            (b'"', None) => string_start = Some(at + 1),
+            (b'"', Some(start)) => {
+                if at - start > MAX_QUOTED_BYTES {
+                    outline.extend_from_slice(&text[copied..start]);
+                    copied = at;
+                }
+                string_start = None;
+            }
+            _ => {}
+        }
+    }
+    (copied > 0).then(|| {
+        outline.extend_from_slice(&text[copied..]);
+        outline
+    })
+}
+
 /// A string, a whole number, or `{"base64": "..."}`.
 #[derive(Default)]
 struct Data(Bytes);

@@ -2,7 +2,9 @@
 //! wakes it once a turn, so it never waits for a caller, and a busy stream costs one wake-up for
 //! hundreds of answers.
 //!
-//! A mailbox holds no more answers than its caller has requests in flight.
+//! A mailbox holds no more answers than its caller has requests in flight. Each of those has
+//! reserved room for a small answer. The size of a larger answer is known only once its request has
+//! run, so it reserves when the core gives it, and becomes `Unknown` if its tenant has no room.
 
 use std::{
     mem,
@@ -17,12 +19,8 @@ use slab::Slab;
 
 use super::{
     Batch,
-    unread::{Charge, SMALL_BYTES, Unread},
+    budget::{Account, Class, Reservation, SMALL_BYTES},
 };
-
-/// With this much in one mailbox, its large answers become `Unknown`, to leave the others some of
-/// the node's budget.
-const UNREAD_BYTES: usize = 256 << 20;
 
 /// What a caller wants back with an answer.
 #[derive(Clone, Copy)]
@@ -32,31 +30,32 @@ pub struct Ticket {
     pub received: Instant,
 }
 
-pub type Letter = (Ticket, Answer, Option<Charge>);
+pub type Letter = (Ticket, Answer, Option<Reservation>);
 
-pub struct Mailbox(Mutex<Contents>, Unread);
+pub struct Mailbox(Mutex<Contents>, Arc<Account>);
 
 #[derive(Default)]
 struct Contents {
     answers: Vec<Letter>,
-    bytes: usize,
     waker: Option<Waker>,
 }
 
 impl Mailbox {
-    pub(super) fn new(unread: &Unread) -> Arc<Mailbox> {
-        Arc::new(Mailbox(Mutex::default(), unread.clone()))
+    pub(super) fn new(account: &Arc<Account>) -> Arc<Mailbox> {
+        Arc::new(Mailbox(Mutex::default(), account.clone()))
     }
 
     /// Returns whom to wake, if anyone is asleep on it.
     pub fn put(&self, ticket: Ticket, mut answer: Answer) -> Option<Waker> {
-        let mut bytes = answer_bytes(&answer);
-        let mut contents = self.0.lock().unwrap();
-        if bytes > SMALL_BYTES && (contents.bytes > UNREAD_BYTES || !self.1.has_room_for(bytes)) {
-            (answer, bytes) = (Answer::Unknown, 0);
+        let (bytes, mut reservation) = (answer_bytes(&answer), None);
+        if bytes > SMALL_BYTES {
+            reservation = self.1.reserve(Class::of(bytes), bytes);
+            if reservation.is_none() {
+                answer = Answer::Unknown;
+            }
         }
-        contents.bytes += bytes;
-        contents.answers.push((ticket, answer, self.1.charge(bytes)));
+        let mut contents = self.0.lock().unwrap();
+        contents.answers.push((ticket, answer, reservation));
         contents.waker.take()
     }
 
@@ -71,7 +70,7 @@ impl Mailbox {
     }
 }
 
-pub fn answer_bytes(answer: &Answer) -> usize {
+fn answer_bytes(answer: &Answer) -> usize {
     match answer {
         Answer::Decided(_, Ok(Output::Value(value) | Output::Record(Some((_, value))))) => {
             value.len()
@@ -79,6 +78,7 @@ pub fn answer_bytes(answer: &Answer) -> usize {
         Answer::Decided(_, Ok(Output::Rows(rows))) => {
             rows.iter().map(|row| size_of_val(row) + row.0.len() + row.1.len()).sum()
         }
+        Answer::Decided(_, Ok(Output::Modules(modules))) => size_of_val(&modules[..]),
         _ => 0,
     }
 }

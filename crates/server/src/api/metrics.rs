@@ -16,14 +16,23 @@ use super::Report;
 use crate::vitals::{self, Totals, WAIT_BOUNDS_MS};
 
 /// Those of a report's sizes that it has.
-const SIZES: [(&str, &str); 10] = [
+const SIZES: &[(&str, &str)] = &[
+    ("api_bytes", "Memory reserved for the connections, requests and unread answers of clients"),
+    ("api_limit_bytes", "The API's share of the memory budget. One token gets under half of it"),
+    ("peer_backlog_bytes", "Messages that wait to be sent to other nodes"),
+    ("peer_backlog_limit_bytes", "Their share of the memory budget. Beyond it they are dropped"),
+    ("log_limit_bytes", "The log's share of the memory budget. At it the lane refuses requests"),
+    ("pending_limit_bytes", "The share of the memory budget for requests that await their answer"),
+    ("cache_limit_bytes", "The share of the memory budget for rows"),
+    ("record_limit_bytes", "The share of the memory budget for request ids"),
+    ("kept_limit_bytes", "The share of the memory budget for loans and returns"),
     ("disk_free_bytes", "Space left on the file system of the node's folder"),
     ("disk_size_bytes", "The size of the file system of the node's folder"),
-    ("log_bytes", "The lane's log that is not trimmed yet. At 3 GiB the lane refuses requests"),
+    ("log_bytes", "The lane's log that is not trimmed yet"),
     ("pending_requests", "Requests that await their answer"),
     ("parked_requests", "Requests held back by admission, which are refused if that lasts"),
     ("cache_bytes", "Rows held in memory"),
-    ("record_bytes", "Request ids remembered. At 2 GiB the partition refuses requests"),
+    ("record_bytes", "Request ids remembered"),
     ("record_quota_percent", "The most that any token has used of its quota of request records"),
     ("kept_bytes", "Loans and returns kept for other partitions to replay"),
     ("hash_disputes", "Siblings whose state hash differs from this replica's now"),
@@ -31,7 +40,8 @@ const SIZES: [(&str, &str); 10] = [
 
 /// The metric, the report's count behind it, and its help.
 type Count = (&'static str, &'static str, &'static str);
-const COUNTS: [Count; 4] = [
+const COUNTS: [Count; 5] = [
+    ("api_refusals", "api_refusals", "Calls and requests whose token had no room in memory"),
     ("peer_messages_received", "peer_messages_received", "Messages from other nodes"),
     ("peer_messages_sent", "peer_messages_sent", "Messages to other nodes"),
     ("peer_messages_dropped", "peer_messages_dropped", "Messages to nodes that were down or slow"),
@@ -86,6 +96,8 @@ impl Collector for Scrape {
         page.put("process_cpu_seconds", "User and system time", ConstCounter::new(cpu))?;
         page.put("process_resident_memory_bytes", "Resident memory", ConstGauge::new(resident))?;
         page.gauge("serving", "1 if the node is caught up and taking part", report.serving)?;
+        let budget = find(&report.sizes, "memory_budget_bytes").expect("every report has it");
+        page.gauge("memory_budget_bytes", "What resident memory is meant to stay below", budget)?;
         let Some(totals) = &report.totals else { return Ok(()) };
 
         let (epoch, durable) = (report.epoch.0, report.durable_epoch.0);
@@ -94,7 +106,7 @@ impl Collector for Scrape {
         page.gauge("lag_epochs", "Epochs heard of and not finished with", report.lag_epochs)?;
         let busy = totals.busy.as_secs_f64();
         page.counter("loop_busy_seconds", "Time for which the event loop was not asleep", busy)?;
-        for (name, help) in SIZES {
+        for &(name, help) in SIZES {
             if let Some(size) = find(&report.sizes, name) {
                 page.gauge(name, help, size)?;
             }

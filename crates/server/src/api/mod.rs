@@ -3,8 +3,14 @@
 //! Everything that can be done without the core is done here: decoding, checking limits, sealing
 //! transactions, encoding answers. HTTP is translated to and from the gRPC messages, so the two
 //! cannot drift apart. `docs/api.md` is the contract.
+//!
+//! Tenants are isolated from each other in memory (`budget.rs`), in processor time (`workers.rs`) and
+//! in their access to the core (`queue.rs`).
 
 mod backlog;
+mod body;
+mod budget;
+mod call;
 mod command;
 mod connection;
 mod console;
@@ -12,24 +18,30 @@ mod convert;
 #[cfg(test)]
 mod defence_tests;
 mod deploy;
+mod framing;
 mod frontend;
 #[cfg(any(test, fuzzing))]
 pub mod fuzz;
 mod grpc;
 mod guard;
 mod http;
+#[cfg(test)]
+mod isolation_tests;
 pub mod json;
 mod mailbox;
 mod metrics;
 mod pipeline;
+mod queue;
 mod recovery;
 mod serve;
+mod socket;
 mod standard;
+mod tenants;
 #[cfg(test)]
 mod tests;
 mod tokens;
-mod unread;
 mod wire;
+mod workers;
 
 use std::sync::Arc;
 
@@ -37,6 +49,7 @@ pub use command::{Batch, Command, Report};
 pub use frontend::Frontend;
 use lockstep_sequencer::Caller;
 pub use mailbox::Waiters;
+pub use queue::Commands;
 pub use serve::Server;
 
 use crate::security::{Grant, Role};
@@ -46,6 +59,7 @@ use crate::security::{Grant, Role};
 struct Client {
     number: u64,
     grant: Arc<Grant>,
+    tenancy: Arc<tenants::Tenancy>,
     backlog: Arc<backlog::Backlog>,
 }
 
@@ -60,6 +74,7 @@ impl Client {
 impl Client {
     fn anyone(frontend: &Frontend) -> Client {
         let backlog = backlog::Backlog::new(std::time::Instant::now());
-        Client { number: 0, grant: frontend.anyone.clone(), backlog }
+        let tenancy = frontend.tenants.of(frontend.anyone.tenant);
+        Client { number: 0, grant: frontend.anyone.clone(), tenancy, backlog }
     }
 }

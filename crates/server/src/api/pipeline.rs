@@ -6,10 +6,11 @@
 //!
 //! Once the core has said that this client has too many, the excess is refused here without being
 //! decoded, so that refusing a burst does not take the processor from the requests that were admitted.
+//! So is a request for which the client's tenant has no room in memory.
 
 use std::{
     pin::Pin,
-    sync::Arc,
+    sync::{Arc, atomic::Ordering::Relaxed},
     task::{Context, Poll},
     time::{Duration, Instant},
     vec,
@@ -18,20 +19,27 @@ use std::{
 use bytes::Bytes;
 use futures::{Stream, StreamExt, future::BoxFuture, stream::FuturesUnordered};
 use lockstep_api as api;
-use lockstep_sequencer::{Answer, Refusal};
+use lockstep_sequencer::{Answer, Refusal, Submission};
 use prost::Message;
 use tonic::Status;
 
 use super::{
-    Batch, Client, Frontend, convert,
-    frontend::Route,
+    Batch, Client, Frontend,
+    budget::{Class, LARGE_BYTES, Reservation, SMALL_BYTES},
+    convert,
+    frontend::{Route, Routed},
+    guard::Denial,
     mailbox::{Letter, Mailbox, Ticket},
     wire,
+    workers::on_helper,
 };
 
 pub const WINDOW_REQUESTS: usize = 65_536;
 const WINDOW_BYTES: usize = 64 << 20;
 const WINDOW_DEPLOYS: usize = 16;
+const WINDOW_LARGE_REQUESTS: usize = 16;
+/// What a request in flight reserves: room for its ticket and a small answer.
+const IN_FLIGHT_BYTES: usize = SMALL_BYTES + 2 * size_of::<Letter>();
 /// The allowance grows by one for this many other answers, to find out whether there is room again.
 const ANSWERS_PER_RAISE: usize = 16;
 /// An allowance lapses. Requests that wait for a dead partition can fill it, and then no answer comes
@@ -56,6 +64,10 @@ pub struct Pipeline<Input> {
     mailbox: Arc<Mailbox>,
     unsent: vec::IntoIter<Letter>,
     deploys: FuturesUnordered<BoxFuture<'static, api::Answer>>,
+    /// Large requests that the helper thread is decoding, each with the time of its arrival.
+    decoding: FuturesUnordered<BoxFuture<'static, (Routed, Instant)>>,
+    /// Covers the requests in flight.
+    reservation: Reservation,
     in_flight: usize,
     in_flight_bytes: usize,
     allowance: Option<Allowance>,
@@ -73,7 +85,8 @@ impl<Input: Stream<Item = Result<Bytes, Status>> + Unpin> Pipeline<Input> {
     pub fn new(frontend: Arc<Frontend>, client: Client, input: Input) -> Self {
         let grant = client.grant.clone();
         Pipeline {
-            mailbox: Mailbox::new(&frontend.unread),
+            mailbox: Mailbox::new(&client.tenancy.memory),
+            reservation: client.tenancy.memory.charge(0),
             frontend,
             client,
             revocation: Box::pin(async move { grant.revoked().await }),
@@ -82,6 +95,7 @@ impl<Input: Stream<Item = Result<Bytes, Status>> + Unpin> Pipeline<Input> {
             undecoded: Bytes::new(),
             unsent: vec::IntoIter::default(),
             deploys: FuturesUnordered::new(),
+            decoding: FuturesUnordered::new(),
             in_flight: 0,
             in_flight_bytes: 0,
             allowance: None,
@@ -92,6 +106,7 @@ impl<Input: Stream<Item = Result<Bytes, Status>> + Unpin> Pipeline<Input> {
         self.in_flight < WINDOW_REQUESTS
             && self.in_flight_bytes < WINDOW_BYTES
             && self.deploys.len() < WINDOW_DEPLOYS
+            && self.decoding.len() < WINDOW_LARGE_REQUESTS
     }
 
     fn next_request(&mut self, context: &mut Context) -> Option<Bytes> {
@@ -124,6 +139,7 @@ impl<Input: Stream<Item = Result<Bytes, Status>> + Unpin> Pipeline<Input> {
         });
         let mut submissions = Vec::new();
         let (mut taken, mut shed) = (0, 0);
+        let mut room = self.client.tenancy.memory.room(Class::Medium).unwrap_or(0);
         while taken < BATCH_REQUESTS
             && self.has_room()
             && let Some(encoded) = self.next_request(context)
@@ -135,40 +151,78 @@ impl<Input: Stream<Item = Result<Bytes, Status>> + Unpin> Pipeline<Input> {
                 shed += 1;
                 continue;
             }
-            let request_bytes = encoded.len();
-            let request = match wire::request(encoded) {
-                Ok(request) => request,
-                Err(refusal) => {
-                    answers.push(*refusal);
-                    continue;
-                }
-            };
-            let sequence = request.sequence;
-            match self.frontend.route(&request, &self.client) {
-                Route::Submit(submission) => {
-                    self.in_flight += 1;
-                    self.in_flight_bytes += request_bytes;
-                    submissions.push((Ticket { sequence, request_bytes, received }, submission));
-                }
-                Route::Deploy => {
-                    let (frontend, client) = (self.frontend.clone(), self.client.clone());
-                    self.deploys
-                        .push(Box::pin(async move { frontend.execute(request, &client).await }));
-                }
-                Route::Refuse(answer) => answers.push(api::Answer { sequence, ..*answer }),
+            // A large request is covered by the reservation of the message that brought it.
+            let is_large = encoded.len() > LARGE_BYTES;
+            let needed =
+                IN_FLIGHT_BYTES + if is_large { 0 } else { Batch::bytes_for(encoded.len()) };
+            if needed > room {
+                self.frontend.tenants.refusals.fetch_add(1, Relaxed);
+                let refusal = Denial::no_room().into_answer();
+                answers.push(api::Answer { sequence: wire::sequence_of(encoded), ..refusal });
+                continue;
+            }
+            room -= needed;
+            if is_large {
+                let (frontend, client) = (self.frontend.clone(), self.client.clone());
+                let decode = move || (frontend.prepare(encoded, wire::request, &client), arrived);
+                self.decoding.push(Box::pin(on_helper(decode)));
+            } else {
+                let routed = self.frontend.prepare(encoded, wire::request, &self.client);
+                submissions.extend(self.dispatch(routed, received, answers));
             }
         }
         if taken == BATCH_REQUESTS {
             context.waker().wake_by_ref();
         }
-        if !submissions.is_empty() || shed > 0 {
-            self.frontend.submit(Batch {
-                mailbox: self.mailbox.clone(),
-                submissions,
-                arrived,
-                shed,
-            });
+        // A batch that only reports refusals takes memory too.
+        if !submissions.is_empty() || (shed > 0 && room > 0) {
+            self.submit(submissions, arrived, shed);
         }
+    }
+
+    fn take_decoded(&mut self, context: &mut Context, answers: &mut Vec<api::Answer>) {
+        while let Poll::Ready(Some((routed, arrived))) = self.decoding.poll_next_unpin(context) {
+            if let Some(submission) = self.dispatch(routed, Instant::now(), answers) {
+                self.submit(vec![submission], arrived, 0);
+            }
+            // The input was not polled if the window of large requests was full.
+            context.waker().wake_by_ref();
+        }
+    }
+
+    /// Returns the request if it is for the core, and counts it as in flight.
+    fn dispatch(
+        &mut self,
+        Routed { sequence, request_bytes, route, .. }: Routed,
+        received: Instant,
+        answers: &mut Vec<api::Answer>,
+    ) -> Option<(Ticket, Submission)> {
+        match route {
+            Route::Submit(submission) => {
+                self.in_flight += 1;
+                self.in_flight_bytes += request_bytes;
+                return Some((Ticket { sequence, request_bytes, received }, submission));
+            }
+            Route::Deploy(request) => {
+                let (frontend, client) = (self.frontend.clone(), self.client.clone());
+                // The request keeps alive the whole message that brought it.
+                let reservation = client.tenancy.memory.charge(LARGE_BYTES);
+                self.deploys.push(Box::pin(async move {
+                    let _reservation = reservation;
+                    frontend.execute(*request, &client).await
+                }));
+            }
+            Route::Refuse(answer) => answers.push(api::Answer { sequence, ..*answer }),
+        }
+        None
+    }
+
+    fn submit(&self, submissions: Vec<(Ticket, Submission)>, arrived: Instant, shed: usize) {
+        let sizes = submissions.iter().map(|(ticket, _)| Batch::bytes_for(ticket.request_bytes));
+        let tenancy = &self.client.tenancy;
+        let reservation = tenancy.memory.charge(size_of::<Batch>() + sizes.sum::<usize>());
+        let mailbox = self.mailbox.clone();
+        self.frontend.submit(tenancy, Batch { mailbox, submissions, arrived, shed, reservation });
     }
 
     fn take_answers(&mut self, context: &mut Context, answers: &mut Vec<api::Answer>) {
@@ -183,7 +237,7 @@ impl<Input: Stream<Item = Result<Bytes, Status>> + Unpin> Pipeline<Input> {
         let mut bytes = 0;
         answers.reserve(self.unsent.len().min(BATCH_REQUESTS));
         while bytes < MESSAGE_BYTES
-            && let Some((ticket, answer, _charge)) = self.unsent.next()
+            && let Some((ticket, answer, _reservation)) = self.unsent.next()
         {
             self.in_flight -= 1;
             self.in_flight_bytes -= ticket.request_bytes;
@@ -197,6 +251,7 @@ impl<Input: Stream<Item = Result<Bytes, Status>> + Unpin> Pipeline<Input> {
             bytes += answer.encoded_len();
             answers.push(answer);
         }
+        self.reservation.resize(self.in_flight * IN_FLIGHT_BYTES);
     }
 }
 
@@ -206,10 +261,15 @@ impl<Input: Stream<Item = Result<Bytes, Status>> + Unpin> Stream for Pipeline<In
     fn poll_next(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<Option<Self::Item>> {
         let mut answers = Vec::new();
         self.take_requests(context, &mut answers);
+        self.take_decoded(context, &mut answers);
         self.take_answers(context, &mut answers);
         if !answers.is_empty() {
             Poll::Ready(Some(Ok(api::Answers { answers })))
-        } else if self.input.is_none() && self.in_flight == 0 && self.deploys.is_empty() {
+        } else if self.input.is_none()
+            && self.in_flight == 0
+            && self.deploys.is_empty()
+            && self.decoding.is_empty()
+        {
             Poll::Ready(self.failure.take().map(Err))
         } else {
             Poll::Pending

@@ -1,43 +1,37 @@
-//! The API's threads. Each runs its own single-threaded runtime, and a connection stays on the one
-//! it was dealt to, so serving it never wakes a second thread.
+//! Starting and stopping the API, and accepting its clients.
 
 use std::{
     collections::VecDeque,
     io, net,
     sync::{Arc, Weak},
-    thread::{self, JoinHandle},
+    thread,
     time::{Duration, Instant},
 };
 
-use rustix::process::{Resource, Signal, getrlimit};
+use rustix::process::Signal;
 use tokio::{
     net::TcpListener,
-    runtime::{self, Handle},
+    runtime::Handle,
     signal::unix::{SignalKind, signal},
-    sync::{Semaphore, oneshot},
+    sync::Semaphore,
 };
 
 use super::{
     Command, Frontend,
     backlog::{Backlog, Watched},
     connection::{Connection, Limits, Site},
-    grpc, http, recovery, standard, tokens,
+    grpc, http, recovery, standard, tenants, tokens,
+    workers::Workers,
 };
-use crate::threads;
 
-const MOST_WORKERS: usize = 4;
+const MAX_THREADS_PER_CREW: usize = 4;
 const ACCEPT_RETRY: Duration = Duration::from_millis(100);
 
 /// Serves until it is dropped.
 pub struct Server {
-    frontend: Arc<Frontend>,
-    workers: Vec<Worker>,
-}
-
-struct Worker {
-    handle: Handle,
-    stop: oneshot::Sender<()>,
-    thread: JoinHandle<()>,
+    site: Arc<Site>,
+    /// The lobby's first thread, which also accepts clients and waits for signals.
+    first_worker: Handle,
 }
 
 impl Server {
@@ -57,33 +51,34 @@ impl Server {
         limits: Limits,
     ) -> io::Result<Server> {
         let cores = thread::available_parallelism().map_or(1, usize::from);
-        let count = if frontend.is_sequencer() { (cores / 2).clamp(1, MOST_WORKERS) } else { 1 };
-        let workers = (0..count).map(|_| Worker::start()).collect::<io::Result<Vec<_>>>()?;
+        let max_threads = if frontend.is_sequencer() { MAX_THREADS_PER_CREW } else { 1 };
+        let workers = Workers::new((cores / 2).clamp(1, max_threads));
+        let first_worker = workers.lobby.next_worker()?;
         let frontend = Arc::new(frontend);
         let router = http::routes(frontend.clone()).merge(grpc::routes(frontend.clone()));
         let router = router.merge(tokens::routes(frontend.clone()));
         let router = router.merge(recovery::routes(frontend.clone()));
         let router = router.merge(standard::routes(frontend.clone()));
-        let site = Arc::new(Site { frontend: frontend.clone(), router, limits });
+        let site = Arc::new(Site { frontend: frontend.clone(), router, limits, workers });
 
-        let handles: Vec<_> = workers.iter().map(|worker| worker.handle.clone()).collect();
-        let _context = workers[0].handle.enter();
+        let server = Server { site: site.clone(), first_worker: first_worker.clone() };
+        let _context = first_worker.enter();
         let listener = Watched::new(TcpListener::from_std(listener)?, Backlog::new(since));
-        tokio::spawn(accept(listener, site, handles));
-        tokio::spawn(tokens::refresh(frontend.clone()));
-        Ok(Server { frontend, workers })
+        tokio::spawn(accept(listener, site));
+        tokio::spawn(tokens::refresh(frontend));
+        Ok(server)
     }
 
     /// Turns SIGINT into [`Command::Stop`], and SIGTERM into [`Command::Drain`].
     pub fn stop_on_signals(&self) -> io::Result<()> {
-        let _context = self.workers[0].handle.enter();
+        let _context = self.first_worker.enter();
         for (kind, command) in
             [(SignalKind::interrupt(), Command::Stop), (SignalKind::terminate(), Command::Drain)]
         {
-            let (mut signals, commands) = (signal(kind)?, self.frontend.commands.clone());
+            let (mut signals, commands) = (signal(kind)?, self.site.frontend.commands.clone());
             tokio::spawn(async move {
                 signals.recv().await;
-                commands.post(command);
+                commands.post(None, command);
             });
         }
         // Left alone, it would kill the node without a word. Caught, it makes the write fail.
@@ -93,44 +88,36 @@ impl Server {
 
 impl Drop for Server {
     fn drop(&mut self) {
-        for Worker { stop, thread, .. } in self.workers.drain(..) {
-            drop(stop);
-            _ = thread.join();
-        }
+        self.site.workers.stop();
     }
 }
 
-impl Worker {
-    fn start() -> io::Result<Worker> {
-        let runtime =
-            runtime::Builder::new_current_thread().enable_all().max_blocking_threads(1).build()?;
-        let handle = runtime.handle().clone();
-        let (stop, stopped) = oneshot::channel();
-        let thread = threads::spawn("api", move || _ = runtime.block_on(stopped));
-        Ok(Worker { handle, stop, thread })
+/// Forgets the connections that have settled or ended. If too many remain, one gives way: the oldest
+/// that has had a call refused, so that a token without room cannot push out other callers'
+/// handshakes, or else the oldest of all.
+fn make_room(strangers: &mut VecDeque<Weak<Connection>>, max_strangers: usize) {
+    strangers.retain(|it| it.upgrade().is_some_and(|it| it.is_stranger()));
+    if strangers.len() > max_strangers {
+        let was_refused = |it: &Weak<Connection>| it.upgrade().is_some_and(|it| it.was_refused());
+        let at = strangers.iter().position(was_refused).unwrap_or(0);
+        strangers.remove(at).and_then(|it| it.upgrade()).inspect(|it| it.give_way());
     }
 }
 
-async fn accept(mut listener: Watched<TcpListener>, site: Arc<Site>, workers: Vec<Handle>) {
-    // Clients get half of the descriptors at most, so that they cannot starve the disk or the peers.
-    let descriptors = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX).min(1 << 20);
-    let places = Arc::new(Semaphore::new(descriptors as usize / 2));
-    let most_strangers = site.limits.strangers.min(places.available_permits() / 2);
-    let mut newest: VecDeque<Weak<Connection>> = VecDeque::new();
-    for (number, worker) in (0..).zip(workers.iter().cycle()) {
+async fn accept(mut listener: Watched<TcpListener>, site: Arc<Site>) {
+    let places = Arc::new(Semaphore::new(tenants::max_connections()));
+    let most_strangers = site.limits.strangers.min(site.frontend.tenants.max_strangers);
+    let mut strangers: VecDeque<Weak<Connection>> = VecDeque::new();
+    for number in 0.. {
         let place = places.clone().acquire_owned().await;
-        match listener
-            .accept()
-            .await
-            .and_then(|(stream, backlog)| Ok((stream.into_std()?, backlog)))
-        {
-            Ok((stream, backlog)) => {
+        match listener.accept().await.and_then(|(stream, backlog)| {
+            Ok((stream.into_std()?, backlog, site.workers.lobby.next_worker()?))
+        }) {
+            Ok((stream, backlog, worker)) => {
                 let connection = Connection::new(site.clone(), number, backlog);
-                newest.push_back(Arc::downgrade(&connection));
-                if newest.len() > most_strangers
-                    && let Some(oldest) = newest.pop_front().and_then(|it| it.upgrade())
-                {
-                    oldest.give_way();
+                strangers.push_back(Arc::downgrade(&connection));
+                if strangers.len() > most_strangers {
+                    make_room(&mut strangers, most_strangers);
                 }
                 worker.spawn(async move {
                     if let Err(error) = connection.serve(stream).await {

@@ -12,9 +12,11 @@ use tonic_health::pb::{
     health_server::HealthServer,
 };
 
-use super::Frontend;
+use super::{Client, Frontend};
 
 const OPENAPI: &str = include_str!("../../../../docs/openapi.json");
+/// Tonic allocates whatever length a message announces. These messages hold only a name.
+const MAX_MESSAGE_BYTES: usize = 4096;
 const WATCH_INTERVAL: Duration = Duration::from_millis(250);
 
 pub fn routes(frontend: Arc<Frontend>) -> Router {
@@ -23,10 +25,12 @@ pub fn routes(frontend: Arc<Frontend>) -> Router {
             .register_encoded_file_descriptor_set(api::DESCRIPTORS)
             .register_encoded_file_descriptor_set(pb::FILE_DESCRIPTOR_SET)
     };
-    let health = HealthServer::new(Health(frontend));
+    let health = HealthServer::new(Health(frontend)).max_decoding_message_size(MAX_MESSAGE_BYTES);
     let v1 = reflection().build_v1().expect("valid descriptors");
+    let v1 = v1.max_decoding_message_size(MAX_MESSAGE_BYTES);
     // Many tools still speak only this one.
     let v1alpha = reflection().build_v1alpha().expect("valid descriptors");
+    let v1alpha = v1alpha.max_decoding_message_size(MAX_MESSAGE_BYTES);
     Router::new()
         .route("/openapi.json", get(([(CONTENT_TYPE, "application/json")], OPENAPI)))
         .route_service(&path_of(&health), health)
@@ -43,13 +47,19 @@ fn path_of<Service: NamedService>(_: &Service) -> String {
 struct Health(Arc<Frontend>);
 
 impl Health {
-    async fn of(&self, service: &str) -> ServingStatus {
+    async fn of(&self, client: &Client, service: &str) -> ServingStatus {
         match service {
-            "" | SERVICE_NAME if self.0.report().await.serving => ServingStatus::Serving,
+            "" | SERVICE_NAME if self.0.report(&client.tenancy).await.serving => {
+                ServingStatus::Serving
+            }
             "" | SERVICE_NAME => ServingStatus::NotServing,
             _ => ServingStatus::ServiceUnknown,
         }
     }
+}
+
+fn client_of<T>(request: &Request<T>) -> &Client {
+    request.extensions().get().expect("the guard has admitted it")
 }
 
 #[tonic::async_trait]
@@ -60,7 +70,7 @@ impl pb::health_server::Health for Health {
         &self,
         request: Request<HealthCheckRequest>,
     ) -> tonic::Result<Response<HealthCheckResponse>> {
-        match self.of(&request.get_ref().service).await {
+        match self.of(client_of(&request), &request.get_ref().service).await {
             ServingStatus::ServiceUnknown => {
                 Err(Status::not_found(format!("ask about {SERVICE_NAME}, or name no service")))
             }
@@ -72,13 +82,13 @@ impl pb::health_server::Health for Health {
         &self,
         request: Request<HealthCheckRequest>,
     ) -> tonic::Result<Response<Self::WatchStream>> {
-        let start = (self.clone(), request.into_inner().service, None);
-        let changes = stream::unfold(start, |(health, service, told)| async move {
+        let start = (self.clone(), client_of(&request).clone(), request.into_inner().service, None);
+        let changes = stream::unfold(start, |(health, client, service, told)| async move {
             loop {
-                let status = health.of(&service).await;
+                let status = health.of(&client, &service).await;
                 if told != Some(status) {
                     let change = HealthCheckResponse { status: status.into() };
-                    return Some((Ok(change), (health, service, Some(status))));
+                    return Some((Ok(change), (health, client, service, Some(status))));
                 }
                 tokio::time::sleep(WATCH_INTERVAL).await;
             }

@@ -15,7 +15,7 @@ use std::{
 use futures::{FutureExt, StreamExt, stream};
 use lockstep_api::{self as api, lockstep_client::LockstepClient, request::Operation};
 use lockstep_model::{
-    Abort, AbortCode, Epoch, Output, Position, Topology,
+    Abort, AbortCode, Epoch, Memory, Output, Position, Topology,
     catalog::{EarlierCode, Module, ModuleInfo},
     limits,
     txn::{Access, Check, Condition, Mutation, Op},
@@ -27,24 +27,32 @@ use serde_json::{Value, json};
 use super::{pipeline::*, *};
 use crate::{ClusterFile, address, reactor::Reactor};
 
-const AT: Position = Position { epoch: Epoch(7), index: 3 };
+pub const AT: Position = Position { epoch: Epoch(7), index: 3 };
 
-struct Fixture {
-    address: String,
-    submitted: Arc<AtomicUsize>,
+pub struct Fixture {
+    pub address: String,
+    pub submitted: Arc<AtomicUsize>,
     stopped: Arc<AtomicBool>,
     _server: Server,
 }
 
 pub fn frontend(name: &str, reactor: &Reactor) -> Frontend {
     let cluster = ClusterFile::local(Topology { partitions: 1, lanes: 1 }, 7000).unwrap();
-    Frontend::new(cluster.into(), name.parse().unwrap(), Default::default(), reactor.inbox())
+    frontend_in(cluster, name, reactor)
+}
+
+pub fn frontend_in(cluster: ClusterFile, name: &str, reactor: &Reactor) -> Frontend {
+    let commands = Commands::new(reactor.inbox());
+    Frontend::new(cluster.into(), name.parse().unwrap(), Default::default(), commands)
 }
 
 /// A node whose core gives these answers, round and round.
 fn node(name: &str, answers: Vec<Answer>) -> Fixture {
-    let mut reactor = Reactor::new().unwrap();
-    let frontend = frontend(name, &reactor);
+    let reactor = Reactor::new().unwrap();
+    serve(frontend(name, &reactor), reactor, answers)
+}
+
+pub fn serve(frontend: Frontend, mut reactor: Reactor, answers: Vec<Answer>) -> Fixture {
     let (submitted, stopped) = (Arc::new(AtomicUsize::new(0)), Arc::new(AtomicBool::new(false)));
     let (commands, count, stop) = (frontend.commands.clone(), submitted.clone(), stopped.clone());
     thread::spawn(move || {
@@ -70,7 +78,7 @@ fn node(name: &str, answers: Vec<Answer>) -> Fixture {
 }
 
 impl Fixture {
-    fn http(&self, line: &str, body: impl AsRef<[u8]>) -> (u16, Value) {
+    pub fn http(&self, line: &str, body: impl AsRef<[u8]>) -> (u16, Value) {
         let (mut stream, body) = (TcpStream::connect(&self.address).unwrap(), body.as_ref());
         write!(stream, "{line} HTTP/1.0\r\ncontent-length: {}\r\n\r\n", body.len()).unwrap();
         stream.write_all(body).unwrap();
@@ -87,7 +95,7 @@ impl Drop for Fixture {
     }
 }
 
-fn read(sequence: u64, key: &'static str) -> api::Request {
+pub fn read(sequence: u64, key: &'static str) -> api::Request {
     let read = api::Read { keys: vec![key.into()], prefixes: Vec::new() };
     api::Request { sequence, operation: Some(Operation::Read(read)), ..Default::default() }
 }
@@ -306,10 +314,20 @@ fn a_pipeline_stops_reading_while_its_window_is_full() {
     assert_eq!(count(&run()), 1);
 }
 
+/// A sequencer with the smallest memory budget that is allowed.
+pub fn smallest_sequencer(reactor: &Reactor) -> Frontend {
+    let mut cluster = ClusterFile::local(Topology { partitions: 1, lanes: 1 }, 7000).unwrap();
+    cluster.settings.memory_mb = Some(Memory::MIN_BUDGET_BYTES as u64 >> 20);
+    frontend_in(cluster, "seq-0-0", reactor)
+}
+
 /// A node that answers every request with 8 MiB, and how many of those spend its budget.
 fn node_of_huge_answers() -> (Fixture, usize) {
     let huge = Answer::Decided(AT, Ok(Output::Value(vec![b'x'; 8 << 20].into())));
-    (node("seq-0-0", vec![huge]), unread::BUDGET_BYTES / (8 << 20))
+    let reactor = Reactor::new().unwrap();
+    let frontend = smallest_sequencer(&reactor);
+    let room_bytes = Client::anyone(&frontend).tenancy.memory.room(budget::Class::Large);
+    (serve(frontend, reactor, vec![huge]), room_bytes.unwrap() / (8 << 20))
 }
 
 fn assert_budget_comes_back(node: &Fixture) {
@@ -332,7 +350,8 @@ fn http_callers_that_read_nothing_share_one_budget() {
         (stream, head.ends_with(b"200"))
     };
     let callers: Vec<_> = (0..room + 8).map(ask_and_stall).collect();
-    assert_eq!(callers.iter().filter(|(_, served)| *served).count(), room);
+    // While an answer is being encoded, it needs room for both of its forms.
+    assert_eq!(callers.iter().filter(|(_, served)| *served).count(), room - 1);
     drop(callers);
     assert_budget_comes_back(&node);
 }
@@ -357,16 +376,6 @@ async fn pipelines_that_read_nothing_spend_the_same_budget() {
     assert!((0..100).any(|_| (0..25).all(is_spent)), "unread answers are not charged");
     drop(callers);
     assert_budget_comes_back(&node);
-}
-
-#[test]
-fn huge_answers_cannot_crowd_out_modest_ones_and_nothing_crowds_out_small_ones() {
-    let unread = unread::Unread::default();
-    let room = || [1024, 64 << 10, 8 << 20].map(|bytes| unread.has_room_for(bytes));
-    let _first = unread.charge(unread::BUDGET_BYTES);
-    assert_eq!(room(), [true, true, false]);
-    let _second = unread.charge(unread::BUDGET_BYTES);
-    assert_eq!(room(), [true, false, false]);
 }
 
 #[test]

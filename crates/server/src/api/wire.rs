@@ -4,53 +4,20 @@
 //! that in memory, so decoding a whole message at once would let any client exhaust a node. Taking
 //! requests singly also means that a malformed one is refused without ending its stream.
 
-use std::marker::PhantomData;
-
-use bytes::{Buf, Bytes};
+use bytes::Bytes;
 use lockstep_api as api;
 use lockstep_model::txn::Invalid;
 use prost::{
     DecodeError, Message,
     encoding::{self, DecodeContext, WireType},
 };
-use tonic::{
-    Status,
-    codec::{BufferSettings, Codec, DecodeBuf, Decoder},
-};
-use tonic_prost::ProstEncoder;
+use tonic::Status;
 
 use super::convert::{self, MOST_ITEMS};
 
 /// The field of `Requests`, and those of `Request` whose messages hold lists.
 const REQUESTS_FIELD: u32 = 1;
 const LIST_FIELDS: std::ops::RangeInclusive<u32> = 5..=7;
-
-/// A gRPC codec that encodes replies as usual, and leaves what it receives as bytes.
-pub struct Undecoded<Reply>(pub PhantomData<Reply>);
-
-impl<Reply: Message + Send + 'static> Codec for Undecoded<Reply> {
-    type Encode = Reply;
-    type Decode = Bytes;
-    type Encoder = ProstEncoder<Reply>;
-    type Decoder = Self;
-
-    fn encoder(&mut self) -> Self::Encoder {
-        ProstEncoder::new(BufferSettings::default())
-    }
-
-    fn decoder(&mut self) -> Self {
-        Undecoded(PhantomData)
-    }
-}
-
-impl<Reply> Decoder for Undecoded<Reply> {
-    type Item = Bytes;
-    type Error = Status;
-
-    fn decode(&mut self, message: &mut DecodeBuf) -> Result<Option<Bytes>, Status> {
-        Ok(Some(message.copy_to_bytes(message.remaining())))
-    }
-}
 
 pub fn malformed(error: DecodeError) -> Status {
     Status::invalid_argument(error.to_string())

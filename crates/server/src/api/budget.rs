@@ -1,0 +1,182 @@
+//! The memory that callers may make the API hold, and how tenants share it.
+//!
+//! Connections, request bodies, queued commands and unread answers all take memory at a caller's
+//! request. Each of them holds a [`Reservation`] on its tenant's [`Account`], and all the accounts
+//! draw on one [`Pool`].
+//!
+//! An account may hold about half of what the other accounts leave free. (Network switches share
+//! their buffers by this rule, under the name of dynamic thresholds.) So a tenant that is alone
+//! gets half of the pool, a second greedy tenant gets a quarter, and some room is always left for a
+//! tenant that holds little. Within one account, large bodies and answers are refused first, so
+//! that they cannot crowd out that tenant's small requests.
+//!
+//! Invariant: the pool's total is the sum of all live reservations.
+
+use std::sync::{
+    Arc,
+    atomic::{AtomicUsize, Ordering::Relaxed},
+};
+
+use bytes::Bytes;
+
+/// A body or an answer up to this size is small. A call's own reservation covers a small answer.
+pub const SMALL_BYTES: usize = 1024;
+/// A body or an answer over this size is large, and is decoded or encoded on a helper thread.
+pub const LARGE_BYTES: usize = 128 << 10;
+
+/// What memory is wanted for. The value is how much an account may hold when it asks, in 32nds of
+/// what the other accounts leave free.
+#[derive(Clone, Copy)]
+pub enum Class {
+    Large = 14,
+    /// Bodies and answers that are neither small nor large, and the requests of pipelines.
+    Medium = 15,
+    /// Connections, calls and small bodies.
+    Small = 16,
+    /// Refusing a call takes memory too. Beyond this, connections are closed instead.
+    Refusal = 18,
+}
+
+impl Class {
+    pub fn of(bytes: usize) -> Class {
+        match bytes {
+            _ if bytes <= SMALL_BYTES => Class::Small,
+            _ if bytes <= LARGE_BYTES => Class::Medium,
+            _ => Class::Large,
+        }
+    }
+}
+
+/// A quantity that tenants share: bytes of memory, or file descriptors.
+pub struct Pool {
+    limit: usize,
+    held: AtomicUsize,
+}
+
+/// What one tenant holds of a pool.
+pub struct Account {
+    pool: Arc<Pool>,
+    held: AtomicUsize,
+}
+
+/// Counts against its account until it is dropped.
+pub struct Reservation {
+    account: Arc<Account>,
+    amount: usize,
+}
+
+impl Pool {
+    pub fn new(limit: usize) -> Arc<Pool> {
+        Arc::new(Pool { limit, held: 0.into() })
+    }
+
+    pub fn held(&self) -> usize {
+        self.held.load(Relaxed)
+    }
+
+    pub fn open_account(self: &Arc<Self>) -> Arc<Account> {
+        Arc::new(Account { pool: self.clone(), held: 0.into() })
+    }
+}
+
+impl Account {
+    pub fn held(&self) -> usize {
+        self.held.load(Relaxed)
+    }
+
+    /// How much more could be reserved now. `None` if the account holds too much already.
+    pub fn room(&self, class: Class) -> Option<usize> {
+        let held = self.held();
+        let held_by_others = self.pool.held().saturating_sub(held);
+        (self.pool.limit.saturating_sub(held_by_others) / 32 * class as usize).checked_sub(held)
+    }
+
+    /// Reserves memory that is about to be taken, if there is room for it.
+    pub fn reserve(self: &Arc<Self>, class: Class, amount: usize) -> Option<Reservation> {
+        self.room(class).filter(|&room| amount <= room)?;
+        // Another thread may have been given the same room in the meantime.
+        let reservation = self.charge(amount);
+        self.room(class).map(|_| reservation)
+    }
+
+    /// Accounts for memory that has been taken already, or for which the caller has found room.
+    pub fn charge(self: &Arc<Self>, amount: usize) -> Reservation {
+        let mut reservation = Reservation { account: self.clone(), amount: 0 };
+        reservation.resize(amount);
+        reservation
+    }
+}
+
+impl Reservation {
+    pub fn amount(&self) -> usize {
+        self.amount
+    }
+
+    pub fn absorb(&mut self, mut other: Reservation) {
+        assert!(Arc::ptr_eq(&self.account, &other.account), "reservations of different accounts");
+        self.amount += std::mem::take(&mut other.amount);
+    }
+
+    /// Like [`Account::charge`], this does not ask whether there is room.
+    pub fn resize(&mut self, amount: usize) {
+        let before = std::mem::replace(&mut self.amount, amount);
+        for held in [&self.account.held, &self.account.pool.held] {
+            if amount > before {
+                held.fetch_add(amount - before, Relaxed);
+            } else if amount < before {
+                let was_held = held.fetch_sub(before - amount, Relaxed);
+                assert!(was_held >= before - amount, "more was released than was reserved");
+            }
+        }
+    }
+}
+
+impl Drop for Reservation {
+    fn drop(&mut self) {
+        self.resize(0);
+    }
+}
+
+/// Returns `data` as bytes that keep `reservation` for as long as any slice of them exists.
+pub fn attach<Data>(data: Data, reservation: impl Send + 'static) -> Bytes
+where
+    Data: AsRef<[u8]> + Send + 'static,
+{
+    struct Owner<Data, Reserved>(Data, Reserved);
+    impl<Data: AsRef<[u8]>, Reserved> AsRef<[u8]> for Owner<Data, Reserved> {
+        fn as_ref(&self) -> &[u8] {
+            self.0.as_ref()
+        }
+    }
+    Bytes::from_owner(Owner(data, reservation))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn take_all(account: &Arc<Account>, class: Class) -> Vec<Reservation> {
+        std::iter::from_fn(|| account.reserve(class, 1)).collect()
+    }
+
+    #[test]
+    fn two_greedy_tenants_leave_room_for_a_third_and_give_everything_back() {
+        let pool = Pool::new(3200);
+        let [first, second, third] = [(); 3].map(|()| pool.open_account());
+        let hoards = [&first, &second].map(|greedy| take_all(greedy, Class::Small));
+        assert_eq!([first.held(), second.held()], [1600, 800]);
+        assert_eq!(third.room(Class::Small), Some(400));
+        drop(hoards);
+        assert_eq!(pool.held(), 0);
+    }
+
+    #[test]
+    fn large_data_cannot_crowd_out_medium_data_and_neither_crowds_out_small() {
+        let account = Pool::new(3200).open_account();
+        let fits = || [8 << 20, 64 << 10, 1024].map(|bytes| account.reserve(Class::of(bytes), 1));
+        let _large = take_all(&account, Class::Large);
+        assert_eq!(fits().map(|it| it.is_some()), [false, true, true]);
+        let _medium = take_all(&account, Class::Medium);
+        assert_eq!(fits().map(|it| it.is_some()), [false, false, true]);
+    }
+}
