@@ -26,8 +26,10 @@ const PURGE_DELAY: libmimalloc_sys::mi_option_t = 15;
 const KEEP_FREED_MS: i64 = 3_600_000;
 /// Longer than from one checkpoint to the next, so that what one frees, the next mostly reuses.
 const RETURN_EVERY_MS: std::ops::Range<u64> = 15_000..45_000;
-/// How often a node compares its resident memory with its budget.
+/// How often a node compares its resident memory with its budget, and how often while it uses less
+/// than an eighth. Hundreds of idle nodes may share a machine.
 const CHECK_INTERVAL: Duration = Duration::from_millis(100);
+const IDLE_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 
 /// Only a node has a budget.
 static BUDGET_BYTES: OnceLock<u64> = OnceLock::new();
@@ -51,10 +53,12 @@ fn return_freed() {
         let due = Instant::now() + Duration::from_millis(fastrand::u64(RETURN_EVERY_MS));
         // What is resident just after a collection is in use, so only growth can be worth another.
         let in_use_bytes = resident_bytes();
-        let is_pressed =
-            |budget: &u64| resident_bytes() > (budget / 2).max(in_use_bytes + budget / 32);
-        while Instant::now() < due && !BUDGET_BYTES.get().is_some_and(is_pressed) {
-            thread::sleep(CHECK_INTERVAL);
+        while Instant::now() < due {
+            let (budget, resident) = (*BUDGET_BYTES.get().unwrap_or(&u64::MAX), resident_bytes());
+            if resident > (budget / 2).max(in_use_bytes + budget / 32) {
+                break;
+            }
+            thread::sleep(if resident < budget / 8 { IDLE_CHECK_INTERVAL } else { CHECK_INTERVAL });
         }
         // SAFETY: any thread may call it at any time.
         unsafe { libmimalloc_sys::mi_collect(true) };
