@@ -55,16 +55,22 @@ calls a second over HTTP/1. None of the third token's calls failed in these runs
 | 100 connections that send calls and never read | 279 | 44 |
 | reads of 8 MiB that are never read | 393 | 166 |
 
-The last row is the cost of executing those reads. It was measured before admission went by cost.
+The last row is the cost of executing those reads, before admission went by cost. With that admission,
+two runs gave a p99 of 76 and 108 ms. Nine attacks at once for three minutes gave a peak of 403 MiB,
+a p99 of 41 ms and no failed call. The peaks include freed memory, which the allocator keeps until the
+node passes half of its budget. 47 s after a single attack the sequencer was back at 67 to 110 MiB, and
+after the long one at 185.
 
 For ordinary trades, the API's threads take the same processor time as before: 2.20 s against 2.30 s
 in an open cluster and 2.86 s against 2.83 s in a secure one, for 20,000 trades a second.
+The whole cluster took 1 to 3% more, nearly all of it on the cores' threads. The likely cause is that the
+recorded [profile](../profiles) no longer fitted the server's crate, whose dependencies had changed.
 
 ## Wrong guesses
 
 The first version admitted a call if its token had room, and then charged for the response and for
-HTTP/2's tables without asking, on the theory that those were small. A call for metrics reserves 8 KiB,
-and its response is larger. So two tokens with shut windows overdrew the whole pool, and half of the
+HTTP/2's tables without asking, on the theory that those were small. A call for metrics reserved 8 KiB,
+and its response was larger. So two tokens with shut windows overdrew the whole pool, and half of the
 third token's calls were refused. Responses and tables now ask for room like everything else.
 
 The connections that were refused for lack of room also counted as strangers, and pushed out other
@@ -77,4 +83,5 @@ callers' handshakes. They now give way first.
 - A flood of handshakes delays other callers' new connections, since nobody has shown a token by then.
 - The peers' backlogs are bounded, but each peer may always have one message of any size, and frames
   that have partly arrived are not counted.
+- These attacks left the cores' own shares nearly empty. Filling both at once was not tried here.
 - An open cluster is one tenant, and can use only half of the API's share.

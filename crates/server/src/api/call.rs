@@ -25,7 +25,7 @@ use super::{
 };
 
 /// A call's task, its state in HTTP/2, and a small answer.
-const CALL_BYTES: usize = 8 << 10;
+const CALL_BYTES: usize = 12 << 10;
 /// What one header takes in memory beside its name and value.
 const HEADER_OVERHEAD_BYTES: usize = 128;
 /// A stream may stop reading, and its receive window then fills. It may also have one message that

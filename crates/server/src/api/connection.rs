@@ -54,7 +54,7 @@ const CONNECTION_WINDOW_BYTES: usize = 8 * STREAM_WINDOW_BYTES;
 /// With this much of a stream's response unsent, no more of the response is made.
 pub const SEND_BUFFER_BYTES: usize = 64 << 10;
 /// HTTP/2 keeps its tables at the size that the most calls at once have needed: this much for each.
-const TABLE_BYTES_PER_CALL: usize = 1024;
+const TABLE_BYTES_PER_CALL: usize = 2048;
 /// [`CONNECTION_BYTES`] covers this many calls.
 const PREPAID_CALLS: usize = 4;
 const HEADER_BYTES: usize = 64 << 10;

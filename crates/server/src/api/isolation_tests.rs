@@ -193,7 +193,7 @@ fn connections_that_were_refused_give_way_before_one_that_has_yet_to_speak() {
 #[test]
 fn a_response_that_finds_no_room_is_not_held() {
     let (node, account) = node(Answer::Saved(AT));
-    let room_for_one_call = tenants::CONNECTION_BYTES + (10 << 10);
+    let room_for_one_call = tenants::CONNECTION_BYTES + (14 << 10);
     let _others = account.charge(account.room(Class::Small).unwrap() - room_for_one_call);
     assert_eq!(node.http("GET /openapi.json", "").0, 504);
 }

@@ -13,7 +13,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use lockstep_model::{Output, Time};
+use lockstep_model::{Blob, Output, Time, catalog::ModuleInfo, limits};
 use lockstep_sequencer::{Answer, Sequencer, Token};
 use slab::Slab;
 
@@ -78,7 +78,13 @@ fn answer_bytes(answer: &Answer) -> usize {
         Answer::Decided(_, Ok(Output::Rows(rows))) => {
             rows.iter().map(|row| size_of_val(row) + row.0.len() + row.1.len()).sum()
         }
-        Answer::Decided(_, Ok(Output::Modules(modules))) => size_of_val(&modules[..]),
+        Answer::Decided(_, Ok(Output::Modules(modules))) => {
+            let disabled_bytes = |count| count * (size_of::<Blob>() + limits::NAME_BYTES);
+            let heap_bytes = |module: &ModuleInfo| {
+                disabled_bytes(module.disabled.len()) + size_of_val(&module.restorable[..])
+            };
+            size_of_val(&modules[..]) + modules.iter().map(heap_bytes).sum::<usize>()
+        }
         _ => 0,
     }
 }
