@@ -57,7 +57,8 @@ calls a second over HTTP/1. None of the third token's calls failed in these runs
 
 The last row is the cost of executing those reads, before admission went by cost. With that admission,
 two runs gave a p99 of 76 and 108 ms. Nine attacks at once for three minutes gave a peak of 403 MiB,
-a p99 of 41 ms and no failed call. The peaks include freed memory, which the allocator keeps until the
+a p99 of 41 ms and no failed call. A later minute of the same gave 431 MiB and 61 ms.
+The peaks include freed memory, which the allocator keeps until the
 node passes half of its budget. 47 s after a single attack the sequencer was back at 67 to 110 MiB, and
 after the long one at 185.
 
