@@ -48,6 +48,14 @@ pub enum Event {
     PartsPulled,
     Stashed,
     StashRestored,
+    /// A lane's leader began to stand in for its silent ward.
+    StoodIn,
+    /// A deputy sent parts from its copy of its ward's log.
+    WardPartsSupplied,
+    /// A sequencer got slices back from a stash that its lane's deputy had written.
+    DeputyStashRestored,
+    /// A mark that a deputy repeated was ordered after a newer one.
+    StaleMarkIgnored,
 
     // Execution.
     Executed,

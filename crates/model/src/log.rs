@@ -18,7 +18,7 @@ use crate::{
 pub enum LaneEntry {
     Batch(Batch),
     Stash(Stash),
-    /// The mark of every partition that the lane feeds.
+    /// The mark of every partition that the lane feeds, or of every one that its ward feeds.
     Marks(Vec<(PartitionId, Mark)>),
 }
 
@@ -70,6 +70,7 @@ pub struct Stash {
 
 /// What one lane needs of an entry of another: every crossing transaction, and the local ones of
 /// the partitions it feeds. Parts travel before they are committed; a cut's hash tells which count.
+/// A lane's deputy is sent the whole entry.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Part {
     pub id: EntryId,
@@ -127,6 +128,22 @@ impl Section {
 impl LaneEntry {
     pub fn of(entry: &Entry) -> Option<LaneEntry> {
         codec::each(&entry.data).next()
+    }
+}
+
+impl Part {
+    /// About how much memory it takes.
+    pub fn bytes(&self) -> usize {
+        let content = match &self.content {
+            Some(LaneEntry::Batch(batch)) => {
+                let locals = batch.locals.iter().map(|(_, section)| section.txns.len() + 64);
+                batch.crossing.txns.len() + locals.sum::<usize>()
+            }
+            Some(LaneEntry::Stash(stash)) => stash.slices.iter().map(Slice::bytes).sum(),
+            Some(LaneEntry::Marks(marks)) => size_of_val(&marks[..]),
+            None => 0,
+        };
+        size_of::<Part>() + content
     }
 }
 

@@ -33,7 +33,8 @@ pub struct Memory {
     /// All that callers make a replica's API hold. Replicas only answer questions about themselves.
     pub replica_api_bytes: usize,
 
-    /// The untrimmed log of a sequencer's lane. Slices cut from other lanes' logs may take as much.
+    /// The untrimmed log of a sequencer's lane. Slices cut from other lanes' logs may take as much,
+    /// and so may a deputy's copy of its ward's log.
     pub log_bytes: usize,
     /// Requests that a sequencer has accepted and not answered.
     pub pending_bytes: usize,

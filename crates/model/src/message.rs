@@ -130,12 +130,15 @@ pub enum Order {
         term: u64,
         batch: Batch,
     },
-    /// Parts of the sender's lane, for the receiver's.
-    Parts(Vec<Part>),
-    WantParts {
-        first: u64,
-        last: u64,
+    /// What `reader` needs of some entries of `lane`. The reader is the receiver's lane, or the
+    /// ward that the receiver stands in for.
+    Parts {
+        lane: LaneId,
+        reader: LaneId,
+        parts: Vec<Part>,
     },
+    /// To a member of the lane whose parts are wanted, or of that lane's deputy.
+    WantParts(WantParts),
     /// To the epoch leader, or with `forward` to any member of the epoch log. `idle` says that
     /// the lane has only been keeping house.
     Cut {
@@ -162,12 +165,23 @@ pub enum Order {
     Cycle(Duration),
 }
 
+/// Asks for what `reader` needs of the entries `first..=last` of `lane`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WantParts {
+    pub lane: LaneId,
+    pub reader: LaneId,
+    pub first: u64,
+    pub last: u64,
+}
+
 /// What a sequencer tells all the others, ten times a second and whenever trouble changes.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Pulse {
     pub head: Epoch,
     /// The partitions that the sender's lane feeds do not need the log up to here.
     pub releasable: Epoch,
+    /// The same for the ward of the sender's lane, while the sender stands in for it.
+    pub ward_releasable: Option<Epoch>,
     pub troubles: Vec<(PartitionId, Trouble)>,
     /// The flows of which the sender has had requests lately, with the weight that it admitted.
     pub flows: Vec<(Flow, u32)>,

@@ -63,6 +63,16 @@ impl Topology {
         (lane.0..self.partitions).step_by(self.lanes.into()).map(PartitionId)
     }
 
+    /// The lane that keeps a copy of this lane's log, and stands in for it while it is down.
+    pub fn deputy_of(self, lane: LaneId) -> Option<LaneId> {
+        (self.lanes > 1).then(|| LaneId((lane.0 + 1) % self.lanes))
+    }
+
+    /// The lane whose deputy this lane is.
+    pub fn ward_of(self, lane: LaneId) -> Option<LaneId> {
+        (self.lanes > 1).then(|| LaneId((lane.0 + self.lanes - 1) % self.lanes))
+    }
+
     pub fn all_partitions(self) -> impl Iterator<Item = PartitionId> {
         (0..self.partitions).map(PartitionId)
     }

@@ -9,13 +9,14 @@ use std::{ops::RangeInclusive, time::Duration};
 use lockstep_model::{
     Event, HashMap, LaneId, NodeId, Time, Topology, Zone, codec,
     log::{Batch, Cut, EpochRecord, LaneEntry, Part},
-    message::Order,
+    message::{Order, WantParts},
     store::{Entry, EntryId, Finding, LogId, StoredLog},
 };
 
 use crate::{
     consensus::{Group, first_term_of},
     context::Context,
+    deputy::Deputy,
     epochs::Chain,
 };
 
@@ -33,8 +34,8 @@ pub struct Lane {
     taken: HashMap<(NodeId, u64), u64>,
     taken_term: u64,
     reported: EntryId,
-    /// For each who has asked for parts: those of the last large reply, and when it was sent.
-    replied: HashMap<NodeId, (RangeInclusive<u64>, Time)>,
+    /// By asker, lane and reader: the parts of the last large reply, and when it was sent.
+    replied: HashMap<(NodeId, LaneId, LaneId), (RangeInclusive<u64>, Time)>,
     /// The last index that epochs cover, and when to send the cut again if that stays.
     covered_index: u64,
     resend_cut_at: Time,
@@ -84,26 +85,37 @@ impl Lane {
         self.group.propose(codec::encode(entry).into(), context);
     }
 
-    /// Any member answers: the asker can tell by the hashes whether these are the parts it needs.
-    pub fn send_parts(&mut self, to: NodeId, first: u64, last: u64, context: &mut Context) {
-        let NodeId::Sequencer(lane, _) = to else { return };
-        let recent = self.replied.get(&to).filter(|(_, at)| context.now - *at < REPEAT_REPLY_AFTER);
+    /// Answers from this lane's log, or from the copy of its ward's. Any member answers: the asker
+    /// can tell by the hashes whether these are the parts it needs.
+    pub fn send_parts(
+        &mut self,
+        to: NodeId,
+        WantParts { lane, reader, first, last }: WantParts,
+        deputy: Option<&Deputy>,
+        context: &mut Context,
+    ) {
+        let replied = self.replied.get(&(to, lane, reader));
+        let recent = replied.filter(|(_, at)| context.now - *at < REPEAT_REPLY_AFTER);
         if recent.is_some_and(|(sent, _)| sent.contains(&first)) {
             return;
         }
+        let own = (lane == context.lane).then(|| self.group.log().from(first));
+        let own = own.into_iter().flatten().map(|entry| self.whole_part(entry));
+        let copied = deputy.filter(|deputy| deputy.ward == lane).map(|it| it.entries_from(first));
         let mut bytes = 0;
-        let wanted = self.group.log().from(first).take_while(|(id, entry)| {
-            let fits = id.index <= last && bytes < REPLY_BYTES;
-            bytes += entry.data.len() + 64;
+        let wanted = own.chain(copied.into_iter().flatten()).take_while(|whole| {
+            let fits = whole.id.index <= last && bytes < REPLY_BYTES;
+            bytes += whole.bytes();
             fits
         });
-        let parts = wanted.map(|entry| part_for(lane, &self.whole_part(entry), context.topology));
-        let parts: Vec<Part> = parts.collect();
+        let parts: Vec<Part> =
+            wanted.map(|whole| part_for(reader, lane, &whole, context.topology)).collect();
         if let Some(newest) = parts.last() {
             if bytes >= LARGE_REPLY_BYTES {
-                self.replied.insert(to, (first..=newest.id.index, context.now));
+                self.replied.insert((to, lane, reader), (first..=newest.id.index, context.now));
             }
-            context.send(to, Order::Parts(parts));
+            context.counters.add(Event::WardPartsSupplied, usize::from(lane != context.lane));
+            context.send(to, Order::Parts { lane, reader, parts });
         }
     }
 
@@ -144,9 +156,11 @@ impl Lane {
         let Some(first) = self.group.take_appended() else { return };
         let new = self.group.log().from(first.max(covered + 1));
         let whole: Vec<Part> = new.map(|entry| self.whole_part(entry)).collect();
-        for lane in context.topology.all_lanes().filter(|_| !whole.is_empty()) {
-            let parts = whole.iter().map(|part| part_for(lane, part, context.topology)).collect();
-            context.send(NodeId::Sequencer(lane, context.me.zone()), Order::Parts(parts));
+        let (lane, topology) = (context.lane, context.topology);
+        for reader in topology.all_lanes().filter(|_| !whole.is_empty()) {
+            let parts = whole.iter().map(|part| part_for(reader, lane, part, topology)).collect();
+            let to = NodeId::Sequencer(reader, context.me.zone());
+            context.send(to, Order::Parts { lane, reader, parts });
         }
     }
 
@@ -181,8 +195,12 @@ impl Lane {
     }
 }
 
-fn part_for(lane: LaneId, whole: &Part, topology: Topology) -> Part {
-    let feeds = |partition| topology.feeder_of(partition) == lane;
+/// What `reader` is sent of an entry of `lane`.
+fn part_for(reader: LaneId, lane: LaneId, whole: &Part, topology: Topology) -> Part {
+    if topology.deputy_of(lane) == Some(reader) {
+        return whole.clone();
+    }
+    let feeds = |partition| topology.feeder_of(partition) == reader;
     let content = match &whole.content {
         Some(LaneEntry::Batch(batch)) => {
             let locals =

@@ -2,7 +2,8 @@
 //!
 //! A request enters at the `gateway` and is made durable in a `lane`. The `epochs` log says where
 //! it falls in the order; `assemble` cuts each epoch into slices, and `feed` gets them to the
-//! replicas. Lanes and the epoch log are both built on `consensus`.
+//! replicas. Lanes and the epoch log are both built on `consensus`. While a whole lane is down,
+//! its `deputy` keeps the logs trimmed.
 //!
 //! Nothing here does I/O. A driver calls any of [`Sequencer::submit`], [`Sequencer::receive`] and
 //! [`Sequencer::synced`], then [`Sequencer::poll`] once, and carries out the [`Effects`].
@@ -10,6 +11,7 @@
 mod assemble;
 mod consensus;
 mod context;
+mod deputy;
 mod epochs;
 mod feed;
 mod gateway;
@@ -62,6 +64,8 @@ pub struct Status {
     /// Known epochs that are not yet cut into slices.
     pub lag_epochs: u64,
     pub log_bytes: u64,
+    /// The copy of another lane's log that this sequencer keeps as that lane's deputy.
+    pub ward_log_bytes: u64,
     /// Submissions that await their answer.
     pub pending: u64,
     /// Those among them that admission is holding back.

@@ -10,8 +10,9 @@ use lockstep_model::{
 
 use crate::{
     Boot, Effects, Status,
-    assemble::Assembler,
+    assemble::{Assembler, EPOCHS_PER_TURN},
     context::Context,
+    deputy::Deputy,
     epochs::{Chain, Cutter},
     feed::{Feeder, Router},
     gateway::{Gateway, Leader, Outlook, Submission, Token},
@@ -22,8 +23,6 @@ use crate::{
 pub const PULSE_INTERVAL: Duration = Duration::from_millis(100);
 /// How often to look for a change in the replicas' troubles, while they have work.
 const TROUBLE_INTERVAL: Duration = Duration::from_millis(10);
-/// Epochs assembled in one turn, so that a replay does not starve heartbeats.
-const EPOCHS_PER_TURN: usize = 16;
 /// With more than this to assemble, it is not serving.
 const CURRENT_EPOCHS: u64 = 100;
 
@@ -35,6 +34,7 @@ pub struct Sequencer {
     chain: Chain,
     assembler: Assembler,
     feeder: Feeder,
+    deputy: Option<Deputy>,
     router: Router,
     next_pulse: Time,
     next_trouble_check: Time,
@@ -73,8 +73,9 @@ impl Sequencer {
             lane,
             cutter,
             chain: Chain::new(topology),
-            assembler: Assembler::new(topology, now),
-            feeder: Feeder::new(&context),
+            assembler: Assembler::new(context.lane, &context),
+            feeder: Feeder::new(context.lane, &context),
+            deputy: Deputy::new(&context),
             router: Router::default(),
             next_pulse: now,
             next_trouble_check: now,
@@ -247,12 +248,14 @@ impl Sequencer {
             lag_epochs: self.chain.head().epoch.0.saturating_sub(self.assembler.done().0),
             horizon: self.chain.oldest().epoch,
             log_bytes: self.lane.group.log().bytes() as u64,
+            ward_log_bytes: self.deputy.as_ref().map_or(0, Deputy::copy_bytes) as u64,
             pending: self.gateway.pending() as u64,
             parked: self.gateway.parking.total() as u64,
             busiest_keys: self.gateway.busiest.keys(now),
             notes: impediments
                 .into_iter()
                 .flatten()
+                .chain(self.deputy.as_ref().and_then(Deputy::note))
                 .chain(self.gateway.parking.notes(now))
                 .collect(),
             counters: self.context.counters.clone(),
@@ -263,9 +266,19 @@ impl Sequencer {
         let context = &mut self.context;
         match (message, &mut self.cutter) {
             (Order::Propose { term, batch }, _) => self.lane.propose(term, batch, context),
-            (Order::Parts(parts), _) => self.assembler.receive(from_lane, parts),
-            (Order::WantParts { first, last }, _) => {
-                self.lane.send_parts(from, first, last, context)
+            (Order::Parts { lane, reader, parts }, _) if reader == context.lane => {
+                if let Some(deputy) = self.deputy.as_mut().filter(|deputy| deputy.ward == lane) {
+                    deputy.keep(&parts);
+                }
+                self.assembler.receive(from, lane, parts)
+            }
+            (Order::Parts { lane, reader, parts }, _) => {
+                if let Some(deputy) = self.deputy.as_mut().filter(|deputy| deputy.ward == reader) {
+                    deputy.receive(from, lane, parts);
+                }
+            }
+            (Order::WantParts(wanted), _) => {
+                self.lane.send_parts(from, wanted, self.deputy.as_ref(), context)
             }
             (Order::Cut { lane, cut, forward, idle }, Some(cutter)) => {
                 cutter.hear_cut(lane, cut, forward, idle, context)
@@ -282,6 +295,10 @@ impl Sequencer {
                 self.chain.hear_of(from, pulse.head, context);
                 if let Some(cutter) = cutter {
                     cutter.hear_releasable(from_lane, pulse.releasable);
+                    let ward = context.topology.ward_of(from_lane);
+                    if let Some((ward, epoch)) = ward.zip(pulse.ward_releasable) {
+                        cutter.hear_releasable(ward, epoch);
+                    }
                 }
                 self.gateway.hear_pulse(from, pulse, context);
             }
@@ -302,7 +319,7 @@ impl Sequencer {
         for turn in 1..=EPOCHS_PER_TURN {
             let Some(assembled) = assembler.next(chain, context) else { break };
             feeder.shelve(assembled.slices, assembled.stashes, context);
-            feeder.apply_marks(assembled.epoch, assembled.marks);
+            feeder.apply_marks(assembled.epoch, assembled.marks, context);
             self.gateway.hear_epoch(assembled.epoch, assembled.own_batches, context);
             if turn == EPOCHS_PER_TURN {
                 context.wake_by(context.now);
@@ -312,9 +329,12 @@ impl Sequencer {
         let head = in_touch.then(|| chain.head().epoch);
         feeder.feed(chain, assembler.done(), head, context);
         self.router.flush(feeder, context);
-        if head == Some(assembler.done()) {
+        if head == Some(assembler.done()) && assembler.has_recovered_skipped(chain) {
             feeder.propose_marks(lane, chain.head().cuts[context.lane.index()].entry, context);
             feeder.stash(lane, assembler.done(), context);
+        }
+        if let Some(deputy) = &mut self.deputy {
+            deputy.poll(self.gateway.health().silence(deputy.ward), lane, chain, context);
         }
 
         if self.gateway.is_due(context) {
@@ -331,6 +351,8 @@ impl Sequencer {
             _ if lane == self.context.lane => {
                 group.leader().map(|node| Leader { node, term: group.term() })
             }
+            // A dead lane's last cut names its leader for ever.
+            _ if self.gateway.health().is_silent(lane) => None,
             cut => {
                 let (node, term) = (NodeId::Sequencer(lane, cut.leader), cut.entry.term);
                 (term > 0).then_some(Leader { node, term })
@@ -378,6 +400,7 @@ impl Sequencer {
         let pulse = Pulse {
             head: self.chain.head().epoch,
             releasable: self.feeder.releasable(self.assembler.done()),
+            ward_releasable: self.deputy.as_ref().and_then(Deputy::releasable),
             troubles: self.troubles.clone(),
             flows,
         };

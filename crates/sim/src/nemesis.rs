@@ -28,6 +28,9 @@ pub enum Incident {
     /// Of a lane, of the epoch log or of a partition.
     MajorityDown,
     PartitionDown,
+    /// All three sequencers of a lane crash or are cut off, for long enough that their deputy
+    /// stands in.
+    LaneDown,
     Pause,
     GroupPaused,
     ClockJump,
@@ -71,7 +74,9 @@ impl World {
             | Incident::DiskFailure
             | Incident::Corruption
             | Incident::SilentRot => self.any_replica(),
-            Incident::Amnesia | Incident::HastyReplacement => self.any_sequencer(),
+            Incident::Amnesia | Incident::HastyReplacement | Incident::LaneDown => {
+                self.any_sequencer()
+            }
             _ => self.any_victim(),
         };
         let destroys = matches!(
@@ -114,6 +119,19 @@ impl World {
             Incident::PartitionDown => {
                 let span_us = self.dice.between(span_us, 5 * SECOND);
                 self.crash_all(group_of(node), span_us);
+            }
+            Incident::LaneDown => {
+                let span_us = self.dice.between(span_us, 5 * SECOND);
+                let lane = group_of(node);
+                if self.dice.percent(60) {
+                    self.crash_all(lane, span_us);
+                } else {
+                    self.cut_where(span_us, |_, from, to| {
+                        let sequencers =
+                            [from, to].iter().all(|it| matches!(it, NodeId::Sequencer(..)));
+                        sequencers && lane.contains(&from) != lane.contains(&to)
+                    });
+                }
             }
             Incident::Pause => self.pause(node, span_us),
             Incident::GroupPaused => {

@@ -335,6 +335,120 @@ fn the_logs_stay_bounded_while_a_partition_is_down_for_minutes() {
     world.settle();
 }
 
+fn sequencers_of(lane: u16) -> [NodeId; 3] {
+    Zone::ALL.map(|zone| NodeId::Sequencer(LaneId(lane), zone))
+}
+
+/// Demands that each running sequencer promptly commits a write across the partitions.
+fn demand_service_on(world: &mut World, topology: Topology, partitions: &[u16]) {
+    for via in topology.sequencers() {
+        if world.sequencer_status(via).is_some() {
+            let adds = partitions.iter().map(|&at| Mutation::Add(key_on(topology, at).into(), 1));
+            let answer = ask(world, via, update(Vec::new(), adds.collect()), 100 * MS);
+            assert!(committed(&answer), "through {via} at {} ms: {answer:?}", world.now() / MS);
+        }
+    }
+}
+
+/// Kills lanes, and saves a deploy and a write to `key` before the others have noticed.
+fn kill_lanes_and_strand_work(world: &mut World, lanes: &[u16], via: NodeId, key: &str) {
+    for node in lanes.iter().flat_map(|&lane| sequencers_of(lane)) {
+        world.crash(node, 3600 * SECOND);
+    }
+    let deploy = Op::Deploy { name: "stranded".into(), version: 1, code: vec![0].into() };
+    let drafts = [put(key, "waited"), Draft { id: None, accesses: Vec::new(), op: deploy }];
+    let tokens = drafts.map(|draft| {
+        let txn = world.seal(draft);
+        world.submit(via, &txn, Wait::Saved, SECOND)
+    });
+    world.run_for(SECOND);
+    assert!(tokens.iter().all(|&token| matches!(world.answer(token), Some(Answer::Saved(_)))));
+}
+
+#[test]
+fn the_other_lanes_serve_and_their_logs_stay_bounded_while_a_lane_is_down_for_minutes() {
+    // Lane 0 feeds partitions 0 and 3, and lane 1 is its deputy.
+    let mut world = running(WIDE);
+    let (via, stranded) = (sequencers_of(2)[0], key_on(WIDE, 3));
+    kill_lanes_and_strand_work(&mut world, &[0], via, &stranded);
+    let unfed = ask(&mut world, via, put(&stranded, "refused"), 5 * SECOND);
+    assert_eq!(unfed, Answer::Refused(Refusal::PartitionUnavailable(PartitionId(3))));
+
+    // For each minute, the most that any sequencer holds: log, copy of its ward's log, and epochs.
+    let mut most = [[0; 3]; 3];
+    for second in 0..180 {
+        // The first two restart while the dead lane's last entries are still needed.
+        let restarted = match second {
+            0 | 50 => Some(sequencers_of(2)[1]),
+            1 | 30 | 90 => world.lane_leader(LaneId(1)),
+            _ => None,
+        };
+        restarted.into_iter().for_each(|node| world.kill(node, 50 * MS));
+        world.run_for(SECOND);
+        demand_service_on(&mut world, WIDE, &[1, 2]);
+        for status in WIDE.sequencers().filter_map(|node| world.sequencer_status(node)) {
+            let held = [status.log_bytes, status.ward_log_bytes, status.epoch.0 - status.horizon.0];
+            let most = &mut most[second / 60];
+            *most = [0, 1, 2].map(|kind| held[kind].max(most[kind]));
+        }
+    }
+    assert!((0..3).all(|kind| most[2][kind] < most[0][kind] * 5 / 4), "{most:?}");
+
+    // Only the stash in the deputy's log still has the stranded work.
+    world.heal();
+    world.demand_serving();
+    assert_eq!(value_of(&mut world, via, &stranded), "waited");
+    world.settle();
+}
+
+#[test]
+fn a_lane_that_restarts_while_another_is_down_gets_the_dead_lanes_entries_from_its_deputy() {
+    // Nothing is trimmed in this story, so lane 2 has to assemble all of lane 0's entries again.
+    let mut scenario = Scenario::calm(1, WIDE);
+    scenario.settings.checkpoint_interval = Duration::from_secs(3600);
+    let mut world = World::new(scenario);
+    world.demand_serving();
+    world.run_for(3 * SECOND);
+    kill_lanes_and_strand_work(&mut world, &[0], sequencers_of(2)[0], &key_on(WIDE, 0));
+    for node in [sequencers_of(2), sequencers_of(1)].concat() {
+        world.kill(node, 50 * MS);
+        world.run_for(SECOND);
+    }
+    demand_service_on(&mut world, WIDE, &[1, 2]);
+}
+
+#[test]
+fn the_logs_are_trimmed_while_two_lanes_are_down_whose_deputies_are_alive() {
+    let topology = Topology { lanes: 5, partitions: 5 };
+    let mut world = running(topology);
+    let (via, stranded) = (sequencers_of(4)[0], key_on(topology, 2));
+    kill_lanes_and_strand_work(&mut world, &[0, 2], via, &stranded);
+    let head = world.head();
+    world.demand("the horizon passes the start of the outage", |world| {
+        world.sequencer_status(via).unwrap().horizon > head
+    });
+    demand_service_on(&mut world, topology, &[1, 3, 4]);
+    world.settle();
+    assert_eq!(value_of(&mut world, via, &stranded), "waited");
+}
+
+#[test]
+fn a_sequencer_whose_own_lane_has_no_leader_sends_no_batch_to_a_dead_lane() {
+    let topology = Topology { lanes: 5, partitions: 5 };
+    let mut world = running(topology);
+    let [via, second, third] = sequencers_of(0);
+    for node in sequencers_of(1).into_iter().chain([second, third]) {
+        world.crash(node, 3600 * SECOND);
+        world.run_for(500 * MS);
+    }
+    for _ in 0..100 {
+        // A batch that went to the dead lane would be written off only after 40 ms.
+        let answer = ask(&mut world, via, put(&key_on(topology, 3), "1"), 35 * MS);
+        assert!(committed(&answer), "{answer:?}");
+    }
+    world.settle();
+}
+
 #[test]
 fn a_leader_that_is_told_to_stop_hands_over_answers_what_it_has_and_refuses_the_rest() {
     let mut world = running(SMALL);

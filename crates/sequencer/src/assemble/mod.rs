@@ -11,7 +11,7 @@ mod sieve;
 use std::{collections::BTreeMap, time::Duration};
 
 use lockstep_model::{
-    Epoch, Event, LaneId, PartitionId, Time, Topology,
+    Epoch, Event, LaneId, NodeId, PartitionId, Time, Topology,
     codec::{self, Raw},
     log::{self, Batch, BatchId, EpochRecord, LaneEntry, Offsets, Part, Section, Stash},
     message::Mark,
@@ -24,23 +24,30 @@ use crate::{context::Context, epochs::Chain};
 
 /// Longer than this on one epoch, and replicas are better off with another feeder.
 const STALLED_AFTER: Duration = Duration::from_millis(150);
+/// Epochs assembled in one turn, so that a replay does not starve heartbeats.
+pub const EPOCHS_PER_TURN: usize = 16;
 
 pub struct Assembler {
+    /// The lane whose slices are cut: this sequencer's own, or the ward that it stands in for.
+    reader: LaneId,
     /// The last epoch assembled.
     done: Epoch,
+    /// The horizon that was last skipped to. Every epoch since has been assembled.
+    skipped_to: Epoch,
     /// By lane.
     parts: Vec<Parts>,
     /// When it last finished an epoch or had none to do.
     unblocked_at: Time,
 }
 
-/// An epoch's contents, as far as this lane is concerned.
+/// An epoch's contents, as far as one lane is concerned.
 pub struct Assembled {
     pub epoch: Epoch,
     pub slices: Vec<(PartitionId, Slice)>,
     /// The batches that this sequencer sent and that have not missed their deadline.
     pub own_batches: Vec<(BatchId, Offsets)>,
-    pub stashes: Vec<Stash>,
+    /// Each with the lane in whose log it was written.
+    pub stashes: Vec<(LaneId, Stash)>,
     pub marks: Vec<(PartitionId, Mark)>,
 }
 
@@ -65,21 +72,27 @@ impl Draft {
 }
 
 impl Assembler {
-    pub fn new(topology: Topology, now: Time) -> Assembler {
-        let parts = topology.all_lanes().map(|_| Parts::default()).collect();
-        Assembler { done: Epoch(0), parts, unblocked_at: now }
+    pub fn new(reader: LaneId, context: &Context) -> Assembler {
+        let parts = context.topology.all_lanes().map(|lane| Parts::new(lane, reader)).collect();
+        Assembler { reader, done: Epoch(0), skipped_to: Epoch(0), parts, unblocked_at: context.now }
     }
 
     pub fn done(&self) -> Epoch {
         self.done
     }
 
+    /// Whether the stashes and marks that replace the skipped epochs have all been assembled. They
+    /// were ordered before the epoch that moved the horizon past those epochs.
+    pub fn has_recovered_skipped(&self, chain: &Chain) -> bool {
+        chain.get(self.done).is_some_and(|record| record.horizon >= self.skipped_to)
+    }
+
     pub fn is_stalled(&self, now: Time) -> bool {
         now - self.unblocked_at > STALLED_AFTER
     }
 
-    pub fn receive(&mut self, lane: LaneId, parts: Vec<Part>) {
-        parts.into_iter().for_each(|part| self.parts[lane.index()].add(part));
+    pub fn receive(&mut self, from: NodeId, lane: LaneId, parts: Vec<Part>) {
+        self.parts[lane.index()].receive(from, parts);
     }
 
     /// Skips to the horizon if that has passed the last epoch assembled, and says whether it did.
@@ -88,7 +101,7 @@ impl Assembler {
         let skips = self.done < oldest.epoch;
         if skips {
             context.counters.count(Event::EpochsSkipped);
-            self.done = oldest.epoch;
+            (self.done, self.skipped_to) = (oldest.epoch, oldest.epoch);
             self.parts
                 .iter_mut()
                 .zip(&oldest.cuts)
@@ -108,18 +121,23 @@ impl Assembler {
         for lane in context.topology.all_lanes() {
             let (from, to) = (before.cuts[lane.index()].entry, record.cuts[lane.index()]);
             let newest = chain.head().cuts[lane.index()].entry.index;
-            complete &= self.parts[lane.index()].has_all(lane, from, to, newest, context);
+            complete &= self.parts[lane.index()].has_all(from, to, newest, context);
         }
         if !complete {
             return None;
         }
 
+        // A deputy has whole entries of its ward, which also hold what other lanes need.
+        let feeds = |partition| context.topology.feeder_of(partition) == self.reader;
         let (mut batches, mut stashes, mut marks) = (Vec::new(), Vec::new(), Vec::new());
         for lane in record.lane_order() {
             for entry in self.parts[lane.index()].take(record.cuts[lane.index()].entry) {
                 match entry {
                     LaneEntry::Batch(batch) => batches.push(batch),
-                    LaneEntry::Stash(stash) => stashes.push(stash),
+                    LaneEntry::Stash(stash) if feeds(stash.partition) => {
+                        stashes.push((lane, stash))
+                    }
+                    LaneEntry::Stash(_) => {}
                     LaneEntry::Marks(new) => marks.extend(new),
                 }
             }
@@ -129,7 +147,7 @@ impl Assembler {
         let own_batches = log::order(&batches).filter(|(batch, _)| own(batch));
         Some(Assembled {
             epoch: record.epoch,
-            slices: slice(record, &batches, context.topology, context.lane),
+            slices: slice(record, &batches, context.topology, self.reader),
             own_batches: own_batches.map(|(batch, offsets)| (batch.id, offsets)).collect(),
             stashes,
             marks,
@@ -152,7 +170,8 @@ fn slice(
             |ordinal| Seat { index: offsets.index_of(ordinal), batch: batch.id, ordinal, expired };
         seats.extend((0..batch.crossing.count).map(seat));
         txns.extend(batch.crossing.encoded_txns());
-        for (partition, section) in &batch.locals {
+        let fed = batch.locals.iter().filter(|(home, _)| topology.feeder_of(*home) == lane);
+        for (partition, section) in fed {
             drafts
                 .entry(*partition)
                 .or_default()

@@ -1,14 +1,15 @@
 //! The parts of one lane's entries that have reached this sequencer and not been assembled yet.
 //!
 //! Some may be of entries that were never committed. Following the hashes back from a cut picks out
-//! the right ones, whoever sent them.
+//! the right ones, whoever sent them. So missing parts can be pulled from any member of the lane,
+//! or from any member of its deputy, which matters when the whole lane is down.
 
 use std::{collections::BTreeMap, time::Duration};
 
 use lockstep_model::{
-    Digest, Event, LaneId, NodeId, Time,
+    Digest, Event, LaneId, NodeId, Time, Zone,
     log::{Cut, LaneEntry, Part},
-    message::Order,
+    message::{Order, WantParts},
     store::EntryId,
 };
 
@@ -18,14 +19,18 @@ use crate::context::Context;
 const PATIENCE: Duration = Duration::from_millis(4);
 const RETRY_AFTER: Duration = Duration::from_millis(12);
 
-#[derive(Default)]
 pub struct Parts {
+    /// The lane that has the entries, and the lane whose parts of them these are.
+    lane: LaneId,
+    reader: LaneId,
     held: BTreeMap<(u64, Digest), Part>,
     /// The last index that has been assembled.
     done: u64,
     pull: Option<Pull>,
     /// Whether the last epoch's parts had to be asked for, so that the next one's probably must.
     pulled_last: bool,
+    /// Whether the last parts came from the lane's deputy, which is then asked before the lane.
+    from_deputy: bool,
 }
 
 struct Pull {
@@ -35,22 +40,22 @@ struct Pull {
 }
 
 impl Parts {
-    pub fn add(&mut self, part: Part) {
-        if part.id.index > self.done {
+    pub fn new(lane: LaneId, reader: LaneId) -> Parts {
+        let held = BTreeMap::new();
+        Parts { lane, reader, held, done: 0, pull: None, pulled_last: false, from_deputy: false }
+    }
+
+    pub fn receive(&mut self, from: NodeId, parts: Vec<Part>) {
+        self.from_deputy = from != NodeId::Sequencer(self.lane, from.zone());
+        for part in parts.into_iter().filter(|part| part.id.index > self.done) {
             self.held.insert((part.id.index, part.id.hash), part);
         }
     }
 
     /// Whether every part after `from` and up to `to` is here. If not, asks the members of the lane
-    /// in turn for those up to `newest`.
-    pub fn has_all(
-        &mut self,
-        lane: LaneId,
-        from: EntryId,
-        to: Cut,
-        newest: u64,
-        context: &mut Context,
-    ) -> bool {
+    /// and of its deputy in turn for those up to `newest`.
+    pub fn has_all(&mut self, from: EntryId, to: Cut, newest: u64, context: &mut Context) -> bool {
+        let Parts { lane, reader, .. } = *self;
         let mut link = (to.entry.index, to.entry.hash);
         while link.0 > from.index
             && let Some(part) = self.held.get(&link)
@@ -71,23 +76,25 @@ impl Parts {
                 .is_none_or(|(key, _)| key.0 > index)
         };
         let first = (from.index + 1..link.0).find(absent).unwrap_or(link.0);
-        let now = context.now;
+        let (now, members) = (context.now, Zone::ALL.len() as u32);
         let due = if self.pulled_last { now } else { now + PATIENCE };
         let pull = self.pull.get_or_insert(Pull { first, due, attempts: 0 });
         if pull.attempts > 0 && first > pull.first {
             // The last member asked has delivered, so go on with it.
-            (pull.due, pull.attempts) = (now, pull.attempts + 2);
+            (pull.due, pull.attempts) = (now, (pull.attempts - 1) % members);
         }
         pull.first = first;
         if context.is_due(pull.due) {
             // This zone's member would have sent them unasked, so it comes last.
             let nearest =
                 if to.leader == context.me.zone() { to.leader.plus(1) } else { to.leader };
-            let source = NodeId::Sequencer(lane, nearest.plus(pull.attempts));
-            context.send(source, Order::WantParts { first, last: newest });
+            let asks_deputy = self.from_deputy == (pull.attempts / members).is_multiple_of(2);
+            let group = context.topology.deputy_of(lane).filter(|_| asks_deputy).unwrap_or(lane);
+            let source = NodeId::Sequencer(group, nearest.plus(pull.attempts));
+            context.send(source, Order::WantParts(WantParts { lane, reader, first, last: newest }));
             context.counters.count(Event::PartsPulled);
             pull.attempts += 1;
-            pull.due = now + RETRY_AFTER * (1 + pull.attempts / 3).min(20);
+            pull.due = now + RETRY_AFTER * (1 + pull.attempts / members).min(20);
             context.wake_by(pull.due);
         }
         false

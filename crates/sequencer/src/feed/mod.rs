@@ -9,7 +9,7 @@ mod subscriber;
 use std::{collections::BTreeMap, time::Duration};
 
 use lockstep_model::{
-    Epoch, Event, NodeId, PartitionId, Time, Zone,
+    Epoch, Event, LaneId, NodeId, PartitionId, Time, Zone,
     log::{LaneEntry, Stash},
     message::{Down, Mark, Trouble, Up},
     slice::Slice,
@@ -31,8 +31,6 @@ pub struct Feeder {
     /// For every partition of the cluster.
     marks: Vec<Mark>,
     next_marks: Time,
-    /// The epoch that holds this lane's newest marks.
-    marked_in: Epoch,
     /// For a leader: the entry in which it last proposed marks, and when it may again.
     proposed_marks: (EntryId, Time),
     /// Since the epoch leader was last told.
@@ -44,26 +42,25 @@ pub struct Feeder {
 struct Fed {
     shelf: Shelf,
     reports: Reports,
+    /// The last epoch that holds the partition's newest mark.
+    marked_in: Epoch,
     /// By zone.
     subscribers: [Option<Subscriber>; 3],
 }
 
 impl Feeder {
-    pub fn new(context: &Context) -> Feeder {
+    /// `lane` is this sequencer's own, or the ward that it stands in for.
+    pub fn new(lane: LaneId, context: &Context) -> Feeder {
         let fed = || Fed {
             shelf: Shelf::default(),
             reports: Reports::new(context.now),
+            marked_in: Epoch(0),
             subscribers: Default::default(),
         };
         Feeder {
-            partitions: context
-                .topology
-                .fed_by(context.lane)
-                .map(|partition| (partition, fed()))
-                .collect(),
+            partitions: context.topology.fed_by(lane).map(|partition| (partition, fed())).collect(),
             marks: vec![Mark::default(); context.topology.partitions.into()],
             next_marks: context.now,
-            marked_in: Epoch(0),
             proposed_marks: (EntryId::default(), context.now),
             longest_cycle: None,
             pass: None,
@@ -78,14 +75,14 @@ impl Feeder {
     pub fn shelve(
         &mut self,
         slices: Vec<(PartitionId, Slice)>,
-        stashes: Vec<Stash>,
+        stashes: Vec<(LaneId, Stash)>,
         context: &mut Context,
     ) {
         for (partition, slice) in slices {
             self.fed(partition).shelf.push(slice);
         }
-        for stash in stashes {
-            self.fed(stash.partition).shelf.unstash(stash, context);
+        for (writer, stash) in stashes {
+            self.fed(stash.partition).shelf.unstash(writer, stash, context);
         }
     }
 
@@ -136,11 +133,22 @@ impl Feeder {
     }
 
     /// Takes in the marks, of any lanes, that an epoch holds.
-    pub fn apply_marks(&mut self, epoch: Epoch, marks: Vec<(PartitionId, Mark)>) {
+    pub fn apply_marks(
+        &mut self,
+        epoch: Epoch,
+        marks: Vec<(PartitionId, Mark)>,
+        context: &mut Context,
+    ) {
         for (partition, mark) in marks {
+            // A deputy repeats the marks that it knows, and its ward may have written newer ones
+            // meanwhile. The newer ones must stay in force, and must stay in the log.
+            if !mark.includes(&self.marks[partition.index()]) {
+                context.counters.count(Event::StaleMarkIgnored);
+                continue;
+            }
             if let Some(fed) = self.partitions.get_mut(&partition) {
                 fed.shelf.trim(mark.through);
-                self.marked_in = epoch;
+                fed.marked_in = epoch;
             }
             self.marks[partition.index()] = mark;
         }
@@ -149,8 +157,9 @@ impl Feeder {
     /// The epoch up to which this lane's partitions can do without the log. The newest marks stay in
     /// it, for a sequencer that restarts.
     pub fn releasable(&self, assembled: Epoch) -> Epoch {
-        let released = self.partitions.keys().map(|&partition| self.released_by(partition));
-        released.min().map_or(assembled, |least| least.min(self.marked_in.back(1)))
+        let partitions = self.partitions.iter();
+        let released = partitions.map(|(&id, fed)| self.released_by(id).min(fed.marked_in.back(1)));
+        released.min().unwrap_or(assembled)
     }
 
     /// The replicas of a partition that subscribe here.
@@ -204,8 +213,8 @@ impl Feeder {
         }
     }
 
-    /// Writes the next entry of a stash, if this sequencer leads and a partition needs one. It must
-    /// have assembled every epoch, or an earlier stash might be missing from the shelf.
+    /// Writes the next entry of a stash, if this sequencer leads and a partition needs one. No
+    /// earlier stash may be missing from the shelf: see `Assembler::has_recovered_skipped`.
     pub fn stash(&mut self, lane: &mut Lane, assembled: Epoch, context: &mut Context) {
         let term = lane.group.term();
         let released = self.pass.as_ref().map(|pass| self.released_by(pass.partition));

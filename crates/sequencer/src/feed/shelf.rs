@@ -3,11 +3,14 @@
 //! After a restart they are assembled again from the log, so the log must be kept for as long as
 //! they are. A partition that is down would therefore fill every lane's disk. But little is ordered
 //! for it while it is down, so its lane *stashes* its slices: writes them at the head of the log,
-//! again and again, letting the rest be trimmed.
+//! again and again, letting the rest be trimmed. If the lane itself is down, its deputy does that.
 
-use std::{collections::VecDeque, time::Duration};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
+};
 
-use lockstep_model::{Epoch, Event, PartitionId, Time, log::Stash, slice::Slice};
+use lockstep_model::{Epoch, Event, LaneId, PartitionId, Time, log::Stash, slice::Slice};
 
 use crate::context::Context;
 
@@ -22,8 +25,9 @@ pub struct Shelf {
     slices: VecDeque<Slice>,
     /// The slices up to here are in a stash that an epoch covers.
     stashed: Epoch,
-    /// The entries so far of a pass that was seen from its first.
-    unstashing: Option<Vec<Slice>>,
+    /// The entries so far of each pass that was seen from its first, by the lane that writes it.
+    /// A lane and its deputy may both be writing one.
+    unstashing: BTreeMap<LaneId, Stash>,
 }
 
 /// A stash that is being written.
@@ -69,6 +73,8 @@ impl Shelf {
     pub fn trim(&mut self, through: Epoch) {
         self.base = self.base.max(through);
         while self.slices.pop_front_if(|slice| slice.epoch <= through).is_some() {}
+        // A deputy abandons its pass when the ward returns.
+        self.unstashing.retain(|_, pass| pass.through >= through);
     }
 
     pub fn start_pass(&self, partition: PartitionId, through: Epoch, term: u64) -> Pass {
@@ -83,17 +89,24 @@ impl Shelf {
     }
 
     /// Takes in an assembled entry of a stash. The last one fills in what a restart has lost.
-    pub fn unstash(&mut self, stash: Stash, context: &mut Context) {
-        if stash.first {
-            self.unstashing = Some(Vec::new());
+    pub fn unstash(&mut self, writer: LaneId, entry: Stash, context: &mut Context) {
+        let is_last = entry.last;
+        if entry.first {
+            self.unstashing.insert(writer, entry);
+        } else if let Some(pass) = self.unstashing.get_mut(&writer) {
+            assert_eq!((pass.after, pass.through), (entry.after, entry.through), "two passes mix");
+            pass.slices.extend(entry.slices);
         }
-        let Some(slices) = &mut self.unstashing else { return };
-        slices.extend(stash.slices);
-        let Some(slices) = self.unstashing.take_if(|_| stash.last) else { return };
+        let Some(stash) = is_last.then(|| self.unstashing.remove(&writer)).flatten() else {
+            return;
+        };
         self.stashed = self.stashed.max(stash.through);
         if stash.after < self.base && self.base <= stash.through {
             context.counters.count(Event::StashRestored);
-            for slice in slices.into_iter().rev().filter(|slice| slice.epoch <= self.base) {
+            let feeder = context.topology.feeder_of(stash.partition);
+            let is_handed_back = feeder == context.lane && writer != feeder;
+            context.counters.add(Event::DeputyStashRestored, usize::from(is_handed_back));
+            for slice in stash.slices.into_iter().rev().filter(|slice| slice.epoch <= self.base) {
                 self.slices.push_front(slice);
             }
             self.base = stash.after;

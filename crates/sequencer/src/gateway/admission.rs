@@ -72,7 +72,7 @@ pub struct Admission {
     undelivered_bytes: usize,
     max_undelivered_bytes: usize,
     pub tenants: Tenants,
-    health: Health,
+    pub health: Health,
     faded: Time,
 }
 

@@ -10,12 +10,14 @@
 
 use std::time::Duration;
 
-use lockstep_model::{NodeId, PartitionId, Time, Topology, message::Trouble};
+use lockstep_model::{LaneId, NodeId, PartitionId, Time, Topology, message::Trouble};
 
 use crate::sequencer::PULSE_INTERVAL;
 
-/// Long enough that one lost pulse does not matter.
-const REPORT_LIFETIME: Duration = PULSE_INTERVAL.saturating_mul(5).checked_div(2).unwrap();
+/// Requests that enter the log before a lane's death is noticed hold their keys until the lane is
+/// back, so this is short. A false alarm needs the pulses of all three members to be late, and only
+/// parks requests until the next pulse.
+const REPORT_LIFETIME: Duration = PULSE_INTERVAL.saturating_mul(3).checked_div(2).unwrap();
 
 pub struct Health {
     topology: Topology,
@@ -29,8 +31,8 @@ pub struct Health {
 }
 
 struct Report {
-    /// The value of `Health::listened` at which the report stops counting.
-    expires: Duration,
+    /// The value of `Health::listened` when the report came.
+    heard: Duration,
     troubles: Vec<(PartitionId, Trouble)>,
 }
 
@@ -49,11 +51,12 @@ impl Health {
     /// Takes in the troubles that a pulse lists, and judges every partition again.
     pub fn hear(&mut self, from: NodeId, troubles: Vec<(PartitionId, Trouble)>, now: Time) {
         let NodeId::Sequencer(lane, zone) = from else { panic!("{from} sends no pulses") };
-        // A running sequencer hears its own pulse in every interval, so a longer gap was a pause.
-        self.listened += (now - self.last_pulse_at).min(PULSE_INTERVAL);
-        self.last_pulse_at = now;
-        let expires = self.listened + REPORT_LIFETIME;
-        self.reports[lane.index()][zone.index()] = Some(Report { expires, troubles });
+        // A running sequencer hears its own pulse in every interval, so a long gap was a pause.
+        let gap = now - std::mem::replace(&mut self.last_pulse_at, now);
+        if gap < REPORT_LIFETIME {
+            self.listened += gap;
+        }
+        self.reports[lane.index()][zone.index()] = Some(Report { heard: self.listened, troubles });
 
         for partition in self.topology.all_partitions() {
             self.troubles[partition.index()] = self.judge(partition).cloned();
@@ -66,11 +69,23 @@ impl Health {
         self.troubles[partition.index()].as_ref()
     }
 
+    /// How long no member of the lane has been heard from.
+    pub fn silence(&self, lane: LaneId) -> Duration {
+        let heard = self.reports[lane.index()].iter().flatten().map(|report| report.heard);
+        self.listened - heard.max().unwrap_or_default()
+    }
+
+    /// Whether the lane has no report that still counts.
+    pub fn is_silent(&self, lane: LaneId) -> bool {
+        self.silence(lane) >= REPORT_LIFETIME
+    }
+
     fn judge(&self, partition: PartitionId) -> Option<&Trouble> {
         let reports = self.reports[self.topology.feeder_of(partition).index()].iter().flatten();
-        let views = reports.filter(|report| self.listened < report.expires).map(|report| {
-            report.troubles.iter().find(|(named, _)| *named == partition).map(|(_, it)| it)
-        });
+        let views =
+            reports.filter(|report| self.listened - report.heard < REPORT_LIFETIME).map(|report| {
+                report.troubles.iter().find(|(named, _)| *named == partition).map(|(_, it)| it)
+            });
         // With no recent report at all, the mildest trouble is `Unavailable`.
         Some(Trouble::mildest(views.collect::<Option<Vec<_>>>()?.into_iter()))
     }
@@ -78,7 +93,7 @@ impl Health {
 
 #[cfg(test)]
 mod tests {
-    use lockstep_model::{LaneId, Zone};
+    use lockstep_model::Zone;
 
     use super::*;
 

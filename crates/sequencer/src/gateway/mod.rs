@@ -27,6 +27,7 @@ use arrival::ArrivalClock;
 use busiest::Busiest;
 pub use flights::Leader;
 use flights::{Builder, FORGET_AFTER, Flights};
+use health::Health;
 use lockstep_model::{
     Epoch, Event, LaneId, LogTime, NodeId, Time,
     message::{Flow, Pulse, Scout},
@@ -86,6 +87,10 @@ impl Gateway {
             busiest: Busiest::new(context.boot, context.now),
             draining: false,
         }
+    }
+
+    pub fn health(&self) -> &Health {
+        &self.admission.health
     }
 
     pub fn pending(&self) -> usize {

@@ -1,0 +1,153 @@
+//! Keeps the logs trimmed while all three sequencers of another lane are down.
+//!
+//! The horizon waits for every lane to say that its partitions no longer need the log. A dead lane
+//! says nothing, so every other lane's log would grow until it was full. Each lane therefore has a
+//! *deputy*, the next lane, and is that lane's *ward*. A deputy has two duties.
+//!
+//! - Each of its members keeps a copy of the ward's entries from the horizon on. The ward sends its
+//!   deputy whole entries in place of parts, so the copy can supply any sequencer that needs the
+//!   ward's parts while the ward is down.
+//! - While the ward is silent, the deputy's leader *stands in* for it. It cuts the ward's slices from
+//!   the horizon on, and writes them as stashes into its own log, along with the ward's marks. That
+//!   releases the rest of the log. When the ward returns, it skips to the horizon and finds its
+//!   slices in the stash, just as it would find a stash of its own.
+//!
+//! Safety never depends on the ward being dead, so the two lanes do not coordinate. The ward may be
+//! merely cut off, or return at any moment, and an old leader may stand in beside a new one:
+//!
+//! - Slices are a pure function of the log, so every stash of the same epochs has the same content.
+//! - A stand-in releases only what it has seen a *committed* stash or mark cover.
+//! - A stand-in hears from no replica, so it only repeats marks that are in the log already. A
+//!   repeated mark that lands after a newer one is ignored (see `Feeder::apply_marks`).
+
+use std::{collections::BTreeMap, time::Duration};
+
+use lockstep_model::{Digest, Epoch, Event, LaneId, NodeId, log::Part};
+
+use crate::{
+    assemble::{Assembler, EPOCHS_PER_TURN},
+    context::Context,
+    epochs::Chain,
+    feed::Feeder,
+    lane::Lane,
+};
+
+/// Standing in replays the log from the horizon, which is not worth starting for a few lost pulses.
+const STAND_IN_AFTER: Duration = Duration::from_millis(500);
+
+pub struct Deputy {
+    pub ward: LaneId,
+    /// The ward's entries after the horizon, by index and hash. Some may never have been committed.
+    /// The copy is only in memory: a restarted member pulls it again in order to assemble.
+    copy: BTreeMap<(u64, Digest), Part>,
+    copy_bytes: usize,
+    stand_in: Option<StandIn>,
+}
+
+/// What one of the ward's sequencers would hold, without any replica to feed.
+struct StandIn {
+    assembler: Assembler,
+    feeder: Feeder,
+}
+
+impl Deputy {
+    /// `None` if the cluster has only one lane.
+    pub fn new(context: &Context) -> Option<Deputy> {
+        let ward = context.topology.ward_of(context.lane)?;
+        Some(Deputy { ward, copy: BTreeMap::new(), copy_bytes: 0, stand_in: None })
+    }
+
+    /// Adds whole entries of the ward to the copy.
+    pub fn keep(&mut self, entries: &[Part]) {
+        for entry in entries {
+            if self.copy.insert((entry.id.index, entry.id.hash), entry.clone()).is_none() {
+                self.copy_bytes += entry.bytes();
+            }
+        }
+    }
+
+    /// The ward's entries from `first` on, up to the first gap in the copy.
+    pub fn entries_from(&self, first: u64) -> impl Iterator<Item = Part> {
+        let mut next = first;
+        let entries = self.copy.range((first, Digest::default())..).map(|(_, entry)| entry);
+        let consecutive = entries.take_while(move |entry| {
+            entry.id.index <= std::mem::replace(&mut next, entry.id.index + 1)
+        });
+        consecutive.cloned()
+    }
+
+    pub fn copy_bytes(&self) -> usize {
+        self.copy_bytes
+    }
+
+    /// Takes in parts of `lane` that the stand-in has asked for.
+    pub fn receive(&mut self, from: NodeId, lane: LaneId, parts: Vec<Part>) {
+        if let Some(stand_in) = &mut self.stand_in {
+            stand_in.assembler.receive(from, lane, parts);
+        }
+    }
+
+    /// While this sequencer stands in: the epoch up to which the ward can do without the log.
+    pub fn releasable(&self) -> Option<Epoch> {
+        let StandIn { assembler, feeder } = self.stand_in.as_ref()?;
+        Some(feeder.releasable(assembler.done()))
+    }
+
+    /// What an operator should know.
+    pub fn note(&self) -> Option<String> {
+        let ward = self.stand_in.as_ref().map(|_| self.ward)?;
+        Some(format!("lane {ward} is silent, so this node stashes the work of its partitions"))
+    }
+
+    /// `silence` is how long no member of the ward has been heard from.
+    pub fn poll(
+        &mut self,
+        silence: Duration,
+        lane: &mut Lane,
+        chain: &Chain,
+        context: &mut Context,
+    ) {
+        let trimmed = chain.oldest().cuts[self.ward.index()].entry.index;
+        while let Some(old) = self.copy.first_entry().filter(|entry| entry.key().0 <= trimmed) {
+            self.copy_bytes -= old.remove().bytes();
+        }
+
+        if silence < STAND_IN_AFTER || !lane.group.is_leader() {
+            self.stand_in = None;
+            return;
+        }
+        let stand_in = self.stand_in.get_or_insert_with(|| {
+            tracing::warn!(ward = %self.ward, "standing in for a silent lane");
+            context.counters.count(Event::StoodIn);
+            StandIn {
+                assembler: Assembler::new(self.ward, context),
+                feeder: Feeder::new(self.ward, context),
+            }
+        });
+        stand_in.poll(lane, chain, context);
+    }
+}
+
+impl StandIn {
+    fn poll(&mut self, lane: &mut Lane, chain: &Chain, context: &mut Context) {
+        let StandIn { assembler, feeder } = self;
+        if assembler.skip_trimmed(chain, context) {
+            feeder.restart_after(assembler.done());
+        }
+        for turn in 1..=EPOCHS_PER_TURN {
+            let Some(assembled) = assembler.next(chain, context) else { break };
+            feeder.shelve(assembled.slices, assembled.stashes, context);
+            feeder.apply_marks(assembled.epoch, assembled.marks, context);
+            if turn == EPOCHS_PER_TURN {
+                context.wake_by(context.now);
+            }
+        }
+        // A stash replaces the ones before it, so it must not be written from shelves that still
+        // lack their slices. Waiting for the head would not do: a stand-in has to ask for every
+        // part, so under load it never quite gets there.
+        if assembler.has_recovered_skipped(chain) {
+            feeder.propose_marks(lane, chain.head().cuts[context.lane.index()].entry, context);
+            feeder.stash(lane, assembler.done(), context);
+        }
+    }
+}
