@@ -50,6 +50,12 @@ impl Default for Settings {
 }
 
 impl Settings {
+    /// The time between two epochs when no lane has news. A healthy cluster has no longer gap, so
+    /// whatever waits for an epoch must wait at least this long.
+    pub fn idle_epoch_interval(&self) -> Duration {
+        self.epoch_interval.max(Duration::from_millis(100))
+    }
+
     /// When a request record made at `made` stops counting. It outlives every copy submitted
     /// within `request_ttl` of the first, and the time is rounded up so that records expire in bulk.
     pub fn record_expiry(&self, made: LogTime) -> LogTime {

@@ -20,8 +20,8 @@ use crate::{
     epochs::Chain,
 };
 
-/// A cut that no epoch has covered for this long is sent to every member of the epoch log.
-const RESEND_CUT_AFTER: Duration = Duration::from_millis(25);
+/// A cut whose epoch is this much overdue is sent to every member of the epoch log.
+const RESEND_CUT_AFTER: Duration = Duration::from_millis(20);
 const RESEND_FENCE_AFTER: Duration = Duration::from_millis(500);
 const REPLY_BYTES: usize = 1 << 20;
 /// An asker soon asks again, so a large reply is given this long to arrive before it is repeated.
@@ -165,21 +165,21 @@ impl Lane {
     }
 
     fn report_cut(&mut self, covered: EntryId, chain: &Chain, context: &mut Context) {
-        let now = context.now;
+        let (now, patience) = (context.now, context.settings.epoch_interval + RESEND_CUT_AFTER);
         let Some(entry) =
             self.group.committed_as_leader().filter(|entry| entry.index > covered.index)
         else {
-            (self.covered_index, self.resend_cut_at) = (covered.index, now + RESEND_CUT_AFTER);
+            (self.covered_index, self.resend_cut_at) = (covered.index, now + patience);
             return;
         };
         if covered.index != self.covered_index || self.reported.index <= covered.index {
-            (self.covered_index, self.resend_cut_at) = (covered.index, now + RESEND_CUT_AFTER);
+            (self.covered_index, self.resend_cut_at) = (covered.index, now + patience);
         }
         let (lane, cut) = (context.lane, Cut { entry, leader: context.me.zone() });
         let idle = self.group.is_idle();
         let is_new = std::mem::replace(&mut self.reported, entry) != entry;
         if context.is_due(self.resend_cut_at) {
-            self.resend_cut_at = now + RESEND_CUT_AFTER / 2;
+            self.resend_cut_at = now + patience / 2;
             context.wake_by(self.resend_cut_at);
             for member in context.topology.epoch_members() {
                 context.send(member, Order::Cut { lane, cut, forward: true, idle });

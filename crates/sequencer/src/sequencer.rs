@@ -72,7 +72,7 @@ impl Sequencer {
             gateway: Gateway::new(&context),
             lane,
             cutter,
-            chain: Chain::new(topology),
+            chain: Chain::new(&context),
             assembler: Assembler::new(context.lane, &context),
             feeder: Feeder::new(context.lane, &context),
             deputy: Deputy::new(&context),

@@ -183,8 +183,12 @@ impl ClusterFile {
         let (tuning, default) = (&self.settings, Settings::default());
         let millis = |value: Option<u64>, default| value.map_or(default, Duration::from_millis);
         let seconds = |value: Option<u64>, default| value.map_or(default, Duration::from_secs);
+        let epoch_interval = millis(tuning.epoch_interval_ms, default.epoch_interval);
+        // The replay window bounds the logs, so longer epochs must not make it last longer.
+        let epoch_share = default.epoch_interval.div_duration_f64(epoch_interval).min(1.0);
         Settings {
-            epoch_interval: millis(tuning.epoch_interval_ms, default.epoch_interval),
+            epoch_interval,
+            replay_epochs: (default.replay_epochs as f64 * epoch_share) as u64,
             election_timeout: millis(tuning.election_timeout_ms, default.election_timeout),
             checkpoint_interval: seconds(tuning.checkpoint_interval_s, default.checkpoint_interval),
             request_ttl: seconds(tuning.request_ttl_s, default.request_ttl),

@@ -707,3 +707,35 @@ fn a_sequencer_that_slept_through_a_change_of_epoch_leader_asks_for_epochs_only_
         world.demand_serving();
     }
 }
+
+#[test]
+fn with_the_longest_epochs_every_node_keeps_serving_and_no_request_is_sent_twice() {
+    for topology in [SMALL, WIDE] {
+        let mut scenario = Scenario::calm(1, topology);
+        scenario.settings.epoch_interval = Duration::from_secs(1);
+        let mut world = World::new(scenario);
+        world.demand_serving();
+        world.run_for(5 * SECOND);
+        let resubmitted = world.tally().counters.get(Event::Resubmitted);
+
+        let (sequencers, mut tokens) = (topology.sequencers().collect::<Vec<_>>(), Vec::new());
+        for &via in sequencers.iter().cycle().take(1000) {
+            let adds =
+                (0..topology.partitions).map(|at| Mutation::Add(key_on(topology, at).into(), 1));
+            let txn = world.seal(update(Vec::new(), adds.collect()));
+            tokens.push(world.submit(via, &txn, Wait::Outcome, 3 * SECOND));
+            world.run_for(23 * MS);
+            for node in topology.nodes() {
+                let serving = match node {
+                    NodeId::Sequencer(..) => world.sequencer_status(node).unwrap().serving,
+                    NodeId::Replica(..) => world.replica_status(node).unwrap().serving,
+                };
+                assert!(serving, "{node} does not serve at {} ms", world.now() / MS);
+            }
+        }
+        world.run_for(3 * SECOND);
+        assert!(tokens.iter().all(|&token| world.answer(token).is_some_and(committed)));
+        assert_eq!(world.tally().counters.get(Event::Resubmitted), resubmitted);
+        world.settle();
+    }
+}

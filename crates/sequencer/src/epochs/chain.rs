@@ -6,15 +6,15 @@
 use std::{collections::VecDeque, time::Duration};
 
 use lockstep_model::{
-    Epoch, Event, NodeId, Time, Topology,
+    Epoch, Event, NodeId, Time,
     log::{EpochRecord, Stamp},
     message::Order,
 };
 
 use crate::context::Context;
 
-/// Even an idle cluster has an epoch every 100 ms.
-const OUT_OF_TOUCH_AFTER: Duration = Duration::from_millis(500);
+/// A sequencer is out of touch once the next epoch is this much overdue.
+const MAX_EPOCH_DELAY: Duration = Duration::from_millis(400);
 const ASK_INTERVAL: Duration = Duration::from_millis(20);
 const REPLY_EPOCHS: usize = 2048;
 
@@ -26,16 +26,18 @@ pub struct Chain {
     newest: Epoch,
     /// When the head last moved up to that.
     current_at: Option<Time>,
+    out_of_touch_after: Duration,
     next_ask: Time,
 }
 
 impl Chain {
-    pub fn new(topology: Topology) -> Chain {
+    pub fn new(context: &Context) -> Chain {
         Chain {
-            records: VecDeque::from([(EpochRecord::genesis(topology), Stamp::default())]),
+            records: VecDeque::from([(EpochRecord::genesis(context.topology), Stamp::default())]),
             leader: None,
             newest: Epoch(0),
             current_at: None,
+            out_of_touch_after: context.settings.idle_epoch_interval() + MAX_EPOCH_DELAY,
             next_ask: Time::default(),
         }
     }
@@ -62,7 +64,7 @@ impl Chain {
     }
 
     pub fn is_in_touch(&self, now: Time) -> bool {
-        self.current_at.is_some_and(|at| now - at < OUT_OF_TOUCH_AFTER)
+        self.current_at.is_some_and(|at| now - at < self.out_of_touch_after)
     }
 
     /// Takes in an [`Order::Epochs`], and tells `observe` of each new record.
@@ -120,7 +122,7 @@ impl Chain {
 
     /// Asks a peer that is ahead, if the leader's announcements are not getting here.
     pub fn hear_of(&mut self, from: NodeId, head: Epoch, context: &mut Context) {
-        let quiet = self.current_at.is_none_or(|at| context.now - at > OUT_OF_TOUCH_AFTER / 3);
+        let quiet = self.current_at.is_none_or(|at| context.now - at > self.out_of_touch_after / 3);
         if head > self.head().epoch && quiet {
             self.ask(from, context);
         }

@@ -18,8 +18,8 @@ use crate::{
     context::Context,
 };
 
-const IDLE_INTERVAL: Duration = Duration::from_millis(100);
-/// The most that log time moves in one epoch, whatever the leader's clock does.
+/// The most that log time moves in one epoch, whatever the leader's clock does. With epochs
+/// as long as this, log time runs slightly slow, which only makes request ids last longer.
 const LONGEST_STEP: Duration = Duration::from_secs(1);
 /// The most that an epoch is stretched for a contended loan's sake, and how long that takes to fade.
 const LONGEST_STRETCH: Duration = Duration::from_millis(10);
@@ -146,8 +146,11 @@ impl Cutter {
         let has_news = (0..self.cuts.len()).any(moves) || !self.fences.is_empty();
         let stretch = LONGEST_STRETCH
             .mul_f64((self.stretched_until - now).div_duration_f64(STRETCH_FADES_IN));
-        let interval =
-            if has_news { context.settings.epoch_interval + stretch } else { IDLE_INTERVAL };
+        let interval = if has_news {
+            context.settings.epoch_interval + stretch
+        } else {
+            context.settings.idle_epoch_interval()
+        };
         let uncommitted = self.group.log().last().index - reign.announced;
         if !context.is_due(reign.cut_at + interval)
             || (uncommitted >= MOST_UNCOMMITTED && reign.cut_at != Time::default())
@@ -175,7 +178,7 @@ impl Cutter {
         context.counters.count(Event::EpochCut);
         self.group.propose(codec::encode(&record).into(), context);
         (reign.last, reign.cut_at, reign.clock) = (record, now, reign.clock + elapsed);
-        context.wake_by(now + IDLE_INTERVAL);
+        context.wake_by(now + context.settings.idle_epoch_interval());
     }
 
     /// Releases the epochs that have been committed.

@@ -39,6 +39,8 @@ pub struct Flights {
     pub usual_delay: Duration,
     /// When an epoch was last assembled. Without epochs, no lane is to blame for a delay.
     progress_at: Time,
+    /// A batch may wait this long for its epoch with nothing wrong, so every timeout allows for it.
+    epoch_interval: Duration,
 }
 
 pub struct Flight {
@@ -111,6 +113,7 @@ impl Flights {
             suspect_until: vec![Time::default(); context.topology.lanes.into()],
             usual_delay: Duration::ZERO,
             progress_at: context.now,
+            epoch_interval: context.settings.epoch_interval,
         }
     }
 
@@ -197,9 +200,10 @@ impl Flights {
     /// batch may still turn up, which the request's record makes harmless.
     pub fn write_off(&mut self, outlook: &Outlook, now: Time) -> Vec<(Handle, u64)> {
         self.by_number.retain(|_, flight| match flight.unanswered {
-            0 => now - flight.sent < COMPARE_FOR,
+            0 => now - flight.sent < COMPARE_FOR + self.epoch_interval,
             _ => !flight.written_off || now - flight.sent < FORGET_AFTER,
         });
+        let least_patience = LEAST_PATIENCE.max(2 * self.epoch_interval);
         let mut unanswered = Vec::new();
         for (&number, flight) in
             self.by_number.iter_mut().filter(|(_, f)| f.unanswered > 0 && !f.written_off)
@@ -211,9 +215,9 @@ impl Flights {
             // but a copy for every election would swamp a lane that is overloaded already.
             let lost = outlook.assembled_terms[flight.lane.index()] > flight.term;
             let overdue =
-                self.progress_at - flight.sent > LEAST_PATIENCE.max(4 * self.usual_delay) * backoff;
+                self.progress_at - flight.sent > least_patience.max(4 * self.usual_delay) * backoff;
             flight.written_off = match flight.covered {
-                true => now - flight.sent > VERDICT_PATIENCE * backoff,
+                true => now - flight.sent > VERDICT_PATIENCE * backoff + self.epoch_interval,
                 false => lost || overdue || (deposed && flight.retries == 0),
             };
             if flight.written_off {
