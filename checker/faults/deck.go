@@ -52,6 +52,7 @@ var deck = map[string]func(*run){
 	"dead-and-rebooted-lane":      func(r *run) { r.deadAndRebooted(pick(r, r.Lanes)) },
 	"dead-and-rebooted-epoch-log": func(r *run) { r.deadAndRebooted(r.epochLog()) },
 	"lone-sequencer":              loneSequencer,
+	"dead-lane":                   deadLane,
 	"lone-replica":                loneReplica,
 }
 

@@ -7,6 +7,7 @@ import (
 	"regexp"
 
 	"lockstep/checker/cluster"
+	"lockstep/checker/history"
 	"lockstep/checker/load"
 )
 
@@ -124,6 +125,62 @@ func loneSequencer(r *run) {
 	r.hold()
 	living := filter(r.Sequencers(), func(node *Node) bool { return node != first && node != second })
 	r.demandServiceThrough(living, "while "+lone.Name+" was alone in its lane")
+}
+
+// deadLane kills all of a lane that the epoch log can do without. What names the lane's partitions
+// must be refused as unavailable, and the other partitions must serve through every living
+// sequencer, also after each of those has restarted.
+func deadLane(r *run) {
+	members := r.epochLog()
+	var dispensable []int
+	for lane, nodes := range r.Lanes {
+		if lost := filter(members, func(node *Node) bool { return nodes[node.Zone] == node }); 2*len(lost) < len(members) {
+			dispensable = append(dispensable, lane)
+		}
+	}
+	if len(dispensable) == 0 {
+		r.say("  the epoch log needs every lane")
+		return
+	}
+	dead := pick(r, dispensable)
+	var fed, unfed []int
+	for partition := range r.Partitions {
+		if partition%len(r.Lanes) == dead {
+			unfed = append(unfed, partition)
+		} else {
+			fed = append(fed, partition)
+		}
+	}
+	r.kill(r.Lanes[dead]...)
+	living := filter(r.Sequencers(), (*Node).Alive)
+	demand := func(partitions []int, status history.Status, code string) {
+		for _, node := range living {
+			must(r.await(func() error {
+				if len(partitions) == 0 {
+					return nil
+				}
+				if answer := r.load.WriteThrough(node.Name, partitions...); answer.Status != status || answer.Code() != code {
+					return fmt.Errorf("with lane %d dead, a write to partitions %v through %s was not %s %s in %v: %s",
+						dead, partitions, node, status, code, load.Deadline, history.JSON(answer))
+				}
+				return nil
+			}))
+		}
+	}
+	r.hold()
+	demand(unfed, history.Refused, "partition_unavailable")
+	demand(fed, history.Committed, "")
+	for _, i := range r.Perm(len(living)) {
+		r.kill(living[i])
+		r.start(living[i])
+		must(r.await(func() error {
+			if status, err := living[i].Status(); err != nil || !status.Serving {
+				return fmt.Errorf("%s did not serve in %v with lane %d dead (%v): it notes %q", living[i], load.Deadline, dead, err, status.Notes)
+			}
+			return nil
+		}))
+	}
+	demand(fed, history.Committed, "")
 }
 
 // loneReplica leaves each partition one replica, which has no flipped bit, for several checkpoints.
