@@ -25,7 +25,9 @@ pub struct Health {
     reports: Vec<[Option<Report>; 3]>,
     /// How long this sequencer has been listening, not counting its own pauses.
     listened: Duration,
-    last_pulse_at: Time,
+    aged_at: Time,
+    /// The value of `listened` at which the next report stops counting.
+    next_expiry: Duration,
     /// By partition.
     troubles: Vec<Option<Trouble>>,
 }
@@ -43,7 +45,8 @@ impl Health {
             topology,
             reports: topology.all_lanes().map(|_| Default::default()).collect(),
             listened: Duration::ZERO,
-            last_pulse_at: Time::default(),
+            aged_at: Time::default(),
+            next_expiry: Duration::MAX,
             troubles: vec![None; topology.partitions.into()],
         }
     }
@@ -51,15 +54,21 @@ impl Health {
     /// Takes in the troubles that a pulse lists, and judges every partition again.
     pub fn hear(&mut self, from: NodeId, troubles: Vec<(PartitionId, Trouble)>, now: Time) {
         let NodeId::Sequencer(lane, zone) = from else { panic!("{from} sends no pulses") };
+        self.age(now);
+        self.reports[lane.index()][zone.index()] = Some(Report { heard: self.listened, troubles });
+        self.judge_all();
+    }
+
+    /// Lets time pass, so that a report stops counting when it expires and not at the next pulse.
+    #[inline]
+    pub fn age(&mut self, now: Time) {
         // A running sequencer hears its own pulse in every interval, so a long gap was a pause.
-        let gap = now - std::mem::replace(&mut self.last_pulse_at, now);
+        let gap = now - std::mem::replace(&mut self.aged_at, now);
         if gap < REPORT_LIFETIME {
             self.listened += gap;
         }
-        self.reports[lane.index()][zone.index()] = Some(Report { heard: self.listened, troubles });
-
-        for partition in self.topology.all_partitions() {
-            self.troubles[partition.index()] = self.judge(partition).cloned();
+        if self.listened >= self.next_expiry {
+            self.judge_all();
         }
     }
 
@@ -78,6 +87,14 @@ impl Health {
     /// Whether the lane has no report that still counts.
     pub fn is_silent(&self, lane: LaneId) -> bool {
         self.silence(lane) >= REPORT_LIFETIME
+    }
+
+    fn judge_all(&mut self) {
+        for partition in self.topology.all_partitions() {
+            self.troubles[partition.index()] = self.judge(partition).cloned();
+        }
+        let expiries = self.reports.iter().flatten().flatten().map(|it| it.heard + REPORT_LIFETIME);
+        self.next_expiry = expiries.filter(|&at| at > self.listened).min().unwrap_or(Duration::MAX);
     }
 
     fn judge(&self, partition: PartitionId) -> Option<&Trouble> {
@@ -116,11 +133,11 @@ mod tests {
         let mut health = Health::new(TOPOLOGY);
         hear_lanes(&mut health, &[0, 1], 1000);
         assert_eq!(unavailable(&health), []);
-        for millis in [1100, 1200, 1300] {
-            hear_lanes(&mut health, &[0], millis);
-        }
+        hear_lanes(&mut health, &[0], 1100);
+        assert_eq!(unavailable(&health), []);
+        health.age(Time { micros: 1_150_000 });
         assert_eq!(unavailable(&health), [1, 3]);
-        hear_lanes(&mut health, &[1], 1310);
+        hear_lanes(&mut health, &[1], 1160);
         assert_eq!(unavailable(&health), []);
     }
 

@@ -172,6 +172,7 @@ impl Gateway {
 
     pub fn poll(&mut self, outlook: &Outlook, context: &mut Context) {
         let now = context.now;
+        self.admission.health.age(now);
         if now >= self.next_sweep {
             self.next_sweep = now + SWEEP_INTERVAL;
             self.admission.fade(self.flights.usual_delay, outlook.horizon, now);
