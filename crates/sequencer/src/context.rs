@@ -30,6 +30,32 @@ pub struct Context {
 }
 
 impl Context {
+    pub fn new(
+        me: NodeId,
+        topology: Topology,
+        settings: Settings,
+        seed: u64,
+        now: Time,
+    ) -> Context {
+        let NodeId::Sequencer(lane, _) = me else { panic!("{me} is not a sequencer") };
+        let mut random = fastrand::Rng::with_seed(seed);
+        Context {
+            me,
+            lane,
+            topology,
+            settings,
+            now,
+            boot: random.u64(1..),
+            random,
+            counters: Counters::default(),
+            effects: Effects::default(),
+            loopback: VecDeque::new(),
+            unsynced: VecDeque::new(),
+            wake: now,
+            fault: None,
+        }
+    }
+
     pub fn send(&mut self, to: NodeId, message: impl Into<Message>) {
         if to == self.me {
             self.loopback.push_back(message.into());

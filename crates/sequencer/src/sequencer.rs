@@ -1,9 +1,9 @@
 //! A sequencer: its parts, and the routing of messages among them.
 
-use std::{collections::VecDeque, time::Duration};
+use std::time::Duration;
 
 use lockstep_model::{
-    Counters, Event, LaneId, NodeId, PartitionId, Settings, Time, Topology,
+    Event, LaneId, NodeId, PartitionId, Settings, Time, Topology,
     message::{Flow, Message, Order, Pulse, Relayed, Trouble},
     store::{Fault, LogId, Promises},
 };
@@ -45,23 +45,7 @@ pub struct Sequencer {
 
 impl Sequencer {
     pub fn new(me: NodeId, topology: Topology, settings: Settings, boot: Boot, now: Time) -> Self {
-        let NodeId::Sequencer(lane, _) = me else { panic!("{me} is not a sequencer") };
-        let mut random = fastrand::Rng::with_seed(boot.seed);
-        let mut context = Context {
-            me,
-            lane,
-            topology,
-            settings,
-            now,
-            boot: random.u64(1..),
-            random,
-            counters: Counters::default(),
-            effects: Effects::default(),
-            loopback: VecDeque::new(),
-            unsynced: VecDeque::new(),
-            wake: now,
-            fault: None,
-        };
+        let mut context = Context::new(me, topology, settings, boot.seed, now);
         let mut lane = Lane::new(boot.lane_log, boot.trust_disk, &mut context);
         lane.group.recall(boot.promised.lane, &mut context);
         let mut cutter = Cutter::new(boot.epoch_log, boot.trust_disk, &context);

@@ -248,3 +248,65 @@ impl Feeder {
 fn marks_interval(context: &Context) -> Duration {
     MARKS_INTERVAL.min(context.settings.checkpoint_interval)
 }
+
+#[cfg(test)]
+mod tests {
+    use lockstep_model::{LogTime, Settings, Topology};
+
+    use super::*;
+
+    const WARD: LaneId = LaneId(0);
+    const DEPUTY: LaneId = LaneId(1);
+    const PARTITION: PartitionId = PartitionId(0);
+
+    fn feeder_of_the_ward() -> (Feeder, Context) {
+        let (me, topology) =
+            (NodeId::Sequencer(WARD, Zone(0)), Topology { partitions: 1, lanes: 2 });
+        let context = Context::new(me, topology, Settings::default(), 1, Time::default());
+        (Feeder::new(WARD, &context), context)
+    }
+
+    /// One of the two entries of a pass over epochs 1 and 2, with the slice of that epoch.
+    fn stash_entry(epoch: u64) -> Stash {
+        let slice = Slice {
+            epoch: Epoch(epoch),
+            time: LogTime::default(),
+            lends: Default::default(),
+            hosted: Default::default(),
+            crossing: 0,
+            locals: Vec::new(),
+        };
+        let (after, through, first, last) = (Epoch(0), Epoch(50), epoch == 1, epoch == 2);
+        Stash { partition: PARTITION, after, through, first, last, slices: vec![slice] }
+    }
+
+    #[test]
+    fn a_stale_mark_from_the_deputy_neither_replaces_the_newest_nor_releases_its_epoch() {
+        let (mut feeder, mut context) = feeder_of_the_ward();
+        let mark = |through| vec![(PARTITION, Mark { through: Epoch(through), open: Vec::new() })];
+        feeder.apply_marks(Epoch(20), mark(10), &mut context);
+        feeder.apply_marks(Epoch(30), mark(5), &mut context);
+        assert_eq!(feeder.releasable(Epoch(60)), Epoch(10));
+
+        // A stash frees the log up to epoch 50, but a restart still needs the mark in epoch 20.
+        let stash = [1, 2].map(|epoch| (DEPUTY, stash_entry(epoch)));
+        feeder.shelve(Vec::new(), stash.into(), &mut context);
+        assert_eq!(feeder.releasable(Epoch(60)), Epoch(19));
+        feeder.apply_marks(Epoch(55), mark(10), &mut context);
+        assert_eq!(feeder.releasable(Epoch(60)), Epoch(50));
+    }
+
+    #[test]
+    fn passes_that_a_lane_and_its_deputy_write_at_the_same_time_do_not_mix() {
+        let (mut feeder, mut context) = feeder_of_the_ward();
+        feeder.restart_after(Epoch(40));
+        let entries = [(WARD, 1), (DEPUTY, 1), (WARD, 2)];
+        let entries = entries.map(|(writer, epoch)| match writer {
+            WARD => (writer, stash_entry(epoch)),
+            _ => (writer, Stash { slices: Vec::new(), ..stash_entry(epoch) }),
+        });
+        feeder.shelve(Vec::new(), entries.into(), &mut context);
+        let restored = feeder.fed(PARTITION).shelf.since(Epoch(0)).map(|slice| slice.epoch.0);
+        assert_eq!(restored.collect::<Vec<_>>(), [1, 2]);
+    }
+}
