@@ -368,7 +368,11 @@ fn kill_lanes_and_strand_work(world: &mut World, lanes: &[u16], via: NodeId, key
 #[test]
 fn the_other_lanes_serve_and_their_logs_stay_bounded_while_a_lane_is_down_for_minutes() {
     // Lane 0 feeds partitions 0 and 3, and lane 1 is its deputy.
-    let mut world = running(WIDE);
+    let mut scenario = Scenario::calm(1, WIDE);
+    scenario.settings.replay_epochs = 500;
+    let mut world = World::new(scenario);
+    world.demand_serving();
+    world.run_for(SECOND);
     let (via, stranded) = (sequencers_of(2)[0], key_on(WIDE, 3));
     kill_lanes_and_strand_work(&mut world, &[0], via, &stranded);
     let unfed = ask(&mut world, via, put(&stranded, "refused"), 5 * SECOND);
@@ -387,6 +391,7 @@ fn the_other_lanes_serve_and_their_logs_stay_bounded_while_a_lane_is_down_for_mi
         world.run_for(SECOND);
         demand_service_on(&mut world, WIDE, &[1, 2]);
         for status in WIDE.sequencers().filter_map(|node| world.sequencer_status(node)) {
+            assert!(status.serving, "in second {second}: {:?}", status.notes);
             let held = [status.log_bytes, status.ward_log_bytes, status.epoch.0 - status.horizon.0];
             let most = &mut most[second / 60];
             *most = [0, 1, 2].map(|kind| held[kind].max(most[kind]));
@@ -405,7 +410,7 @@ fn the_other_lanes_serve_and_their_logs_stay_bounded_while_a_lane_is_down_for_mi
 fn a_lane_that_restarts_while_another_is_down_gets_the_dead_lanes_entries_from_its_deputy() {
     // Nothing is trimmed in this story, so lane 2 has to assemble all of lane 0's entries again.
     let mut scenario = Scenario::calm(1, WIDE);
-    scenario.settings.checkpoint_interval = Duration::from_secs(3600);
+    scenario.settings.replay_epochs = 1_000_000;
     let mut world = World::new(scenario);
     world.demand_serving();
     world.run_for(3 * SECOND);
