@@ -38,7 +38,7 @@ death was noticed. A feeder notices dead replicas in 50 ms, because it expects a
 | Spill the pinned log to disk | It only moves the limit. |
 | **A deputy writes the dead lane's stashes** | A [stash](recovery.md) already solves this for a dead partition, and the returning lane reads it with the code that it has. |
 
-`sequencer/deputy.rs` explains the design. Four points took thought.
+`sequencer/deputy.rs` explains the design. Five points took thought.
 
 - **The deputy is sent whole entries.** The first plan added only the ward's own local transactions to the deputy's parts. But a
   restarted sequencer of a third lane needs *its* share of the dead lane's entries, and would have stalled. The price is one
@@ -51,6 +51,8 @@ death was noticed. A feeder notices dead replicas in 50 ms, because it expects a
 - **When may a stash be written?** The old rule was "after assembling every known epoch". A stand-in pulls all its parts, and may
   never get there. The exact rule is "after assembling the epoch that moved the horizon to where the replay began". A lane's own
   feeder now obeys it too, since the epochs that it knows of may end before that one.
+- **A deploy is stashed once for each partition that is down.** The gateways' allowance for deploys during an outage counted it
+  once, which for a lane of twenty partitions is twenty times too little. The story of a long outage showed the growth.
 
 A real outage of four minutes, with three lanes at 6,000 trades/s. The table has `lockstep_log_bytes` of a deputy's member, in MB.
 The lane served again one second after its restart, and all hashes were equal.

@@ -320,9 +320,10 @@ fn the_logs_stay_bounded_while_a_partition_is_down_for_minutes() {
     let saved = world.submit(via, &stranded, Wait::Saved, SECOND);
 
     let mut most_log_bytes = [0; 2];
-    for second in 0..120 {
-        world.run_for(SECOND);
-        let most = &mut most_log_bytes[second / 60];
+    // The log peaks for a moment after each stash is written, until the one before is trimmed.
+    for step in 0..12_000 {
+        world.run_for(10 * MS);
+        let most = &mut most_log_bytes[step / 6000];
         *most = world.sequencer_status(via).unwrap().log_bytes.max(*most);
     }
     let [first_minute, second_minute] = most_log_bytes;
@@ -370,6 +371,9 @@ fn the_other_lanes_serve_and_their_logs_stay_bounded_while_a_lane_is_down_for_mi
     // Lane 0 feeds partitions 0 and 3, and lane 1 is its deputy.
     let mut scenario = Scenario::calm(1, WIDE);
     scenario.settings.replay_epochs = 500;
+    // Deploys are stashed too, until each sequencer has used its share of the log for them. The log
+    // is small enough for that to happen within half a minute.
+    scenario.settings.memory.log_bytes = 512 << 10;
     let mut world = World::new(scenario);
     world.demand_serving();
     world.run_for(SECOND);
@@ -378,9 +382,10 @@ fn the_other_lanes_serve_and_their_logs_stay_bounded_while_a_lane_is_down_for_mi
     let unfed = ask(&mut world, via, put(&stranded, "refused"), 5 * SECOND);
     assert_eq!(unfed, Answer::Refused(Refusal::PartitionUnavailable(PartitionId(3))));
 
-    // For each minute, the most that any sequencer holds: log, copy of its ward's log, and epochs.
-    let mut most = [[0; 3]; 3];
-    for second in 0..180 {
+    // For each half of the outage, the most that any sequencer holds: log, copy of its ward's log,
+    // and epochs. The restarts are in the first half, because each renews a share for deploys.
+    let mut most = [[0; 3]; 2];
+    for second in 0..240 {
         // The first two restart while the dead lane's last entries are still needed.
         let restarted = match second {
             0 | 50 => Some(sequencers_of(2)[1]),
@@ -388,16 +393,21 @@ fn the_other_lanes_serve_and_their_logs_stay_bounded_while_a_lane_is_down_for_mi
             _ => None,
         };
         restarted.into_iter().for_each(|node| world.kill(node, 50 * MS));
-        world.run_for(SECOND);
+        for _ in 0..100 {
+            world.run_for(10 * MS);
+            for status in WIDE.sequencers().filter_map(|node| world.sequencer_status(node)) {
+                let epochs = status.epoch.0 - status.horizon.0;
+                let (held, most) =
+                    ([status.log_bytes, status.ward_log_bytes, epochs], &mut most[second / 120]);
+                *most = [0, 1, 2].map(|kind| held[kind].max(most[kind]));
+            }
+        }
         demand_service_on(&mut world, WIDE, &[1, 2]);
         for status in WIDE.sequencers().filter_map(|node| world.sequencer_status(node)) {
             assert!(status.serving, "in second {second}: {:?}", status.notes);
-            let held = [status.log_bytes, status.ward_log_bytes, status.epoch.0 - status.horizon.0];
-            let most = &mut most[second / 60];
-            *most = [0, 1, 2].map(|kind| held[kind].max(most[kind]));
         }
     }
-    assert!((0..3).all(|kind| most[2][kind] < most[0][kind] * 5 / 4), "{most:?}");
+    assert!((0..3).all(|kind| most[1][kind] < most[0][kind] * 5 / 4), "{most:?}");
 
     // Only the stash in the deputy's log still has the stranded work.
     world.heal();

@@ -54,6 +54,8 @@ const CATALOG_WINDOW: u32 = 4096;
 const LOG_QUOTA_DIVISOR: usize = 8;
 /// The deploys that one sequencer admits while a partition is down may take this fraction of the log.
 const UNDELIVERED_DIVISOR: usize = 64;
+/// About what a stashed slice takes besides its transactions.
+const SLICE_OVERHEAD_BYTES: usize = 64;
 const SKETCH_WIDTH: usize = 4096;
 pub const PATIENCE: Duration = Duration::from_millis(400);
 const LONG_PATIENCE: Duration = Duration::from_secs(2);
@@ -279,8 +281,10 @@ impl Admission {
     #[inline]
     pub fn enter(&mut self, submission: &Submission, charge: &Charge) {
         if submission.is_urgent {
-            if submission.partitions.is_empty() && self.first_down().is_some() {
-                self.undelivered_bytes += submission.encoded.len();
+            if submission.partitions.is_empty() {
+                // Each partition that is down has its own stash, and a dead lane has many of them.
+                let down = self.topology.all_partitions().filter(|&it| self.is_down(it)).count();
+                self.undelivered_bytes += down * (submission.encoded.len() + SLICE_OVERHEAD_BYTES);
             }
             return self.catalog.enter(charge.weight);
         }
