@@ -66,9 +66,9 @@ impl Memory {
             module_bytes: 2 * part,
             store_bytes: part / 2,
             replica_api_bytes: 4 * part,
-            log_bytes: 12 * part,
+            log_bytes: 8 * part,
             pending_bytes: 4 * part,
-            sequencer_api_bytes: 24 * part,
+            sequencer_api_bytes: 22 * part,
             peer_bytes: 3 * part,
         }
     }

@@ -26,9 +26,10 @@ use lockstep_model::{
 
 use super::{
     Outlook, Refusal, Submission, Wait,
+    flights::OrderingDelay,
     health::Health,
     limiter::{Limiter, MAX_REST, kept_after},
-    tenants::{Account, Class, Tenants},
+    tenants::{Account, Class, Tenants, Turns},
 };
 use crate::context::Context;
 
@@ -45,6 +46,8 @@ const WAIT_PER_ORDERING_DELAY: u32 = 4;
 const LEAST_SHARED_WAIT: Duration = Duration::from_millis(60);
 /// Well short of the timeouts that would take a queue for a failure.
 const MOST_SHARED_WAIT: Duration = Duration::from_millis(200);
+/// The least target delay of a contended tenant, which is the queue that it can make others wait in.
+const MIN_TENANT_WAIT: Duration = Duration::from_millis(20);
 const LEAST_SHARED_WINDOW: u32 = 2048;
 /// A client may hold this many times the room that is left, so there is always some for another.
 const CLIENT_SHARE: u32 = 4;
@@ -52,7 +55,8 @@ const CLIENT_SHARE: u32 = 4;
 const CATALOG_WINDOW: u32 = 4096;
 /// Once the log is half full, a tenant may fill only this fraction of it through one sequencer.
 const LOG_QUOTA_DIVISOR: usize = 8;
-/// The deploys that one sequencer admits while a partition is down may take this fraction of the log.
+/// The deploys that one sequencer admits while a partition is down may take this fraction of the
+/// log. Roll-backs and changes to tokens may take as much again, so that deploys cannot shut them out.
 const UNDELIVERED_DIVISOR: usize = 64;
 /// About what a stashed slice takes besides its transactions.
 const SLICE_OVERHEAD_BYTES: usize = 64;
@@ -75,6 +79,7 @@ pub struct Admission {
     max_undelivered_bytes: usize,
     pub tenants: Tenants,
     pub health: Health,
+    pub turns: Turns,
     faded: Time,
 }
 
@@ -121,7 +126,7 @@ impl Charge {
 }
 
 impl Admission {
-    pub fn new(topology: Topology, memory: &Memory) -> Admission {
+    pub fn new(me: NodeId, topology: Topology, memory: &Memory) -> Admission {
         Admission {
             topology,
             key_window: (KEY_WINDOW / u32::from(topology.lanes)).max(LEAST_KEY_WINDOW),
@@ -134,6 +139,7 @@ impl Admission {
             max_undelivered_bytes: memory.log_bytes / UNDELIVERED_DIVISOR,
             tenants: Tenants::new(topology),
             health: Health::new(topology),
+            turns: Turns::new(topology, me),
             faded: Time::default(),
         }
     }
@@ -177,7 +183,8 @@ impl Admission {
         let (flow, now) = (charge.flow(submission), charge.since);
         if submission.is_urgent {
             if submission.partitions.is_empty()
-                && self.undelivered_bytes > self.max_undelivered_bytes
+                && self.undelivered_bytes
+                    > self.max_undelivered_bytes * if submission.is_remedy { 2 } else { 1 }
             {
                 return self.first_down().map(Obstacle::Unavailable);
             }
@@ -187,11 +194,13 @@ impl Admission {
         let account = self.tenants.open(flow);
         if flow.heavy {
             let class = Class::of(charge.weight);
-            let busy = !account.has_room_for(class, now);
+            let takes_turns = class == Class::Huge && account.has_neighbours();
+            let busy = !account.has_room_for(class, now)
+                || (takes_turns && !self.turns.is_ours(flow.tenant, charge.weight));
             return self.trouble(submission).or(busy.then_some(Obstacle::Share(class)));
         }
         let over_share = account.busy_partition(&submission.partitions, now);
-        let tenant_holds = if account.has_neighbours() { account.light_in_flight } else { 0 };
+        let is_within_floor = account.is_within_floor(&submission.partitions);
 
         // First, or a flood would also fill the queue of whatever else holds it up for a moment.
         let load_of = |key| (0..2).map(|row| self.keys[cell(key, row)][row]).min();
@@ -206,12 +215,16 @@ impl Admission {
         if let Some(partition) = over_share {
             return Some(Obstacle::PartitionShare(partition));
         }
+        // The windows below are first come, first served, and other tenants may have filled them.
+        if is_within_floor {
+            return None;
+        }
         let busy = |p: &&PartitionId| self.partitions[p.index()] >= self.partition_window();
         if let Some(&partition) = submission.partitions.iter().find(busy) {
             return Some(Obstacle::BusyPartition(partition));
         }
         let connection = submission.caller.connection;
-        let held = self.clients.get(&connection).copied().unwrap_or(0).max(tenant_holds);
+        let held = self.clients.get(&connection).copied().unwrap_or(0);
         (held >= CLIENT_SHARE * self.shared_window().saturating_sub(self.shared.in_flight()))
             .then_some(Obstacle::BusyClient(connection))
     }
@@ -330,13 +343,15 @@ impl Admission {
     }
 
     /// Call it every few milliseconds while there are requests, and before each pulse.
-    pub fn fade(&mut self, ordering_delay: Duration, horizon: Epoch, now: Time) {
+    pub fn fade(&mut self, delay: OrderingDelay, horizon: Epoch, now: Time) {
         let wait =
-            (WAIT_PER_ORDERING_DELAY * ordering_delay).clamp(LEAST_SHARED_WAIT, MOST_SHARED_WAIT);
+            (WAIT_PER_ORDERING_DELAY * delay.usual).clamp(LEAST_SHARED_WAIT, MOST_SHARED_WAIT);
         let elapsed = now - std::mem::replace(&mut self.faded, now);
         self.shared.fade(kept_after(elapsed, wait));
-        // A contended tenant must yield before the window that all share fills.
-        self.tenants.fade(elapsed, wait / 2, horizon, now);
+        // A flood also slows the ordering, so by the usual delay it would widen its own window.
+        let target_delay =
+            (WAIT_PER_ORDERING_DELAY * delay.least).clamp(MIN_TENANT_WAIT, MOST_SHARED_WAIT / 2);
+        self.tenants.fade(elapsed, target_delay, horizon, now);
     }
 
     /// Even at its least, a stuck hot key leaves room for others.
@@ -462,7 +477,11 @@ mod tests {
     use super::{super::Wait, *};
 
     fn admission(topology: Topology) -> Admission {
-        Admission::new(topology, &Memory::of(Memory::MIN_BUDGET_BYTES))
+        Admission::new(
+            topology.sequencers().next().unwrap(),
+            topology,
+            &Memory::of(Memory::MIN_BUDGET_BYTES),
+        )
     }
 
     /// Admits the request, unless something is in its way.
@@ -495,7 +514,8 @@ mod tests {
             let mut admission = admission(Topology { partitions: 8, lanes: 4 });
             for millis in 0..3000 {
                 let now = Time { micros: 1000 * millis };
-                admission.fade(Duration::from_millis(ordering_ms), Epoch(0), now);
+                let usual = Duration::from_millis(ordering_ms);
+                admission.fade(OrderingDelay { usual, least: usual }, Epoch(0), now);
                 admission.shared.enter(100);
                 admission.shared.leave(100, 100);
             }

@@ -35,12 +35,28 @@ pub struct Flights {
     last_number: u64,
     /// By lane.
     suspect_until: Vec<Time>,
-    /// A moving average of the time from proposal to epoch.
-    pub usual_delay: Duration,
+    pub delay: OrderingDelay,
     /// When an epoch was last assembled. Without epochs, no lane is to blame for a delay.
     progress_at: Time,
     /// A batch may wait this long for its epoch with nothing wrong, so every timeout allows for it.
     epoch_interval: Duration,
+}
+
+/// The time from a batch's proposal to its epoch.
+#[derive(Clone, Copy, Default)]
+pub struct OrderingDelay {
+    /// A moving average.
+    pub usual: Duration,
+    /// The least of the last few thousand batches, which is about what it takes with no queue.
+    pub least: Duration,
+}
+
+impl OrderingDelay {
+    fn observe(&mut self, delay: Duration) {
+        let crept_up =
+            if self.usual.is_zero() { delay } else { (self.least * 4095 + delay) / 4096 };
+        (self.usual, self.least) = ((self.usual * 15 + delay) / 16, delay.min(crept_up));
+    }
 }
 
 pub struct Flight {
@@ -111,7 +127,7 @@ impl Flights {
             by_number: BTreeMap::new(),
             last_number: 0,
             suspect_until: vec![Time::default(); context.topology.lanes.into()],
-            usual_delay: Duration::ZERO,
+            delay: OrderingDelay::default(),
             progress_at: context.now,
             epoch_interval: context.settings.epoch_interval,
         }
@@ -187,7 +203,7 @@ impl Flights {
     pub fn cover(&mut self, number: u64, now: Time) -> Option<&Flight> {
         let flight = self.by_number.get_mut(&number)?;
         flight.covered = true;
-        self.usual_delay = (self.usual_delay * 15 + (now - flight.sent).min(VERDICT_PATIENCE)) / 16;
+        self.delay.observe((now - flight.sent).min(VERDICT_PATIENCE));
         Some(flight)
     }
 
@@ -215,7 +231,7 @@ impl Flights {
             // but a copy for every election would swamp a lane that is overloaded already.
             let lost = outlook.assembled_terms[flight.lane.index()] > flight.term;
             let overdue =
-                self.progress_at - flight.sent > least_patience.max(4 * self.usual_delay) * backoff;
+                self.progress_at - flight.sent > least_patience.max(4 * self.delay.usual) * backoff;
             flight.written_off = match flight.covered {
                 true => now - flight.sent > VERDICT_PATIENCE * backoff + self.epoch_interval,
                 false => lost || overdue || (deposed && flight.retries == 0),

@@ -79,7 +79,7 @@ impl Gateway {
             arrival: ArrivalClock::new(&context.settings, context.now),
             arrivals: Vec::new(),
             parking: Parking::default(),
-            admission: Admission::new(context.topology, &context.settings.memory),
+            admission: Admission::new(context.me, context.topology, &context.settings.memory),
             flights: Flights::new(context),
             next_batch: context.now,
             next_sweep: context.now,
@@ -103,7 +103,7 @@ impl Gateway {
 
     /// The flows that have been active here lately, for this sequencer's pulse.
     pub fn flows(&mut self, horizon: Epoch, now: Time) -> Vec<(Flow, u32)> {
-        self.admission.fade(self.flights.usual_delay, horizon, now);
+        self.admission.fade(self.flights.delay, horizon, now);
         self.admission.tenants.flows().collect()
     }
 
@@ -175,7 +175,7 @@ impl Gateway {
         self.admission.health.age(now);
         if now >= self.next_sweep {
             self.next_sweep = now + SWEEP_INTERVAL;
-            self.admission.fade(self.flights.usual_delay, outlook.horizon, now);
+            self.admission.fade(self.flights.delay, outlook.horizon, now);
             self.parking.forget_old_floods(now);
             for (handle, number) in self.flights.write_off(outlook, now) {
                 self.retry(handle, number, context);
@@ -202,6 +202,7 @@ impl Gateway {
             .flights
             .choose_lane(&outlook.leaders, context)
             .filter(|_| outlook.log_time.is_some());
+        self.admission.turns.log_time = outlook.log_time.unwrap_or_default();
         let mut builder = Builder::default();
         for queue in self.parking.queues() {
             // While the first in a queue is held up by the same thing, so are those behind it.

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use lockstep_model::{
-    Allowance, Outcome, PartitionId, Position, Size, Tenant, Topology, codec,
+    Allowance, Outcome, PartitionId, Position, Size, Tenant, Topology, catalog, codec,
     message::fingerprint,
     tag_of,
     txn::{Op, Txn},
@@ -58,6 +58,8 @@ pub struct Submission {
     pub(super) runs_anywhere: bool,
     /// Whether it is an administrator's request on the catalog.
     pub(super) is_urgent: bool,
+    /// Whether it changes the catalog without bringing new code.
+    pub(super) is_remedy: bool,
     pub(super) discovers: bool,
     pub(super) wait: Wait,
     pub(super) timeout: Duration,
@@ -145,6 +147,10 @@ impl Submission {
             own_weight: (size.bytes / BYTES_PER_WEIGHT + size.rows.saturating_sub(FREE_KEYS))
                 as u32,
             runs_anywhere: is_on_catalog && !footprint.everywhere,
+            is_remedy: match &txn.op {
+                Op::Deploy { name, .. } => **name == *catalog::TOKENS.as_bytes(),
+                op => op.changes_catalog(),
+            },
             is_urgent: is_on_catalog && caller.is_admin,
             partitions,
             written: written.map(|access| fingerprint(&access.key)).collect(),

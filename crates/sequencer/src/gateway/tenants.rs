@@ -16,7 +16,7 @@ use std::{
     time::Duration,
 };
 
-use lockstep_model::{Epoch, NodeId, PartitionId, Tenant, Time, Topology, message::Flow};
+use lockstep_model::{Epoch, LogTime, NodeId, PartitionId, Tenant, Time, Topology, message::Flow};
 
 use super::{
     estimates::Estimates,
@@ -56,6 +56,34 @@ impl Class {
     }
 }
 
+/// Sequencers take turns to admit a contended tenant's huge requests.
+///
+/// They hear of each other's traffic too late to stop a burst that comes through all of them at the
+/// same moment, and its requests would then run one behind the other. The log's time is a clock that
+/// they share, so it can spread them out with no message.
+pub struct Turns {
+    pub log_time: LogTime,
+    seat: u64,
+    seats: u64,
+}
+
+impl Turns {
+    /// A turn lasts about as long as its request takes, and spans at least two epochs under load.
+    const WEIGHT_PER_MS: u32 = 128;
+    const MIN_MS: u32 = 16;
+
+    pub fn new(topology: Topology, me: NodeId) -> Turns {
+        let seat = topology.sequencers().position(|node| node == me).expect("a sequencer");
+        let seats = topology.sequencers().count() as u64;
+        Turns { log_time: LogTime::default(), seat: seat as u64, seats }
+    }
+
+    pub fn is_ours(&self, tenant: Tenant, weight: u32) -> bool {
+        let turn_ms = (weight / Turns::WEIGHT_PER_MS).max(Turns::MIN_MS);
+        (self.log_time.millis / u64::from(turn_ms) + u64::from(tenant.0)) % self.seats == self.seat
+    }
+}
+
 pub struct Tenants {
     topology: Topology,
     /// Of the tenants that have sent something here lately.
@@ -68,7 +96,7 @@ pub struct Account {
     pub estimates: Estimates,
     /// By partition.
     light: Vec<Limiter>,
-    pub light_in_flight: u32,
+    light_in_flight: u32,
     heavy: Limiter,
     huge: Limiter,
     /// Whether a request is in flight with a full allowance that it was not charged for.
@@ -210,6 +238,13 @@ impl Account {
     #[inline]
     pub fn has_credit(&self, now: Time) -> bool {
         !self.has_credit_out && self.huge.is_idle(now)
+    }
+
+    /// Whether the light flow is contended, and has less than its floor in flight on these partitions.
+    #[inline]
+    pub fn is_within_floor(&self, partitions: &[PartitionId]) -> bool {
+        let in_flight = |partition: &PartitionId| self.light[partition.index()].in_flight();
+        self.floors[0].is_some_and(|floor| partitions.iter().all(|it| in_flight(it) < floor))
     }
 
     /// The first of these partitions on which the light flow has used up its share.
