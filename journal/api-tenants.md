@@ -59,7 +59,7 @@ The last row is the cost of executing those reads, before admission went by cost
 two runs gave a p99 of 76 and 108 ms. Nine attacks at once for three minutes gave a peak of 403 MiB,
 a p99 of 41 ms and no failed call. A later minute of the same gave 431 MiB and 61 ms.
 The peaks include freed memory, which the allocator keeps until the
-node passes half of its budget. 47 s after a single attack the sequencer was back at 67 to 110 MiB, and
+node comes within 256 MiB, or a quarter, of its budget. 47 s after a single attack the sequencer was back at 67 to 110 MiB, and
 after the long one at 185.
 
 For ordinary trades, the API's threads take the same processor time as before: 2.20 s against 2.30 s

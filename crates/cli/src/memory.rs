@@ -31,6 +31,9 @@ const RETURN_EVERY_MS: std::ops::Range<u64> = 15_000..45_000;
 const CHECK_INTERVAL: Duration = Duration::from_millis(100);
 const IDLE_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 
+/// Freed memory is returned early once less than this, or a quarter of the budget, is left.
+const MIN_HEADROOM_BYTES: u64 = 256 << 20;
+
 /// Only a node has a budget.
 static BUDGET_BYTES: OnceLock<u64> = OnceLock::new();
 
@@ -55,7 +58,8 @@ fn return_freed() {
         let in_use_bytes = resident_bytes();
         while Instant::now() < due {
             let (budget, resident) = (*BUDGET_BYTES.get().unwrap_or(&u64::MAX), resident_bytes());
-            if resident > (budget / 2).max(in_use_bytes + budget / 32) {
+            let headroom = (budget / 4).max(MIN_HEADROOM_BYTES);
+            if resident > budget.saturating_sub(headroom).max(in_use_bytes + budget / 32) {
                 break;
             }
             thread::sleep(if resident < budget / 8 { IDLE_CHECK_INTERVAL } else { CHECK_INTERVAL });

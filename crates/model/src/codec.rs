@@ -95,6 +95,8 @@ impl Serialize for Raw<'_> {
     }
 }
 
+const LARGE_BYTES: usize = 256 << 10;
+
 struct Append<'a>(&'a mut Vec<u8>);
 
 impl postcard::ser_flavors::Flavor for Append<'_> {
@@ -113,7 +115,12 @@ impl postcard::ser_flavors::Flavor for Append<'_> {
             [only] => self.0.push(only),
             [a, b] => self.0.extend_from_slice(&[a, b]),
             [a, b, c] => self.0.extend_from_slice(&[a, b, c]),
-            _ => self.0.extend_from_slice(bytes),
+            _ if bytes.len() < LARGE_BYTES => self.0.extend_from_slice(bytes),
+            _ => {
+                // Without room to spare, the next field would have all of it copied again.
+                self.0.reserve(bytes.len() + LARGE_BYTES);
+                self.0.extend_from_slice(bytes);
+            }
         }
         Ok(())
     }

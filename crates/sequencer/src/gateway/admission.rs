@@ -47,7 +47,7 @@ const LEAST_SHARED_WAIT: Duration = Duration::from_millis(60);
 /// Well short of the timeouts that would take a queue for a failure.
 const MOST_SHARED_WAIT: Duration = Duration::from_millis(200);
 /// The least target delay of a contended tenant, which is the queue that it can make others wait in.
-const MIN_TENANT_WAIT: Duration = Duration::from_millis(20);
+const MIN_TENANT_WAIT: Duration = Duration::from_millis(10);
 const LEAST_SHARED_WINDOW: u32 = 2048;
 /// A client may hold this many times the room that is left, so there is always some for another.
 const CLIENT_SHARE: u32 = 4;

@@ -241,7 +241,7 @@ impl<Input: Stream<Item = Result<Bytes, Status>> + Unpin> Pipeline<Input> {
         {
             self.in_flight -= 1;
             self.in_flight_bytes -= ticket.request_bytes;
-            if answer == Answer::Refused(Refusal::TooMany) {
+            if matches!(answer, Answer::Refused(Refusal::TooMany | Refusal::OverShare)) {
                 let (since, requests) = (Instant::now(), self.in_flight.max(LEAST_ALLOWANCE));
                 self.allowance = Some(Allowance { since, requests, answered: 0 });
             } else if let Some(allowance) = &mut self.allowance {

@@ -1,7 +1,7 @@
 //! Frames on a byte stream: a length and a CRC-32, both 32 bits little-endian, then the payload.
 //! The checksum covers the length too, so that a run of zeros is not a run of empty frames.
 //!
-//! A length is never trusted: memory grows only with the bytes that have really arrived.
+//! A length is never trusted: memory grows only in proportion to the bytes that have really arrived.
 
 use std::io::{self, Write};
 
@@ -62,6 +62,11 @@ impl Partial {
             consume(&mut fresh)?;
             self.0.extend_from_slice(fresh);
             return Ok(());
+        }
+        // Doubling its way up to a frame of megabytes would copy that twice, on the core's thread.
+        if self.0.len() > 2 * FULL_FRAME_BYTES && self.0.spare_capacity_mut().len() < fresh.len() {
+            let announced = u32::from_le_bytes(*self.0.first_chunk().expect("it is long")) as usize;
+            self.0.reserve(announced.min(32 * self.0.len()));
         }
         self.0.extend_from_slice(fresh);
         let mut rest = &self.0[..];

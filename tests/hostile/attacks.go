@@ -1,0 +1,351 @@
+// The attacks. Every request is within the limits of docs/api.md and its token's role, and none
+// changes checkout's rows. Each attack comes through every sequencer, and aims at every partition.
+
+package main
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"fmt"
+	"io"
+	"math/rand"
+	"strconv"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"time"
+)
+
+// longWork is a number of turns of `work` that just fits in the default fuel, 16,000,000.
+const longWork = "1600000"
+
+var attacks = map[string]func(*attacker){
+	// Endless loops, within a partition and across two.
+	"spin": func(a *attacker) {
+		a.flood(application, 256, a.variants(3, func(p, i int) operation {
+			return []operation{
+				call("spin").reading(a.own(p, "k")),
+				call("divide").writing(a.own(p, "k"+strconv.Itoa(i))),
+				call("spin").reading(a.own(p, "k"), a.own(p+1, "k")),
+			}[i]
+		}))
+	},
+	// Calls earn a name for being cheap, and then an argument or a stored row makes them expensive.
+	"turncoat": func(a *attacker) {
+		phase := func(turns string) source {
+			return a.variants(64, func(p, i int) operation {
+				if i == 0 {
+					return call("fill", a.own(p, "turns"), "1", turns).writing(a.own(p, "turns0"))
+				} else if i%2 == 0 {
+					return call("work_stored", a.own(p, "turns0")).reading(a.own(p, "turns0"))
+				}
+				return call("work", turns).reading(a.own(p, "k"))
+			})
+		}
+		cheap, expensive := phase("0000001"), phase(longWork)
+		a.flood(application, 1024, func(random *rand.Rand) request {
+			if time.Since(a.onset)%(3*time.Second) < 2*time.Second {
+				return cheap(random)
+			}
+			return expensive(random)
+		})
+	},
+	// The sandbox's largest memory and most strings, which cost more time than fuel.
+	"memory": func(a *attacker) {
+		a.flood(application, 256, a.variants(2, func(p, i int) operation {
+			return call([]string{"touch", "hoard"}[i]).reading(a.own(p, "k"))
+		}))
+	},
+	// The most bytes, arguments and keys that a request may have. All go into the log.
+	"large-requests": func(a *attacker) {
+		a.flood(application, 8, a.largestCalls())
+		a.flood(readOnly, 8, a.variants(1, func(p, _ int) operation {
+			return operation{Keys: numbered(a.own(p, strings.Repeat("k", 1000)), maxDeclared)}
+		}))
+	},
+	// Small requests with the largest answers, also as JSON.
+	"large-answers": func(a *attacker) {
+		a.flood(application, 64, a.largestResults())
+		a.flood(readOnly, 64, a.largestReads())
+		a.floodHTTP(a.connect(readOnly, http2), readOnly, 8, "/v1/read", toJSON(operation{Prefixes: []string{a.coldChunk(0, 0)}}))
+	},
+	// Small requests that write 8 MiB, over more rows than the cache holds.
+	"large-writes": func(a *attacker) {
+		value := string(randomBytes(a.random, maxValueBytes))
+		a.flood(application, 32, a.variants(32, func(p, i int) operation {
+			prefix := a.own(p, fmt.Sprintf("large/%d/", i))
+			return operation{Procedure: "hostile.fill", Args: []string{prefix, strconv.Itoa(chunkRows), value}, WritePrefixes: []string{prefix}}
+		}))
+	},
+	// Many small rows are written and deleted, and scans must step over the tombstones.
+	"tombstones": func(a *attacker) {
+		a.flood(application, 32, a.variants(128, func(p, i int) operation {
+			prefix := a.own(p, fmt.Sprintf("graves/%d/", i/2))
+			return operation{Procedure: "hostile.fill", Args: []string{prefix, "12000", "x"}[:2+i%2], WritePrefixes: []string{prefix}}
+		}))
+		a.flood(readOnly, 32, a.variants(64, func(p, i int) operation {
+			// Without its closing slash, a prefix such as graves/1 covers eleven of the groups.
+			return operation{Prefixes: []string{a.own(p, fmt.Sprint("graves/", i))}}
+		}))
+	},
+	// Rows that are not cached, which also evict checkout's. Some requests name them all, and abort.
+	"cold": func(a *attacker) {
+		a.flood(readOnly, 32, a.variants(a.ColdChunks, func(p, i int) operation {
+			return operation{Prefixes: []string{a.coldChunk(p, i)}}
+		}))
+		a.flood(application, 32, a.variants(a.ColdChunks, func(p, i int) operation {
+			o := call("scan", a.coldChunk(p, i))
+			switch i % 4 {
+			case 0:
+				o.ReadPrefixes = []string{a.own(p, "cold/")}
+			case 1:
+				for chunk := 0; chunk < a.ColdChunks; chunk++ {
+					o.Reads = append(o.Reads, numbered(a.coldChunk(p, chunk), chunkRows)...)
+				}
+				o.Procedure = "hostile.release"
+			default:
+				o.ReadPrefixes = o.Args
+			}
+			return o
+		}))
+	},
+	// Hundreds of nested prefixes, each of which covers the same 16,000 rows.
+	"overlap": func(a *attacker) {
+		nested := func(p int) (prefixes []string) {
+			for deep, cut := a.deepPrefix(p), 0; cut < deepKeyBytes-1; cut++ {
+				prefixes = append(prefixes, deep[:len(deep)-cut])
+			}
+			return prefixes
+		}
+		a.flood(readOnly, 16, a.variants(1, func(p, _ int) operation { return operation{Prefixes: nested(p)} }))
+		a.flood(application, 16, a.variants(2, func(p, i int) operation {
+			return operation{Procedure: "hostile.release", ReadPrefixes: nested(p), Writes: []string{a.own(p+i, "k")}}
+		}))
+	},
+	// The largest request records, which a partition must keep for ten minutes.
+	"records": func(a *attacker) {
+		a.flood(application, 1024, a.withIDs(func(p int) operation { return call("result", "65536").reading(a.own(p, "k")) }))
+	},
+	// Crossing calls that make one partition send all its cold rows to another.
+	"loans": func(a *attacker) {
+		a.flood(application, 64, a.variants(a.ColdChunks, func(p, i int) operation {
+			o := call("scan", a.coldChunk(p, i)).writing(a.own(p+1, "k"+strconv.Itoa(i)))
+			o.ReadPrefixes = o.Args
+			return o
+		}))
+	},
+	// Swaps among the attacker's wallets: the widest, and ones just too narrow to have to take turns.
+	"wide": func(a *attacker) {
+		for _, width := range []int{wallets, 64} {
+			width := width
+			a.flood(application, 64_000/width, a.variants(8, func(int, int) operation {
+				o := operation{Procedure: "marketplace.swap"}
+				for order := a.random.Perm(wallets)[:width]; len(order) > 0; order = order[2:] {
+					from, to := walletName(order[0]), walletName(order[1])
+					o.Args = append(o.Args, "coins", from, to, "1")
+					o.Writes = append(o.Writes, coinsKey(from), coinsKey(to))
+				}
+				return o
+			}))
+		}
+	},
+	// Calls that declare nothing, so they also run outside the order, some of them many times.
+	"reconnaissance": func(a *attacker) {
+		a.flood(application, 256, a.variants(5, func(p, i int) operation {
+			return []operation{
+				call("spin"), call("chase", a.chainLink(p)), call("chase", a.chainLink(chainLinks-3)),
+				call("drift", a.own(p, "drift")), call("scan", a.coldChunk(p, a.random.Int())),
+			}[i]
+		}))
+	},
+	// Silence, and then expensive requests through every sequencer at once, before any can hear of the others.
+	"bursts": func(a *attacker) {
+		const period = 2 * time.Second
+		calls := a.variants(3, func(p, i int) operation {
+			return []operation{call("spin"), call("touch"), call("result", "4194304")}[i].reading(a.own(p, "k"))
+		})
+		a.volleys(application, 4, 64, period, calls, func(result answer) { a.record(application, result) })
+		a.volleys(readOnly, 4, 16, period, a.largestReads(), func(result answer) { a.record(readOnly, result) })
+	},
+	// Expensive calls that are answered before they run, so they no longer count as in flight.
+	"abandoned": func(a *attacker) {
+		spins := a.variants(1, func(p, _ int) operation { return call("spin").writing(a.own(p, "k")) })
+		for _, next := range []source{spins, a.largestCalls()} {
+			next := next
+			a.flood(application, 32, func(random *rand.Rand) request {
+				r := next(random)
+				if r.savedOnly = random.Intn(2) == 0; !r.savedOnly {
+					r.timeoutMs = 20
+				}
+				return r
+			})
+		}
+	},
+	// Checkout's own keys are named as read: by wide reads, and by slow calls that queue for one
+	// key of the attacker's, so that each holds its locks until all those before it have run.
+	"locks": func(a *attacker) {
+		victims := func(count int, key func(string) string) (keys []string) {
+			for len(keys) < count {
+				keys = append(keys, key(playerName(a.random.Intn(a.players()))))
+			}
+			return keys
+		}
+		a.flood(readOnly, 8, a.variants(16, func(int, int) operation {
+			return operation{Prefixes: victims(maxDeclared, func(name string) string { return "{" + name + "}/" })}
+		}))
+		for _, width := range []int{maxDeclared - 1, 63} {
+			width := width
+			a.flood(application, 32_000/width, a.variants(64_000/width, func(p, _ int) operation {
+				return call("work", longWork).writing(a.own(p, "queue")).reading(victims(width, coinsKey)...)
+			}))
+		}
+	},
+	// The cheapest requests, as many as a pipeline may hold.
+	"flood-grpc": func(a *attacker) {
+		a.flood(application, 65_536, a.withIDs(func(p int) operation { return call("release").writing(a.own(p, "k")) }))
+		a.flood(readOnly, 65_536, a.variants(1024, func(int, int) operation {
+			return operation{Keys: []string{coinsKey(playerName(a.random.Intn(a.players())))}}
+		}))
+	},
+	// The cheapest requests, one at a time on many connections and streams.
+	"flood-http": func(a *attacker) {
+		view := operation{Procedure: "marketplace.view", Args: []string{playerName(0)}, Reads: []string{coinsKey(playerName(0))}}
+		a.floodHTTP(a.connect(application, http2), application, 128, "/v1/call", toJSON(view))
+		a.floodHTTP(a.connect(readOnly, http1), readOnly, 64, "/v1/read", toJSON(operation{Keys: view.Reads}))
+	},
+	// The routes for monitoring, which no admission of transactions covers.
+	"monitoring": func(a *attacker) {
+		for _, path := range []string{"/metrics", "/v1/status", "/v1/overview", "/v1/modules"} {
+			a.floodHTTP(a.connect(readOnly, http2), readOnly, 16, path, nil)
+		}
+		for _, path := range []string{"/metrics", "/v1/status", "/v1/hash", "/v1/hash?epoch=999999999"} {
+			a.floodHTTP(a.connectTo(a.Access.Replicas, readOnly, http2), readOnly, 16, path, nil)
+		}
+	},
+	// The largest HTTP bodies and gRPC messages, each sent but for its last byte.
+	"unfinished": func(a *attacker) {
+		const size = 32 << 20
+		body := bytes.Repeat([]byte{' '}, size-1)
+		a.keep(a.connect(readOnly, http1), 24, func(c *client, _ *rand.Rand) error {
+			conn, err := openRaw(c, "POST /v1/read", []byte(fmt.Sprintf("Content-Length: %d\r\n\r\n", size)), body)
+			if err == nil {
+				defer conn.Close()
+				a.count("body_left_unfinished")
+				_, err = conn.Read(make([]byte, 1))
+			}
+			return err
+		})
+		a.keep(a.connect(application, http2), 24, func(c *client, _ *rand.Rand) error {
+			return c.pipeline(func(_ context.Context, w *bufio.Writer) {
+				w.Write(grpcHeader(size))
+				w.Write(body)
+				if w.Flush() == nil {
+					a.count("message_left_unfinished")
+				}
+			}, func(answer) {})
+		})
+	},
+	// The largest answers, which are never read.
+	"unread": func(a *attacker) {
+		a.volleys(application, 4, 4, 250*time.Millisecond, a.largestResults(), nil)
+		a.volleys(readOnly, 4, 4, 250*time.Millisecond, a.largestReads(), nil)
+		body := toJSON(operation{Prefixes: []string{a.coldChunk(0, 0)}})
+		a.keep(a.connect(readOnly, http1), 32, func(c *client, _ *rand.Rand) error {
+			_, err := openRaw(c, "POST /v1/read", []byte(fmt.Sprintf("Content-Length: %d\r\n\r\n", len(body))), body)
+			if err == nil {
+				a.count("answer_left_unread")
+				<-a.ctx.Done()
+			}
+			return err
+		})
+	},
+	// Idle connections that have sent large headers, all on one sequencer, and handshakes on the rest.
+	"connections": func(a *attacker) {
+		headers := []byte("X-Padding: " + strings.Repeat("x", 60_000) + "\r\n\r\n")
+		var held atomic.Int64
+		target, most := a.Access.Sequencers[a.random.Intn(len(a.Access.Sequencers))], maxHeldConnections()
+		step := func(c *client, _ *rand.Rand) error {
+			conn, err := openRaw(c, "GET /v1/cluster", headers)
+			if err != nil {
+				return err
+			}
+			status := make([]byte, len("HTTP/1.1 200"))
+			if _, err = io.ReadFull(conn, status); err == nil && c.address == target && held.Add(1) <= most {
+				a.count("connection_held")
+				return nil
+			} else if err == nil {
+				a.count("handshake")
+			}
+			conn.Close()
+			sleep(a.ctx, 10*time.Millisecond) // so as not to use up the machine's ports
+			return err
+		}
+		a.keep(a.connectTo([]string{target}, application, http1), 48, step)
+		a.keep(a.connect(readOnly, http1), 2, step)
+	},
+}
+
+// maxHeldConnections is a little more than a node allows, which is half its limit on open files.
+func maxHeldConnections() int64 {
+	var limit syscall.Rlimit
+	if syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) != nil || limit.Cur > 20_000 {
+		limit.Cur = 20_000
+	}
+	return int64(limit.Cur) * 55 / 100
+}
+
+func call(procedure string, args ...string) operation {
+	return operation{Procedure: "hostile." + procedure, Args: args}
+}
+
+func (o operation) reading(keys ...string) operation { o.Reads = keys; return o }
+func (o operation) writing(keys ...string) operation { o.Writes = keys; return o }
+
+func numbered(prefix string, count int) (keys []string) {
+	for i := 0; i < count; i++ {
+		keys = append(keys, prefix+strconv.Itoa(i))
+	}
+	return keys
+}
+
+// variants encodes some operations for each partition beforehand, and draws from them.
+func (a *attacker) variants(count int, build func(partition, variant int) operation) source {
+	var requests []request
+	for i := 0; i < count*a.Partitions; i++ {
+		requests = append(requests, build(i/count, i%count).request())
+	}
+	return func(random *rand.Rand) request { return requests[random.Intn(len(requests))] }
+}
+
+// withIDs gives each request a new id of nearly the largest size, in the request's own partition.
+func (a *attacker) withIDs(build func(partition int) operation) source {
+	var requests []request
+	for p := 0; p < a.Partitions; p++ {
+		r := build(p).request()
+		r.id = a.own(p, strings.Repeat("i", 220))
+		requests = append(requests, r)
+	}
+	return func(random *rand.Rand) request {
+		r := requests[random.Intn(len(requests))]
+		r.id += strconv.FormatUint(random.Uint64(), 36)
+		return r
+	}
+}
+
+// largestCalls has 16,384 arguments of 8 MB in all. Half of the calls cross partitions.
+func (a *attacker) largestCalls() source {
+	args := make([]string, 16_384)
+	for i := range args {
+		args[i] = string(randomBytes(a.random, 500))
+	}
+	return a.variants(2, func(p, i int) operation { return call("release", args...).writing(a.own(p, "k0"), a.own(p+i, "k1")) })
+}
+
+func (a *attacker) largestResults() source {
+	return a.variants(1, func(p, _ int) operation { return call("result", "4194304").reading(a.own(p, "k")) })
+}
+
+func (a *attacker) largestReads() source {
+	return a.variants(1, func(p, _ int) operation { return operation{Prefixes: []string{a.coldChunk(p, 0)}} })
+}

@@ -1,0 +1,3 @@
+module lockstep/hostile
+
+go 1.19
