@@ -5,7 +5,7 @@ export PATH := $(PATH):$(HOME)/.cargo/bin
 SELECT := --release --workspace --locked
 PYTHON := target/python/bin/python -m
 
-.PHONY: build checker test test-clients chaos fuzz demo compare sim planted
+.PHONY: build checker test test-clients chaos hostile fuzz demo compare sim planted
 
 build:
 	@scripts/setup.sh
@@ -23,6 +23,7 @@ test: build checker
 	cargo test $(SELECT)
 	cd crates/console/browser && npm ci --no-audit --no-fund --loglevel=error && npm test
 	cd checker && ! gofmt -l . | grep . && go vet ./... && go test ./...
+	cd tests/hostile && ! gofmt -l . | grep . && go vet ./...
 	bin/checker run --seed 1 --lanes 1 --partitions 2
 	@$(MAKE) --no-print-directory test-clients
 
@@ -42,6 +43,14 @@ chaos: build checker
 	bin/checker run --seed 5 --lanes 2 --partitions 2 --rounds 2
 	bin/checker run --seed 6 --lanes 1 --partitions 1
 	bin/checker run --seed 7 --lanes 3 --partitions 2
+	@$(MAKE) --no-print-directory hostile SECONDS=128
+
+# Two tokens do their worst beside checkout. It judges latency, so it needs an idle machine of about 32 cores.
+SECONDS ?= 600
+hostile: build
+	@scripts/setup.sh go
+	go build -C tests/hostile -o ../../bin/hostile .
+	bin/hostile --seed 1 --seconds $(SECONDS)
 
 fuzz: build
 	@scripts/fuzz.sh

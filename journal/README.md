@@ -22,6 +22,7 @@ One file for each decision: the problem, the options with their numbers, the cho
 | [overload](overload.md) | a window that follows the answers, and cheap refusals |
 | [the catalog](catalog.md) | roll-backs, disabled procedures and revocations that need no particular partition |
 | [tenants in the API](api-tenants.md) | one memory budget, a share for each token, and threads for each token |
+| [admission by cost](admission.md) | binding allowances, fair shares between tokens, and the hostile-tenant run |
 | [speed](speed.md) | each bottleneck, epochs and lanes, and where the design ends |
 | [the fleet](fleet.md) | 630 processes on real machines, where messages cost more than trades; three sizes, and the sieve |
 | [security](security.md), [on call](on-call.md), [building on it](building-on-it.md) | tokens, the console, the clients |

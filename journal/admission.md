@@ -1,0 +1,78 @@
+# Admission by cost
+
+## The problem
+
+Whatever is ordered must run on three replicas, and again after each restart. Version 0.1 admitted a request by its size in
+bytes, though requests of one size differ a thousandfold in cost. An outside review used that in five ways, each with legal requests:
+
+| One token sends | Effect on version 0.1 |
+|---|---|
+| one read of a thousand nested, cold prefixes | all three replicas passed 4 GiB, and did so again after each restart |
+| 1,000 calls that discover their keys, for a player with 7.5 MB | the same |
+| 1,000 calls of an endless loop | the partition stopped for 58 s, and the token could not be revoked |
+| 200 calls a second of a bad deploy | the deploy could not be rolled back |
+| read-only calls that return 64 KiB | the partition refused everything for ten minutes |
+
+The [hostile-tenant run](../tests/hostile), written from the documents alone, has 22 attacks. Under 14 of them, taken one at a
+time, 60 to 100% of checkout failed on version 0.1. With all of them in turn, every node passed 2 GiB.
+
+## An estimate is not enough
+
+The plan was to estimate each procedure's cost from what replicas report, and to admit by that. It fails on paper. A caller
+makes cheap calls until the window is thousands wide, and then changes one argument. By the time that the first report
+comes back, minutes of work are in the log.
+
+| Option | Why not, or why |
+|---|---|
+| an estimate, with windows small enough for the worst case | a drop needs thousands of requests in flight |
+| run an expensive transaction later, at low priority, while it keeps its locks | needs no second trip, but a caller can name checkout's keys and hold them for as long as its backlog lasts |
+| a deterministic budget for each partition and epoch | lanes plan different parts of an epoch, so they would have to agree on a running total, also across restarts |
+| **make the estimate binding, like a gas limit, and admit a run that passes it again with more** | chosen: the log never holds more work than was charged for, and outcomes do not change |
+
+Only the last was built. It has two costs. A request that is much dearer than its procedure's usual one makes up to five trips
+through the log. And *saved* can be promised only for a run with the full allowance, so under load a `saved_only` request
+usually gets its outcome instead, a few milliseconds later. One request of each token at a time gets the full allowance on
+credit, which keeps the old behaviour for a caller who sends one at a time.
+
+The allowance also bounds what is read from disk, lent and carried by reconnaissance. A shared loan was the hard case, because an
+earlier transaction in its bundle may delete rows, so a lender cannot tell whether a later one will be too large. It can tell from
+the rows that no earlier transaction names, and it leaves a portion out only if those pass the allowance.
+
+The fuel limit fell from 50 to 16 million. At 10 million the marketplace could no longer write 4 MB of filler in one call.
+
+## Sharing between tokens
+
+The limiter is the window that already followed the rate of answers, now with one instance for each token and partition. Its floor is what a
+token may keep queued, so equal floors give equal shares, as in FAST TCP. It needs no calibration, and it carries no debt out of a failover.
+
+Two rate limiters were considered, and not built. A fixed rate in nominal cost holds only while no request is much dearer than its
+price. A charge of cost times queueing delay makes checkout pay for seconds after any failure, because delay from a pause looks like delay from load.
+
+## What went wrong on the way
+
+The figures are checkout's p99 in the hostile-tenant run, with 2 partitions and 2 lanes on 32 cores. Other work loaded the machine during the early runs.
+
+| Symptom | Cause | Change | Before, after |
+|---|---|---|---|
+| A lone bulk load moved 0.5 MiB/s | each sequencer's part of the floor followed its usage. A rest lowered the usage, which lengthened the next rest | equal parts for the sequencers that carry a flow | |
+| Cheap floods from two tokens got 0.7% of checkout refused | together they filled the partition's window, which is first come, first served. They also slowed the ordering, from which their own target delay was derived | a token within its floor skips the shared windows, and the target follows the *least* ordering delay | 469 ms, 82 ms |
+| The same floods kept every sequencer 98% busy | the core refused 900,000 requests a second | the connection refuses them undecoded, and the least target delay is 10 ms and not 20 | 82 ms, 32 ms |
+| Twelve requests of 8 MiB came at one moment | no sequencer had heard of the others' yet | sequencers take turns, by the log's time | 449 ms, 178 to 211 ms |
+| One such request still stalled its lane for about 100 ms | it is copied about 25 times on its way, often into memory that had just been returned to the kernel | fewer reallocations, and freed memory is kept longer | 178 to 211 ms, 71 ms |
+| A replay never ended (seed 1851) | with little room for loans, it asked for one epoch's at each 15 ms tick | it asks as soon as it has run out | |
+
+Two holes were found by reading. A caller who gave each request a timeout of 1 ms got its place in the window back while the request still ran,
+so a charge now outlives the caller's wait. And a window that grew by what was *charged* could be widened with cheap requests and then filled with dear
+ones, so it grows by what was *done*, and never for huge requests.
+
+## The result
+
+RESULT
+
+## What is left
+
+- One request of 8 MiB delays everything behind it in its lane by about 70 ms. Pacing makes that rare but not shorter, and it sets the p99 above. Only fewer copies can shorten it.
+- Beside live traffic, a token's huge requests run about a tenth of the time or less. A bulk load should use smaller requests, and nothing yet lets an operator give a token a larger share.
+- The shares of the memory budget bound the structures that grow, and their sum leaves room for copies in passing. The budget is not enforced by the allocator. A burst is stopped at admission, so it can pass a quota by what was already in flight.
+- The catalog has a limit of its own, 128 MiB, and no share of the budget.
+- The simulator does not yet charge time for execution, so it checks how much work is admitted and not how long anyone waits.
