@@ -124,7 +124,10 @@ mod tests {
         let mut state = State { cache, records, catalog: Catalog::default() };
 
         // Each of these prefixes holds the one row.
-        let touched = (3..200).map(|end| Access::read(&key[..end]).as_prefix()).collect();
+        let mut touched: Vec<_> =
+            (3..200).map(|end| Access::read(&key[..end]).as_prefix()).collect();
+        // This one is cold, so a scout that went on gathering would ask for a load.
+        touched.push(Access::read("{b}").as_prefix());
         let (module, procedure, args, known) = Default::default();
         let mut scout = Scout {
             leg: 0,

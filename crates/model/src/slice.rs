@@ -67,6 +67,8 @@ pub struct Lend {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Portion {
     pub allowance: Allowance,
+    /// The rows that the portion adds count against this tenant's quota of loans.
+    pub tenant: Tenant,
     pub accesses: Vec<Access>,
 }
 

@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use lockstep_model::{
-    AbortCode, Allowance, Digest, HashMap, LogTime, NodeId, Position, Verdict,
+    AbortCode, Allowance, Digest, HashMap, LogTime, NodeId, Position, Tenant, Verdict,
     catalog::Revision,
     codec,
     txn::{Footprint, Op, Txn},
@@ -28,6 +28,7 @@ pub struct Audit {
 
 struct Submitted {
     txn: Txn,
+    tenant: Tenant,
     sequencer: NodeId,
     /// [`Audit::told`] and the log's time, when it was submitted.
     after: Option<Position>,
@@ -56,10 +57,23 @@ impl Audit {
         Audit { request_ttl, submissions: Vec::new(), copies, effects, told: None }
     }
 
-    pub fn submitted(&mut self, txn: Txn, sequencer: NodeId, time: LogTime) -> Token {
+    pub fn submitted(
+        &mut self,
+        txn: Txn,
+        tenant: Tenant,
+        sequencer: NodeId,
+        time: LogTime,
+    ) -> Token {
         let token = Token(self.submissions.len() as u64);
         self.copies.entry((identity(&txn), sequencer)).or_default().tokens.push(token);
-        self.submissions.push(Submitted { txn, sequencer, after: self.told, time, answer: None });
+        self.submissions.push(Submitted {
+            txn,
+            tenant,
+            sequencer,
+            after: self.told,
+            time,
+            answer: None,
+        });
         token
     }
 
@@ -81,9 +95,14 @@ impl Audit {
             sent.op == run.txn.op && (sent.op.discovers() || declared == run.txn.footprint)
         });
         assert!(faithful, "nobody submitted what ran at {position}: {:?}", run.txn);
+        let tenant_of = |token: &Token| self.submissions[token.0 as usize].tenant;
+        let is_senders = tokens.iter().any(|token| tenant_of(token) == run.txn.footprint.tenant);
+        assert!(is_senders, "{position} ran as a tenant that did not send it");
         // An allowance may delay a request, but must never be the reason for its outcome.
         if let Verdict::Decided(first, Err(abort)) = &run.verdict
-            && abort.code == AbortCode::OutOfFuel
+            && (abort.code == AbortCode::OutOfFuel
+                || abort.code == AbortCode::TooLarge
+                    && abort.message.starts_with("the transaction"))
         {
             let is_full = run.txn.footprint.allowance == Allowance::FULL;
             assert!(is_full || *first < position, "{position} aborted for its allowance");

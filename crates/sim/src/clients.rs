@@ -66,7 +66,7 @@ impl World {
         wait: Wait,
         timeout_us: Micros,
     ) -> Token {
-        let token = self.audit.submitted(txn.clone(), via, self.ledger.head().time);
+        let token = self.audit.submitted(txn.clone(), tenant, via, self.ledger.head().time);
         let _tracing = self.tracing_as(via);
         debug!("is given {token:?} for {wait:?} within {} ms: {txn:?}", timeout_us / MS);
         let (timeout, connection) = (Duration::from_micros(timeout_us), self.dice.between(0, 3));

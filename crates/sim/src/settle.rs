@@ -23,8 +23,11 @@ impl World {
     /// If the cluster does not recover.
     pub fn settle(&mut self) {
         self.heal();
+        // The wait for an operator counts against the time that the cluster has to come back.
+        let healed_at = self.now;
         self.recover_if_prescribed();
         self.demand_serving();
+        assert!(self.now - healed_at <= PATIENCE_US, "the cluster took too long to serve again");
 
         // Writing every blind key also brings any rot to light.
         let (tags, topology) = (self.scenario.tags, self.scenario.topology);
@@ -57,6 +60,9 @@ impl World {
             })
         });
         self.demand_serving();
+        self.demand("every sequencer has made good what it lost", |world| {
+            topology.sequencers().all(|node| world.is_whole(node))
+        });
         topology.nodes().for_each(|node| self.inspect_node(node));
     }
 

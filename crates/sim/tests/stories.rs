@@ -535,13 +535,29 @@ fn a_shared_loan_that_fits_in_no_frame_arrives_though_its_senders_die_in_turn() 
     let mut world = running_with_small_frames();
     let via = NodeId::Sequencer(LaneId(0), Zone(0));
     assert!(committed(&ask(&mut world, via, hoard(false), SECOND)));
-    let tokens = borrow_the_hoard(&mut world, via);
+    // A copy that is to be saved has the full allowance, so neither half is left out of the loan.
+    let id = |half| Some(format!("{}half-{half}", tag_on(1)).into());
+    let halves = [0, 1].map(|half| Draft { id: id(half), ..borrow_half(half) });
+    let txns = halves.clone().map(|half| world.seal(half));
+    world.run_for(SECOND);
+    let submit = |(txn, via)| world.submit(via, txn, Wait::Saved, 20 * SECOND);
+    let tokens: Vec<_> = txns.iter().zip(SMALL.sequencers().skip(1)).map(submit).collect();
     for zone in Zone::ALL {
         world.run_for(60 * MS);
+        assert!(zone != Zone(0) || kept_bytes(&world) > 2 << 20, "the loan is not on its way");
         world.crash(NodeId::Replica(PartitionId(0), zone), 50 * MS);
     }
     world.run_for(10 * SECOND);
-    assert!(tokens.iter().all(|&token| world.answer(token).is_some_and(committed)));
+    let epochs = halves.into_iter().zip(tokens).map(|(half, token)| {
+        let Some(&Answer::Saved(saved)) = world.answer(token) else { panic!("it was not saved") };
+        assert_eq!(
+            ask(&mut world, via, half, SECOND),
+            Answer::Decided(saved, Ok(Output::Value("".into())))
+        );
+        saved.epoch
+    });
+    let epochs: Vec<_> = epochs.collect();
+    assert_eq!(epochs[0], epochs[1], "only transactions of one epoch share a loan");
     world.settle();
 }
 

@@ -1,7 +1,9 @@
 //! What one caller can and cannot do to the others, told on a calm cluster under load.
 
 use lockstep_model::{
-    AbortCode, Event, LaneId, NodeId, PartitionId, Tenant, Topology, Zone, limits,
+    AbortCode, Event, LaneId, NodeId, PartitionId, Tenant, Topology, Zone,
+    catalog::Revision,
+    limits,
     txn::{Access, Draft, Mutation, Op},
 };
 use lockstep_sequencer::{Answer, Refusal, Token, Wait};
@@ -209,4 +211,20 @@ fn an_administrator_deploys_and_lists_modules_past_a_flood_and_a_dead_partition(
         }
         world.settle();
     }
+}
+
+#[test]
+fn deploys_that_pile_up_for_a_dead_partition_are_refused_and_a_remedy_is_not() {
+    let mut world = running(SMALL, |scenario| scenario.settings.memory.log_bytes = 1 << 20);
+    for zone in Zone::ALL {
+        world.crash(NodeId::Replica(PartitionId(1), zone), 60 * SECOND);
+    }
+    world.run_for(SECOND);
+    let mut run = |op| ask(&mut world, Tenant::ROOT, Draft { op, ..read(Vec::new()) });
+    let deploy =
+        |version, bytes| Op::Deploy { name: "big".into(), version, code: vec![7; bytes].into() };
+    assert!(committed(&run(deploy(1, 10))) && committed(&run(deploy(2, 200_000))));
+    assert_eq!(run(deploy(3, 10)), Answer::Refused(Refusal::PartitionUnavailable(PartitionId(1))));
+    let revision = Revision::Disable("spin".into());
+    assert!(committed(&run(Op::Revise { name: "big".into(), version: 3, revision })));
 }

@@ -385,7 +385,78 @@ fn a_change_to_a_checkpoints_format_comes_with_a_new_version() {
 
     use crate::checkpoint::{Label, Summary};
     assert_formats!(
-        (6, "7cbd46b64d9bd84f"),
+        (6, "139105e4671cfcea"),
         [NodeId, Condition, Mutation, Revision, Op, Duty, Summary, Label]
     );
+}
+
+#[test]
+fn a_slice_of_huge_reads_is_answered_over_several_turns_and_in_full() {
+    use lockstep_model::{
+        Blob, Epoch, Halt, LaneId, NodeId, Workspace, Zone,
+        catalog::Module,
+        codec::{self, Raw},
+        limits,
+        log::{BatchId, Section},
+        message::Addressed,
+        slice::{Seat, Slice},
+        txn::{Access, Draft, Op},
+    };
+
+    use crate::state::{Load, Loaded};
+
+    struct NoProcedures;
+    impl Runtime for NoProcedures {
+        fn call(
+            &mut self,
+            _: &Module,
+            _: &Blob,
+            _: &[Blob],
+            _: &mut Workspace,
+        ) -> Result<Blob, Halt> {
+            unreachable!("these are reads")
+        }
+    }
+
+    let (settings, topology, now) =
+        (Settings::default(), Topology { partitions: 1, lanes: 1 }, Time::default());
+    let records = Records::new(&settings, StateHash::default());
+    let mut scheduler =
+        Scheduler::restore(Summary::default(), records, &settings, topology, 1, now);
+    let row = |number| (format!("{{a}}{number:02}").into(), vec![0; limits::VALUE_BYTES].into());
+    let cache = &mut scheduler.performer.state.cache;
+    let started = cache.start_loads(1);
+    let rows = (0..15).map(row).collect();
+    cache.fill(Loaded { load: Load::Tag("a".into()), rows, stopped_at: None }, started);
+
+    let mut txns = Vec::new();
+    for prefix in ["{a}"; 80].into_iter().chain(["{a}none"]) {
+        let read =
+            Draft { id: None, accesses: vec![Access::read(prefix).as_prefix()], op: Op::Read };
+        codec::append(&mut txns, &Raw(&codec::encode(&read.seal(0).unwrap())));
+    }
+    let origin = NodeId::Sequencer(LaneId(0), Zone(0));
+    let seat = Seat {
+        index: 0,
+        batch: BatchId { origin, boot: 1, number: 1 },
+        ordinal: 0,
+        expired: false,
+    };
+    let locals = vec![(seat, Section { first_ordinal: 0, count: 81, txns: txns.into() })];
+    let (epoch, (time, lends, hosted)) = (Epoch(1), Default::default());
+    let slices = vec![Slice { epoch, time, lends, hosted, crossing: 0, locals }];
+    let through = Stamp { epoch, ..Stamp::default() };
+
+    let counters = &mut Counters::default();
+    let turn = &mut Turn { now, replaying: false, runtime: &mut NoProcedures, counters };
+    scheduler.admit(&Feed { after: Epoch(0), slices, through, time, head: None }, turn);
+    scheduler.admit_locals(usize::MAX, turn);
+    let mut answered = 0;
+    while answered < 81 {
+        scheduler.run_ready(usize::MAX, turn);
+        let sent = &std::mem::take(&mut scheduler.performer.outgoing).verdicts[&origin];
+        assert!(sent.len() <= 2 * limits::TXN_BYTES, "{} bytes in one turn", sent.len());
+        answered += codec::each::<Addressed>(sent).count();
+    }
+    assert_eq!((answered, scheduler.unfinished()), (81, 0));
 }

@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 
 use lockstep_model::{
-    Allowance, Counters, Event, NodeId, PartitionId, Position, Runtime, Size, StateHash, Tenant,
-    Topology, Verdict, Workspace,
+    Allowance, Counters, Event, NodeId, PartitionId, Position, Runtime, Size, StateHash, Topology,
+    Verdict, Workspace,
     codec::{self, Raw},
     evaluate,
     message::Addressed,
@@ -171,20 +171,31 @@ impl Performer {
         let (verdict, record) =
             evaluate(txn, position, seat.expired, prior, workspace, &state.catalog, runtime);
 
+        // A return may hold the writes of several tenants, so each is billed as it writes.
+        let mut returned_bytes = 0;
         for (key, value) in workspace.changes() {
             match run.source_of(key) {
-                Some(source) => inbox.get(loan(source)).expect(HERE).write(key, value),
+                Some(source) => {
+                    returned_bytes += key.len() + value.map_or(0, |value| value.len());
+                    inbox.get(loan(source)).expect(HERE).write(key, value)
+                }
                 None => state.cache.write(key, value, &mut change),
             }
         }
         match (record, run.request_source()) {
-            (Some(record), Some(source)) => inbox.get(loan(source)).expect(HERE).set_record(record),
+            (Some(record), Some(source)) => {
+                returned_bytes += record.outcome.len();
+                inbox.get(loan(source)).expect(HERE).set_record(record)
+            }
             (Some(record), None) => change += state.records.insert(&record, task.time),
             (None, _) => {}
         }
+        if returned_bytes > 0 {
+            self.senders.add(txn.footprint.tenant, returned_bytes);
+        }
         for (index, used) in borrowing.loans.iter().enumerate() {
             if let Some(parcel) = self.inbox.finish_use(loan(index), used) {
-                self.send(used.home, loan(index), &parcel, txn.footprint.tenant);
+                self.send(used.home, loan(index), &parcel);
             }
         }
         self.report(seat, self.workspace.cost(), &verdict);
@@ -209,14 +220,21 @@ impl Performer {
                     .extend(workspace.rows().into_iter().map(|(key, value)| (key, Some(value))));
             }
         } else {
-            parcel = state.gather_portions(&lend.portions)?;
+            let added_bytes;
+            (parcel, added_bytes) = state.gather_portions(&lend.portions)?;
+            for (portion, bytes) in lend.portions.iter().zip(added_bytes) {
+                self.senders.add(portion.tenant, bytes);
+            }
         }
         parcel.record = lend.request.and_then(|id| state.records.get(id, task.time));
         counters.add(Event::PortionLeftOut, parcel.left_out.len());
         if !parcel.left_out.is_empty() {
             self.outgoing.charge(lend.allowance);
         }
-        self.send(lend.host, task.parcel(lend.loan), &parcel, lend.tenant);
+        let sent_bytes = self.send(lend.host, task.parcel(lend.loan), &parcel);
+        if lend.portions.is_empty() {
+            self.senders.add(lend.tenant, sent_bytes);
+        }
         Ok(())
     }
 
@@ -241,17 +259,19 @@ impl Performer {
         Ok(change)
     }
 
-    fn send(&mut self, to: PartitionId, id: ParcelId, parcel: &Parcel, tenant: Tenant) {
+    /// Returns the size of the parcel.
+    fn send(&mut self, to: PartitionId, id: ParcelId, parcel: &Parcel) -> usize {
         self.encoded.clear();
         codec::append(&mut self.encoded, parcel);
         let size = Size { rows: parcel.rows.len(), bytes: self.encoded.len() };
         self.outgoing.charge(Allowance::covering(size, 0));
-        self.senders.add(tenant, size.bytes);
-        if !self.goes_whole(&self.encoded) {
-            return self.kept.keep_large(to, id, std::mem::take(&mut self.encoded).into());
+        if self.goes_whole(&self.encoded) {
+            self.kept.keep(to, id, &self.encoded);
+            codec::append(self.outgoing.parcels.entry(to).or_default(), &(id, Raw(&self.encoded)));
+        } else {
+            self.kept.keep_large(to, id, std::mem::take(&mut self.encoded).into());
         }
-        self.kept.keep(to, id, &self.encoded);
-        codec::append(self.outgoing.parcels.entry(to).or_default(), &(id, Raw(&self.encoded)));
+        size.bytes
     }
 
     #[inline]

@@ -71,20 +71,29 @@ impl State {
     }
 
     /// Gathers a loan portion by portion, leaving out those that are too large: see [`Portion`].
-    pub fn gather_portions(&mut self, portions: &[Portion]) -> Result<Parcel, LoadGroup> {
+    /// Also gives the bytes that each portion has added.
+    pub fn gather_portions(
+        &mut self,
+        portions: &[Portion],
+    ) -> Result<(Parcel, Vec<usize>), LoadGroup> {
         let (mut lent, mut left_out) = (Lent::default(), Vec::new());
+        let mut added_bytes = vec![0; portions.len()];
         for (number, portion) in (0..).zip(portions) {
             match self.rows_beyond(&lent, portion) {
-                Ok(Some(rows)) => lent.add(rows, portion),
+                Ok(Some(rows)) => {
+                    added_bytes[number as usize] =
+                        rows.iter().map(|(key, value)| key.len() + value.len()).sum();
+                    lent.add(rows, portion);
+                }
                 Ok(None) => left_out.push(number),
                 Err(load) => {
-                    let Portion { accesses, allowance } = portion;
+                    let Portion { accesses, allowance, .. } = portion;
                     return Err(self.cold_rows(Some(load), accesses.iter(), *allowance));
                 }
             }
         }
         let rows = lent.rows.into_iter().map(|(key, value)| (key, Some(value))).collect();
-        Ok(Parcel { rows, record: None, left_out })
+        Ok((Parcel { rows, record: None, left_out }, added_bytes))
     }
 
     /// The portion's rows that are not lent yet, or `None` if those pass its allowance.
@@ -207,11 +216,14 @@ mod tests {
         let mut state = warm(keys("x", 16).chain(keys("y", 16)).chain(keys("z", 17)));
         let portion = |prefix: &str| Portion {
             allowance: Allowance::MIN,
+            tenant: Default::default(),
             accesses: vec![Access::write(prefix).as_prefix()],
         };
         // The first two might delete their rows, but nothing can shrink the 17 under `z`.
-        let parcel = state.gather_portions(&["{a}x", "{a}y", "{a}", "{a}z1"].map(portion)).unwrap();
+        let (parcel, added_bytes) =
+            state.gather_portions(&["{a}x", "{a}y", "{a}", "{a}z1"].map(portion)).unwrap();
         assert_eq!((parcel.rows.len(), parcel.left_out), (16 + 16 + 8, vec![2]));
+        assert_eq!(added_bytes, [102, 102, 0, 55]);
     }
 
     #[test]
@@ -222,11 +234,15 @@ mod tests {
         let beside = (0..990).flat_map(|at| ["a", "z"].map(|end| format!("{}{end}", name(at))));
         let mut state = warm(deep.chain(beside));
         let mut cost = |accesses: Vec<Access>| {
-            let portion = |access| Portion { allowance: Allowance::FULL, accesses: vec![access] };
+            let portion = |access| Portion {
+                allowance: Allowance::FULL,
+                tenant: Default::default(),
+                accesses: vec![access],
+            };
             let portions: Vec<_> = accesses.into_iter().rev().map(portion).collect();
             let time = |_| {
                 let start = cpu_time::ThreadTime::now();
-                assert_eq!(state.gather_portions(&portions).unwrap().rows.len(), 6000 + 2 * 990);
+                assert_eq!(state.gather_portions(&portions).unwrap().0.rows.len(), 6000 + 2 * 990);
                 start.elapsed()
             };
             (0..3).map(time).min().unwrap()

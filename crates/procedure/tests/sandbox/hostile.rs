@@ -103,9 +103,15 @@ fn every_way_of_taking_memory_has_a_limit() {
         procedure("(table 1 funcref)", &forever(work)).aborts("f", "", AbortCode::OutOfMemory);
     }
 
-    // Handles are so small that the fuel runs out first.
+    // Handles are so small that the fuel runs out first, unless the strings are nearly full already.
+    let nearly_full = format!("(drop {page})").repeat(500);
     for work in ["(drop (call $print_number (i64.const 1)))", "(drop (call $buffer_new))"] {
         procedure("", &forever(work)).aborts("f", "", AbortCode::OutOfFuel);
+        procedure("", &(nearly_full.clone() + &forever(work))).aborts(
+            "f",
+            "",
+            AbortCode::OutOfMemory,
+        );
     }
 
     let puts = forever(&format!("(call $put (i32.const 1) {page})"));

@@ -211,7 +211,7 @@ fn arrange_loans(
             if borrowing.loans.get(places[number]).is_none_or(|used| used.loan != loan) {
                 let portion = lend.portions.len() as u32;
                 if !sole && (is_tag || wide_user.is_some()) {
-                    lend.portions.push(Portion { allowance, accesses: Vec::new() });
+                    lend.portions.push(Portion { allowance, tenant, accesses: Vec::new() });
                 }
                 if allowance > lend.allowance {
                     (lend.allowance, lend.tenant) = (allowance, tenant);

@@ -20,7 +20,8 @@
 use std::time::Duration;
 
 use lockstep_model::{
-    Allowance, Epoch, Event, HashMap, Memory, NodeId, PartitionId, Tenant, Time, Topology,
+    Allowance, Counters, Epoch, Event, HashMap, Memory, NodeId, PartitionId, Tenant, Time,
+    Topology,
     message::{Flow, Pulse, Quota, Trouble},
 };
 
@@ -75,7 +76,8 @@ pub struct Admission {
     catalog: Limiter,
     /// Of the deploys admitted since every partition was last available. Each stays in the log until
     /// the partitions that are down have come back for it.
-    undelivered_bytes: usize,
+    /// Remedies are counted apart, second.
+    undelivered_bytes: [usize; 2],
     max_undelivered_bytes: usize,
     pub tenants: Tenants,
     pub health: Health,
@@ -135,7 +137,7 @@ impl Admission {
             clients: HashMap::default(),
             shared: Limiter::default(),
             catalog: Limiter::default(),
-            undelivered_bytes: 0,
+            undelivered_bytes: [0; 2],
             max_undelivered_bytes: memory.log_bytes / UNDELIVERED_DIVISOR,
             tenants: Tenants::new(topology),
             health: Health::new(topology),
@@ -182,10 +184,8 @@ impl Admission {
     pub fn obstacle(&mut self, submission: &Submission, charge: &Charge) -> Option<Obstacle> {
         let (flow, now) = (charge.flow(submission), charge.since);
         if submission.is_urgent {
-            if submission.partitions.is_empty()
-                && self.undelivered_bytes
-                    > self.max_undelivered_bytes * if submission.is_remedy { 2 } else { 1 }
-            {
+            let undelivered_bytes = self.undelivered_bytes[usize::from(submission.is_remedy)];
+            if submission.partitions.is_empty() && undelivered_bytes > self.max_undelivered_bytes {
                 return self.first_down().map(Obstacle::Unavailable);
             }
             let busy = self.catalog.in_flight() >= CATALOG_WINDOW;
@@ -194,9 +194,7 @@ impl Admission {
         let account = self.tenants.open(flow);
         if flow.heavy {
             let class = Class::of(charge.weight);
-            let takes_turns = class == Class::Huge && account.has_neighbours();
-            let busy = !account.has_room_for(class, now)
-                || (takes_turns && !self.turns.is_ours(flow.tenant, charge.weight));
+            let busy = !account.has_room_for(charge.weight, &self.turns, now);
             return self.trouble(submission).or(busy.then_some(Obstacle::Share(class)));
         }
         let over_share = account.busy_partition(&submission.partitions, now);
@@ -283,10 +281,11 @@ impl Admission {
         if account.has_credit(charge.since) && Class::of(charge.weight) != Class::Huge {
             account.has_credit_out = true;
             (charge.allowance, charge.on_credit) = (Allowance::FULL, true);
-        } else if submission.wait == Wait::Saved && account.has_room_for(Class::Huge, charge.since)
+        } else if submission.wait == Wait::Saved
+            && let weight = submission.weight(Allowance::FULL)
+            && account.has_room_for(weight, &self.turns, charge.since)
         {
-            (charge.allowance, charge.weight) =
-                (Allowance::FULL, submission.weight(Allowance::FULL));
+            (charge.allowance, charge.weight) = (Allowance::FULL, weight);
         }
     }
 
@@ -297,7 +296,8 @@ impl Admission {
             if submission.partitions.is_empty() {
                 // Each partition that is down has its own stash, and a dead lane has many of them.
                 let down = self.topology.all_partitions().filter(|&it| self.is_down(it)).count();
-                self.undelivered_bytes += down * (submission.encoded.len() + SLICE_OVERHEAD_BYTES);
+                self.undelivered_bytes[usize::from(submission.is_remedy)] +=
+                    down * (submission.encoded.len() + SLICE_OVERHEAD_BYTES);
             }
             return self.catalog.enter(charge.weight);
         }
@@ -316,17 +316,18 @@ impl Admission {
         submission: &Submission,
         charge: Charge,
         cost: Option<Allowance>,
-        context: &mut Context,
+        now: Time,
+        counters: &mut Counters,
     ) {
         if submission.is_urgent {
             return self.catalog.leave(charge.weight, 0);
         }
-        let (Flow { tenant, heavy }, now) = (charge.flow(submission), context.now);
+        let Flow { tenant, heavy } = charge.flow(submission);
         let account = self.tenants.account(tenant);
         account.has_credit_out &= !charge.on_credit;
         let done = cost.map_or(charge.weight, |cost| submission.weight(cost));
         let rests = account.rest_after(done, now - charge.since, now);
-        context.counters.add(Event::FlowRested, usize::from(rests));
+        counters.add(Event::FlowRested, usize::from(rests));
         account.leave(&submission.partitions, charge.weight, done);
         if !heavy {
             self.shared.leave(charge.weight, charge.weight);
@@ -369,8 +370,8 @@ impl Admission {
 
     pub fn hear(&mut self, from: NodeId, Pulse { troubles, flows, .. }: Pulse, context: &Context) {
         self.health.hear(from, troubles, context.now);
-        if self.undelivered_bytes > 0 && self.first_down().is_none() {
-            self.undelivered_bytes = 0;
+        if self.undelivered_bytes != [0; 2] && self.first_down().is_none() {
+            self.undelivered_bytes = [0; 2];
         }
         self.tenants.hear(from, if from == context.me { Vec::new() } else { flows }, context.now);
         self.clients.retain(|_, held| *held > 0);
@@ -501,11 +502,11 @@ mod tests {
             Submission::new(&txn, topology, Wait::Outcome, Duration::ZERO, Default::default())
         };
         let (mut admission, wide) = (admission(topology), read(4096));
-        for _ in 0..4 {
-            assert!(offer(&mut admission, &wide).is_ok());
-        }
+        let charges = [(); 4].map(|()| offer(&mut admission, &wide).unwrap());
         assert_eq!(offer(&mut admission, &wide).unwrap_err(), Obstacle::Share(Class::Huge));
-        assert!(offer(&mut admission, &read(16)).is_ok());
+        assert!(offer(&mut admission, &read(64)).is_ok());
+        admission.leave(&wide, charges[0], None, Time::default(), &mut Counters::default());
+        assert!(offer(&mut admission, &wide).is_ok());
     }
 
     #[test]

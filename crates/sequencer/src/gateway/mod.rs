@@ -377,7 +377,13 @@ impl Gateway {
     fn end_charge(&mut self, slot: usize, context: &mut Context) {
         let request = &mut self.requests[slot];
         if let Some(charge) = request.charge.take() {
-            self.admission.leave(&request.submission, charge, None, context);
+            self.admission.leave(
+                &request.submission,
+                charge,
+                None,
+                context.now,
+                &mut context.counters,
+            );
         }
     }
 

@@ -78,7 +78,7 @@ impl Turns {
         Turns { log_time: LogTime::default(), seat: seat as u64, seats }
     }
 
-    pub fn is_ours(&self, tenant: Tenant, weight: u32) -> bool {
+    fn is_ours(&self, tenant: Tenant, weight: u32) -> bool {
         let turn_ms = (weight / Turns::WEIGHT_PER_MS).max(Turns::MIN_MS);
         (self.log_time.millis / u64::from(turn_ms) + u64::from(tenant.0)) % self.seats == self.seat
     }
@@ -93,6 +93,7 @@ pub struct Tenants {
 }
 
 pub struct Account {
+    tenant: Tenant,
     pub estimates: Estimates,
     /// By partition.
     light: Vec<Limiter>,
@@ -120,7 +121,7 @@ impl Tenants {
     pub fn open(&mut self, flow: Flow) -> &mut Account {
         let is_active = |account: &Account| account.usage[usize::from(flow.heavy)] >= 1.0;
         if !self.accounts.get(&flow.tenant).is_some_and(is_active) {
-            let new = || Account::new(self.topology);
+            let new = || Account::new(flow.tenant, self.topology);
             // Enough to last a few sweeps, and too little to matter for the flow's floor.
             self.accounts.entry(flow.tenant).or_insert_with(new).usage[usize::from(flow.heavy)] =
                 2.0;
@@ -203,8 +204,9 @@ impl Tenants {
 }
 
 impl Account {
-    fn new(topology: Topology) -> Account {
+    fn new(tenant: Tenant, topology: Topology) -> Account {
         Account {
+            tenant,
             estimates: Estimates::default(),
             light: vec![Limiter::default(); topology.partitions.into()],
             light_in_flight: 0,
@@ -229,9 +231,12 @@ impl Account {
     }
 
     /// Whether one more heavy or huge request may enter.
-    pub fn has_room_for(&self, class: Class, now: Time) -> bool {
-        let limiter = if class == Class::Huge { &self.huge } else { &self.heavy };
-        limiter.has_room(self.heavy_floor(), now)
+    pub fn has_room_for(&self, weight: u32, turns: &Turns, now: Time) -> bool {
+        if Class::of(weight) != Class::Huge {
+            return self.heavy.has_room(self.heavy_floor(), now);
+        }
+        self.huge.has_room(self.heavy_floor(), now)
+            && (!self.has_neighbours() || turns.is_ours(self.tenant, weight))
     }
 
     /// Whether one more request may have the full allowance without being charged for it.

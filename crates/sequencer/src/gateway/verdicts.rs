@@ -98,7 +98,13 @@ impl Gateway {
             _ => {}
         }
         if let Some(charge) = request.charge.take_if(|_| is_latest_copy) {
-            self.admission.leave(&request.submission, charge, Some(cost), context);
+            self.admission.leave(
+                &request.submission,
+                charge,
+                Some(cost),
+                context.now,
+                &mut context.counters,
+            );
         }
         match verdict {
             Verdict::Decided(position, outcome) => {
