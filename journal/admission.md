@@ -65,6 +65,12 @@ Two holes were found by reading. A caller who gave each request a timeout of 1 m
 so a charge now outlives the caller's wait. And a window that grew by what was *charged* could be widened with cheap requests and then filled with dear
 ones, so it grows by what was *done*, and never for huge requests.
 
+A second reader then went through the change and every test that it had replaced, and found three more. One large deploy could use up the room that
+roll-backs and revocations have while a partition is down, so those now have room of their own. A shared loan was billed to one of its users, so a token
+could spend another's quota. And a huge request that asked to hear *saved* skipped its sequencer's turn. Seven of the replaced tests had become weaker
+than the originals, and were made as strict again. The one request that a token may run on credit still skips the turns, on purpose: a caller who sends one
+request at a time should not wait for them.
+
 ## The result
 
 RESULT
