@@ -73,11 +73,21 @@ request at a time should not wait for them.
 
 ## The result
 
-RESULT
+`make hostile` runs each of the 22 attacks in turn and then all together, for ten minutes, beside 4,000 trades a second on 2 partitions and 2 lanes.
+Each node has a budget of 1,024 MiB. This is the one full run, on commit `ce41149` and one machine of 32 cores. [Its output](../docs/figures/hostile-tenants.txt) has each attack.
+
+| | Target | Measured |
+|---|---|---|
+| Checkout's p99 | 100 ms | 39 ms, and 10 ms with no attack. Under the worst single attack, requests of 8 MiB, it was 64 ms |
+| Checkout that failed | under 0.1% | none of 2,389,665 |
+| The largest node | 1,024 MiB | 781 MiB |
+| A roll-back or revocation, at the slowest sequencer | 2 s | 111 ms |
+
+A short run is harder, because the attacks change every two seconds and each starts with a fresh burst. One of 44 s had a p99 of 75 ms, and 99.6 ms while all attacks ran together.
 
 ## What is left
 
-- One request of 8 MiB delays everything behind it in its lane by about 70 ms. Pacing makes that rare but not shorter, and it sets the p99 above. Only fewer copies can shorten it.
+- One request of 8 MiB delays everything behind it in its lane by about 70 ms. Pacing makes that rare but not shorter, and it sets the worst figure above. Only fewer copies can shorten it.
 - Beside live traffic, a token's huge requests run about a tenth of the time or less. A bulk load should use smaller requests, and nothing yet lets an operator give a token a larger share.
 - The shares of the memory budget bound the structures that grow, and their sum leaves room for copies in passing. The budget is not enforced by the allocator. A burst is stopped at admission, so it can pass a quota by what was already in flight.
 - The catalog has a limit of its own, 128 MiB, and no share of the budget.
