@@ -68,7 +68,8 @@ impl Memory {
             replica_api_bytes: 4 * part,
             log_bytes: 8 * part,
             pending_bytes: 4 * part,
-            sequencer_api_bytes: 22 * part,
+            // With fewer, the largest gRPC message would find no room at the smallest budget.
+            sequencer_api_bytes: 23 * part,
             peer_bytes: 3 * part,
         }
     }
