@@ -50,7 +50,7 @@ fn main() -> ExitCode {
     }
 
     let (started, total) = (Instant::now(), seeds.end - seeds.start);
-    let Sweep { passed, replayed, failures, tally } =
+    let Sweep { passed, replayed, failures, tally, digest } =
         sweep(seeds, threads, failures.get(), |sweep| {
             let done = sweep.passed + sweep.failures.len() as u64;
             if done.is_multiple_of(5000) {
@@ -60,6 +60,7 @@ fn main() -> ExitCode {
         });
 
     println!("{tally}");
+    println!("digest of all messages and answers: {digest:016x}");
     println!(
         "{passed} seeds passed ({replayed} played twice, alike) and {} failed: {} simulated seconds in {:.0?}",
         failures.len(),

@@ -24,6 +24,9 @@ pub struct Sweep {
     pub failures: Vec<Failure>,
     /// Of the seeds that passed.
     pub tally: Tally,
+    /// The sum of those seeds' digests. A change that leaves it alone has changed no message, no
+    /// answer and no time in any of them.
+    pub digest: u64,
 }
 
 #[derive(Debug)]
@@ -52,7 +55,8 @@ pub fn sweep(
             let result = play(seed, twice);
             let mut sweep = lock();
             match result {
-                Ok(tally) => {
+                Ok((tally, digest)) => {
+                    sweep.digest = sweep.digest.wrapping_add(digest);
                     sweep.passed += 1;
                     sweep.replayed += u64::from(twice);
                     sweep.tally.merge(&tally);
@@ -68,7 +72,7 @@ pub fn sweep(
     sweep
 }
 
-fn play(seed: u64, twice: bool) -> Result<Tally, String> {
+fn play(seed: u64, twice: bool) -> Result<(Tally, u64), String> {
     let played = panic::catch_unwind(|| {
         let (tally, digest) = World::play(Scenario::draw(seed));
         if twice {
@@ -77,7 +81,7 @@ fn play(seed: u64, twice: bool) -> Result<Tally, String> {
                 tracing::subscriber::with_default(silent, || World::play(Scenario::draw(seed)));
             assert_eq!(digest, again.1, "the seed played differently the second time");
         }
-        tally
+        (tally, digest)
     });
     played.map_err(|panic| match panic.downcast::<String>() {
         Ok(message) => *message,
