@@ -7,22 +7,22 @@ One file for each decision: the problem, the options with their numbers, the cho
 | [ordering](ordering.md) | lanes and an epoch log; log time; where a request id lives |
 | [procedure runtime](procedure-runtime.md) | a WebAssembly sandbox with nothing to restore |
 | [storage](storage.md) | checkpoints by ingestion, and why the log is our own |
-| [reconnaissance](reconnaissance.md) | scouts, and validating keys and not values |
+| [reconnaissance](reconnaissance.md) | reconnaissance queries, and validating keys and not values |
 | [driver](driver.md) | sockets, timers and the API's cost |
 | [client and benchmark](client-and-benchmark.md) | when to hedge, and counting honestly |
 | [first version](first-version.md) | `v0.1.0` and its figures |
 | [recovery](recovery.md) | checkpoints in mid-epoch, dead partitions, fetching state |
 | [dead lanes](dead-lanes.md) | silence is not health; a deputy that keeps the logs trimmed; long epochs |
-| [old disks](old-disks.md) | witnesses, and the one case that no protocol can tell apart |
-| [lost data and recovery](lost-data.md) | why an empty machine is no witness, and `lockstep recover` |
+| [old disks](old-disks.md) | recovery peers, and the one case that no protocol can tell apart |
+| [lost data and recovery](lost-data.md) | why an empty machine is no recovery peer, and `lockstep recover` |
 | [replacing machines](replacing-machines.md) | one name, one live process |
 | [bugs](bugs.md), [fuzzing](fuzzing.md), [the latest check](final-check.md) | what was wrong, and what found it |
 | [hot keys](hot-keys.md) | bundles, renewals, direct loans, floods |
-| [stragglers](stragglers.md) | the epoch log against waiting for every lane; parking; timeouts; coming back |
+| [stragglers](stragglers.md) | the epoch log against waiting for every lane; throttling; timeouts; coming back |
 | [overload](overload.md) | a window that follows the answers, and cheap refusals |
 | [the catalog](catalog.md) | roll-backs, disabled procedures and revocations that need no particular partition |
 | [tenants in the API](api-tenants.md) | one memory budget, a share for each token, and threads for each token |
 | [admission by cost](admission.md) | binding allowances, fair shares between tokens, and the hostile-tenant run |
 | [speed](speed.md) | each bottleneck, epochs and lanes, and where the design ends |
-| [the fleet](fleet.md) | 630 processes on real machines, where messages cost more than trades; three sizes, and the sieve |
+| [the fleet](fleet.md) | 630 processes on real machines, where messages cost more than trades; three sizes, and the relevance filter |
 | [security](security.md), [on call](on-call.md), [building on it](building-on-it.md) | tokens, the console, the clients |

@@ -10,19 +10,19 @@ failed on every seed.
 | An answer came up to 30 ms after its timeout, because timeouts were looked at every 25 ms. | 0 to 99: unanswered past its timeout | A submission brings the next look forward. |
 | A follower panicked inside Raft when it was sent a snapshot: the library refuses to apply what has not synced. | 0, and 163 of the first 300 | Nothing is applied, so we set Raft's applied index ourselves. |
 | A new group could commit while some members had never stored a term. One wiped disk then looked like a lost majority, and the cluster waited for an operator. | 41: no recovery | Nobody votes until every member has a term. |
-| A replica waited for ever for a dropped parcel. Its own report reopened the epoch in the partition's mark, so nobody said that the parcel was gone. | 204: no common epoch | Marks only grow. |
+| A replica waited for ever for a dropped row set. Its own report reopened the epoch in the partition's watermark, so nobody said that the row set was gone. | 204: no common epoch | Watermarks only grow. |
 | **An id took effect twice.** Each resent copy got a new deadline, so a request that waited long enough outlived the record of its id. | 13, 164, and 33 of the first 1,000 | The deadline is fixed when the request arrives. |
 | **A refused request took effect.** One copy was told `id_reused`, and a second ran after the other request's record had expired. | 472 | With a copy unaccounted for, the answer is "unknown". |
-| **A partition was lost for good.** Stale word that slices or parcels were gone made replicas with good checkpoints overwrite them with an older sibling's. In the end all three lacked what had been trimmed. | 6, 256, 394, 857: no recovery | "Gone" names what is gone, and a replica fetches only while it still lacks that. A checkpoint counts towards a mark only if it can be replayed. These went in together, and we did not tell apart which seed needed which. |
+| **A partition was lost for good.** Stale word that slices or row sets were gone made replicas with good checkpoints overwrite them with an older sibling's. In the end all three lacked what had been trimmed. | 6, 256, 394, 857: no recovery | "Gone" names what is gone, and a replica fetches only while it still lacks that. A checkpoint counts towards a watermark only if it can be replayed. These went in together, and we did not tell apart which seed needed which. |
 | A fetch that outlasted the replay window never ended. The log was kept for the fetch but not for the replay after it, so the replica was stranded again at once. | 113, 617: no recovery | The log is kept for 15 minutes from the start of a fetch, while the replica keeps reporting. |
-| Deploys were admitted while a partition was down, so its stash grew without bound. | the story of the partition that is down for minutes | Deploys are parked too. |
+| Deploys were admitted while a partition was down, so its copy-forward grew without bound. | the story of the partition that is down for minutes | Deploys are throttled too. |
 | A rotten row stopped a partition. Two replicas disagreed and went mute, and the third could not settle it because it needed one of them as its donor. | 728, 1308, 1794: no recovery | A replica under suspicion adds up its stored rows. The one that fails discards its state. |
 | A late copy of a request for state made a restarted donor offer a second checkpoint in the same session, and the fetcher mixed the two. The hash check caught it, at the price of the whole fetch. | 3418: corruption that nobody had caused | Rows are asked for by checkpoint. |
 | **An id got two different answers.** A copy that had missed its deadline was answered from the record, which by then was of a later use of the id. | 6427, 14401, and 5 of 30,000 | An expired copy answers nothing. |
-| **A partition was lost with one disk.** Feeders work out marks apart. One let a parcel go that replica A lacked; another, not knowing, counted A towards its majority and left B behind. Only C could replay, and then its disk was destroyed. | 6457, 30570, of some 40,000 | A replica is left behind only as far as the other two have both finished. One that is left behind neither serves nor donates. |
+| **A partition was lost with one disk.** Dispatchers work out watermarks apart. One let a row set go that replica A lacked; another, not knowing, counted A towards its majority and left B behind. Only C could replay, and then its disk was destroyed. | 6457, 30570, of some 40,000 | A replica is left behind only as far as the other two have both finished. One that is left behind neither serves nor donates. |
 
-The last fix left a narrow case that no seed reached, in which feeders that cannot hear each other still
-rely on different pairs. So it was replaced: a lane's leader now works out the marks and writes them to the
+The last fix left a narrow case that no seed reached, in which dispatchers that cannot hear each other still
+rely on different pairs. So it was replaced: a lane's leader now works out the watermarks and writes them to the
 lane's log, and they take effect with their epoch.
 
 One more came later, from a fix. Once a replica ran nothing while its journal was full, deploys could queue too.
@@ -30,8 +30,8 @@ They take no locks, so they lost their order (seed 97). A deploy now always runs
 
 Two checks were wrong as first written, and were corrected:
 
-- A feed from a stash names an epoch behind the horizon, and has no hash for it. The check now demands only
-  that the epoch has been released. The verdicts and hashes that follow are checked as ever.
+- A feed from a copy-forward names an epoch behind the truncation point, and has no hash for it. The check now demands only
+  that the epoch has been released. The execution results and hashes that follow are checked as ever.
 - Only the replica with the rotten row was allowed to report corruption. But a sibling that fetches from it
   rightly does too (seed 246). No other partition may.
 
@@ -61,7 +61,7 @@ clients beside 16,000 trades and 5,000 claims a second. A power cut drops whatev
 | Run | Build | Result |
 |---|---|---|
 | 1 | an early one | Every answer was right, in 254,106 attempts. But `hashes` and `incidents` **failed**: the new replica ran a newer build, whose messages had changed under the same format version. The version is now 2, and a test fails if the format changes without it. |
-| 2 | a late one | **Void.** We started a cluster under the id of one whose processes were still running, and their pulses moved its horizon. Ids must differ. A sequencer could also ignore a pulse from beyond its own head, and does not yet. |
+| 2 | a late one | **Void.** We started a cluster under the id of one whose processes were still running, and their status broadcasts moved its truncation point. Ids must differ. A sequencer could also ignore a status broadcast from beyond its own head, and does not yet. |
 | 3 | `e5baa7a` | Every answer was right, in 242,245 attempts. `hashes` and `incidents` **failed**, because the checker asked for the replaced replica at its old address. So did the benchmark's check. Asked by hand, all 48 replicas agreed. |
 | 4 | `e5baa7a` | With the checker corrected, and the same seeds and faults: **all 14 checks pass** on 240,296 attempts, and the benchmark's on 3.9 million commits. `majority` and `caught-up` had nothing to judge. |
 
@@ -79,9 +79,9 @@ Each of these was then reproduced, and each fix has a test.
 | **800 small reads killed a partition for good.** Each had an id and found 8 MB, which its record keeps. The offsets of one bucket of records overflowed at 4 GiB, and a replica that replayed them panicked too. | At first, a read with an id was admitted by what it might find, and the same burst left 2.3 GB. See below. |
 | **Editing the identity file emptied the node.** The edit fails the checksum and passed for rot, as did any other node's rotted file. Someone who changed a setting that way on every node would have lost everything. | Only a file within three bytes of the node's own counts as rotted. |
 | **`--trust-disk` let an empty log vote,** if the node had just discarded its data over a rotted identity file. | The flag lapses then, as it does for a corrupt log. |
-| All the verdicts of a slice were held at once: 8 MB for each of up to 12,288 reads from one sequencer. | Beyond 128 MiB in a turn, large verdicts are dropped and their requests sent again. |
+| All the execution results of a slice were held at once: 8 MB for each of up to 12,288 reads from one sequencer. | Beyond 128 MiB in a turn, large execution results are dropped and their requests sent again. |
 | The cache counted neither long tags nor the ranges that it knew to be empty, so reads of nothing could grow it without bound. | It counts both, and sheds a tag for its ranges too. |
-| A scout gathered everything that a procedure touched, up to 8 MB for each key or prefix. | It stops at what a transaction may read. |
+| A reconnaissance query gathered everything that a procedure touched, up to 8 MB for each key or prefix. | It stops at what a transaction may read. |
 
 The reader left these to someone else. The first was reproduced, and the rest traced through the code.
 
@@ -96,12 +96,12 @@ elsewhere found the other two. The simulator's stories tell them with frames of 
 
 | Bug | Fix |
 |---|---|
-| **A shared loan over 1 GiB fitted in no frame, so its host waited for ever.** So did the home of such a return. Worse, the lender copied the loan each time that it was asked for it: with 1.1 GiB, nine nodes took 115 GiB within 90 s, and the kernel killed a replica. | A parcel over 16 MiB is only kept. Its receiver asks for it in pieces that double from 1 KiB to 512 KiB, and can go on from another replica. (With a fixed size of 64 bytes, seeds 2254 and 3133 were too slow to recover.) A renewal of that size is not sent. The same loan then took 9 s, and the nine nodes 30 GiB. Another run was stopped, unfinished, when it passed 33 GiB. Larger frames would have kept the copying, and held up Raft's messages behind the loan. |
-| A checkpoint's summary holds the kept parcels, and was offered in one message. While they were over 1 GiB, no sibling could fetch state. | A summary is stored in pieces, under a label. The label is offered, and the pieces are fetched like rows. At first their size followed a setting, and at 84 bytes a fetch took 24 s: seed 1913, no recovery. They are now always 256 KiB, so few seeds have more than one, and a story covers them. |
+| **A shared loan over 1 GiB fitted in no frame, so its host waited for ever.** So did the home of such a return. Worse, the lender copied the loan each time that it was asked for it: with 1.1 GiB, nine nodes took 115 GiB within 90 s, and the kernel killed a replica. | A row set over 16 MiB is only kept. Its receiver asks for it in fragments that double from 1 KiB to 512 KiB, and can go on from another replica. (With a fixed size of 64 bytes, seeds 2254 and 3133 were too slow to recover.) A renewal of that size is not sent. The same loan then took 9 s, and the nine nodes 30 GiB. Another run was stopped, unfinished, when it passed 33 GiB. Larger frames would have kept the copying, and held up Raft's messages behind the loan. |
+| A checkpoint's summary holds the kept row sets, and was offered in one message. While they were over 1 GiB, no sibling could fetch state. | A summary is stored in fragments, under a label. The label is offered, and the fragments are fetched like rows. At first their size followed a setting, and at 84 bytes a fetch took 24 s: seed 1913, no recovery. They are now always 256 KiB, so few seeds have more than one, and a story covers them. |
 | **4 GiB of records with one expiry overflowed an offset,** and the replica panicked. It took 66,000 of the largest. | A bucket is a run of pages of 4 MiB, and the index points into a page. |
 | What a bucket gained between two checkpoints was one stored row, so over 1 GiB of it could not be fetched. | No chunk is larger than a page. |
 
-Parcels that are each small can still add up to more than a frame, in a replica's turn or a router's. That
+Row sets that are each small can still add up to more than a frame, in a replica's turn or a router's. That
 message is lost like any other, and they are asked for again, about 4 MiB at a time. The memory that either
 extreme takes was not bounded until [allowances](admission.md) came.
 
@@ -113,7 +113,7 @@ Each was reproduced on real processes, and each fix has a test.
 |---|---|
 | **A write was answered *committed* and never ran.** In `?id=`, bytes that are not UTF-8 were replaced, so `%FF` and `%FE` were one id. A look-up of either found nothing. | Such a query is `invalid`. |
 | One read stopped all three replicas for 6 s. It named 990 prefixes, each within the last, and each was scanned anew. | A prefix within one that has been gathered is not scanned. |
-| One `view` of 16,000 cold players made every other request wait 200 ms, for minutes. Its sequencer gave up on the scout after 100 ms, but the replicas went on, a row a turn, comparing every key with every other. | Replicas drop a scout after the same 100 ms, and search its keys. |
+| One `view` of 16,000 cold players made every other request wait 200 ms, for minutes. Its sequencer gave up on the reconnaissance query after 100 ms, but the replicas went on, a row a turn, comparing every key with every other. | Replicas drop a reconnaissance query after the same 100 ms, and search its keys. |
 | **An id took effect twice.** A hedged copy lay in the socket of a paused sequencer until the record of the other had expired, and got a fresh deadline when it was read. All 20 payments of 20 were made twice. | A deadline now counts from before the pause (the third fix; see below). A copy that is held that long on its way is still not recognised. |
 
 Three were left open for a time, and two more were suspected. The figures are from two partitions and one lane on one
@@ -121,9 +121,9 @@ shared machine.
 
 | Bug | Fix |
 |---|---|
-| **Loans that are kept for replay had no bound.** Two callers, each repeating a crossing request that borrowed 8 MB, made the lender keep 800 MiB and take 2.5 GiB within 12 s. | A receiver checkpoints once it has used 64 MiB of parcels. A sender that keeps 256 MiB names the receivers with more than an even share, and what names both is parked, then refused. The same load peaks at 276 MiB kept and 770 MiB in all, and runs a third slower. It is a bound at admission, since a lender that stopped executing could stop the checkpoint that it waits for. |
+| **Loans that are kept for replay had no bound.** Two callers, each repeating a cross-partition request that borrowed 8 MB, made the lender keep 800 MiB and take 2.5 GiB within 12 s. | A receiver checkpoints once it has used 64 MiB of row sets. A sender that keeps 256 MiB names the receivers with more than an even share, and what names both is throttled, then refused. The same load peaks at 276 MiB kept and 770 MiB in all, and runs a third slower. It is a bound at admission, since a lender that stopped executing could stop the checkpoint that it waits for. |
 | **Answers that are not read were bounded only on a pipeline.** 300 connections that each asked for 8 MB and read nothing took 2.3 GB of a sequencer. | A node has one budget, charged from the mailbox to the socket. The same callers take 420 MiB, and 233 of them are told *unknown*. Callers who keep it spent deny huge answers to everyone else, but not modest ones. |
-| 200 crossing reads at once of the same 4,096 keys stopped all writes for a second. Three such bursts caused 10 elections. | Half of a sequencer's time went in searching each transaction's loans, which now takes none. That alone cured nothing: 800,000 keys are too many for one turn at any speed. So wide crossing transactions share a window of keys. All 600 commit, with no election, and the slowest write took 140 ms. |
+| 200 cross-partition reads at once of the same 4,096 keys stopped all writes for a second. Three such bursts caused 10 elections. | Half of a sequencer's time went in searching each transaction's loans, which now takes none. That alone cured nothing: 800,000 keys are too many for one turn at any speed. So wide cross-partition transactions share a window of keys. All 600 commit, with no election, and the slowest write took 140 ms. |
 | A shared loan scanned nested prefixes anew, each in turn: 8.5 s for 991 of them over 7 MB. | The rows of a narrower prefix are stepped over. |
 | RocksDB's `NotSupported` and `InvalidArgument` passed for damage, so a sound store that this build could not open was discarded. | Some 2,500 flipped bits that were noticed gave neither. Only a missing `CURRENT` counts; otherwise the node stops. |
 
@@ -132,11 +132,11 @@ shared machine.
 | Bug | Found by | Fix |
 |---|---|---|
 | **Acknowledged writes were lost** when a sequencer ran once as another user and its folder was then restored: [the note left behind](old-disks.md) vouched for the old disk. | the checker, `roll-back-zone-other-user` | A note that cannot be kept is removed, or the node does not start. |
-| A state fetch would have kept an old value that a player had made collide with the new, once the state hash was XXH3. | reading, before any run | The fetch compares rows by BLAKE3. |
+| A state transfer would have kept an old value that a player had made collide with the new, once the state hash was XXH3. | reading, before any run | The fetch compares rows by BLAKE3. |
 | With up to four lanes, one slow partition could fill the window that all share, and so block requests to the others. | reading, then a test | A partition has at most three quarters of it. |
 | A pause of less than half an id's lifetime could still run it twice, for a client that resends to the end of that lifetime. | reading | At first, a sequencer refused what had waited after any pause of 20 s, which still asked clients to stop 20 s early. Now it dates what it reads from before the pause, however short. |
 | The records' index doubled under churn, 17 minutes into a steady load. | a long run | It is rebuilt at the size that it needs. |
-| A state fetch took all request records in one of its four streams, a chunk for each round trip, and was too slow. | seed 395400, after 95,000 had passed | The checkpoint's label divides them among four more. |
+| A state transfer took all idempotency records in one of its four streams, a chunk for each round trip, and was too slow. | seed 395400, after 95,000 had passed | The checkpoint's label divides them among four more. |
 | That dating missed a second pause, if it came between reading the clock and reading the sockets. An id could have run twice. | reading, then a test | A request is never dated later than the end of the turn before. |
 | A sequencer whose note could not be written stopped with "the operating system refused", naming no file, node or remedy. | `a_full_disk_stops_a_sequencer`, in the rare run where the note is written before the log | It stops as for any failed disk. |
 | The benchmark took a replaced replica for dead. A fork of the client had heard of it first, and had made the shared channel on its own runtime, which then ended. Our tests under load excuse dead replicas, and hid it. | the check on separate machines | Channels are made on the runtime that connected. |
@@ -151,20 +151,20 @@ shared machine.
 | A node that woke from over 10 s hung up on callers that it had just accepted, as if they had dawdled. | `a_copy_that_waits_at_a_paused_sequencer_…` on two cores; then seeds 1957, 2051 and 2060, for two fixes counted in whole seconds | Their time runs only while the node does, in steps of 50 ms. |
 
 Seen and left: the Rust client's `Request::deploy` takes version 0, which is not safe to hedge, and says so. Any local user can keep a sequencer that is not root from starting, by making a file with its note's name. A
-process that is killed while it is still catching up needs witnesses at its next start, though its disk is good.
+process that is killed while it is still catching up needs recovery peers at its next start, though its disk is good.
 
 ## Changed tests, checked by someone who did not write the change
 
-| Change | Verdict |
+| Change | Execution result |
 |---|---|
-| The checker deals `trusted-majority` and not `bare-majority`. | **Weaker, and rightly listed as a promise not kept.** The old fault cannot be passed safely: to two members, an old disk and a paused third that holds an ack look just like a good disk and a dead third. Only a witness outside the group can tell them apart, as the epoch log does for a lane while it has its own majority. The new fault can fail, but shows only that an operator can restore service. |
+| The checker deals `trusted-majority` and not `bare-majority`. | **Weaker, and rightly listed as a promise not kept.** The old fault cannot be passed safely: to two members, an old disk and a paused third that holds an ack look just like a good disk and a dead third. Only a recovery peer outside the group can tell them apart, as the epoch log does for a lane while it has its own majority. The new fault can fail, but shows only that an operator can restore service. |
 | The checker asks for the outcome when it repeats a saved-only request. | Sound. Such a request may be answered *saved* every time, so the old loop need never end. First attempts are still saved-only, and half of those that are saved are never repeated, so a loss still shows. |
 | `whoever_dawdles_…` sends all of HTTP/2's preface. | Sound: half of it is a bad request and not a slow one. With only the limit under test set, each case fails if the node never hangs up. The old test was never committed, so this rests on [its description](security.md). |
 | `any_flipped_byte_of_the_identity_…` expects the data discarded. | As strict for rot, and it can fail. But the new behaviour had two bugs that it did not look for: see above. |
-| The simulator accepts a feed without a hash. | The old check was wrong, but the new one was looser than need be: it would have passed a feeder that never sent a hash. It now demands that the epoch is behind the horizon. |
-| The simulator demands that a feed without a hash is behind the horizon. | Sound, and only stricter, since the horizon never passes the head. Epoch 0 is rightly excused, as it has no hash. A feeder planted to send no hashes fails it at once. It uses the newest horizon, so a feeder whose own is older has that much slack. |
+| The simulator accepts a feed without a hash. | The old check was wrong, but the new one was looser than need be: it would have passed a dispatcher that never sent a hash. It now demands that the epoch is behind the truncation point. |
+| The simulator demands that a feed without a hash is behind the truncation point. | Sound, and only stricter, since the truncation point never passes the head. Epoch 0 is rightly excused, as it has no hash. A dispatcher planted to send no hashes fails it at once. It uses the newest truncation point, so a dispatcher whose own is older has that much slack. |
 | `a_disk_is_not_trusted_…` asks the sequencer's own port. | Sound. Only that node runs, and what the test waits for and what it asserts come from one status. With the fix taken out, it fails at the assertion. The old test was never committed. |
-| The simulator lets a sibling report rot. | Sound. The excuse lasts for the run, but only in that partition, and a wrong hash or verdict from a sibling still fails. |
+| The simulator lets a sibling report rot. | Sound. The excuse lasts for the run, but only in that partition, and a wrong hash or execution result from a sibling still fails. |
 | `a_request_outlives_its_sequencer` compares ids. | Only stricter. Some id must have been lost, so it cannot pass on nothing. |
 | The test that replaces every sequencer bounds its last wait. | Sound. It turns a hang into a failure after the usual 120 s, and still demands the exit code and the reason. The old test was never committed. |
 | Fuzzing uses portable dispatch and a hundredth of the fuel. | Both alarms were the harness's, and neither setting reaches the program that ships. It is weaker, as [its entry](fuzzing.md) says: the shipped dispatch and slow instructions are left to the ordinary tests. |
@@ -172,22 +172,22 @@ process that is killed while it is still catching up needs witnesses at its next
 | The bug in trimming is planted anew. | Sound, by reading. The code that the old one replaced is gone. The new one is the same fault, trims no further, and is caught by seed 5. |
 | The checker follows a replica to a new address. | Sound, by reading. The old one could never pass after such a replacement. Three replicas must still agree, by the same deadline. One that has moved is compared only at the end. |
 | The checker deals `bare-majority` again. | Stricter, by reading. The fault is untouched, and failed before there was a note. It passes because a kill keeps the note, so it says nothing of a reboot: `power-cut` stands for that, and accepts a wait that names the dead member. |
-| The checker deals `NAME+reboot` as well as `NAME`. | Sound, by reading, and needed: with a note, the plain forms seldom reach the witnesses, and plain `trusted-majority` would pass without its flag. The new forms ask what the old did, and fail if there is no note to remove. They kill where the old might pause, which the plain forms still do. |
+| The checker deals `NAME+reboot` as well as `NAME`. | Sound, by reading, and needed: with a note, the plain forms seldom reach the recovery peers, and plain `trusted-majority` would pass without its flag. The new forms ask what the old did, and fail if there is no note to remove. They kill where the old might pause, which the plain forms still do. |
 | The checker deals its deck in hands. | Sound, by reading. Each fault is still dealt once a round, every hand gets all the checks, and one that fails fails the run. A hand of the whole deck has more faults than the old deck had. But a seed now means another order, and without root one hand is skipped and the run still passes. |
 | The benchmark's check and `verify` follow a replaced replica. | Sound, by reading. What passes is unchanged: every replica, at one epoch. A mismatch still ends it at once, and it tries again only after news of a replacement, by the same deadline. Its test demands all 12 hashes, which the old code could not get. |
 | The benchmark resends an id for four fifths of `request_ttl_s`. | Sound, by reading. By default that is the old 8 minutes, and an outcome that is never learnt still fails the check. |
-| In the simulator, 40% of crashes and of swapped disks keep the machine's memory. | **Wider, but thinner on the witnesses,** by reading. No check is looser, and a bug is planted for the note. But each machine draws for itself, even in `power_cut`: all five members of an epoch log reboot in 8% of them, where it was all. The story of the old disk runs both ways. The extra draw changes what every seed does, so older sweeps say nothing of this code. |
-| Seeds 1913, 2254 and 3133 failed on `f6b72a9`, and the sizes of pieces were changed. | The system was changed: the scenario, its limits and its checks are the same in `b014606`. But the fixes make it ignore the setting that the scenario draws, so **seeds now seldom store a summary in pieces,** and one story stands in. Other changes came between, so these seeds need no longer meet what they met. The new limit on frames is only stricter. |
+| In the simulator, 40% of crashes and of swapped disks keep the machine's memory. | **Wider, but thinner on the recovery peers,** by reading. No check is looser, and a bug is planted for the note. But each machine draws for itself, even in `power_cut`: all five members of an epoch log reboot in 8% of them, where it was all. The story of the old disk runs both ways. The extra draw changes what every seed does, so older sweeps say nothing of this code. |
+| Seeds 1913, 2254 and 3133 failed on `f6b72a9`, and the sizes of fragments were changed. | The system was changed: the scenario, its limits and its checks are the same in `b014606`. But the fixes make it ignore the setting that the scenario draws, so **seeds now seldom store a summary in fragments,** and one story stands in. Other changes came between, so these seeds need no longer meet what they met. The new limit on frames is only stricter. |
 | Two tests that compared times, of wide plans and of nested prefixes, now compare results. | **Weaker.** They can fail on a wrong result, and the second now compares rows and not only their number. But neither looks at cost. On the quadratic code, the first passes and the second only runs for minutes, so nothing guards those two fixes. A count of steps would be as strict, and need no clock. |
 | The test of `Rows` removes a row in every third step. | Sound, by reading. It has a third fewer insertions, and now reaches removal from a tag of many pages. |
 | The tests of locks, the ledger and the client's encoding, and four planted bugs, follow new interfaces. | Sound, by reading. They assert the same, and plant the same faults. |
 | The test of wide plans compares costs again, in the thread's CPU time. | As strict as in `86addd2`: only the clock differs, and this code never waits. In a release build, wide costs 1.0 times narrow, against a limit of 3. On the quadratic code of `a6fff87` it fails, at 10.6. The test of results stays beside it. |
 | The test of nested prefixes compares costs again, in the thread's CPU time. | As strict as in `86addd2`: only the clock differs. In a release build, nested costs 2.4 times the widest, against a limit of 20. On the code of `a6fff87` it fails, at about 1,700. But like the original it only counts the rows, where the test in between compared them. |
-| The simulator's `PowerCut` reboots every machine. | Sound, and stricter on the witnesses. No check, limit or draw is changed. With a bug planted so that only sound members are heard as witnesses, 70 of seeds 0 to 200 fail, and 66 without the change. A note outlived none of 134 cuts, and 69 of 147 without it. Unplanted, seeds 0 to 3,000 pass. A crash of every process at once that keeps notes is no longer dealt. |
+| The simulator's `PowerCut` reboots every machine. | Sound, and stricter on the recovery peers. No check, limit or draw is changed. With a bug planted so that only sound members are heard as recovery peers, 70 of seeds 0 to 200 fail, and 66 without the change. A note outlived none of 134 cuts, and 69 of 147 without it. Unplanted, seeds 0 to 3,000 pass. A crash of every process at once that keeps notes is no longer dealt. |
 | The digest of the formats is pinned anew, still at version 3. | Sound, by reading. Two fields are renamed, and a tuple has become `Addressed`, with the same fields in the same order. Neither changes a byte, and the test now covers that shape too. |
 | The simulator hands a sequencer its submissions after its messages, as the server does. | At least as strict, by reading, and a bug is planted for it. It empties an inbox in one turn, so a backlog that lasts several is left to unit tests and real processes. |
 | The tests of unread requests, and the fixtures that follow their interface. | As strict as before, by reading, and the new ones can fail. The simulator always says that a request has not waited, so this is left to them. |
-| The tests of formats, plans and parking, and their fixtures, follow new interfaces. The API's descriptions gain `version_ahead`. | As strict as before, by reading, and the last stricter. |
+| The tests of formats, plans and throttling, and their fixtures, follow new interfaces. The API's descriptions gain `version_ahead`. | As strict as before, by reading, and the last stricter. |
 | The checker settles a skipping deploy that was answered *saved*. | The test was wrong: it settled only *unknown* ones, and seeds 1411, 1426 and 1460 failed for it. As strict as before, since only the load changes. Those seeds now pass but met no such deploy; seed 1651 met 78. |
 | The simulator reads an inbox sender by sender in half of the turns. | No looser: no check, limit or fault is gone. The extra draw changes every seed. Its story first passed with a sequencer left behind, and met its case in one seed of eight. It now demands service, and fails on 5 seeds of 16 without the fix. |
 | A script for separate machines syncs the old disk that it restores. | The test was wrong: without Lockstep too, a power cut emptied the copy. As strict, since the node is dead meanwhile. |
@@ -223,7 +223,7 @@ seen from outside
        14719436 message_held                      44452 torn_tail
           58223 disk_failed                       53244 corruption_found
            2041 rot_repaired                     192839 damage_repaired
-      100204308 answer_checked                382680099 verdict_checked
+      100204308 answer_checked                382680099 exec_result_checked
       284140412 hash_checked                   32375551 epoch
        12681658 repeat_answered                 1781551 id_reused
          282748 id_forgotten                     533733 copy_expired
@@ -232,29 +232,29 @@ seen from outside
 counted by the nodes
        38515430 committed                       4634786 aborted
        10318095 saved                          32365630 refused
-        9415073 unknown                        37724121 parked
-        4594280 resubmitted                    20701485 scout_leg
+        9415073 unknown                        37724121 throttled
+        4594280 resubmitted                    20701485 recon_hop
         4141559 stale_run                        321697 expired_copy
               0 copies_differed                 4935715 campaigned
          815349 elected                          159800 resigned
-         370655 wound_back                       149835 recalled
+         370655 found_behind                       149835 recalled
           47141 fenced                            42235 entries_overwritten
          202226 log_reset                      31084976 log_trimmed
        32425735 epoch_cut                       4349770 epochs_pulled
          541216 epochs_skipped                 13321930 parts_pulled
-        4198153 stashed                          671553 stash_restored
+        4198153 copied forward                          671553 copy_forward_restored
       215956840 executed                      194154730 queued
        92112447 lent                             850317 renewed
        80760108 hosted                         26270761 loaded
        15130341 evicted                         2609595 shed
-       17398671 records_expired                74461109 parcels_wanted
-        6310899 parcels_resent                    25900 parcels_gone
-        1756462 parcel_pieces                  52949097 checkpointed
+       17398671 records_expired                74461109 row_sets_wanted
+        6310899 row_sets_resent                    25900 row_sets_gone
+        1756462 row_set_fragments                  52949097 checkpointed
        12608362 checkpointed_mid_epoch           265890 restored_mid_epoch
-        3265780 feeder_changed                   412943 slices_gone
-         206402 fetch_started                      4142 fetch_abandoned
-         181672 fetch_finished                 18382217 fetched_rows
-       13457295 fetch_kept_rows                  378206 donated
+        3265780 dispatcher_changed                   412943 slices_gone
+         206402 transfer_started                      4142 transfer_abandoned
+         181672 transfer_finished                 18382217 transferred_rows
+       13457295 transfer_reused_rows                  378206 donated
           16098 scrubbed                       14807367 hashes_agreed
            6052 hashes_differed
 

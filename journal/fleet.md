@@ -28,8 +28,8 @@ fits two sizes, and no more can be said for it.
 
 | On paper, and not built | |
 |---|---|
-| parcels only to the receiver's feeder in the same zone | a third of the messages, but one slow replica then holds up its whole zone, and after a random copy of everything is lost, many pairs have no path but asking, at 40 ms |
-| parcels through one relay in each zone | 3 peers and not 29, for one more hop. This is what we would build next |
+| row sets only to the receiver's dispatcher in the same zone | a third of the messages, but one slow replica then holds up its whole zone, and after a random copy of everything is lost, many pairs have no path but asking, at 40 ms |
+| row sets through one relay in each zone | 3 peers and not 29, for one more hop. This is what we would build next |
 
 That left a p99 of 75 ms, and 89 and 111 with the drop, against a target of 50. It did not rise at 800,000 trades/s, so it is the cost of
 messages and not of trades. At 1.2M offered, 1.07M committed, and at 1.6M, 1.12M: the median passed 110 ms, and
@@ -50,15 +50,15 @@ took longer than the 60 ms that the window allowed for. Single runs with 24 part
 | as it was, offered 80,000 | 37,900 |
 | a fixed allowance of 250 ms | 44,000 |
 | and epochs of 20 ms, with a longer pause in the router | 50,700 |
-| 200 ms, the sieve, and clients spread over followers | 55,200 |
+| 200 ms, the relevance filter, and clients spread over followers | 55,200 |
 | and the longer epochs and pause, with or without spreading | 57,000. Spreading was dropped |
-| **[an allowance that follows the time to order](overload.md#how-long-is-a-requests-way), and the sieve** | 63,200 of 66,000 offered |
+| **[an allowance that follows the time to order](overload.md#how-long-is-a-requests-way), and the relevance filter** | 63,200 of 66,000 offered |
 
-**The sieve.** With the window open, a follower spent a third of its core planning every crossing transaction of the cluster, which grows with
-the square. A plan depends only on the transactions that a chain of shared tags links, so each lane now finds those circles by hashing,
+**The relevance filter.** With the window open, a follower spent a third of its core planning every cross-partition transaction of the cluster, which grows with
+the square. A plan depends only on the transactions that a chain of shared tags links, so each lane now finds those components by hashing,
 and plans the ones that name its partitions. Loans had been numbered in the order of planning, on which all lanes had to agree. They are now
-numbered from their first user's place in the epoch. That changed what a log replays to, so the format version is 5. Under heavy skew all is one circle,
-and the sieve saves nothing.
+numbered from their first user's place in the epoch. That changed what a log replays to, so the format version is 5. Under heavy skew all is one component,
+and the relevance filter saves nothing.
 
 [In three rounds](../docs/figures/scaling-separate-machines.csv) a partition then committed on average 72,100, 72,700, 61,900 and 58,200. From the smallest to the
 largest that is 19% less, and from the best 20%: at the limit, with no slack. It may flatter us, since some small clusters committed all that
@@ -67,5 +67,5 @@ they were offered. It is also pulled the other way by one small cluster on a sta
 ## The second visit
 
 The fleet ran again on `6efc827`, with those changes and a key's window of at least 1,024, on fewer cores than before. The top rose from 1.12M to 1.72M
-trades a second, and no claim was refused through the faults of single nodes. The wait hardly moved: p99 63 and 85 ms at 400,000. It is 58 with no crossing
+trades a second, and no claim was refused through the faults of single nodes. The wait hardly moved: p99 63 and 85 ms at 400,000. It is 58 with no cross-partition
 trades, and 41 at a twentieth of the load. So most of it is the way through 30 sequencers on this network, and the relay above would win back only a part.

@@ -10,7 +10,7 @@ deal between runs. The losing designs are in commit `44dbcd2`, chosen by `LOCKST
 |---|---|---|
 | 60,000 claims/s, every buyer different | p99 104 ms | p99 64 ms |
 | the same, 30% from 100 bots | 5,400 commits/s | 40,300 commits/s |
-| Zipf 0.99, 95% crossing | 35% refused, median 404 ms | none refused, p99 42 ms |
+| Zipf 0.99, 95% cross-partition | 35% refused, median 404 ms | none refused, p99 42 ms |
 
 Bundles win wherever a key comes back. But 40,300 is not 60,000.
 
@@ -42,7 +42,7 @@ core to itself, the host tops out at about 110,000 claims/s.
 
 | | Direct, to all three replicas | Through the sequencers |
 |---|---|---|
-| 95% crossing: median, p99 | 25, 54 ms | 29, 47 ms |
+| 95% cross-partition: median, p99 | 25, 54 ms | 29, 47 ms |
 | replicas' CPU-seconds for it | 68 | 57 |
 | drop with bots, before renewals | 28,500 commits/s, and other trades refused | 40,300 |
 
@@ -55,21 +55,21 @@ Direct saves two hops each way, and loses them again in the tail, already with 1
 
 | After a stale run | `buy` median | p99 |
 |---|---|---|
-| it names the first key it lacked, and a scout goes out again | 46 ms | 148 ms |
+| it names the first key it lacked, and a reconnaissance query goes out again | 46 ms | 148 ms |
 | **it runs on, names them all, and is resubmitted at once** | 37 ms | 88 ms |
 
 No buy ended as `stale`. On one machine p99 is 21.5 ms.
 
 ## A flood
 
-Each key has a window of 4,096 unanswered requests across the cluster, and a bounded place to park more. A fixed window
+Each key has a window of 4,096 unanswered requests across the cluster, and a bounded place to throttle more. A fixed window
 needs no feedback, and lets the host run flat out with at most 40 ms of queue. With 550,000 claims/s on one machine, only
 claims were refused in every run. The other trades suffered all the same:
 
 | | Other trades, median | p99 |
 |---|---|---|
-| one list of parked requests, all looked at for each batch (600,000/s, under a profiler) | 36 ms | 76 ms |
-| a queue for each obstacle, and refusal on arrival | 17 ms | 48 to 50 ms |
+| one list of throttled requests, all looked at for each batch (600,000/s, under a profiler) | 36 ms | 76 ms |
+| a queue for each throttle reason, and refusal on arrival | 17 ms | 48 to 50 ms |
 | and the client refuses locally, sending a fifth more than is served (`495f6be`) | 30 ms | 69 ms |
 
 We expected the client's throttle to win, since a sequencer must read a request to refuse it. It did save a third of the
@@ -80,7 +80,7 @@ a second each; refusing on the API's threads, before a request is sealed, is the
 A later profile of the flood showed both lanes' leaders and the hot replicas fully busy, and flat: planning 19%, sending 22%, and the
 flood itself a quarter. So refusing earlier would not be enough either, and we did not build it.
 
-## What a queue of parked requests is for
+## What a queue of throttled requests is for
 
 The same queue must carry a drop over a failover, and must not make a flood wait for nothing. Both times we had taken one for the other.
 
@@ -88,7 +88,7 @@ The same queue must carry a drop over a failover, and must not make a flood wait
 |---|---|
 | a queue that has not emptied for 400 ms shrinks | On separate machines the hot replica has little slack, so a failover's backlog takes longer than that to work off. Six pauses and kills in mid-drop got 0.3% of claims refused |
 | **and only once it has cost someone a refusal** | none of 4.5M refused, though the worst second's p99 is 199 ms |
-| a queue for each obstacle | In a flood, claims also waited under the obstacles that trades meet, and took their room: 9 trades were refused |
+| a queue for each throttle reason | In a flood, claims also waited under the throttle reasons that trades meet, and took their room: 9 trades were refused |
 | **and a flood's requests queue apart under each** | no trade refused, in two runs |
 
-A flood is recognised by the eight obstacles that a sequencer remembers for `lockstep status`, so more floods than that at once share queues with trades.
+A flood is recognised by the eight throttle reasons that a sequencer remembers for `lockstep status`, so more floods than that at once share queues with trades.

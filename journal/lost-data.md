@@ -1,13 +1,13 @@
-# An empty machine is no witness, and `lockstep recover`
+# An empty machine is no recovery peer, and `lockstep recover`
 
 ## The problem
 
-[Witnesses](old-disks.md) make a group wait when a rebooted member cannot rule out that its disk is old. We advised ending
+[Recovery peers](old-disks.md) make a group wait when a rebooted member cannot rule out that its disk is old. We advised ending
 that wait by replacing the silent member, and wrote that this "risks nothing". An outside review followed the advice:
 
 1. B stops, and A's disk is copied. A and C acknowledge twenty payments.
 2. The power fails. A comes back on the copy, B comes back, and C is only paused. A and B rightly wait for C.
-3. C is replaced. Its empty successor testifies that it knows of nothing newer. A and B elect a leader.
+3. C is replaced. Its empty successor responds that it knows of nothing newer. A and B elect a leader.
 
 Of 21 acknowledged payments, a read found one. Strictly, two disks of three were lost, which is outside the promises. But the
 operator could not know of the first loss, and we had told them to cause the second. Neither the simulator nor the checker
@@ -24,7 +24,7 @@ That needs a member to know that it has lost data. We used to test for term 0, b
 changes the term long before the member has caught up. Now a flag, `intact`, is stored beside the vote. It is set when the group is
 founded and when the member becomes a voter, and cleared when the machine's note proves the disk old.
 
-The rule has two halves, and the simulator loses writes without either. An empty member's testimony bounds nothing. And an empty
+The rule has two halves, and the simulator loses writes without either. An empty member's recovery response bounds nothing. And an empty
 member takes its own floor only from voters: otherwise it would copy the old disk, set its flag, and then vouch for its source.
 
 The price is one more case that waits: a power cut in which a member of the epoch log loses its disk. That used to end by itself, and

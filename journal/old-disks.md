@@ -3,17 +3,17 @@
 Promise 7 says that an old disk must not vote. A majority that returns should serve by itself. The two pull against
 each other, because a disk cannot tell its own age.
 
-## Witnesses
+## Recovery peers
 
 The plan had a member with an empty disk rejoin under a new identity, as a learner. An *old* disk needed a
-check against witnesses anyway, and that check turned out to cover empty ones: the witnesses' best log is a
+check against recovery peers anyway, and that check turned out to cover empty ones: the recovery peers' best log is a
 floor, and the member supports no candidate below it. So membership never changes.
 
 Two wrong guesses, both found on paper:
 
 - *One round of all the peers is enough.* A leader can count the forgotten acknowledgement, commit without
-  its own disk, crash, and then testify without the entry. So there are two rounds, from the same lives.
-- *Three witnesses of four are enough.* The fourth may be a leader that holds the forgotten acknowledgement
+  its own disk, crash, and then respond without the entry. So there are two rounds, from the same lives.
+- *Three recovery peers of four are enough.* The fourth may be a leader that holds the forgotten acknowledgement
   and later gets one of the three. So they must first move to a new generation of terms, and must have been
   checked themselves.
 
@@ -23,7 +23,7 @@ The black-box checker's `bare-majority` kills everything, restarts two zones on 
 failed: each of the two waited for the dead third. At first we took the fault out of the default deck and dealt one
 with `--trust-disk` instead. A review called that weaker, rightly.
 
-No choice of witnesses *on disks* can pass it. Take two histories, of zones A, B and C:
+No choice of recovery peers *on disks* can pass it. Take two histories, of zones A, B and C:
 
 1. All stop at one moment. A and B restart, and C is dead.
 2. B stops at that moment, and A's disks are copied. A and C go on, and acknowledge a trade. C is paused, A's copies are
@@ -34,13 +34,13 @@ somewhere that a restore does not reach.
 
 | Option | Why not, or why |
 |---|---|
-| replicas or other lanes as witnesses | they are in A's zone too, so history 2 stands. To be exact they would also need an fsync on checkout's path |
+| replicas or other lanes as recovery peers | they are in A's zone too, so history 2 stands. To be exact they would also need an fsync on checkout's path |
 | wait a while, then trust the disk | loses the trade whenever C's pause outlasts the wait |
 | inode numbers, or a count of starts | catch a copied folder but not a restored snapshot: it would pass the checker and still be wrong |
 | a hardware counter | survives a power cut, but takes milliseconds a step and wears out |
 | **a note in the machine's memory** | exact, costs one write to `/dev/shm` for each fsync, and losing it is safe. It does not survive a reboot |
 
-The note is only one more witness. It holds the same finding that peers give, a term and a floor, so the rule for using it
+The note is only one more recovery peer. It holds the same finding that peers give, a term and a floor, so the rule for using it
 was there already. It is written after the fsync and before the acknowledgement: any earlier, and a killed process would
 leave a note that its own good disk falls short of. That is also why a member now counts as caught up only once its
 *durable* log reaches its floor. The note names the replacements that the node knew of too, since a folder that has

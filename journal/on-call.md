@@ -65,7 +65,7 @@ histogram is two plain additions on the core thread, where it was a lock on the 
 - The first `limit` looked only for a full event loop or a slow disk. On this crowded machine it said
   "nothing yet" during a drop with a p99 of 489 ms: no loop was full. It now asks the kernel how long
   each loop waits for a core, which in later runs was over 40% of the time. It also names admission
-  when requests are being parked.
+  when requests are being throttled.
 
 ## The runbook's drills
 

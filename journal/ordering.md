@@ -37,12 +37,12 @@ because a dead partition cannot hold back trimming: see [recovery](recovery.md).
 off, and slow down when idle, so `consensus/timer.rs` calls `campaign` and `ping` itself.
 
 **Log time is not wall time.** It is the sum of the epoch leaders' monotonic clocks, at most 1 s an
-epoch. Setting a clock cannot expire a request record, and time stands still while the cluster is down.
+epoch. Setting a clock cannot expire an idempotency record, and time stands still while the cluster is down.
 
 **A request id is placed by its own tag.** The design study put the record with the first declared key.
 But then the same id with different keys finds no record, and takes effect twice. Placing the id like a
 key has no such hole. The cost is that an id without the tag of one of its keys makes the transaction
 cross; the clients add the tag.
 
-**Deploys have no request record.** Every partition runs a deploy, and only one could consult a record,
+**Deploys have no idempotency record.** Every partition runs a deploy, and only one could consult a record,
 which would need a vote. A deploy names the version that it creates instead, so a repeat is harmless.

@@ -17,7 +17,7 @@ is 45,000 a second, and 450,000 in the burst.
 ## Why it kept itself overloaded
 
 Clients hedge, so all six sequencers filled their windows: 200,000 requests, or two seconds of work. But a gateway sends a
-request again after half a second without a verdict, a replica asks for a loan that is 40 ms late, and it changes its feeder
+request again after half a second without an execution result, a replica asks for a loan that is 40 ms late, and it changes its dispatcher
 after 220 ms. Each of those is right for a failure and wrong for a queue. One run had 1.66M resubmissions, 9.6M requests for
 loans and 39 elections, which were load enough to go on after the burst had ended.
 
@@ -47,9 +47,9 @@ requests that wait for a dead partition could keep it full.
 | Also tried | |
 |---|---|
 | leave the excess unread in the client | commits held at 95%, but with a median wait of 1.2 s, which is no refusal |
-| a parking queue that stands for 400 ms shrinks to a sixteenth | kept. Alone it gave 58% on 2 partitions, because refusing took the replicas' processor |
+| a throttle queue that stands for 400 ms shrinks to a sixteenth | kept. Alone it gave 58% on 2 partitions, because refusing took the replicas' processor |
 | the client refuses locally (`495f6be`) | [its share swung](hot-keys.md#a-flood), and it would have to be written in every client |
 
 A flood on one key once got 66 ordinary trades refused. Its partition was 50 ms behind for a moment, so the claims queued
-under "partition unavailable" and filled that queue. A hot key is now the first obstacle that admission looks for,
+under "partition unavailable" and filled that queue. A hot key is now the first throttle reason that admission looks for,
 and [its requests queue apart](hot-keys.md#what-a-queue-of-parked-requests-is-for).

@@ -20,10 +20,10 @@ Replicas write no log, so a partition that is down needs the lanes' logs from it
 | Option | Why not |
 |---|---|
 | Keep the log, and refuse everything when it is full | one partition of 200 stops all the others |
-| Each feeder writes the slices to a file of its own | replacing the feeders one by one loses them |
+| Each dispatcher writes the slices to a file of its own | replacing the dispatchers one by one loses them |
 | **The lane's leader writes the slices into the log again** | chosen: as durable as the log, and nothing new to replicate |
 
-Little is ordered for a partition once it is parked, so the stash stays the size of one checkpoint interval.
+Little is ordered for a partition once it is throttled, so the copy-forward stays the size of one checkpoint interval.
 
 ## Fetching state
 

@@ -3,7 +3,7 @@
 ## The problem
 
 A node that starts with an empty folder already catches up safely. A new machine adds two things: an
-address that everyone must learn, and an old process that may only have been paused. Witnesses assume
+address that everyone must learn, and an old process that may only have been paused. Recovery peers assume
 that the earlier life is over. If it is not, the two can vote for different leaders in one term.
 
 ## Options
@@ -28,7 +28,7 @@ such runs.
 
 Clients are a channel without markers, so real-time order needs its own argument. Every answer waits
 for a majority of the epoch log, and two majorities fail to share a process only if one has the old
-machine and the other the new. The new one counts only once witnesses that meet every majority have
+machine and the other the new. The new one counts only once recovery peers that meet every majority have
 testified to it, and so have the news. From then on there is no majority for the old one.
 
 Two machines that claim a name at once get the same number, so a random lot orders them, and the
@@ -36,7 +36,7 @@ argument holds between those two as well. The check that the old node is silent 
 
 This is an argument and three transport tests. The simulator does not model the transport, and has
 never run two live processes under one name. A node whose disk is wiped or rolled back forgets the
-news, and relies on hearing it again from its witnesses, in their hellos.
+news, and relies on hearing it again from its recovery peers, in their hellos.
 
 ## What failed
 

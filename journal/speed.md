@@ -1,6 +1,6 @@
 # Speed
 
-The test is 160,000 trades/s among 1M players, 15% crossing, with two partitions and one lane on 8 cores. The machine
+The test is 160,000 trades/s among 1M players, 15% cross-partition, with two partitions and one lane on 8 cores. The machine
 was shared for the first steps, so trust the profiles more than the totals. [The report](../docs/performance.md) has the
 figures from a quiet one.
 
@@ -10,11 +10,11 @@ figures from a quiet one.
 | rows packed end to end; 32 tasks' memory fetched together, pass by pass | that fell to 5%. Checkpoints now 16%, sorting 64 MB with a miss for each comparison | 46 | 151,000 |
 | writes sorted in 128 piles; the store takes borrowed bytes | checkpoints 8% | 42 | 158,000 |
 | freed memory kept for 15 s | page faults had stalled whole seconds | 40 | 160,000 |
-| a sieve before the lock table; the last tag remembered | no gain that we could measure | 40 | 160,000 |
+| a relevance filter before the lock table; the last tag remembered | no gain that we could measure | 40 | 160,000 |
 
 What is left is flat. On a replica: copying and comparing short strings 15%, the procedure about 20%, hashing 8%, and no
-other function over 7%. Replicas take three quarters of the total, three times over the same work. With no crossing, or
-with one partition, a million trades cost 32 CPU-seconds: a crossing trade costs nearly three times a local one.
+other function over 7%. Replicas take three quarters of the total, three times over the same work. With no cross-partition, or
+with one partition, a million trades cost 32 CPU-seconds: a cross-partition trade costs nearly three times a local one.
 
 ## The second round: Zipf, and why a backlog was dearer than no backlog
 
@@ -35,7 +35,7 @@ Single runs of 12 to 20 s on a Xeon, the first four while it was also building. 
 The last rule first looked only at the number of queues, and then a flood on one key delayed its partition's other trades
 (p99 106 ms). A drop has many tasks but few locks, so the rule now also asks for two locks a task.
 
-XXH3 replaced BLAKE3 in the state hash, which as a 128-bit sum never resisted a forger. We nearly missed that a state fetch
+XXH3 replaced BLAKE3 in the state hash, which as a 128-bit sum never resisted a forger. We nearly missed that a state transfer
 used the same hash to decide that a row need not be sent: a player who can choose an item's bytes could have made a lagging
 replica keep an old value. The fetch has its own BLAKE3 digest again.
 
@@ -57,8 +57,8 @@ gives all of it back on whichever thread next frees something, and all nodes sta
 | Stall | Cure |
 |---|---|
 | the allocator's purge, 15 to 70 ms | a thread of its own, at times that differ between nodes |
-| copying request records for a checkpoint, 12 to 17 ms | they are cut into chunks as they come |
-| a compaction's reads of 4 MB held up the logs' fsyncs for 9 to 15 ms | a new table is read back in pieces of 512 KB, and compaction's rate follows its backlog |
+| copying idempotency records for a checkpoint, 12 to 17 ms | they are cut into chunks as they come |
+| a compaction's reads of 4 MB held up the logs' fsyncs for 9 to 15 ms | a new table is read back in fragments of 512 KB, and compaction's rate follows its backlog |
 | discarding a deleted table's blocks, 21 to 80 ms for every fsync on that disk | **none.** A sequencer should not share a disk with replicas |
 
 Turns over 6 ms fell from 163 and 49 in two runs of 24 s to 2. But p99 moved much less than we expected:
@@ -95,7 +95,7 @@ which is within the noise.
 On the quiet machine the gain is smaller than the difference between sittings. Uniform trades at 160,000 cost 41 to 45 before. Four
 sittings since gave 36 to 41 (`37ca24c`; p99 76, 35, 37), 42 to 45 (`efb1c76`), 37 to 42 (`14af20e`) and 39 to 41 (`6c633be`), for nearly the same program.
 At 120,000, where the cores have slack, it is clearer: 45 to 50 before, and 37 to 44 in all twelve runs since. The goal of 33 is still missed.
-With no crossing trades it is met, at 31 to 33 (`37ca24c`), so what is missing is the cost of loans.
+With no cross-partition trades it is met, at 31 to 33 (`37ca24c`), so what is missing is the cost of loans.
 
 ## What did not work
 
@@ -123,10 +123,10 @@ sequencer talks to every other. So what sequencers pass on is paced by their num
 On paper, from the figures above.
 
 **At 10 times Kestrel** (4M trades/s, 2,000 partitions, 100 lanes) two things break. Every sequencer still receives every
-crossing transaction and hashes its tags, though it [plans only its share](fleet.md#three-sizes): 600,000 a second is 90 MB/s each, and if
+cross-partition transaction and hashes its tags, though it [plans only its share](fleet.md#three-sizes): 600,000 a second is 90 MB/s each, and if
 95% crossed, the same ceiling comes at 630,000 trades/s. And 300 sequencers that all talk to each other get one message to each peer every 8 ms.
 The cure for both is a tier of planners. Bundles never span connected components, so keys can be hashed among planners, with
-one round to merge the components that they share. Parcels would go by a two-level tree.
+one round to merge the components that they share. Row sets would go by a two-level tree.
 
 **At 100 times**, an epoch's record has 1,000 cuts and goes to 3,000 sequencers, from one leader, 100 times a second: 8 GB/s.
 It needs Scalog's tree of aggregators. A hot key does not scale with any of this. It stays at one core, about 110,000 claims

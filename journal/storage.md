@@ -25,7 +25,7 @@ cell gives items of 100 B / 1,000 B: a store of 0.2 GB / 2 GB, all in the page c
 | ingestion, no LZ4, read back | universal, 4 runs | 2.06 / 4.54 | 2.2 / 13.3 | 16 / 20 | 36 / 58 |
 | **ingestion, no LZ4, read back** | **universal, 8 runs** | **1.45 / 2.65** | 1.2 / 6.2 | 17 / 22 | 41 / 73 |
 
-The rows with LZ4 use it on the last level only. Loading the store in key order, as a state fetch
+The rows with LZ4 use it on the last level only. Loading the store in key order, as a state transfer
 does, took 1.9 / 4.4 CPU-seconds by ingestion and wrote each byte once. By write batch with universal
 compaction it took 5.8 / 22.6, and wrote each byte almost four times.
 

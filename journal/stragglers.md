@@ -17,12 +17,12 @@ The rival has no epoch log. Each lane's leader closes every epoch in its own log
 We expected the second commit to cost 3 ms or more on a real network. It cost 1, because parts travel meanwhile and
 epochs are cut on demand. In mid-drop, a paused lane leader costs more: 38 to 50 ms at p99.
 
-## Parking
+## Throttling
 
 All three replicas of one partition are paused for 2 s. The share is of the trades due in those 2 s that do not name it,
 and then fail or take over 100 ms. It includes those delayed just after, by the backlog.
 
-| | Without parking | With |
+| | Without throttling | With |
 |---|---|---|
 | even load | not run | 0.01% |
 | Zipf 0.9 | 55% | 26% |
@@ -30,7 +30,7 @@ and then fail or take over 100 ms. It includes those delayed just after, by the 
 
 The model promised 2% and 24%. It has 200 partitions, where ours is one of 16, and knows of stuck keys at once, where we
 take 50 ms. In that time a few hot players on healthy partitions trade with the paused one, and they stay locked. How many
-is luck: an earlier run at Zipf 0.9 refused a fifth as many trades. Parking turns waits into refusals, so a caller that
+is luck: an earlier run at Zipf 0.9 refused a fifth as many trades. Throttling turns waits into refusals, so a caller that
 would rather wait 2 s must try again.
 
 ## Timeouts
@@ -74,7 +74,7 @@ With eight clusters and 48 busy loops on 8 cores, trades failed in 4 of 16 runs 
 
 A reader then looked for the same pattern elsewhere, and found it. If the epoch leader changed during the pause, and the sleeper read the new one's connection first,
 it asked for the missing epochs once for each old announcement: 693 times, and 49 MB in one turn. The simulator could not have found that, because it gave a node its messages
-in order of arrival. It now sometimes gives them sender by sender. **Whatever answers a message must expect thousands of stale ones at once.** Stale scouts are still passed on and run, at most 1,024 of them.
+in order of arrival. It now sometimes gives them sender by sender. **Whatever answers a message must expect thousands of stale ones at once.** Stale reconnaissance queries are still passed on and run, at most 1,024 of them.
 
 ## Two lanes cut from each other
 

@@ -205,4 +205,4 @@ tests:
         alertname: LockstepRecordQuota
         exp_alerts:
           - exp_labels: {cluster: a, partition: "3", severity: ticket, runbook: over-quota}
-            exp_annotations: {summary: A token has used 60% of its quota of request records on partition 3.}
+            exp_annotations: {summary: A token has used 60% of its quota of idempotency records on partition 3.}

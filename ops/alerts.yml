@@ -51,7 +51,7 @@ groups:
           summary: '{{ $labels.node }} is not catching up.'
 
       - alert: LockstepReplicasDiffered
-        expr: increase(lockstep_hash_mismatches_total[10m]) > 0 or increase(lockstep_verdict_mismatches_total[10m]) > 0 or lockstep_hash_disputes > 0
+        expr: increase(lockstep_hash_mismatches_total[10m]) > 0 or increase(lockstep_result_mismatches_total[10m]) > 0 or lockstep_hash_disputes > 0
         labels: {severity: page, runbook: hash-mismatch}
         annotations:
           summary: '{{ $labels.node }} saw replicas differ.'
@@ -105,7 +105,7 @@ groups:
         expr: max by (cluster, partition) (lockstep_record_quota_percent) >= 60
         labels: {severity: ticket, runbook: over-quota}
         annotations:
-          summary: A token has used {{ $value }}% of its quota of request records on partition {{ $labels.partition }}.
+          summary: A token has used {{ $value }}% of its quota of idempotency records on partition {{ $labels.partition }}.
 
       - alert: LockstepHotKey
         expr: sum by (cluster) (rate(lockstep_refusals_total{reason="hot_key"}[1m])) > 0

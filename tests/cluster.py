@@ -16,7 +16,7 @@ from typing import Any
 ROOT = Path(__file__).parent.parent
 LOCKSTEP = ROOT / "target/release/lockstep"
 # Only there so that a broken test ends.
-PATIENCE_S = 120
+TIMEOUT_S = 120
 PORTS = 64
 BLOCKS = range(20_000, 32_768 - PORTS, PORTS)
 
@@ -37,7 +37,7 @@ class Cluster:
 
     def run(self, *arguments: str) -> str:
         command = [str(LOCKSTEP), *arguments]
-        return subprocess.check_output(command, env=self.env, text=True, timeout=PATIENCE_S)
+        return subprocess.check_output(command, env=self.env, text=True, timeout=TIMEOUT_S)
 
     def spawn(self, *arguments: str) -> "subprocess.Popen[str]":
         command = [str(LOCKSTEP), *arguments, "--dir", str(self.folder)]
@@ -101,11 +101,11 @@ def running(*flags: str) -> Iterator[Cluster]:
             for process in cluster.processes:
                 process.terminate()
             for process in cluster.processes:
-                process.communicate(timeout=PATIENCE_S)
+                process.communicate(timeout=TIMEOUT_S)
 
 
 def eventually(holds: Callable[[], bool]) -> None:
-    deadline = time.monotonic() + PATIENCE_S
+    deadline = time.monotonic() + TIMEOUT_S
     while not holds():
         assert time.monotonic() < deadline, "it never happened"
         time.sleep(0.05)

@@ -19,7 +19,7 @@ from grpc_reflection.v1alpha.proto_reflection_descriptor_database import (
     ProtoReflectionDescriptorDatabase,
 )
 
-from cluster import PATIENCE_S, ROOT, Cluster, Json, running
+from cluster import TIMEOUT_S, ROOT, Cluster, Json, running
 
 SPEC: Json = json.loads((ROOT / "docs/openapi.json").read_text())
 OPERATIONS = {
@@ -57,7 +57,7 @@ def http(
     token: str | None = None,
 ) -> tuple[int, str, Any]:
     trust = ssl.create_default_context(cafile=cluster.env["LOCKSTEP_CA"])
-    connection = HTTPSConnection(cluster.nodes[node]["address"], timeout=PATIENCE_S, context=trust)
+    connection = HTTPSConnection(cluster.nodes[node]["address"], timeout=TIMEOUT_S, context=trust)
     token = cluster.env["LOCKSTEP_TOKEN"] if token is None else token
     connection.request(method, path, body, {"authorization": f"Bearer {token}"} if token else {})
     response = connection.getresponse()
@@ -189,7 +189,7 @@ def test_health_follows_a_sequencer_that_loses_its_majority(cluster: Cluster) ->
         with pytest.raises(grpc.RpcError, match="NOT_FOUND"):
             health.Check(request(service="other"))
 
-        changes = (change.status for change in health.Watch(request(), timeout=PATIENCE_S))
+        changes = (change.status for change in health.Watch(request(), timeout=TIMEOUT_S))
         assert next(changes) == status.SERVING
         cluster.pause("seq-0-1")
         cluster.pause("seq-0-2")

@@ -13,7 +13,7 @@ from pathlib import Path
 
 import pytest
 
-from cluster import LOCKSTEP, PATIENCE_S, ROOT, Cluster, running
+from cluster import LOCKSTEP, TIMEOUT_S, ROOT, Cluster, running
 from wildcard import matches
 
 DOCUMENTS = ["README.md", "docs/modelling.md", "docs/procedures.md", "clients/README.md"]
@@ -50,7 +50,7 @@ def test_examples_print_what_is_stated(document: str, cluster: Cluster, tmp_path
         env=env,
         stderr=subprocess.STDOUT,
         text=True,
-        timeout=5 * PATIENCE_S,
+        timeout=5 * TIMEOUT_S,
     )
     assert steps
     for (command, stated), output in zip(steps, printed.split(f"{END}\n")[:-1], strict=True):

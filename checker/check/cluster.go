@@ -34,7 +34,7 @@ func hashes(r *record, v *Verdict) {
 		partition int
 		epoch     uint64
 	}
-	first, witnesses := map[point]*Hash{}, map[point]map[string]bool{}
+	first, recovery_peers := map[point]*Hash{}, map[point]map[string]bool{}
 	compared, complete, lastEpoch := 0, map[int]bool{}, r.newestEpoch(never)
 	for _, event := range r.events {
 		hash := event.Hash
@@ -43,15 +43,15 @@ func hashes(r *record, v *Verdict) {
 		}
 		at := point{hash.Partition, hash.Epoch}
 		if first[at] == nil {
-			first[at], witnesses[at] = hash, map[string]bool{}
+			first[at], recovery_peers[at] = hash, map[string]bool{}
 		} else {
 			compared++
 		}
 		if hash.Hash == "" || hash.Hash != first[at].Hash {
 			v.fail("at epoch %d, %s has %q and %s has %q", at.epoch, first[at].Node, first[at].Hash, hash.Node, hash.Hash)
 		}
-		witnesses[at][hash.Node] = true
-		complete[at.partition] = complete[at.partition] || len(witnesses[at]) == 3 && at.epoch >= lastEpoch
+		recovery_peers[at][hash.Node] = true
+		complete[at.partition] = complete[at.partition] || len(recovery_peers[at]) == 3 && at.epoch >= lastEpoch
 	}
 	v.cover("%d comparisons", compared)
 	if r.end() == nil {
@@ -120,7 +120,7 @@ func incidents(r *record, v *Verdict) {
 	v.cover("crashes, panics, lack of service, and faults that missed")
 }
 
-const leastCommits = 1000
+const minCommits = 1000
 
 // Each of these must have happened, or some check had nothing to look at.
 var expected = strings.Fields(`read update deploy roll_back disable enable list_modules look_up stamp
@@ -146,8 +146,8 @@ func enough(r *record, v *Verdict) {
 		}
 	}
 	v.cover("%d writes committed; attempts: %s", commits, strings.TrimPrefix(fmt.Sprint(statuses), "map"))
-	if commits < leastCommits {
-		v.fail("fewer than %d writes committed", leastCommits)
+	if commits < minCommits {
+		v.fail("fewer than %d writes committed", minCommits)
 	}
 	for _, what := range expected {
 		if !seen[what] {

@@ -22,7 +22,7 @@ const (
 	MostNodes = 250
 )
 
-// Checkpoints are frequent and the cache is tiny, so that trimming, eviction and state fetch happen
+// Checkpoints are frequent and the cache is tiny, so that trimming, eviction and state transfer happen
 // within seconds.
 const settings = "[settings]\ncheckpoint_interval_s = 1\ncache_mb = 1\n"
 

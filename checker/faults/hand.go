@@ -5,8 +5,8 @@ package faults
 
 import "math/rand"
 
-// mostCards is a count and not a time, so that a seed means the same on every machine.
-const mostCards = 30
+// maxCards is a count and not a time, so that a seed means the same on every machine.
+const maxCards = 30
 
 // A finale leaves a node outside the proxy, so it comes last in its round and ends its hand.
 var isFinale = map[string]bool{"power-cut-and-replace": true, "roll-back-and-replace": true}
@@ -40,7 +40,7 @@ func Shuffle(seed int64, faults []string, rounds int) (hands []Hand) {
 	startSeed := order.Int63()
 	var cards []card
 	divide := func() {
-		for left := (len(cards) + mostCards - 1) / mostCards; left > 0; left-- {
+		for left := (len(cards) + maxCards - 1) / maxCards; left > 0; left-- {
 			size := len(cards) / left
 			hands, cards = append(hands, Hand{startSeed, cards[:size:size]}), cards[size:]
 		}

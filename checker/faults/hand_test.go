@@ -6,7 +6,7 @@ func TestHandsHoldTheWholeDeck(t *testing.T) {
 	for rounds := 1; rounds <= 3; rounds++ {
 		dealt := map[string]int{}
 		for _, hand := range Shuffle(int64(rounds), Names(), rounds) {
-			if size := len(hand.cards); size > mostCards || size < mostCards/2 && !hand.NeedsRoot() {
+			if size := len(hand.cards); size > maxCards || size < maxCards/2 && !hand.NeedsRoot() {
 				t.Errorf("a hand of %d", size)
 			}
 			for i, card := range hand.cards {

@@ -94,9 +94,9 @@ func rollBackZoneAgain(r *run) {
 	a := r.prepareAmnesia(r.Sequencers(), r.Perm(cluster.Zones))
 	a.forget()
 	r.rebooting = false
-	for _, mostMs := range []int{100, 1000} {
+	for _, maxMs := range []int{100, 1000} {
 		r.start(a.forgetful...)
-		r.sleep(mostMs/4, mostMs)
+		r.sleep(maxMs/4, maxMs)
 		r.kill(a.forgetful...)
 	}
 	a.tempt()

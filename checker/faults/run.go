@@ -171,7 +171,7 @@ func (r *run) observe(node *Node, status cluster.Status) {
 // reportCounters shows whether the rare paths were reached, as far as the nodes tell.
 func (r *run) reportCounters() {
 	var parts []string
-	for _, name := range []string{"elected", "log_trimmed", "log_reset", "fetch_finished", "evicted", "stale_run", "parked", "stashed"} {
+	for _, name := range []string{"elected", "log_trimmed", "log_reset", "transfer_finished", "evicted", "stale_run", "throttled", "copied forward"} {
 		var sum uint64
 		for _, count := range r.counters[name] {
 			sum += count
@@ -181,8 +181,8 @@ func (r *run) reportCounters() {
 	r.say("the nodes counted at least: %s", strings.Join(parts, ", "))
 }
 
-func (r *run) sleep(leastMs, mostMs int) {
-	time.Sleep(time.Duration(leastMs+r.Intn(mostMs-leastMs)) * time.Millisecond)
+func (r *run) sleep(minMs, maxMs int) {
+	time.Sleep(time.Duration(minMs+r.Intn(maxMs-minMs)) * time.Millisecond)
 }
 
 // hold lasts long enough for elections and, often, for a checkpoint.

@@ -242,7 +242,7 @@ func (l *Load) AskHash(name, address string, epoch uint64) (Hash, error) {
 }
 
 // compareHashes asks one replica for its newest hash, and its siblings for that of the same epoch.
-func (l *Load) compareHashes(partition, firstZone int, leastEpoch uint64) (err error) {
+func (l *Load) compareHashes(partition, firstZone int, minEpoch uint64) (err error) {
 	var siblings []Node
 	for _, node := range l.replicas {
 		if node.Partition == partition {
@@ -258,8 +258,8 @@ func (l *Load) compareHashes(partition, firstZone int, leastEpoch uint64) (err e
 			epoch = hash.Epoch
 		}
 	}
-	if err == nil && epoch < leastEpoch {
-		return fmt.Errorf("it is at epoch %d, and clients have seen %d", epoch, leastEpoch)
+	if err == nil && epoch < minEpoch {
+		return fmt.Errorf("it is at epoch %d, and clients have seen %d", epoch, minEpoch)
 	}
 	return err
 }

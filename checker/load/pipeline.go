@@ -20,7 +20,7 @@ import (
 )
 
 // A paused node takes nothing, and what does not fit meanwhile is never sent.
-const mostQueued = 1024
+const maxQueued = 1024
 
 type pipeline struct {
 	address  string
@@ -60,7 +60,7 @@ func (p *pipeline) next() (*stream, uint64) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if p.stream == nil {
-		p.stream = &stream{queue: make(chan message, mostQueued), broken: make(chan struct{})}
+		p.stream = &stream{queue: make(chan message, maxQueued), broken: make(chan struct{})}
 		go func(s *stream) {
 			p.run(s)
 			p.mutex.Lock()
@@ -113,7 +113,7 @@ func (p *pipeline) run(s *stream) {
 }
 
 func (s *stream) send(sink io.Writer) {
-	const mostBatched = 64
+	const maxBatched = 64
 	for {
 		var batch message
 		select {
@@ -122,7 +122,7 @@ func (s *stream) send(sink io.Writer) {
 		case request := <-s.queue:
 			batch = batch.nested(1, request)
 		}
-		for n := 1; n < mostBatched && len(s.queue) > 0; n++ {
+		for n := 1; n < maxBatched && len(s.queue) > 0; n++ {
 			batch = batch.nested(1, <-s.queue)
 		}
 		frame := binary.BigEndian.AppendUint32([]byte{0}, uint32(len(batch)))

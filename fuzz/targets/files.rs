@@ -1,4 +1,4 @@
-//! The small text files: any bytes as a cluster file, and as a folder's identity or roster, with a
+//! The small text files: any bytes as a cluster file, and as a folder's identity or membership record, with a
 //! sound checksum and without.
 
 #![no_main]
@@ -21,7 +21,7 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
         assert_eq!(ClusterFile::load(&path).unwrap(), file);
     }
 
-    for name in ["identity", "roster"] {
+    for name in ["identity", "membership record"] {
         match str::from_utf8(bytes) {
             Ok(text) if !text.contains("checksum") => sealed::write(&folder.join(name), text),
             _ => fs::write(folder.join(name), bytes),

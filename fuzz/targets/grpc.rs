@@ -7,7 +7,7 @@ use std::cell::RefCell;
 
 use lockstep_fuzz::{module, workspace};
 use lockstep_model::{
-    Position, Runtime, Verdict,
+    Position, Runtime, ExecResult,
     catalog::{Catalog, Module},
     evaluate,
     txn::Op,
@@ -24,7 +24,7 @@ thread_local! {
 
 libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
     for txn in fuzz::grpc(bytes) {
-        let (at, mut rows) = (Position::default(), workspace(&txn.footprint.accesses));
+        let (at, mut rows) = (Position::default(), workspace(&txn.read_write_set.accesses));
         MARKETPLACE.with_borrow_mut(|(sandbox, marketplace)| match &txn.op {
             Op::Deploy { .. } => {}
             Op::Call { procedure, args, .. } => {
@@ -32,13 +32,13 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
             }
             _ => {
                 let ran = evaluate(&txn, at, false, None, &mut rows, &Catalog::default(), sandbox);
-                if let (Verdict::Decided(at, outcome), _) = ran {
+                if let (ExecResult::Decided(at, outcome), _) = ran {
                     fuzz::render(at, outcome);
                 }
             }
         });
         for (key, _) in rows.take_changes() {
-            let mut declared = txn.footprint.accesses.iter();
+            let mut declared = txn.read_write_set.accesses.iter();
             assert!(declared.any(|access| access.write && access.covers(&key)), "wrote {key}");
         }
     }

@@ -3,6 +3,6 @@
 #![no_main]
 
 libfuzzer_sys::fuzz_target!(|input: (bool, u8, Vec<&[u8]>, &[u8])| {
-    let (greets, piece_bytes, payloads, noise) = input;
-    lockstep_server::fuzz::peer(greets, &payloads, noise, usize::from(piece_bytes) + 1);
+    let (greets, fragment_bytes, payloads, noise) = input;
+    lockstep_server::fuzz::peer(greets, &payloads, noise, usize::from(fragment_bytes) + 1);
 });

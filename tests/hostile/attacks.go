@@ -123,11 +123,11 @@ var attacks = map[string]func(*attacker){
 			return operation{Procedure: "hostile.release", ReadPrefixes: nested(p), Writes: []string{a.own(p+i, "k")}}
 		}))
 	},
-	// The largest request records, which a partition must keep for ten minutes.
+	// The largest idempotency records, which a partition must keep for ten minutes.
 	"records": func(a *attacker) {
 		a.flood(application, 1024, a.withIDs(func(p int) operation { return call("result", "65536").reading(a.own(p, "k")) }))
 	},
-	// Crossing calls that make one partition send all its cold rows to another.
+	// Cross-partition calls that make one partition send all its cold rows to another.
 	"loans": func(a *attacker) {
 		a.flood(application, 64, a.variants(a.ColdChunks, func(p, i int) operation {
 			o := call("scan", a.coldChunk(p, i)).writing(a.own(p+1, "k"+strconv.Itoa(i)))

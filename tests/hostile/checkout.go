@@ -19,8 +19,8 @@ import (
 )
 
 const (
-	crossingShare = 0.15
-	tradeTimeout  = 10 * time.Second
+	crossPartitionShare = 0.15
+	tradeTimeout        = 10 * time.Second
 )
 
 // A sample is what one trade's caller saw.
@@ -91,7 +91,7 @@ func (k *checkout) run(c *cluster, token string, o options, start time.Time, len
 		}
 		k.offer(due, choices)
 	}
-	for deadline := time.Now().Add(patience); k.unsettled() > 0 && time.Now().Before(deadline) && ctx.Err() == nil; {
+	for deadline := time.Now().Add(max_wait); k.unsettled() > 0 && time.Now().Before(deadline) && ctx.Err() == nil; {
 		time.Sleep(50 * time.Millisecond)
 	}
 	return maxLate
@@ -133,7 +133,7 @@ func (k *checkout) offer(due time.Duration, random *rand.Rand) {
 	k.freeItems[pick], k.freeItems = k.freeItems[last], k.freeItems[:last]
 
 	t.seller = k.owners[t.item]
-	crosses := k.Partitions > 1 && random.Float64() < crossingShare
+	crosses := k.Partitions > 1 && random.Float64() < crossPartitionShare
 	for t.buyer = t.seller; t.buyer == t.seller || (k.homes[t.buyer] != k.homes[t.seller]) != crosses; {
 		t.buyer = random.Intn(k.players())
 	}

@@ -108,7 +108,7 @@ pub struct Args {
     pub timeout_ms: u64,
     /// Seconds for which each step of loading and checking waits for a cluster that is down.
     #[arg(long, default_value_t = 120, value_parser = clap::value_parser!(u64).range(1..=480), help_heading = GENERATOR)]
-    pub patience: u64,
+    pub max_wait: u64,
     /// Count the trades that name this partition as a class of their own, `apart`.
     #[arg(long, value_name = "PARTITION", help_heading = GENERATOR)]
     pub apart: Option<u16>,
@@ -122,8 +122,8 @@ impl Args {
         self.share.unwrap_or(Share::WHOLE)
     }
 
-    pub(crate) fn patience(&self) -> Duration {
-        Duration::from_secs(self.patience)
+    pub(crate) fn max_wait(&self) -> Duration {
+        Duration::from_secs(self.max_wait)
     }
 }
 

@@ -14,9 +14,9 @@ use crate::{
     check::Problems,
     ledger::{Account, Ledger, SetSum},
     market::{self, Player, coins_key, decimal, item_key, join, parse},
-    patient::{Patient, Wanted},
     population::Population,
     report::progress,
+    retrying::{Retrying, Wanted},
 };
 
 const BATCH_PLAYERS: usize = 1000;
@@ -141,7 +141,7 @@ fn in_batches<'a, F: Future + 'a>(
     stream::iter(batches.into_iter().map(|(_, batch)| batch).map(work)).buffer_unordered(at_once)
 }
 
-async fn read(cluster: Patient<'_>, players: &[Player]) -> Result<Vec<Row>> {
+async fn read(cluster: Retrying<'_>, players: &[Player]) -> Result<Vec<Row>> {
     let wanted = players
         .iter()
         .map(|&player| decimal(player))
@@ -149,7 +149,7 @@ async fn read(cluster: Patient<'_>, players: &[Player]) -> Result<Vec<Row>> {
     cluster.read(wanted.collect()).await.context("cannot read the players")
 }
 
-async fn seed(cluster: Patient<'_>, players: &[Player], filler_bytes: u32) -> Result<()> {
+async fn seed(cluster: Retrying<'_>, players: &[Player], filler_bytes: u32) -> Result<()> {
     let call = Call::new("marketplace.seed").number(market::START_COINS);
     let call = call.number(market::START_ITEMS).number(filler_bytes);
     let call = players.iter().fold(call, |call, &player| {
@@ -165,7 +165,7 @@ async fn seed(cluster: Patient<'_>, players: &[Player], filler_bytes: u32) -> Re
 
 /// Fills the ledger from the database, creating the players who are not there.
 pub async fn open(
-    cluster: Patient<'_>,
+    cluster: Retrying<'_>,
     population: &Population,
     ledger: &Ledger,
     filler_bytes: u32,
@@ -198,7 +198,7 @@ fn players_in(rows: &[Row]) -> HashSet<Player> {
 
 /// Compares every player with the ledger.
 pub async fn close(
-    cluster: Patient<'_>,
+    cluster: Retrying<'_>,
     population: &Population,
     ledger: &Ledger,
 ) -> Result<Census> {

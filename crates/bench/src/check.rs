@@ -12,7 +12,7 @@ use crate::{
     census::{Census, Totals},
     ledger::{Books, SetSum},
     market::{self, Names, coins_key, parse, words},
-    patient::{Patient, Wanted},
+    retrying::{Retrying, Wanted},
 };
 
 const PROBLEMS_KEPT: usize = 20;
@@ -119,7 +119,11 @@ impl Evidence {
     }
 }
 
-pub async fn read_listings(cluster: Patient<'_>, names: &Names, listings: u32) -> Result<Vec<Row>> {
+pub async fn read_listings(
+    cluster: Retrying<'_>,
+    names: &Names,
+    listings: u32,
+) -> Result<Vec<Row>> {
     let mut rows = Vec::new();
     for batch in (0..listings).collect::<Vec<_>>().chunks(1000) {
         let keys = batch.iter().map(|&listing| Wanted::Key(names.listing_key(listing)));
@@ -128,7 +132,7 @@ pub async fn read_listings(cluster: Patient<'_>, names: &Names, listings: u32) -
     Ok(rows)
 }
 
-pub async fn read_commons(cluster: Patient<'_>, names: &Names) -> Result<Vec<Row>> {
+pub async fn read_commons(cluster: Retrying<'_>, names: &Names) -> Result<Vec<Row>> {
     cluster.read([names.drop_key(), coins_key(&names.fee_wallet())].map(Wanted::Key).into()).await
 }
 

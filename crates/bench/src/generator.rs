@@ -21,8 +21,8 @@ use crate::{
     Args,
     ledger::{Books, Ledger, SetSum, lock},
     market::Op,
-    patient::resend_window,
     population::Population,
+    retrying::resend_window,
     tally::{Ending, Pace, Sample, Tally, grown},
     traffic::{Arrivals, Class, Drawer},
 };
@@ -117,7 +117,7 @@ pub fn run(stage: &Stage, thread: u32) -> anyhow::Result<Books> {
     // Bounded by what the client has in flight, and one turn's refusals.
     let (answered, answers) = mpsc::channel();
     let end = start + Duration::from_secs((args.warmup + args.seconds).into());
-    let mut give_up = end + options.timeout + args.patience();
+    let mut give_up = end + options.timeout + args.max_wait();
 
     while (arrivals.peek().is_some() || !generator.flights.is_empty()) && Instant::now() < give_up {
         let now = Instant::now();
@@ -128,7 +128,7 @@ pub fn run(stage: &Stage, thread: u32) -> anyhow::Result<Books> {
         for _ in 0..TURN {
             let Some((at, class)) = arrivals.next_if(|&(at, _)| start + at <= now) else { break };
             generator.launch(class, start + at);
-            give_up = give_up.max(now + options.timeout + args.patience());
+            give_up = give_up.max(now + options.timeout + args.max_wait());
         }
         generator.resolve_doubts(now);
 

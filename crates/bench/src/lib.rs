@@ -10,9 +10,9 @@ mod cpu;
 mod generator;
 mod ledger;
 mod market;
-mod patient;
 mod population;
 mod report;
+mod retrying;
 mod shares;
 mod tally;
 mod traffic;
@@ -31,10 +31,10 @@ use generator::Stage;
 use ledger::{Books, Ledger, SetSum, lock};
 use lockstep_client::{Answer, Call, Client, Update};
 use market::{Item, Names, coins_key, decimal, item_key};
-use patient::Patient;
 use population::Population;
 pub use report::Report;
 use report::{CheckReport, GeneratorReport, Ms};
+use retrying::Retrying;
 use serde::{Deserialize, Serialize};
 pub use shares::Share;
 use tally::Tally;
@@ -116,8 +116,8 @@ struct Results {
 }
 
 impl Run {
-    fn cluster(&self) -> Patient<'_> {
-        Patient { client: &self.client, patience: self.args.patience() }
+    fn cluster(&self) -> Retrying<'_> {
+        Retrying { client: &self.client, max_wait: self.args.max_wait() }
     }
 
     async fn deploy(&self) -> Result<()> {
@@ -252,7 +252,7 @@ impl Run {
         let judged = async {
             let commons = check::read_commons(self.cluster(), names).await?;
             report.problems.merge(evidence.judge(names, args.drop_stock, &commons));
-            let comparison = self.client.compare_hashes(args.patience()).await?;
+            let comparison = self.client.compare_hashes(args.max_wait()).await?;
             report.problems.merge(check::judge_hashes(&comparison, args.allow_dead));
             report.replicas_missing = comparison.missing().map(|it| it.node.name.clone()).collect();
             report.replicas_compared = comparison.replicas.len() - report.replicas_missing.len();

@@ -13,7 +13,7 @@ use anyhow::{Context, Result, bail, ensure};
 use lockstep_client::{Answer, Read, Update};
 use serde::{Serialize, de::DeserializeOwned};
 
-use crate::{market::Player, patient::Patient};
+use crate::{market::Player, retrying::Retrying};
 
 const MAX_SHARES: u32 = 1000;
 const PIECE_BYTES: usize = 200 << 10;
@@ -37,7 +37,7 @@ impl Share {
     /// Posts this share's note under a topic, and gives the other shares'.
     pub(crate) async fn meet<T: Serialize + DeserializeOwned>(
         self,
-        cluster: Patient<'_>,
+        cluster: Retrying<'_>,
         topic: &str,
         note: &T,
     ) -> Result<Vec<T>> {

@@ -155,7 +155,7 @@ pub struct Tally {
 /// How well the generator kept to its plan.
 #[derive(Default, Serialize, Deserialize)]
 pub struct Pace {
-    /// How long after their intended time the client's dispatcher took requests up, by second.
+    /// How long after their intended time the client's multiplexer took requests up, by second.
     pub lateness: Vec<Waits>,
     /// Requests, by the second in which they were in fact taken up.
     pub offered: Vec<u64>,

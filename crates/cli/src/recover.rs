@@ -1,4 +1,4 @@
-//! `lockstep recover`: ends the wait of a cluster whose epoch log lacks the witnesses to resume.
+//! `lockstep recover`: ends the wait of a cluster whose epoch log lacks the recovery peers to resume.
 //!
 //! This file only gathers the evidence, explains the judgement and delivers the vouchers. The
 //! judgement is [`lockstep_sequencer::recovery::judge`], which the simulator runs too.
@@ -13,7 +13,7 @@ use lockstep_client::{
 use lockstep_model::{
     Epoch, NodeId, PartitionId,
     codec::{self, FORMAT_VERSION},
-    store::Finding,
+    store::RecoveryBound,
 };
 use lockstep_sequencer::recovery::{Attendance, Evidence, Judgement, Plan, Voucher, judge};
 use serde_json::json;
@@ -103,8 +103,8 @@ pub async fn run(args: Args) -> anyhow::Result<Exit> {
          with --accept-data-loss"
     );
 
-    for (node, Voucher { boot, finding }) in plan.vouchers {
-        let Finding { term, floor: (floor_term, floor_index) } = finding;
+    for (node, Voucher { boot, bound }) in plan.vouchers {
+        let RecoveryBound { term, floor: (floor_term, floor_index) } = bound;
         let voucher = api::Voucher { boot, term, floor_term, floor_index };
         let taken = client.vouch(&node.to_string(), voucher, NODE_TIMEOUT).await;
         taken.map_err(|why| anyhow!("cannot vouch for {node}: {why}. Run this command again"))?;
@@ -164,7 +164,7 @@ fn explain(client: &Client, evidence: &Evidence, plan: &Plan) -> String {
     let (heard, unheard): (Vec<_>, Vec<_>) = client.topology().nodes().partition(answered);
     let waiting: Vec<NodeId> = vouchers.iter().map(|&(node, _)| node).collect();
     format!(
-        "The epoch log is waiting for witnesses.\n{}\n\
+        "The epoch log is waiting for recovery peers.\n{}\n\
          Nothing that {} nodes know shows a disk to be old. Not heard from: {}.\n\n\
          Recovery must ASSUME that none of these was restored from a backup, a snapshot or any other\n\
          copy since it last ran: {}.\n\
@@ -204,7 +204,7 @@ async fn await_service(client: &Client, timeout: Duration) -> anyhow::Result<()>
         let replicas = |partition: PartitionId| running(Group::Partition(partition.0.into()));
         let some_partition_is_down = partitions().any(|partition| {
             replicas(partition).count() == 0
-                || !has_majority(topology.feeder_of(partition).0.into())
+                || !has_majority(topology.dispatcher_of(partition).0.into())
         });
         let partitions_serve =
             partitions().all(|partition| replicas(partition).any(|status| status.serving));

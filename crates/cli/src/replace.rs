@@ -13,7 +13,7 @@ use lockstep_server::{ClusterFile, NodeEntry, NodeError, claim_name, claimed_add
 use crate::{exit::Exit, node::Home, output::note};
 
 /// How long a node has to answer before it counts as dead.
-const PATIENCE: Duration = Duration::from_secs(3);
+const TIMEOUT: Duration = Duration::from_secs(3);
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
 
 /// Run a dead machine's node on this machine instead
@@ -76,7 +76,7 @@ async fn await_replaceable(
 
     let mut explained = None;
     loop {
-        let reports = client.statuses(PATIENCE).await;
+        let reports = client.statuses(TIMEOUT).await;
         let report = reports.iter().find(|report| report.node.name == name.to_string());
         let NodeReport { node, .. } =
             report.with_context(|| format!("the running cluster has no {name}"))?;

@@ -86,7 +86,7 @@ impl Trial {
         args: &[Blob],
         rows: &BTreeMap<Blob, Blob>,
     ) -> anyhow::Result<Trial> {
-        let (mut sandbox, mut open) = (Sandbox::new(), Workspace::scouting());
+        let (mut sandbox, mut open) = (Sandbox::new(), Workspace::recon());
         for (key, value) in rows {
             open.give_row(key.clone(), value.clone());
         }

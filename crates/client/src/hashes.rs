@@ -76,10 +76,10 @@ impl Comparison {
 
 impl Client {
     /// Compares all replicas at one epoch. While some are alive but behind, or turn out to have been
-    /// replaced, tries again at a newer epoch until `patience` runs out. A mismatch is returned at
+    /// replaced, tries again at a newer epoch until `max_wait` runs out. A mismatch is returned at
     /// once.
-    pub async fn compare_hashes(&self, patience: Duration) -> Result<Comparison, Error> {
-        let deadline = Instant::now() + patience;
+    pub async fn compare_hashes(&self, max_wait: Duration) -> Result<Comparison, Error> {
+        let deadline = Instant::now() + max_wait;
         loop {
             let replacements = self.nodes.replacements();
             let round = self.compare_once().await;

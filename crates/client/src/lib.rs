@@ -14,16 +14,16 @@
 //! # Ok(()) }
 //! ```
 //!
-//! A [`Client`] is a handle to one task, the dispatcher, which keeps a stream to each sequencer
-//! and batches requests onto them. Every write carries an id, so the dispatcher may send it as
+//! A [`Client`] is a handle to one task, the multiplexer, which keeps a stream to each sequencer
+//! and batches requests onto them. Every write carries an id, so the multiplexer may send it as
 //! often as it likes: again after a failure, or to a second sequencer when the first goes quiet.
 //! Every request gets exactly one [`Answer`], by its deadline.
 
 mod answer;
 mod credentials;
-mod dispatcher;
 mod hashes;
 mod link;
+mod multiplexer;
 mod nodes;
 mod pending;
 mod recovery;
@@ -97,8 +97,8 @@ impl Client {
         Ok(Client::start(Arc::new(nodes::Nodes::describe(endpoints, credentials).await?), options))
     }
 
-    /// Another client of the same cluster, with its own streams and a dispatcher on the current
-    /// runtime. One dispatcher uses at most one core.
+    /// Another client of the same cluster, with its own streams and a multiplexer on the current
+    /// runtime. One multiplexer uses at most one core.
     pub fn fork(&self, options: Options) -> Client {
         Client::start(self.nodes.clone(), options)
     }
@@ -106,7 +106,7 @@ impl Client {
     fn start(nodes: Arc<nodes::Nodes>, options: Options) -> Client {
         let (submissions, inbox) = mpsc::unbounded_channel();
         let room = Arc::new(Semaphore::new(options.max_in_flight));
-        tokio::spawn(dispatcher::run(nodes.clone(), options.timeout, inbox, room.clone()));
+        tokio::spawn(multiplexer::run(nodes.clone(), options.timeout, inbox, room.clone()));
         Client { nodes, submissions, room }
     }
 
@@ -132,13 +132,13 @@ impl Client {
 
     /// Runs one transaction without a task or a future, for callers with many in flight.
     ///
-    /// `done` runs on the dispatcher, so it must not block. If the client is full, it is called at
+    /// `done` runs on the multiplexer, so it must not block. If the client is full, it is called at
     /// once with the refusal `client_full`.
     pub fn submit(&self, request: impl Into<Request>, done: impl FnOnce(Answer) + Send + 'static) {
         self.submit_timed(request, |answer, _| done(answer));
     }
 
-    /// As [`Client::submit`], but also tells when the dispatcher got round to the request. Any delay
+    /// As [`Client::submit`], but also tells when the multiplexer got round to the request. Any delay
     /// until then is this process's, not the cluster's.
     pub fn submit_timed(
         &self,

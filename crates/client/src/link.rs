@@ -49,7 +49,7 @@ pub(crate) async fn run(
     index: usize,
     events: mpsc::Sender<(usize, Event)>,
 ) {
-    // Sending fails only once the dispatcher is gone, and this task goes with it.
+    // Sending fails only once the multiplexer is gone, and this task goes with it.
     let report = async |event| drop(events.send((route, event)).await);
     loop {
         let mut pause = RECONNECT_PAUSE;

@@ -18,7 +18,7 @@ const OVERLOAD_CODES: [&str; 4] = ["overloaded", "over_quota", "hot_key", "parti
 
 pub(crate) struct Submission {
     pub request: Request,
-    /// Is also told when the dispatcher took the request up.
+    /// Is also told when the multiplexer took the request up.
     pub done: Box<dyn FnOnce(Answer, std::time::Instant) + Send>,
 }
 

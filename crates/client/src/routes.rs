@@ -10,7 +10,7 @@ use tokio::{sync::mpsc, time::Instant};
 
 use crate::{Request, link::Frame};
 
-/// A frame is sent at the end of the dispatcher's turn, or once it is this large.
+/// A frame is sent at the end of the multiplexer's turn, or once it is this large.
 const FRAME_BYTES: usize = 64 << 10;
 /// A route whose stream is this far behind takes nothing more.
 const BACKLOG_BYTES: usize = 4 << 20;

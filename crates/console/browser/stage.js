@@ -16,7 +16,7 @@ const LOCKSTEP = fileURLToPath(new URL("../../../target/release/lockstep", impor
 const PORTS = 64;
 const BLOCKS = 199;
 /** Only there so that a broken test ends. */
-const PATIENCE_MS = 120_000;
+const TIMEOUT_MS = 120_000;
 
 function isFree(port) {
   return new Promise((resolve) => {
@@ -69,7 +69,7 @@ export function startBrowser() {
 export async function newPage(browser) {
   const page = await browser.newPage({ viewport: { width: 1440, height: 900 }, ignoreHTTPSErrors: true });
   const [errors, origins] = [[], new Set()];
-  page.setDefaultTimeout(PATIENCE_MS);
+  page.setDefaultTimeout(TIMEOUT_MS);
   page.on("pageerror", (error) => errors.push(error.message));
   page.on("console", (line) => line.type() === "error" && !line.text().startsWith("Failed to load") && errors.push(line.text()));
   page.on("request", (request) => origins.add(new URL(request.url()).origin));

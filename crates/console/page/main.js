@@ -56,13 +56,13 @@ function drawHashes({ agreeing, differing, repaired }, partitions) {
   $("hashes").replaceChildren(verdict, count, " partitions found their replicas equal in the last second.", past);
 }
 
-function drawNotes(notes, parked) {
+function drawNotes(notes, throttled) {
   const item = ({ nodes, text }) => {
     const who = nodes.length > 2 ? `${nodes[0]} and ${nodes.length - 1} others` : nodes.join(", ");
     return element("li", "", element("strong", "blue", who), " ", text);
   };
-  drawList("notes", notes.map(item), "Nothing is parked or catching up.");
-  $("parked").textContent = parked ? `${whole(parked)} requests parked` : "";
+  drawList("notes", notes.map(item), "Nothing is throttled or catching up.");
+  $("throttled").textContent = throttled ? `${whole(throttled)} requests throttled` : "";
 }
 
 function draw(overview) {
@@ -74,7 +74,7 @@ function draw(overview) {
   drawMap(overview);
   drawHotKeys(overview.hot_keys);
   drawHashes(overview.hashes, overview.partitions.length);
-  drawNotes(overview.notes, overview.parked);
+  drawNotes(overview.notes, overview.throttled);
 }
 
 async function refresh() {

@@ -34,11 +34,13 @@ pub fn limit(reports: &[NodeReport], hot_keys: &[HotKey]) -> String {
     };
     let (name, percent, sync_ms) = (&node.name, load.busy_share * 100.0, disk.log_sync_ms);
     if load.busy_share < SATURATED {
-        let parked: f64 = loads().filter_map(|(_, load)| load.per_second.get("parked")).sum();
+        let throttled: f64 = loads().filter_map(|(_, load)| load.per_second.get("throttled")).sum();
         return match sync_ms >= SLOW_SYNC_MS {
             true => format!("the disk of {}: a log sync takes {sync_ms:.0} ms", slow.name),
-            false if parked >= 1.0 => {
-                format!("admission, which parks {parked:.0} requests a second: the notes say why")
+            false if throttled >= 1.0 => {
+                format!(
+                    "admission, which throttles {throttled:.0} requests a second: the notes say why"
+                )
             }
             false => format!(
                 "nothing yet: the busiest node is {name} at {percent:.0}%, \

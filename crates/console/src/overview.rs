@@ -19,7 +19,7 @@ use crate::{
     traffic::{self, HotKey, Traffic, rate},
 };
 
-const MOST_NOTES: usize = 40;
+const MAX_NOTES: usize = 40;
 const LOW_DISK_SHARE: f64 = 0.1;
 
 #[derive(Debug, Serialize)]
@@ -35,7 +35,7 @@ pub struct Overview {
     pub limit: String,
     pub hot_keys: Vec<HotKey>,
     /// Requests held back by admission. The notes say why.
-    pub parked: u64,
+    pub throttled: u64,
     pub hashes: Hashes,
     pub epoch_log: Group,
     pub lanes: Vec<Group>,
@@ -101,7 +101,7 @@ impl Overview {
             traffic: Traffic::of(&statuses),
             limit: limit(reports, &hot_keys),
             hot_keys,
-            parked: statuses.iter().map(|status| counter(status, "parked_requests")).sum(),
+            throttled: statuses.iter().map(|status| counter(status, "throttled_requests")).sum(),
             hashes: hashes(&partitions),
             epoch_log: Group::of(Kind::EpochLog, 0, &seated),
             lanes: groups(Kind::Lane, &lanes),
@@ -203,6 +203,6 @@ fn notes(reports: &[NodeReport]) -> Vec<Note> {
     let mut notes: Vec<_> =
         sayers.into_iter().map(|(text, nodes)| Note { nodes, text: text.clone() }).collect();
     notes.sort_by_key(|note| (!note.text.starts_with("ALARM"), Reverse(note.nodes.len())));
-    notes.truncate(MOST_NOTES);
+    notes.truncate(MAX_NOTES);
     notes
 }

@@ -6,7 +6,7 @@ use lockstep_client::api::NodeStatus;
 use lockstep_model::Topology;
 use serde::Serialize;
 
-const MOST_HOT_KEYS: usize = 6;
+const MAX_HOT_KEYS: usize = 6;
 
 /// Answers a second, and their waits inside the sequencers. Hedged copies count too.
 #[derive(Debug, Serialize)]
@@ -71,5 +71,5 @@ pub fn hot_keys(topology: Topology, statuses: &[&NodeStatus]) -> Vec<HotKey> {
         partition: topology.partition_of(key).0,
         writes_per_second,
     };
-    rates.into_iter().take(MOST_HOT_KEYS).map(hot_key).collect()
+    rates.into_iter().take(MAX_HOT_KEYS).map(hot_key).collect()
 }

@@ -2,11 +2,11 @@
 //!
 //! Waiting for a complete epoch would be simpler, but one transaction that waits on a dead
 //! partition would then stop the checkpoints of a healthy one, and its memory and the logs would
-//! grow. Taking one costs the executor a swap of the journal and a copy of its few queued tasks;
+//! grow. Taking one costs the executor a swap of the write buffer and a copy of its few queued tasks;
 //! sorting and storing happen elsewhere, in one atomic commit.
 //!
-//! A summary holds parcels, and so has no limit on its size. It is stored as a [`Label`] and, if it
-//! is large, further pieces, which a state fetch copies as it does rows.
+//! A summary holds row sets, and so has no limit on its size. It is stored as a [`Label`] and, if it
+//! is large, further fragments, which a state transfer copies as it does rows.
 
 use bytes::Bytes;
 use lockstep_model::{
@@ -14,18 +14,18 @@ use lockstep_model::{
     catalog::Catalog,
     codec, limits,
     log::Stamp,
-    message::{Mark, fingerprint},
-    slice::ParcelId,
+    message::{Watermark, fingerprint},
+    slice::LoanId,
     store::{Fault, StateStore, View, writes_of},
 };
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    schedule::{Holding, Kept, Scheduler, Sums, Task},
-    state::{Generation, Journal, Records, layout},
+    schedule::{Holding, Scheduler, SentLog, Sums, Task},
+    state::{CheckpointNumber, Records, WriteBuffer, layout},
 };
 
-/// All of a checkpoint but its rows and request records. The default is the empty database.
+/// All of a checkpoint but its rows and idempotency records. The default is the empty database.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Summary {
     pub admitted: Stamp,
@@ -35,35 +35,35 @@ pub struct Summary {
     pub catalog: Catalog,
     /// Unfinished, in the order of admission.
     pub tasks: Vec<Task>,
-    pub holdings: Vec<(ParcelId, Holding)>,
-    pub kept: Kept,
+    pub holdings: Vec<(LoanId, Holding)>,
+    pub sent_log: SentLog,
 }
 
 /// What is stored in the summary's place, and offered to a sibling.
 #[derive(Serialize, Deserialize)]
 pub struct Label {
-    pub mark: Mark,
-    /// What the stored rows and request records must add up to.
+    pub watermark: Watermark,
+    /// What the stored rows and idempotency records must add up to.
     pub stored_hash: StateHash,
     /// Records are not spread evenly as rows are, so a fetch must be told where to divide them.
     pub record_quartiles: [LogTime; 3],
     /// Of the whole encoded summary.
     fingerprint: u64,
-    first_piece: Bytes,
+    first_fragment: Bytes,
 }
 
 /// What changed since the last checkpoint.
 pub struct Checkpoint {
-    pub generation: Generation,
+    pub checkpoint_number: CheckpointNumber,
     summary: Summary,
-    journal: Journal,
+    write_buffer: WriteBuffer,
     records: Vec<Change>,
     record_quartiles: [LogTime; 3],
 }
 
-/// A piece of a summary is a row to the store and to a state fetch, so it is as large as one may be.
+/// A fragment of a summary is a row to the store and to a state transfer, so it is as large as one may be.
 /// A fetch can take a round trip for each row.
-const PIECE_BYTES: usize = limits::VALUE_BYTES;
+const FRAGMENT_BYTES: usize = limits::VALUE_BYTES;
 
 /// Stands in the summary's place while the store is a mixture of two states.
 pub const FETCHING: &[u8] = b"";
@@ -74,13 +74,13 @@ impl Label {
     }
 
     fn read_summary(self, store: &dyn View) -> Result<Summary, Fault> {
-        let mut encoded = Vec::from(self.first_piece);
-        store.scan(layout::PIECES, layout::SUMMARY, &mut |_, piece| {
-            encoded.extend_from_slice(piece);
+        let mut encoded = Vec::from(self.first_fragment);
+        store.scan(layout::FRAGMENTS, layout::SUMMARY, &mut |_, fragment| {
+            encoded.extend_from_slice(fragment);
             true
         })?;
         if fingerprint(&encoded) != self.fingerprint {
-            return Err(corrupt("its pieces do not match its label"));
+            return Err(corrupt("its fragments do not match its label"));
         }
         codec::decode(&encoded).map_err(corrupt)
     }
@@ -91,8 +91,8 @@ fn corrupt(error: impl std::fmt::Display) -> Fault {
 }
 
 impl Summary {
-    pub fn mark(&self) -> Mark {
-        Mark {
+    pub fn watermark(&self) -> Watermark {
+        Watermark {
             through: self.admitted.epoch,
             open: self.sums.open().map(|(epoch, _)| epoch).collect(),
         }
@@ -110,38 +110,39 @@ impl Checkpoint {
         let summary = scheduler.summary();
         (scheduler.performer.inbox.used_bytes, scheduler.slice_bytes) = (0, 0);
         let state = &mut scheduler.performer.state;
-        let (journal, generation) = state.cache.take_journal();
+        let (write_buffer, checkpoint_number) = state.cache.take_write_buffer();
         let (records, record_quartiles) = (state.records.take_changes(), state.records.quartiles());
-        Checkpoint { generation, summary, journal, records, record_quartiles }
+        Checkpoint { checkpoint_number, summary, write_buffer, records, record_quartiles }
     }
 
-    /// Makes it durable, and gives its mark and its encoded label.
-    pub fn store(self, store: &dyn StateStore) -> Result<(Mark, Bytes), Fault> {
-        let Checkpoint { summary, journal, records, record_quartiles, .. } = self;
+    /// Makes it durable, and gives its watermark and its encoded label.
+    pub fn store(self, store: &dyn StateStore) -> Result<(Watermark, Bytes), Fault> {
+        let Checkpoint { summary, write_buffer, records, record_quartiles, .. } = self;
         let mut rest = codec::encode(&summary);
         let label = codec::encode(&Label {
-            mark: summary.mark(),
+            watermark: summary.watermark(),
             stored_hash: summary.stored_hash(),
             record_quartiles,
             fingerprint: fingerprint(&rest),
-            first_piece: rest.split_to(PIECE_BYTES.min(rest.len())),
+            first_fragment: rest.split_to(FRAGMENT_BYTES.min(rest.len())),
         });
 
-        let pieces = rest.chunks(PIECE_BYTES).enumerate();
-        let mut pieces: Vec<_> = pieces.map(|(at, it)| (layout::piece_key(at), Some(it))).collect();
+        let fragments = rest.chunks(FRAGMENT_BYTES).enumerate();
+        let mut fragments: Vec<_> =
+            fragments.map(|(at, it)| (layout::fragment_key(at), Some(it))).collect();
         // The last summary may have had more.
-        store.scan(&layout::piece_key(pieces.len()), layout::SUMMARY, &mut |key, _| {
-            pieces.push((Blob::from(key), None));
+        store.scan(&layout::fragment_key(fragments.len()), layout::SUMMARY, &mut |key, _| {
+            fragments.push((Blob::from(key), None));
             true
         })?;
-        let pieces = pieces.iter().map(|(key, piece)| (&key[..], *piece));
-        let summary_rows = pieces.chain([(layout::SUMMARY, Some(&label[..]))]);
-        store.commit(&mut journal.sorted().chain(writes_of(&records)).chain(summary_rows))?;
-        Ok((summary.mark(), label))
+        let fragments = fragments.iter().map(|(key, fragment)| (&key[..], *fragment));
+        let summary_rows = fragments.chain([(layout::SUMMARY, Some(&label[..]))]);
+        store.commit(&mut write_buffer.sorted().chain(writes_of(&records)).chain(summary_rows))?;
+        Ok((summary.watermark(), label))
     }
 }
 
-/// Reads the stored checkpoint, except its rows. `None` if a state fetch left it unfinished.
+/// Reads the stored checkpoint, except its rows. `None` if a state transfer left it unfinished.
 pub fn restore(store: &dyn View, settings: &Settings) -> Result<Option<(Summary, Records)>, Fault> {
     let summary = match store.get(layout::SUMMARY)? {
         Some(bytes) if *bytes == *FETCHING => return Ok(None),
@@ -156,7 +157,7 @@ pub fn restore(store: &dyn View, settings: &Settings) -> Result<Option<(Summary,
         }
     };
     let mut records = Records::new(settings, summary.retired_records);
-    store.scan(layout::RECORDS, layout::PIECES, &mut |key, chunk| {
+    store.scan(layout::RECORDS, layout::FRAGMENTS, &mut |key, chunk| {
         records.restore(layout::chunk_expiry(key).expect("the key of a chunk"), chunk);
         true
     })?;

@@ -42,6 +42,6 @@ impl Context {
     }
 
     pub fn feeding_lane(&self) -> LaneId {
-        self.topology.feeder_of(self.partition)
+        self.topology.dispatcher_of(self.partition)
     }
 }

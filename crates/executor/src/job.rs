@@ -5,14 +5,14 @@ use std::sync::Arc;
 use bytes::Bytes;
 use lockstep_model::{
     Change, NodeId, Settings,
-    message::{Mark, Sibling},
+    message::{Sibling, Watermark},
     store::{Fault, StateStore, View, writes_of},
 };
 
 use crate::{
     checkpoint::{self, Checkpoint, Summary},
-    repair::{self, Donation, Survey},
-    state::{Generation, LoadGroup, Loaded, Records},
+    repair::{self, DigestScan, Donation},
+    state::{CheckpointNumber, LoadGroup, Loaded, Records},
 };
 
 /// Jobs may run in any order and side by side. Each result goes to [`Replica::finished`].
@@ -26,22 +26,22 @@ pub struct Done(pub(crate) Product);
 pub enum Urgency {
     /// Short, and a transaction is waiting for it.
     Load,
-    /// Long: a checkpoint, or part of a state fetch. It should yield the processor to execution.
+    /// Long: a checkpoint, or part of a state transfer. It should yield the processor to execution.
     Background,
 }
 
 pub(crate) enum Work {
     Restore(Settings),
-    Load(Vec<LoadGroup>, Generation),
+    Load(Vec<LoadGroup>, CheckpointNumber),
     Checkpoint {
         checkpoint: Box<Checkpoint>,
         offer: bool,
     },
-    /// For a state fetch: commit some rows, and then perhaps survey the next range.
+    /// For a state transfer: commit some rows, and then perhaps survey the next range.
     Patch {
         stream: usize,
         writes: Vec<Change>,
-        survey: Option<Survey>,
+        digest_scan: Option<DigestScan>,
     },
     Donate(Donation),
     /// A stored summary, and a snapshot of the store that holds it.
@@ -51,15 +51,15 @@ pub(crate) enum Work {
 pub(crate) enum Product {
     Restored(Option<Box<(Summary, Records)>>),
     /// With the bytes that were reserved for them.
-    Loaded(Vec<Loaded>, Generation, usize),
+    Loaded(Vec<Loaded>, CheckpointNumber, usize),
     Checkpointed {
-        generation: Generation,
-        mark: Mark,
+        checkpoint_number: CheckpointNumber,
+        watermark: Watermark,
         offer: Option<(Bytes, Arc<dyn View>)>,
     },
     Patched {
         stream: usize,
-        survey: Option<Survey>,
+        digest_scan: Option<DigestScan>,
     },
     Donated(NodeId, Sibling),
     Scrubbed,
@@ -84,18 +84,19 @@ impl Job {
                 Product::Loaded(loaded.collect::<Result<_, _>>()?, started, reserved_bytes)
             }
             Work::Checkpoint { checkpoint, offer } => {
-                let generation = checkpoint.generation;
-                let (mark, summary) = checkpoint.store(&**store)?;
+                let checkpoint_number = checkpoint.checkpoint_number;
+                let (watermark, summary) = checkpoint.store(&**store)?;
                 let offer = offer.then(|| (summary, store.clone().snapshot()));
-                Product::Checkpointed { generation, mark, offer }
+                Product::Checkpointed { checkpoint_number, watermark, offer }
             }
-            Work::Patch { stream, writes, survey } => {
+            Work::Patch { stream, writes, digest_scan } => {
                 if !writes.is_empty() {
                     store.commit(&mut writes_of(&writes))?;
                 }
-                let survey =
-                    survey.map(|survey| survey.run(&*store.clone().snapshot())).transpose()?;
-                Product::Patched { stream, survey }
+                let digest_scan = digest_scan
+                    .map(|digest_scan| digest_scan.run(&*store.clone().snapshot()))
+                    .transpose()?;
+                Product::Patched { stream, digest_scan }
             }
             Work::Donate(donation) => Product::Donated(donation.to, donation.run()?),
             Work::Scrub(summary, view) => {

@@ -1,6 +1,6 @@
 //! Executes one partition's share of the order.
 //!
-//! Slices come in through `intake`, `schedule` runs them against `state`, a `checkpoint` makes the
+//! Slices come in through `subscription`, `schedule` runs them against `state`, a `checkpoint` makes the
 //! result durable, and `repair` puts right a replica that is wrong or too far behind. The three
 //! replicas of a partition have no leader and write no log: each just executes.
 //!
@@ -9,14 +9,14 @@
 
 mod checkpoint;
 mod context;
-mod intake;
 mod job;
+mod recon;
 mod repair;
 mod replica;
 mod running;
 mod schedule;
-mod scout;
 mod state;
+mod subscription;
 
 pub use job::{Done, Job, Urgency};
 use lockstep_model::{Counters, Epoch, NodeId, message::Message};
@@ -48,7 +48,7 @@ pub struct Status {
     /// The most that any tenant has used of its quota of records. At 100 its requests are refused.
     pub record_quota_percent: u64,
     /// Loans and returns kept for other partitions to replay.
-    pub kept_bytes: u64,
+    pub sent_log_bytes: u64,
     /// What a person should know: why it is not serving, how far a fetch is, what does not match.
     pub notes: Vec<String>,
     pub counters: Counters,

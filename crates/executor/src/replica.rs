@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use lockstep_model::{
     Counters, Epoch, Event, NodeId, Runtime, Settings, StateHash, Time, Topology, Zone,
-    message::{Mark, Message, Sibling, Up},
+    message::{Message, Sibling, Up, Watermark},
     store::Fault,
 };
 
@@ -13,7 +13,7 @@ use crate::{
     Effects, Status,
     context::Context,
     job::{Done, Product, Work},
-    repair::{Fetch, Offer, Seeker},
+    repair::{DonorSearch, Offer, StateTransfer},
     running::Running,
     schedule::NoHash,
 };
@@ -25,10 +25,10 @@ pub struct Replica {
     context: Context,
     phase: Phase,
     /// Set while a donor is wanted.
-    seeker: Option<Seeker>,
+    donor_search: Option<DonorSearch>,
     /// An offer that waits for the running jobs to end.
     offer: Option<Offer>,
-    reported: Option<(Mark, Time)>,
+    reported: Option<(Watermark, Time)>,
     draining: bool,
     fault: Option<Fault>,
 }
@@ -38,7 +38,7 @@ enum Phase {
     Running(Box<Running>),
     /// A fetch has left the store a mixture of two states.
     Stateless,
-    Fetching(Box<Fetch>),
+    Fetching(Box<StateTransfer>),
 }
 
 impl Replica {
@@ -69,7 +69,7 @@ impl Replica {
         Replica {
             context,
             phase: Phase::Restoring,
-            seeker: None,
+            donor_search: None,
             offer: None,
             reported: None,
             draining: false,
@@ -109,8 +109,8 @@ impl Replica {
                 self.phase = Phase::Running(Box::new(Running::new(summary, records, context)));
             }
             (_, Product::Restored(None)) => self.phase = Phase::Stateless,
-            (Phase::Fetching(fetch), Product::Patched { stream, survey }) => {
-                let result = fetch.patched(stream, survey, context);
+            (Phase::Fetching(fetch), Product::Patched { stream, digest_scan }) => {
+                let result = fetch.patched(stream, digest_scan, context);
                 self.note(result);
             }
             (Phase::Running(running), product) => running.finished(product, context),
@@ -133,12 +133,12 @@ impl Replica {
         match &mut self.phase {
             Phase::Running(running) => running.poll(self.offer.is_some(), context)?,
             Phase::Fetching(fetch) if fetch.is_finished() => {
-                context.counters.count(Event::FetchFinished);
+                context.counters.count(Event::TransferFinished);
                 context.start(Work::Restore(context.settings.clone()));
                 self.phase = Phase::Restoring;
             }
             Phase::Fetching(fetch) if fetch.is_hopeless(now) => {
-                context.counters.count(Event::FetchAbandoned);
+                context.counters.count(Event::TransferAbandoned);
                 context.wake_by(now);
                 self.phase = Phase::Stateless;
             }
@@ -182,8 +182,8 @@ impl Replica {
                 let (impediment, performer) =
                     (running.impediment(now), &running.scheduler.performer);
                 status.serving = impediment.is_none() && !self.draining;
-                status.complete = running.scheduler.ledger.complete();
-                status.checkpointed = running.mark.through;
+                status.complete = running.scheduler.hash_history.complete();
+                status.checkpointed = running.watermark.through;
                 status.received = Some(running.received());
                 status.lag_epochs = running.lag_epochs(now);
                 status.hash_disputes = running.audit.notes().count() as u64;
@@ -193,9 +193,9 @@ impl Replica {
                 let percent = quota_use.map(|(_, percent)| percent as u64).max().unwrap_or(0);
                 status.record_quota_percent = percent;
                 status.notes.extend((percent >= RECORD_QUOTA_WARNING_PERCENT).then(|| {
-                    format!("a token has used {percent}% of its quota of request records")
+                    format!("a token has used {percent}% of its quota of idempotency records")
                 }));
-                status.kept_bytes = performer.kept.bytes() as u64;
+                status.sent_log_bytes = performer.sent_log.bytes() as u64;
                 status.notes.extend(impediment.into_iter().chain(running.audit.notes()));
             }
         }
@@ -212,37 +212,37 @@ impl Replica {
             Phase::Restoring | Phase::Fetching(_) => false,
         };
         if !needed {
-            (self.seeker, self.offer) = (None, None);
+            (self.donor_search, self.offer) = (None, None);
             return;
         }
-        let seeker = self.seeker.get_or_insert_with(|| Seeker::new(context));
+        let donor_search = self.donor_search.get_or_insert_with(|| DonorSearch::new(context));
         if let Some(offer) = self.offer.take_if(|_| context.running_jobs == 0)
-            && let Some(fetch) = seeker.accept(offer, context)
+            && let Some(fetch) = donor_search.accept(offer, context)
         {
-            (self.phase, self.seeker) = (Phase::Fetching(Box::new(fetch)), None);
+            (self.phase, self.donor_search) = (Phase::Fetching(Box::new(fetch)), None);
         } else {
-            seeker.poll(context);
+            donor_search.poll(context);
         }
     }
 
-    /// Tells all three feeders what this replica would need after a restart.
+    /// Tells all three dispatchers what this replica would need after a restart.
     fn report_checkpoint(&mut self) {
         let context = &mut self.context;
-        let (mark, durable) = match &self.phase {
-            Phase::Running(running) => (&running.mark, true),
-            Phase::Fetching(fetch) => (fetch.mark(), false),
+        let (watermark, durable) = match &self.phase {
+            Phase::Running(running) => (&running.watermark, true),
+            Phase::Fetching(fetch) => (fetch.watermark(), false),
             Phase::Restoring | Phase::Stateless => return,
         };
         if self
             .reported
             .as_ref()
-            .is_none_or(|(old, at)| old != mark || context.now - *at >= REPORT_INTERVAL)
+            .is_none_or(|(old, at)| old != watermark || context.now - *at >= REPORT_INTERVAL)
         {
             for zone in Zone::ALL {
-                let feeder = NodeId::Sequencer(context.feeding_lane(), zone);
-                context.send(feeder, Up::Checkpoint { mark: mark.clone(), durable });
+                let dispatcher = NodeId::Sequencer(context.feeding_lane(), zone);
+                context.send(dispatcher, Up::Checkpoint { watermark: watermark.clone(), durable });
             }
-            self.reported = Some((mark.clone(), context.now));
+            self.reported = Some((watermark.clone(), context.now));
         }
     }
 

@@ -78,8 +78,8 @@ impl Allowance {
     /// whole allowance, the host of a transaction that names 200 would receive 1.6 GB.
     pub fn per_partition(self, partitions: usize) -> Allowance {
         let halvings = partitions.div_ceil(limits::FULL_PARTITIONS).next_power_of_two().ilog2();
-        let least = Allowance::covering(Size { rows: 0, bytes: limits::PARTITION_BYTES }, 0);
-        self.min(Allowance(Allowance::FULL.0.saturating_sub(halvings as u8)).max(least))
+        let min = Allowance::covering(Size { rows: 0, bytes: limits::PARTITION_BYTES }, 0);
+        self.min(Allowance(Allowance::FULL.0.saturating_sub(halvings as u8)).max(min))
     }
 
     #[inline]

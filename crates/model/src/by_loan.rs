@@ -7,7 +7,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use crate::{
     Epoch, HashMap, Time,
-    slice::{LoanNumber, ParcelId},
+    slice::{LoanId, LoanNumber},
 };
 
 pub struct ByLoan<T> {
@@ -31,13 +31,13 @@ impl<T> Default for ByLoan<T> {
 
 impl<T: Default> ByLoan<T> {
     #[inline]
-    pub fn get(&self, id: ParcelId) -> Option<&T> {
+    pub fn get(&self, id: LoanId) -> Option<&T> {
         self.epochs.get(&id.epoch)?.places.get(&id.loan)
     }
 
     /// It is kept at least through the period after this one.
     #[inline]
-    pub fn place(&mut self, id: ParcelId) -> &mut T {
+    pub fn place(&mut self, id: LoanId) -> &mut T {
         let row = self.epochs.entry(id.epoch).or_default();
         row.written = self.period;
         row.places.entry(id.loan).or_default()

@@ -1,6 +1,6 @@
 //! The catalog: deployed modules, their history, and a secure cluster's table of tokens.
 //!
-//! An operator changes these when the cluster is in trouble, so a change must not depend on any one
+//! An operator changes these when the cluster is in ill health, so a change must not depend on any one
 //! partition or wait for any lock. Every partition therefore holds the whole catalog and changes it
 //! at the same position, and any partition can answer for it.
 //!
@@ -11,7 +11,7 @@
 //! Invariants:
 //!
 //! - A change names the version that it creates, and only the next version can be created. That
-//!   makes a repeated or late copy harmless without a request record, which only one partition
+//!   makes a repeated or late copy harmless without an idempotency record, which only one partition
 //!   could consult. The API sees to it that the version before has been created already.
 //! - Which code can be restored is part of each version's description, so it depends on the log
 //!   alone. Replicas free other code at different times, but no outcome depends on when.
@@ -22,7 +22,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Abort, AbortCode, Blob, Digest, Epoch, Output, Position, StateHash, Verdict, codec, limits,
+    Abort, AbortCode, Blob, Digest, Epoch, ExecResult, Output, Position, StateHash, codec, limits,
     txn::Op,
 };
 
@@ -122,7 +122,7 @@ pub struct Catalog {
 impl Catalog {
     /// Runs a deploy or a revision, adding any new version to `hash`. Changes must come in the order
     /// of their positions.
-    pub fn change(&mut self, op: &Op, position: Position, hash: &mut StateHash) -> Verdict {
+    pub fn change(&mut self, op: &Op, position: Position, hash: &mut StateHash) -> ExecResult {
         let version = match op {
             Op::Deploy { name, version, code } => self.deploy(name, *version, code, position, hash),
             Op::Revise { name, version, revision } => {
@@ -131,8 +131,8 @@ impl Catalog {
             _ => panic!("only deploys and revisions change the catalog"),
         };
         match version {
-            Ok(info) => Verdict::Decided(info.deployed, Ok(Output::Modules(vec![info]))),
-            Err(abort) => Verdict::Decided(position, Err(abort)),
+            Ok(info) => ExecResult::Decided(info.deployed, Ok(Output::Modules(vec![info]))),
+            Err(abort) => ExecResult::Decided(position, Err(abort)),
         }
     }
 

@@ -14,24 +14,24 @@ pub enum Event {
     Unknown,
 
     // A request's way through a sequencer.
-    Parked,
+    Throttled,
     Resubmitted,
-    ScoutLeg,
+    ReconHop,
     StaleRun,
     /// A copy needed more than its allowance, and the request was admitted again with more.
     AllowanceRaised,
     /// A flow was made to rest after a request that was larger than its window.
     FlowRested,
     ExpiredCopy,
-    /// Two replicas gave different verdicts or parcels. Never expected.
+    /// Two replicas gave different execution results or row sets. Never expected.
     CopiesDiffered,
 
     // The logs.
     Campaigned,
     Elected,
     Resigned,
-    /// A restarted member found that its log lacked something that its witnesses had.
-    WoundBack,
+    /// A restarted member found that its log lacked something that its recovery peers had.
+    FoundBehind,
     /// A restarted member's machine vouched for its disk.
     Recalled,
     /// A restarted member's machine proved that its disk is an old copy.
@@ -46,16 +46,16 @@ pub enum Event {
     EpochsPulled,
     EpochsSkipped,
     PartsPulled,
-    Stashed,
-    StashRestored,
+    CopiedForward,
+    CopyForwardRestored,
     /// A lane's leader began to stand in for its silent ward.
     StoodIn,
     /// A deputy sent parts from its copy of its ward's log.
     WardPartsSupplied,
-    /// A sequencer got slices back from a stash that its lane's deputy had written.
-    DeputyStashRestored,
-    /// A mark that a deputy repeated was ordered after a newer one.
-    StaleMarkIgnored,
+    /// A sequencer got slices back from a copy-forward that its lane's deputy had written.
+    DeputyCopyForwardRestored,
+    /// A watermark that a deputy repeated was ordered after a newer one.
+    StaleWatermarkIgnored,
 
     // Execution.
     Executed,
@@ -69,23 +69,23 @@ pub enum Event {
     Evicted,
     Shed,
     RecordsExpired,
-    ParcelsWanted,
-    ParcelsResent,
-    ParcelsGone,
-    /// A piece of a large parcel was received.
-    ParcelPieces,
+    RowSetsWanted,
+    RowSetsResent,
+    RowSetsGone,
+    /// A fragment of a large row set was received.
+    RowSetFragments,
 
     // A replica's upkeep.
     Checkpointed,
     CheckpointedMidEpoch,
     RestoredMidEpoch,
-    FeederChanged,
+    DispatcherChanged,
     SlicesGone,
-    FetchStarted,
-    FetchAbandoned,
-    FetchFinished,
-    FetchedRows,
-    FetchKeptRows,
+    TransferStarted,
+    TransferAbandoned,
+    TransferFinished,
+    TransferredRows,
+    TransferReusedRows,
     Donated,
     /// A replica under suspicion found that its stored rows add up to its hash.
     Scrubbed,

@@ -1,10 +1,10 @@
 //! What one transaction does, given its rows. Replicas and the serial oracle both call this.
 
 use crate::{
-    Abort, AbortCode, Blob, Halt, Outcome, Output, Position, Verdict, Workspace,
+    Abort, AbortCode, Blob, ExecResult, Halt, Outcome, Output, Position, Workspace,
     catalog::{Catalog, Module},
     codec, limits,
-    txn::{Check, Condition, Footprint, Mutation, Op, Record, Txn},
+    txn::{Check, Condition, IdempotencyRecord, Mutation, Op, ReadWriteSet, Txn},
 };
 
 /// Runs users' procedures.
@@ -26,23 +26,23 @@ pub trait Runtime: Send {
 ///
 /// `prior` is the live record of its request id, if any, and `expired` says whether this copy
 /// missed its deadline. Afterwards the workspace holds the changes to apply, and the record to
-/// store is returned beside the verdict.
+/// store is returned beside the execution result.
 pub fn evaluate(
     txn: &Txn,
     position: Position,
     expired: bool,
-    prior: Option<Record>,
+    prior: Option<IdempotencyRecord>,
     workspace: &mut Workspace,
     catalog: &Catalog,
     runtime: &mut dyn Runtime,
-) -> (Verdict, Option<Record>) {
+) -> (ExecResult, Option<IdempotencyRecord>) {
     // Even before the record: by now that may be of a later use of the same id.
     if expired {
-        return (Verdict::Expired, None);
+        return (ExecResult::Expired, None);
     }
-    let Footprint { allowance, tenant, request, .. } = txn.footprint;
-    if let Some(verdict) = answer_from_record(txn, position, prior, workspace) {
-        return (verdict, None);
+    let ReadWriteSet { allowance, tenant, request, .. } = txn.read_write_set;
+    if let Some(exec_result) = answer_from_record(txn, position, prior, workspace) {
+        return (exec_result, None);
     }
 
     workspace.set_allowance(allowance);
@@ -62,10 +62,10 @@ pub fn evaluate(
         workspace.discard_changes();
     }
     if is_over_allowance {
-        return (Verdict::OverAllowance, None);
+        return (ExecResult::OverAllowance, None);
     }
     if !wanted.is_empty() {
-        return (Verdict::Stale(wanted), None);
+        return (ExecResult::Stale(wanted), None);
     }
     let outcome: Outcome = match result {
         Ok(output) => Ok(output),
@@ -86,37 +86,43 @@ pub fn evaluate(
     };
     let record = request.map(|request| {
         let outcome = codec::encode_blob(&outcome);
-        Record { id: request.id, tenant, fingerprint: request.fingerprint, position, outcome }
+        IdempotencyRecord {
+            id: request.id,
+            tenant,
+            fingerprint: request.fingerprint,
+            position,
+            outcome,
+        }
     });
-    (Verdict::Decided(position, outcome), record)
+    (ExecResult::Decided(position, outcome), record)
 }
 
-/// The verdict on a look-up or a repeat, neither of which touches a row.
+/// The execution result on a look-up or a repeat, neither of which touches a row.
 #[inline]
 fn answer_from_record(
     txn: &Txn,
     position: Position,
-    prior: Option<Record>,
+    prior: Option<IdempotencyRecord>,
     workspace: &mut Workspace,
-) -> Option<Verdict> {
+) -> Option<ExecResult> {
     let returned_bytes = prior.as_ref().map_or(0, |record| record.outcome.len());
-    let verdict = match (txn.footprint.request, prior) {
+    let exec_result = match (txn.read_write_set.request, prior) {
         (_, prior) if txn.op == Op::LookUp => {
             let found = prior.map(|record| (record.position, record.outcome));
-            Verdict::Decided(position, Ok(Output::Record(found)))
+            ExecResult::Decided(position, Ok(Output::IdempotencyRecord(found)))
         }
         (Some(request), Some(prior)) if request.fingerprint != prior.fingerprint => {
-            return Some(Verdict::IdReused);
+            return Some(ExecResult::IdReused);
         }
         (Some(_), Some(prior)) => {
             let outcome = codec::decode(&prior.outcome).expect("records hold encoded outcomes");
-            Verdict::Decided(prior.position, outcome)
+            ExecResult::Decided(prior.position, outcome)
         }
         _ => return None,
     };
-    workspace.reset(txn.footprint.allowance);
+    workspace.reset(txn.read_write_set.allowance);
     workspace.note_returned(returned_bytes);
-    Some(if workspace.is_over_allowance() { Verdict::OverAllowance } else { verdict })
+    Some(if workspace.is_over_allowance() { ExecResult::OverAllowance } else { exec_result })
 }
 
 fn run(
@@ -177,17 +183,18 @@ fn fit_record(output: Output) -> Result<Output, Halt> {
 }
 
 fn apply_check(Check { key, condition }: &Check, workspace: &mut Workspace) -> Result<(), Halt> {
-    let failure = match condition {
-        Condition::Exists => workspace.get(key)?.is_none().then(|| "does not exist".into()),
-        Condition::Absent => workspace.get(key)?.is_some().then(|| "exists".into()),
-        Condition::Equals(value) => {
-            (workspace.get(key)? != Some(value)).then(|| format!("is not `{value}`"))
-        }
-        Condition::AtLeast(least) => (workspace.get_number(key)?.unwrap_or(0) < *least)
-            .then(|| format!("is less than {least}")),
-        Condition::AtMost(most) => (workspace.get_number(key)?.unwrap_or(0) > *most)
-            .then(|| format!("is more than {most}")),
-    };
+    let failure =
+        match condition {
+            Condition::Exists => workspace.get(key)?.is_none().then(|| "does not exist".into()),
+            Condition::Absent => workspace.get(key)?.is_some().then(|| "exists".into()),
+            Condition::Equals(value) => {
+                (workspace.get(key)? != Some(value)).then(|| format!("is not `{value}`"))
+            }
+            Condition::AtLeast(min) => (workspace.get_number(key)?.unwrap_or(0) < *min)
+                .then(|| format!("is less than {min}")),
+            Condition::AtMost(max) => (workspace.get_number(key)?.unwrap_or(0) > *max)
+                .then(|| format!("is more than {max}")),
+        };
     match failure {
         Some(failure) => Err(Halt::abort(AbortCode::CheckFailed, format!("`{key}` {failure}"))),
         None => Ok(()),

@@ -58,7 +58,7 @@ impl fmt::Debug for Digest {
     }
 }
 
-/// The sum of the hashes of everything in a partition: its rows, every request record it has
+/// The sum of the hashes of everything in a partition: its rows, every idempotency record it has
 /// made, and every module version. A sum can be updated one row at a time, in any order.
 ///
 /// It is there to catch accidents. A forger can make a 128-bit sum come out right whatever the hash,
@@ -73,7 +73,7 @@ impl StateHash {
         StateHash(xxh3_128_with_seed(parts.as_flattened(), ROW_SEED))
     }
 
-    /// `record` is an encoded [`Record`](crate::txn::Record).
+    /// `record` is an encoded [`IdempotencyRecord`](crate::txn::IdempotencyRecord).
     #[inline]
     pub fn of_record(record: &[u8]) -> StateHash {
         StateHash(xxh3_128(record))

@@ -66,7 +66,7 @@ impl Zone {
         self.0.into()
     }
 
-    /// The zone `steps` further round the circle, for trying each in turn.
+    /// The zone `steps` further round the component, for trying each in turn.
     pub fn plus(self, steps: u32) -> Zone {
         Zone((self.0 + (steps % 3) as u8) % 3)
     }

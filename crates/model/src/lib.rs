@@ -34,7 +34,7 @@ pub use evaluate::{Runtime, evaluate};
 pub use hash::{Digest, StateHash};
 pub use ids::{Epoch, LaneId, NodeId, PartitionId, Position, Tenant, Zone};
 pub use memory::Memory;
-pub use outcome::{Abort, AbortCode, Outcome, Output, Verdict};
+pub use outcome::{Abort, AbortCode, ExecResult, Outcome, Output};
 pub use placement::{Slot, Topology, tag_of};
 pub use settings::Settings;
 pub use time::{LogTime, Time};

@@ -31,7 +31,7 @@ pub const PARTITION_BYTES: usize = 1 << 20;
 pub const FUEL: u64 = if cfg!(fuzzing) { 500_000 } else { 16_000_000 };
 /// What a procedure returns.
 pub const RESULT_BYTES: usize = 4 << 20;
-/// What a transaction returns if it has a request record, which keeps that in memory for minutes.
+/// What a transaction returns if it has an idempotency record, which keeps that in memory for minutes.
 pub const RECORDED_BYTES: usize = 64 << 10;
 /// The message of an abort. Longer ones are cut.
 pub const MESSAGE_BYTES: usize = 512;

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Digest, Epoch, LaneId, LogTime, NodeId, PartitionId, Topology, Zone, codec,
-    message::Mark,
+    message::Watermark,
     slice::Slice,
     store::{Entry, EntryId},
 };
@@ -17,27 +17,27 @@ use crate::{
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum LaneEntry {
     Batch(Batch),
-    Stash(Stash),
-    /// The mark of every partition that the lane feeds, or of every one that its ward feeds.
-    Marks(Vec<(PartitionId, Mark)>),
+    CopyForward(CopyForward),
+    /// The watermark of every partition that the lane feeds, or of every one that its ward feeds.
+    Watermarks(Vec<(PartitionId, Watermark)>),
 }
 
 /// Transactions that one sequencer accepted together. Their *ordinals* count from 0 through the
-/// crossing ones and on through the local ones.
+/// cross-partition ones and on through the local ones.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Batch {
     pub id: BatchId,
     /// In an epoch later than this, the transactions run as no-ops.
     pub deadline: LogTime,
     /// Those that touch several partitions.
-    pub crossing: Section,
+    pub cross_partition: Section,
     /// Those that touch one, by partition. A [`Part`] has only some of the sections.
     pub locals: Vec<(PartitionId, Section)>,
     /// How many local ones the whole batch has.
     pub local_count: u32,
 }
 
-/// Names a batch, and the sequencer that awaits its verdicts. No batch is in the log twice.
+/// Names a batch, and the sequencer that awaits its execution results. No batch is in the log twice.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct BatchId {
     pub origin: NodeId,
@@ -58,7 +58,7 @@ pub struct Section {
 /// Slices written into the log again, so that a partition that is down does not stop trimming.
 /// One pass copies all that the partition still needs, in consecutive entries of one term.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Stash {
+pub struct CopyForward {
     pub partition: PartitionId,
     /// The whole pass holds the slices after this epoch, up to `through`.
     pub after: Epoch,
@@ -68,7 +68,7 @@ pub struct Stash {
     pub slices: Vec<Slice>,
 }
 
-/// What one lane needs of an entry of another: every crossing transaction, and the local ones of
+/// What one lane needs of an entry of another: every cross-partition transaction, and the local ones of
 /// the partitions it feeds. Parts travel before they are committed; a cut's hash tells which count.
 /// A lane's deputy is sent the whole entry.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -101,7 +101,7 @@ pub struct EpochRecord {
     /// The nonces of the requests for a new generation that this epoch grants.
     pub fences: Vec<u64>,
     /// Nobody needs the log up to this epoch any more.
-    pub horizon: Epoch,
+    pub truncation_point: Epoch,
 }
 
 /// An epoch, and through its hash the whole order up to it.
@@ -111,11 +111,11 @@ pub struct Stamp {
     pub hash: Digest,
 }
 
-/// The indexes of a batch's first crossing and first local transaction within its epoch.
+/// The indexes of a batch's first cross-partition and first local transaction within its epoch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Offsets {
-    crossing_count: u32,
-    crossing: u32,
+    cross_partition_count: u32,
+    cross_partition: u32,
     local: u32,
 }
 
@@ -137,10 +137,12 @@ impl Part {
         let content = match &self.content {
             Some(LaneEntry::Batch(batch)) => {
                 let locals = batch.locals.iter().map(|(_, section)| section.txns.len() + 64);
-                batch.crossing.txns.len() + locals.sum::<usize>()
+                batch.cross_partition.txns.len() + locals.sum::<usize>()
             }
-            Some(LaneEntry::Stash(stash)) => stash.slices.iter().map(Slice::bytes).sum(),
-            Some(LaneEntry::Marks(marks)) => size_of_val(&marks[..]),
+            Some(LaneEntry::CopyForward(copy_forward)) => {
+                copy_forward.slices.iter().map(Slice::bytes).sum()
+            }
+            Some(LaneEntry::Watermarks(watermarks)) => size_of_val(&watermarks[..]),
             None => 0,
         };
         size_of::<Part>() + content
@@ -165,7 +167,7 @@ impl EpochRecord {
             cuts: vec![Cut::default(); topology.lanes.into()],
             generations: vec![0; topology.lanes.into()],
             fences: Vec::new(),
-            horizon: Epoch(0),
+            truncation_point: Epoch(0),
         }
     }
 
@@ -188,13 +190,14 @@ impl EpochRecord {
     }
 }
 
-/// Places an epoch's batches, given lane by lane: all crossing transactions, then all local ones.
+/// Places an epoch's batches, given lane by lane: all cross-partition transactions, then all local ones.
 pub fn order(batches: &[Batch]) -> impl Iterator<Item = (&Batch, Offsets)> {
-    let mut crossing = 0;
-    let mut local = batches.iter().map(|batch| batch.crossing.count).sum();
+    let mut cross_partition = 0;
+    let mut local = batches.iter().map(|batch| batch.cross_partition.count).sum();
     batches.iter().map(move |batch| {
-        let offsets = Offsets { crossing_count: batch.crossing.count, crossing, local };
-        crossing += batch.crossing.count;
+        let offsets =
+            Offsets { cross_partition_count: batch.cross_partition.count, cross_partition, local };
+        cross_partition += batch.cross_partition.count;
         local += batch.local_count;
         (batch, offsets)
     })
@@ -202,8 +205,8 @@ pub fn order(batches: &[Batch]) -> impl Iterator<Item = (&Batch, Offsets)> {
 
 impl Offsets {
     pub fn index_of(self, ordinal: u32) -> u32 {
-        match ordinal.checked_sub(self.crossing_count) {
-            None => self.crossing + ordinal,
+        match ordinal.checked_sub(self.cross_partition_count) {
+            None => self.cross_partition + ordinal,
             Some(local) => self.local + local,
         }
     }

@@ -13,16 +13,16 @@ pub struct Memory {
 
     /// A replica's cached rows.
     pub cache_bytes: usize,
-    /// A replica's request records.
+    /// A replica's idempotency records.
     pub record_bytes: usize,
     /// A checkpoint is taken early once this much has been written or received since the last.
     /// Twice as much may wait for a checkpoint while another is being stored.
     pub checkpoint_bytes: usize,
-    /// The parcels that a replica keeps for their receivers to replay.
-    pub kept_bytes: usize,
+    /// The row sets that a replica keeps for their receivers to replay.
+    pub sent_log_bytes: usize,
     /// A replica's unfinished tasks.
     pub task_bytes: usize,
-    /// The parcels that have reached a replica and not been used.
+    /// The row sets that have reached a replica and not been used.
     pub inbox_bytes: usize,
     /// The rows that a replica is reading from disk.
     pub load_bytes: usize,
@@ -59,7 +59,7 @@ impl Memory {
             cache_bytes: 8 * part,
             record_bytes: 20 * part,
             checkpoint_bytes: part,
-            kept_bytes: 4 * part,
+            sent_log_bytes: 4 * part,
             task_bytes: 2 * part,
             inbox_bytes: part,
             load_bytes: part,

@@ -10,7 +10,7 @@ use crate::{
     Zone,
     codec::Raw,
     log::{Batch, Cut, EpochRecord, Part, Stamp},
-    slice::{ParcelId, Slice},
+    slice::{LoanId, Slice},
     store::{Entry, EntryId, LogId},
     txn::Access,
 };
@@ -27,19 +27,19 @@ pub enum Message {
     Up(Up),
     /// Between the replicas of a partition.
     Sibling(Sibling),
-    /// Loans and returns by receiver: from a replica to its feeder, on to all three feeders of the
+    /// Loans and returns by receiver: from a replica to its dispatcher, on to all three dispatchers of the
     /// receiver, and from those to the receiver.
-    Parcels(Vec<(PartitionId, Bytes)>),
-    /// From a replica through its feeder to the sequencer that has the caller: a run of
+    RowSets(Vec<(PartitionId, Bytes)>),
+    /// From a replica through its dispatcher to the sequencer that has the caller: a run of
     /// [`Addressed`].
-    Verdicts { origin: NodeId, verdicts: Bytes },
+    ExecResults { origin: NodeId, exec_results: Bytes },
     /// Between nodes that have no connection, through the sequencers in zone `via`.
     Relay { from: NodeId, to: NodeId, via: Zone, body: Box<Relayed> },
     /// Between the drivers of a secure cluster. No core sees it.
     Tokens(Tokens),
 }
 
-/// An encoded [`Verdict`](crate::Verdict), and which transaction of the origin's it is for.
+/// An encoded [`ExecResult`](crate::ExecResult), and which transaction of the origin's it is for.
 #[derive(Serialize, Deserialize)]
 pub struct Addressed<'a> {
     pub boot: u64,
@@ -48,7 +48,7 @@ pub struct Addressed<'a> {
     /// The least allowance that covers what the run did. Replicas need not agree on it.
     pub cost: Allowance,
     #[serde(borrow)]
-    pub verdict: Raw<'a>,
+    pub exec_result: Raw<'a>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -62,17 +62,17 @@ pub enum Tokens {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Consensus {
     Raft(RaftMessage),
-    /// A restarted member asks what it may have forgotten. With a `fence`, the witness first moves
+    /// A restarted member asks what it may have forgotten. With a `fence`, the recovery peer first moves
     /// to that term.
     Probe {
         boot: u64,
         round: u64,
         fence: Option<u64>,
     },
-    Testimony {
+    RecoveryResponse {
         boot: u64,
         round: u64,
-        testimony: Testimony,
+        response: RecoveryResponse,
     },
     /// The leader of this term has stepped down, so there is no need to wait for it.
     Resign {
@@ -109,17 +109,17 @@ pub enum RaftKind {
     Snapshot(EntryId),
 }
 
-/// What a witness knows.
+/// What a recovery peer knows.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Testimony {
-    /// The witness's own boot number.
+pub struct RecoveryResponse {
+    /// The recovery peer's own boot number.
     pub boot: u64,
     pub term: u64,
     /// The term and index of its last entry.
     pub last: (u64, u64),
     /// Whether it has itself been checked since it started.
-    pub sound: bool,
-    /// See [`Vote::intact`](crate::store::Vote::intact). Without it, the testimony bounds nothing.
+    pub voter: bool,
+    /// See [`Vote::intact`](crate::store::Vote::intact). Without it, the recovery response bounds nothing.
     pub intact: bool,
 }
 
@@ -160,7 +160,7 @@ pub enum Order {
     WantEpochs {
         after: Epoch,
     },
-    Pulse(Pulse),
+    StatusBroadcast(StatusBroadcast),
     /// To the epoch leader: the longest [`Up::Cycle`] that the sender has heard lately.
     Cycle(Duration),
 }
@@ -174,15 +174,15 @@ pub struct WantParts {
     pub last: u64,
 }
 
-/// What a sequencer tells all the others, ten times a second and whenever trouble changes.
+/// What a sequencer tells all the others, ten times a second and whenever a health issue changes.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Pulse {
+pub struct StatusBroadcast {
     pub head: Epoch,
     /// The partitions that the sender's lane feeds do not need the log up to here.
     pub releasable: Epoch,
     /// The same for the ward of the sender's lane, while the sender stands in for it.
     pub ward_releasable: Option<Epoch>,
-    pub troubles: Vec<(PartitionId, Trouble)>,
+    pub health_issues: Vec<(PartitionId, HealthIssue)>,
     /// The flows of which the sender has had requests lately, with the weight that it admitted.
     pub flows: Vec<(Flow, u32)>,
 }
@@ -198,28 +198,28 @@ pub struct Flow {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Quota {
     Records,
-    /// The parcels that are kept for other partitions to replay.
+    /// The row sets that are kept for other partitions to replay.
     Loans,
 }
 
-/// What a checkpoint needs no parcels or slices for: the epochs up to `through`, except parcels of
+/// What a checkpoint needs no row sets or slices for: the epochs up to `through`, except row sets of
 /// the `open` ones.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Mark {
+pub struct Watermark {
     pub through: Epoch,
     /// Ascending.
     pub open: Vec<Epoch>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Trouble {
+pub enum HealthIssue {
     /// The replica is silent, far behind or full.
     Unavailable,
     /// It can take other requests than these. All are ascending.
     Partial {
         /// Transactions that write these tags, given by [`fingerprint`], have waited a long time.
         stuck: Vec<u64>,
-        /// It has no room to keep more parcels for these partitions.
+        /// It has no room to keep more row sets for these partitions.
         full: Vec<PartitionId>,
         /// These tenants have used up their part of a quota. [`Tenant::ANYONE`] stands for all.
         over_quota: Vec<(Quota, Tenant)>,
@@ -228,24 +228,24 @@ pub enum Trouble {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Down {
-    Feed(Feed),
+    Slices(Slices),
     /// The slices up to this epoch have been trimmed.
     Gone(Epoch),
-    /// The replica's history is not the feeder's.
+    /// The replica's history is not the dispatcher's.
     Forked,
-    /// By partition: which of the parcels sent to it can be dropped.
-    Marks(Vec<Mark>),
+    /// By partition: which of the row sets sent to it can be dropped.
+    Watermarks(Vec<Watermark>),
 }
 
 /// All the slices that are not empty, after one epoch and up to another.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Feed {
+pub struct Slices {
     pub after: Epoch,
     pub slices: Vec<Slice>,
     pub through: Stamp,
     /// The time of `through`.
     pub time: LogTime,
-    /// The newest epoch, or `None` if the feeder is out of touch.
+    /// The newest epoch, or `None` if the dispatcher is out of touch.
     pub head: Option<Epoch>,
 }
 
@@ -254,32 +254,32 @@ pub enum Up {
     /// How long contended loans take to come back. Epochs should be no shorter.
     Cycle(Duration),
     /// Subscribes to slices, or keeps the subscription alive and makes room for more.
-    Pull { received: Stamp, admitted: Epoch, rewind: bool, trouble: Option<Trouble> },
+    Pull { received: Stamp, admitted: Epoch, rewind: bool, health_issue: Option<HealthIssue> },
     /// The replica's checkpoint, or with `durable` unset the one that it is fetching.
-    Checkpoint { mark: Mark, durable: bool },
+    Checkpoint { watermark: Watermark, durable: bool },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Relayed {
-    /// `offset` is how much the sender already has of a parcel that comes in pieces.
-    WantParcels {
-        wanted: Vec<ParcelId>,
+    /// `offset` is how much the sender already has of a row set that comes in fragments.
+    WantRowSets {
+        wanted: Vec<LoanId>,
         offset: u64,
     },
     /// `gone` is one of those wanted that has been dropped.
-    Parcels {
-        parcels: Bytes,
-        piece: Option<Piece>,
-        gone: Option<ParcelId>,
+    RowSets {
+        row_sets: Bytes,
+        fragment: Option<Fragment>,
+        gone: Option<LoanId>,
     },
-    Scout(Scout),
+    ReconQuery(ReconQuery),
 }
 
-/// Some of the bytes of a large parcel.
+/// Some of the bytes of a large row set.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Piece {
-    pub id: ParcelId,
-    /// Of the whole parcel, so that pieces from replicas that disagree are never joined.
+pub struct Fragment {
+    pub id: LoanId,
+    /// Of the whole row set, so that fragments from replicas that disagree are never joined.
     pub fingerprint: u64,
     pub offset: u64,
     pub bytes: Bytes,
@@ -289,10 +289,10 @@ pub struct Piece {
 /// A reconnaissance in progress. It goes from partition to partition, by way of the sequencer that
 /// has the caller, until one can run the procedure without missing anything.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Scout {
-    /// Names this leg of the trip.
-    pub leg: u64,
-    /// Bounds each run, and all the rows that the scout carries.
+pub struct ReconQuery {
+    /// Names this hop of the trip.
+    pub hop: u64,
+    /// Bounds each run, and all the rows that the reconnaissance query carries.
     pub allowance: Allowance,
     pub module: Blob,
     pub procedure: Blob,
@@ -333,45 +333,45 @@ pub enum Sibling {
     },
 }
 
-impl Mark {
+impl Watermark {
     pub fn covers(&self, epoch: Epoch) -> bool {
         epoch <= self.through && self.open.binary_search(&epoch).is_err()
     }
 
     /// Whether it covers every epoch that `other` does.
-    pub fn includes(&self, other: &Mark) -> bool {
+    pub fn includes(&self, other: &Watermark) -> bool {
         self.through >= other.through && !self.open.iter().any(|&epoch| other.covers(epoch))
     }
 
-    /// The mark that covers what either does. Marks only ever grow: what was dropped stays gone.
-    pub fn union(&self, other: &Mark) -> Mark {
+    /// The watermark that covers what either does. Watermarks only ever grow: what was dropped stays gone.
+    pub fn union(&self, other: &Watermark) -> Watermark {
         let (behind, ahead) =
             if self.through < other.through { (self, other) } else { (other, self) };
         let open = ahead.open.iter().copied().filter(|&epoch| !behind.covers(epoch));
-        Mark { through: ahead.through, open: open.collect() }
+        Watermark { through: ahead.through, open: open.collect() }
     }
 }
 
-impl Trouble {
+impl HealthIssue {
     /// A partition is as well as its best replica. With none, it is unavailable.
-    pub fn mildest<'a>(troubles: impl Iterator<Item = &'a Trouble>) -> &'a Trouble {
-        let severity = |trouble: &&Trouble| match trouble {
-            Trouble::Partial { stuck, full, over_quota } => {
+    pub fn mildest<'a>(health_issues: impl Iterator<Item = &'a HealthIssue>) -> &'a HealthIssue {
+        let severity = |health_issue: &&HealthIssue| match health_issue {
+            HealthIssue::Partial { stuck, full, over_quota } => {
                 (full.len() + over_quota.len(), stuck.len())
             }
-            Trouble::Unavailable => (usize::MAX, 0),
+            HealthIssue::Unavailable => (usize::MAX, 0),
         };
-        troubles.min_by_key(severity).unwrap_or(&Trouble::Unavailable)
+        health_issues.min_by_key(severity).unwrap_or(&HealthIssue::Unavailable)
     }
 }
 
-impl Scout {
+impl ReconQuery {
     /// A call that needs more than this, 512 rows or 256 KiB, finds its keys in the order instead.
     pub const MAX_ALLOWANCE: Allowance = Allowance::at_level(5);
-    /// How often one leg may run the procedure. Admission charges for them all.
-    pub const RUNS_PER_LEG: u32 = 4;
-    /// A leg that takes longer is given up on, and the run in the order finds the keys instead.
-    pub const PATIENCE: Duration = Duration::from_millis(100);
+    /// How often one hop may run the procedure. Admission charges for them all.
+    pub const RUNS_PER_HOP: u32 = 4;
+    /// A hop that takes longer is given up on, and the run in the order finds the keys instead.
+    pub const TIMEOUT: Duration = Duration::from_millis(100);
 
     /// What the latest run touched that has not been read yet.
     pub fn missing(&self) -> impl Iterator<Item = &Access> {

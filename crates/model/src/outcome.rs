@@ -12,7 +12,7 @@ use crate::{
 
 /// What running one copy of a request at its place in the order came to.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Verdict {
+pub enum ExecResult {
     /// The final answer. For a repeated request it is that of the first copy, position included.
     Decided(Position, Outcome),
     /// Reconnaissance was out of date: the call wanted these too. Nothing was written or recorded.
@@ -36,7 +36,7 @@ pub enum Output {
     /// The current version of each module, or the one just created.
     Modules(Vec<ModuleInfo>),
     /// What became of a request id, if it is on record. The outcome is encoded.
-    Record(Option<(Position, Blob)>),
+    IdempotencyRecord(Option<(Position, Blob)>),
     /// A module's current version with its code, unless the reader has that version already.
     Module(Option<Box<Module>>),
 }

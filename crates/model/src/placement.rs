@@ -55,7 +55,7 @@ impl Topology {
     }
 
     /// The lane whose sequencers feed this partition's replicas.
-    pub fn feeder_of(self, partition: PartitionId) -> LaneId {
+    pub fn dispatcher_of(self, partition: PartitionId) -> LaneId {
         LaneId(partition.0 % self.lanes)
     }
 

@@ -16,7 +16,7 @@ pub struct Settings {
     /// How long the first follower in rank waits for a silent leader, on a healthy machine.
     pub election_timeout: Duration,
     /// The operator's word that no sequencer ever starts on an old copy of its disk. A sequencer
-    /// whose log is intact then votes without asking witnesses.
+    /// whose log is intact then votes without asking recovery peers.
     pub disks_never_restored: bool,
 
     /// The longest time between two checkpoints.
@@ -24,11 +24,11 @@ pub struct Settings {
     /// How far a partition's slowest replica may fall behind the others' checkpoints and still
     /// catch up by replay.
     pub replay_epochs: u64,
-    /// Rows sent in one message of a state fetch.
+    /// Rows sent in one message of a state transfer.
     pub fetch_chunk_bytes: usize,
-    /// Records that expire together are stored in pieces of this size. A parcel of over four times
+    /// Records that expire together are stored in fragments of this size. A row set of over four times
     /// as much is not sent whole.
-    pub piece_bytes: usize,
+    pub fragment_bytes: usize,
     pub memory: Memory,
 }
 
@@ -43,7 +43,7 @@ impl Default for Settings {
             checkpoint_interval: Duration::from_secs(10),
             replay_epochs: 4000,
             fetch_chunk_bytes: 4 << 20,
-            piece_bytes: 4 << 20,
+            fragment_bytes: 4 << 20,
             memory: Memory::of(Memory::REPLICA_DEFAULT_BYTES),
         }
     }
@@ -56,7 +56,7 @@ impl Settings {
         self.epoch_interval.max(Duration::from_millis(100))
     }
 
-    /// When a request record made at `made` stops counting. It outlives every copy submitted
+    /// When an idempotency record made at `made` stops counting. It outlives every copy submitted
     /// within `request_ttl` of the first, and the time is rounded up so that records expire in bulk.
     pub fn record_expiry(&self, made: LogTime) -> LogTime {
         let step_ms = self.expiry_step_ms();

@@ -1,6 +1,6 @@
-//! A slice: one partition's work in one epoch, and the parcels that partitions trade to do it.
+//! A slice: one partition's work in one epoch, and the row sets that partitions trade to do it.
 //!
-//! A crossing transaction runs on one partition, its *host*. The others *lend* it their keys when
+//! A cross-partition transaction runs on one partition, its *host*. The others *lend* it their keys when
 //! their turn comes, and get back what it wrote. Nobody votes, and every wait points backwards in
 //! the order, so there is no deadlock.
 
@@ -11,7 +11,7 @@ use smallvec::SmallVec;
 use crate::{
     Allowance, Blob, Change, Digest, Epoch, LogTime, PartitionId, Tenant,
     log::{BatchId, Section},
-    txn::{Access, Record},
+    txn::{Access, IdempotencyRecord},
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -20,18 +20,18 @@ pub struct Slice {
     pub time: LogTime,
     /// A run of [`Lend`]. They take their locks first.
     pub lends: Bytes,
-    /// A run of ([`Seat`], [`Borrowing`], [`Raw`](crate::codec::Raw) transaction): the crossing
+    /// A run of ([`Envelope`], [`Borrowing`], [`Raw`](crate::codec::Raw) transaction): the cross-partition
     /// transactions hosted here.
     pub hosted: Bytes,
     /// How many those two runs hold together.
-    pub crossing: u32,
-    /// The local transactions, with the seat of each section's first.
-    pub locals: Vec<(Seat, Section)>,
+    pub cross_partition: u32,
+    /// The local transactions, with the envelope of each section's first.
+    pub locals: Vec<(Envelope, Section)>,
 }
 
-/// A transaction's place in its epoch, and where its verdict goes.
+/// A transaction's place in its epoch, and where its execution result goes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Seat {
+pub struct Envelope {
     pub index: u32,
     pub batch: BatchId,
     pub ordinal: u32,
@@ -95,50 +95,50 @@ pub struct LoanUse {
     pub portion: u32,
 }
 
-/// Names a parcel at its receiver: the loan at the host, the return at home.
+/// Names a row set at its receiver: the loan at the host, the return at home.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct ParcelId {
+pub struct LoanId {
     pub epoch: Epoch,
     pub loan: LoanNumber,
 }
 
 /// The content of a loan (the rows and the record that exist) or of a return (those that changed).
-/// It is the same from every replica. Parcels travel as runs of ([`ParcelId`], raw `Parcel`).
+/// It is the same from every replica. Row sets travel as runs of ([`LoanId`], raw `RowSet`).
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Parcel {
+pub struct RowSet {
     /// In key order.
     pub rows: Vec<Change>,
-    pub record: Option<Record>,
+    pub record: Option<IdempotencyRecord>,
     /// The portions of a loan that were left out as too large, ascending.
     pub left_out: Vec<u32>,
 }
 
 /// A loan told ahead of its turn: its rows, except keys that the host holds under earlier loans.
-/// It travels like a parcel, under [`ParcelId::renewal`], but replicas need not send the same.
+/// It travels like a row set, under [`LoanId::renewal`], but replicas need not send the same.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Renewal {
-    pub parcel: Parcel,
-    pub inherited: Vec<(Blob, ParcelId)>,
+    pub row_set: RowSet,
+    pub inherited: Vec<(Blob, LoanId)>,
 }
 
-impl ParcelId {
+impl LoanId {
     const RENEWAL: u32 = 1 << 31;
 
-    pub fn renewal(self) -> ParcelId {
-        ParcelId { loan: LoanNumber(self.loan.0 | ParcelId::RENEWAL), ..self }
+    pub fn renewal(self) -> LoanId {
+        LoanId { loan: LoanNumber(self.loan.0 | LoanId::RENEWAL), ..self }
     }
 
     /// If this names a renewal, the loan that it is for.
-    pub fn renewed(self) -> Option<ParcelId> {
-        let loan = LoanNumber(self.loan.0 & !ParcelId::RENEWAL);
-        (loan != self.loan).then_some(ParcelId { loan, ..self })
+    pub fn renewed(self) -> Option<LoanId> {
+        let loan = LoanNumber(self.loan.0 & !LoanId::RENEWAL);
+        (loan != self.loan).then_some(LoanId { loan, ..self })
     }
 }
 
 impl Slice {
     /// How many loans and transactions it holds.
     pub fn tasks(&self) -> u32 {
-        self.crossing + self.locals.iter().map(|(_, section)| section.count).sum::<u32>()
+        self.cross_partition + self.locals.iter().map(|(_, section)| section.count).sum::<u32>()
     }
 
     pub fn bytes(&self) -> usize {
@@ -147,10 +147,10 @@ impl Slice {
     }
 }
 
-impl Seat {
-    /// The seat `count` places further along in the same section.
-    pub fn plus(self, count: u32) -> Seat {
-        Seat { index: self.index + count, ordinal: self.ordinal + count, ..self }
+impl Envelope {
+    /// The envelope `count` places further along in the same section.
+    pub fn plus(self, count: u32) -> Envelope {
+        Envelope { index: self.index + count, ordinal: self.ordinal + count, ..self }
     }
 }
 

@@ -97,7 +97,7 @@ pub struct StoredLog {
 
 /// A bound on what a member of a Raft group may have forgotten.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Finding {
+pub struct RecoveryBound {
     /// It has voted in no later term.
     pub term: u64,
     /// A log that ends at or after this term and index holds all that it has acknowledged.
@@ -107,7 +107,7 @@ pub struct Finding {
 /// What a member of a Raft group leaves in its machine's memory for its next process.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Promise {
-    pub finding: Finding,
+    pub bound: RecoveryBound,
     /// A log that ends before this term and index is an old copy. `None` if the member's log was
     /// not intact to begin with.
     pub durable: Option<(u64, u64)>,

@@ -1,6 +1,6 @@
 //! Transactions, as they stand in the log.
 //!
-//! A transaction declares everything that it may touch (its [`Footprint`]) before it is ordered.
+//! A transaction declares everything that it may touch (its [`ReadWriteSet`]) before it is ordered.
 //! That is what lets replicas lock in log order and never deadlock. A caller's [`Draft`] becomes a
 //! [`Txn`] only by passing every limit, so nothing downstream checks them again.
 
@@ -17,16 +17,16 @@ use crate::{
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Txn {
     /// First, so that sequencers can decode it and skip the rest.
-    pub footprint: Footprint,
+    pub read_write_set: ReadWriteSet,
     pub op: Op,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Footprint {
+pub struct ReadWriteSet {
     /// First, and one byte long, so that a sequencer can change it for each copy in place.
     pub allowance: Allowance,
     pub tenant: Tenant,
-    /// The request record, which is locked and lent like a written key.
+    /// The idempotency record, which is locked and lent like a written key.
     pub request: Option<Request>,
     /// Sorted, and with no key or prefix twice.
     pub accesses: Vec<Access>,
@@ -34,7 +34,7 @@ pub struct Footprint {
     pub everywhere: bool,
 }
 
-/// An encoded [`Footprint`], read without copying its keys.
+/// An encoded [`ReadWriteSet`], read without copying its keys.
 #[derive(Deserialize)]
 pub struct Outline<'a> {
     pub allowance: Allowance,
@@ -131,7 +131,7 @@ pub struct Request {
 
 /// What a partition remembers of a request, so that a repeat gets the first answer.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Record {
+pub struct IdempotencyRecord {
     pub id: Digest,
     /// Whose quota of records it counts against.
     pub tenant: Tenant,
@@ -203,7 +203,8 @@ impl Txn {
     /// Appends its encoding as a request of `tenant`.
     #[inline]
     pub fn encode_for(&self, tenant: Tenant, out: &mut Vec<u8>) {
-        let Footprint { allowance, tenant: _, request, accesses, everywhere } = &self.footprint;
+        let ReadWriteSet { allowance, tenant: _, request, accesses, everywhere } =
+            &self.read_write_set;
         codec::append(out, &(allowance, tenant, request, accesses, everywhere, &self.op));
     }
 
@@ -216,17 +217,17 @@ impl Txn {
     /// Reads the table of tokens, if its version is later than `newer_than`. No draft can do that.
     pub fn read_tokens(newer_than: u32) -> Txn {
         let op = Op::ReadModule { name: catalog::TOKENS.into(), newer_than };
-        Txn { footprint: Footprint::default(), op }
+        Txn { read_write_set: ReadWriteSet::default(), op }
     }
 
     /// Makes `table` this version of the table of tokens, if the version is the next one.
     pub fn write_tokens(version: u32, table: Bytes) -> Txn {
         let op = Op::Deploy { name: catalog::TOKENS.into(), version, code: table };
-        Txn { footprint: Footprint { everywhere: true, ..Footprint::default() }, op }
+        Txn { read_write_set: ReadWriteSet { everywhere: true, ..ReadWriteSet::default() }, op }
     }
 }
 
-impl Footprint {
+impl ReadWriteSet {
     /// What it may read from any one partition: see [`Allowance::per_partition`].
     #[inline]
     pub fn allowance_per_partition(&self, topology: Topology) -> Allowance {
@@ -305,7 +306,7 @@ impl Op {
 }
 
 impl Draft {
-    /// Checks every limit and fixes the footprint.
+    /// Checks every limit and fixes the read/write set.
     ///
     /// A write without an id gets one made from `nonce`, which must be random, because sequencers
     /// retry on their own and rely on the record to make that safe.
@@ -341,7 +342,12 @@ impl Draft {
             None => None,
         };
         Ok(Txn {
-            footprint: Footprint { request, accesses, everywhere, ..Footprint::default() },
+            read_write_set: ReadWriteSet {
+                request,
+                accesses,
+                everywhere,
+                ..ReadWriteSet::default()
+            },
             op,
         })
     }
@@ -353,8 +359,8 @@ pub fn validate_name(name: &Blob) -> Result<(), Invalid> {
     if (1..=limits::NAME_BYTES).contains(&name.len()) && name.iter().all(plain) {
         return Ok(());
     }
-    let most = limits::NAME_BYTES;
-    Err(Invalid(format!("`{name}` is not a name: use 1 to {most} letters, digits, `_` and `-`")))
+    let max = limits::NAME_BYTES;
+    Err(Invalid(format!("`{name}` is not a name: use 1 to {max} letters, digits, `_` and `-`")))
 }
 
 fn within(what: &str, size: usize, limit: usize, unit: &str) -> Result<(), Invalid> {

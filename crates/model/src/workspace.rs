@@ -8,7 +8,7 @@ use std::{collections::BTreeMap, ops::Bound};
 
 use crate::{
     Abort, AbortCode, Allowance, Blob, Row, Size, Topology, blob, limits,
-    txn::{Access, Footprint},
+    txn::{Access, ReadWriteSet},
 };
 
 /// So few are quicker to look through than to search.
@@ -48,7 +48,7 @@ pub struct Workspace {
     /// If set, an undeclared key is noted here and reads as absent.
     touched: Option<Vec<Access>>,
     /// Whether declared keys are noted too.
-    scouting: bool,
+    recon: bool,
 }
 
 #[derive(Debug)]
@@ -69,12 +69,12 @@ impl Workspace {
         self.allowance = allowance;
         (self.read, self.written, self.returned_bytes, self.fuel, self.overhead_fuel) =
             Default::default();
-        (self.touched, self.scouting) = (None, false);
+        (self.touched, self.recon) = (None, false);
     }
 
     /// A workspace for reconnaissance, in which nothing is undeclared.
-    pub fn scouting() -> Workspace {
-        Workspace { touched: Some(Vec::new()), scouting: true, ..Workspace::default() }
+    pub fn recon() -> Workspace {
+        Workspace { touched: Some(Vec::new()), recon: true, ..Workspace::default() }
     }
 
     #[inline]
@@ -128,8 +128,8 @@ impl Workspace {
 
     /// Holds the rows that have been given against what may be read from each partition.
     #[inline]
-    pub fn check_partitions(&mut self, footprint: &Footprint, topology: Topology) {
-        let allowance = footprint.allowance_per_partition(topology);
+    pub fn check_partitions(&mut self, read_write_set: &ReadWriteSet, topology: Topology) {
+        let allowance = read_write_set.allowance_per_partition(topology);
         if self.overfull() || !self.read.exceeds(allowance) {
             return;
         }
@@ -331,7 +331,7 @@ impl Workspace {
 
     #[inline]
     fn touch(&mut self, allowed: bool, access: impl FnOnce() -> Access) -> Result<(), Halt> {
-        if allowed && !self.scouting {
+        if allowed && !self.recon {
             return Ok(());
         }
         let access = access();

@@ -1,7 +1,7 @@
 //! A module's history: roll-backs, disabled procedures, repeats, and which code is kept.
 
 use lockstep_model::{
-    AbortCode, Blob, Epoch, Output, Position, StateHash, Verdict,
+    AbortCode, Blob, Epoch, ExecResult, Output, Position, StateHash,
     catalog::{self, Catalog, Revision},
     codec,
     txn::{Draft, Op, Txn},
@@ -36,12 +36,12 @@ impl Replica {
     /// Gives the version and the position of a commit. All earlier epochs are complete afterwards.
     fn run(&mut self, op: Op) -> Result<(u32, Position), AbortCode> {
         self.epoch += 1;
-        let verdict = self.catalog.change(&op, at(self.epoch), &mut self.hash);
+        let exec_result = self.catalog.change(&op, at(self.epoch), &mut self.hash);
         self.catalog.prune(Epoch(self.epoch - 1));
         assert_eq!(self.hash, self.catalog.hash());
-        match verdict {
-            Verdict::Decided(at, Ok(Output::Modules(modules))) => Ok((modules[0].version, at)),
-            Verdict::Decided(_, Err(abort)) => Err(abort.code),
+        match exec_result {
+            ExecResult::Decided(at, Ok(Output::Modules(modules))) => Ok((modules[0].version, at)),
+            ExecResult::Decided(_, Err(abort)) => Err(abort.code),
             other => panic!("{other:?}"),
         }
     }

@@ -1,16 +1,16 @@
 //! The log and the messages. The executor, the storage and the server pin their own formats.
 
 use lockstep_model::{
-    AbortCode, NodeId, Outcome, Output, Verdict, assert_formats,
+    AbortCode, ExecResult, NodeId, Outcome, Output, assert_formats,
     catalog::Revision,
     log::LaneEntry,
     message::{
-        Addressed, Consensus, Down, Message, Order, Quota, RaftKind, Relayed, Sibling, Tokens,
-        Trouble, Up,
+        Addressed, Consensus, Down, HealthIssue, Message, Order, Quota, RaftKind, Relayed, Sibling,
+        Tokens, Up,
     },
     slice::{Borrowing, Lend, Renewal},
     store::LogId,
-    txn::{Condition, Mutation, Op, Record, Txn},
+    txn::{Condition, IdempotencyRecord, Mutation, Op, Txn},
 };
 
 #[test]
@@ -18,14 +18,14 @@ fn a_change_to_any_format_comes_with_a_new_version() {
     assert_formats! {
         (6, "fcc2a5d000609193"),
         [
-            NodeId, LogId, RaftKind, Quota, Trouble, LaneEntry, Consensus, Order, Down, Up, Relayed,
+            NodeId, LogId, RaftKind, Quota, HealthIssue, LaneEntry, Consensus, Order, Down, Up, Relayed,
             Sibling, Tokens, Message, Condition, Mutation, Revision, Op, Txn, Lend, Borrowing,
-            Renewal, AbortCode, Output, Outcome, Verdict, Addressed
+            Renewal, AbortCode, Output, Outcome, ExecResult, Addressed
         ]
     }
 }
 
 #[test]
 fn so_does_a_change_to_what_is_encoded_inside_a_row() {
-    assert_formats!((6, "689d8ff6b13ca1ba"), [AbortCode, Output, Outcome, Record]);
+    assert_formats!((6, "689d8ff6b13ca1ba"), [AbortCode, Output, Outcome, IdempotencyRecord]);
 }

@@ -2,11 +2,11 @@
 //! large one.
 
 use lockstep_model::{
-    AbortCode, Blob, Halt, Outcome, Position, Runtime, Verdict, Workspace,
+    AbortCode, Blob, ExecResult, Halt, Outcome, Position, Runtime, Workspace,
     catalog::{Catalog, Module},
     codec, evaluate,
     limits::{MESSAGE_BYTES, RECORDED_BYTES},
-    txn::{Access, Draft, Op, Record},
+    txn::{Access, Draft, IdempotencyRecord, Op},
 };
 
 const KEY: &str = "k";
@@ -35,7 +35,12 @@ fn call(procedure: &str, discover: bool) -> Op {
 }
 
 /// The outcome, the record, and how many rows changed.
-fn run(id: Option<&str>, access: Access, op: Op, bytes: usize) -> (Outcome, Option<Record>, usize) {
+fn run(
+    id: Option<&str>,
+    access: Access,
+    op: Op,
+    bytes: usize,
+) -> (Outcome, Option<IdempotencyRecord>, usize) {
     let (mut catalog, deployed) = (Catalog::default(), Position::default());
     let deploy = Op::Deploy { name: "m".into(), version: 1, code: Default::default() };
     catalog.change(&deploy, deployed, &mut Default::default());
@@ -43,24 +48,24 @@ fn run(id: Option<&str>, access: Access, op: Op, bytes: usize) -> (Outcome, Opti
     workspace.declare_key(&access, Some(vec![0; bytes].into()));
     let txn = Draft { id: id.map(Into::into), accesses: vec![access], op }.seal(1).unwrap();
     let position = Position { index: 1, ..deployed };
-    let (verdict, record) =
+    let (exec_result, record) =
         evaluate(&txn, position, false, None, &mut workspace, &catalog, &mut Take);
-    let Verdict::Decided(_, outcome) = verdict else { panic!("{verdict:?}") };
+    let ExecResult::Decided(_, outcome) = exec_result else { panic!("{exec_result:?}") };
     (outcome, record, workspace.take_changes().len())
 }
 
 #[test]
 fn a_result_too_large_for_its_record_aborts_changes_nothing_and_is_recorded_as_that() {
-    for (id, access, op, most) in [
+    for (id, access, op, max) in [
         (Some("id"), Access::read(KEY), Op::Read, RECORDED_BYTES - KEY.len()),
         (Some("id"), Access::read(KEY), call("peek", false), RECORDED_BYTES),
         (None, Access::read(KEY), call("peek", true), RECORDED_BYTES),
         (None, Access::write(KEY), call("take", false), RECORDED_BYTES),
     ] {
-        let (outcome, _, changed) = run(id, access.clone(), op.clone(), most);
+        let (outcome, _, changed) = run(id, access.clone(), op.clone(), max);
         assert!(outcome.is_ok() && changed == usize::from(access.write), "{op:?}");
 
-        let (outcome, record, changed) = run(id, access, op, most + 1);
+        let (outcome, record, changed) = run(id, access, op, max + 1);
         assert_eq!(record.unwrap().outcome, codec::encode_blob(&outcome));
         let abort = outcome.unwrap_err();
         assert_eq!((abort.code, changed), (AbortCode::TooLarge, 0));

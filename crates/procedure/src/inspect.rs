@@ -162,11 +162,11 @@ fn mutates(operator: &Operator) -> bool {
     )
 }
 
-fn at_most<N: Ord + std::fmt::Display>(what: &str, count: N, most: N) -> Result<(), InvalidModule> {
-    if count <= most {
+fn at_most<N: Ord + std::fmt::Display>(what: &str, count: N, max: N) -> Result<(), InvalidModule> {
+    if count <= max {
         return Ok(());
     }
-    Err(InvalidModule(format!("it can have at most {most} {what}, and has {count}")))
+    Err(InvalidModule(format!("it can have at most {max} {what}, and has {count}")))
 }
 
 impl From<BinaryReaderError> for InvalidModule {

@@ -1,24 +1,24 @@
 //! Keeps the logs trimmed while all three sequencers of another lane are down.
 //!
-//! The horizon waits for every lane to say that its partitions no longer need the log. A dead lane
+//! The truncation point waits for every lane to say that its partitions no longer need the log. A dead lane
 //! says nothing, so every other lane's log would grow until it was full. Each lane therefore has a
 //! *deputy*, the next lane, and is that lane's *ward*. A deputy has two duties.
 //!
-//! - Each of its members keeps a copy of the ward's entries from the horizon on. The ward sends its
+//! - Each of its members keeps a copy of the ward's entries from the truncation point on. The ward sends its
 //!   deputy whole entries in place of parts, so the copy can supply any sequencer that needs the
 //!   ward's parts while the ward is down.
 //! - While the ward is silent, the deputy's leader *stands in* for it. It cuts the ward's slices from
-//!   the horizon on, and writes them as stashes into its own log, along with the ward's marks. That
-//!   releases the rest of the log. When the ward returns, it skips to the horizon and finds its
-//!   slices in the stash, just as it would find a stash of its own.
+//!   the truncation point on, and writes them as copy-forwards into its own log, along with the ward's watermarks. That
+//!   releases the rest of the log. When the ward returns, it skips to the truncation point and finds its
+//!   slices in the copy-forward, just as it would find a copy-forward of its own.
 //!
 //! Safety never depends on the ward being dead, so the two lanes do not coordinate. The ward may be
 //! merely cut off, or return at any moment, and an old leader may stand in beside a new one:
 //!
-//! - Slices are a pure function of the log, so every stash of the same epochs has the same content.
-//! - A stand-in releases only what it has seen a *committed* stash or mark cover.
-//! - A stand-in hears from no replica, so it only repeats marks that are in the log already. A
-//!   repeated mark that lands after a newer one is ignored (see `Feeder::apply_marks`).
+//! - Slices are a pure function of the log, so every copy-forward of the same epochs has the same content.
+//! - A stand-in releases only what it has seen a *committed* copy-forward or watermark cover.
+//! - A stand-in hears from no replica, so it only repeats watermarks that are in the log already. A
+//!   repeated watermark that lands after a newer one is ignored (see `Dispatcher::apply_watermarks`).
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -27,17 +27,17 @@ use lockstep_model::{Digest, Epoch, Event, LaneId, NodeId, log::Part};
 use crate::{
     assemble::{Assembler, EPOCHS_PER_TURN},
     context::Context,
+    dispatch::Dispatcher,
     epochs::Chain,
-    feed::Feeder,
     lane::Lane,
 };
 
-/// Standing in replays the log from the horizon, which is not worth starting for a few lost pulses.
+/// Standing in replays the log from the truncation point, which is not worth starting for a few lost status broadcasts.
 const STAND_IN_AFTER: Duration = Duration::from_millis(500);
 
 pub struct Deputy {
     pub ward: LaneId,
-    /// The ward's entries after the horizon, by index and hash. Some may never have been committed.
+    /// The ward's entries after the truncation point, by index and hash. Some may never have been committed.
     /// The copy is only in memory: a restarted member pulls it again in order to assemble.
     copy: BTreeMap<(u64, Digest), Part>,
     copy_bytes: usize,
@@ -47,7 +47,7 @@ pub struct Deputy {
 /// What one of the ward's sequencers would hold, without any replica to feed.
 struct StandIn {
     assembler: Assembler,
-    feeder: Feeder,
+    dispatcher: Dispatcher,
 }
 
 impl Deputy {
@@ -89,14 +89,16 @@ impl Deputy {
 
     /// While this sequencer stands in: the epoch up to which the ward can do without the log.
     pub fn releasable(&self) -> Option<Epoch> {
-        let StandIn { assembler, feeder } = self.stand_in.as_ref()?;
-        Some(feeder.releasable(assembler.done()))
+        let StandIn { assembler, dispatcher } = self.stand_in.as_ref()?;
+        Some(dispatcher.releasable(assembler.done()))
     }
 
     /// What an operator should know.
     pub fn note(&self) -> Option<String> {
         let ward = self.stand_in.as_ref().map(|_| self.ward)?;
-        Some(format!("lane {ward} is silent, so this node stashes the work of its partitions"))
+        Some(format!(
+            "lane {ward} is silent, so this node copies forward the work of its partitions"
+        ))
     }
 
     /// `silence` is how long no member of the ward has been heard from.
@@ -121,7 +123,7 @@ impl Deputy {
             context.counters.count(Event::StoodIn);
             StandIn {
                 assembler: Assembler::new(self.ward, context),
-                feeder: Feeder::new(self.ward, context),
+                dispatcher: Dispatcher::new(self.ward, context),
             }
         });
         stand_in.poll(lane, chain, context);
@@ -130,24 +132,28 @@ impl Deputy {
 
 impl StandIn {
     fn poll(&mut self, lane: &mut Lane, chain: &Chain, context: &mut Context) {
-        let StandIn { assembler, feeder } = self;
+        let StandIn { assembler, dispatcher } = self;
         if assembler.skip_trimmed(chain, context) {
-            feeder.restart_after(assembler.done());
+            dispatcher.restart_after(assembler.done());
         }
         for turn in 1..=EPOCHS_PER_TURN {
             let Some(assembled) = assembler.next(chain, context) else { break };
-            feeder.shelve(assembled.slices, assembled.stashes, context);
-            feeder.apply_marks(assembled.epoch, assembled.marks, context);
+            dispatcher.buffer(assembled.slices, assembled.copy_forwards, context);
+            dispatcher.apply_watermarks(assembled.epoch, assembled.watermarks, context);
             if turn == EPOCHS_PER_TURN {
                 context.wake_by(context.now);
             }
         }
-        // A stash replaces the ones before it, so it must not be written from shelves that still
+        // A copy-forward replaces the ones before it, so it must not be written from slice buffers that still
         // lack their slices. Waiting for the head would not do: a stand-in has to ask for every
         // part, so under load it never quite gets there.
         if assembler.has_recovered_skipped(chain) {
-            feeder.propose_marks(lane, chain.head().cuts[context.lane.index()].entry, context);
-            feeder.stash(lane, assembler.done(), context);
+            dispatcher.propose_watermarks(
+                lane,
+                chain.head().cuts[context.lane.index()].entry,
+                context,
+            );
+            dispatcher.copy_forward(lane, assembler.done(), context);
         }
     }
 }

@@ -10,7 +10,7 @@ use lockstep_model::{
     Event, HashMap, LaneId, NodeId, Time, Topology, Zone, codec,
     log::{Batch, Cut, EpochRecord, LaneEntry, Part},
     message::{Order, WantParts},
-    store::{Entry, EntryId, Finding, LogId, StoredLog},
+    store::{Entry, EntryId, LogId, RecoveryBound, StoredLog},
 };
 
 use crate::{
@@ -127,7 +127,7 @@ impl Lane {
         if self.fence.take_if(|(nonce, _)| record.fences.contains(nonce)).is_some() {
             context.counters.count(Event::Fenced);
             let floor = (cut.entry.term, cut.entry.index);
-            self.group.accept(Finding { term: first_term_of(generation), floor }, context);
+            self.group.accept(RecoveryBound { term: first_term_of(generation), floor }, context);
         }
     }
 
@@ -165,21 +165,21 @@ impl Lane {
     }
 
     fn report_cut(&mut self, covered: EntryId, chain: &Chain, context: &mut Context) {
-        let (now, patience) = (context.now, context.settings.epoch_interval + RESEND_CUT_AFTER);
+        let (now, max_wait) = (context.now, context.settings.epoch_interval + RESEND_CUT_AFTER);
         let Some(entry) =
             self.group.committed_as_leader().filter(|entry| entry.index > covered.index)
         else {
-            (self.covered_index, self.resend_cut_at) = (covered.index, now + patience);
+            (self.covered_index, self.resend_cut_at) = (covered.index, now + max_wait);
             return;
         };
         if covered.index != self.covered_index || self.reported.index <= covered.index {
-            (self.covered_index, self.resend_cut_at) = (covered.index, now + patience);
+            (self.covered_index, self.resend_cut_at) = (covered.index, now + max_wait);
         }
         let (lane, cut) = (context.lane, Cut { entry, leader: context.me.zone() });
         let idle = self.group.is_idle();
         let is_new = std::mem::replace(&mut self.reported, entry) != entry;
         if context.is_due(self.resend_cut_at) {
-            self.resend_cut_at = now + patience / 2;
+            self.resend_cut_at = now + max_wait / 2;
             context.wake_by(self.resend_cut_at);
             for member in context.topology.epoch_members() {
                 context.send(member, Order::Cut { lane, cut, forward: true, idle });
@@ -200,16 +200,22 @@ fn part_for(reader: LaneId, lane: LaneId, whole: &Part, topology: Topology) -> P
     if topology.deputy_of(lane) == Some(reader) {
         return whole.clone();
     }
-    let feeds = |partition| topology.feeder_of(partition) == reader;
+    let feeds = |partition| topology.dispatcher_of(partition) == reader;
     let content = match &whole.content {
         Some(LaneEntry::Batch(batch)) => {
             let locals =
                 batch.locals.iter().filter(|(partition, _)| feeds(*partition)).cloned().collect();
-            Some(LaneEntry::Batch(Batch { locals, crossing: batch.crossing.clone(), ..*batch }))
+            Some(LaneEntry::Batch(Batch {
+                locals,
+                cross_partition: batch.cross_partition.clone(),
+                ..*batch
+            }))
         }
-        Some(LaneEntry::Stash(stash)) if feeds(stash.partition) => whole.content.clone(),
-        Some(LaneEntry::Marks(_)) => whole.content.clone(),
-        Some(LaneEntry::Stash(_)) | None => None,
+        Some(LaneEntry::CopyForward(copy_forward)) if feeds(copy_forward.partition) => {
+            whole.content.clone()
+        }
+        Some(LaneEntry::Watermarks(_)) => whole.content.clone(),
+        Some(LaneEntry::CopyForward(_)) | None => None,
     };
     Part { content, ..*whole }
 }

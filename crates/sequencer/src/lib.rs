@@ -1,7 +1,7 @@
 //! Puts transactions in one durable order and feeds it to the replicas.
 //!
 //! A request enters at the `gateway` and is made durable in a `lane`. The `epochs` log says where
-//! it falls in the order; `assemble` cuts each epoch into slices, and `feed` gets them to the
+//! it falls in the order; `assemble` cuts each epoch into slices, and `dispatch` gets them to the
 //! replicas. Lanes and the epoch log are both built on `consensus`. While a whole lane is down,
 //! its `deputy` keeps the logs trimmed.
 //!
@@ -12,14 +12,14 @@ mod assemble;
 mod consensus;
 mod context;
 mod deputy;
+mod dispatch;
 mod epochs;
-mod feed;
 mod gateway;
 mod lane;
 pub mod recovery;
 mod sequencer;
 
-pub use gateway::{Answer, Caller, Refusal, Submission, Token, Wait};
+pub use gateway::{Answer, Caller, Refusal, Submission, SubmissionId, Wait};
 use lockstep_model::{
     Blob, Counters, Epoch, NodeId,
     message::Message,
@@ -34,7 +34,7 @@ pub struct Boot {
     pub epoch_log: StoredLog,
     /// The last [`Sequencer::promised`] of the process before, if the machine still knows.
     pub promised: Promises,
-    /// The operator's word that this disk is not an old copy, so it may vote without witnesses.
+    /// The operator's word that this disk is not an old copy, so it may vote without recovery peers.
     pub trust_disk: bool,
     /// Random, and different at every start.
     pub seed: u64,
@@ -45,7 +45,7 @@ pub struct Effects {
     pub messages: Vec<(NodeId, Message)>,
     /// To be made durable in this order, and reported through [`Sequencer::synced`].
     pub writes: Vec<LogWrite>,
-    pub answers: Vec<(Token, Answer)>,
+    pub answers: Vec<(SubmissionId, Answer)>,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -60,7 +60,7 @@ pub struct Status {
     /// The newest epoch known here.
     pub epoch: Epoch,
     /// The logs are trimmed up to this epoch.
-    pub horizon: Epoch,
+    pub truncation_point: Epoch,
     /// Known epochs that are not yet cut into slices.
     pub lag_epochs: u64,
     pub log_bytes: u64,
@@ -69,10 +69,10 @@ pub struct Status {
     /// Submissions that await their answer.
     pub pending: u64,
     /// Those among them that admission is holding back.
-    pub parked: u64,
+    pub throttled: u64,
     /// The keys written most through this sequencer, with their writes a second.
     pub busiest_keys: Vec<(Blob, u32)>,
-    /// What a person should know: why it is not serving, what is parked, what does not match.
+    /// What a person should know: why it is not serving, what is throttled, what does not match.
     pub notes: Vec<String>,
     pub counters: Counters,
 }

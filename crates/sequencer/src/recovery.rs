@@ -1,7 +1,7 @@
 //! The judgement behind `lockstep recover`.
 //!
 //! After a power cut, the members of the epoch log cannot vote until they have heard from enough
-//! witnesses (see `consensus::witness`). If a member is gone for good, they wait for ever: a good
+//! recovery peers (see `consensus::recovery_peer`). If a member is gone for good, they wait for ever: a good
 //! disk beside a dead peer looks exactly like an old disk beside the only peer that knew better.
 //! Only an operator can know which it is.
 //!
@@ -16,7 +16,9 @@
 
 use std::{collections::BTreeMap, fmt};
 
-use lockstep_model::{Epoch, LaneId, NodeId, Topology, Zone, log::EpochRecord, store::Finding};
+use lockstep_model::{
+    Epoch, LaneId, NodeId, Topology, Zone, log::EpochRecord, store::RecoveryBound,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::consensus::generation_of;
@@ -97,12 +99,12 @@ pub struct Plan {
     pub epoch: Epoch,
 }
 
-/// An operator's word, in place of the witnesses' finding. It is void in any other life of the
+/// An operator's word, in place of the recovery peers' finding. It is void in any other life of the
 /// process, which may have started on another disk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Voucher {
     pub boot: u64,
-    pub finding: Finding,
+    pub bound: RecoveryBound,
 }
 
 /// Decides whether the epoch log may resume without its missing members.
@@ -133,8 +135,8 @@ pub fn judge(topology: Topology, evidence: &Evidence) -> Judgement {
         return Judgement::NoMajority(attendance);
     };
     let term = epoch_log.answered().map(|(_, log)| log.term).fold(0, u64::max);
-    let finding = Finding { term, floor: best.last };
-    let voucher = |node| (node, Voucher { boot: evidence.sequencers[&node].boot, finding });
+    let bound = RecoveryBound { term, floor: best.last };
+    let voucher = |node| (node, Voucher { boot: evidence.sequencers[&node].boot, bound });
     let waiting = epoch_log.intact().filter(|(_, log)| !log.voter);
     Judgement::Recoverable(Plan {
         attendance,
@@ -151,9 +153,9 @@ fn check_epochs(
 ) -> Option<Proof> {
     let fed = evidence.replicas.iter().map(|(&node, &epoch)| (epoch, node));
     let heard = evidence.sequencers.iter().map(|(&node, said)| (said.committed.epoch, node));
-    let released = newest.map(|(node, record)| (record.horizon, node));
-    let (epoch, witness) = fed.chain(heard).chain(released).max()?;
-    let fact = format!("{witness} knows that epoch {epoch} was committed");
+    let released = newest.map(|(node, record)| (record.truncation_point, node));
+    let (epoch, recovery_peer) = fed.chain(heard).chain(released).max()?;
+    let fact = format!("{recovery_peer} knows that epoch {epoch} was committed");
     epoch_log.check_records(fact, evidence, |record| record.epoch >= epoch).filter(|_| epoch.0 > 0)
 }
 
@@ -172,19 +174,21 @@ fn check_lane(
 
     // A cut was committed in its lane, whether or not the epoch that holds it was.
     let committed = evidence.sequencers.iter().map(|(&node, said)| (node, &said.committed));
-    if let Some((witness, record)) = committed.chain(newest).max_by_key(|(_, record)| record.epoch)
+    if let Some((recovery_peer, record)) =
+        committed.chain(newest).max_by_key(|(_, record)| record.epoch)
     {
         let (cut, epoch) = (record.cuts[lane.index()], record.epoch);
         let (term, index) = (cut.entry.term, cut.entry.index);
-        let fact =
-            format!("epoch {epoch}, which {witness} has, covers entry {index} of lane {lane}");
+        let fact = format!(
+            "epoch {epoch}, which {recovery_peer} has, covers entry {index} of lane {lane}"
+        );
         proofs.extend(members.check(fact, |_, log| log.last >= (term, index)));
 
         // A leader may commit an entry before its own disk has it, but never before its own vote.
         let leader = NodeId::Sequencer(lane, cut.leader);
         if members.intact().any(|(node, log)| node == leader && log.term < term) {
             let reason = format!(
-                "epoch {epoch}, which {witness} has, says that it led lane {lane} in term {term}, \
+                "epoch {epoch}, which {recovery_peer} has, says that it led lane {lane} in term {term}, \
                  and its disk has not reached that term"
             );
             proofs.push(Proof { suspects: vec![leader], reason });
@@ -193,15 +197,17 @@ fn check_lane(
 
     // A lane trims its log, and starts a new generation, only when a committed epoch tells it to.
     let trimmed = members.answered().map(|(node, log)| (log.trimmed.1, node)).max();
-    if let Some((index, witness)) = trimmed.filter(|&(index, _)| index > 0) {
-        let fact = format!("{witness} knows that an epoch covered entry {index} of lane {lane}");
+    if let Some((index, recovery_peer)) = trimmed.filter(|&(index, _)| index > 0) {
+        let fact =
+            format!("{recovery_peer} knows that an epoch covered entry {index} of lane {lane}");
         let covers = |record: &EpochRecord| record.cuts[lane.index()].entry.index >= index;
         proofs.extend(epoch_log.check_records(fact, evidence, covers));
     }
     let fenced = members.answered().map(|(node, log)| (generation_of(log.term), node)).max();
-    if let Some((generation, witness)) = fenced.filter(|&(generation, _)| generation > 0) {
-        let fact =
-            format!("{witness} knows that an epoch began generation {generation} of lane {lane}");
+    if let Some((generation, recovery_peer)) = fenced.filter(|&(generation, _)| generation > 0) {
+        let fact = format!(
+            "{recovery_peer} knows that an epoch began generation {generation} of lane {lane}"
+        );
         let grants = |record: &EpochRecord| record.generations[lane.index()] >= generation;
         proofs.extend(epoch_log.check_records(fact, evidence, grants));
     }
@@ -277,13 +283,13 @@ impl Members {
             reason: format!("its machine remembers more of {group} than its disk holds"),
         });
         let trimmed = self.answered().map(|(node, log)| (log.trimmed, node)).max();
-        let trimmed = trimmed.and_then(|(entry, witness)| {
-            let fact = format!("{witness} knows that entry {} was committed", entry.1);
+        let trimmed = trimmed.and_then(|(entry, recovery_peer)| {
+            let fact = format!("{recovery_peer} knows that entry {} was committed", entry.1);
             self.check(fact, |_, log| log.last >= entry)
         });
         let led = self.answered().map(|(node, log)| (log.last.0, node)).max();
-        let led = led.and_then(|(term, witness)| {
-            let fact = format!("{witness} knows that a leader was elected in term {term}");
+        let led = led.and_then(|(term, recovery_peer)| {
+            let fact = format!("{recovery_peer} knows that a leader was elected in term {term}");
             self.check(fact, |_, log| log.term >= term)
         });
         noted.chain(trimmed).chain(led).collect()
@@ -344,8 +350,8 @@ mod tests {
     #[test]
     fn a_member_that_only_lags_is_given_the_best_log_as_its_floor() {
         let Judgement::Recoverable(plan) = judge_with(|_, _| {}) else { panic!() };
-        let finding = Finding { term: 2, floor: (2, 50) };
-        let vouchers = [(A, Voucher { boot: 50, finding }), (B, Voucher { boot: 40, finding })];
+        let bound = RecoveryBound { term: 2, floor: (2, 50) };
+        let vouchers = [(A, Voucher { boot: 50, bound }), (B, Voucher { boot: 40, bound })];
         assert_eq!((plan.vouchers, plan.epoch), (vouchers.to_vec(), Epoch(50)));
         assert_eq!(plan.attendance.unreachable, [C]);
     }
@@ -389,7 +395,7 @@ mod tests {
         assert_proved(with_c((2, 60), (2, 60)), "entry 60 was committed");
         assert_proved(with_c((0, 0), (3, 1)), "a leader was elected in term 3");
         let Judgement::Recoverable(plan) = with_c((0, 0), (2, 70)) else { panic!() };
-        assert_eq!((plan.attendance.lost, plan.vouchers[0].1.finding.floor), (vec![C], (2, 50)));
+        assert_eq!((plan.attendance.lost, plan.vouchers[0].1.bound.floor), (vec![C], (2, 50)));
 
         let attendance = Attendance { intact: vec![B], lost: vec![A], unreachable: vec![C] };
         let judgement = judge_with(|a, _| epochs(a).log.intact = false);

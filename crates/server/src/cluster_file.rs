@@ -295,7 +295,8 @@ mod tests {
         let mut memory = |name: &str, memory_mb, cache_mb| {
             file.settings = Tuning { memory_mb, cache_mb, ..Tuning::default() };
             let memory = file.settings_of(name.parse().unwrap()).memory;
-            [memory.budget_bytes, memory.cache_bytes, memory.kept_bytes].map(|bytes| bytes >> 20)
+            [memory.budget_bytes, memory.cache_bytes, memory.sent_log_bytes]
+                .map(|bytes| bytes >> 20)
         };
         assert_eq!(memory("rep-0-0", None, None), [4096, 512, 256]);
         assert_eq!(memory("rep-0-0", None, Some(2048)), [5632, 2048, 256]);

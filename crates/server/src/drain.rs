@@ -5,7 +5,7 @@ use std::time::Duration;
 use lockstep_model::Time;
 
 /// A core without a majority or with a slow disk never drains, and stopping is safe anyway.
-const PATIENCE: Duration = Duration::from_secs(2);
+const TIMEOUT: Duration = Duration::from_secs(2);
 /// Time for a sequencer's last answers to leave, and for its clients to hear that it is going.
 const LINGER: Duration = Duration::from_millis(200);
 
@@ -25,7 +25,7 @@ impl Drain {
 
     pub fn begin(&mut self, now: Time) {
         tracing::info!("draining");
-        self.stop_at = Some(now + PATIENCE);
+        self.stop_at = Some(now + TIMEOUT);
     }
 
     /// If it is under way, brings `deadline` forward to its end.

@@ -18,16 +18,16 @@ use crate::{reactor::Inbox, threads};
 #[derive(Clone, Copy)]
 pub struct Kind {
     name: &'static str,
-    most_threads: usize,
+    max_threads: usize,
     chunk_jobs: usize,
     /// Added to the process's own.
     niceness: i32,
 }
 
 /// A cloud disk takes up to half a millisecond a read, so 10,000 a second need several in flight.
-pub const LOADS: Kind = Kind { name: "load", most_threads: 8, chunk_jobs: 8, niceness: 0 };
+pub const LOADS: Kind = Kind { name: "load", max_threads: 8, chunk_jobs: 8, niceness: 0 };
 pub const BACKGROUND: Kind =
-    Kind { name: "background", most_threads: 4, chunk_jobs: 1, niceness: 10 };
+    Kind { name: "background", max_threads: 4, chunk_jobs: 1, niceness: 10 };
 
 /// Dropping it abandons the queue and waits for the running jobs, which releases the store.
 pub struct Pool<Job, Done> {
@@ -55,7 +55,7 @@ impl<Job: Send + 'static, Done: Send + 'static> Pool<Job, Done> {
         let mut jobs = jobs.into_iter();
         while jobs.len() > 0 {
             let busy = self.unfinished_chunks.fetch_add(1, Relaxed);
-            if busy >= self.threads.len() && self.threads.len() < self.kind.most_threads {
+            if busy >= self.threads.len() && self.threads.len() < self.kind.max_threads {
                 self.start_thread();
             }
             let chunk = jobs.by_ref().take(self.kind.chunk_jobs).collect();

@@ -17,9 +17,9 @@ use lockstep_storage::{Folder, FolderError, Identity};
 use crate::{
     Certs, CertsError, ClusterFile, NodeEntry, address,
     api::{Commands, Frontend, Server},
+    membership::{Membership, Replacements},
     reactor::Reactor,
     replica,
-    roster::{Replacements, Roster},
     security::{self, Gossip, Keyring},
     sequencer,
     transport::Transport,
@@ -31,7 +31,7 @@ pub struct NodeOptions {
     /// The node's own folder. It is created if need be.
     pub folder: PathBuf,
     /// The operator's word that a sequencer's disk is not an old copy, so that it may vote without
-    /// witnesses.
+    /// recovery peers.
     pub trust_disk: bool,
     pub protection: Protection,
 }
@@ -68,12 +68,12 @@ pub enum NodeError {
     )]
     Replaced { name: NodeId, by: String },
     #[error("cannot read {path}: {cause}; empty the folder, and the node will catch up")]
-    Roster { path: PathBuf, cause: io::Error },
+    Membership { path: PathBuf, cause: io::Error },
     #[error(
         "cannot remove {path}, which an earlier run left and this one would put out of date: \
          {cause}. Remove it, or run the node as the user who owns it"
     )]
-    Memento { path: PathBuf, cause: io::Error },
+    RollbackGuard { path: PathBuf, cause: io::Error },
     #[error(transparent)]
     Folder(#[from] FolderError),
     #[error(transparent)]
@@ -105,10 +105,10 @@ pub fn run_node(cluster: &ClusterFile, options: &NodeOptions) -> Result<(), Node
     let cluster = Arc::new(cluster.clone());
     let reactor = Reactor::new()?;
     let commands = Commands::new(reactor.inbox());
-    let roster = Roster::load(&options.folder, name)?;
-    let known = roster.known.clone();
+    let membership = Membership::load(&options.folder, name)?;
+    let known = membership.known.clone();
     let mut frontend = Frontend::new(cluster.clone(), name, known.clone(), commands.clone());
-    let mut transport = Transport::new(cluster.clone(), name, roster, peers, &reactor)?;
+    let mut transport = Transport::new(cluster.clone(), name, membership, peers, &reactor)?;
     if let Some(tls) = tls {
         let keyring = Keyring::open(&options.folder, &tls, reactor.inbox());
         frontend.secure(&tls, keyring.clone());
@@ -176,14 +176,14 @@ pub fn claim_name(
         security::Identity::check_host(certs, node.name, address::host_of(&node.api))?;
     }
     let _lock = Folder::open(&options.folder, &identity(cluster, options.name))?;
-    Roster::load(&options.folder, options.name)?.claim(node, earlier)
+    Membership::load(&options.folder, options.name)?.claim(node, earlier)
 }
 
 /// The addresses that the folder was given by [`claim_name`], unless it knows of a later claim.
 pub fn claimed_address(options: &NodeOptions) -> Result<Option<NodeEntry>, NodeError> {
-    let roster = Roster::load(&options.folder, options.name)?;
-    let latest = roster.known.of(options.name);
-    Ok(latest.filter(|latest| latest.incarnation == roster.mine).map(|latest| latest.node))
+    let membership = Membership::load(&options.folder, options.name)?;
+    let latest = membership.known.of(options.name);
+    Ok(latest.filter(|latest| latest.incarnation == membership.mine).map(|latest| latest.node))
 }
 
 /// Looks at the folder first: if the node is running already, that gives the clearer error.
@@ -194,9 +194,9 @@ fn claim_ports(
     let name = options.name;
     let listed = cluster.node(name).ok_or(NodeError::UnknownNode(name))?;
     Folder::check(&options.folder, &identity(cluster, name))?;
-    let roster = Roster::load(&options.folder, name)?;
-    roster.check_mine()?;
-    listen(&roster.known.locate(listed))
+    let membership = Membership::load(&options.folder, name)?;
+    membership.check_mine()?;
+    listen(&membership.known.locate(listed))
 }
 
 fn listen(

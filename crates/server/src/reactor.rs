@@ -21,7 +21,7 @@ use rustix::time::{
 
 /// The token of events that do nothing but end the wait.
 pub const WAKE: Token = Token(usize::MAX);
-const LONGEST_SLEEP: Duration = Duration::from_secs(3600);
+const MAX_SLEEP: Duration = Duration::from_secs(3600);
 
 pub struct Reactor {
     poll: Poll,
@@ -72,7 +72,7 @@ impl Reactor {
     pub fn wait(&mut self, deadline: Time) -> io::Result<(Time, &Events)> {
         let now = self.now();
         if now < deadline && (deadline < self.timer_due || self.timer_due <= now) {
-            let sleep = (deadline - now).min(LONGEST_SLEEP);
+            let sleep = (deadline - now).min(MAX_SLEEP);
             let it_value = Timespec::try_from(sleep).expect("an hour fits");
             let once = Itimerspec { it_interval: Timespec::default(), it_value };
             timerfd_settime(&self.timer, TimerfdTimerFlags::empty(), &once)?;
@@ -105,10 +105,10 @@ impl<T> Inbox<T> {
         _ = self.offer(item, usize::MAX);
     }
 
-    /// Gives the item back if `most` are waiting already.
-    pub fn offer(&self, item: T, most: usize) -> Result<(), T> {
+    /// Gives the item back if `max` are waiting already.
+    pub fn offer(&self, item: T, max: usize) -> Result<(), T> {
         let mut items = self.items.lock().unwrap();
-        if items.len() >= most {
+        if items.len() >= max {
             return Err(item);
         }
         items.push(item);

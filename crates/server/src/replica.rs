@@ -87,7 +87,7 @@ fn report(status: Status) -> Report {
             ("cache_bytes", status.cache_bytes),
             ("record_bytes", status.record_bytes),
             ("record_quota_percent", status.record_quota_percent),
-            ("kept_bytes", status.kept_bytes),
+            ("sent_log_bytes", status.sent_log_bytes),
             ("hash_disputes", status.hash_disputes),
         ],
         ..Report::default()

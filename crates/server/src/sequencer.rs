@@ -10,8 +10,8 @@ use crate::{
     api::{Command, Report, Waiters},
     drain::Drain,
     log_writer::{LogWriter, Synced},
-    memento::{Memento, SHARED_MEMORY},
     node::Node,
+    rollback_guard::{RollbackGuard, SHARED_MEMORY},
     vitals::Vitals,
 };
 
@@ -21,8 +21,9 @@ pub fn run(node: &mut Node, trust_disk: bool) -> Result<(), NodeError> {
     let synced = reactor.inbox();
     let log = LogWriter::start(store, synced.clone());
     let entry = cluster.node(*name).expect("it is running");
-    let mut memento = Memento::open(SHARED_MEMORY.as_ref(), &cluster.id, entry, known.clone())?;
-    let promised = memento.as_ref().map(Memento::promises).unwrap_or_default();
+    let mut rollback_guard =
+        RollbackGuard::open(SHARED_MEMORY.as_ref(), &cluster.id, entry, known.clone())?;
+    let promised = rollback_guard.as_ref().map(RollbackGuard::promises).unwrap_or_default();
     let boot = Boot { lane_log, epoch_log, promised, trust_disk, seed: crate::entropy() };
     let mut deadline = reactor.now();
     let settings = cluster.settings_of(*name);
@@ -66,8 +67,8 @@ pub fn run(node: &mut Node, trust_disk: bool) -> Result<(), NodeError> {
         deadline = core.poll(now, &mut effects)?;
         // The disk is the slowest, so it starts first.
         log.write(&mut effects.writes);
-        if let Some(memento) = &mut memento {
-            memento.keep(core.promised())?;
+        if let Some(rollback_guard) = &mut rollback_guard {
+            rollback_guard.keep(core.promised())?;
         }
         waiters.answer(effects.answers.drain(..), |wait, answer| vitals.answered(wait, answer));
         transport.send(now, effects.messages.drain(..));
@@ -88,13 +89,13 @@ fn report(status: Status) -> Report {
         epoch: status.epoch,
         lag_epochs: status.lag_epochs,
         busiest_keys: status.busiest_keys,
-        durable_epoch: status.horizon,
+        durable_epoch: status.truncation_point,
         notes: status.notes,
         counts: status.counters.iter().collect(),
         sizes: vec![
             ("log_bytes", status.log_bytes),
             ("pending_requests", status.pending),
-            ("parked_requests", status.parked),
+            ("throttled_requests", status.throttled),
         ],
         ..Report::default()
     }

@@ -6,12 +6,12 @@
 use std::time::Duration;
 
 use lockstep_model::{
-    AbortCode, Allowance, Digest, HashMap, LogTime, NodeId, Position, Tenant, Verdict,
+    AbortCode, Allowance, Digest, ExecResult, HashMap, LogTime, NodeId, Position, Tenant,
     catalog::Revision,
     codec,
-    txn::{Footprint, Op, Txn},
+    txn::{Op, ReadWriteSet, Txn},
 };
-use lockstep_sequencer::{Answer, Refusal, Token};
+use lockstep_sequencer::{Answer, Refusal, SubmissionId};
 
 use crate::{Seen, Tally, oracle::Run};
 
@@ -39,15 +39,15 @@ struct Submitted {
 /// The submissions of one request to one sequencer, and the runs that came of them.
 #[derive(Default)]
 struct Copies {
-    tokens: Vec<Token>,
+    submission_ids: Vec<SubmissionId>,
     runs: Vec<Run>,
 }
 
 /// The same for every copy of a request, whatever reconnaissance or admission added to it.
 fn identity(txn: &Txn) -> Digest {
-    match txn.footprint.request {
+    match txn.read_write_set.request {
         Some(request) => Digest::of(&[&request.id.0, &request.fingerprint]),
-        None => Digest::of(&[&codec::encode(&(&txn.footprint.accesses, &txn.op))]),
+        None => Digest::of(&[&codec::encode(&(&txn.read_write_set.accesses, &txn.op))]),
     }
 }
 
@@ -63,9 +63,13 @@ impl Audit {
         tenant: Tenant,
         sequencer: NodeId,
         time: LogTime,
-    ) -> Token {
-        let token = Token(self.submissions.len() as u64);
-        self.copies.entry((identity(&txn), sequencer)).or_default().tokens.push(token);
+    ) -> SubmissionId {
+        let submission_id = SubmissionId(self.submissions.len() as u64);
+        self.copies
+            .entry((identity(&txn), sequencer))
+            .or_default()
+            .submission_ids
+            .push(submission_id);
         self.submissions.push(Submitted {
             txn,
             tenant,
@@ -74,42 +78,48 @@ impl Audit {
             time,
             answer: None,
         });
-        token
+        submission_id
     }
 
-    fn txn(&self, token: Token) -> &Txn {
-        &self.submissions[token.0 as usize].txn
+    fn txn(&self, submission_id: SubmissionId) -> &Txn {
+        &self.submissions[submission_id.0 as usize].txn
     }
 
-    pub fn answer(&self, token: Token) -> Option<&Answer> {
-        self.submissions[token.0 as usize].answer.as_ref()
+    pub fn answer(&self, submission_id: SubmissionId) -> Option<&Answer> {
+        self.submissions[submission_id.0 as usize].answer.as_ref()
     }
 
     pub fn ran(&mut self, run: Run, tally: &mut Tally) {
         count(&run, tally);
         let (key, position) = ((identity(&run.txn), run.origin), run.position);
-        let tokens = self.copies.get(&key).map_or(&[][..], |copies| &copies.tokens);
-        let faithful = tokens.first().map(|&token| self.txn(token)).is_some_and(|sent| {
-            let Footprint { allowance, tenant, .. } = run.txn.footprint;
-            let declared = Footprint { allowance, tenant, ..sent.footprint.clone() };
-            sent.op == run.txn.op && (sent.op.discovers() || declared == run.txn.footprint)
-        });
+        let submission_ids = self.copies.get(&key).map_or(&[][..], |copies| &copies.submission_ids);
+        let faithful = submission_ids
+            .first()
+            .map(|&submission_id| self.txn(submission_id))
+            .is_some_and(|sent| {
+                let ReadWriteSet { allowance, tenant, .. } = run.txn.read_write_set;
+                let declared = ReadWriteSet { allowance, tenant, ..sent.read_write_set.clone() };
+                sent.op == run.txn.op && (sent.op.discovers() || declared == run.txn.read_write_set)
+            });
         assert!(faithful, "nobody submitted what ran at {position}: {:?}", run.txn);
-        let tenant_of = |token: &Token| self.submissions[token.0 as usize].tenant;
-        let is_senders = tokens.iter().any(|token| tenant_of(token) == run.txn.footprint.tenant);
+        let tenant_of =
+            |submission_id: &SubmissionId| self.submissions[submission_id.0 as usize].tenant;
+        let is_senders = submission_ids
+            .iter()
+            .any(|submission_id| tenant_of(submission_id) == run.txn.read_write_set.tenant);
         assert!(is_senders, "{position} ran as a tenant that did not send it");
         // An allowance may delay a request, but must never be the reason for its outcome.
-        if let Verdict::Decided(first, Err(abort)) = &run.verdict
+        if let ExecResult::Decided(first, Err(abort)) = &run.exec_result
             && (abort.code == AbortCode::OutOfFuel
                 || abort.code == AbortCode::TooLarge
                     && abort.message.starts_with("the transaction"))
         {
-            let is_full = run.txn.footprint.allowance == Allowance::FULL;
+            let is_full = run.txn.read_write_set.allowance == Allowance::FULL;
             assert!(is_full || *first < position, "{position} aborted for its allowance");
         }
         if run.took_effect {
-            self.check_effect(&run, tokens);
-            if let Some(request) = run.txn.footprint.request {
+            self.check_effect(&run, submission_ids);
+            if let Some(request) = run.txn.read_write_set.request {
                 let effects = self.effects.entry(request.id).or_default();
                 tally.seen[Seen::IdForgotten] += u64::from(!effects.is_empty());
                 effects.push((position, run.time));
@@ -118,28 +128,32 @@ impl Audit {
         self.copies.entry(key).or_default().runs.push(run);
     }
 
-    pub fn answered(&mut self, token: Token, answer: Answer) {
-        let earlier = self.submissions[token.0 as usize].answer.replace(answer.clone());
-        assert_eq!(earlier, None, "{token:?} was answered twice");
-        let sent = &self.submissions[token.0 as usize];
+    pub fn answered(&mut self, submission_id: SubmissionId, answer: Answer) {
+        let earlier = self.submissions[submission_id.0 as usize].answer.replace(answer.clone());
+        assert_eq!(earlier, None, "{submission_id:?} was answered twice");
+        let sent = &self.submissions[submission_id.0 as usize];
         let copies = &self.copies[&(identity(&sent.txn), sent.sequencer)];
         // Real-time order: only a run after all that clients knew beforehand may give the answer.
         let mut runs = copies.runs.iter().rev().take_while(|run| Some(run.position) > sent.after);
-        let unfounded = || format!("{token:?} got {answer:?}, and no later run of it says so");
+        let unfounded =
+            || format!("{submission_id:?} got {answer:?}, and no later run of it says so");
 
         match &answer {
             Answer::Decided(position, outcome) => {
-                let verdict = Verdict::Decided(*position, outcome.clone());
-                assert!(runs.any(|run| run.verdict == verdict), "{}", unfounded());
+                let exec_result = ExecResult::Decided(*position, outcome.clone());
+                assert!(runs.any(|run| run.exec_result == exec_result), "{}", unfounded());
                 let first = sent.txn.op == Op::LookUp || !self.remembered(sent, *position);
-                assert!(first, "{token:?} got {answer:?}, which is not its id's first answer");
+                assert!(
+                    first,
+                    "{submission_id:?} got {answer:?}, which is not its id's first answer"
+                );
                 self.told = self.told.max(Some(*position));
             }
             Answer::Saved(position) => {
                 let last = |run: &Run| {
                     !matches!(
-                        run.verdict,
-                        Verdict::Stale(_) | Verdict::Expired | Verdict::OverAllowance
+                        run.exec_result,
+                        ExecResult::Stale(_) | ExecResult::Expired | ExecResult::OverAllowance
                     )
                 };
                 assert!(runs.any(|run| run.position <= *position && last(run)), "{}", unfounded());
@@ -147,10 +161,14 @@ impl Audit {
             }
             Answer::Refused(refusal) => {
                 if *refusal == Refusal::IdReused {
-                    assert!(runs.any(|run| run.verdict == Verdict::IdReused), "{}", unfounded());
+                    assert!(
+                        runs.any(|run| run.exec_result == ExecResult::IdReused),
+                        "{}",
+                        unfounded()
+                    );
                 }
                 for run in copies.runs.iter().filter(|run| run.took_effect) {
-                    self.check_effect(run, &copies.tokens);
+                    self.check_effect(run, &copies.submission_ids);
                 }
             }
             Answer::Unknown => {}
@@ -158,48 +176,53 @@ impl Audit {
     }
 
     /// An effect needs a submission that was not refused, and whose id was not on record.
-    fn check_effect(&self, run: &Run, tokens: &[Token]) {
+    fn check_effect(&self, run: &Run, submission_ids: &[SubmissionId]) {
         let position = run.position;
-        let all = tokens.iter().map(|token| &self.submissions[token.0 as usize]);
+        let all =
+            submission_ids.iter().map(|submission_id| &self.submissions[submission_id.0 as usize]);
         let possible = |sent: &&Submitted| {
             sent.after < Some(position) && !matches!(sent.answer, Some(Answer::Refused(_)))
         };
         let mut causes = all.filter(possible).peekable();
-        assert!(causes.peek().is_some(), "{tokens:?} was refused, yet took effect at {position}");
+        assert!(
+            causes.peek().is_some(),
+            "{submission_ids:?} was refused, yet took effect at {position}"
+        );
         let fresh = causes.any(|sent| !self.remembered(sent, position));
-        assert!(fresh, "the id of {tokens:?} took effect a second time, at {position}");
+        assert!(fresh, "the id of {submission_ids:?} took effect a second time, at {position}");
     }
 
     /// Whether the id took effect before `position`, and recently enough to bind this submission.
     /// This follows from the promise alone, not from when records expire.
     fn remembered(&self, sent: &Submitted, position: Position) -> bool {
-        let effects = sent.txn.footprint.request.and_then(|request| self.effects.get(&request.id));
+        let effects =
+            sent.txn.read_write_set.request.and_then(|request| self.effects.get(&request.id));
         let mut effects = effects.into_iter().flatten();
         effects.any(|&(first, time)| first < position && sent.time <= time + self.request_ttl)
     }
 }
 
 fn count(run: &Run, tally: &mut Tally) {
-    match &run.verdict {
-        Verdict::Stale(_) => tally.saw(Seen::RunStale),
-        Verdict::OverAllowance => tally.saw(Seen::OverAllowance),
-        Verdict::Expired => tally.saw(Seen::CopyExpired),
-        Verdict::IdReused => tally.saw(Seen::IdReused),
-        Verdict::Decided(first, _) if *first < run.position => tally.saw(Seen::RepeatAnswered),
-        Verdict::Decided(_, Err(abort)) => match abort.code {
+    match &run.exec_result {
+        ExecResult::Stale(_) => tally.saw(Seen::RunStale),
+        ExecResult::OverAllowance => tally.saw(Seen::OverAllowance),
+        ExecResult::Expired => tally.saw(Seen::CopyExpired),
+        ExecResult::IdReused => tally.saw(Seen::IdReused),
+        ExecResult::Decided(first, _) if *first < run.position => tally.saw(Seen::RepeatAnswered),
+        ExecResult::Decided(_, Err(abort)) => match abort.code {
             AbortCode::TooLarge => tally.saw(Seen::TooLarge),
             AbortCode::OutOfFuel => tally.saw(Seen::OutOfFuel),
             AbortCode::VersionUnavailable => tally.saw(Seen::RollBackUnavailable),
             AbortCode::ProcedureDisabled => tally.saw(Seen::CallDisabled),
             _ => {}
         },
-        Verdict::Decided(..) if run.took_effect => match run.txn.op {
+        ExecResult::Decided(..) if run.took_effect => match run.txn.op {
             Op::Deploy { .. } => tally.saw(Seen::ModuleDeployed),
             Op::Revise { revision: Revision::RollBack { .. }, .. } => {
                 tally.saw(Seen::ModuleRolledBack)
             }
             _ => {}
         },
-        Verdict::Decided(..) => {}
+        ExecResult::Decided(..) => {}
     }
 }

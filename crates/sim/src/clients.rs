@@ -8,7 +8,7 @@ use lockstep_model::{
     LogTime, NodeId, Tenant, codec,
     txn::{Draft, Txn},
 };
-use lockstep_sequencer::{Answer, Caller, Submission, Token, Wait};
+use lockstep_sequencer::{Answer, Caller, Submission, SubmissionId, Wait};
 use tracing::debug;
 
 use crate::{
@@ -19,12 +19,12 @@ use crate::{
     world::{Event, World},
 };
 
-const MOST_ATTEMPTS: u32 = 4;
+const MAX_ATTEMPTS: u32 = 4;
 
 pub struct Clients {
     workload: Workload,
     kinds: EnumMap<Kind, u64>,
-    waiting: BTreeMap<Token, Attempt>,
+    waiting: BTreeMap<SubmissionId, Attempt>,
     /// The mean gap between requests, and until when it holds.
     pace: (Micros, Micros),
 }
@@ -49,7 +49,13 @@ impl World {
     }
 
     /// Gives a request to a sequencer. If that is down, the answer is [`Answer::Unknown`].
-    pub fn submit(&mut self, via: NodeId, txn: &Txn, wait: Wait, timeout_us: Micros) -> Token {
+    pub fn submit(
+        &mut self,
+        via: NodeId,
+        txn: &Txn,
+        wait: Wait,
+        timeout_us: Micros,
+    ) -> SubmissionId {
         let tenant = match self.scenario.tenants {
             0 => Tenant::ANYONE,
             count => Tenant(self.dice.between(1, count.into()) as u32),
@@ -65,23 +71,24 @@ impl World {
         txn: &Txn,
         wait: Wait,
         timeout_us: Micros,
-    ) -> Token {
-        let token = self.audit.submitted(txn.clone(), tenant, via, self.ledger.head().time);
+    ) -> SubmissionId {
+        let submission_id =
+            self.audit.submitted(txn.clone(), tenant, via, self.log_history.head().time);
         let _tracing = self.tracing_as(via);
-        debug!("is given {token:?} for {wait:?} within {} ms: {txn:?}", timeout_us / MS);
+        debug!("is given {submission_id:?} for {wait:?} within {} ms: {txn:?}", timeout_us / MS);
         let (timeout, connection) = (Duration::from_micros(timeout_us), self.dice.between(0, 3));
         let caller = Caller { tenant, connection, is_admin: tenant <= Tenant::ROOT };
         let submission = Submission::new(txn, self.scenario.topology, wait, timeout, caller);
         match &mut self.machine_mut(via).process {
-            Some(process) => _ = process.callers.insert(token, None),
-            None => self.audit.answered(token, Answer::Unknown),
+            Some(process) => _ = process.callers.insert(submission_id, None),
+            None => self.audit.answered(submission_id, Answer::Unknown),
         }
-        self.give(via, Input::Submit(token, submission, timeout));
-        token
+        self.give(via, Input::Submit(submission_id, submission, timeout));
+        submission_id
     }
 
-    pub fn answer(&self, token: Token) -> Option<&Answer> {
-        self.audit.answer(token)
+    pub fn answer(&self, submission_id: SubmissionId) -> Option<&Answer> {
+        self.audit.answer(submission_id)
     }
 
     pub(crate) fn new_request(&mut self) {
@@ -118,18 +125,18 @@ impl World {
             let via = self.dice.pick(&up);
             let wait = if self.dice.percent(20) { Wait::Saved } else { Wait::Outcome };
             let timeout_us = self.dice.pick(&[3 * MS, 50 * MS, 500 * MS, 2 * SECOND, 6 * SECOND]);
-            let token = self.submit(via, &attempt.txn, wait, timeout_us);
-            self.clients.waiting.insert(token, attempt);
+            let submission_id = self.submit(via, &attempt.txn, wait, timeout_us);
+            self.clients.waiting.insert(submission_id, attempt);
         }
     }
 
-    pub(crate) fn answered(&mut self, token: Token, answer: Answer) {
-        debug!("answers {token:?}: {answer:?}");
-        self.digest.update(&codec::encode(&(self.now, token.0, format!("{answer:?}"))));
+    pub(crate) fn answered(&mut self, submission_id: SubmissionId, answer: Answer) {
+        debug!("answers {submission_id:?}: {answer:?}");
+        self.digest.update(&codec::encode(&(self.now, submission_id.0, format!("{answer:?}"))));
         self.tally.saw(Seen::AnswerChecked);
-        self.audit.answered(token, answer.clone());
+        self.audit.answered(submission_id, answer.clone());
 
-        let Some(mut attempt) = self.clients.waiting.remove(&token) else { return };
+        let Some(mut attempt) = self.clients.waiting.remove(&submission_id) else { return };
         attempt.number += 1;
         let remembered_us = self.scenario.settings.record_expiry(LogTime::default()).millis * MS;
         let (chance, delay_us) = match answer {
@@ -137,7 +144,7 @@ impl World {
             Answer::Saved(_) => (50, self.dice.spread(10, SECOND)),
             Answer::Refused(_) | Answer::Unknown => (60, self.dice.spread(MS, 2 * SECOND)),
         };
-        if attempt.number <= MOST_ATTEMPTS && self.dice.percent(chance) {
+        if attempt.number <= MAX_ATTEMPTS && self.dice.percent(chance) {
             self.after(delay_us, Event::Attempt(attempt.into()));
         }
     }

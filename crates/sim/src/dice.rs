@@ -14,15 +14,15 @@ impl Dice {
     }
 
     /// Uniform, with both ends included.
-    pub fn between(&mut self, least: u64, most: u64) -> u64 {
-        self.0.u64(least..=most)
+    pub fn between(&mut self, min: u64, max: u64) -> u64 {
+        self.0.u64(min..=max)
     }
 
     /// About as likely in each doubling, so that small and large values both come up.
-    pub fn spread(&mut self, least: u64, most: u64) -> u64 {
-        let doublings = self.between(0, (most / least).ilog2().into());
-        let from = least << doublings;
-        self.between(from, most.min(2 * from))
+    pub fn spread(&mut self, min: u64, max: u64) -> u64 {
+        let doublings = self.between(0, (max / min).ilog2().into());
+        let from = min << doublings;
+        self.between(from, max.min(2 * from))
     }
 
     pub fn percent(&mut self, chance: u64) -> bool {

@@ -128,9 +128,9 @@ impl World {
         for input in inbox.drain(..) {
             match input {
                 Input::Message(from, message) => sequencer.receive(time, from, *message),
-                Input::Submit(token, submission, timeout) => {
-                    callers.insert(token, Some(time + timeout));
-                    sequencer.submit(time, token, submission, std::time::Duration::ZERO);
+                Input::Submit(submission_id, submission, timeout) => {
+                    callers.insert(submission_id, Some(time + timeout));
+                    sequencer.submit(time, submission_id, submission, std::time::Duration::ZERO);
                 }
                 Input::Synced(writes) => sequencer.synced(writes),
                 Input::Drain => sequencer.drain(),
@@ -149,14 +149,17 @@ impl World {
         effects.writes.into_iter().for_each(|write| self.write(node, write));
         self.begin_sync(node);
         effects.messages.into_iter().for_each(|(to, message)| self.send(node, to, message));
-        for (token, answer) in effects.answers {
+        for (submission_id, answer) in effects.answers {
             self.check_position(node, &answer);
-            let waited = self.process(node).callers.remove(&token).is_some();
-            assert!(waited, "{node} answered {token:?}, which is not waiting there");
-            self.answered(token, answer);
+            let waited = self.process(node).callers.remove(&submission_id).is_some();
+            assert!(waited, "{node} answered {submission_id:?}, which is not waiting there");
+            self.answered(submission_id, answer);
         }
-        for (token, limit) in &self.process(node).callers {
-            assert!(*limit > Some(time), "{node} leaves {token:?} unanswered past its timeout");
+        for (submission_id, limit) in &self.process(node).callers {
+            assert!(
+                *limit > Some(time),
+                "{node} leaves {submission_id:?} unanswered past its timeout"
+            );
         }
         Ok(next)
     }

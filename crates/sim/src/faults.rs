@@ -50,17 +50,17 @@ impl World {
         machine.paused_until = 0;
         machine.down_until = machine.down_until.max(now + down_us);
         let callers = machine.process.take().map(|process| process.callers).unwrap_or_default();
-        callers.into_keys().for_each(|token| self.answered(token, Answer::Unknown));
+        callers.into_keys().for_each(|submission_id| self.answered(submission_id, Answer::Unknown));
         self.check_durable();
         self.after(down_us, Event::Start(node));
     }
 
-    /// Tells a node to stop. It does once it has drained, or after `patience_us` at the latest.
-    pub fn drain(&mut self, node: NodeId, patience_us: Micros, down_us: Micros) {
+    /// Tells a node to stop. It does once it has drained, or after `max_wait_us` at the latest.
+    pub fn drain(&mut self, node: NodeId, max_wait_us: Micros, down_us: Micros) {
         let Some(process) = &mut self.machine_mut(node).process else { return };
         process.down_once_drained = Some(down_us);
         self.give(node, Input::Drain);
-        self.after_on(patience_us, node, Local::Crash { down_us });
+        self.after_on(max_wait_us, node, Local::Crash { down_us });
     }
 
     /// Freezes a process. Its clock and its disk go on, and messages pile up for it.

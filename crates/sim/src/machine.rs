@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use lockstep_executor::{Done, Replica};
 use lockstep_model::{Counters, Epoch, NodeId, Time, log::Cut, message::Message, store::Promises};
-use lockstep_sequencer::{Sequencer, Submission, Token, recovery::Voucher};
+use lockstep_sequencer::{Sequencer, Submission, SubmissionId, recovery::Voucher};
 
 use crate::{
     Micros,
@@ -69,7 +69,7 @@ pub struct Process {
     pub alarms: Vec<Micros>,
     pub syncing: bool,
     /// Submissions that await their answer, with the end of their timeouts once the core has them.
-    pub callers: BTreeMap<Token, Option<Time>>,
+    pub callers: BTreeMap<SubmissionId, Option<Time>>,
     /// If set, it crashes in the middle of its next write, and stays down this long.
     pub ambush: Option<Micros>,
     /// If set, it has been told to stop, and will stay down this long.
@@ -85,7 +85,7 @@ pub enum Core {
 
 pub enum Input {
     Message(NodeId, Box<Message>),
-    Submit(Token, Submission, std::time::Duration),
+    Submit(SubmissionId, Submission, std::time::Duration),
     Synced(usize),
     Finished(Done),
     Drain,
@@ -144,12 +144,12 @@ impl Machine {
     pub fn describe(&self, now: Micros) -> String {
         let state = match (self.sequencer_status(now), self.replica_status(now)) {
             (Some(status), _) => format!(
-                "serving {}, leads lane {}, leads epochs {}, epoch {}, horizon {}, pending {} {:?}",
+                "serving {}, leads lane {}, leads epochs {}, epoch {}, truncation point {}, pending {} {:?}",
                 status.serving,
                 status.lane_leader,
                 status.epoch_leader,
                 status.epoch,
-                status.horizon,
+                status.truncation_point,
                 status.pending,
                 status.notes
             ),

@@ -12,7 +12,7 @@ use crate::{
     world::{Event, Local, World, group_of},
 };
 
-const MOST_BACKUPS: u64 = 6;
+const MAX_BACKUPS: u64 = 6;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Enum, strum::IntoStaticStr)]
 #[strum(serialize_all = "snake_case")]
@@ -98,8 +98,8 @@ impl World {
         match incident {
             Incident::Crash => self.crash(node, span_us),
             Incident::Drain => {
-                let patience_us = self.any_span();
-                self.drain(node, patience_us, span_us);
+                let max_wait_us = self.any_span();
+                self.drain(node, max_wait_us, span_us);
             }
             Incident::Ambush => {
                 let process = &mut self.machine_mut(node).process;
@@ -226,7 +226,7 @@ impl World {
         // A copy of a rotten row would bring the rot back at a time that nothing accounts for.
         if self.dice.percent(2) && self.machine(node).rot.is_none() {
             let backup = self.back_up(node);
-            let slot = self.dice.between(0, MOST_BACKUPS - 1) as usize;
+            let slot = self.dice.between(0, MAX_BACKUPS - 1) as usize;
             let backups = &mut self.machine_mut(node).backups;
             match backups.get_mut(slot) {
                 Some(old) => *old = backup,
@@ -276,8 +276,8 @@ impl World {
     }
 
     fn any_span(&mut self) -> Micros {
-        let least = self.dice.pick(&[MS, 30 * MS, 200 * MS]);
-        self.dice.spread(least, 2500 * MS)
+        let min = self.dice.pick(&[MS, 30 * MS, 200 * MS]);
+        self.dice.spread(min, 2500 * MS)
     }
 
     fn any_victim(&mut self) -> NodeId {

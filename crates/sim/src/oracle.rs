@@ -6,12 +6,12 @@
 use std::collections::BTreeMap;
 
 use lockstep_model::{
-    Blob, Digest, Epoch, HashMap, LogTime, NodeId, PartitionId, Position, Settings, Slot,
-    StateHash, Topology, Verdict, Workspace,
+    Blob, Digest, Epoch, ExecResult, HashMap, LogTime, NodeId, PartitionId, Position, Settings,
+    Slot, StateHash, Topology, Workspace,
     catalog::Catalog,
     codec, evaluate,
     log::{self, Batch, EpochRecord},
-    txn::{Record, Txn},
+    txn::{IdempotencyRecord, Txn},
 };
 
 use crate::procedures::Procedures;
@@ -21,13 +21,13 @@ pub struct Oracle {
     settings: Settings,
     rows: BTreeMap<Blob, Blob>,
     /// With the time at which each is forgotten.
-    records: HashMap<(Slot, Digest), (Record, LogTime)>,
+    records: HashMap<(Slot, Digest), (IdempotencyRecord, LogTime)>,
     catalog: Catalog,
     current: Vec<StateHash>,
     /// By epoch, then by partition.
     hashes: Vec<Vec<StateHash>>,
     /// By origin, boot, batch number and ordinal.
-    verdicts: HashMap<(NodeId, u64, u64, u32), Verdict>,
+    exec_results: HashMap<(NodeId, u64, u64, u32), ExecResult>,
 }
 
 /// One copy of a request, at its place in the order.
@@ -36,7 +36,7 @@ pub struct Run {
     pub origin: NodeId,
     pub position: Position,
     pub time: LogTime,
-    pub verdict: Verdict,
+    pub exec_result: ExecResult,
     /// Whether it changed anything: a row, a record or the catalog.
     pub took_effect: bool,
 }
@@ -52,7 +52,7 @@ impl Oracle {
             catalog: Catalog::default(),
             current: empty.clone(),
             hashes: vec![empty],
-            verdicts: HashMap::default(),
+            exec_results: HashMap::default(),
         }
     }
 
@@ -60,8 +60,8 @@ impl Oracle {
         Some(self.hashes.get(epoch.0 as usize)?[partition.index()])
     }
 
-    pub fn verdict(&self, seat: (NodeId, u64, u64, u32)) -> Option<&Verdict> {
-        self.verdicts.get(&seat)
+    pub fn exec_result(&self, envelope: (NodeId, u64, u64, u32)) -> Option<&ExecResult> {
+        self.exec_results.get(&envelope)
     }
 
     pub fn version_of(&self, module: &str) -> u32 {
@@ -70,41 +70,41 @@ impl Oracle {
     }
 
     pub fn run_epoch(&mut self, record: &EpochRecord, batches: &[Batch]) -> Vec<Run> {
-        let mut seats = Vec::new();
+        let mut envelopes = Vec::new();
         for (batch, offsets) in log::order(batches) {
             let locals = batch.locals.iter().map(|(_, section)| section);
-            for section in [&batch.crossing].into_iter().chain(locals) {
+            for section in [&batch.cross_partition].into_iter().chain(locals) {
                 for (ordinal, txn) in (section.first_ordinal..).zip(section.encoded_txns()) {
-                    seats.push((offsets.index_of(ordinal), batch, ordinal, txn));
+                    envelopes.push((offsets.index_of(ordinal), batch, ordinal, txn));
                 }
             }
         }
-        seats.sort_by_key(|&(index, ..)| index);
+        envelopes.sort_by_key(|&(index, ..)| index);
 
         let mut runs = Vec::new();
-        for (index, Batch { id, deadline, .. }, ordinal, txn) in seats {
+        for (index, Batch { id, deadline, .. }, ordinal, txn) in envelopes {
             assert_eq!(index as usize, runs.len(), "an epoch's indexes have a gap or a repeat");
             let txn: Txn = codec::decode(txn).expect("the log holds transactions");
             let (position, time) = (Position { epoch: record.epoch, index }, record.time);
-            let (verdict, took_effect) = match &txn.op {
+            let (exec_result, took_effect) = match &txn.op {
                 op if op.changes_catalog() => {
                     let mut added = StateHash::default();
-                    let verdict = self.catalog.change(op, position, &mut added);
+                    let exec_result = self.catalog.change(op, position, &mut added);
                     self.current.iter_mut().for_each(|hash| *hash += added);
-                    (verdict, added != StateHash::default())
+                    (exec_result, added != StateHash::default())
                 }
                 _ => self.run(&txn, position, time, time > *deadline),
             };
-            self.verdicts.insert((id.origin, id.boot, id.number, ordinal), verdict.clone());
-            runs.push(Run { txn, origin: id.origin, position, time, verdict, took_effect });
+            self.exec_results.insert((id.origin, id.boot, id.number, ordinal), exec_result.clone());
+            runs.push(Run { txn, origin: id.origin, position, time, exec_result, took_effect });
         }
         self.hashes.push(self.current.clone());
         runs
     }
 
-    fn run(&mut self, txn: &Txn, at: Position, time: LogTime, expired: bool) -> (Verdict, bool) {
+    fn run(&mut self, txn: &Txn, at: Position, time: LogTime, expired: bool) -> (ExecResult, bool) {
         let mut workspace = Workspace::default();
-        for access in &txn.footprint.accesses {
+        for access in &txn.read_write_set.accesses {
             if access.prefix {
                 let rows = self.rows.range(access.key.clone()..);
                 let rows = rows.take_while(|(key, _)| access.covers(key));
@@ -113,13 +113,13 @@ impl Oracle {
                 workspace.declare_key(access, self.rows.get(&access.key).cloned());
             }
         }
-        workspace.set_allowance(txn.footprint.allowance);
-        workspace.check_partitions(&txn.footprint, self.topology);
-        let request = txn.footprint.request;
+        workspace.set_allowance(txn.read_write_set.allowance);
+        workspace.check_partitions(&txn.read_write_set, self.topology);
+        let request = txn.read_write_set.request;
         let prior = request.and_then(|request| self.records.get(&(request.slot, request.id)));
         let prior = prior.filter(|(_, expiry)| *expiry > time).map(|(record, _)| record.clone());
 
-        let (verdict, record) =
+        let (exec_result, record) =
             evaluate(txn, at, expired, prior, &mut workspace, &self.catalog, &mut Procedures);
 
         let mut took_effect = false;
@@ -141,6 +141,6 @@ impl Oracle {
             let expiry = self.settings.record_expiry(time);
             self.records.insert((request.slot, request.id), (record, expiry));
         }
-        (verdict, took_effect)
+        (exec_result, took_effect)
     }
 }

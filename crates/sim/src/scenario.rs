@@ -1,5 +1,5 @@
 //! What a seed decides before the run starts. Limits are shrunk until what takes hours in
-//! production (eviction, trimming, expiry, a state fetch) takes a fraction of a second.
+//! production (eviction, trimming, expiry, a state transfer) takes a fraction of a second.
 
 use std::time::Duration;
 
@@ -129,8 +129,8 @@ impl Scenario {
 }
 
 fn settings(dice: &mut Dice, bulky: bool) -> Settings {
-    let mut millis = |least, most| Duration::from_millis(dice.spread(least, most));
-    let least_chunk_bytes = if bulky { 64 << 10 } else { 64 };
+    let mut millis = |min, max| Duration::from_millis(dice.spread(min, max));
+    let min_chunk_bytes = if bulky { 64 << 10 } else { 64 };
     let (epoch_interval, request_ttl) = (millis(2, 20), millis(500, 6000));
     let (copy_lifetime, election_timeout) = (millis(300, 4000), millis(30, 100));
     let checkpoint_interval = millis(20, 600);
@@ -138,7 +138,7 @@ fn settings(dice: &mut Dice, bulky: bool) -> Settings {
     let record_bytes = if dice.percent(5) { 16 << 10 } else { 1 << 30 };
     let checkpoint_bytes = dice.spread(512, 1 << 20) as usize;
     let replay_epochs = dice.spread(1, 200);
-    let fetch_chunk_bytes = dice.spread(least_chunk_bytes, 128 * least_chunk_bytes) as usize;
+    let fetch_chunk_bytes = dice.spread(min_chunk_bytes, 128 * min_chunk_bytes) as usize;
     let small_log = !bulky && dice.percent(20);
     let log_bytes = if small_log { dice.spread(32 << 10, 512 << 10) as usize } else { 1 << 30 };
     Settings {
@@ -150,12 +150,12 @@ fn settings(dice: &mut Dice, bulky: bool) -> Settings {
         checkpoint_interval,
         replay_epochs,
         fetch_chunk_bytes,
-        piece_bytes: fetch_chunk_bytes,
+        fragment_bytes: fetch_chunk_bytes,
         memory: Memory {
             cache_bytes,
             record_bytes,
             checkpoint_bytes,
-            kept_bytes: 4 * checkpoint_bytes,
+            sent_log_bytes: 4 * checkpoint_bytes,
             log_bytes,
             task_bytes: dice.spread(4 << 10, 16 << 20) as usize,
             inbox_bytes: dice.spread(256, 16 << 20) as usize,

@@ -6,7 +6,7 @@ use lockstep_model::{
     store::LogId,
     txn::{Draft, Mutation, Op},
 };
-use lockstep_sequencer::{Answer, Token, Wait};
+use lockstep_sequencer::{Answer, SubmissionId, Wait};
 
 use crate::{
     MS, Micros, SECOND, Seen,
@@ -16,7 +16,7 @@ use crate::{
 };
 
 /// For each demand, in simulated time.
-const PATIENCE_US: Micros = 30 * SECOND;
+const TIMEOUT_US: Micros = 30 * SECOND;
 
 impl World {
     /// # Panics
@@ -27,7 +27,7 @@ impl World {
         let healed_at = self.now;
         self.recover_if_prescribed();
         self.demand_serving();
-        assert!(self.now - healed_at <= PATIENCE_US, "the cluster took too long to serve again");
+        assert!(self.now - healed_at <= TIMEOUT_US, "the cluster took too long to serve again");
 
         // Writing every blind key also brings any rot to light.
         let (tags, topology) = (self.scenario.tags, self.scenario.topology);
@@ -38,7 +38,7 @@ impl World {
         requests.extend(anywhere.iter().copied().cycle().zip(writes));
         self.demand_commits(requests);
 
-        let head = self.ledger.head().clone();
+        let head = self.log_history.head().clone();
         self.demand("every replica has the serial run's hash at one epoch", |world| {
             let complete = |node| Some(world.replica_status(node)?.complete);
             let common = topology.replicas().map(complete).min().flatten();
@@ -53,7 +53,7 @@ impl World {
             topology.sequencers().all(|node| {
                 let NodeId::Sequencer(lane, _) = node else { unreachable!() };
                 let base = |log| world.machine(node).log_disk.durable.log(log).base.index;
-                let mut homes = world.ledger.homes(head.epoch).iter();
+                let mut homes = world.log_history.homes(head.epoch).iter();
                 base(LogId::Lane) >= head.cuts[lane.index()].entry.index
                     && (!world.epoch_members.contains(&node)
                         || homes.any(|home| home.index <= base(LogId::Epochs)))
@@ -71,7 +71,7 @@ impl World {
     /// # Panics
     /// If that takes too long.
     pub fn demand(&mut self, what: &str, mut holds: impl FnMut(&mut World) -> bool) {
-        let limit = self.now + PATIENCE_US;
+        let limit = self.now + TIMEOUT_US;
         while !holds(self) {
             assert!(self.now < limit, "waited in vain until {what}\n{}", self.describe());
             self.run_for(10 * MS);
@@ -88,15 +88,17 @@ impl World {
     /// Submits each request through its sequencer, again and again if need be, until it commits.
     fn demand_commits(&mut self, requests: Vec<(NodeId, Draft)>) {
         let sealed =
-            requests.into_iter().map(|(via, draft)| (via, self.seal(draft), None::<Token>));
+            requests.into_iter().map(|(via, draft)| (via, self.seal(draft), None::<SubmissionId>));
         let mut open: Vec<_> = sealed.collect();
         self.demand("fresh requests commit", |world| {
-            open.retain_mut(|(via, txn, token)| match token.map(|token| world.answer(token)) {
-                Some(Some(Answer::Decided(_, Ok(_)))) => false,
-                Some(None) => true,
-                _ => {
-                    *token = Some(world.submit(*via, txn, Wait::Outcome, 2 * SECOND));
-                    true
+            open.retain_mut(|(via, txn, submission_id)| {
+                match submission_id.map(|submission_id| world.answer(submission_id)) {
+                    Some(Some(Answer::Decided(_, Ok(_)))) => false,
+                    Some(None) => true,
+                    _ => {
+                        *submission_id = Some(world.submit(*via, txn, Wait::Outcome, 2 * SECOND));
+                        true
+                    }
                 }
             });
             open.is_empty()

@@ -35,18 +35,18 @@ pub struct Failure {
     pub message: String,
 }
 
-/// Starts no more seeds once `most_failures` have failed. Seeds start in order, so the first
+/// Starts no more seeds once `max_failures` have failed. Seeds start in order, so the first
 /// failure is the same whatever the threads do. `progress` is called after each seed.
 pub fn sweep(
     seeds: Range<u64>,
     threads: usize,
-    most_failures: usize,
+    max_failures: usize,
     progress: impl Fn(&Sweep) + Sync,
 ) -> Sweep {
     let (next, sweep) = (AtomicU64::new(seeds.start), Mutex::new(Sweep::default()));
     let lock = || sweep.lock().expect("nothing panics with the lock");
     let work = || {
-        while lock().failures.len() < most_failures {
+        while lock().failures.len() < max_failures {
             let seed = next.fetch_add(1, Ordering::Relaxed);
             if seed >= seeds.end {
                 break;

@@ -24,7 +24,7 @@ pub enum Seen {
     MachineReplaced,
 
     AnswerChecked,
-    VerdictChecked,
+    ExecResultChecked,
     HashChecked,
 
     Epoch,

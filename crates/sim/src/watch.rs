@@ -1,8 +1,8 @@
-//! The checks on nodes: everything that one writes, says or hashes is compared with the ledger and
+//! The checks on nodes: everything that one writes, says or hashes is compared with the log history and
 //! the oracle as it happens, whether or not the message would have arrived.
 
 use lockstep_model::{
-    Digest, Epoch, Event as Counted, NodeId, StateHash, Verdict, Zone, codec,
+    Digest, Epoch, Event as Counted, ExecResult, NodeId, StateHash, Zone, codec,
     log::{EpochRecord, Stamp},
     message::{Addressed, Down, Message, Order, Sibling},
     store::{EntryId, LogId, LogWrite},
@@ -26,8 +26,8 @@ impl World {
         let ids = self.machine_mut(node).log_disk.write(write);
         for (entry, ids) in entries.iter().zip(ids.windows(2)) {
             match log {
-                LogId::Lane => self.ledger.lane_written(lane, entry, ids[1], ids[0]),
-                LogId::Epochs => self.ledger.epoch_written(entry, ids[1]),
+                LogId::Lane => self.log_history.lane_written(lane, entry, ids[1], ids[0]),
+                LogId::Epochs => self.log_history.epoch_written(entry, ids[1]),
             }
         }
     }
@@ -38,31 +38,37 @@ impl World {
             Message::Order(Order::Epochs { records, .. }) => {
                 records.iter().for_each(|record| self.release(record.stamp()));
             }
-            // A feed from a stash names an epoch behind the horizon, whose hash its sender lacks.
-            Message::Down(Down::Feed(feed)) if feed.through.hash == Digest::default() => {
-                let (epoch, horizon) = (feed.through.epoch, self.ledger.head().horizon);
-                assert!(epoch == Epoch(0) || epoch < horizon, "{from} feeds {epoch} with no hash");
+            // A feed from a copy-forward names an epoch behind the truncation point, whose hash its sender lacks.
+            Message::Down(Down::Slices(feed)) if feed.through.hash == Digest::default() => {
+                let (epoch, truncation_point) =
+                    (feed.through.epoch, self.log_history.head().truncation_point);
+                assert!(
+                    epoch == Epoch(0) || epoch < truncation_point,
+                    "{from} feeds {epoch} with no hash"
+                );
             }
-            Message::Down(Down::Feed(feed)) => self.release(feed.through),
+            Message::Down(Down::Slices(feed)) => self.release(feed.through),
             Message::Down(Down::Forked) => panic!("{from} tells {to} that their histories differ"),
             Message::Sibling(Sibling::Hash(epoch, hash)) => self.check_hash(from, *epoch, *hash),
-            Message::Verdicts { origin, verdicts } => {
-                for Addressed { boot, batch, ordinal, verdict, .. } in codec::each(verdicts) {
-                    let verdict: Verdict = codec::decode(verdict.0).expect("a verdict");
-                    let serial = self.oracle.verdict((*origin, boot, batch, ordinal));
-                    assert_eq!(Some(&verdict), serial, "{from} differs from the serial run");
-                    self.tally.saw(Seen::VerdictChecked);
+            Message::ExecResults { origin, exec_results } => {
+                for Addressed { boot, batch, ordinal, exec_result, .. } in codec::each(exec_results)
+                {
+                    let exec_result: ExecResult =
+                        codec::decode(exec_result.0).expect("an execution result");
+                    let serial = self.oracle.exec_result((*origin, boot, batch, ordinal));
+                    assert_eq!(Some(&exec_result), serial, "{from} differs from the serial run");
+                    self.tally.saw(Seen::ExecResultChecked);
                 }
             }
             _ => {}
         }
     }
 
-    /// Sequencers reach each other; a replica reaches only its siblings and its feeders.
+    /// Sequencers reach each other; a replica reaches only its siblings and its dispatchers.
     fn connected(&self, from: NodeId, to: NodeId) -> bool {
         match (from.min(to), from.max(to)) {
             (NodeId::Sequencer(lane, _), NodeId::Replica(partition, _)) => {
-                self.scenario.topology.feeder_of(partition) == lane
+                self.scenario.topology.dispatcher_of(partition) == lane
             }
             (NodeId::Replica(a, _), NodeId::Replica(b, _)) => a == b && from != to,
             _ => from != to,
@@ -75,13 +81,13 @@ impl World {
         let (Answer::Saved(position) | Answer::Decided(position, _)) = answer else { return };
         if position.epoch > self.head() {
             let log = self.machine(node).log_disk.written(LogId::Epochs);
-            let stamp = self.ledger.candidate(position.epoch, |home| log.holds(home));
+            let stamp = self.log_history.candidate(position.epoch, |home| log.holds(home));
             self.release(stamp.unwrap_or_else(|| panic!("{answer:?} names an unknown epoch")));
         }
     }
 
     fn release(&mut self, stamp: Stamp) {
-        let epochs = self.ledger.release(stamp);
+        let epochs = self.log_history.release(stamp);
         if !epochs.is_empty() {
             self.check_durable();
         }
@@ -91,7 +97,7 @@ impl World {
             for run in self.oracle.run_epoch(&record, &batches) {
                 debug!(
                     "{} from {}: {:?} gives {:?}",
-                    run.position, run.origin, run.txn, run.verdict
+                    run.position, run.origin, run.txn, run.exec_result
                 );
                 self.audit.ran(run, &mut self.tally);
             }
@@ -101,12 +107,12 @@ impl World {
     /// The newest released epoch and all that it covers are on a majority of disks, now and at
     /// every later moment. Hash chains extend that to every earlier epoch, and so to every answer.
     pub(crate) fn check_durable(&self) {
-        let EpochRecord { epoch, cuts, .. } = self.ledger.head();
+        let EpochRecord { epoch, cuts, .. } = self.log_history.head();
         let on_majority = |members: &[NodeId], log, id: EntryId| {
             let holds = |node: &&NodeId| self.machine(**node).log_disk.vouches_for(log, id);
             members.iter().filter(holds).count() > members.len() / 2
         };
-        let mut homes = self.ledger.homes(*epoch).iter();
+        let mut homes = self.log_history.homes(*epoch).iter();
         assert!(
             *epoch == Epoch(0)
                 || homes.any(|&id| on_majority(&self.epoch_members, LogId::Epochs, id)),
@@ -165,14 +171,14 @@ impl World {
     }
 
     fn follow_damage(&mut self, node: NodeId) {
-        let (machine, head) = (self.machine(node), self.ledger.head());
+        let (machine, head) = (self.machine(node), self.log_history.head());
         let damage = match (machine.damage, node) {
             (Some(Damage::Open), _) if machine.serving(self.now) => {
                 let lane = if let NodeId::Sequencer(lane, _) = node { lane.index() } else { 0 };
                 Some(Damage::Healing(head.epoch, head.cuts[lane]))
             }
             (Some(Damage::Healing(epoch, cut)), NodeId::Sequencer(..)) => {
-                let (disk, homes) = (&machine.log_disk.durable, self.ledger.homes(epoch));
+                let (disk, homes) = (&machine.log_disk.durable, self.log_history.homes(epoch));
                 let whole = disk.holds(LogId::Lane, cut.entry)
                     && disk.log(LogId::Lane).vote.intact
                     && (!self.epoch_members.contains(&node)

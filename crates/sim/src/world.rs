@@ -14,14 +14,14 @@ use crate::{
     audit::Audit,
     clients::{Attempt, Clients},
     dice::Dice,
-    ledger::Ledger,
+    log_history::LogHistory,
     machine::{Backup, Input, Machine},
     network::Network,
     oracle::Oracle,
 };
 
-/// A run that takes more events than this is going round in circles.
-const MOST_EVENTS: u64 = 50_000_000;
+/// A run that takes more events than this is going round in components.
+const MAX_EVENTS: u64 = 50_000_000;
 
 pub struct World {
     pub(crate) scenario: Scenario,
@@ -36,7 +36,7 @@ pub struct World {
     pub(crate) network: Network,
     pub(crate) clients: Clients,
 
-    pub(crate) ledger: Ledger,
+    pub(crate) log_history: LogHistory,
     pub(crate) oracle: Oracle,
     pub(crate) audit: Audit,
     pub(crate) tally: Tally,
@@ -100,7 +100,7 @@ impl World {
             network: Network::new(machines.len(), link_us, weather, &mut dice),
             machines,
             clients: Clients::new(&scenario, Dice::new(dice.any())),
-            ledger: Ledger::new(topology),
+            log_history: LogHistory::new(topology),
             oracle: Oracle::new(topology, scenario.settings.clone()),
             audit: Audit::new(scenario.settings.request_ttl),
             tally: Tally::default(),
@@ -133,7 +133,7 @@ impl World {
 
     /// The newest epoch that any node has released.
     pub fn head(&self) -> Epoch {
-        self.ledger.head().epoch
+        self.log_history.head().epoch
     }
 
     /// The counts so far.
@@ -181,11 +181,7 @@ impl World {
 
     pub(crate) fn after(&mut self, delay_us: Micros, event: Event) {
         self.scheduled += 1;
-        assert!(
-            self.scheduled < MOST_EVENTS,
-            "the nodes are busy without end\n{}",
-            self.describe()
-        );
+        assert!(self.scheduled < MAX_EVENTS, "the nodes are busy without end\n{}", self.describe());
         self.agenda.push(Scheduled { key: (self.now + delay_us, self.scheduled), event });
     }
 

@@ -7,7 +7,7 @@ use lockstep_model::{
     Event, LaneId, NodeId, Output, PartitionId, Settings, Topology, Zone,
     txn::{Access, Check, Condition, Draft, Mutation, Op},
 };
-use lockstep_sequencer::{Answer, Refusal, Token, Wait, recovery::Judgement};
+use lockstep_sequencer::{Answer, Refusal, SubmissionId, Wait, recovery::Judgement};
 use lockstep_sim::{Backup, MS, Micros, SECOND, Scenario, Seen, World};
 
 const SMALL: Topology = Topology { lanes: 1, partitions: 2 };
@@ -20,10 +20,10 @@ fn running(topology: Topology) -> World {
     world
 }
 
-/// Frames of 1 MiB in place of 1 GiB, and pieces to match.
+/// Frames of 1 MiB in place of 1 GiB, and fragments to match.
 fn running_with_small_frames() -> World {
     let mut scenario = Scenario { frame_bytes: 1 << 20, ..Scenario::calm(1, SMALL) };
-    (scenario.settings.piece_bytes, scenario.settings.fetch_chunk_bytes) = (64 << 10, 64 << 10);
+    (scenario.settings.fragment_bytes, scenario.settings.fetch_chunk_bytes) = (64 << 10, 64 << 10);
     let mut world = World::new(scenario);
     world.demand_serving();
     world.run_for(SECOND);
@@ -50,9 +50,9 @@ fn key_on(topology: Topology, partition: u16) -> String {
 /// One submission, with no retry.
 fn ask(world: &mut World, via: NodeId, draft: Draft, timeout_us: Micros) -> Answer {
     let txn = world.seal(draft);
-    let token = world.submit(via, &txn, Wait::Outcome, timeout_us);
-    world.demand("it is answered", |world| world.answer(token).is_some());
-    world.answer(token).unwrap().clone()
+    let submission_id = world.submit(via, &txn, Wait::Outcome, timeout_us);
+    world.demand("it is answered", |world| world.answer(submission_id).is_some());
+    world.answer(submission_id).unwrap().clone()
 }
 
 fn value_of(world: &mut World, via: NodeId, key: &str) -> String {
@@ -78,14 +78,14 @@ fn a_drop_sells_exactly_its_stock_though_the_epoch_leader_dies() {
     assert!(committed(&ask(&mut world, others[0], put("swords", "500"), SECOND)));
 
     // Every buyer hedges: one copy to the doomed leader, and one elsewhere.
-    let mut tokens = Vec::new();
+    let mut submission_ids = Vec::new();
     for (buyer, &via) in (0..2000).zip(others.iter().cycle()) {
         let in_stock = Check { key: "swords".into(), condition: Condition::AtLeast(1) };
         let mine = Mutation::Add(format!("{{buyer{buyer}}}/swords").into(), 1);
         let claim =
             world.seal(update(vec![in_stock], vec![mine, Mutation::Add("swords".into(), -1)]));
         world.submit(leader, &claim, Wait::Outcome, 5 * SECOND);
-        tokens.push(world.submit(via, &claim, Wait::Outcome, 5 * SECOND));
+        submission_ids.push(world.submit(via, &claim, Wait::Outcome, 5 * SECOND));
         world.run_for(50);
         if buyer == 300 {
             world.crash(leader, SECOND);
@@ -93,7 +93,8 @@ fn a_drop_sells_exactly_its_stock_though_the_epoch_leader_dies() {
     }
     world.run_for(5 * SECOND);
 
-    let answers: Vec<_> = tokens.iter().map(|&token| world.answer(token).unwrap()).collect();
+    let answers: Vec<_> =
+        submission_ids.iter().map(|&submission_id| world.answer(submission_id).unwrap()).collect();
     assert!(answers.iter().all(|answer| matches!(answer, Answer::Decided(..))));
     assert_eq!(answers.into_iter().filter(|answer| committed(answer)).count(), 500);
     assert_eq!(value_of(&mut world, leader, "swords"), "0");
@@ -122,7 +123,7 @@ fn a_prompt_restart_replays_and_a_late_one_fetches_state() {
         world.crash(replica, down_us);
         world.run_for(down_us);
         world.demand_serving();
-        assert_eq!(count(&world, replica, Event::FetchFinished), fetches);
+        assert_eq!(count(&world, replica, Event::TransferFinished), fetches);
     }
     world.settle();
 }
@@ -319,15 +320,15 @@ fn the_logs_stay_bounded_while_a_partition_is_down_for_minutes() {
     let stranded = world.seal(put(&key_on(SMALL, 1), "waited"));
     let saved = world.submit(via, &stranded, Wait::Saved, SECOND);
 
-    let mut most_log_bytes = [0; 2];
-    // The log peaks for a moment after each stash is written, until the one before is trimmed.
+    let mut max_log_bytes = [0; 2];
+    // The log peaks for a moment after each copy-forward is written, until the one before is trimmed.
     for step in 0..12_000 {
         world.run_for(10 * MS);
-        let most = &mut most_log_bytes[step / 6000];
-        *most = world.sequencer_status(via).unwrap().log_bytes.max(*most);
+        let max = &mut max_log_bytes[step / 6000];
+        *max = world.sequencer_status(via).unwrap().log_bytes.max(*max);
     }
-    let [first_minute, second_minute] = most_log_bytes;
-    assert!(second_minute < first_minute * 5 / 4, "{most_log_bytes:?}");
+    let [first_minute, second_minute] = max_log_bytes;
+    assert!(second_minute < first_minute * 5 / 4, "{max_log_bytes:?}");
     assert!(matches!(world.answer(saved), Some(Answer::Saved(_))));
     assert!(committed(&ask(&mut world, via, put(&key_on(SMALL, 0), "unhindered"), 100 * MS)));
 
@@ -358,12 +359,16 @@ fn kill_lanes_and_strand_work(world: &mut World, lanes: &[u16], via: NodeId, key
     }
     let deploy = Op::Deploy { name: "stranded".into(), version: 1, code: vec![0].into() };
     let drafts = [put(key, "waited"), Draft { id: None, accesses: Vec::new(), op: deploy }];
-    let tokens = drafts.map(|draft| {
+    let submission_ids = drafts.map(|draft| {
         let txn = world.seal(draft);
         world.submit(via, &txn, Wait::Saved, SECOND)
     });
     world.run_for(SECOND);
-    assert!(tokens.iter().all(|&token| matches!(world.answer(token), Some(Answer::Saved(_)))));
+    assert!(
+        submission_ids
+            .iter()
+            .all(|&submission_id| matches!(world.answer(submission_id), Some(Answer::Saved(_))))
+    );
 }
 
 #[test]
@@ -371,7 +376,7 @@ fn the_other_lanes_serve_and_their_logs_stay_bounded_while_a_lane_is_down_for_mi
     // Lane 0 feeds partitions 0 and 3, and lane 1 is its deputy.
     let mut scenario = Scenario::calm(1, WIDE);
     scenario.settings.replay_epochs = 500;
-    // Deploys are stashed too, until each sequencer has used its share of the log for them. The log
+    // Deploys are copied forward too, until each sequencer has used its share of the log for them. The log
     // is small enough for that to happen within half a minute.
     scenario.settings.memory.log_bytes = 512 << 10;
     let mut world = World::new(scenario);
@@ -384,7 +389,7 @@ fn the_other_lanes_serve_and_their_logs_stay_bounded_while_a_lane_is_down_for_mi
 
     // For each half of the outage, the most that any sequencer holds: log, copy of its ward's log,
     // and epochs. The restarts are in the first half, because each renews a share for deploys.
-    let mut most = [[0; 3]; 2];
+    let mut max = [[0; 3]; 2];
     for second in 0..240 {
         // The first two restart while the dead lane's last entries are still needed.
         let restarted = match second {
@@ -396,10 +401,10 @@ fn the_other_lanes_serve_and_their_logs_stay_bounded_while_a_lane_is_down_for_mi
         for _ in 0..100 {
             world.run_for(10 * MS);
             for status in WIDE.sequencers().filter_map(|node| world.sequencer_status(node)) {
-                let epochs = status.epoch.0 - status.horizon.0;
-                let (held, most) =
-                    ([status.log_bytes, status.ward_log_bytes, epochs], &mut most[second / 120]);
-                *most = [0, 1, 2].map(|kind| held[kind].max(most[kind]));
+                let epochs = status.epoch.0 - status.truncation_point.0;
+                let (held, max) =
+                    ([status.log_bytes, status.ward_log_bytes, epochs], &mut max[second / 120]);
+                *max = [0, 1, 2].map(|kind| held[kind].max(max[kind]));
             }
         }
         demand_service_on(&mut world, WIDE, &[1, 2]);
@@ -407,9 +412,9 @@ fn the_other_lanes_serve_and_their_logs_stay_bounded_while_a_lane_is_down_for_mi
             assert!(status.serving, "in second {second}: {:?}", status.notes);
         }
     }
-    assert!((0..3).all(|kind| most[1][kind] < most[0][kind] * 5 / 4), "{most:?}");
+    assert!((0..3).all(|kind| max[1][kind] < max[0][kind] * 5 / 4), "{max:?}");
 
-    // Only the stash in the deputy's log still has the stranded work.
+    // Only the copy-forward in the deputy's log still has the stranded work.
     world.heal();
     world.demand_serving();
     assert_eq!(value_of(&mut world, via, &stranded), "waited");
@@ -439,8 +444,8 @@ fn the_logs_are_trimmed_while_two_lanes_are_down_whose_deputies_are_alive() {
     let (via, stranded) = (sequencers_of(4)[0], key_on(topology, 2));
     kill_lanes_and_strand_work(&mut world, &[0, 2], via, &stranded);
     let head = world.head();
-    world.demand("the horizon passes the start of the outage", |world| {
-        world.sequencer_status(via).unwrap().horizon > head
+    world.demand("the truncation point passes the start of the outage", |world| {
+        world.sequencer_status(via).unwrap().truncation_point > head
     });
     demand_service_on(&mut world, topology, &[1, 3, 4]);
     world.settle();
@@ -523,7 +528,7 @@ fn borrow_half(half: u32) -> Draft {
 }
 
 /// Two transactions, which between them borrow all that [`hoard`] wrote.
-fn borrow_the_hoard(world: &mut World, via: NodeId) -> [Token; 2] {
+fn borrow_the_hoard(world: &mut World, via: NodeId) -> [SubmissionId; 2] {
     [0, 1].map(|half| {
         let txn = world.seal(borrow_half(half));
         world.submit(via, &txn, Wait::Outcome, 20 * SECOND)
@@ -541,15 +546,17 @@ fn a_shared_loan_that_fits_in_no_frame_arrives_though_its_senders_die_in_turn() 
     let txns = halves.clone().map(|half| world.seal(half));
     world.run_for(SECOND);
     let submit = |(txn, via)| world.submit(via, txn, Wait::Saved, 20 * SECOND);
-    let tokens: Vec<_> = txns.iter().zip(SMALL.sequencers().skip(1)).map(submit).collect();
+    let submission_ids: Vec<_> = txns.iter().zip(SMALL.sequencers().skip(1)).map(submit).collect();
     for zone in Zone::ALL {
         world.run_for(60 * MS);
-        assert!(zone != Zone(0) || kept_bytes(&world) > 2 << 20, "the loan is not on its way");
+        assert!(zone != Zone(0) || sent_log_bytes(&world) > 2 << 20, "the loan is not on its way");
         world.crash(NodeId::Replica(PartitionId(0), zone), 50 * MS);
     }
     world.run_for(10 * SECOND);
-    let epochs = halves.into_iter().zip(tokens).map(|(half, token)| {
-        let Some(&Answer::Saved(saved)) = world.answer(token) else { panic!("it was not saved") };
+    let epochs = halves.into_iter().zip(submission_ids).map(|(half, submission_id)| {
+        let Some(&Answer::Saved(saved)) = world.answer(submission_id) else {
+            panic!("it was not saved")
+        };
         assert_eq!(
             ask(&mut world, via, half, SECOND),
             Answer::Decided(saved, Ok(Output::Value("".into())))
@@ -572,14 +579,14 @@ fn a_return_that_fits_in_no_frame_arrives() {
 }
 
 #[test]
-fn a_replica_fetches_state_from_siblings_that_keep_more_parcels_than_fit_in_a_frame() {
+fn a_replica_fetches_state_from_siblings_that_keep_more_row_sets_than_fit_in_a_frame() {
     let mut world = running_with_small_frames();
     let via = NodeId::Sequencer(LaneId(0), Zone(0));
     assert!(committed(&ask(&mut world, via, hoard(false), SECOND)));
     for zone in Zone::ALL {
         world.crash(NodeId::Replica(PartitionId(1), zone), 30 * SECOND);
     }
-    // No verdict will come to ask for a larger allowance, and a copy that is to be saved has it all.
+    // No execution result will come to ask for a larger allowance, and a copy that is to be saved has it all.
     for (half, via) in (0..2).zip(SMALL.sequencers().skip(1)) {
         let txn = world.seal(borrow_half(half));
         world.submit(via, &txn, Wait::Saved, 20 * SECOND);
@@ -588,19 +595,19 @@ fn a_replica_fetches_state_from_siblings_that_keep_more_parcels_than_fit_in_a_fr
     let replica = NodeId::Replica(PartitionId(0), Zone(2));
     world.restore(replica, Backup::default(), MS);
     world.run_for(10 * SECOND);
-    assert_eq!(count(&world, replica, Event::FetchFinished), 1);
-    assert!(world.replica_status(replica).unwrap().kept_bytes > 2 << 20);
+    assert_eq!(count(&world, replica, Event::TransferFinished), 1);
+    assert!(world.replica_status(replica).unwrap().sent_log_bytes > 2 << 20);
 
-    // Once the loan is dropped, its pieces must leave the store too.
+    // Once the loan is dropped, its fragments must leave the store too.
     world.run_for(15 * SECOND);
     world.demand("the loan is dropped", |world| {
-        world.replica_status(replica).unwrap().kept_bytes < 1 << 20
+        world.replica_status(replica).unwrap().sent_log_bytes < 1 << 20
     });
     world.run_for(SECOND);
     world.crash(replica, 50 * MS);
     world.run_for(50 * MS);
     world.demand_serving();
-    assert_eq!(count(&world, replica, Event::FetchFinished), 0);
+    assert_eq!(count(&world, replica, Event::TransferFinished), 0);
     world.settle();
 }
 
@@ -612,7 +619,7 @@ fn a_replica_fetches_more_records_of_one_expiry_than_fit_in_a_frame() {
     for number in 0..80 {
         let txn = world.seal(Draft { id: Some(format!("{key}{number}").into()), ..get(&key) });
         world.submit(via, &txn, Wait::Saved, SECOND);
-        // Few enough at a time that their verdicts fit in a frame.
+        // Few enough at a time that their execution results fit in a frame.
         world.run_for(2 * MS);
     }
     world.run_for(5 * SECOND);
@@ -620,7 +627,7 @@ fn a_replica_fetches_more_records_of_one_expiry_than_fit_in_a_frame() {
     let replica = NodeId::Replica(PartitionId(0), Zone(2));
     world.restore(replica, Backup::default(), MS);
     world.run_for(10 * SECOND);
-    assert_eq!(count(&world, replica, Event::FetchFinished), 1);
+    assert_eq!(count(&world, replica, Event::TransferFinished), 1);
     assert!(world.replica_status(replica).unwrap().record_bytes > 80 * 60_000);
     world.settle();
 }
@@ -629,7 +636,7 @@ fn a_replica_fetches_more_records_of_one_expiry_than_fit_in_a_frame() {
 fn running_with_little_room_for_loans() -> (World, NodeId) {
     let mut scenario = Scenario::calm(1, SMALL);
     scenario.settings.memory.checkpoint_bytes = 2 << 20;
-    scenario.settings.memory.kept_bytes = 8 << 20;
+    scenario.settings.memory.sent_log_bytes = 8 << 20;
     scenario.settings.checkpoint_interval = Duration::from_secs(3600);
     let (mut world, via) = (World::new(scenario), NodeId::Sequencer(LaneId(0), Zone(0)));
     world.demand_serving();
@@ -637,25 +644,29 @@ fn running_with_little_room_for_loans() -> (World, NodeId) {
     (world, via)
 }
 
-fn kept_bytes(world: &World) -> u64 {
-    world.replica_status(NodeId::Replica(PartitionId(0), Zone(0))).unwrap().kept_bytes
+fn sent_log_bytes(world: &World) -> u64 {
+    world.replica_status(NodeId::Replica(PartitionId(0), Zone(0))).unwrap().sent_log_bytes
 }
 
 #[test]
 fn a_host_that_borrows_much_checkpoints_early_so_that_its_lender_can_forget() {
     let (mut world, via) = running_with_little_room_for_loans();
     for _ in 0..10 {
-        let tokens = borrow_the_hoard(&mut world, via);
+        let submission_ids = borrow_the_hoard(&mut world, via);
         world.run_for(3 * SECOND);
-        assert!(tokens.iter().all(|&token| world.answer(token).is_some_and(committed)));
-        assert!(kept_bytes(&world) < 7 << 20, "{} bytes", kept_bytes(&world));
+        assert!(
+            submission_ids
+                .iter()
+                .all(|&submission_id| world.answer(submission_id).is_some_and(committed))
+        );
+        assert!(sent_log_bytes(&world) < 7 << 20, "{} bytes", sent_log_bytes(&world));
     }
 }
 
 #[test]
 fn a_lender_that_keeps_too_much_lends_no_more_to_that_host_and_serves_everyone_else() {
     let (mut world, via) = running_with_little_room_for_loans();
-    // With one replica the host still runs, but its mark stands still.
+    // With one replica the host still runs, but its watermark stands still.
     for zone in [Zone(1), Zone(2)] {
         world.crash(NodeId::Replica(PartitionId(1), zone), 12 * SECOND);
     }
@@ -664,16 +675,20 @@ fn a_lender_that_keeps_too_much_lends_no_more_to_that_host_and_serves_everyone_e
         last = Some(borrow_the_hoard(&mut world, via)[0]);
         world.run_for(SECOND);
     }
-    assert!(kept_bytes(&world) < 11 << 20, "{} bytes", kept_bytes(&world));
+    assert!(sent_log_bytes(&world) < 11 << 20, "{} bytes", sent_log_bytes(&world));
     assert_eq!(world.answer(last.unwrap()), Some(&Answer::Refused(Refusal::Overloaded)));
     for partition in [0, 1] {
         assert!(committed(&ask(&mut world, via, put(&key_on(SMALL, partition), "1"), 100 * MS)));
     }
 
     world.run_for(15 * SECOND);
-    let tokens = borrow_the_hoard(&mut world, via);
+    let submission_ids = borrow_the_hoard(&mut world, via);
     world.run_for(SECOND);
-    assert!(tokens.iter().all(|&token| world.answer(token).is_some_and(committed)));
+    assert!(
+        submission_ids
+            .iter()
+            .all(|&submission_id| world.answer(submission_id).is_some_and(committed))
+    );
 }
 
 #[test]
@@ -749,12 +764,13 @@ fn with_the_longest_epochs_every_node_keeps_serving_and_no_request_is_sent_twice
         world.run_for(5 * SECOND);
         let resubmitted = world.tally().counters.get(Event::Resubmitted);
 
-        let (sequencers, mut tokens) = (topology.sequencers().collect::<Vec<_>>(), Vec::new());
+        let (sequencers, mut submission_ids) =
+            (topology.sequencers().collect::<Vec<_>>(), Vec::new());
         for &via in sequencers.iter().cycle().take(1000) {
             let adds =
                 (0..topology.partitions).map(|at| Mutation::Add(key_on(topology, at).into(), 1));
             let txn = world.seal(update(Vec::new(), adds.collect()));
-            tokens.push(world.submit(via, &txn, Wait::Outcome, 3 * SECOND));
+            submission_ids.push(world.submit(via, &txn, Wait::Outcome, 3 * SECOND));
             world.run_for(23 * MS);
             for node in topology.nodes() {
                 let serving = match node {
@@ -765,7 +781,11 @@ fn with_the_longest_epochs_every_node_keeps_serving_and_no_request_is_sent_twice
             }
         }
         world.run_for(3 * SECOND);
-        assert!(tokens.iter().all(|&token| world.answer(token).is_some_and(committed)));
+        assert!(
+            submission_ids
+                .iter()
+                .all(|&submission_id| world.answer(submission_id).is_some_and(committed))
+        );
         assert_eq!(world.tally().counters.get(Event::Resubmitted), resubmitted);
         world.settle();
     }

@@ -6,7 +6,7 @@ use lockstep_model::{
     limits,
     txn::{Access, Draft, Mutation, Op},
 };
-use lockstep_sequencer::{Answer, Refusal, Token, Wait};
+use lockstep_sequencer::{Answer, Refusal, SubmissionId, Wait};
 use lockstep_sim::{Kind, MS, Micros, SECOND, Scenario, Seen, World};
 
 const SMALL: Topology = Topology { lanes: 1, partitions: 2 };
@@ -25,15 +25,21 @@ fn running(topology: Topology, change: impl FnOnce(&mut Scenario)) -> World {
     world
 }
 
-fn send(world: &mut World, tenant: Tenant, via: NodeId, draft: Draft, timeout_us: Micros) -> Token {
+fn send(
+    world: &mut World,
+    tenant: Tenant,
+    via: NodeId,
+    draft: Draft,
+    timeout_us: Micros,
+) -> SubmissionId {
     let txn = world.seal(draft);
     world.submit_as(tenant, via, &txn, Wait::Outcome, timeout_us)
 }
 
 fn ask(world: &mut World, tenant: Tenant, draft: Draft) -> Answer {
-    let token = send(world, tenant, VIA, draft, 10 * SECOND);
-    world.demand("it is answered", |world| world.answer(token).is_some());
-    world.answer(token).unwrap().clone()
+    let submission_id = send(world, tenant, VIA, draft, 10 * SECOND);
+    world.demand("it is answered", |world| world.answer(submission_id).is_some());
+    world.answer(submission_id).unwrap().clone()
 }
 
 fn call(procedure: &str, args: &[&str], accesses: Vec<Access>) -> Draft {
@@ -98,9 +104,9 @@ fn a_cheap_procedure_that_turns_expensive_gets_few_full_runs_however_it_is_sent(
 fn requests_that_need_more_than_the_estimate_get_the_outcome_that_they_would_have_had() {
     let mut world = running(SMALL, |_| {});
     let fuels = [1, 100_000, limits::FUEL, limits::FUEL + 1];
-    let tokens = fuels.map(|fuel| send(&mut world, GAME, VIA, spin(fuel), 10 * SECOND));
+    let submission_ids = fuels.map(|fuel| send(&mut world, GAME, VIA, spin(fuel), 10 * SECOND));
     world.run_for(5 * SECOND);
-    let answers = tokens.map(|token| world.answer(token).unwrap());
+    let answers = submission_ids.map(|submission_id| world.answer(submission_id).unwrap());
     assert!(answers[..3].iter().all(|answer| committed(answer)), "{answers:?}");
     assert!(aborted_with(answers[3], AbortCode::OutOfFuel), "{answers:?}");
     assert!(world.tally().counters.get(Event::AllowanceRaised) >= 4);
@@ -139,7 +145,7 @@ fn only_the_token_that_fills_a_partition_with_records_is_refused_and_a_warning_c
 
 #[test]
 fn a_token_that_has_too_much_lent_is_refused_while_another_still_crosses() {
-    let mut world = running(SMALL, |scenario| scenario.settings.memory.kept_bytes = 8 << 20);
+    let mut world = running(SMALL, |scenario| scenario.settings.memory.sent_log_bytes = 8 << 20);
     let [home, host] = [0, 1].map(|partition| tag_on(SMALL, partition));
     assert!(committed(&ask(&mut world, GAME, fill(&home, 16, 64 << 10))));
     // With one replica the host still runs, but lets its lenders forget nothing.
@@ -164,14 +170,20 @@ fn rows_that_no_transaction_may_read_are_never_lent() {
     }
     // Two transactions of one epoch share the tag, and each names 10 MiB of it.
     let sent_before = world.tally().seen[Seen::ByteSent];
-    let tokens = [0, 2].map(|first| {
+    let submission_ids = [0, 2].map(|first| {
         let parts =
             (first..first + 2).map(|part| Access::read(format!("{home}{part}/")).as_prefix());
         let abroad = (0..3).map(|number| Access::read(format!("{host}{number}")));
         send(&mut world, HOSTILE, VIA, read(parts.chain(abroad).collect()), 10 * SECOND)
     });
-    world.demand("both are answered", |world| tokens.iter().all(|&it| world.answer(it).is_some()));
-    assert!(tokens.iter().all(|&it| aborted_with(world.answer(it).unwrap(), AbortCode::TooLarge)));
+    world.demand("both are answered", |world| {
+        submission_ids.iter().all(|&it| world.answer(it).is_some())
+    });
+    assert!(
+        submission_ids
+            .iter()
+            .all(|&it| aborted_with(world.answer(it).unwrap(), AbortCode::TooLarge))
+    );
     assert!(world.tally().seen[Seen::ByteSent] - sent_before < 4 << 20);
 }
 
@@ -204,10 +216,14 @@ fn an_administrator_deploys_and_lists_modules_past_a_flood_and_a_dead_partition(
         for op in
             [Op::Deploy { name: "fix".into(), version: 1, code: "fix".into() }, Op::ListModules]
         {
-            let token =
+            let submission_id =
                 send(&mut world, Tenant::ROOT, VIA, Draft { op, ..read(Vec::new()) }, SECOND);
             world.run_for(50 * MS);
-            assert!(world.answer(token).is_some_and(committed), "{:?}", world.answer(token));
+            assert!(
+                world.answer(submission_id).is_some_and(committed),
+                "{:?}",
+                world.answer(submission_id)
+            );
         }
         world.settle();
     }

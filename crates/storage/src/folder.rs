@@ -20,7 +20,7 @@ const IDENTITY: &str = "identity";
 const NEW_IDENTITY: &str = "identity.new";
 const DATA: &str = "data";
 const DISCARDED: &str = "discarded";
-const MOST_ROTTED_BYTES: usize = 3;
+const MAX_ROTTED_BYTES: usize = 3;
 
 /// Everything that stored data depends on, and so can never change under it.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -195,7 +195,7 @@ impl Identity {
     fn resembles(&self, stored: &[u8]) -> bool {
         let own = sealed::seal(&self.lines().concat());
         let differing = own.bytes().zip(stored).filter(|(own, stored)| own != *stored).count();
-        own.len() == stored.len() && differing <= MOST_ROTTED_BYTES
+        own.len() == stored.len() && differing <= MAX_ROTTED_BYTES
     }
 
     fn compare(&self, stored: &[u8], path: &Path) -> Result<(), FolderError> {

@@ -36,7 +36,7 @@ const DEFAULT_CACHE_BYTES: usize = 32 << 20;
 /// Every read may have to look in every unmerged file, so at this many a commit waits for
 /// compaction. RocksDB applies its own limit only to writes that go through a memtable.
 const UNMERGED_FILES: u64 = 32;
-const MOST_COMPACTION_BYTES_PER_S: i64 = 800 << 20;
+const MAX_COMPACTION_BYTES_PER_S: i64 = 800 << 20;
 const READ_BACK_BYTES: usize = 512 << 10;
 
 pub struct RocksStore {
@@ -197,7 +197,7 @@ fn options(cache_bytes: usize) -> Result<Options, Fault> {
     // Small, steady writes, so that another process's fsync never queues behind a whole table.
     options.set_bytes_per_sync(1 << 20);
     // Compaction starts at a twentieth of this, and gains 5% a second for as long as it has work.
-    options.set_auto_tuned_ratelimiter(MOST_COMPACTION_BYTES_PER_S, 10_000, 10);
+    options.set_auto_tuned_ratelimiter(MAX_COMPACTION_BYTES_PER_S, 10_000, 10);
 
     // Hundreds of replicas may share a machine.
     options.set_max_background_jobs(2);

@@ -13,10 +13,10 @@ use lockstep_client::{
     api::{self, lockstep_server, mutation::Change, node::Group, request::Operation},
 };
 use lockstep_model::{
-    Blob, Digest, Epoch, Output, Position, StateHash, Verdict, Workspace,
+    Blob, Digest, Epoch, ExecResult, Output, Position, StateHash, Workspace,
     catalog::Catalog,
     evaluate,
-    txn::{Access, Draft, Mutation, Op, Record, Txn},
+    txn::{Access, Draft, IdempotencyRecord, Mutation, Op, Txn},
 };
 use lockstep_procedure::Sandbox;
 use tokio::net::TcpListener;
@@ -46,7 +46,7 @@ pub enum Fault {
 struct State {
     fault: Fault,
     rows: BTreeMap<Blob, Blob>,
-    records: BTreeMap<Digest, Record>,
+    records: BTreeMap<Digest, IdempotencyRecord>,
     catalog: Catalog,
     sandbox: Sandbox,
     epoch: u64,
@@ -94,7 +94,7 @@ impl OneMap {
     }
 
     /// The longest time between two copies of a trade in doubt.
-    pub fn longest_resend(&self) -> Duration {
+    pub fn max_resend(&self) -> Duration {
         let state = self.state.lock().unwrap();
         state.doubts.values().map(|&(first, last)| last - first).max().unwrap()
     }
@@ -161,7 +161,7 @@ impl State {
             return Answer::Committed(Committed::default());
         }
         let mut workspace = Workspace::default();
-        for access in &txn.footprint.accesses {
+        for access in &txn.read_write_set.accesses {
             let rows = self.rows.range(access.key.clone()..).take_while(|row| access.covers(row.0));
             let mut rows = rows.map(|(key, value)| (key.clone(), value.clone()));
             match access.prefix {
@@ -174,14 +174,14 @@ impl State {
             self.replacements = 1;
         }
         let prior =
-            txn.footprint.request.and_then(|request| self.records.get(&request.id).cloned());
-        let (verdict, record) =
+            txn.read_write_set.request.and_then(|request| self.records.get(&request.id).cloned());
+        let (exec_result, record) =
             evaluate(&txn, at, false, prior, &mut workspace, &self.catalog, &mut self.sandbox);
-        let (position, outcome) = match verdict {
-            Verdict::Decided(position, outcome) => (position, outcome),
-            Verdict::Stale(wanted) => {
-                txn.footprint.accesses.extend(wanted);
-                Access::normalize(&mut txn.footprint.accesses);
+        let (position, outcome) = match exec_result {
+            ExecResult::Decided(position, outcome) => (position, outcome),
+            ExecResult::Stale(wanted) => {
+                txn.read_write_set.accesses.extend(wanted);
+                Access::normalize(&mut txn.read_write_set.accesses);
                 return self.run(txn);
             }
             other => panic!("{other:?}"),

@@ -9,7 +9,7 @@ use crate::output::at_most;
 const LANE_LINES: usize = 6;
 const PARTITION_LINES: usize = 9;
 const NOTE_LINES: usize = 7;
-const MOST_NAMED: usize = 3;
+const MAX_NAMED: usize = 3;
 
 /// Cells are separated by tabs.
 pub fn screen(overview: &Overview) -> Vec<String> {
@@ -57,18 +57,18 @@ fn survives(margin: Option<usize>) -> String {
 }
 
 fn margins(overview: &Overview) -> String {
-    let least = |groups: &[Group]| survives(groups.iter().map(|g| g.survives).min().flatten());
+    let min = |groups: &[Group]| survives(groups.iter().map(|g| g.survives).min().flatten());
     format!(
         "more failures: epoch log {}, weakest lane {}, weakest partition {}",
         survives(overview.epoch_log.survives),
-        least(&overview.lanes),
-        least(&overview.partitions)
+        min(&overview.lanes),
+        min(&overview.partitions)
     )
 }
 
-fn traffic(Overview { traffic, parked, .. }: &Overview) -> String {
+fn traffic(Overview { traffic, throttled, .. }: &Overview) -> String {
     let mut line = format!(
-        "{} committed, {} aborted, {} refused a second; {parked} parked",
+        "{} committed, {} aborted, {} refused a second; {throttled} throttled",
         traffic.committed, traffic.aborted, traffic.refused
     );
     if let Some((p50, p99)) = traffic.p50_ms.zip(traffic.p99_ms) {
@@ -105,8 +105,8 @@ fn few(items: impl Iterator<Item = String>) -> String {
     let items: Vec<_> = items.collect();
     match items.len() {
         0 => "none".into(),
-        1..=MOST_NAMED => items.join(", "),
-        count => format!("{} and {} more", items[..MOST_NAMED].join(", "), count - MOST_NAMED),
+        1..=MAX_NAMED => items.join(", "),
+        count => format!("{} and {} more", items[..MAX_NAMED].join(", "), count - MAX_NAMED),
     }
 }
 

@@ -85,8 +85,8 @@ fn a_lost_zone_leaves_no_margin_and_a_lost_group_is_an_outage() {
 #[test]
 fn the_limit_is_traced_to_admission_a_disk_a_partition_a_key_or_a_crowded_machine() {
     let mut fleet = Fleet::healthy();
-    fleet.load("seq-2-0").per_second.insert("parked".into(), 700.0);
-    fleet.shows(&["admission, which parks 700 requests a second"]);
+    fleet.load("seq-2-0").per_second.insert("throttled".into(), 700.0);
+    fleet.shows(&["admission, which throttles 700 requests a second"]);
     fleet.load("seq-3-1").log_sync_ms = 31.0;
     fleet.shows(&["the disk of seq-3-1: a log sync takes 31 ms"]);
 

@@ -20,9 +20,9 @@ use super::health::probe;
 const CONNECTIONS: usize = 8192;
 /// How long one node has to answer before the next is asked as well.
 const STAGGER: Duration = Duration::from_millis(10);
-const PATIENCE: Duration = Duration::from_secs(3);
+const TIMEOUT: Duration = Duration::from_secs(3);
 /// How much longer to look for a serving node, once one has said that it is not.
-const PATIENCE_FOR_BETTER: Duration = Duration::from_millis(300);
+const TIMEOUT_FOR_BETTER: Duration = Duration::from_millis(300);
 
 /// The API addresses behind the door.
 pub struct Targets {
@@ -70,13 +70,13 @@ async fn best(addresses: &[String], turn: usize) -> Option<&str> {
         (address, probe(address).await)
     };
     let mut probes: FuturesUnordered<_> = (0..).zip(in_turn.map(String::as_str)).map(ask).collect();
-    let (mut deadline, mut alive) = (Instant::now() + PATIENCE, None);
+    let (mut deadline, mut alive) = (Instant::now() + TIMEOUT, None);
     while let Ok(Some((address, health))) = timeout_at(deadline, probes.next()).await {
         match health {
             Ok(true) => return Some(address),
             Ok(false) => {
                 alive = Some(address);
-                deadline = deadline.min(Instant::now() + PATIENCE_FOR_BETTER);
+                deadline = deadline.min(Instant::now() + TIMEOUT_FOR_BETTER);
             }
             Err(_) => {}
         }

@@ -159,7 +159,7 @@ fn a_disk_is_not_trusted_once_the_node_itself_has_emptied_it() {
     identity[0] ^= 1;
     fs::write(&path, identity).unwrap();
 
-    // It has no witness, so only the flag could let it vote.
+    // It has no recovery peer, so only the flag could let it vote.
     let _node =
         site.spawn(&format!("node --dir shop --name {SEQUENCER} --trust-disk --accept-data-loss"));
     let cluster = ClusterFile::load(&site.path("shop/cluster.toml")).unwrap();

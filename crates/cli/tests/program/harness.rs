@@ -18,7 +18,7 @@ use tempfile::TempDir;
 use crate::ports;
 
 /// Only there so that a broken test ends.
-const PATIENCE: Duration = Duration::from_secs(120);
+const TIMEOUT: Duration = Duration::from_secs(120);
 const PORTS: u16 = 32;
 
 pub struct Site {
@@ -103,7 +103,7 @@ impl Site {
         let mut lines = BufReader::new(up.0.stdout.take().unwrap()).lines();
         let (sender, first_line) = mpsc::sync_channel(1);
         thread::spawn(move || sender.send(lines.next()));
-        let line = first_line.recv_timeout(PATIENCE).expect("`up` is not ready");
+        let line = first_line.recv_timeout(TIMEOUT).expect("`up` is not ready");
         assert!(line.expect("`up` has failed").unwrap().starts_with("ready"));
         up
     }
@@ -167,7 +167,7 @@ impl Drop for Running {
 
 #[track_caller]
 pub fn eventually(mut holds: impl FnMut() -> bool) {
-    let deadline = Instant::now() + PATIENCE;
+    let deadline = Instant::now() + TIMEOUT;
     while !holds() {
         assert!(Instant::now() < deadline, "it never happened");
         thread::sleep(Duration::from_millis(50));

@@ -158,7 +158,7 @@ async fn a_copy_on_a_pipeline_that_is_not_read_does_not_run_once_its_id_is_forgo
 }
 
 #[test]
-fn replicas_drop_a_scout_that_its_sequencer_has_given_up_on() {
+fn replicas_drop_a_recon_query_that_its_sequencer_has_given_up_on() {
     let site = Site::new();
     let _up = site.up("up --dir shop --port PORT");
     fs::write(site.path("shop.wasm"), MARKETPLACE).unwrap();
@@ -173,5 +173,9 @@ fn replicas_drop_a_scout_that_its_sequencer_has_given_up_on() {
         thread::sleep(Duration::from_secs(2));
         answer(send(&replica, "GET /v1/status", ""))["counters"]["loaded"].as_u64().unwrap()
     };
-    assert_eq!(loaded_after_a_while(), loaded_after_a_while(), "it is still reading for the scout");
+    assert_eq!(
+        loaded_after_a_while(),
+        loaded_after_a_while(),
+        "it is still reading for the reconnaissance query"
+    );
 }

@@ -60,7 +60,8 @@ fn replace_the_first_that(is_wanted: impl Fn(&Value) -> bool) {
         // This one slept through it all, and has only the old cluster file.
         let sleeper = site.spawn("node --dir shop --name rep-1-2");
         eventually(|| {
-            fs::read_to_string(site.path("shop/rep-1-2/roster")).is_ok_and(|it| it.contains(&name))
+            fs::read_to_string(site.path("shop/rep-1-2/membership record"))
+                .is_ok_and(|it| it.contains(&name))
         });
 
         new.stop(Signal::KILL);
@@ -109,7 +110,7 @@ fn a_client_keeps_trading_while_every_sequencer_that_it_knew_is_replaced() {
 
 #[test]
 fn a_client_reaches_a_new_machine_that_a_fork_found_on_a_runtime_since_ended() {
-    let (site, patience) = (Site::new(), Duration::from_secs(120));
+    let (site, max_wait) = (Site::new(), Duration::from_secs(120));
     let _up = site.up("up --dir shop --partitions 2 --lanes 1 --port PORT");
     let lasting = Runtime::new().unwrap();
     let client = lasting.block_on(Client::connect(&format!("127.0.0.1:{}", site.port))).unwrap();
@@ -118,9 +119,9 @@ fn a_client_reaches_a_new_machine_that_a_fork_found_on_a_runtime_since_ended() {
     let _new = site.spawn(&replace(&site, "rep-0-1", "new", 0));
     site.await_serving("rep-0-1");
 
-    let by_a_fork = async { client.fork(Options::default()).compare_hashes(patience).await };
+    let by_a_fork = async { client.fork(Options::default()).compare_hashes(max_wait).await };
     assert!(Runtime::new().unwrap().block_on(by_a_fork).unwrap().passed());
-    let comparison = lasting.block_on(client.compare_hashes(patience)).unwrap();
+    let comparison = lasting.block_on(client.compare_hashes(max_wait)).unwrap();
     assert!(comparison.passed(), "{comparison:?}");
 }
 

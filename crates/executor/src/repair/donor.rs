@@ -1,4 +1,4 @@
-//! Serving a state fetch, from a snapshot of a fresh checkpoint. Execution goes on meanwhile.
+//! Serving a state transfer, from a snapshot of a fresh checkpoint. Execution goes on meanwhile.
 
 use std::{collections::BTreeMap, ops::Range, sync::Arc, time::Duration};
 
@@ -7,7 +7,7 @@ use lockstep_model::{Blob, Digest, Event, NodeId, Time, message::Sibling, store:
 
 use super::{
     Donation,
-    fetch::{STREAMS, ticket_for},
+    state_transfer::{STREAMS, ticket_for},
 };
 use crate::{context::Context, job::Work};
 

@@ -10,7 +10,7 @@ use lockstep_model::{
     store::{Fault, View},
 };
 
-use super::survey::weight_of;
+use super::digest_scan::weight_of;
 use crate::{checkpoint::Label, state::layout};
 
 /// How far a scrub has got. It reads the whole store, so it is done only on suspicion.

@@ -3,23 +3,23 @@
 
 use lockstep_model::{
     Epoch, StateHash, Time,
-    message::{Quota, Trouble},
+    message::{HealthIssue, Quota},
 };
 
-use super::{MOST_UNFINISHED, Running};
+use super::{MAX_UNFINISHED, Running};
 use crate::{context::Context, schedule::NoHash};
 
 impl Running {
     /// Whether it still lacks something that is gone. Only then may a fetch overwrite its
-    /// checkpoint, which could otherwise be one of the two that the partition's mark rests on.
+    /// checkpoint, which could otherwise be one of the two that the partition's watermark rests on.
     pub fn is_stranded(&self) -> bool {
-        self.intake.received() < self.gone_through
-            || self.gone_parcel.is_some_and(|id| self.scheduler.performer.inbox.awaits(id))
+        self.subscription.received() < self.gone_through
+            || self.gone_row_set.is_some_and(|id| self.scheduler.performer.inbox.awaits(id))
     }
 
     pub fn lag_epochs(&self, now: Time) -> u64 {
-        let unfinished = self.admitted().0 - self.scheduler.ledger.complete().0;
-        unfinished + self.intake.lag(self.admitted(), now).unwrap_or(0)
+        let unfinished = self.admitted().0 - self.scheduler.hash_history.complete().0;
+        unfinished + self.subscription.lag(self.admitted(), now).unwrap_or(0)
     }
 
     /// A hash from an old disk is true of its epoch, but would pass for the partition's newest.
@@ -27,21 +27,21 @@ impl Running {
         if !self.has_caught_up() || self.audit.is_mute(now) {
             return Err(NoHash::NotServing);
         }
-        self.scheduler.ledger.hash_at(epoch)
+        self.scheduler.hash_history.hash_at(epoch)
     }
 
     /// Why it is not serving, if it is not.
     pub fn impediment(&self, now: Time) -> Option<String> {
         let (admitted, unfinished) = (self.admitted(), self.scheduler.unfinished());
-        match self.intake.lag(admitted, now) {
+        match self.subscription.lag(admitted, now) {
             _ if self.audit.is_mute(now) => Some("mute until its hash is confirmed".into()),
             _ if self.is_stranded() => Some("too far behind to replay: looking for a donor".into()),
-            None => Some("no feeder is in touch".into()),
-            Some(lag) if !self.intake.is_current(admitted, now) => {
+            None => Some("no dispatcher is in touch".into()),
+            Some(lag) if !self.subscription.is_current(admitted, now) => {
                 Some(format!("replaying: {lag} epochs behind"))
             }
             Some(_) if self.is_left_behind() => Some("left behind by its siblings".into()),
-            Some(_) if unfinished >= MOST_UNFINISHED / 4 || !self.has_caught_up() => {
+            Some(_) if unfinished >= MAX_UNFINISHED / 4 || !self.has_caught_up() => {
                 Some(format!("catching up: {unfinished} tasks are waiting"))
             }
             Some(_) => None,
@@ -49,35 +49,35 @@ impl Running {
     }
 
     /// Why sequencers should hold back requests, if they should.
-    pub(super) fn trouble(&mut self, context: &Context) -> Option<Trouble> {
+    pub(super) fn health_issue(&mut self, context: &Context) -> Option<HealthIssue> {
         let now = context.now;
         let stuck = self.scheduler.stuck_tags(now);
-        if self.audit.is_mute(now) || !self.intake.is_current(self.admitted(), now) {
-            return Some(Trouble::Unavailable);
+        if self.audit.is_mute(now) || !self.subscription.is_current(self.admitted(), now) {
+            return Some(HealthIssue::Unavailable);
         }
-        let (performer, room) = (&self.scheduler.performer, context.settings.memory.kept_bytes);
-        let full = performer.kept.full(room, context.topology);
+        let (performer, room) = (&self.scheduler.performer, context.settings.memory.sent_log_bytes);
+        let full = performer.sent_log.full(room, context.topology);
         let records = performer.state.records.quota_use().filter(|&(_, percent)| percent >= 100);
         let over_quota: Vec<_> = (records.map(|(tenant, _)| (Quota::Records, tenant)))
             .chain(performer.senders.over_quota(room).map(|tenant| (Quota::Loans, tenant)))
             .collect();
         let is_troubled = !stuck.is_empty() || !full.is_empty() || !over_quota.is_empty();
-        is_troubled.then_some(Trouble::Partial { stuck, full, over_quota })
+        is_troubled.then_some(HealthIssue::Partial { stuck, full, over_quota })
     }
 
     pub(super) fn is_fit_to_donate(&self, now: Time) -> bool {
-        let in_touch = self.intake.lag(self.admitted(), now).is_some();
+        let in_touch = self.subscription.lag(self.admitted(), now).is_some();
         in_touch && !self.audit.is_mute(now) && !self.is_stranded() && !self.is_left_behind()
     }
 
     fn has_caught_up(&self) -> bool {
-        self.intake.has_caught_up(self.scheduler.ledger.complete())
+        self.subscription.has_caught_up(self.scheduler.hash_history.complete())
     }
 
     /// Whether it still needs something that others are free to drop. It may yet get it, but a copy
     /// of its state might never catch up.
     fn is_left_behind(&self) -> bool {
-        let mut open = self.scheduler.ledger.sums().open();
+        let mut open = self.scheduler.hash_history.sums().open();
         self.admitted() < self.released.through
             || open.any(|(epoch, _)| self.released.covers(epoch))
     }

@@ -1,4 +1,4 @@
-//! What a running replica does with each message: from its feeders, from its siblings, and relayed
+//! What a running replica does with each message: from its dispatchers, from its siblings, and relayed
 //! from further away. No task runs here. That waits for the next turn.
 
 use lockstep_model::{
@@ -10,7 +10,7 @@ use lockstep_model::{
 use super::Running;
 use crate::{context::Context, repair::Scrub};
 
-const MOST_SCOUTS: usize = 1024;
+const MAX_RECON_QUERIES: usize = 1024;
 
 impl Running {
     pub fn receive(
@@ -21,34 +21,34 @@ impl Running {
     ) -> Result<(), Fault> {
         let now = context.now;
         match message {
-            Message::Down(Down::Feed(feed)) => self.intake.receive(from.zone(), feed, now),
-            Message::Down(Down::Marks(marks)) => {
+            Message::Down(Down::Slices(feed)) => self.subscription.receive(from.zone(), feed, now),
+            Message::Down(Down::Watermarks(watermarks)) => {
                 let performer = &mut self.scheduler.performer;
-                performer.kept.trim(&marks);
-                performer.senders.scale_to(performer.kept.bytes());
-                if let Some(own) = marks.get(context.partition.index()) {
+                performer.sent_log.trim(&watermarks);
+                performer.senders.scale_to(performer.sent_log.bytes());
+                if let Some(own) = watermarks.get(context.partition.index()) {
                     self.released = self.released.union(own);
                 }
             }
-            Message::Down(Down::Gone(through)) if self.intake.received() < through => {
+            Message::Down(Down::Gone(through)) if self.subscription.received() < through => {
                 context.counters.count(Event::SlicesGone);
                 self.gone_through = through;
             }
             Message::Down(Down::Forked) => {
                 return Err(Fault::Fork(format!("{from} has another history than this replica")));
             }
-            Message::Parcels(parcels) => {
-                parcels.iter().for_each(|(_, parcels)| self.scheduler.receive_parcels(parcels));
+            Message::RowSets(row_sets) => {
+                row_sets.iter().for_each(|(_, row_sets)| self.scheduler.receive_row_sets(row_sets));
             }
             Message::Relay { from, via, body, .. } => {
                 self.receive_relayed(from, via, *body, context)
             }
             Message::Sibling(Sibling::Hash(epoch, hash)) => {
-                let mine = self.scheduler.ledger.hash_at(epoch);
+                let mine = self.scheduler.hash_history.hash_at(epoch);
                 self.audit.compare(from, epoch, hash, mine, context)?;
             }
             Message::Sibling(Sibling::WantHash(epoch)) => {
-                if let Ok(hash) = self.scheduler.ledger.hash_at(epoch) {
+                if let Ok(hash) = self.scheduler.hash_history.hash_at(epoch) {
                     context.send(from, Sibling::Hash(epoch, hash));
                 }
             }
@@ -81,43 +81,43 @@ impl Running {
 
     fn receive_relayed(&mut self, from: NodeId, via: Zone, body: Relayed, context: &mut Context) {
         match (body, from) {
-            (Relayed::Parcels { parcels, piece, gone }, _) => {
-                self.scheduler.receive_parcels(&parcels);
-                if let Some(piece) = piece {
-                    context.counters.count(Event::ParcelPieces);
-                    let (wanted, inbox) = (vec![piece.id], &mut self.scheduler.performer.inbox);
-                    if let Some(offset) = inbox.receive_piece(piece, context.now) {
-                        self.relay(from, via, Relayed::WantParcels { wanted, offset }, context);
+            (Relayed::RowSets { row_sets, fragment, gone }, _) => {
+                self.scheduler.receive_row_sets(&row_sets);
+                if let Some(fragment) = fragment {
+                    context.counters.count(Event::RowSetFragments);
+                    let (wanted, inbox) = (vec![fragment.id], &mut self.scheduler.performer.inbox);
+                    if let Some(offset) = inbox.receive_fragment(fragment, context.now) {
+                        self.relay(from, via, Relayed::WantRowSets { wanted, offset }, context);
                     }
                 }
                 if gone.is_some_and(|id| self.scheduler.performer.inbox.awaits(id)) {
-                    context.counters.count(Event::ParcelsGone);
-                    self.gone_parcel = gone;
+                    context.counters.count(Event::RowSetsGone);
+                    self.gone_row_set = gone;
                 }
             }
             _ if self.audit.is_mute(context.now) => {}
-            (Relayed::WantParcels { wanted, offset }, NodeId::Replica(partition, _)) => {
-                let kept = &self.scheduler.performer.kept;
-                let (parcels, gone) = kept.find(partition, &wanted);
-                let piece = kept.find_piece(partition, &wanted, offset);
-                if gone.is_some() || piece.is_some() || !parcels.is_empty() {
-                    context.counters.count(Event::ParcelsResent);
+            (Relayed::WantRowSets { wanted, offset }, NodeId::Replica(partition, _)) => {
+                let sent_log = &self.scheduler.performer.sent_log;
+                let (row_sets, gone) = sent_log.find(partition, &wanted);
+                let fragment = sent_log.find_fragment(partition, &wanted, offset);
+                if gone.is_some() || fragment.is_some() || !row_sets.is_empty() {
+                    context.counters.count(Event::RowSetsResent);
                     self.relay(
                         from,
                         via,
-                        Relayed::Parcels { parcels: parcels.into(), piece, gone },
+                        Relayed::RowSets { row_sets: row_sets.into(), fragment, gone },
                         context,
                     );
                 }
             }
-            (Relayed::Scout(scout), _) => {
-                if self.intake.is_current(self.admitted(), context.now)
-                    && self.scouts.len() < MOST_SCOUTS
+            (Relayed::ReconQuery(recon_query), _) => {
+                if self.subscription.is_current(self.admitted(), context.now)
+                    && self.recon_queries.len() < MAX_RECON_QUERIES
                 {
-                    self.scouts.push_back((from, context.now, scout));
+                    self.recon_queries.push_back((from, context.now, recon_query));
                 }
             }
-            (Relayed::WantParcels { .. }, NodeId::Sequencer(..)) => {}
+            (Relayed::WantRowSets { .. }, NodeId::Sequencer(..)) => {}
         }
     }
 }

@@ -10,64 +10,69 @@ use std::{collections::VecDeque, time::Duration};
 
 use lockstep_model::{
     Epoch, Event, NodeId, Time, Zone,
-    message::{Mark, Message, Relayed, Scout, Trouble, Up},
-    slice::ParcelId,
+    message::{HealthIssue, Message, ReconQuery, Relayed, Up, Watermark},
+    slice::LoanId,
     store::Fault,
 };
 
 use crate::{
     checkpoint::{Checkpoint, Summary},
     context::Context,
-    intake::Intake,
     job::{Product, Work},
+    recon,
     repair::{Audit, Donor, Scrub},
     schedule::{Scheduler, Turn},
-    scout,
     state::Records,
+    subscription::Subscription,
 };
 
 /// Tasks admitted, and tasks run, before the results are sent and the sockets read again.
 const ADMITTED_PER_TURN: usize = 128;
 const RUN_PER_TURN: usize = 256;
-/// Loans wait for this many local transactions at most, to leave in one packet with their verdicts.
+/// Loans wait for this many local transactions at most, to leave in one packet with their execution results.
 const FEW_LOCALS: usize = 32;
 /// No more is admitted while this many are unfinished.
-const MOST_UNFINISHED: usize = 100_000;
+const MAX_UNFINISHED: usize = 100_000;
 const LOADS_PER_JOB: usize = 16;
-/// How often to look for late parcels and stuck tasks, while there may be any.
+/// How often to look for late row sets and stuck tasks, while there may be any.
 const WATCH_INTERVAL: Duration = Duration::from_millis(15);
 
 pub struct Running {
     pub scheduler: Scheduler,
-    intake: Intake,
+    subscription: Subscription,
     pub audit: Audit,
     donor: Donor,
     scrub: Scrub,
     /// That of the stored checkpoint.
-    pub mark: Mark,
+    pub watermark: Watermark,
     checkpointing: bool,
     next_checkpoint: Time,
     /// Set from a request for a checkpoint until that one has been started.
     checkpoint_wanted: bool,
     next_watch: Time,
     oldest_open_when_asked: Epoch,
-    /// The slices up to here, and this parcel, are said to be gone.
+    /// The slices up to here, and this row set, are said to be gone.
     gone_through: Epoch,
-    gone_parcel: Option<ParcelId>,
-    /// The partition's mark: what others need no longer keep for it.
-    released: Mark,
+    gone_row_set: Option<LoanId>,
+    /// The partition's watermark: what others need no longer keep for it.
+    released: Watermark,
     /// Waiting their turn or a cold row, with the sequencer that sent each and when it came.
-    scouts: VecDeque<(NodeId, Time, Scout)>,
+    recon_queries: VecDeque<(NodeId, Time, ReconQuery)>,
 }
 
 impl Running {
     pub fn new(summary: Summary, records: Records, context: &mut Context) -> Running {
-        let (now, mark) = (context.now, summary.mark());
-        context.counters.add(Event::RestoredMidEpoch, usize::from(!mark.open.is_empty()));
+        let (now, watermark) = (context.now, summary.watermark());
+        context.counters.add(Event::RestoredMidEpoch, usize::from(!watermark.open.is_empty()));
         // Replicas checkpoint at different moments, so that one of the three is always undisturbed.
         let first_checkpoint = context.settings.checkpoint_interval.mul_f64(context.random.f64());
         Running {
-            intake: Intake::new(context.feeding_lane(), context.me.zone(), summary.admitted, now),
+            subscription: Subscription::new(
+                context.feeding_lane(),
+                context.me.zone(),
+                summary.admitted,
+                now,
+            ),
             scheduler: Scheduler::restore(
                 summary,
                 records,
@@ -79,16 +84,16 @@ impl Running {
             audit: Audit::new(context.siblings(), now),
             donor: Donor::default(),
             scrub: Scrub::Unneeded,
-            mark,
+            watermark,
             checkpointing: false,
             next_checkpoint: now + first_checkpoint,
             checkpoint_wanted: false,
             next_watch: now,
             oldest_open_when_asked: Epoch(0),
             gone_through: Epoch(0),
-            gone_parcel: None,
-            released: Mark::default(),
-            scouts: VecDeque::new(),
+            gone_row_set: None,
+            released: Watermark::default(),
+            recon_queries: VecDeque::new(),
         }
     }
 
@@ -97,7 +102,7 @@ impl Running {
     }
 
     pub fn received(&self) -> Epoch {
-        self.intake.received()
+        self.subscription.received()
     }
 
     pub fn owes_checkpoint(&self) -> bool {
@@ -110,13 +115,13 @@ impl Running {
                 context.counters.add(Event::Loaded, loaded.len());
                 self.scheduler.loaded(loaded, started, reserved_bytes);
             }
-            Product::Checkpointed { generation, mark, offer } => {
+            Product::Checkpointed { checkpoint_number, watermark, offer } => {
                 context.counters.count(Event::Checkpointed);
                 context
                     .counters
-                    .add(Event::CheckpointedMidEpoch, usize::from(!mark.open.is_empty()));
-                self.scheduler.performer.state.cache.checkpointed(generation);
-                (self.mark, self.checkpointing) = (mark, false);
+                    .add(Event::CheckpointedMidEpoch, usize::from(!watermark.open.is_empty()));
+                self.scheduler.performer.state.cache.checkpointed(checkpoint_number);
+                (self.watermark, self.checkpointing) = (watermark, false);
                 if let Some((summary, view)) = offer {
                     if self.scrub == Scrub::Wanted {
                         self.scrub = Scrub::Running;
@@ -142,17 +147,19 @@ impl Running {
     /// With `winding_down`, starts no new job, so that a fetch can have the store to itself.
     pub fn poll(&mut self, winding_down: bool, context: &mut Context) -> Result<(), Fault> {
         self.execute(context);
-        self.run_scouts(context);
+        self.run_recon_queries(context);
         self.send_results(context);
-        self.ask_for_parcels(context);
+        self.ask_for_row_sets(context);
         self.watch(context);
-        self.intake.poll(self.admitted(), context);
+        self.subscription.poll(self.admitted(), context);
 
-        let ledger = &self.scheduler.ledger;
-        while let Some((from, (epoch, theirs))) = self.audit.take_comparable(ledger.complete()) {
-            self.audit.compare(from, epoch, theirs, ledger.hash_at(epoch), context)?;
+        let hash_history = &self.scheduler.hash_history;
+        while let Some((from, (epoch, theirs))) =
+            self.audit.take_comparable(hash_history.complete())
+        {
+            self.audit.compare(from, epoch, theirs, hash_history.hash_at(epoch), context)?;
         }
-        self.audit.poll(ledger.complete(), ledger.complete_hash(), context);
+        self.audit.poll(hash_history.complete(), hash_history.complete_hash(), context);
 
         if !winding_down {
             self.start_loads(context);
@@ -167,14 +174,14 @@ impl Running {
     }
 
     fn has_room(&self) -> bool {
-        self.scheduler.unfinished() < MOST_UNFINISHED && self.scheduler.can_queue()
+        self.scheduler.unfinished() < MAX_UNFINISHED && self.scheduler.can_queue()
     }
 
     /// New slices come before queued tasks, so that the queue of a hot key delays no other key.
     /// But not if the queues are crowded: most new tasks would only join them, and cost more there.
     fn execute(&mut self, context: &mut Context) {
         let Context { now, runtime, counters, .. } = context;
-        let replaying = !self.intake.is_current(self.admitted(), *now);
+        let replaying = !self.subscription.is_current(self.admitted(), *now);
         let turn = &mut Turn { now: *now, replaying, runtime: &mut **runtime, counters };
         let mut admitted = 0;
         while admitted < ADMITTED_PER_TURN
@@ -183,51 +190,57 @@ impl Running {
             && !self.scheduler.is_crowded()
         {
             let left = self.scheduler.locals_left();
-            if left > FEW_LOCALS && !self.scheduler.performer.outgoing.parcels.is_empty() {
+            if left > FEW_LOCALS && !self.scheduler.performer.outgoing.row_sets.is_empty() {
                 break;
             } else if left > 0 {
                 admitted += self.scheduler.admit_locals(ADMITTED_PER_TURN, turn);
-            } else if let Some(feed) = self.intake.pop() {
+            } else if let Some(feed) = self.subscription.pop() {
                 admitted += self.scheduler.admit(&feed, turn);
             } else {
                 break;
             }
         }
-        let has_more = self.intake.has_backlog() || self.scheduler.locals_left() > 0;
-        let most = match (replaying, has_more) {
+        let has_more = self.subscription.has_backlog() || self.scheduler.locals_left() > 0;
+        let max = match (replaying, has_more) {
             // A replay must not admit faster than it finishes.
             (true, _) => RUN_PER_TURN.max(2 * admitted),
-            // Another partition may be idle until this turn's parcels reach it.
+            // Another partition may be idle until this turn's row sets reach it.
             (false, true) => RUN_PER_TURN / 4,
             (false, false) => RUN_PER_TURN,
         };
-        self.scheduler.run_ready(most, turn);
+        self.scheduler.run_ready(max, turn);
         if self.scheduler.has_ready() || (has_more && self.has_room()) {
             context.wake_by(context.now);
         }
     }
 
-    fn run_scouts(&mut self, context: &mut Context) {
-        for (to, came, mut scout) in std::mem::take(&mut self.scouts) {
-            if context.now - came > Scout::PATIENCE {
+    fn run_recon_queries(&mut self, context: &mut Context) {
+        for (to, came, mut recon_query) in std::mem::take(&mut self.recon_queries) {
+            if context.now - came > ReconQuery::TIMEOUT {
                 continue;
             }
             let (topology, partition) = (context.topology, context.partition);
             let performer = &mut self.scheduler.performer;
             if performer.outgoing.is_due() {
                 context.wake_by(context.now);
-                self.scouts.push_back((to, came, scout));
+                self.recon_queries.push_back((to, came, recon_query));
                 continue;
             }
             let state = &mut performer.state;
-            match scout::advance(&mut scout, state, topology, partition, &mut *context.runtime) {
+            match recon::advance(
+                &mut recon_query,
+                state,
+                topology,
+                partition,
+                &mut *context.runtime,
+            ) {
                 Ok(()) => {
-                    performer.outgoing.charge(scout.allowance.raised_by(2));
-                    self.relay(to, to.zone(), Relayed::Scout(scout), context);
+                    performer.outgoing.charge(recon_query.allowance.raised_by(2));
+                    self.relay(to, to.zone(), Relayed::ReconQuery(recon_query), context);
                 }
                 Err(loads) => {
                     self.scheduler.request(loads, None);
-                    self.scouts.push_back((to, came, scout));
+                    self.recon_queries.push_back((to, came, recon_query));
                 }
             }
         }
@@ -238,23 +251,27 @@ impl Running {
         if self.audit.is_mute(context.now) {
             return;
         }
-        let feeder = self.intake.feeder();
-        if !outgoing.parcels.is_empty() {
-            let parcels = outgoing.parcels.into_iter().map(|(to, parcels)| (to, parcels.into()));
-            context.send(feeder, Message::Parcels(parcels.collect()));
+        let dispatcher = self.subscription.dispatcher();
+        if !outgoing.row_sets.is_empty() {
+            let row_sets =
+                outgoing.row_sets.into_iter().map(|(to, row_sets)| (to, row_sets.into()));
+            context.send(dispatcher, Message::RowSets(row_sets.collect()));
         }
-        for (origin, verdicts) in outgoing.verdicts {
-            context.send(feeder, Message::Verdicts { origin, verdicts: verdicts.into() });
+        for (origin, exec_results) in outgoing.exec_results {
+            context.send(
+                dispatcher,
+                Message::ExecResults { origin, exec_results: exec_results.into() },
+            );
         }
     }
 
-    /// A replay that has used up its parcels asks for more at once. If it waited for the next look,
-    /// one with little room for tasks or parcels could be slower than the cluster, and never end.
-    fn ask_for_parcels(&mut self, context: &mut Context) {
-        let (now, oldest_open) = (context.now, self.scheduler.ledger.complete().next());
+    /// A replay that has used up its row sets asks for more at once. If it waited for the next look,
+    /// one with little room for tasks or row sets could be slower than the cluster, and never end.
+    fn ask_for_row_sets(&mut self, context: &mut Context) {
+        let (now, oldest_open) = (context.now, self.scheduler.hash_history.complete().next());
         let is_starved = oldest_open > self.oldest_open_when_asked
             && !self.scheduler.has_ready()
-            && !self.intake.is_current(self.admitted(), now);
+            && !self.subscription.is_current(self.admitted(), now);
         if now < self.next_watch && !is_starved {
             return;
         }
@@ -263,29 +280,32 @@ impl Running {
         for ((from, attempt, offset), wanted) in overdue {
             let (zone, via) =
                 (context.me.zone().plus(attempt), context.me.zone().plus(attempt + attempt / 3));
-            context.counters.add(Event::ParcelsWanted, wanted.len());
-            let request = Relayed::WantParcels { wanted, offset };
+            context.counters.add(Event::RowSetsWanted, wanted.len());
+            let request = Relayed::WantRowSets { wanted, offset };
             self.relay(NodeId::Replica(from, zone), via, request, context);
         }
     }
 
-    /// Reports trouble, and drops what has expired.
+    /// Reports health issue, and drops what has expired.
     fn watch(&mut self, context: &mut Context) {
         let now = context.now;
         if now >= self.next_watch {
             self.next_watch = now + WATCH_INTERVAL;
-            let trouble = self.trouble(context);
-            if let Some(cycle) =
-                self.scheduler.cycles.take(now).filter(|_| trouble != Some(Trouble::Unavailable))
+            let health_issue = self.health_issue(context);
+            if let Some(cycle) = self
+                .scheduler
+                .cycles
+                .take(now)
+                .filter(|_| health_issue != Some(HealthIssue::Unavailable))
             {
-                context.send(self.intake.feeder(), Up::Cycle(cycle));
+                context.send(self.subscription.dispatcher(), Up::Cycle(cycle));
             }
-            self.intake.set_trouble(trouble);
+            self.subscription.set_health_issue(health_issue);
             self.scheduler.expire(&mut context.counters);
             self.scheduler.performer.inbox.renewals.forget_old(now);
             self.donor.forget_abandoned(now);
         }
-        if self.scheduler.unfinished() > 0 || self.intake.is_troubled() {
+        if self.scheduler.unfinished() > 0 || self.subscription.is_troubled() {
             context.wake_by(self.next_watch);
         }
     }
@@ -304,7 +324,7 @@ impl Running {
         }
         let (settings, cache) = (&context.settings, &self.scheduler.performer.state.cache);
         // Written rows cannot be evicted, so a small cache needs them stored sooner.
-        let most_bytes = settings.memory.checkpoint_bytes.min(settings.memory.cache_bytes / 8);
+        let max_bytes = settings.memory.checkpoint_bytes.min(settings.memory.cache_bytes / 8);
         // Lenders, sequencers and this replica each hold a copy of something until it is stored.
         let performer = &self.scheduler.performer;
         let copied_bytes = [
@@ -316,7 +336,7 @@ impl Running {
         let staggered = |bytes: usize| bytes / 16 * [16, 13, 10][context.me.zone().index()];
         if std::mem::take(&mut self.checkpoint_wanted)
             || context.now >= self.next_checkpoint
-            || cache.journal_bytes() > staggered(most_bytes)
+            || cache.write_buffer_bytes() > staggered(max_bytes)
             || copied_bytes
                 .into_iter()
                 .any(|bytes| bytes > staggered(settings.memory.checkpoint_bytes))
@@ -334,6 +354,9 @@ impl Running {
 
     fn relay(&self, to: NodeId, via: Zone, body: Relayed, context: &mut Context) {
         let from = context.me;
-        context.send(self.intake.feeder(), Message::Relay { from, to, via, body: Box::new(body) });
+        context.send(
+            self.subscription.dispatcher(),
+            Message::Relay { from, to, via, body: Box::new(body) },
+        );
     }
 }

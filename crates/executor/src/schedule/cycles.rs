@@ -10,7 +10,7 @@ use lockstep_model::Time;
 
 const PERIOD: Duration = Duration::from_millis(40);
 /// Fewer trips than this in a period are chance meetings, not a queue.
-const LEAST_TRIPS: u32 = 3;
+const MIN_TRIPS: u32 = 3;
 
 #[derive(Default)]
 pub struct Cycles {
@@ -32,6 +32,6 @@ impl Cycles {
         }
         let ended =
             std::mem::replace(self, Cycles { period_ends: now + PERIOD, ..Cycles::default() });
-        (ended.trips >= LEAST_TRIPS).then(|| ended.total / ended.trips)
+        (ended.trips >= MIN_TRIPS).then(|| ended.total / ended.trips)
     }
 }

@@ -1,10 +1,10 @@
-//! Parcels that this partition awaits or is using: loans that it hosts, and returns of its own.
+//! Row sets that this partition awaits or is using: loans that it hosts, and returns of its own.
 //!
-//! Parcels usually come unasked, from whichever replica of the sender is first. One that is late is
+//! Row sets usually come unasked, from whichever replica of the sender is first. One that is late is
 //! asked for, from each of the sender's replicas and over each path in turn. A large one comes
-//! only when asked for, and each of its pieces prompts the request for the next.
+//! only when asked for, and each of its fragments prompts the request for the next.
 //!
-//! Since a parcel can always be asked for again, the inbox drops those for which it has no room. It
+//! Since a row set can always be asked for again, the inbox drops those for which it has no room. It
 //! still takes those of the oldest unfinished epoch, which depends on no later one.
 
 use std::{collections::BTreeMap, time::Duration};
@@ -12,34 +12,34 @@ use std::{collections::BTreeMap, time::Duration};
 use indexmap::IndexMap;
 use lockstep_model::{
     Blob, Change, Epoch, PartitionId, Time, Workspace, codec,
-    message::Piece,
-    slice::{LoanUse, Parcel, ParcelId},
-    txn::{Access, Record},
+    message::Fragment,
+    slice::{LoanId, LoanUse, RowSet},
+    txn::{Access, IdempotencyRecord},
 };
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use super::{TaskId, renewals::Renewals};
 
-const PATIENCE: Duration = Duration::from_millis(40);
-const LONGEST_PATIENCE: Duration = Duration::from_millis(400);
-const MOST_WANTED_AT_ONCE: usize = 8192;
+const TIMEOUT: Duration = Duration::from_millis(40);
+const MAX_TIMEOUT: Duration = Duration::from_millis(400);
+const MAX_WANTED_AT_ONCE: usize = 8192;
 const ENCODED: &str = "a replica encoded this";
 
 /// Iterates in an order that depends only on what was done to it, so that a seed replays.
-type Map<T> = IndexMap<ParcelId, T, foldhash::fast::RandomState>;
+type Map<T> = IndexMap<LoanId, T, foldhash::fast::RandomState>;
 
 #[derive(Default)]
 pub struct Inbox {
-    /// Of the parcels that are here, as they arrived.
+    /// Of the row sets that are here, as they arrived.
     bytes: usize,
     max_bytes: usize,
     awaited: Map<Awaited>,
     here: Map<Holding>,
     pub renewals: Renewals,
-    /// Tasks whose parcel has come.
+    /// Tasks whose row set has come.
     pub woken: Vec<TaskId>,
-    /// Of the parcels used since the last checkpoint. Their senders keep them until the next.
+    /// Of the row sets used since the last checkpoint. Their senders keep them until the next.
     pub used_bytes: usize,
 }
 
@@ -51,59 +51,59 @@ struct Awaited {
     partial: Option<Box<Partial>>,
 }
 
-/// The start of a large parcel.
+/// The start of a large row set.
 struct Partial {
     fingerprint: u64,
     bytes: Vec<u8>,
 }
 
-/// A parcel's content, with the changes that the transactions hosted here have made to it.
+/// A row set's content, with the changes that the transactions hosted here have made to it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Holding {
-    parcel: Parcel,
+    row_set: RowSet,
     changed_keys: SmallVec<[Blob; 2]>,
     changed_record: bool,
     finished_users: u32,
-    /// What the parcel took when it arrived.
+    /// What the row set took when it arrived.
     arrived_bytes: usize,
 }
 
-/// Late parcels by their sender, the number of times that they have been asked for before, and how
+/// Late row sets by their sender, the number of times that they have been asked for before, and how
 /// many of their bytes are here.
-pub type Wanted = BTreeMap<(PartitionId, u32, u64), Vec<ParcelId>>;
+pub type Wanted = BTreeMap<(PartitionId, u32, u64), Vec<LoanId>>;
 
 impl Inbox {
-    pub fn restore(here: Vec<(ParcelId, Holding)>, max_bytes: usize) -> Inbox {
+    pub fn restore(here: Vec<(LoanId, Holding)>, max_bytes: usize) -> Inbox {
         let bytes = here.iter().map(|(_, holding)| holding.arrived_bytes).sum();
         Inbox { here: here.into_iter().collect(), bytes, max_bytes, ..Inbox::default() }
     }
 
     /// What a checkpoint must hold.
-    pub fn holdings(&self, admitted: Epoch) -> Vec<(ParcelId, Holding)> {
+    pub fn holdings(&self, admitted: Epoch) -> Vec<(LoanId, Holding)> {
         let in_use = self.here.iter().filter(|(id, _)| id.epoch <= admitted);
         in_use.map(|(&id, holding)| (id, holding.clone())).collect()
     }
 
-    /// Notes that an admitted task needs a parcel. In a replay nobody will send it unasked.
+    /// Notes that an admitted task needs a row set. In a replay nobody will send it unasked.
     #[inline]
-    pub fn expect(&mut self, id: ParcelId, from: PartitionId, now: Time, replaying: bool) {
+    pub fn expect(&mut self, id: LoanId, from: PartitionId, now: Time, replaying: bool) {
         if !self.here.contains_key(&id) {
-            let due = if replaying { now } else { now + PATIENCE };
+            let due = if replaying { now } else { now + TIMEOUT };
             let awaited =
                 Awaited { from, due, attempts: 0, waiters: SmallVec::new(), partial: None };
             self.awaited.entry(id).or_insert(awaited);
         }
     }
 
-    pub fn wake_when_here(&mut self, id: ParcelId, task: TaskId) {
+    pub fn wake_when_here(&mut self, id: LoanId, task: TaskId) {
         self.awaited.get_mut(&id).expect("expected at admission").waiters.push(task);
     }
 
-    /// Takes in a run of parcels.
-    pub fn receive(&mut self, parcels: &[u8], oldest_open: Epoch, admitted: Epoch) {
-        for (sent_as, bytes) in codec::each::<(ParcelId, &[u8])>(parcels) {
+    /// Takes in a run of row sets.
+    pub fn receive(&mut self, row_sets: &[u8], oldest_open: Epoch, admitted: Epoch) {
+        for (sent_as, bytes) in codec::each::<(LoanId, &[u8])>(row_sets) {
             let id = sent_as.renewed().unwrap_or(sent_as);
-            // Parcels that come before their slice leave room for those that tasks are waiting for.
+            // Row sets that come before their slice leave room for those that tasks are waiting for.
             let is_early = id.epoch > admitted && self.bytes < self.max_bytes / 2;
             if !is_early {
                 let has_room = id.epoch <= self.last_epoch_with_room(oldest_open);
@@ -114,19 +114,19 @@ impl Inbox {
                     continue;
                 }
             }
-            let parcel = match id == sent_as {
+            let row_set = match id == sent_as {
                 true => Some(codec::decode(bytes).expect(ENCODED)),
                 false => self.renewals.resolve(id, codec::decode(bytes).expect(ENCODED)),
             };
-            if let Some(parcel) = parcel {
-                self.deliver(id, parcel);
+            if let Some(row_set) = row_set {
+                self.deliver(id, row_set);
             }
         }
     }
 
-    /// Takes in a piece, if it is the next of its parcel. Returns the offset to ask for now, if any.
-    pub fn receive_piece(&mut self, piece: Piece, now: Time) -> Option<u64> {
-        let Piece { id, fingerprint, offset, bytes, last } = piece;
+    /// Takes in a fragment, if it is the next of its row set. Returns the offset to ask for now, if any.
+    pub fn receive_fragment(&mut self, fragment: Fragment, now: Time) -> Option<u64> {
+        let Fragment { id, fingerprint, offset, bytes, last } = fragment;
         let awaited = self.awaited.get_mut(&id)?;
         awaited.partial.take_if(|partial| partial.fingerprint != fingerprint);
         if offset != awaited.offset() {
@@ -136,24 +136,24 @@ impl Inbox {
         let partial = awaited.partial.get_or_insert_with(new);
         partial.bytes.extend_from_slice(&bytes);
         if last {
-            let parcel = codec::decode(&partial.bytes).expect(ENCODED);
-            self.deliver(id, parcel);
+            let row_set = codec::decode(&partial.bytes).expect(ENCODED);
+            self.deliver(id, row_set);
             return None;
         }
-        awaited.due = now + LONGEST_PATIENCE;
+        awaited.due = now + MAX_TIMEOUT;
         Some(awaited.offset())
     }
 
     #[inline]
-    fn deliver(&mut self, id: ParcelId, parcel: Parcel) {
+    fn deliver(&mut self, id: LoanId, row_set: RowSet) {
         self.woken
             .extend(self.awaited.swap_remove(&id).into_iter().flat_map(|awaited| awaited.waiters));
         self.here.entry(id).or_insert_with(|| {
-            let arrived_bytes = size_of::<Holding>() + bytes_of(&parcel);
+            let arrived_bytes = size_of::<Holding>() + bytes_of(&row_set);
             self.bytes += arrived_bytes;
             let changed_keys = SmallVec::new();
             Holding {
-                parcel,
+                row_set,
                 changed_keys,
                 changed_record: false,
                 finished_users: 0,
@@ -163,10 +163,10 @@ impl Inbox {
     }
 
     #[inline]
-    fn remove(&mut self, id: ParcelId) -> Holding {
-        let holding = self.here.swap_remove(&id).expect("the parcel is here");
+    fn remove(&mut self, id: LoanId) -> Holding {
+        let holding = self.here.swap_remove(&id).expect("the row set is here");
         self.bytes -= holding.arrived_bytes;
-        self.used_bytes += bytes_of(&holding.parcel);
+        self.used_bytes += bytes_of(&holding.row_set);
         holding
     }
 
@@ -176,44 +176,45 @@ impl Inbox {
     }
 
     #[inline]
-    pub fn get(&mut self, id: ParcelId) -> Option<&mut Holding> {
+    pub fn get(&mut self, id: LoanId) -> Option<&mut Holding> {
         self.here.get_mut(&id)
     }
 
-    pub fn discard(&mut self, id: ParcelId) -> Parcel {
-        self.remove(id).parcel
+    pub fn discard(&mut self, id: LoanId) -> RowSet {
+        self.remove(id).row_set
     }
 
     /// Notes that one user of a loan has finished. After the last, gives what to return, if anything.
     #[inline]
-    pub fn finish_use(&mut self, id: ParcelId, used: &LoanUse) -> Option<Parcel> {
+    pub fn finish_use(&mut self, id: LoanId, used: &LoanUse) -> Option<RowSet> {
         let holding = self.get(id).expect("the loan is here");
         holding.finished_users += 1;
         if holding.finished_users < used.users {
             return None;
         }
-        let Holding { mut parcel, changed_keys, changed_record, .. } = self.remove(id);
+        let Holding { mut row_set, changed_keys, changed_record, .. } = self.remove(id);
         if !used.returns {
             return None;
         }
-        for (heir, renewal) in self.renewals.spend(id, &parcel) {
+        for (heir, renewal) in self.renewals.spend(id, &row_set) {
             // One that is not awaited has been overtaken by the loan itself, or is too early to keep.
-            if let Some(parcel) = self.renewals.resolve(heir, renewal).filter(|_| self.awaits(heir))
+            if let Some(row_set) =
+                self.renewals.resolve(heir, renewal).filter(|_| self.awaits(heir))
             {
-                self.deliver(heir, parcel);
+                self.deliver(heir, row_set);
             }
         }
-        parcel.rows.retain(|(key, _)| changed_keys.binary_search(key).is_ok());
-        parcel.record.take_if(|_| !changed_record);
-        parcel.left_out.clear();
-        Some(parcel)
+        row_set.rows.retain(|(key, _)| changed_keys.binary_search(key).is_ok());
+        row_set.record.take_if(|_| !changed_record);
+        row_set.left_out.clear();
+        Some(row_set)
     }
 
-    pub fn awaits(&self, id: ParcelId) -> bool {
+    pub fn awaits(&self, id: LoanId) -> bool {
         self.awaited.contains_key(&id)
     }
 
-    /// The parcels that it is time to ask for.
+    /// The row sets that it is time to ask for.
     pub fn take_overdue(&mut self, oldest_open: Epoch, now: Time) -> Wanted {
         let (mut wanted, last) = (Wanted::new(), self.last_epoch_with_room(oldest_open));
         let mut overdue: Vec<_> = self
@@ -222,10 +223,10 @@ impl Inbox {
             .filter(|(id, awaited)| awaited.due <= now && id.epoch <= last)
             .collect();
         overdue.sort_unstable_by_key(|(id, _)| **id);
-        for (&id, awaited) in overdue.into_iter().take(MOST_WANTED_AT_ONCE) {
+        for (&id, awaited) in overdue.into_iter().take(MAX_WANTED_AT_ONCE) {
             wanted.entry((awaited.from, awaited.attempts, awaited.offset())).or_default().push(id);
             awaited.attempts += 1;
-            awaited.due = now + (PATIENCE * awaited.attempts.div_ceil(3)).min(LONGEST_PATIENCE);
+            awaited.due = now + (TIMEOUT * awaited.attempts.div_ceil(3)).min(MAX_TIMEOUT);
         }
         wanted
     }
@@ -239,23 +240,23 @@ impl Awaited {
 
 /// About what its sender keeps.
 #[inline]
-fn bytes_of(parcel: &Parcel) -> usize {
+fn bytes_of(row_set: &RowSet) -> usize {
     let row = |(key, value): &Change| key.len() + value.as_ref().map_or(0, |value| value.len());
-    let record = parcel.record.as_ref().map_or(0, |record| record.outcome.len());
-    size_of::<ParcelId>() + parcel.rows.iter().map(row).sum::<usize>() + record
+    let record = row_set.record.as_ref().map_or(0, |record| record.outcome.len());
+    size_of::<LoanId>() + row_set.rows.iter().map(row).sum::<usize>() + record
 }
 
 impl Holding {
     /// Puts the rows of one access in the workspace. `portion` is the transaction's.
     #[inline]
     pub fn gather(&self, access: &Access, portion: u32, workspace: &mut Workspace) {
-        if self.parcel.left_out.binary_search(&portion).is_ok() {
+        if self.row_set.left_out.binary_search(&portion).is_ok() {
             workspace.set_overfull();
         }
         if workspace.overfull() {
             return;
         }
-        let rows = &self.parcel.rows;
+        let rows = &self.row_set.rows;
         let from = rows.partition_point(|(key, _)| *key < access.key);
         let mut covered = rows[from..].iter().take_while(|(key, _)| access.covers(key));
         if access.prefix && workspace.has_prefix(&access.key) {
@@ -274,22 +275,22 @@ impl Holding {
         if let Err(at) = self.changed_keys.binary_search(key) {
             self.changed_keys.insert(at, key.clone());
         }
-        match self.parcel.rows.binary_search_by(|(other, _)| other.cmp(key)) {
-            Ok(at) => self.parcel.rows[at].1 = value.cloned(),
-            Err(at) => self.parcel.rows.insert(at, (key.clone(), value.cloned())),
+        match self.row_set.rows.binary_search_by(|(other, _)| other.cmp(key)) {
+            Ok(at) => self.row_set.rows[at].1 = value.cloned(),
+            Err(at) => self.row_set.rows.insert(at, (key.clone(), value.cloned())),
         }
     }
 
     pub fn rows(&self) -> &[Change] {
-        &self.parcel.rows
+        &self.row_set.rows
     }
 
-    pub fn record(&self) -> Option<Record> {
-        self.parcel.record.clone()
+    pub fn record(&self) -> Option<IdempotencyRecord> {
+        self.row_set.record.clone()
     }
 
-    pub fn set_record(&mut self, record: Record) {
-        self.parcel.record = Some(record);
+    pub fn set_record(&mut self, record: IdempotencyRecord) {
+        self.row_set.record = Some(record);
         self.changed_record = true;
     }
 }
@@ -299,25 +300,25 @@ mod tests {
     use lockstep_model::slice::LoanNumber;
 
     use super::*;
-    use crate::schedule::Kept;
+    use crate::schedule::SentLog;
 
     #[test]
-    fn pieces_are_joined_once_each_in_order_and_never_from_replicas_that_disagree() {
-        let (id, to) = (ParcelId { epoch: Epoch(1), loan: LoanNumber(0) }, PartitionId(0));
+    fn fragments_are_joined_once_each_in_order_and_never_from_replicas_that_disagree() {
+        let (id, to) = (LoanId { epoch: Epoch(1), loan: LoanNumber(0) }, PartitionId(0));
         let rows = |byte: u8| vec![("key".into(), Some(vec![byte; 3000].into()))];
         let [wrong, right] = [1, 2].map(|byte| {
-            let mut kept = Kept::default();
+            let mut kept = SentLog::default();
             kept.keep_large(
                 to,
                 id,
-                codec::encode(&Parcel { rows: rows(byte), ..Parcel::default() }),
+                codec::encode(&RowSet { rows: rows(byte), ..RowSet::default() }),
             );
             kept
         });
         let mut inbox = Inbox::default();
         inbox.expect(id, PartitionId(1), Time::default(), false);
-        let mut hear = |kept: &Kept, offset| {
-            inbox.receive_piece(kept.find_piece(to, &[id], offset).unwrap(), Time::default())
+        let mut hear = |kept: &SentLog, offset| {
+            inbox.receive_fragment(kept.find_fragment(to, &[id], offset).unwrap(), Time::default())
         };
 
         assert_eq!([hear(&wrong, 0), hear(&right, 1024)], [Some(1024), None]);

@@ -9,7 +9,7 @@ use std::collections::{VecDeque, hash_map::Entry};
 use lockstep_model::{Counters, HashMap};
 
 use super::{Scheduler, Task, TaskId, locks::Kind};
-use crate::state::{Generation, Load, LoadGroup, Loaded, State};
+use crate::state::{CheckpointNumber, Load, LoadGroup, Loaded, State};
 
 #[derive(Default)]
 pub struct Loads {
@@ -44,7 +44,7 @@ impl Scheduler {
     }
 
     /// The loads that can start now.
-    pub fn take_loads(&mut self) -> Option<(Vec<LoadGroup>, Generation)> {
+    pub fn take_loads(&mut self) -> Option<(Vec<LoadGroup>, CheckpointNumber)> {
         let Loads { queued, reserved_bytes, .. } = &mut self.loads;
         let mut groups = Vec::new();
         while let Some(group) = queued.pop_front_if(|_| *reserved_bytes < self.memory.load_bytes) {
@@ -55,7 +55,12 @@ impl Scheduler {
         (count > 0).then(|| (groups, self.performer.state.cache.start_loads(count)))
     }
 
-    pub fn loaded(&mut self, loaded: Vec<Loaded>, started: Generation, reserved_bytes: usize) {
+    pub fn loaded(
+        &mut self,
+        loaded: Vec<Loaded>,
+        started: CheckpointNumber,
+        reserved_bytes: usize,
+    ) {
         self.loads.reserved_bytes -= reserved_bytes;
         for loaded in loaded {
             let waiters = self.loads.waiters.remove(&loaded.load);

@@ -6,31 +6,31 @@
 //! the same state as the serial run.
 
 mod cycles;
+mod hash_history;
 mod inbox;
-mod kept;
-mod ledger;
 mod loads;
 mod locks;
 mod perform;
 mod renewals;
+mod sent_log;
 mod stuck;
 mod task;
 
 use std::collections::VecDeque;
 
 use cycles::Cycles;
+use hash_history::HashHistory;
+pub use hash_history::{NoHash, Sums};
 pub use inbox::Holding;
 use inbox::Inbox;
-pub use kept::Kept;
-use ledger::Ledger;
-pub use ledger::{NoHash, Sums};
 use loads::Loads;
 use locks::{Claims, Kind, Lock, Locks};
 use lockstep_model::{
     Counters, Event, LogTime, Memory, Runtime, Settings, StateHash, Time, Topology, log::Stamp,
-    message::Feed,
+    message::Slices,
 };
 use perform::{Need, Performer};
+pub use sent_log::SentLog;
 use slab::Slab;
 use smallvec::SmallVec;
 use stuck::Stuck;
@@ -50,7 +50,7 @@ pub struct TaskId(usize);
 
 pub struct Scheduler {
     pub performer: Performer,
-    pub ledger: Ledger,
+    pub hash_history: HashHistory,
     pub cycles: Cycles,
     admitted: Stamp,
     time: LogTime,
@@ -88,7 +88,7 @@ struct Queued {
 /// What admitting and running tasks need from outside.
 pub struct Turn<'a> {
     pub now: Time,
-    /// Whether the slices are old, so that nobody will send their parcels unasked.
+    /// Whether the slices are old, so that nobody will send their row sets unasked.
     pub replaying: bool,
     pub runtime: &'a mut dyn Runtime,
     pub counters: &'a mut Counters,
@@ -111,8 +111,14 @@ impl Scheduler {
         };
         let inbox = Inbox::restore(summary.holdings, settings.memory.inbox_bytes);
         let mut scheduler = Scheduler {
-            performer: Performer::new(state, inbox, summary.kept, settings.piece_bytes, topology),
-            ledger: Ledger::new(summary.sums),
+            performer: Performer::new(
+                state,
+                inbox,
+                summary.sent_log,
+                settings.fragment_bytes,
+                topology,
+            ),
+            hash_history: HashHistory::new(summary.sums),
             cycles: Cycles::default(),
             admitted: summary.admitted,
             time: summary.time,
@@ -139,11 +145,11 @@ impl Scheduler {
     pub fn summary(&self) -> Summary {
         let mut queued: Vec<&Queued> = self.tasks.iter().map(|(_, queued)| queued).collect();
         queued.sort_unstable_by_key(|queued| queued.order);
-        let Performer { state, inbox, kept, .. } = &self.performer;
+        let Performer { state, inbox, sent_log, .. } = &self.performer;
         Summary {
             admitted: self.admitted,
             time: self.time,
-            sums: self.ledger.sums().clone(),
+            sums: self.hash_history.sums().clone(),
             retired_records: state.records.retired(),
             catalog: state.catalog.clone(),
             tasks: queued
@@ -152,7 +158,7 @@ impl Scheduler {
                 .chain(self.locals.clone())
                 .collect(),
             holdings: inbox.holdings(self.admitted.epoch),
-            kept: kept.clone(),
+            sent_log: sent_log.clone(),
         }
     }
 
@@ -177,7 +183,7 @@ impl Scheduler {
     /// Whether tasks may run. They must wait for a checkpoint once too much has been written, since
     /// a small call can write megabytes.
     pub fn has_room(&self) -> bool {
-        self.performer.state.cache.journal_bytes() <= 2 * self.memory.checkpoint_bytes
+        self.performer.state.cache.write_buffer_bytes() <= 2 * self.memory.checkpoint_bytes
     }
 
     /// Whether tasks may run before the results so far have been sent.
@@ -197,30 +203,30 @@ impl Scheduler {
     /// Admits the next slices, running what it can, and returns the number of tasks. The local
     /// transactions of the last slice are left to [`Scheduler::admit_locals`], so that its loans
     /// need not wait for them before they are sent.
-    pub fn admit(&mut self, feed: &Feed, turn: &mut Turn) -> usize {
+    pub fn admit(&mut self, feed: &Slices, turn: &mut Turn) -> usize {
         assert_eq!(feed.after, self.admitted.epoch, "feeds are admitted without gap or overlap");
         let mut count = 0;
         for slice in &feed.slices {
             count += self.admit_locals(usize::MAX, turn);
             self.locals = Locals::of(slice);
             self.slice_bytes += slice.bytes();
-            self.ledger.admit(slice.epoch, slice.time, slice.tasks());
-            count += self.take_in(Task::crossing(slice), turn);
+            self.hash_history.admit(slice.epoch, slice.time, slice.tasks());
+            count += self.take_in(Task::cross_partition(slice), turn);
         }
         (self.admitted, self.time) = (feed.through, feed.time);
         count
     }
 
-    pub fn admit_locals(&mut self, most: usize, turn: &mut Turn) -> usize {
+    pub fn admit_locals(&mut self, max: usize, turn: &mut Turn) -> usize {
         let mut locals = std::mem::take(&mut self.locals);
-        let count = self.take_in(locals.by_ref().take(most), turn);
+        let count = self.take_in(locals.by_ref().take(max), turn);
         self.locals = locals;
         count
     }
 
-    /// Attempts up to `most` of the tasks that hold their locks.
-    pub fn run_ready(&mut self, most: usize, turn: &mut Turn) {
-        for attempts in 0..most {
+    /// Attempts up to `max` of the tasks that hold their locks.
+    pub fn run_ready(&mut self, max: usize, turn: &mut Turn) {
+        for attempts in 0..max {
             self.ready.extend(self.performer.inbox.woken.drain(..));
             if attempts % WARMED_TOGETHER == 0 {
                 let next = self.ready.iter().take(WARMED_TOGETHER);
@@ -231,29 +237,33 @@ impl Scheduler {
             let Queued { task, lent, .. } = &mut self.tasks[id.0];
             match self.performer.attempt(task, lent, turn.runtime, turn.counters) {
                 Ok(change) => self.finish(id, change, turn.now),
-                Err(Need::Parcel(parcel)) => self.performer.inbox.wake_when_here(parcel, id),
+                Err(Need::RowSet(row_set)) => self.performer.inbox.wake_when_here(row_set, id),
                 Err(Need::Load(loads)) => self.request(loads, Some(id)),
             }
         }
         if self.tasks.is_empty() {
             self.tasks.clear();
         }
-        self.ledger.settle(self.admitted.epoch);
+        self.hash_history.settle(self.admitted.epoch);
     }
 
-    pub fn receive_parcels(&mut self, parcels: &[u8]) {
-        self.performer.inbox.receive(parcels, self.ledger.complete().next(), self.admitted.epoch);
+    pub fn receive_row_sets(&mut self, row_sets: &[u8]) {
+        self.performer.inbox.receive(
+            row_sets,
+            self.hash_history.complete().next(),
+            self.admitted.epoch,
+        );
     }
 
-    /// Drops the request records and module code that no task can need any more.
+    /// Drops the idempotency records and module code that no task can need any more.
     pub fn expire(&mut self, counters: &mut Counters) {
         let State { records, catalog, .. } = &mut self.performer.state;
-        let open = self.ledger.sums().open().map(|(_, time)| time);
+        let open = self.hash_history.sums().open().map(|(_, time)| time);
         counters.add(Event::RecordsExpired, records.expire(self.time, open));
-        catalog.prune(self.ledger.complete());
+        catalog.prune(self.hash_history.complete());
     }
 
-    /// Runs the tasks that can run now, and queues the others. The ledger has counted them.
+    /// Runs the tasks that can run now, and queues the others. The hash history has counted them.
     fn take_in(&mut self, mut tasks: impl Iterator<Item = Task>, turn: &mut Turn) -> usize {
         let (mut group, mut count) = (std::mem::take(&mut self.group), 0);
         loop {
@@ -277,7 +287,7 @@ impl Scheduler {
                 turn.counters.count(Event::Queued);
                 self.enqueue(task, lent, turn.now, turn.replaying, turn.counters);
             }
-            self.ledger.finish_tasks(epoch, finished, change);
+            self.hash_history.finish_tasks(epoch, finished, change);
         }
         self.group = group;
         count
@@ -307,7 +317,7 @@ impl Scheduler {
         counters: &mut Counters,
     ) {
         let inbox = &mut self.performer.inbox;
-        let mut expect = |loan, from| inbox.expect(task.parcel(loan), from, now, replaying);
+        let mut expect = |loan, from| inbox.expect(task.row_set(loan), from, now, replaying);
         match &task.duty {
             Duty::Run(run) => {
                 run.borrowing.loans.iter().for_each(|used| expect(used.loan, used.home))
@@ -361,7 +371,7 @@ impl Scheduler {
         {
             self.cycles.add(now - granted);
         }
-        self.ledger.finish_tasks(task.epoch, 1, change);
+        self.hash_history.finish_tasks(task.epoch, 1, change);
         for &(lock, mode) in &locks {
             self.locks.release(lock, mode, |next| {
                 let queued = &mut self.tasks[next.0];
@@ -399,7 +409,7 @@ fn a_slice_of_huge_reads_is_answered_over_several_turns_and_in_full() {
         limits,
         log::{BatchId, Section},
         message::Addressed,
-        slice::{Seat, Slice},
+        slice::{Envelope, Slice},
         txn::{Access, Draft, Op},
     };
 
@@ -436,25 +446,25 @@ fn a_slice_of_huge_reads_is_answered_over_several_turns_and_in_full() {
         codec::append(&mut txns, &Raw(&codec::encode(&read.seal(0).unwrap())));
     }
     let origin = NodeId::Sequencer(LaneId(0), Zone(0));
-    let seat = Seat {
+    let envelope = Envelope {
         index: 0,
         batch: BatchId { origin, boot: 1, number: 1 },
         ordinal: 0,
         expired: false,
     };
-    let locals = vec![(seat, Section { first_ordinal: 0, count: 81, txns: txns.into() })];
+    let locals = vec![(envelope, Section { first_ordinal: 0, count: 81, txns: txns.into() })];
     let (epoch, (time, lends, hosted)) = (Epoch(1), Default::default());
-    let slices = vec![Slice { epoch, time, lends, hosted, crossing: 0, locals }];
+    let slices = vec![Slice { epoch, time, lends, hosted, cross_partition: 0, locals }];
     let through = Stamp { epoch, ..Stamp::default() };
 
     let counters = &mut Counters::default();
     let turn = &mut Turn { now, replaying: false, runtime: &mut NoProcedures, counters };
-    scheduler.admit(&Feed { after: Epoch(0), slices, through, time, head: None }, turn);
+    scheduler.admit(&Slices { after: Epoch(0), slices, through, time, head: None }, turn);
     scheduler.admit_locals(usize::MAX, turn);
     let mut answered = 0;
     while answered < 81 {
         scheduler.run_ready(usize::MAX, turn);
-        let sent = &std::mem::take(&mut scheduler.performer.outgoing).verdicts[&origin];
+        let sent = &std::mem::take(&mut scheduler.performer.outgoing).exec_results[&origin];
         assert!(sent.len() <= 2 * limits::TXN_BYTES, "{} bytes in one turn", sent.len());
         answered += codec::each::<Addressed>(sent).count();
     }

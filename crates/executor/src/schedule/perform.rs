@@ -3,30 +3,30 @@
 use std::collections::BTreeMap;
 
 use lockstep_model::{
-    Allowance, Counters, Event, NodeId, PartitionId, Position, Runtime, Size, StateHash, Topology,
-    Verdict, Workspace,
+    Allowance, Counters, Event, ExecResult, NodeId, PartitionId, Position, Runtime, Size,
+    StateHash, Topology, Workspace,
     codec::{self, Raw},
     evaluate,
     message::Addressed,
-    slice::{Lend, Parcel, ParcelId, Seat},
+    slice::{Envelope, Lend, LoanId, RowSet},
 };
 
 use super::{
     inbox::Inbox,
-    kept::{Kept, Senders},
+    sent_log::{Senders, SentLog},
     task::{Duty, Run, Task},
 };
 use crate::state::{LoadGroup, State};
 
-/// A parcel is sent whole, and unasked, up to this many times `piece_bytes` and up to this size. A
+/// A row set is sent whole, and unasked, up to this many times `fragment_bytes` and up to this size. A
 /// whole one is copied to nine sequencers' connections, and everything behind it on those waits.
-const WHOLE_PIECES: usize = 4;
+const WHOLE_FRAGMENTS: usize = 4;
 const MAX_WHOLE_BYTES: usize = 1 << 20;
 
 /// What a task needs before it can finish.
 pub enum Need {
     Load(LoadGroup),
-    Parcel(ParcelId),
+    RowSet(LoanId),
 }
 
 impl From<LoadGroup> for Need {
@@ -35,11 +35,11 @@ impl From<LoadGroup> for Need {
     }
 }
 
-/// Runs of verdicts and parcels that have yet to be sent.
+/// Runs of execution results and row sets that have yet to be sent.
 #[derive(Default)]
 pub struct Outgoing {
-    pub verdicts: BTreeMap<NodeId, Vec<u8>>,
-    pub parcels: BTreeMap<PartitionId, Vec<u8>>,
+    pub exec_results: BTreeMap<NodeId, Vec<u8>>,
+    pub row_sets: BTreeMap<PartitionId, Vec<u8>>,
     /// The allowances that the work behind them needed, added up in bytes.
     cost_bytes: usize,
 }
@@ -62,11 +62,11 @@ impl Outgoing {
 pub struct Performer {
     pub state: State,
     pub inbox: Inbox,
-    pub kept: Kept,
+    pub sent_log: SentLog,
     pub senders: Senders,
     pub outgoing: Outgoing,
     topology: Topology,
-    piece_bytes: usize,
+    fragment_bytes: usize,
     workspace: Workspace,
     encoded: Vec<u8>,
 }
@@ -75,27 +75,27 @@ impl Performer {
     pub fn new(
         state: State,
         inbox: Inbox,
-        kept: Kept,
-        piece_bytes: usize,
+        sent_log: SentLog,
+        fragment_bytes: usize,
         topology: Topology,
     ) -> Performer {
         let (senders, outgoing, workspace, encoded) = Default::default();
         Performer {
             state,
             inbox,
-            kept,
+            sent_log,
             senders,
             outgoing,
             topology,
-            piece_bytes,
+            fragment_bytes,
             workspace,
             encoded,
         }
     }
 
     #[inline]
-    pub fn goes_whole(&self, parcel: &[u8]) -> bool {
-        parcel.len() <= MAX_WHOLE_BYTES.min(WHOLE_PIECES * self.piece_bytes)
+    pub fn goes_whole(&self, row_set: &[u8]) -> bool {
+        row_set.len() <= MAX_WHOLE_BYTES.min(WHOLE_FRAGMENTS * self.fragment_bytes)
     }
 
     /// Finishes the task and gives its change to the state hash, or changes no state and says what
@@ -133,24 +133,24 @@ impl Performer {
         run: &Run,
         runtime: &mut dyn Runtime,
     ) -> Result<StateHash, Need> {
-        let Run { seat, borrowing, txn } = run;
+        let Run { envelope, borrowing, txn } = run;
         let Performer { state, inbox, workspace, .. } = self;
-        let position = Position { epoch: task.epoch, index: seat.index };
-        let loan = |index: usize| task.parcel(borrowing.loans[index].loan);
+        let position = Position { epoch: task.epoch, index: envelope.index };
+        let loan = |index: usize| task.row_set(borrowing.loans[index].loan);
         let mut change = StateHash::default();
         if txn.op.changes_catalog() {
-            let verdict = state.catalog.change(&txn.op, position, &mut change);
-            self.report(seat, Allowance::MIN, &verdict);
+            let exec_result = state.catalog.change(&txn.op, position, &mut change);
+            self.report(envelope, Allowance::MIN, &exec_result);
             return Ok(change);
         }
 
         if let Some(late) = (0..borrowing.loans.len()).map(loan).find(|&id| inbox.get(id).is_none())
         {
-            return Err(Need::Parcel(late));
+            return Err(Need::RowSet(late));
         }
         const HERE: &str = "all its loans are here";
-        workspace.reset(txn.footprint.allowance);
-        for (index, access) in txn.footprint.accesses.iter().enumerate() {
+        workspace.reset(txn.read_write_set.allowance);
+        for (index, access) in txn.read_write_set.accesses.iter().enumerate() {
             if let Some(source) = borrowing.source(index) {
                 let portion = borrowing.loans[source].portion;
                 inbox.get(loan(source)).expect(HERE).gather(access, portion, workspace);
@@ -161,15 +161,15 @@ impl Performer {
             }
         }
         if !borrowing.loans.is_empty() {
-            workspace.check_partitions(&txn.footprint, self.topology);
+            workspace.check_partitions(&txn.read_write_set, self.topology);
         }
-        let prior = txn.footprint.request.and_then(|request| match run.request_source() {
+        let prior = txn.read_write_set.request.and_then(|request| match run.request_source() {
             Some(source) => inbox.get(loan(source)).expect(HERE).record(),
             None => state.records.get(request.id, task.time),
         });
 
-        let (verdict, record) =
-            evaluate(txn, position, seat.expired, prior, workspace, &state.catalog, runtime);
+        let (exec_result, record) =
+            evaluate(txn, position, envelope.expired, prior, workspace, &state.catalog, runtime);
 
         // A return may hold the writes of several tenants, so each is billed as it writes.
         let mut returned_bytes = 0;
@@ -191,20 +191,20 @@ impl Performer {
             (None, _) => {}
         }
         if returned_bytes > 0 {
-            self.senders.add(txn.footprint.tenant, returned_bytes);
+            self.senders.add(txn.read_write_set.tenant, returned_bytes);
         }
         for (index, used) in borrowing.loans.iter().enumerate() {
-            if let Some(parcel) = self.inbox.finish_use(loan(index), used) {
-                self.send(used.home, loan(index), &parcel);
+            if let Some(row_set) = self.inbox.finish_use(loan(index), used) {
+                self.send(used.home, loan(index), &row_set);
             }
         }
-        self.report(seat, self.workspace.cost(), &verdict);
+        self.report(envelope, self.workspace.cost(), &exec_result);
         Ok(change)
     }
 
     fn lend(&mut self, task: &Task, lend: &Lend, counters: &mut Counters) -> Result<(), Need> {
         let Performer { state, workspace, .. } = self;
-        let mut parcel = Parcel::default();
+        let mut row_set = RowSet::default();
         if lend.portions.is_empty() {
             workspace.reset(lend.allowance);
             if let Err(load) = lend.accesses.iter().try_for_each(|it| state.gather(it, workspace)) {
@@ -213,25 +213,25 @@ impl Performer {
                     .into());
             }
             if workspace.overfull() {
-                parcel.left_out.push(0);
+                row_set.left_out.push(0);
             } else {
-                parcel
+                row_set
                     .rows
                     .extend(workspace.rows().into_iter().map(|(key, value)| (key, Some(value))));
             }
         } else {
             let added_bytes;
-            (parcel, added_bytes) = state.gather_portions(&lend.portions)?;
+            (row_set, added_bytes) = state.gather_portions(&lend.portions)?;
             for (portion, bytes) in lend.portions.iter().zip(added_bytes) {
                 self.senders.add(portion.tenant, bytes);
             }
         }
-        parcel.record = lend.request.and_then(|id| state.records.get(id, task.time));
-        counters.add(Event::PortionLeftOut, parcel.left_out.len());
-        if !parcel.left_out.is_empty() {
+        row_set.record = lend.request.and_then(|id| state.records.get(id, task.time));
+        counters.add(Event::PortionLeftOut, row_set.left_out.len());
+        if !row_set.left_out.is_empty() {
             self.outgoing.charge(lend.allowance);
         }
-        let sent_bytes = self.send(lend.host, task.parcel(lend.loan), &parcel);
+        let sent_bytes = self.send(lend.host, task.row_set(lend.loan), &row_set);
         if lend.portions.is_empty() {
             self.senders.add(lend.tenant, sent_bytes);
         }
@@ -243,13 +243,13 @@ impl Performer {
         if !lend.returns() {
             return Ok(change);
         }
-        let id = task.parcel(lend.loan);
+        let id = task.row_set(lend.loan);
         // The old values must be here, to take them out of the hash.
-        for (key, _) in self.inbox.get(id).ok_or(Need::Parcel(id))?.rows() {
+        for (key, _) in self.inbox.get(id).ok_or(Need::RowSet(id))?.rows() {
             let alone = |load| LoadGroup { loads: vec![load], allowance: Allowance::MIN };
             self.state.cache.need(key).map_err(alone)?;
         }
-        let Parcel { rows, record, .. } = self.inbox.discard(id);
+        let RowSet { rows, record, .. } = self.inbox.discard(id);
         for (key, value) in &rows {
             self.state.cache.write(key, value.as_ref(), &mut change);
         }
@@ -259,29 +259,34 @@ impl Performer {
         Ok(change)
     }
 
-    /// Returns the size of the parcel.
-    fn send(&mut self, to: PartitionId, id: ParcelId, parcel: &Parcel) -> usize {
+    /// Returns the size of the row set.
+    fn send(&mut self, to: PartitionId, id: LoanId, row_set: &RowSet) -> usize {
         self.encoded.clear();
-        codec::append(&mut self.encoded, parcel);
-        let size = Size { rows: parcel.rows.len(), bytes: self.encoded.len() };
+        codec::append(&mut self.encoded, row_set);
+        let size = Size { rows: row_set.rows.len(), bytes: self.encoded.len() };
         self.outgoing.charge(Allowance::covering(size, 0));
         if self.goes_whole(&self.encoded) {
-            self.kept.keep(to, id, &self.encoded);
-            codec::append(self.outgoing.parcels.entry(to).or_default(), &(id, Raw(&self.encoded)));
+            self.sent_log.keep(to, id, &self.encoded);
+            codec::append(self.outgoing.row_sets.entry(to).or_default(), &(id, Raw(&self.encoded)));
         } else {
-            self.kept.keep_large(to, id, std::mem::take(&mut self.encoded).into());
+            self.sent_log.keep_large(to, id, std::mem::take(&mut self.encoded).into());
         }
         size.bytes
     }
 
     #[inline]
-    fn report(&mut self, seat: &Seat, cost: Allowance, verdict: &Verdict) {
+    fn report(&mut self, envelope: &Envelope, cost: Allowance, exec_result: &ExecResult) {
         self.encoded.clear();
-        codec::append(&mut self.encoded, verdict);
+        codec::append(&mut self.encoded, exec_result);
         self.outgoing.charge(cost);
-        let (boot, batch) = (seat.batch.boot, seat.batch.number);
-        let item =
-            Addressed { boot, batch, ordinal: seat.ordinal, cost, verdict: Raw(&self.encoded) };
-        codec::append(self.outgoing.verdicts.entry(seat.batch.origin).or_default(), &item);
+        let (boot, batch) = (envelope.batch.boot, envelope.batch.number);
+        let item = Addressed {
+            boot,
+            batch,
+            ordinal: envelope.ordinal,
+            cost,
+            exec_result: Raw(&self.encoded),
+        };
+        codec::append(self.outgoing.exec_results.entry(envelope.batch.origin).or_default(), &item);
     }
 }

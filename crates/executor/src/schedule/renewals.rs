@@ -13,7 +13,7 @@ use std::time::Duration;
 use lockstep_model::{
     Blob, ByLoan, Change, Time,
     codec::{self, Raw},
-    slice::{Lend, Parcel, ParcelId, Renewal},
+    slice::{Lend, LoanId, Renewal, RowSet},
     txn::Access,
 };
 use smallvec::SmallVec;
@@ -37,30 +37,30 @@ pub struct Renewals {
     /// What finished loans were left as.
     spent: ByLoan<Spent>,
     /// By the unfinished loan that they wait for.
-    waiting: ByLoan<Vec<(ParcelId, Renewal)>>,
+    waiting: ByLoan<Vec<(LoanId, Renewal)>>,
     encoded: Vec<u8>,
 }
 
 impl Renewals {
     /// The loan that a renewal stands for, if all that it inherits from have finished.
-    pub fn resolve(&mut self, id: ParcelId, mut renewal: Renewal) -> Option<Parcel> {
+    pub fn resolve(&mut self, id: LoanId, mut renewal: Renewal) -> Option<RowSet> {
         while let Some((key, earlier)) = renewal.inherited.last() {
             let Some(left) = self.spent.get(*earlier) else {
                 self.waiting.place(*earlier).push((id, renewal));
                 return None;
             };
             let row = codec::each::<Change>(left).find(|row| row.0 == *key && row.1.is_some());
-            renewal.parcel.rows.extend(row);
+            renewal.row_set.rows.extend(row);
             renewal.inherited.pop();
         }
-        renewal.parcel.rows.sort_unstable_by(|a, b| a.0.cmp(&b.0));
-        Some(renewal.parcel)
+        renewal.row_set.rows.sort_unstable_by(|a, b| a.0.cmp(&b.0));
+        Some(renewal.row_set)
     }
 
     /// Notes what a loan was left as, and gives the renewals that were waiting for it.
     #[inline]
-    pub fn spend(&mut self, id: ParcelId, loan: &Parcel) -> Vec<(ParcelId, Renewal)> {
-        let Parcel { rows, left_out, .. } = loan;
+    pub fn spend(&mut self, id: LoanId, loan: &RowSet) -> Vec<(LoanId, Renewal)> {
+        let RowSet { rows, left_out, .. } = loan;
         let bytes =
             rows.iter().map(|(key, value)| key.len() + value.as_ref().map_or(0, |it| it.len()));
         // A row that was left out would pass for one that does not exist.
@@ -90,17 +90,17 @@ impl Scheduler {
         let inherited = blocked.iter().map(|&(lock, ahead)| {
             let (key, ahead) = (self.locks.key_of(lock)?, &self.tasks[ahead?.0].task);
             let earlier = ahead.renewable().filter(|earlier| earlier.host == lend.host)?;
-            Some((key.clone(), ahead.parcel(earlier.loan)))
+            Some((key.clone(), ahead.row_set(earlier.loan)))
         });
         inherited.collect::<Option<_>>().is_some_and(|keys| self.send_renewal(task, lend, keys))
     }
 
     /// Tells the host of a loan that only waits for `inherited` keys, which that host has. Returns
     /// whether it could, for which the other rows must be in the cache, and not too large.
-    fn send_renewal(&mut self, task: &Task, lend: &Lend, inherited: Vec<(Blob, ParcelId)>) -> bool {
+    fn send_renewal(&mut self, task: &Task, lend: &Lend, inherited: Vec<(Blob, LoanId)>) -> bool {
         let state = &mut self.performer.state;
         let record = lend.request.and_then(|id| state.records.get(id, task.time));
-        let mut parcel = Parcel { record, ..Parcel::default() };
+        let mut row_set = RowSet { record, ..RowSet::default() };
         let mut bytes = 0;
         let is_at_home = |access: &&Access| inherited.iter().all(|(key, _)| *key != access.key);
         for Access { key, .. } in lend.accesses.iter().filter(is_at_home) {
@@ -109,14 +109,14 @@ impl Scheduler {
             if bytes > MAX_RENEWED_BYTES.min(lend.allowance.bytes()) {
                 return false;
             }
-            parcel.rows.extend(value.map(|value| (key.clone(), Some(value.into()))));
+            row_set.rows.extend(value.map(|value| (key.clone(), Some(value.into()))));
         }
-        let renewal = codec::encode(&Renewal { parcel, inherited });
+        let renewal = codec::encode(&Renewal { row_set, inherited });
         if !self.performer.goes_whole(&renewal) {
             return false;
         }
-        let run = self.performer.outgoing.parcels.entry(lend.host).or_default();
-        codec::append(run, &(task.parcel(lend.loan).renewal(), Raw(&renewal)));
+        let run = self.performer.outgoing.row_sets.entry(lend.host).or_default();
+        codec::append(run, &(task.row_set(lend.loan).renewal(), Raw(&renewal)));
         true
     }
 }

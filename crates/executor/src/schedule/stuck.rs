@@ -1,4 +1,4 @@
-//! The tags that long-waiting tasks write, so that sequencers can park what would queue behind them.
+//! The tags that long-waiting tasks write, so that sequencers can throttle what would queue behind them.
 //!
 //! A task is counted once as it becomes stuck and once as it finishes. Looking through all the tasks
 //! instead would take longest just when there is a backlog to work off.
@@ -11,7 +11,7 @@ use lockstep_model::{Time, message::fingerprint, tag_of};
 use super::{Scheduler, Task, TaskId};
 
 const STUCK_AFTER: Duration = Duration::from_millis(50);
-const MOST_STUCK_TAGS: usize = 256;
+const MAX_STUCK_TAGS: usize = 256;
 
 #[derive(Default)]
 pub struct Stuck {
@@ -52,10 +52,10 @@ impl Scheduler {
         }
         let mut ranked: Vec<_> =
             writers.iter().map(|(&tag, &count)| (Reverse(count), tag)).collect();
-        if ranked.len() > MOST_STUCK_TAGS {
-            ranked.select_nth_unstable(MOST_STUCK_TAGS);
+        if ranked.len() > MAX_STUCK_TAGS {
+            ranked.select_nth_unstable(MAX_STUCK_TAGS);
         }
-        let mut tags: Vec<u64> = ranked.iter().take(MOST_STUCK_TAGS).map(|&(_, tag)| tag).collect();
+        let mut tags: Vec<u64> = ranked.iter().take(MAX_STUCK_TAGS).map(|&(_, tag)| tag).collect();
         tags.sort_unstable();
         tags
     }

@@ -9,7 +9,7 @@ use bytes::Buf;
 use lockstep_model::{
     Allowance, Blob, Digest, Epoch, LogTime, blob, codec, limits,
     log::Section,
-    slice::{Borrowing, Lend, LoanNumber, LoanUse, ParcelId, Seat, Slice},
+    slice::{Borrowing, Envelope, Lend, LoanId, LoanNumber, LoanUse, Slice},
     tag_of,
     txn::{Access, Op, Txn},
 };
@@ -34,7 +34,7 @@ pub enum Duty {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Run {
-    pub seat: Seat,
+    pub envelope: Envelope,
     pub borrowing: Borrowing,
     pub txn: Txn,
 }
@@ -44,30 +44,31 @@ pub struct Run {
 pub struct Locals {
     epoch: Epoch,
     time: LogTime,
-    /// What is left of each section, and the seat of the first of that.
-    sections: VecDeque<(Seat, Section)>,
+    /// What is left of each section, and the envelope of the first of that.
+    sections: VecDeque<(Envelope, Section)>,
 }
 
 impl Task {
     /// A slice's loans and hosted transactions, which take their locks in this order, and before
     /// its [`Locals`].
-    pub fn crossing(slice: &Slice) -> impl Iterator<Item = Task> {
+    pub fn cross_partition(slice: &Slice) -> impl Iterator<Item = Task> {
         let lends = codec::each(&slice.lends).map(Duty::Lend);
-        let hosted = codec::each(&slice.hosted).map(|(seat, from, txn)| Duty::run(seat, from, txn));
+        let hosted =
+            codec::each(&slice.hosted).map(|(envelope, from, txn)| Duty::run(envelope, from, txn));
         lends.chain(hosted).map(|duty| Task { epoch: slice.epoch, time: slice.time, duty })
     }
 
     /// The name of one of its loans, and of that loan's return.
     #[inline]
-    pub fn parcel(&self, loan: LoanNumber) -> ParcelId {
-        ParcelId { epoch: self.epoch, loan }
+    pub fn row_set(&self, loan: LoanNumber) -> LoanId {
+        LoanId { epoch: self.epoch, loan }
     }
 
     /// Its accesses to this partition's own keys.
     #[inline]
     pub fn own_accesses(&self) -> impl Iterator<Item = &Access> {
         let (accesses, borrowing) = match &self.duty {
-            Duty::Run(run) => (&run.txn.footprint.accesses, Some(&run.borrowing)),
+            Duty::Run(run) => (&run.txn.read_write_set.accesses, Some(&run.borrowing)),
             Duty::Lend(lend) => (&lend.accesses, None),
         };
         let own = move |index| borrowing.is_none_or(|borrowing| borrowing.source(index).is_none());
@@ -118,7 +119,7 @@ impl Task {
     #[inline]
     pub fn allowance(&self) -> Allowance {
         match &self.duty {
-            Duty::Run(run) => run.txn.footprint.allowance,
+            Duty::Run(run) => run.txn.read_write_set.allowance,
             Duty::Lend(lend) => lend.allowance,
         }
     }
@@ -138,7 +139,7 @@ impl Task {
                     Op::Call { args, .. } => args.iter().map(blob).sum(),
                     op => codec::encoded_len(op),
                 };
-                txn.footprint.accesses.iter().map(key).sum::<usize>() + arguments
+                txn.read_write_set.accesses.iter().map(key).sum::<usize>() + arguments
             }
         };
         size_of::<Task>() + contents
@@ -150,16 +151,16 @@ impl Task {
 
     /// Its loan, if that names few keys and no prefix.
     pub fn renewable(&self) -> Option<&Lend> {
-        const MOST_KEYS: usize = limits::TXN_BYTES / limits::VALUE_BYTES / 2;
+        const MAX_KEYS: usize = limits::TXN_BYTES / limits::VALUE_BYTES / 2;
         let Duty::Lend(lend) = &self.duty else { return None };
-        (lend.accesses.len() <= MOST_KEYS && lend.accesses.iter().all(|access| !access.prefix))
+        (lend.accesses.len() <= MAX_KEYS && lend.accesses.iter().all(|access| !access.prefix))
             .then_some(lend)
     }
 
     pub fn own_request(&self) -> Option<Digest> {
         match &self.duty {
             Duty::Run(run) if run.request_source().is_some() => None,
-            Duty::Run(run) => run.txn.footprint.request.map(|request| request.id),
+            Duty::Run(run) => run.txn.read_write_set.request.map(|request| request.id),
             Duty::Lend(lend) => lend.request,
         }
     }
@@ -167,9 +168,9 @@ impl Task {
 
 impl Duty {
     #[inline]
-    fn run(seat: Seat, borrowing: Borrowing, txn: &[u8]) -> Duty {
+    fn run(envelope: Envelope, borrowing: Borrowing, txn: &[u8]) -> Duty {
         Duty::Run(Run {
-            seat,
+            envelope,
             borrowing,
             txn: codec::decode(txn).expect("a sequencer encoded this"),
         })
@@ -192,22 +193,22 @@ impl Iterator for Locals {
 
     #[inline]
     fn next(&mut self) -> Option<Task> {
-        let (seat, section) = self.sections.front_mut()?;
+        let (envelope, section) = self.sections.front_mut()?;
         let mut rest = &section.txns[..];
         let txn = codec::take(&mut rest).expect("a sequencer encoded this");
-        let duty = Duty::run(*seat, Borrowing::default(), txn);
+        let duty = Duty::run(*envelope, Borrowing::default(), txn);
         section.txns.advance(section.txns.len() - rest.len());
-        (*seat, section.count) = (seat.plus(1), section.count - 1);
+        (*envelope, section.count) = (envelope.plus(1), section.count - 1);
         self.sections.pop_front_if(|(_, section)| section.count == 0);
         Some(Task { epoch: self.epoch, time: self.time, duty })
     }
 }
 
 impl Run {
-    /// The loan that holds the request record, if any does.
+    /// The loan that holds the idempotency record, if any does.
     #[inline]
     pub fn request_source(&self) -> Option<usize> {
-        self.borrowing.source(self.txn.footprint.accesses.len())
+        self.borrowing.source(self.txn.read_write_set.accesses.len())
     }
 
     /// The loan that holds a key that the transaction wrote, if any does.
@@ -216,7 +217,7 @@ impl Run {
         if self.borrowing.loans.is_empty() {
             return None;
         }
-        let accesses = &self.txn.footprint.accesses;
+        let accesses = &self.txn.read_write_set.accesses;
         let exact = accesses.binary_search_by(|access| blob::compare(&access.key, key)).ok();
         let access = exact.or_else(|| accesses.iter().position(|access| access.covers(key)));
         self.borrowing.source(access.expect("only declared keys are written"))

@@ -1,7 +1,7 @@
 //! A write-back cache of rows, grouped by tag.
 //!
 //! The executor never waits for a disk: a miss says what to [`Load`], and the transaction steps
-//! aside. Writes change the cache and join a journal, which a checkpoint takes whole.
+//! aside. Writes change the cache and join a write buffer, which a checkpoint takes whole.
 //!
 //! Invariant: a cached row is at least as new as the stored one, and a row leaves the cache only
 //! when no load, finished or running, can bring back an older value.
@@ -12,11 +12,11 @@ use lockstep_model::{Blob, Counters, Event, StateHash, blob, tag_of};
 use slab::Slab;
 use smallvec::SmallVec;
 
-use super::{Journal, Load, Loaded, index::Index, layout, packed::PackedRow, rows::Rows};
+use super::{Load, Loaded, WriteBuffer, index::Index, layout, packed::PackedRow, rows::Rows};
 
 /// Counts checkpoints since this process restored one.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Generation(pub(super) u32);
+pub struct CheckpointNumber(pub(super) u32);
 
 /// What waiting transactions need of a tag.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -37,11 +37,11 @@ pub struct Cache {
     /// Where eviction looks next.
     hand: usize,
     /// The checkpoint that will store what is written now.
-    current: Generation,
-    durable: Generation,
-    /// Running loads, counted by the generation that was durable when they started.
-    loads: BTreeMap<Generation, usize>,
-    journal: Journal,
+    current: CheckpointNumber,
+    durable: CheckpointNumber,
+    /// Running loads, counted by the checkpoint number that was durable when they started.
+    loads: BTreeMap<CheckpointNumber, usize>,
+    write_buffer: WriteBuffer,
 }
 
 struct Group {
@@ -49,9 +49,9 @@ struct Group {
     rows: Rows,
     covered: Coverage,
     /// The newest among the rows.
-    generation: Generation,
+    checkpoint_number: CheckpointNumber,
     /// The newest in which a key was deleted and left no row behind, relying on `covered`.
-    forgot: Generation,
+    forgot: CheckpointNumber,
     /// Used since eviction last passed.
     recent: bool,
 }
@@ -73,10 +73,10 @@ impl Cache {
             limit,
             last_used: 0,
             hand: 0,
-            current: Generation(1),
-            durable: Generation(0),
+            current: CheckpointNumber(1),
+            durable: CheckpointNumber(0),
             loads: BTreeMap::new(),
-            journal: Journal::new(),
+            write_buffer: WriteBuffer::new(),
         }
     }
 
@@ -89,8 +89,8 @@ impl Cache {
         self.bytes.saturating_sub(self.limit)
     }
 
-    pub fn journal_bytes(&self) -> usize {
-        self.journal.bytes()
+    pub fn write_buffer_bytes(&self) -> usize {
+        self.write_buffer.bytes()
     }
 
     /// Has the memory of these tags fetched, all at once. One by one, each trade would wait for a
@@ -101,7 +101,7 @@ impl Cache {
             hashes.iter().filter_map(|&hash| self.index.find(hash, |_| true)).collect();
         let groups = || places.iter().map(|&at| &self.groups[at as usize]);
         black_box(groups().fold(0, |sum, group| {
-            sum ^ group.tag.len() ^ group.rows.bytes() ^ group.generation.0 as usize
+            sum ^ group.tag.len() ^ group.rows.bytes() ^ group.checkpoint_number.0 as usize
         }));
         black_box(groups().fold(0, |sum, group| sum ^ group.rows.touch_memory()));
     }
@@ -162,8 +162,8 @@ impl Cache {
     /// Changes a key that is in the cache, and `hash` with it.
     #[inline]
     pub fn write(&mut self, key: &Blob, value: Option<&Blob>, hash: &mut StateHash) {
-        let (generation, shed_above, tag) = (self.current, self.shed_above(), tag_of(key));
-        let row = PackedRow { key, value: value.map(|value| &value[..]), generation };
+        let (checkpoint_number, shed_above, tag) = (self.current, self.shed_above(), tag_of(key));
+        let row = PackedRow { key, value: value.map(|value| &value[..]), checkpoint_number };
         let group = self.touch(tag).expect("a key is gathered before it is written");
         let (before, place) = (group.rows.bytes(), group.rows.locate(key));
         let old = group.rows.at(&place);
@@ -177,27 +177,27 @@ impl Cache {
         let is_whole = matches!(group.covered, Coverage::Whole);
         if value.is_none() && is_whole && !group.outgrows(shed_above / 2) {
             group.rows.set(place, None);
-            group.forgot = generation;
+            group.forgot = checkpoint_number;
         } else {
             group.rows.set(place, Some(row));
         }
-        group.generation = generation;
+        group.checkpoint_number = checkpoint_number;
         let after = group.rows.bytes();
         self.bytes = self.bytes + after - before;
 
         if let Some(value) = value {
             *hash += StateHash::of_row(key, value);
         }
-        self.journal.push(tag, row, was_large);
+        self.write_buffer.push(tag, row, was_large);
     }
 
     /// Notes that loads are starting. Each must come back through [`Cache::fill`].
-    pub fn start_loads(&mut self, count: usize) -> Generation {
+    pub fn start_loads(&mut self, count: usize) -> CheckpointNumber {
         *self.loads.entry(self.durable).or_default() += count;
         self.durable
     }
 
-    pub fn fill(&mut self, Loaded { load, rows, stopped_at }: Loaded, started: Generation) {
+    pub fn fill(&mut self, Loaded { load, rows, stopped_at }: Loaded, started: CheckpointNumber) {
         let running = self.loads.get_mut(&started).expect("the load was started");
         *running -= 1;
         if *running == 0 {
@@ -215,8 +215,11 @@ impl Cache {
         for (key, value) in rows.into_iter().map(|(key, value)| (key, Some(value))).chain(absent) {
             let place = group.rows.locate(&key);
             if group.rows.at(&place).is_none() {
-                let row =
-                    PackedRow { key: &key, value: value.as_deref(), generation: Generation(0) };
+                let row = PackedRow {
+                    key: &key,
+                    value: value.as_deref(),
+                    checkpoint_number: CheckpointNumber(0),
+                };
                 group.rows.set(place, Some(row));
             }
         }
@@ -237,14 +240,14 @@ impl Cache {
     }
 
     /// Takes the writes since the last checkpoint, for the next.
-    pub fn take_journal(&mut self) -> (Journal, Generation) {
+    pub fn take_write_buffer(&mut self) -> (WriteBuffer, CheckpointNumber) {
         let taken = self.current;
-        self.current = Generation(taken.0 + 1);
-        (self.journal.take(), taken)
+        self.current = CheckpointNumber(taken.0 + 1);
+        (self.write_buffer.take(), taken)
     }
 
-    pub fn checkpointed(&mut self, generation: Generation) {
-        self.durable = generation;
+    pub fn checkpointed(&mut self, checkpoint_number: CheckpointNumber) {
+        self.durable = checkpoint_number;
     }
 
     /// Evicts tags that have not been used lately, a bounded number at a time, down to the limit.
@@ -262,7 +265,7 @@ impl Cache {
             self.hand = (self.hand + 1) % self.groups.capacity();
             let Some(group) = self.groups.get_mut(self.hand) else { continue };
             let (recent, pin) = (std::mem::take(&mut group.recent), pin_of(&group.tag));
-            if !recent && pin == Pin::Nothing && group.generation <= settled {
+            if !recent && pin == Pin::Nothing && group.checkpoint_number <= settled {
                 let group = self.groups.remove(self.hand);
                 self.index.remove(self.hasher.hash_one(&group.tag[..]), self.hand as u32);
                 self.bytes -= group.bytes();
@@ -273,7 +276,7 @@ impl Cache {
             {
                 // A tag that is always in use must not grow without bound.
                 self.bytes -= group.bytes();
-                group.rows.retain(|row| row.generation > settled || is_locked(row.key));
+                group.rows.retain(|row| row.checkpoint_number > settled || is_locked(row.key));
                 group.covered = Coverage::Ranges(Vec::new());
                 self.bytes += group.bytes();
                 counters.count(Event::Shed);
@@ -285,9 +288,9 @@ impl Cache {
         self.limit / 8
     }
 
-    /// Every load that is running or yet to start sees the writes of this generation.
+    /// Every load that is running or yet to start sees the writes of this checkpoint number.
     #[inline]
-    fn settled(&self) -> Generation {
+    fn settled(&self) -> CheckpointNumber {
         self.loads.first_key_value().map_or(self.durable, |(&oldest, _)| oldest)
     }
 
@@ -314,8 +317,8 @@ impl Cache {
             tag: tag.into(),
             rows: Rows::default(),
             covered: Coverage::Ranges(Vec::new()),
-            generation: Generation(0),
-            forgot: Generation(0),
+            checkpoint_number: CheckpointNumber(0),
+            forgot: CheckpointNumber(0),
             recent: true,
         });
         self.index.insert(self.hasher.hash_one(tag), at as u32);

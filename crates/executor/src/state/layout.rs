@@ -1,5 +1,5 @@
 //! The keys of the state store. Rows come first, by slot and then by tag, so that one tag's rows
-//! are neighbours. Large values, request records and the checkpoint's summary follow.
+//! are neighbours. Large values, idempotency records and the checkpoint's summary follow.
 //!
 //! A large value stands apart, and leaves a stub among the rows. Otherwise every read of a cold
 //! wallet would drag its neighbours' bulk through memory, once for each file that it looks in.
@@ -9,8 +9,8 @@ use lockstep_model::{Blob, LogTime, Slot};
 /// Set in the first byte of a row's key, it gives the key of the row's large value.
 pub const LARGE: u8 = 0x40;
 pub const RECORDS: &[u8] = &[0x80];
-/// The pieces of a summary, after its first.
-pub const PIECES: &[u8] = &[0x81];
+/// The fragments of a summary, after its first.
+pub const FRAGMENTS: &[u8] = &[0x81];
 pub const SUMMARY: &[u8] = &[0x82];
 pub const STUB: &[u8] = b"\xff\0large";
 
@@ -53,8 +53,8 @@ pub fn chunk_key(expiry: LogTime, offset: usize) -> Blob {
     [RECORDS, &expiry.millis.to_be_bytes(), &(offset as u64).to_be_bytes()].concat().into()
 }
 
-pub fn piece_key(index: usize) -> Blob {
-    [PIECES, &(index as u64).to_be_bytes()].concat().into()
+pub fn fragment_key(index: usize) -> Blob {
+    [FRAGMENTS, &(index as u64).to_be_bytes()].concat().into()
 }
 
 pub fn chunk_expiry(stored: &[u8]) -> Option<LogTime> {

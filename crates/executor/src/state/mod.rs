@@ -1,32 +1,32 @@
-//! A partition's state: rows behind a cache, request records, and the catalog of modules.
+//! A partition's state: rows behind a cache, idempotency records, and the catalog of modules.
 //!
 //! There is one version of everything. Locks make sure that a transaction sees a row only when all
 //! earlier writers of it have finished and no later one has started.
 
 mod cache;
 mod index;
-mod journal;
 pub mod layout;
 mod load;
 mod packed;
 mod records;
 mod rows;
+mod write_buffer;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
     ops::Bound,
 };
 
-pub use cache::{Cache, Generation, Pin};
-pub use journal::Journal;
+pub use cache::{Cache, CheckpointNumber, Pin};
 pub use load::{Load, LoadGroup, Loaded};
 use lockstep_model::{
     Allowance, Blob, Size, Workspace,
     catalog::Catalog,
-    slice::{Parcel, Portion},
+    slice::{Portion, RowSet},
     txn::Access,
 };
 pub use records::{Records, hash_of_chunk};
+pub use write_buffer::WriteBuffer;
 
 pub struct State {
     pub cache: Cache,
@@ -75,7 +75,7 @@ impl State {
     pub fn gather_portions(
         &mut self,
         portions: &[Portion],
-    ) -> Result<(Parcel, Vec<usize>), LoadGroup> {
+    ) -> Result<(RowSet, Vec<usize>), LoadGroup> {
         let (mut lent, mut left_out) = (Lent::default(), Vec::new());
         let mut added_bytes = vec![0; portions.len()];
         for (number, portion) in (0..).zip(portions) {
@@ -93,7 +93,7 @@ impl State {
             }
         }
         let rows = lent.rows.into_iter().map(|(key, value)| (key, Some(value))).collect();
-        Ok((Parcel { rows, record: None, left_out }, added_bytes))
+        Ok((RowSet { rows, record: None, left_out }, added_bytes))
     }
 
     /// The portion's rows that are not lent yet, or `None` if those pass its allowance.
@@ -220,9 +220,9 @@ mod tests {
             accesses: vec![Access::write(prefix).as_prefix()],
         };
         // The first two might delete their rows, but nothing can shrink the 17 under `z`.
-        let (parcel, added_bytes) =
+        let (row_set, added_bytes) =
             state.gather_portions(&["{a}x", "{a}y", "{a}", "{a}z1"].map(portion)).unwrap();
-        assert_eq!((parcel.rows.len(), parcel.left_out), (16 + 16 + 8, vec![2]));
+        assert_eq!((row_set.rows.len(), row_set.left_out), (16 + 16 + 8, vec![2]));
         assert_eq!(added_bytes, [102, 102, 0, 55]);
     }
 

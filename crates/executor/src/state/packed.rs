@@ -1,8 +1,8 @@
-//! A row as a run of bytes, which is how both the cache and the journal hold it.
+//! A row as a run of bytes, which is how both the cache and the write buffer hold it.
 
-use super::Generation;
+use super::CheckpointNumber;
 
-/// The key's length in 12 bits, the value's plus one (0 for none) in 20, and the generation in 32.
+/// The key's length in 12 bits, the value's plus one (0 for none) in 20, and the checkpoint number in 32.
 const HEADER_BYTES: usize = 8;
 
 #[derive(Clone, Copy)]
@@ -11,7 +11,7 @@ pub struct PackedRow<'a> {
     /// `None` if the key is known not to exist.
     pub value: Option<&'a [u8]>,
     /// The checkpoint that stores this value.
-    pub generation: Generation,
+    pub checkpoint_number: CheckpointNumber,
 }
 
 impl<'a> PackedRow<'a> {
@@ -22,7 +22,7 @@ impl<'a> PackedRow<'a> {
         let header = u64::from_le_bytes(*header);
         let (key, rest) = rest.split_at(header as usize & 0xfff);
         let value = (header as u32 as usize >> 12).checked_sub(1).map(|length| &rest[..length]);
-        Some(PackedRow { key, value, generation: Generation((header >> 32) as u32) })
+        Some(PackedRow { key, value, checkpoint_number: CheckpointNumber((header >> 32) as u32) })
     }
 
     #[inline]
@@ -47,7 +47,7 @@ impl<'a> PackedRow<'a> {
     pub fn header(self, more_key_bytes: usize) -> [u8; HEADER_BYTES] {
         let value = self.value.map_or(0, |value| value.len() + 1);
         let lengths = (self.key.len() + more_key_bytes) | value << 12;
-        (lengths as u64 | u64::from(self.generation.0) << 32).to_le_bytes()
+        (lengths as u64 | u64::from(self.checkpoint_number.0) << 32).to_le_bytes()
     }
 
     #[inline]

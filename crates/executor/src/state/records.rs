@@ -1,4 +1,4 @@
-//! Request records: 1.2 million a partition at peak, each read at most a few times.
+//! Idempotency records: 1.2 million a partition at peak, each read at most a few times.
 //!
 //! As rows they would double the work of a checkpoint. Instead they are appended to a bucket per
 //! expiry time, stored as a few large chunks, and dropped a bucket at a time. Whether a record
@@ -14,7 +14,7 @@ use std::{collections::BTreeMap, ops::RangeBounds};
 use lockstep_model::{
     Blob, Change, Digest, LogTime, Settings, StateHash, Tenant,
     codec::{self, Raw},
-    txn::Record,
+    txn::IdempotencyRecord,
 };
 use slab::Slab;
 
@@ -121,7 +121,7 @@ impl Records {
 
     /// The record of `id`, if it counts at `time`.
     #[inline]
-    pub fn get(&self, id: Digest, time: LogTime) -> Option<Record> {
+    pub fn get(&self, id: Digest, time: LogTime) -> Option<IdempotencyRecord> {
         let place = self.find(id)?;
         let live = self.pages[place.page as usize].expiry > time;
         live.then(|| codec::decode(self.at(place)).expect("records are encoded here"))
@@ -129,7 +129,7 @@ impl Records {
 
     /// Adds a record made at `time`, and returns its hash.
     #[inline]
-    pub fn insert(&mut self, record: &Record, time: LogTime) -> StateHash {
+    pub fn insert(&mut self, record: &IdempotencyRecord, time: LogTime) -> StateHash {
         let mut encoded = std::mem::take(&mut self.encoded);
         encoded.clear();
         codec::append(&mut encoded, record);
@@ -234,7 +234,7 @@ impl Records {
         }
         let bucket = self.buckets.entry(expiry).or_default();
         let has_room =
-            |&page: &u32| self.pages[page as usize].data.len() < self.settings.piece_bytes;
+            |&page: &u32| self.pages[page as usize].data.len() < self.settings.fragment_bytes;
         let page = bucket.pages.last().copied().filter(has_room).unwrap_or_else(|| {
             let page = self.pages.insert(Page { expiry, start: bucket.bytes, data: Vec::new() });
             let page = u32::try_from(page).expect("more pages would not fit in memory");
@@ -291,7 +291,7 @@ mod tests {
     /// Makes `count` records at one time, with a checkpoint half way, and follows them to their end.
     fn flood(settings: &Settings, count: u32, outcome_bytes: usize) {
         let (time, outcome) = (LogTime::default(), Blob::from(vec![7; outcome_bytes]));
-        let record = |number: u32| Record {
+        let record = |number: u32| IdempotencyRecord {
             id: Digest::of(&[&number.to_le_bytes()]),
             tenant: Tenant::ANYONE,
             fingerprint: [0; 8],
@@ -309,7 +309,7 @@ mod tests {
         let mut restored = Records::new(settings, StateHash::default());
         for (key, chunk) in &stored {
             let chunk = chunk.as_ref().unwrap();
-            assert!(chunk.len() < settings.piece_bytes + outcome_bytes + 64, "{}", chunk.len());
+            assert!(chunk.len() < settings.fragment_bytes + outcome_bytes + 64, "{}", chunk.len());
             restored.restore(layout::chunk_expiry(key).unwrap(), chunk);
         }
         let deleted: Vec<Change> = stored.into_iter().map(|(key, _)| (key, None)).collect();
@@ -325,7 +325,7 @@ mod tests {
 
     #[test]
     fn records_that_expire_together_are_held_and_stored_in_pieces() {
-        flood(&Settings { piece_bytes: 1000, ..Settings::default() }, 101, 100);
+        flood(&Settings { fragment_bytes: 1000, ..Settings::default() }, 101, 100);
     }
 
     #[test]

@@ -144,7 +144,7 @@ mod tests {
     use lockstep_model::limits;
 
     use super::*;
-    use crate::state::Generation;
+    use crate::state::CheckpointNumber;
 
     #[test]
     fn rows_of_any_size_read_back_like_those_of_a_map() {
@@ -155,17 +155,20 @@ mod tests {
             key.resize(if step % 97 == 0 { limits::KEY_BYTES } else { key.len() }, b'k');
             let length = if step % 89 == 0 { limits::VALUE_BYTES } else { random.usize(..40) };
             let value = (step % 5 != 0).then(|| vec![step as u8; length]);
-            let row =
-                PackedRow { key: &key, value: value.as_deref(), generation: Generation(step) };
+            let row = PackedRow {
+                key: &key,
+                value: value.as_deref(),
+                checkpoint_number: CheckpointNumber(step),
+            };
             if step % 3 == 0 {
                 rows.set(rows.locate(&key), None);
                 map.remove(&key);
             } else {
                 rows.set(rows.locate(&key), Some(row));
-                map.insert(key.clone(), (value, Generation(step)));
+                map.insert(key.clone(), (value, CheckpointNumber(step)));
             }
 
-            let found = rows.from(&key).map(|row| (row.key, row.value, row.generation));
+            let found = rows.from(&key).map(|row| (row.key, row.value, row.checkpoint_number));
             assert!(found.take(50).eq(
                 map.range(key.clone()..).map(|(k, (v, g))| (&k[..], v.as_deref(), *g)).take(50)
             ));

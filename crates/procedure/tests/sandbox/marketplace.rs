@@ -9,7 +9,7 @@ use crate::world::{MARKETPLACE, World, accesses};
 
 /// For calls that are expected to abort whatever they declare.
 const ALL: &str = "{ann}* {bob}* {cat}* {eve}* {drop:gold} {listing:7}";
-const MOST: i64 = i64::MAX;
+const MAX: i64 = i64::MAX;
 
 fn market() -> World {
     let mut world = World::new(MARKETPLACE);
@@ -123,7 +123,7 @@ fn a_transfer_needs_two_players_and_the_coins() {
     world.rejects("transfer eve bob 1", ALL, "unknown player");
     world.rejects("transfer bob bob 1", ALL, "same player");
     world.rejects("transfer ann bob -9223372036854775808", ALL, "bad amount");
-    world.commits(&format!("create_player eve {MOST}"), ALL);
+    world.commits(&format!("create_player eve {MAX}"), ALL);
     world.aborts("transfer bob eve 1", ALL, AbortCode::Overflow);
 }
 
@@ -151,8 +151,8 @@ fn a_drop_numbers_its_copies_until_it_sells_out() {
 #[test]
 fn a_drops_takings_cannot_wrap() {
     let mut world = World::new(MARKETPLACE);
-    world.commits(&format!("seed {MOST} 0 0 ann bob"), ALL);
-    world.commits(&format!("open_drop gold 2 {MOST}"), ALL);
+    world.commits(&format!("seed {MAX} 0 0 ann bob"), ALL);
+    world.commits(&format!("open_drop gold 2 {MAX}"), ALL);
     world.commits("claim ann gold a", ALL);
     world.aborts("claim bob gold b", ALL, AbortCode::Overflow);
 }
@@ -182,7 +182,7 @@ fn a_buyer_finds_the_seller_by_reconnaissance_and_goes_stale_if_another_reopens(
     world.rejects("buy ann 7 40", ALL, "same player");
 
     let found = "{bob}/coins {listing:7} {ann}/coins {bob}/i/axe";
-    assert_eq!(world.scout("buy bob 7 45", "{bob}/coins {listing:7}"), accesses(found));
+    assert_eq!(world.recon_query("buy bob 7 45", "{bob}/coins {listing:7}"), accesses(found));
     assert_eq!(world.commits("buy bob 7 45", found), "ann axe 40");
     assert_eq!(world.state(), "{ann}/coins=140, {bob}/coins=10, {bob}/i/axe=rusty, {cat}/coins=0");
     world.rejects("buy bob 7 45", found, "listing is not open");

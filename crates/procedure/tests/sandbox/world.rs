@@ -76,8 +76,8 @@ impl World {
     }
 
     /// What one reconnaissance run touches, given the rows of `keys`.
-    pub fn scout(&mut self, call: &str, keys: &str) -> Vec<Access> {
-        let mut workspace = Workspace::scouting();
+    pub fn recon_query(&mut self, call: &str, keys: &str) -> Vec<Access> {
+        let mut workspace = Workspace::recon();
         self.declare(&mut workspace, &accesses(keys));
         _ = self.call(call, &mut workspace);
         workspace.take_touched()

@@ -3,26 +3,26 @@
 //! The result is a pure function of the log, so the three sequencers of a lane make the same slices
 //! without talking, and a restarted one makes them again.
 
-mod circles;
+mod components;
 mod parts;
 mod plan;
-mod sieve;
+mod relevance;
 
 use std::{collections::BTreeMap, time::Duration};
 
 use lockstep_model::{
     Epoch, Event, LaneId, NodeId, PartitionId, Time, Topology,
     codec::{self, Raw},
-    log::{self, Batch, BatchId, EpochRecord, LaneEntry, Offsets, Part, Section, Stash},
-    message::Mark,
-    slice::{Borrowing, Lend, Seat, Slice},
+    log::{self, Batch, BatchId, CopyForward, EpochRecord, LaneEntry, Offsets, Part, Section},
+    message::Watermark,
+    slice::{Borrowing, Envelope, Lend, Slice},
 };
 use parts::Parts;
-use plan::Crossing;
+use plan::CrossPartition;
 
 use crate::{context::Context, epochs::Chain};
 
-/// Longer than this on one epoch, and replicas are better off with another feeder.
+/// Longer than this on one epoch, and replicas are better off with another dispatcher.
 const STALLED_AFTER: Duration = Duration::from_millis(150);
 /// Epochs assembled in one turn, so that a replay does not starve heartbeats.
 pub const EPOCHS_PER_TURN: usize = 16;
@@ -32,7 +32,7 @@ pub struct Assembler {
     reader: LaneId,
     /// The last epoch assembled.
     done: Epoch,
-    /// The horizon that was last skipped to. Every epoch since has been assembled.
+    /// The truncation point that was last skipped to. Every epoch since has been assembled.
     skipped_to: Epoch,
     /// By lane.
     parts: Vec<Parts>,
@@ -47,27 +47,27 @@ pub struct Assembled {
     /// The batches that this sequencer sent and that have not missed their deadline.
     pub own_batches: Vec<(BatchId, Offsets)>,
     /// Each with the lane in whose log it was written.
-    pub stashes: Vec<(LaneId, Stash)>,
-    pub marks: Vec<(PartitionId, Mark)>,
+    pub copy_forwards: Vec<(LaneId, CopyForward)>,
+    pub watermarks: Vec<(PartitionId, Watermark)>,
 }
 
 #[derive(Default)]
 struct Draft {
     lends: Vec<u8>,
     hosted: Vec<u8>,
-    crossing: u32,
-    locals: Vec<(Seat, Section)>,
+    cross_partition: u32,
+    locals: Vec<(Envelope, Section)>,
 }
 
 impl Draft {
     fn lend(&mut self, lend: &Lend) {
         codec::append(&mut self.lends, lend);
-        self.crossing += 1;
+        self.cross_partition += 1;
     }
 
-    fn host(&mut self, seat: Seat, borrowing: &Borrowing, txn: &[u8]) {
-        codec::append(&mut self.hosted, &(seat, borrowing, Raw(txn)));
-        self.crossing += 1;
+    fn host(&mut self, envelope: Envelope, borrowing: &Borrowing, txn: &[u8]) {
+        codec::append(&mut self.hosted, &(envelope, borrowing, Raw(txn)));
+        self.cross_partition += 1;
     }
 }
 
@@ -81,10 +81,10 @@ impl Assembler {
         self.done
     }
 
-    /// Whether the stashes and marks that replace the skipped epochs have all been assembled. They
-    /// were ordered before the epoch that moved the horizon past those epochs.
+    /// Whether the copy-forwards and watermarks that replace the skipped epochs have all been assembled. They
+    /// were ordered before the epoch that moved the truncation point past those epochs.
     pub fn has_recovered_skipped(&self, chain: &Chain) -> bool {
-        chain.get(self.done).is_some_and(|record| record.horizon >= self.skipped_to)
+        chain.get(self.done).is_some_and(|record| record.truncation_point >= self.skipped_to)
     }
 
     pub fn is_stalled(&self, now: Time) -> bool {
@@ -95,7 +95,7 @@ impl Assembler {
         self.parts[lane.index()].receive(from, parts);
     }
 
-    /// Skips to the horizon if that has passed the last epoch assembled, and says whether it did.
+    /// Skips to the truncation point if that has passed the last epoch assembled, and says whether it did.
     pub fn skip_trimmed(&mut self, chain: &Chain, context: &mut Context) -> bool {
         let oldest = chain.oldest();
         let skips = self.done < oldest.epoch;
@@ -128,17 +128,17 @@ impl Assembler {
         }
 
         // A deputy has whole entries of its ward, which also hold what other lanes need.
-        let feeds = |partition| context.topology.feeder_of(partition) == self.reader;
-        let (mut batches, mut stashes, mut marks) = (Vec::new(), Vec::new(), Vec::new());
+        let feeds = |partition| context.topology.dispatcher_of(partition) == self.reader;
+        let (mut batches, mut copy_forwards, mut watermarks) = (Vec::new(), Vec::new(), Vec::new());
         for lane in record.lane_order() {
             for entry in self.parts[lane.index()].take(record.cuts[lane.index()].entry) {
                 match entry {
                     LaneEntry::Batch(batch) => batches.push(batch),
-                    LaneEntry::Stash(stash) if feeds(stash.partition) => {
-                        stashes.push((lane, stash))
+                    LaneEntry::CopyForward(copy_forward) if feeds(copy_forward.partition) => {
+                        copy_forwards.push((lane, copy_forward))
                     }
-                    LaneEntry::Stash(_) => {}
-                    LaneEntry::Marks(new) => marks.extend(new),
+                    LaneEntry::CopyForward(_) => {}
+                    LaneEntry::Watermarks(new) => watermarks.extend(new),
                 }
             }
         }
@@ -149,8 +149,8 @@ impl Assembler {
             epoch: record.epoch,
             slices: slice(record, &batches, context.topology, self.reader),
             own_batches: own_batches.map(|(batch, offsets)| (batch.id, offsets)).collect(),
-            stashes,
-            marks,
+            copy_forwards,
+            watermarks,
         })
     }
 }
@@ -163,48 +163,64 @@ fn slice(
     lane: LaneId,
 ) -> Vec<(PartitionId, Slice)> {
     let mut drafts = BTreeMap::<PartitionId, Draft>::new();
-    let (mut seats, mut txns) = (Vec::new(), Vec::new());
+    let (mut envelopes, mut txns) = (Vec::new(), Vec::new());
     for (batch, offsets) in log::order(batches) {
         let expired = record.time > batch.deadline;
-        let seat =
-            |ordinal| Seat { index: offsets.index_of(ordinal), batch: batch.id, ordinal, expired };
-        seats.extend((0..batch.crossing.count).map(seat));
-        txns.extend(batch.crossing.encoded_txns());
-        let fed = batch.locals.iter().filter(|(home, _)| topology.feeder_of(*home) == lane);
+        let envelope = |ordinal| Envelope {
+            index: offsets.index_of(ordinal),
+            batch: batch.id,
+            ordinal,
+            expired,
+        };
+        envelopes.extend((0..batch.cross_partition.count).map(envelope));
+        txns.extend(batch.cross_partition.encoded_txns());
+        let fed = batch.locals.iter().filter(|(home, _)| topology.dispatcher_of(*home) == lane);
         for (partition, section) in fed {
             drafts
                 .entry(*partition)
                 .or_default()
                 .locals
-                .push((seat(section.first_ordinal), section.clone()));
+                .push((envelope(section.first_ordinal), section.clone()));
         }
     }
 
-    let mut crossing = sieve::sift(&txns, lane, topology);
+    let mut cross_partition = relevance::sift(&txns, lane, topology);
     // A deploy takes no locks and counts from its position, so it can go ahead of the rest.
-    for Crossing { index, .. } in crossing.extract_if(.., |txn| txn.footprint.everywhere) {
+    for CrossPartition { index, .. } in
+        cross_partition.extract_if(.., |txn| txn.read_write_set.everywhere)
+    {
         for partition in topology.fed_by(lane) {
             let draft = drafts.entry(partition).or_default();
-            draft.host(seats[index], &Borrowing::default(), txns[index]);
+            draft.host(envelopes[index], &Borrowing::default(), txns[index]);
         }
     }
-    let plan = plan::plan(&crossing, topology);
-    for (home, lend) in plan.lends.iter().filter(|(home, _)| topology.feeder_of(*home) == lane) {
+    let plan = plan::plan(&cross_partition, topology);
+    for (home, lend) in plan.lends.iter().filter(|(home, _)| topology.dispatcher_of(*home) == lane)
+    {
         drafts.entry(*home).or_default().lend(lend);
     }
-    for (&Crossing { index, .. }, (host, borrowing)) in crossing.iter().zip(&plan.hosts) {
-        if topology.feeder_of(*host) == lane {
-            drafts.entry(*host).or_default().host(seats[index], borrowing, txns[index]);
+    for (&CrossPartition { index, .. }, (host, borrowing)) in
+        cross_partition.iter().zip(&plan.hosts)
+    {
+        if topology.dispatcher_of(*host) == lane {
+            drafts.entry(*host).or_default().host(envelopes[index], borrowing, txns[index]);
         }
     }
 
     let slices =
-        drafts.into_iter().map(|(partition, Draft { lends, hosted, crossing, locals })| {
+        drafts.into_iter().map(|(partition, Draft { lends, hosted, cross_partition, locals })| {
             let (lends, hosted) =
                 (lends.into_boxed_slice().into(), hosted.into_boxed_slice().into());
             (
                 partition,
-                Slice { epoch: record.epoch, time: record.time, lends, hosted, crossing, locals },
+                Slice {
+                    epoch: record.epoch,
+                    time: record.time,
+                    lends,
+                    hosted,
+                    cross_partition,
+                    locals,
+                },
             )
         });
     slices.collect()

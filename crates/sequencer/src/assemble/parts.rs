@@ -16,7 +16,7 @@ use lockstep_model::{
 use crate::context::Context;
 
 /// Parts normally arrive before their epoch. One that does not is probably just behind it.
-const PATIENCE: Duration = Duration::from_millis(4);
+const TIMEOUT: Duration = Duration::from_millis(4);
 const RETRY_AFTER: Duration = Duration::from_millis(12);
 
 pub struct Parts {
@@ -77,7 +77,7 @@ impl Parts {
         };
         let first = (from.index + 1..link.0).find(absent).unwrap_or(link.0);
         let (now, members) = (context.now, Zone::ALL.len() as u32);
-        let due = if self.pulled_last { now } else { now + PATIENCE };
+        let due = if self.pulled_last { now } else { now + TIMEOUT };
         let pull = self.pull.get_or_insert(Pull { first, due, attempts: 0 });
         if pull.attempts > 0 && first > pull.first {
             // The last member asked has delivered, so go on with it.

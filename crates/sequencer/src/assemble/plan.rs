@@ -1,4 +1,4 @@
-//! Bundles: who hosts each of an epoch's crossing transactions, and who lends what to whom.
+//! Bundles: who hosts each of an epoch's cross-partition transactions, and who lends what to whom.
 //!
 //! Transactions that share a written key form a bundle, and one partition hosts all of it. So a key
 //! makes one trip an epoch however many transactions want it, and a hot key makes none, because its
@@ -11,23 +11,23 @@ use lockstep_model::{
     Digest, HashMap, PartitionId, Topology,
     slice::{Borrowing, Lend, LoanNumber, LoanUse, Portion},
     tag_of,
-    txn::{Access, Footprint},
+    txn::{Access, ReadWriteSet},
 };
 use smallvec::SmallVec;
 
-use super::circles::Circles;
+use super::components::Components;
 
 /// A transaction with more accesses than this is *wide*. A loan of one key may be as large as its
 /// user's whole allowance, so the keys that a wide transaction shares are lent together.
 const MAX_NARROW_ACCESSES: usize = 16;
 
-pub struct Crossing {
-    /// Among all the crossing transactions of its epoch.
+pub struct CrossPartition {
+    /// Among all the cross-partition transactions of its epoch.
     pub index: usize,
     /// The loans that it opens are numbered from here. There is room for one for each access, and
     /// one for the request.
     pub first_loan: u32,
-    pub footprint: Footprint,
+    pub read_write_set: ReadWriteSet,
 }
 
 pub struct Plan {
@@ -67,20 +67,20 @@ enum Group {
 /// For each of a transaction's accesses, and then its request, the unit's index.
 type Uses = SmallVec<[usize; 8]>;
 
-pub fn plan(txns: &[Crossing], topology: Topology) -> Plan {
+pub fn plan(txns: &[CrossPartition], topology: Topology) -> Plan {
     let (units, uses) = find_units(txns, topology);
     let hosts = choose_hosts(txns, &units, &uses);
     arrange_loans(txns, &units, &uses, hosts, topology)
 }
 
-fn find_units(txns: &[Crossing], topology: Topology) -> (Vec<Unit>, Vec<Uses>) {
+fn find_units(txns: &[CrossPartition], topology: Topology) -> (Vec<Unit>, Vec<Uses>) {
     let prefixes =
-        txns.iter().flat_map(|txn| &txn.footprint.accesses).filter(|access| access.prefix);
+        txns.iter().flat_map(|txn| &txn.read_write_set.accesses).filter(|access| access.prefix);
     let scanned: HashMap<&[u8], ()> = prefixes.map(|access| (tag_of(&access.key), ())).collect();
 
     let mut by_name = HashMap::with_capacity_and_hasher(txns.len() * 5, Default::default());
     let mut units: Vec<Unit> = Vec::with_capacity(txns.len() * 5);
-    let uses = txns.iter().map(|txn| &txn.footprint).enumerate().map(|(user, txn)| {
+    let uses = txns.iter().map(|txn| &txn.read_write_set).enumerate().map(|(user, txn)| {
         let keys = txn.accesses.iter().map(|access| {
             let tag = tag_of(&access.key);
             let name =
@@ -118,8 +118,8 @@ fn find_units(txns: &[Crossing], topology: Topology) -> (Vec<Unit>, Vec<Uses>) {
 
 /// A bundle's host is the home of its busiest written unit. A lone transaction goes where most of
 /// its units are.
-fn choose_hosts(txns: &[Crossing], units: &[Unit], uses: &[Uses]) -> Vec<PartitionId> {
-    let mut bundles = Circles::new(uses.len());
+fn choose_hosts(txns: &[CrossPartition], units: &[Unit], uses: &[Uses]) -> Vec<PartitionId> {
+    let mut bundles = Components::new(uses.len());
     for (user, used) in uses.iter().enumerate() {
         for unit in used.iter().map(|&index| &units[index]).filter(|unit| unit.written) {
             bundles.join(user, unit.first_user);
@@ -150,7 +150,7 @@ fn choose_hosts(txns: &[Crossing], units: &[Unit], uses: &[Uses]) -> Vec<Partiti
 /// A unit with several users is a loan of its own to each host, unless one of them is wide. The rest
 /// of what a transaction needs from one partition travels together.
 fn arrange_loans(
-    txns: &[Crossing],
+    txns: &[CrossPartition],
     units: &[Unit],
     uses: &[Uses],
     hosts: Vec<PartitionId>,
@@ -167,7 +167,7 @@ fn arrange_loans(
     // For each use of a loan, in order, its index in `lends`.
     let mut used_lends = Vec::with_capacity(txns.len());
 
-    for ((Crossing { first_loan, footprint: txn, .. }, used), host) in
+    for ((CrossPartition { first_loan, read_write_set: txn, .. }, used), host) in
         txns.iter().zip(uses).zip(hosts)
     {
         let (allowance, tenant) = (txn.allowance_per_partition(topology), txn.tenant);
@@ -260,13 +260,13 @@ mod tests {
 
     const TOPOLOGY: Topology = Topology { partitions: 200, lanes: 1 };
 
-    fn epoch_of(txns: Vec<Vec<Access>>) -> Vec<Crossing> {
-        let crossing = |(index, mut accesses)| {
+    fn epoch_of(txns: Vec<Vec<Access>>) -> Vec<CrossPartition> {
+        let cross_partition = |(index, mut accesses)| {
             Access::normalize(&mut accesses);
-            let footprint = Footprint { accesses, ..Footprint::default() };
-            Crossing { index, first_loan: 5000 * index as u32, footprint }
+            let read_write_set = ReadWriteSet { accesses, ..ReadWriteSet::default() };
+            CrossPartition { index, first_loan: 5000 * index as u32, read_write_set }
         };
-        txns.into_iter().enumerate().map(crossing).collect()
+        txns.into_iter().enumerate().map(cross_partition).collect()
     }
 
     fn plan_of(txns: Vec<Vec<Access>>) -> Plan {

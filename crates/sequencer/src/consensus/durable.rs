@@ -15,7 +15,7 @@ use crate::context::Context;
 
 pub struct DurableRaft {
     pub id: LogId,
-    /// By seat. Raft's name for a member is its seat plus one.
+    /// By member index. Raft's name for a member is its member index plus one.
     pub members: Vec<NodeId>,
     pub node: RawNode<Log>,
     unsynced: VecDeque<Unsynced>,
@@ -34,8 +34,13 @@ struct Unsynced {
 }
 
 impl DurableRaft {
-    pub fn new(id: LogId, members: Vec<NodeId>, seat: usize, stored: StoredLog) -> DurableRaft {
-        let node = start(seat as u64 + 1, Log::new(stored, members.len()));
+    pub fn new(
+        id: LogId,
+        members: Vec<NodeId>,
+        member_index: usize,
+        stored: StoredLog,
+    ) -> DurableRaft {
+        let node = start(member_index as u64 + 1, Log::new(stored, members.len()));
         let synced_last = node.store().rank();
         DurableRaft {
             id,

@@ -88,7 +88,7 @@ impl Log {
         (self.base, self.bytes) = (base, 0);
     }
 
-    /// Membership never changes. A replaced machine takes over its predecessor's seat.
+    /// Membership never changes. A replaced machine takes over its predecessor's member index.
     pub fn conf_state(&self) -> ConfState {
         ConfState { voters: (1..=self.members).collect(), ..ConfState::default() }
     }

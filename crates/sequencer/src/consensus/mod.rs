@@ -1,15 +1,15 @@
 //! One member of a Raft group. A lane and the epoch log are each such a group.
 //!
 //! The library does the replication and counts the votes. This adds what it leaves out: fast,
-//! ranked elections (`timer`), and safety when a disk comes back old or empty (`witness` has the reasoning,
+//! ranked elections (`timer`), and safety when a disk comes back old or empty (`recovery_peer` has the reasoning,
 //! and `rejoin` acts on it).
 
 mod durable;
 mod log;
+mod recovery_peer;
 mod rejoin;
 mod timer;
 mod wire;
-mod witness;
 
 use std::time::Duration;
 
@@ -21,9 +21,9 @@ use lockstep_model::{
 };
 pub use log::Log;
 use raft::{INVALID_ID, StateRole};
+use recovery_peer::{RecoveryRound, Standing};
+pub use recovery_peer::{first_term_of, generation_of};
 use timer::Timer;
-use witness::{Inquiry, Standing};
-pub use witness::{first_term_of, generation_of};
 
 use crate::context::Context;
 
@@ -33,9 +33,9 @@ const SLOWEST_DISK: Duration = Duration::from_secs(1);
 
 pub struct Group {
     raft: DurableRaft,
-    seat: usize,
+    member_index: usize,
     standing: Standing,
-    inquiry: Inquiry,
+    recovery_round: RecoveryRound,
     /// Set from when the machine's note shows the disk to be an old copy, until it has caught up.
     proved_old: bool,
     timer: Timer,
@@ -43,10 +43,10 @@ pub struct Group {
     led_at: Time,
     /// The term at the last look, and whether this member led in it.
     seen: (u64, bool),
-    /// By seat, for a leader: when each member was last heard from, and its last probe's boot.
+    /// By member index, for a leader: when each member was last heard from, and its last probe's boot.
     heard: Vec<Time>,
     boots: Vec<u64>,
-    /// By seat, for a leader: who has answered a heartbeat since the last one was sent.
+    /// By member index, for a leader: who has answered a heartbeat since the last one was sent.
     answered: Vec<bool>,
     next_heartbeat: Time,
     busy_at: Time,
@@ -63,22 +63,24 @@ impl Group {
         trusted: bool,
         context: &Context,
     ) -> Group {
-        let (now, seats) = (context.now, members.len());
-        let seat = members.iter().position(|&member| member == context.me).expect("a member");
-        let mut timer = Timer::new(context.settings.election_timeout, seat, seats, preferred, now);
+        let (now, group_size) = (context.now, members.len());
+        let member_index =
+            members.iter().position(|&member| member == context.me).expect("a member");
+        let mut timer =
+            Timer::new(context.settings.election_timeout, member_index, group_size, preferred, now);
         timer.wait(now);
         Group {
             seen: (stored.vote.term, false),
-            raft: DurableRaft::new(id, members, seat, stored),
-            seat,
-            standing: if trusted { Standing::Sound } else { Standing::Unchecked },
-            inquiry: Inquiry::new(context.boot, seats - 1, now),
+            raft: DurableRaft::new(id, members, member_index, stored),
+            member_index,
+            standing: if trusted { Standing::Voter } else { Standing::Recovering },
+            recovery_round: RecoveryRound::new(context.boot, group_size - 1, now),
             proved_old: false,
             timer,
             led_at: now,
-            heard: vec![now; seats],
-            boots: vec![0; seats],
-            answered: vec![false; seats],
+            heard: vec![now; group_size],
+            boots: vec![0; group_size],
+            answered: vec![false; group_size],
             next_heartbeat: now,
             busy_at: now,
             retired: false,
@@ -98,8 +100,8 @@ impl Group {
     }
 
     pub fn leader(&self) -> Option<NodeId> {
-        let seat = self.raft.node.raft.leader_id.checked_sub(1)?;
-        Some(self.raft.members[seat as usize])
+        let member_index = self.raft.node.raft.leader_id.checked_sub(1)?;
+        Some(self.raft.members[member_index as usize])
     }
 
     /// For a leader that has committed an entry of its own term: the last committed entry.
@@ -148,28 +150,30 @@ impl Group {
     }
 
     pub fn receive(&mut self, from: NodeId, message: Consensus, context: &mut Context) {
-        let Some(seat) = self.raft.members.iter().position(|&member| member == from) else {
+        let Some(member_index) = self.raft.members.iter().position(|&member| member == from) else {
             return;
         };
         match message {
-            Consensus::Raft(_) if self.standing == Standing::Unchecked => {}
-            Consensus::Raft(message) => self.step(seat, message, context),
+            Consensus::Raft(_) if self.standing == Standing::Recovering => {}
+            Consensus::Raft(message) => self.step(member_index, message, context),
             Consensus::Probe { boot, round, fence } => {
-                self.testify(seat, boot, round, fence, context)
+                self.answer_probe(member_index, boot, round, fence, context)
             }
-            Consensus::Testimony { boot, round, testimony } if self.standing != Standing::Sound => {
-                self.hear_testimony(seat, boot, round, testimony, context)
+            Consensus::RecoveryResponse { boot, round, response }
+                if self.standing != Standing::Voter =>
+            {
+                self.hear_response(member_index, boot, round, response, context)
             }
             Consensus::Resign { term } if term == self.term() => {
                 self.timer.lose_leader(context.now)
             }
-            Consensus::Testimony { .. } | Consensus::Resign { .. } => {}
+            Consensus::RecoveryResponse { .. } | Consensus::Resign { .. } => {}
         }
     }
 
     pub fn poll(&mut self, context: &mut Context) {
         let now = context.now;
-        if self.standing != Standing::Sound {
+        if self.standing != Standing::Voter {
             self.probe(context);
         } else if self.retired {
             if self.is_leader() {
@@ -202,10 +206,10 @@ impl Group {
         if overslept {
             self.heard.fill(now);
         }
-        self.heard[self.seat] = now;
-        let patience = self.timer.timeout(now) * 5 / 4;
-        let in_touch = self.heard.iter().filter(|&&heard| now - heard < patience).count();
-        let slow = !overslept && self.raft.disk_delay(now) > SLOWEST_DISK.max(patience);
+        self.heard[self.member_index] = now;
+        let max_wait = self.timer.timeout(now) * 5 / 4;
+        let in_touch = self.heard.iter().filter(|&&heard| now - heard < max_wait).count();
+        let slow = !overslept && self.raft.disk_delay(now) > SLOWEST_DISK.max(max_wait);
         if in_touch <= self.heard.len() / 2 || slow {
             let (log, term) = (self.raft.id, self.term());
             tracing::warn!(?log, term, "resigning: no majority is in touch, or the disk is slow");
@@ -230,15 +234,15 @@ impl Group {
         context.wake_by(self.timer.campaign_at);
     }
 
-    fn step(&mut self, seat: usize, message: RaftMessage, context: &mut Context) {
-        let (now, member) = (context.now, seat as u64 + 1);
+    fn step(&mut self, member_index: usize, message: RaftMessage, context: &mut Context) {
+        let (now, member) = (context.now, member_index as u64 + 1);
         self.enter_generation(generation_of(message.term), context);
         let current = message.term >= self.term();
         match message.kind {
             RaftKind::PreVote if self.is_leader() || self.timer.trusts_leader(now) => return,
             RaftKind::PreVote | RaftKind::Vote => {
                 let candidate = (message.log_term, message.index);
-                if matches!(self.standing, Standing::Below(floor) if candidate < floor) {
+                if matches!(self.standing, Standing::CatchingUp(floor) if candidate < floor) {
                     return;
                 }
                 if candidate < self.last() {
@@ -249,17 +253,17 @@ impl Group {
                 }
             }
             RaftKind::Append | RaftKind::Heartbeat | RaftKind::Snapshot(_) if current => {
-                self.timer.heard_from_leader(seat, message.idle, now);
+                self.timer.heard_from_leader(member_index, message.idle, now);
                 (self.led_at, self.busy_at) = (now, if message.idle { self.busy_at } else { now });
             }
             RaftKind::AppendResponse | RaftKind::HeartbeatResponse
                 if message.term == self.term() =>
             {
-                self.heard[seat] = now;
+                self.heard[member_index] = now;
                 // A member that wakes answers thousands at once, and for each Raft would send it
                 // the same entries again.
                 let is_heartbeat = message.kind == RaftKind::HeartbeatResponse;
-                if is_heartbeat && std::mem::replace(&mut self.answered[seat], true) {
+                if is_heartbeat && std::mem::replace(&mut self.answered[member_index], true) {
                     return;
                 }
                 let matched =
@@ -294,10 +298,10 @@ impl Group {
             self.timer.wait(now);
         }
         self.raft.flush(self.timer.idle, context);
-        if matches!(self.standing, Standing::Below(floor) if self.raft.synced_last >= floor) {
-            self.standing = Standing::Sound;
+        if matches!(self.standing, Standing::CatchingUp(floor) if self.raft.synced_last >= floor) {
+            self.standing = Standing::Voter;
         }
-        if self.standing == Standing::Sound {
+        if self.standing == Standing::Voter {
             self.proved_old = false;
             self.raft.set_intact(true, context);
         }
@@ -307,8 +311,8 @@ impl Group {
         self.log().rank()
     }
 
-    /// Peers are numbered like seats, with this member left out.
+    /// Peers are numbered like member indexes, with this member left out.
     fn peer(&self, number: usize) -> NodeId {
-        self.raft.members[number + usize::from(number >= self.seat)]
+        self.raft.members[number + usize::from(number >= self.member_index)]
     }
 }

@@ -1,31 +1,31 @@
 //! How a restarted member rejoins its group, and how the others help it.
 //!
-//! It probes its peers until their testimony amounts to a [`Finding`], then follows, and votes
-//! freely once its log has reached the floor. [`super::witness`] says why that is safe.
+//! It probes its peers until their recovery response amounts to a [`RecoveryBound`], then follows, and votes
+//! freely once its log has reached the floor. [`super::recovery_peer`] says why that is safe.
 
 use lockstep_model::{
     Event, Time,
-    message::{Consensus, Testimony},
-    store::{Finding, LogId, Promise},
+    message::{Consensus, RecoveryResponse},
+    store::{LogId, Promise, RecoveryBound},
 };
 use raft::INVALID_ID;
 
 use super::{
     Group,
-    witness::{Conclusion, FENCE_AFTER, OwnLog, Standing, first_term_of, generation_of},
+    recovery_peer::{Conclusion, FENCE_AFTER, OwnLog, Standing, first_term_of, generation_of},
 };
 use crate::{context::Context, recovery::LogEvidence};
 
 impl Group {
     pub fn is_voter(&self) -> bool {
-        self.standing == Standing::Sound
+        self.standing == Standing::Voter
     }
 
     /// Why this member cannot vote freely, if it cannot.
     pub fn impediment(&self) -> Option<String> {
         const ADVICE: &str = "if this lasts, run `lockstep recover`";
-        let peers = |test: fn(Option<Testimony>) -> bool| -> Vec<String> {
-            self.inquiry.peers(test).map(|peer| self.peer(peer).to_string()).collect()
+        let peers = |test: fn(Option<RecoveryResponse>) -> bool| -> Vec<String> {
+            self.recovery_round.peers(test).map(|peer| self.peer(peer).to_string()).collect()
         };
         let silent = peers(|heard| heard.is_none());
         let lost = peers(|heard| heard.is_some_and(|peer| !peer.intact));
@@ -33,28 +33,30 @@ impl Group {
             || !peers(|heard| heard.is_some_and(|peer| peer.last > (0, 0))).is_empty();
         let lost_count = lost.len() + usize::from(!self.log().vote.intact);
         Some(match self.standing {
-            Standing::Sound => return None,
-            Standing::Below(_) if self.leader().is_some() => "catching up before it votes".into(),
-            Standing::Below(_) => {
+            Standing::Voter => return None,
+            Standing::CatchingUp(_) if self.leader().is_some() => {
+                "catching up before it votes".into()
+            }
+            Standing::CatchingUp(_) => {
                 format!("must catch up before it votes, and has no leader to follow ({ADVICE})")
             }
-            Standing::Unchecked if has_history && lost_count > self.raft.members.len() / 2 => {
+            Standing::Recovering if has_history && lost_count > self.raft.members.len() / 2 => {
                 "a majority has lost its disks: this needs an operator".into()
             }
-            Standing::Unchecked if !silent.is_empty() => format!(
+            Standing::Recovering if !silent.is_empty() => format!(
                 "cannot tell whether its disk is old until it hears from {} \
                  (if that is gone for good, run `lockstep recover`)",
                 silent.join(", ")
             ),
-            Standing::Unchecked if !has_history || lost_count == 0 => {
+            Standing::Recovering if !has_history || lost_count == 0 => {
                 "comparing its log with its peers'".into()
             }
-            Standing::Unchecked if self.log().vote.intact => format!(
+            Standing::Recovering if self.log().vote.intact => format!(
                 "cannot tell whether its disk is old, and {} lost the data that would show it \
                  ({ADVICE})",
                 lost.join(", ")
             ),
-            Standing::Unchecked => {
+            Standing::Recovering => {
                 format!("has lost its data, and too few peers vote for it to catch up ({ADVICE})")
             }
         })
@@ -76,12 +78,12 @@ impl Group {
     /// A bound on all that this member has promised so far, in this life and before.
     pub fn promised(&self) -> Option<Promise> {
         let floor = match self.standing {
-            Standing::Unchecked => return None,
-            Standing::Below(floor) => floor,
-            Standing::Sound => self.raft.synced_last,
+            Standing::Recovering => return None,
+            Standing::CatchingUp(floor) => floor,
+            Standing::Voter => self.raft.synced_last,
         };
         let durable = self.log().vote.intact.then(|| self.raft.rank_after_crash());
-        Some(Promise { finding: Finding { term: self.term(), floor }, durable })
+        Some(Promise { bound: RecoveryBound { term: self.term(), floor }, durable })
     }
 
     /// Uses what is known at start-up without asking the peers: the machine's note of what the last
@@ -93,25 +95,25 @@ impl Group {
         }
         // An empty disk is left to the peers: the note may be of an earlier cluster with this name.
         let noted = noted.filter(|_| self.term() > 0);
-        if let Some(Promise { finding, durable }) = noted {
+        if let Some(Promise { bound, durable }) = noted {
             if self.log().vote.intact && durable.is_none_or(|durable| self.last() < durable) {
                 tracing::warn!(log = ?self.raft.id, "the disk is an old copy, and must catch up");
                 context.counters.count(Event::ProvedOld);
                 self.proved_old = true;
                 self.raft.set_intact(false, context);
             }
-            context.counters.add(Event::Recalled, usize::from(finding.floor <= self.last()));
-            self.accept(finding, context);
+            context.counters.add(Event::Recalled, usize::from(bound.floor <= self.last()));
+            self.accept(bound, context);
         }
         // With an empty log the group may still be new, and must then wait for all of its members.
         if context.settings.disks_never_restored && self.log().vote.intact && self.last() > (0, 0) {
-            self.accept(Finding { term: self.term(), floor: self.last() }, context);
+            self.accept(RecoveryBound { term: self.term(), floor: self.last() }, context);
         }
     }
 
     /// Whether only a fence can let this member vote again.
     pub fn needs_fence(&self, now: Time) -> bool {
-        self.standing != Standing::Sound && now - self.led_at >= FENCE_AFTER
+        self.standing != Standing::Voter && now - self.led_at >= FENCE_AFTER
     }
 
     /// Leaves the terms of earlier generations behind. What was committed in them may be replaced,
@@ -125,56 +127,56 @@ impl Group {
     }
 
     /// Joins in, as one who has voted in every term that it might have.
-    pub fn accept(&mut self, Finding { term, floor }: Finding, context: &mut Context) {
+    pub fn accept(&mut self, RecoveryBound { term, floor }: RecoveryBound, context: &mut Context) {
         self.standing = match self.standing {
-            Standing::Sound => return,
+            Standing::Voter => return,
             // Each finding is enough by itself, and a dead leader's tail may never be reached.
-            Standing::Below(earlier) => Standing::Below(earlier.min(floor)),
-            Standing::Unchecked => {
+            Standing::CatchingUp(earlier) => Standing::CatchingUp(earlier.min(floor)),
+            Standing::Recovering => {
                 self.enter_generation(generation_of(term), context);
                 let raft = &mut self.raft.node.raft;
                 raft.become_follower(term.max(raft.term), INVALID_ID);
                 if raft.vote == INVALID_ID {
                     raft.vote = raft.id;
                 }
-                context.counters.add(Event::WoundBack, usize::from(self.last() < floor));
+                context.counters.add(Event::FoundBehind, usize::from(self.last() < floor));
                 self.timer.wait(context.now);
-                Standing::Below(floor)
+                Standing::CatchingUp(floor)
             }
         };
         self.led_at = context.now;
         self.settle(context);
     }
 
-    /// Asks the peers whose testimony is missing or may yet improve, if it is time to.
+    /// Asks the peers whose recovery response is missing or may yet improve, if it is time to.
     pub(super) fn probe(&mut self, context: &mut Context) {
-        if !context.is_due(self.inquiry.next_probe) {
+        if !context.is_due(self.recovery_round.next_probe) {
             return;
         }
         let may_fence = self.raft.id == LogId::Epochs && self.needs_fence(context.now);
-        let probe = self.inquiry.probe(may_fence, context.now);
-        for peer in self.inquiry.peers(|heard| heard.is_none_or(|peer| !peer.sound)) {
+        let probe = self.recovery_round.probe(may_fence, context.now);
+        for peer in self.recovery_round.peers(|heard| heard.is_none_or(|peer| !peer.voter)) {
             self.raft.send(self.peer(peer), probe.clone(), context);
         }
-        context.wake_by(self.inquiry.next_probe);
+        context.wake_by(self.recovery_round.next_probe);
     }
 
-    pub(super) fn hear_testimony(
+    pub(super) fn hear_response(
         &mut self,
-        seat: usize,
+        member_index: usize,
         boot: u64,
         round: u64,
-        testimony: Testimony,
+        response: RecoveryResponse,
         context: &mut Context,
     ) {
-        let peer = seat - usize::from(seat > self.seat);
+        let peer = member_index - usize::from(member_index > self.member_index);
         let own_log = match (self.log().vote.intact, self.standing, self.last()) {
             (true, ..) => OwnLog::Intact,
-            (false, Standing::Unchecked, (0, 0)) => OwnLog::Blank,
+            (false, Standing::Recovering, (0, 0)) => OwnLog::Blank,
             (false, ..) => OwnLog::Lost,
         };
-        match self.inquiry.hear(peer, boot, round, testimony, own_log, context.now) {
-            Some(Conclusion::Bounded(finding)) => self.accept(finding, context),
+        match self.recovery_round.hear(peer, boot, round, response, own_log, context.now) {
+            Some(Conclusion::Bounded(bound)) => self.accept(bound, context),
             Some(Conclusion::NewGroup) => {
                 // The library takes term 0 for "no term", and cannot send a message in it.
                 if self.term() == 0 {
@@ -187,26 +189,31 @@ impl Group {
         }
     }
 
-    pub(super) fn testify(
+    pub(super) fn answer_probe(
         &mut self,
-        seat: usize,
+        member_index: usize,
         boot: u64,
         round: u64,
         fence: Option<u64>,
         context: &mut Context,
     ) {
-        if std::mem::replace(&mut self.boots[seat], boot) != boot {
-            self.forget_progress(seat as u64 + 1);
+        if std::mem::replace(&mut self.boots[member_index], boot) != boot {
+            self.forget_progress(member_index as u64 + 1);
         }
         if let Some(term) = fence.filter(|&term| term > self.term()) {
             context.counters.count(Event::Fenced);
             self.enter_generation(generation_of(term), context);
         }
-        let (sound, intact) = (self.is_voter(), self.log().vote.intact);
-        let testimony =
-            Testimony { boot: context.boot, term: self.term(), last: self.last(), sound, intact };
-        let reply = Consensus::Testimony { boot, round, testimony };
-        self.raft.send_when_synced(self.raft.members[seat], reply, context);
+        let (voter, intact) = (self.is_voter(), self.log().vote.intact);
+        let response = RecoveryResponse {
+            boot: context.boot,
+            term: self.term(),
+            last: self.last(),
+            voter,
+            intact,
+        };
+        let reply = Consensus::RecoveryResponse { boot, round, response };
+        self.raft.send_when_synced(self.raft.members[member_index], reply, context);
     }
 
     /// Raft assumes that a follower keeps what it acknowledged. This one may not have.

@@ -16,16 +16,16 @@ const IDLE_FACTOR: u32 = 8;
 const UNREST_PER_ELECTION: Duration = Duration::from_secs(3);
 /// One failure is no reason to back off, nor is a second soon after.
 const FREE_ELECTIONS: u32 = 2;
-const MOST_DOUBLINGS: u32 = 5;
+const MAX_DOUBLINGS: u32 = 5;
 /// A silence is forgotten, bit by bit, in this many times its length.
 const SILENCE_FADES_IN: u32 = 50;
-const MOST_STRETCH: u32 = 8;
+const MAX_STRETCH: u32 = 8;
 
 pub struct Timer {
     base: Duration,
-    seat: usize,
-    seats: usize,
-    /// The seat of the last known leader.
+    member_index: usize,
+    group_size: usize,
+    /// The member index of the last known leader.
     leader: usize,
     /// When the leader was last heard from, if it is still believed in.
     heard_leader: Option<Time>,
@@ -36,13 +36,19 @@ pub struct Timer {
 }
 
 impl Timer {
-    /// At a cold start, the `preferred` seat is first in rank.
-    pub fn new(base: Duration, seat: usize, seats: usize, preferred: usize, now: Time) -> Timer {
-        let leader = (preferred + seats - 1) % seats;
+    /// At a cold start, the `preferred` member index is first in rank.
+    pub fn new(
+        base: Duration,
+        member_index: usize,
+        group_size: usize,
+        preferred: usize,
+        now: Time,
+    ) -> Timer {
+        let leader = (preferred + group_size - 1) % group_size;
         Timer {
             base,
-            seat,
-            seats,
+            member_index,
+            group_size,
             leader,
             heard_leader: None,
             campaign_at: now,
@@ -57,7 +63,7 @@ impl Timer {
         let elections = (self.calm_at - now).div_duration_f32(UNREST_PER_ELECTION) as u32;
         let backed_off = self.base * (1 << elections.saturating_sub(FREE_ELECTIONS));
         let silence = (self.silence_fades_at - now) / SILENCE_FADES_IN;
-        backed_off.max((silence * 5 / 2).min(self.base * MOST_STRETCH)) * self.idle_factor()
+        backed_off.max((silence * 5 / 2).min(self.base * MAX_STRETCH)) * self.idle_factor()
     }
 
     /// Notes that a live leader said nothing for this long. One that outlasted the timeout was a
@@ -72,11 +78,11 @@ impl Timer {
         self.base / 4 * self.idle_factor()
     }
 
-    pub fn heard_from_leader(&mut self, seat: usize, idle: bool, now: Time) {
-        if let Some(heard) = self.heard_leader.filter(|_| seat == self.leader) {
+    pub fn heard_from_leader(&mut self, member_index: usize, idle: bool, now: Time) {
+        if let Some(heard) = self.heard_leader.filter(|_| member_index == self.leader) {
             self.note_silence(now - heard, now);
         }
-        (self.leader, self.idle, self.heard_leader) = (seat, idle, Some(now));
+        (self.leader, self.idle, self.heard_leader) = (member_index, idle, Some(now));
         self.wait(now);
     }
 
@@ -97,17 +103,17 @@ impl Timer {
     }
 
     pub fn became_leader(&mut self) {
-        self.leader = self.seat;
+        self.leader = self.member_index;
     }
 
     pub fn note_new_term(&mut self, now: Time) {
-        let most =
-            now + UNREST_PER_ELECTION * (FREE_ELECTIONS + MOST_DOUBLINGS) + Duration::from_secs(1);
-        self.calm_at = (self.calm_at.max(now) + UNREST_PER_ELECTION).min(most);
+        let max =
+            now + UNREST_PER_ELECTION * (FREE_ELECTIONS + MAX_DOUBLINGS) + Duration::from_secs(1);
+        self.calm_at = (self.calm_at.max(now) + UNREST_PER_ELECTION).min(max);
     }
 
     fn rank_delay(&self, now: Time) -> Duration {
-        let rank = (self.seat + self.seats - self.leader - 1) % self.seats;
+        let rank = (self.member_index + self.group_size - self.leader - 1) % self.group_size;
         self.timeout(now) / 3 * rank as u32
     }
 

@@ -1,4 +1,4 @@
-//! The committed epochs, from the horizon on, as every sequencer knows them.
+//! The committed epochs, from the truncation point on, as every sequencer knows them.
 //!
 //! The epoch leader announces each one. Whoever finds a gap asks the one who revealed it. Each
 //! record holds the hash of the one before, so a second history cannot go unnoticed.
@@ -46,7 +46,7 @@ impl Chain {
         &self.records[self.records.len() - 1].0
     }
 
-    /// The record at the horizon. Only what comes after it can be replayed.
+    /// The record at the truncation point. Only what comes after it can be replayed.
     pub fn oldest(&self) -> &EpochRecord {
         &self.records[0].0
     }
@@ -108,8 +108,8 @@ impl Chain {
                 self.records.push_back((record, stamp));
             }
         }
-        let (head, horizon) = (self.head().epoch, self.head().horizon);
-        while self.records.pop_front_if(|(record, _)| record.epoch < horizon).is_some() {}
+        let (head, truncation_point) = (self.head().epoch, self.head().truncation_point);
+        while self.records.pop_front_if(|(record, _)| record.epoch < truncation_point).is_some() {}
 
         if head < self.newest {
             // A reply that helped earns the next question. Announcements that were slept through do not.

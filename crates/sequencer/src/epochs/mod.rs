@@ -1,7 +1,7 @@
 //! The epoch log. A few sequencers hold it and one of them cuts epochs; all of them follow it.
 
 mod chain;
-mod cutter;
+mod epoch_member;
 
 pub use chain::Chain;
-pub use cutter::Cutter;
+pub use epoch_member::EpochMember;

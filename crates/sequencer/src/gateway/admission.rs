@@ -14,7 +14,7 @@
 //! once in it would hold its other keys. An administrator's requests on the catalog need none of
 //! this, and have a window of their own: they are how an operator ends an overload.
 //!
-//! Invariant: a charge is held until its copy's verdict has come or the copy is given up for lost,
+//! Invariant: a charge is held until its copy's execution result has come or the copy is given up for lost,
 //! whether or not the caller is still waiting.
 
 use std::time::Duration;
@@ -22,14 +22,14 @@ use std::time::Duration;
 use lockstep_model::{
     Allowance, Counters, Epoch, Event, HashMap, Memory, NodeId, PartitionId, Tenant, Time,
     Topology,
-    message::{Flow, Pulse, Quota, Trouble},
+    message::{Flow, HealthIssue, Quota, StatusBroadcast},
 };
 
 use super::{
     Outlook, Refusal, Submission, Wait,
-    flights::OrderingDelay,
     health::Health,
     limiter::{Limiter, MAX_REST, kept_after},
+    proposals::OrderingDelay,
     tenants::{Account, Class, Tenants, Turns},
 };
 use crate::context::Context;
@@ -37,19 +37,19 @@ use crate::context::Context;
 /// For the whole cluster: about 25 ms of what one partition can run.
 const KEY_WINDOW: u32 = 4096;
 /// With many lanes a request's way is longer, and a drop needs more of them under way.
-const LEAST_KEY_WINDOW: u32 = 1024;
+const MIN_KEY_WINDOW: u32 = 1024;
 /// A hot key leaves room in its partition's window for other keys.
 const KEY_WINDOWS_PER_PARTITION: u32 = 3;
 /// The shared window's target delay must outlast a request's whole way, or work is refused while
 /// replicas are idle. That way takes a few times as long as getting a batch ordered, which no
 /// backlog in a replica slows.
 const WAIT_PER_ORDERING_DELAY: u32 = 4;
-const LEAST_SHARED_WAIT: Duration = Duration::from_millis(60);
+const MIN_SHARED_WAIT: Duration = Duration::from_millis(60);
 /// Well short of the timeouts that would take a queue for a failure.
-const MOST_SHARED_WAIT: Duration = Duration::from_millis(200);
+const MAX_SHARED_WAIT: Duration = Duration::from_millis(200);
 /// The least target delay of a contended tenant, which is the queue that it can make others wait in.
 const MIN_TENANT_WAIT: Duration = Duration::from_millis(10);
-const LEAST_SHARED_WINDOW: u32 = 2048;
+const MIN_SHARED_WINDOW: u32 = 2048;
 /// A client may hold this many times the room that is left, so there is always some for another.
 const CLIENT_SHARE: u32 = 4;
 /// Room for a few of the largest modules.
@@ -59,11 +59,11 @@ const LOG_QUOTA_DIVISOR: usize = 8;
 /// The deploys that one sequencer admits while a partition is down may take this fraction of the
 /// log. Roll-backs and changes to tokens may take as much again, so that deploys cannot shut them out.
 const UNDELIVERED_DIVISOR: usize = 64;
-/// About what a stashed slice takes besides its transactions.
+/// About what a copied forward slice takes besides its transactions.
 const SLICE_OVERHEAD_BYTES: usize = 64;
 const SKETCH_WIDTH: usize = 4096;
-pub const PATIENCE: Duration = Duration::from_millis(400);
-const LONG_PATIENCE: Duration = Duration::from_secs(2);
+pub const TIMEOUT: Duration = Duration::from_millis(400);
+const LONG_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub struct Admission {
     topology: Topology,
@@ -95,13 +95,13 @@ pub struct Charge {
     since: Time,
 }
 
-/// What stands in a request's way. Requests with the same obstacle share a bounded place to wait.
+/// What stands in a request's way. Requests with the same throttle reason share a bounded place to wait.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Obstacle {
+pub enum ThrottleReason {
     Unavailable(PartitionId),
     Stuck(PartitionId, u64),
-    /// The first keeps too many parcels for the second.
-    KeptFull(PartitionId, PartitionId),
+    /// The first keeps too many row sets for the second.
+    SentLogFull(PartitionId, PartitionId),
     /// The tenant has its share in flight: of light requests on a partition, or of a heavier class.
     PartitionShare(PartitionId),
     Share(Class),
@@ -115,7 +115,7 @@ pub enum Obstacle {
 }
 
 impl Charge {
-    /// For the reconnaissance of the same request, which runs the procedure several times a leg.
+    /// For the reconnaissance of the same request, which runs the procedure several times a hop.
     pub fn times(self, runs: u32) -> Charge {
         Charge { weight: self.weight * runs, ..self }
     }
@@ -131,7 +131,7 @@ impl Admission {
     pub fn new(me: NodeId, topology: Topology, memory: &Memory) -> Admission {
         Admission {
             topology,
-            key_window: (KEY_WINDOW / u32::from(topology.lanes)).max(LEAST_KEY_WINDOW),
+            key_window: (KEY_WINDOW / u32::from(topology.lanes)).max(MIN_KEY_WINDOW),
             keys: vec![[0; 2]; SKETCH_WIDTH],
             partitions: vec![0; topology.partitions.into()],
             clients: HashMap::default(),
@@ -146,20 +146,20 @@ impl Admission {
         }
     }
 
-    /// How many requests may wait behind one obstacle.
-    pub fn parking_room(&self) -> usize {
+    /// How many requests may wait behind one throttle reason.
+    pub fn throttle_queue_room(&self) -> usize {
         (4 * self.key_window).max(self.shared_window()) as usize
     }
 
-    /// What the request's next copy would be charged, given that it needs at least `least`.
+    /// What the request's next copy would be charged, given that it needs at least `min`.
     #[inline]
-    pub fn quote(&self, submission: &Submission, least: Allowance, now: Time) -> Charge {
+    pub fn quote(&self, submission: &Submission, min: Allowance, now: Time) -> Charge {
         let (allowance, weight) = if submission.is_urgent {
             (Allowance::FULL, submission.weight(Allowance::MIN))
         } else {
             let account = self.tenants.find(submission.caller.tenant);
             let estimate = account.map(|account| account.estimates.allowance(submission.kind));
-            let allowance = estimate.map_or(least, |estimate| estimate.max(least));
+            let allowance = estimate.map_or(min, |estimate| estimate.max(min));
             (allowance, submission.weight(allowance))
         };
         Charge { allowance, weight, on_credit: false, since: now }
@@ -173,7 +173,7 @@ impl Admission {
     }
 
     fn is_down(&self, partition: PartitionId) -> bool {
-        self.health.trouble(partition) == Some(&Trouble::Unavailable)
+        self.health.health_issue(partition) == Some(&HealthIssue::Unavailable)
     }
 
     fn first_down(&self) -> Option<PartitionId> {
@@ -181,21 +181,25 @@ impl Admission {
     }
 
     #[inline]
-    pub fn obstacle(&mut self, submission: &Submission, charge: &Charge) -> Option<Obstacle> {
+    pub fn throttle_reason(
+        &mut self,
+        submission: &Submission,
+        charge: &Charge,
+    ) -> Option<ThrottleReason> {
         let (flow, now) = (charge.flow(submission), charge.since);
         if submission.is_urgent {
             let undelivered_bytes = self.undelivered_bytes[usize::from(submission.is_remedy)];
             if submission.partitions.is_empty() && undelivered_bytes > self.max_undelivered_bytes {
-                return self.first_down().map(Obstacle::Unavailable);
+                return self.first_down().map(ThrottleReason::Unavailable);
             }
             let busy = self.catalog.in_flight() >= CATALOG_WINDOW;
-            return self.trouble(submission).or(busy.then_some(Obstacle::BusyCatalog));
+            return self.health_issue(submission).or(busy.then_some(ThrottleReason::BusyCatalog));
         }
         let account = self.tenants.open(flow);
         if flow.heavy {
             let class = Class::of(charge.weight);
             let busy = !account.has_room_for(charge.weight, &self.turns, now);
-            return self.trouble(submission).or(busy.then_some(Obstacle::Share(class)));
+            return self.health_issue(submission).or(busy.then_some(ThrottleReason::Share(class)));
         }
         let over_share = account.busy_partition(&submission.partitions, now);
         let is_within_floor = account.is_within_floor(&submission.partitions);
@@ -205,13 +209,13 @@ impl Admission {
         if let Some(&key) =
             submission.written.iter().find(|&&key| load_of(key) >= Some(self.key_window))
         {
-            return Some(Obstacle::HotKey(key));
+            return Some(ThrottleReason::HotKey(key));
         }
-        if let Some(obstacle) = self.trouble(submission) {
-            return Some(obstacle);
+        if let Some(throttle_reason) = self.health_issue(submission) {
+            return Some(throttle_reason);
         }
         if let Some(partition) = over_share {
-            return Some(Obstacle::PartitionShare(partition));
+            return Some(ThrottleReason::PartitionShare(partition));
         }
         // The windows below are first come, first served, and other tenants may have filled them.
         if is_within_floor {
@@ -219,12 +223,12 @@ impl Admission {
         }
         let busy = |p: &&PartitionId| self.partitions[p.index()] >= self.partition_window();
         if let Some(&partition) = submission.partitions.iter().find(busy) {
-            return Some(Obstacle::BusyPartition(partition));
+            return Some(ThrottleReason::BusyPartition(partition));
         }
         let connection = submission.caller.connection;
         let held = self.clients.get(&connection).copied().unwrap_or(0);
         (held >= CLIENT_SHARE * self.shared_window().saturating_sub(self.shared.in_flight()))
-            .then_some(Obstacle::BusyClient(connection))
+            .then_some(ThrottleReason::BusyClient(connection))
     }
 
     /// Whether the lane's log has no room for this request. A tenant that fills it is stopped first.
@@ -240,19 +244,20 @@ impl Admission {
 
     /// What the request's partitions have reported that would hold it up.
     #[inline]
-    fn trouble(&self, submission: &Submission) -> Option<Obstacle> {
+    fn health_issue(&self, submission: &Submission) -> Option<ThrottleReason> {
         submission.partitions.iter().find_map(|&partition| {
-            let Trouble::Partial { stuck, full, over_quota } = self.health.trouble(partition)?
+            let HealthIssue::Partial { stuck, full, over_quota } =
+                self.health.health_issue(partition)?
             else {
-                return Some(Obstacle::Unavailable(partition));
+                return Some(ThrottleReason::Unavailable(partition));
             };
             if let Some(&tag) = submission.tags.iter().find(|tag| stuck.binary_search(tag).is_ok())
             {
-                return Some(Obstacle::Stuck(partition, tag));
+                return Some(ThrottleReason::Stuck(partition, tag));
             }
             let mut others = submission.partitions.iter().filter(|&&to| to != partition);
             if let Some(&to) = others.find(|to| full.binary_search(to).is_ok()) {
-                return Some(Obstacle::KeptFull(partition, to));
+                return Some(ThrottleReason::SentLogFull(partition, to));
             }
             over_quota.iter().find_map(|&(quota, tenant)| {
                 let adds_to_it = match quota {
@@ -260,7 +265,7 @@ impl Admission {
                     Quota::Loans => submission.partitions.len() > 1,
                 };
                 let is_over = [Tenant::ANYONE, submission.caller.tenant].contains(&tenant);
-                (adds_to_it && is_over).then_some(Obstacle::OverQuota(partition, quota))
+                (adds_to_it && is_over).then_some(ThrottleReason::OverQuota(partition, quota))
             })
         })
     }
@@ -289,12 +294,12 @@ impl Admission {
         }
     }
 
-    /// The request has no [`Admission::obstacle`].
+    /// The request has no [`Admission::throttle_reason`].
     #[inline]
     pub fn enter(&mut self, submission: &Submission, charge: &Charge) {
         if submission.is_urgent {
             if submission.partitions.is_empty() {
-                // Each partition that is down has its own stash, and a dead lane has many of them.
+                // Each partition that is down has its own copy-forward, and a dead lane has many of them.
                 let down = self.topology.all_partitions().filter(|&it| self.is_down(it)).count();
                 self.undelivered_bytes[usize::from(submission.is_remedy)] +=
                     down * (submission.encoded.len() + SLICE_OVERHEAD_BYTES);
@@ -309,7 +314,7 @@ impl Admission {
         }
     }
 
-    /// Ends a charge. `cost` is what the copy's run needed, if its verdict has come.
+    /// Ends a charge. `cost` is what the copy's run needed, if its execution result has come.
     #[inline]
     pub fn leave(
         &mut self,
@@ -343,22 +348,21 @@ impl Admission {
         }
     }
 
-    /// Call it every few milliseconds while there are requests, and before each pulse.
-    pub fn fade(&mut self, delay: OrderingDelay, horizon: Epoch, now: Time) {
-        let wait =
-            (WAIT_PER_ORDERING_DELAY * delay.usual).clamp(LEAST_SHARED_WAIT, MOST_SHARED_WAIT);
+    /// Call it every few milliseconds while there are requests, and before each status broadcast.
+    pub fn fade(&mut self, delay: OrderingDelay, truncation_point: Epoch, now: Time) {
+        let wait = (WAIT_PER_ORDERING_DELAY * delay.usual).clamp(MIN_SHARED_WAIT, MAX_SHARED_WAIT);
         let elapsed = now - std::mem::replace(&mut self.faded, now);
         self.shared.fade(kept_after(elapsed, wait));
         // A flood also slows the ordering, so by the usual delay it would widen its own window.
         let target_delay =
-            (WAIT_PER_ORDERING_DELAY * delay.least).clamp(MIN_TENANT_WAIT, MOST_SHARED_WAIT / 2);
-        self.tenants.fade(elapsed, target_delay, horizon, now);
+            (WAIT_PER_ORDERING_DELAY * delay.min).clamp(MIN_TENANT_WAIT, MAX_SHARED_WAIT / 2);
+        self.tenants.fade(elapsed, target_delay, truncation_point, now);
     }
 
     /// Even at its least, a stuck hot key leaves room for others.
     #[inline]
     fn shared_window(&self) -> u32 {
-        self.shared.window(LEAST_SHARED_WINDOW.max(2 * self.key_window))
+        self.shared.window(MIN_SHARED_WINDOW.max(2 * self.key_window))
     }
 
     /// Less than one client's share of the shared window, if there are other partitions to spare.
@@ -368,8 +372,13 @@ impl Admission {
         if self.topology.partitions > 1 { own.min(self.shared_window() / 4 * 3) } else { own }
     }
 
-    pub fn hear(&mut self, from: NodeId, Pulse { troubles, flows, .. }: Pulse, context: &Context) {
-        self.health.hear(from, troubles, context.now);
+    pub fn hear(
+        &mut self,
+        from: NodeId,
+        StatusBroadcast { health_issues, flows, .. }: StatusBroadcast,
+        context: &Context,
+    ) {
+        self.health.hear(from, health_issues, context.now);
         if self.undelivered_bytes != [0; 2] && self.first_down().is_none() {
             self.undelivered_bytes = [0; 2];
         }
@@ -389,32 +398,32 @@ impl Admission {
     }
 }
 
-impl Obstacle {
+impl ThrottleReason {
     pub fn refusal(self) -> Refusal {
         match self {
-            Obstacle::Unavailable(partition) | Obstacle::Stuck(partition, _) => {
+            ThrottleReason::Unavailable(partition) | ThrottleReason::Stuck(partition, _) => {
                 Refusal::PartitionUnavailable(partition)
             }
-            Obstacle::HotKey(_) => Refusal::HotKey,
-            Obstacle::BusyClient(_) => Refusal::TooMany,
-            Obstacle::PartitionShare(_) | Obstacle::Share(_) => Refusal::OverShare,
-            Obstacle::OverQuota(partition, Quota::Records) => Refusal::RecordQuota(partition),
-            Obstacle::OverQuota(partition, Quota::Loans) => Refusal::LoanQuota(partition),
-            Obstacle::BusyPartition(_)
-            | Obstacle::KeptFull(..)
-            | Obstacle::BusyCatalog
-            | Obstacle::LogFull => Refusal::Overloaded,
-            Obstacle::NoLeader => Refusal::NoLeader,
+            ThrottleReason::HotKey(_) => Refusal::HotKey,
+            ThrottleReason::BusyClient(_) => Refusal::TooMany,
+            ThrottleReason::PartitionShare(_) | ThrottleReason::Share(_) => Refusal::OverShare,
+            ThrottleReason::OverQuota(partition, Quota::Records) => Refusal::RecordQuota(partition),
+            ThrottleReason::OverQuota(partition, Quota::Loans) => Refusal::LoanQuota(partition),
+            ThrottleReason::BusyPartition(_)
+            | ThrottleReason::SentLogFull(..)
+            | ThrottleReason::BusyCatalog
+            | ThrottleReason::LogFull => Refusal::Overloaded,
+            ThrottleReason::NoLeader => Refusal::NoLeader,
         }
     }
 
     /// How long a request waits for it to clear: long enough to sit out a failover, or a rest.
-    pub fn patience(self) -> Duration {
+    pub fn max_wait(self) -> Duration {
         match self {
-            Obstacle::NoLeader => LONG_PATIENCE,
+            ThrottleReason::NoLeader => LONG_TIMEOUT,
             // One who sends huge requests one after another is slowed down, and never refused.
-            Obstacle::Share(Class::Huge) => MAX_REST + PATIENCE,
-            _ => PATIENCE,
+            ThrottleReason::Share(Class::Huge) => MAX_REST + TIMEOUT,
+            _ => TIMEOUT,
         }
     }
 
@@ -422,7 +431,8 @@ impl Obstacle {
     pub fn describe(self, submission: &Submission) -> String {
         use lockstep_model::{message::fingerprint, tag_of};
         let key_with = |is_it: &dyn Fn(&[u8]) -> bool| {
-            let keys = submission.txn().footprint.accesses.into_iter().map(|access| access.key);
+            let keys =
+                submission.txn().read_write_set.accesses.into_iter().map(|access| access.key);
             keys.into_iter().find(|key| is_it(key)).unwrap_or_default()
         };
         let caller = match submission.caller.tenant {
@@ -430,38 +440,42 @@ impl Obstacle {
             tenant => format!("token number {tenant}"),
         };
         match self {
-            Obstacle::Unavailable(partition) => {
+            ThrottleReason::Unavailable(partition) => {
                 format!("partition {partition} is down or far behind")
             }
-            Obstacle::Stuck(_, tag) => {
+            ThrottleReason::Stuck(_, tag) => {
                 format!(
                     "`{}` is stuck behind another partition",
                     key_with(&|key| fingerprint(tag_of(key)) == tag)
                 )
             }
-            Obstacle::KeptFull(partition, to) => {
+            ThrottleReason::SentLogFull(partition, to) => {
                 format!("partition {partition} has no room to keep more loans for partition {to}")
             }
-            Obstacle::Share(_) => {
+            ThrottleReason::Share(_) => {
                 format!("{caller} has its share of expensive requests in flight")
             }
-            Obstacle::PartitionShare(partition) => {
+            ThrottleReason::PartitionShare(partition) => {
                 format!("{caller} has its share of partition {partition}")
             }
-            Obstacle::OverQuota(partition, Quota::Records) => {
-                format!("{caller} has used its quota of request records on partition {partition}")
+            ThrottleReason::OverQuota(partition, Quota::Records) => {
+                format!(
+                    "{caller} has used its quota of idempotency records on partition {partition}"
+                )
             }
-            Obstacle::OverQuota(partition, Quota::Loans) => {
+            ThrottleReason::OverQuota(partition, Quota::Loans) => {
                 format!("{caller} has used its quota of loans on partition {partition}")
             }
-            Obstacle::BusyCatalog => "too many deploys are in flight".into(),
-            Obstacle::HotKey(hot) => {
+            ThrottleReason::BusyCatalog => "too many deploys are in flight".into(),
+            ThrottleReason::HotKey(hot) => {
                 format!("`{}` is a hot key", key_with(&|key| fingerprint(key) == hot))
             }
-            Obstacle::BusyPartition(partition) => format!("partition {partition} is overloaded"),
-            Obstacle::BusyClient(_) => "a client has too many requests in flight".into(),
-            Obstacle::LogFull => "the lane's log is full".into(),
-            Obstacle::NoLeader => "no lane or no epoch leader is in touch".into(),
+            ThrottleReason::BusyPartition(partition) => {
+                format!("partition {partition} is overloaded")
+            }
+            ThrottleReason::BusyClient(_) => "a client has too many requests in flight".into(),
+            ThrottleReason::LogFull => "the lane's log is full".into(),
+            ThrottleReason::NoLeader => "no lane or no epoch leader is in touch".into(),
         }
     }
 }
@@ -486,15 +500,15 @@ mod tests {
     }
 
     /// Admits the request, unless something is in its way.
-    fn offer(admission: &mut Admission, submission: &Submission) -> Result<Charge, Obstacle> {
-        let charge = admission.quote(submission, submission.least_allowance, Time::default());
-        admission.obstacle(submission, &charge).map_or(Ok(()), Err)?;
+    fn offer(admission: &mut Admission, submission: &Submission) -> Result<Charge, ThrottleReason> {
+        let charge = admission.quote(submission, submission.min_allowance, Time::default());
+        admission.throttle_reason(submission, &charge).map_or(Ok(()), Err)?;
         admission.enter(submission, &charge);
         Ok(charge)
     }
 
     #[test]
-    fn wide_crossing_reads_go_a_few_at_a_time_and_hold_up_nobody_else() {
+    fn wide_cross_partition_reads_go_a_few_at_a_time_and_hold_up_nobody_else() {
         let topology = Topology { partitions: 2, lanes: 1 };
         let read = |keys: u32| {
             let accesses = (0..keys).map(|key| Access::read(key.to_string())).collect();
@@ -503,7 +517,7 @@ mod tests {
         };
         let (mut admission, wide) = (admission(topology), read(4096));
         let charges = [(); 4].map(|()| offer(&mut admission, &wide).unwrap());
-        assert_eq!(offer(&mut admission, &wide).unwrap_err(), Obstacle::Share(Class::Huge));
+        assert_eq!(offer(&mut admission, &wide).unwrap_err(), ThrottleReason::Share(Class::Huge));
         assert!(offer(&mut admission, &read(64)).is_ok());
         admission.leave(&wide, charges[0], None, Time::default(), &mut Counters::default());
         assert!(offer(&mut admission, &wide).is_ok());
@@ -516,11 +530,11 @@ mod tests {
             for millis in 0..3000 {
                 let now = Time { micros: 1000 * millis };
                 let usual = Duration::from_millis(ordering_ms);
-                admission.fade(OrderingDelay { usual, least: usual }, Epoch(0), now);
+                admission.fade(OrderingDelay { usual, min: usual }, Epoch(0), now);
                 admission.shared.enter(100);
                 admission.shared.leave(100, 100);
             }
-            (admission.shared_window() - LEAST_SHARED_WINDOW).div_ceil(1000) * 10
+            (admission.shared_window() - MIN_SHARED_WINDOW).div_ceil(1000) * 10
         };
         assert_eq!([0, 15, 30, 50, 500].map(stretch_ms), [60, 60, 120, 200, 200]);
     }

@@ -8,7 +8,7 @@ use std::{collections::VecDeque, time::Duration};
 use lockstep_model::{LogTime, Settings, Time};
 
 /// An idle sequencer has a turn every 100 ms.
-const LONGEST_GAP: Duration = Duration::from_millis(250);
+const MAX_GAP: Duration = Duration::from_millis(250);
 
 pub struct ArrivalClock {
     /// Running time in which all that clients sent during a pause is read.
@@ -59,8 +59,8 @@ impl ArrivalClock {
     #[inline]
     fn advance(&mut self, now: Time) {
         let began = std::mem::replace(&mut self.last_turn, now);
-        self.running += (now - began).min(LONGEST_GAP);
-        if now - began > LONGEST_GAP {
+        self.running += (now - began).min(MAX_GAP);
+        if now - began > MAX_GAP {
             // It may have come in the last turn, after the clock was read and before the epochs were.
             let (known, read_by) = (self.known[0], self.running + self.backlog_lasts);
             self.pauses.push_back(Pause { began, known, read_by });

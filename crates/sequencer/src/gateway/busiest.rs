@@ -1,4 +1,4 @@
-//! Which keys are written most, so that a person hears of a hot key before it is parked.
+//! Which keys are written most, so that a person hears of a hot key before it is throttled.
 //!
 //! One request in sixteen is looked at, and only by the fingerprints that it already carries. A
 //! request is decoded only to name a key that has come up several times in one second.
@@ -12,11 +12,11 @@ use super::Submission;
 const ONE_IN: u32 = 16;
 const WINDOW: Duration = Duration::from_secs(1);
 /// Fewer samples than this may be chance.
-const LEAST_SAMPLES: u32 = 5;
+const MIN_SAMPLES: u32 = 5;
 /// A busy key comes early in a window, so both bounds turn away only quiet ones.
-const MOST_COUNTED: usize = 4096;
-const MOST_NAMED: usize = 64;
-const MOST_REPORTED: usize = 5;
+const MAX_COUNTED: usize = 4096;
+const MAX_NAMED: usize = 64;
+const MAX_REPORTED: usize = 5;
 
 pub struct Busiest {
     /// Samples are drawn at random, because traffic can be periodic.
@@ -62,13 +62,13 @@ impl Busiest {
         }
         let mut txn = None;
         for &key in &submission.written {
-            if self.samples.len() >= MOST_COUNTED && !self.samples.contains_key(&key) {
+            if self.samples.len() >= MAX_COUNTED && !self.samples.contains_key(&key) {
                 continue;
             }
             let samples = self.samples.entry(key).or_default();
             *samples += 1;
-            if *samples == LEAST_SAMPLES && self.named.len() < MOST_NAMED {
-                let accesses = &txn.get_or_insert_with(|| submission.txn()).footprint.accesses;
+            if *samples == MIN_SAMPLES && self.named.len() < MAX_NAMED {
+                let accesses = &txn.get_or_insert_with(|| submission.txn()).read_write_set.accesses;
                 let access = accesses.iter().find(|access| fingerprint(&access.key) == key);
                 self.named.extend(access.map(|access| (key, access.key.clone())));
             }
@@ -79,7 +79,7 @@ impl Busiest {
         let rate = |(key, name): &(u64, Blob)| (name.clone(), self.samples[key] * ONE_IN);
         let mut ranking: Vec<_> = self.named.iter().map(rate).collect();
         ranking.sort_by_key(|&(_, rate)| Reverse(rate));
-        ranking.truncate(MOST_REPORTED);
+        ranking.truncate(MAX_REPORTED);
         ranking
     }
 }

@@ -1,7 +1,7 @@
 //! What a gateway knows about the health of each partition.
 //!
-//! Only the three sequencers that feed a partition can see its replicas. They list its troubles in
-//! their pulses, and the partition is as healthy as the best of their recent reports says. If none
+//! Only the three sequencers that feed a partition can see its replicas. They list its health issues in
+//! their status broadcasts, and the partition is as healthy as the best of their recent reports says. If none
 //! of the three has reported recently, nobody is known to be feeding the partition, so it counts as
 //! unavailable. Otherwise a dead lane would look like a healthy one, and requests for its
 //! partitions would enter the log and hold keys on other partitions.
@@ -10,14 +10,14 @@
 
 use std::time::Duration;
 
-use lockstep_model::{LaneId, NodeId, PartitionId, Time, Topology, message::Trouble};
+use lockstep_model::{LaneId, NodeId, PartitionId, Time, Topology, message::HealthIssue};
 
-use crate::sequencer::PULSE_INTERVAL;
+use crate::sequencer::BROADCAST_INTERVAL;
 
 /// Requests that enter the log before a lane's death is noticed hold their keys until the lane is
-/// back, so this is short. A false alarm needs the pulses of all three members to be late, and only
-/// parks requests until the next pulse.
-const REPORT_LIFETIME: Duration = PULSE_INTERVAL.saturating_mul(3).checked_div(2).unwrap();
+/// back, so this is short. A false alarm needs the status broadcasts of all three members to be late, and only
+/// throttles requests until the next status broadcast.
+const REPORT_LIFETIME: Duration = BROADCAST_INTERVAL.saturating_mul(3).checked_div(2).unwrap();
 
 pub struct Health {
     topology: Topology,
@@ -29,17 +29,17 @@ pub struct Health {
     /// The value of `listened` at which the next report stops counting.
     next_expiry: Duration,
     /// By partition.
-    troubles: Vec<Option<Trouble>>,
+    health_issues: Vec<Option<HealthIssue>>,
 }
 
 struct Report {
     /// The value of `Health::listened` when the report came.
     heard: Duration,
-    troubles: Vec<(PartitionId, Trouble)>,
+    health_issues: Vec<(PartitionId, HealthIssue)>,
 }
 
 impl Health {
-    /// Nothing is judged until the first pulse, which is the sequencer's own, in its first turn.
+    /// Nothing is judged until the first status broadcast, which is the sequencer's own, in its first turn.
     pub fn new(topology: Topology) -> Health {
         Health {
             topology,
@@ -47,22 +47,30 @@ impl Health {
             listened: Duration::ZERO,
             aged_at: Time::default(),
             next_expiry: Duration::MAX,
-            troubles: vec![None; topology.partitions.into()],
+            health_issues: vec![None; topology.partitions.into()],
         }
     }
 
-    /// Takes in the troubles that a pulse lists, and judges every partition again.
-    pub fn hear(&mut self, from: NodeId, troubles: Vec<(PartitionId, Trouble)>, now: Time) {
-        let NodeId::Sequencer(lane, zone) = from else { panic!("{from} sends no pulses") };
+    /// Takes in the health issues that a status broadcast lists, and judges every partition again.
+    pub fn hear(
+        &mut self,
+        from: NodeId,
+        health_issues: Vec<(PartitionId, HealthIssue)>,
+        now: Time,
+    ) {
+        let NodeId::Sequencer(lane, zone) = from else {
+            panic!("{from} sends no status broadcasts")
+        };
         self.age(now);
-        self.reports[lane.index()][zone.index()] = Some(Report { heard: self.listened, troubles });
+        self.reports[lane.index()][zone.index()] =
+            Some(Report { heard: self.listened, health_issues });
         self.judge_all();
     }
 
-    /// Lets time pass, so that a report stops counting when it expires and not at the next pulse.
+    /// Lets time pass, so that a report stops counting when it expires and not at the next status broadcast.
     #[inline]
     pub fn age(&mut self, now: Time) {
-        // A running sequencer hears its own pulse in every interval, so a long gap was a pause.
+        // A running sequencer hears its own status broadcast in every interval, so a long gap was a pause.
         let gap = now - std::mem::replace(&mut self.aged_at, now);
         if gap < REPORT_LIFETIME {
             self.listened += gap;
@@ -74,8 +82,8 @@ impl Health {
 
     /// What is wrong with the partition, or `None` if it is known to be healthy.
     #[inline]
-    pub fn trouble(&self, partition: PartitionId) -> Option<&Trouble> {
-        self.troubles[partition.index()].as_ref()
+    pub fn health_issue(&self, partition: PartitionId) -> Option<&HealthIssue> {
+        self.health_issues[partition.index()].as_ref()
     }
 
     /// How long no member of the lane has been heard from.
@@ -91,20 +99,20 @@ impl Health {
 
     fn judge_all(&mut self) {
         for partition in self.topology.all_partitions() {
-            self.troubles[partition.index()] = self.judge(partition).cloned();
+            self.health_issues[partition.index()] = self.judge(partition).cloned();
         }
         let expiries = self.reports.iter().flatten().flatten().map(|it| it.heard + REPORT_LIFETIME);
         self.next_expiry = expiries.filter(|&at| at > self.listened).min().unwrap_or(Duration::MAX);
     }
 
-    fn judge(&self, partition: PartitionId) -> Option<&Trouble> {
-        let reports = self.reports[self.topology.feeder_of(partition).index()].iter().flatten();
+    fn judge(&self, partition: PartitionId) -> Option<&HealthIssue> {
+        let reports = self.reports[self.topology.dispatcher_of(partition).index()].iter().flatten();
         let views =
             reports.filter(|report| self.listened - report.heard < REPORT_LIFETIME).map(|report| {
-                report.troubles.iter().find(|(named, _)| *named == partition).map(|(_, it)| it)
+                report.health_issues.iter().find(|(named, _)| *named == partition).map(|(_, it)| it)
             });
-        // With no recent report at all, the mildest trouble is `Unavailable`.
-        Some(Trouble::mildest(views.collect::<Option<Vec<_>>>()?.into_iter()))
+        // With no recent report at all, the mildest health issue is `Unavailable`.
+        Some(HealthIssue::mildest(views.collect::<Option<Vec<_>>>()?.into_iter()))
     }
 }
 
@@ -124,7 +132,8 @@ mod tests {
     }
 
     fn unavailable(health: &Health) -> Vec<u16> {
-        let is_down = |&it: &PartitionId| health.trouble(it) == Some(&Trouble::Unavailable);
+        let is_down =
+            |&it: &PartitionId| health.health_issue(it) == Some(&HealthIssue::Unavailable);
         TOPOLOGY.all_partitions().filter(is_down).map(|partition| partition.0).collect()
     }
 

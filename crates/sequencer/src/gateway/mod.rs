@@ -1,6 +1,6 @@
 //! The callers' side of a sequencer: a request's way from submission to its one answer.
 //!
-//! A request waits for admission, goes to a lane in a batch, and is answered by the first verdict
+//! A request waits for admission, goes to a lane in a batch, and is answered by the first execution result
 //! from any replica. If the batch seems lost, the request goes round again, perhaps to another lane.
 //!
 //! Invariant: a request is refused only while no copy of it is unaccounted for. Once one might be in
@@ -10,31 +10,31 @@ mod admission;
 mod arrival;
 mod busiest;
 mod estimates;
-mod flights;
+mod exec_results;
 mod health;
 mod limiter;
-mod parking;
+mod proposals;
 mod recon;
 mod request;
 mod submission;
 mod tenants;
-mod verdicts;
+mod throttle_queue;
 
 use std::time::Duration;
 
-use admission::{Admission, Charge, Obstacle};
+use admission::{Admission, Charge, ThrottleReason};
 use arrival::ArrivalClock;
 use busiest::Busiest;
-pub use flights::Leader;
-use flights::{Builder, FORGET_AFTER, Flights};
 use health::Health;
 use lockstep_model::{
     Epoch, Event, LaneId, LogTime, NodeId, Time,
-    message::{Flow, Pulse, Scout},
+    message::{Flow, ReconQuery, StatusBroadcast},
 };
-use parking::{Parking, Queue};
+pub use proposals::Leader;
+use proposals::{Builder, FORGET_AFTER, Proposals};
 use request::{Handle, Request, Requests, Stage};
-pub use submission::{Answer, Caller, Refusal, Submission, Token, Wait};
+pub use submission::{Answer, Caller, Refusal, Submission, SubmissionId, Wait};
+use throttle_queue::{Queue, ThrottleQueue};
 
 use crate::context::Context;
 
@@ -45,11 +45,11 @@ const EXPIRY_INTERVAL: Duration = Duration::from_millis(25);
 pub struct Gateway {
     requests: Requests,
     pub arrival: ArrivalClock,
-    /// For the next batch to admit or park, oldest first.
+    /// For the next batch to admit or throttle, oldest first.
     arrivals: Vec<Handle>,
-    pub parking: Parking,
+    pub throttle_queue: ThrottleQueue,
     admission: Admission,
-    flights: Flights,
+    proposals: Proposals,
     next_batch: Time,
     next_sweep: Time,
     next_expiry: Time,
@@ -67,7 +67,7 @@ pub struct Outlook {
     /// The newest epoch's time, if this sequencer is in touch with the epoch log.
     pub log_time: Option<LogTime>,
     pub head: Epoch,
-    pub horizon: Epoch,
+    pub truncation_point: Epoch,
     /// Of this sequencer's own lane.
     pub log_bytes: usize,
 }
@@ -78,9 +78,9 @@ impl Gateway {
             requests: Requests::new(context.settings.memory.pending_bytes),
             arrival: ArrivalClock::new(&context.settings, context.now),
             arrivals: Vec::new(),
-            parking: Parking::default(),
+            throttle_queue: ThrottleQueue::default(),
             admission: Admission::new(context.me, context.topology, &context.settings.memory),
-            flights: Flights::new(context),
+            proposals: Proposals::new(context),
             next_batch: context.now,
             next_sweep: context.now,
             next_expiry: context.now,
@@ -98,68 +98,73 @@ impl Gateway {
     }
 
     pub fn owes_answers(&self) -> bool {
-        self.requests.iter().any(|(_, request)| request.token.is_some())
+        self.requests.iter().any(|(_, request)| request.submission_id.is_some())
     }
 
-    /// The flows that have been active here lately, for this sequencer's pulse.
-    pub fn flows(&mut self, horizon: Epoch, now: Time) -> Vec<(Flow, u32)> {
-        self.admission.fade(self.flights.delay, horizon, now);
+    /// The flows that have been active here lately, for this sequencer's status broadcast.
+    pub fn flows(&mut self, truncation_point: Epoch, now: Time) -> Vec<(Flow, u32)> {
+        self.admission.fade(self.proposals.delay, truncation_point, now);
         self.admission.tenants.flows().collect()
     }
 
     /// `log_time` is that of the newest epoch known, however old.
     pub fn submit(
         &mut self,
-        token: Token,
+        submission_id: SubmissionId,
         submission: Submission,
         waited: Duration,
         log_time: LogTime,
         context: &mut Context,
     ) {
         if self.draining {
-            return reply(token, Answer::Refused(Refusal::Draining), context);
+            return reply(submission_id, Answer::Refused(Refusal::Draining), context);
         }
-        let charge = self.admission.quote(&submission, submission.least_allowance, context.now);
+        let charge = self.admission.quote(&submission, submission.min_allowance, context.now);
         let flow = charge.flow(&submission);
         if !self.requests.has_room_for(&submission, flow) {
-            return reply(token, Answer::Refused(Refusal::Overloaded), context);
+            return reply(submission_id, Answer::Refused(Refusal::Overloaded), context);
         }
         let life_left = context.settings.copy_lifetime.saturating_sub(waited);
         let deadline = self.arrival.earliest(log_time, context.now) + life_left;
         if life_left.is_zero() || deadline < log_time {
-            return reply(token, Answer::Refused(Refusal::Late), context);
+            return reply(submission_id, Answer::Refused(Refusal::Late), context);
         }
         // A flood is mostly refused, so that is made cheap.
-        if !self.parking.is_empty()
+        if !self.throttle_queue.is_empty()
             && !submission.runs_anywhere
-            && let Some(obstacle) = self.admission.obstacle(&submission, &charge)
-            && let queue = self.parking.queue_for(obstacle, &submission, flow, true)
-            && self.parking.turns_away(queue, self.admission.parking_room(), context.now)
+            && let Some(throttle_reason) = self.admission.throttle_reason(&submission, &charge)
+            && let queue = self.throttle_queue.queue_for(throttle_reason, &submission, flow, true)
+            && self.throttle_queue.turns_away(
+                queue,
+                self.admission.throttle_queue_room(),
+                context.now,
+            )
         {
             self.busiest.see(&submission, context.now);
-            return reply(token, Answer::Refused(obstacle.refusal()), context);
+            return reply(submission_id, Answer::Refused(throttle_reason.refusal()), context);
         }
         self.next_expiry = self.next_expiry.min(context.now + submission.timeout);
         if !submission.discovers {
             self.busiest.see(&submission, context.now);
         }
-        let slot = self.requests.insert(token, submission, flow, deadline, context.now);
-        self.scout_or_enqueue(slot, context);
+        let slot = self.requests.insert(submission_id, submission, flow, deadline, context.now);
+        self.start_recon_or_enqueue(slot, context);
     }
 
-    pub fn hear_pulse(&mut self, from: NodeId, pulse: Pulse, context: &Context) {
-        self.admission.hear(from, pulse, context);
+    pub fn hear_broadcast(&mut self, from: NodeId, broadcast: StatusBroadcast, context: &Context) {
+        self.admission.hear(from, broadcast, context);
     }
 
-    pub fn hear_scout(&mut self, scout: Scout, context: &mut Context) {
-        let slot = scout.leg as u32;
+    pub fn hear_recon_query(&mut self, recon_query: ReconQuery, context: &mut Context) {
+        let slot = recon_query.hop as u32;
         let recon = self.requests.get_mut(slot as usize).and_then(|request| request.recon.as_mut());
-        let Some(recon) = recon.filter(|recon| recon.leg.is_some_and(|leg| leg.name == scout.leg))
+        let Some(recon) =
+            recon.filter(|recon| recon.hop.is_some_and(|hop| hop.name == recon_query.hop))
         else {
             return;
         };
-        if recon.arrived(slot, scout, context) {
-            self.end_scouting(slot as usize, context);
+        if recon.arrived(slot, recon_query, context) {
+            self.end_recon(slot as usize, context);
         }
     }
 
@@ -175,9 +180,9 @@ impl Gateway {
         self.admission.health.age(now);
         if now >= self.next_sweep {
             self.next_sweep = now + SWEEP_INTERVAL;
-            self.admission.fade(self.flights.delay, outlook.horizon, now);
-            self.parking.forget_old_floods(now);
-            for (handle, number) in self.flights.write_off(outlook, now) {
+            self.admission.fade(self.proposals.delay, outlook.truncation_point, now);
+            self.throttle_queue.forget_old_floods(now);
+            for (handle, number) in self.proposals.write_off(outlook, now) {
                 self.retry(handle, number, context);
             }
         }
@@ -193,35 +198,35 @@ impl Gateway {
     }
 
     fn has_waiting(&self) -> bool {
-        !self.arrivals.is_empty() || !self.parking.is_empty()
+        !self.arrivals.is_empty() || !self.throttle_queue.is_empty()
     }
 
-    /// Admits what can be admitted, the parked first, and parks or refuses the rest.
+    /// Admits what can be admitted, the throttled first, and throttles or refuses the rest.
     fn send_batches(&mut self, outlook: &Outlook, context: &mut Context) {
         let lane = self
-            .flights
+            .proposals
             .choose_lane(&outlook.leaders, context)
             .filter(|_| outlook.log_time.is_some());
         self.admission.turns.log_time = outlook.log_time.unwrap_or_default();
         let mut builder = Builder::default();
-        for queue in self.parking.queues() {
+        for queue in self.throttle_queue.queues() {
             // While the first in a queue is held up by the same thing, so are those behind it.
-            while let Some(handle) = self.parking.first(queue) {
+            while let Some(handle) = self.throttle_queue.first(queue) {
                 let held_by = self.consider(handle, lane, outlook, &mut builder, context);
                 if held_by.is_some_and(|it| it.is_like(queue)) {
                     break;
                 }
-                self.parking.leave(queue);
-                self.park(handle, held_by, context);
+                self.throttle_queue.leave(queue);
+                self.throttle(handle, held_by, context);
             }
         }
         for handle in std::mem::take(&mut self.arrivals) {
             let held_by = self.consider(handle, lane, outlook, &mut builder, context);
-            context.counters.add(Event::Parked, usize::from(held_by.is_some()));
-            self.park(handle, held_by, context);
+            context.counters.add(Event::Throttled, usize::from(held_by.is_some()));
+            self.throttle(handle, held_by, context);
         }
         if let Some(lane) = lane.filter(|_| !builder.is_empty()) {
-            self.flights.propose(builder, lane, &outlook.leaders, context);
+            self.proposals.propose(builder, lane, &outlook.leaders, context);
         }
     }
 
@@ -241,24 +246,24 @@ impl Gateway {
         if submission.runs_anywhere {
             submission.partitions[0] = self.admission.any_healthy_partition(context);
         }
-        let least_allowance = request.least_allowance.max(submission.least_allowance);
-        let mut charge = self.admission.quote(submission, least_allowance, context.now);
+        let min_allowance = request.min_allowance.max(submission.min_allowance);
+        let mut charge = self.admission.quote(submission, min_allowance, context.now);
         let flow = charge.flow(submission);
         let log_room = context.settings.memory.log_bytes;
-        let obstacle = match lane {
-            None => Some(Obstacle::NoLeader),
+        let throttle_reason = match lane {
+            None => Some(ThrottleReason::NoLeader),
             Some(_) if self.admission.log_is_full(submission, outlook, log_room) => {
-                Some(Obstacle::LogFull)
+                Some(ThrottleReason::LogFull)
             }
-            Some(_) => self.admission.obstacle(submission, &charge),
+            Some(_) => self.admission.throttle_reason(submission, &charge),
         };
         let mut gives_up = outlook.log_time > Some(request.deadline);
-        if let Some(obstacle) = obstacle {
+        if let Some(throttle_reason) = throttle_reason {
             let since = blocked.map_or(context.now, |(_, since)| since);
-            request.stage = Stage::Waiting(Some((obstacle, since)));
-            if request.live_copies == 0 && context.now - since > obstacle.patience() {
-                self.parking.outwaited(self.parking.queue_for(
-                    obstacle,
+            request.stage = Stage::Waiting(Some((throttle_reason, since)));
+            if request.live_copies == 0 && context.now - since > throttle_reason.max_wait() {
+                self.throttle_queue.outwaited(self.throttle_queue.queue_for(
+                    throttle_reason,
                     &request.submission,
                     flow,
                     true,
@@ -271,7 +276,7 @@ impl Gateway {
             self.finish(handle.slot as usize, answer, context);
             return None;
         }
-        if let (None, Some(lane)) = (obstacle, lane) {
+        if let (None, Some(lane)) = (throttle_reason, lane) {
             let Request { submission, deadline, live_copies, .. } = request;
             self.admission.raise_if_free(submission, &mut charge);
             self.admission.enter(submission, &charge);
@@ -280,23 +285,29 @@ impl Gateway {
             }
             builder.add(handle, submission, charge.allowance, *deadline, *live_copies);
             request.charge = Some(charge);
-            request.stage = Stage::Sent(self.flights.next_number());
+            request.stage = Stage::Sent(self.proposals.next_number());
             (request.copies, request.live_copies) = (request.copies + 1, request.live_copies + 1);
             if builder.is_full() {
-                self.flights.propose(std::mem::take(builder), lane, &outlook.leaders, context);
+                self.proposals.propose(std::mem::take(builder), lane, &outlook.leaders, context);
             }
         }
         let refusable = request.live_copies == 0;
-        obstacle.map(|it| self.parking.queue_for(it, &request.submission, flow, refusable))
+        throttle_reason
+            .map(|it| self.throttle_queue.queue_for(it, &request.submission, flow, refusable))
     }
 
-    fn park(&mut self, handle: Handle, queue: Option<Queue>, context: &mut Context) {
+    fn throttle(&mut self, handle: Handle, queue: Option<Queue>, context: &mut Context) {
         let Some(queue) = queue else { return };
         let request = &self.requests[handle.slot as usize];
-        if self.parking.turns_away(queue, self.admission.parking_room(), context.now) {
-            self.finish(handle.slot as usize, Answer::Refused(queue.obstacle.refusal()), context);
+        if self.throttle_queue.turns_away(queue, self.admission.throttle_queue_room(), context.now)
+        {
+            self.finish(
+                handle.slot as usize,
+                Answer::Refused(queue.throttle_reason.refusal()),
+                context,
+            );
         } else {
-            self.parking.enter(queue, handle, &request.submission, context.now);
+            self.throttle_queue.enter(queue, handle, &request.submission, context.now);
         }
     }
 
@@ -306,7 +317,7 @@ impl Gateway {
         else {
             return;
         };
-        if request.token.is_none() {
+        if request.submission_id.is_none() {
             return self.finish(handle.slot as usize, Answer::Unknown, context);
         }
         context.counters.count(Event::Resubmitted);
@@ -314,60 +325,59 @@ impl Gateway {
         self.enqueue(handle.slot as usize);
     }
 
-    /// Answers the requests whose time is up, and gives up on slow scouts.
+    /// Answers the requests whose time is up, and gives up on slow reconnaissance queries.
     fn expire(&mut self, context: &mut Context) {
         let now = context.now;
-        let slow_scout = |request: &Request| {
-            let leg = request.recon.as_ref().and_then(|recon| recon.leg);
-            leg.is_some_and(|leg| now - leg.started > Scout::PATIENCE)
+        let slow_recon_query = |request: &Request| {
+            let hop = request.recon.as_ref().and_then(|recon| recon.hop);
+            hop.is_some_and(|hop| now - hop.started > ReconQuery::TIMEOUT)
         };
         let needs_a_look = |request: &Request| match request.stage {
-            Stage::Scouting => now,
+            Stage::InRecon => now,
             _ => request.expires,
         };
         let earliest = self.requests.iter().map(|(_, request)| needs_a_look(request)).min();
         self.next_expiry = earliest.unwrap_or(now).max(now + EXPIRY_INTERVAL);
-        let late = self
-            .requests
-            .iter()
-            .filter(|(_, request)| now + EXPIRY_INTERVAL >= request.expires || slow_scout(request));
+        let late = self.requests.iter().filter(|(_, request)| {
+            now + EXPIRY_INTERVAL >= request.expires || slow_recon_query(request)
+        });
         for slot in late.map(|(slot, _)| slot).collect::<Vec<_>>() {
             let request = &mut self.requests[slot];
             if now + SWEEP_INTERVAL <= request.expires {
                 self.next_expiry = self.next_expiry.min(request.expires);
-                if slow_scout(request) {
-                    self.end_scouting(slot, context);
+                if slow_recon_query(request) {
+                    self.end_recon(slot, context);
                 }
                 continue;
             }
             let answer = request.last_answer();
-            match request.token.take_if(|_| request.charge.is_some()) {
-                // Its copy or its scout runs all the same. If its charge ended now, a caller could fill the
+            match request.submission_id.take_if(|_| request.charge.is_some()) {
+                // Its copy or its reconnaissance query runs all the same. If its charge ended now, a caller could fill the
                 // log with work by giving each request a millisecond.
-                Some(token) => {
+                Some(submission_id) => {
                     request.expires = now + FORGET_AFTER;
-                    reply(token, answer, context);
+                    reply(submission_id, answer, context);
                 }
                 None => self.finish(slot, answer, context),
             }
         }
     }
 
-    /// Sends out a scout if the request discovers its keys, and if that can be admitted at once.
+    /// Sends out a reconnaissance query if the request discovers its keys, and if that can be admitted at once.
     #[inline]
-    fn scout_or_enqueue(&mut self, slot: usize, context: &mut Context) {
-        let Request { submission, recon, least_allowance, stage, charge, .. } =
+    fn start_recon_or_enqueue(&mut self, slot: usize, context: &mut Context) {
+        let Request { submission, recon, min_allowance, stage, charge, .. } =
             &mut self.requests[slot];
         let Some(recon) = recon else { return self.enqueue(slot) };
-        let quote = self.admission.quote(submission, *least_allowance, context.now);
-        let quote = quote.times(Scout::RUNS_PER_LEG);
-        if quote.allowance > Scout::MAX_ALLOWANCE
-            || self.admission.obstacle(submission, &quote).is_some()
+        let quote = self.admission.quote(submission, *min_allowance, context.now);
+        let quote = quote.times(ReconQuery::RUNS_PER_HOP);
+        if quote.allowance > ReconQuery::MAX_ALLOWANCE
+            || self.admission.throttle_reason(submission, &quote).is_some()
         {
             return self.enqueue(slot);
         }
         self.admission.enter(submission, &quote);
-        (*stage, *charge) = (Stage::Scouting, Some(quote));
+        (*stage, *charge) = (Stage::InRecon, Some(quote));
         self.next_expiry = self.next_expiry.min(context.now + EXPIRY_INTERVAL);
         recon.start(slot as u32, submission, quote.allowance, context);
     }
@@ -387,14 +397,14 @@ impl Gateway {
         }
     }
 
-    fn end_scouting(&mut self, slot: usize, context: &mut Context) {
-        if self.requests[slot].token.is_none() {
+    fn end_recon(&mut self, slot: usize, context: &mut Context) {
+        if self.requests[slot].submission_id.is_none() {
             return self.finish(slot, Answer::Unknown, context);
         }
         self.end_charge(slot, context);
         let request = &mut self.requests[slot];
-        let recon = request.recon.as_mut().expect("it was scouting");
-        recon.leg = None;
+        let recon = request.recon.as_mut().expect("it was in reconnaissance");
+        recon.hop = None;
         let submission = recon.resubmit(&request.submission, context);
         self.busiest.see(&submission, context.now);
         self.requests.replace_submission(slot, submission);
@@ -410,14 +420,14 @@ impl Gateway {
     #[inline]
     fn finish(&mut self, slot: usize, answer: Answer, context: &mut Context) {
         self.end_charge(slot, context);
-        if let Some(token) = self.requests.remove(slot).token {
-            reply(token, answer, context);
+        if let Some(submission_id) = self.requests.remove(slot).submission_id {
+            reply(submission_id, answer, context);
         }
     }
 }
 
 #[inline]
-fn reply(token: Token, answer: Answer, context: &mut Context) {
+fn reply(submission_id: SubmissionId, answer: Answer, context: &mut Context) {
     context.counters.count(match answer {
         Answer::Saved(_) => Event::Saved,
         Answer::Decided(_, Ok(_)) => Event::Committed,
@@ -425,5 +435,5 @@ fn reply(token: Token, answer: Answer, context: &mut Context) {
         Answer::Refused(_) => Event::Refused,
         Answer::Unknown => Event::Unknown,
     });
-    context.effects.answers.push((token, answer));
+    context.effects.answers.push((submission_id, answer));
 }

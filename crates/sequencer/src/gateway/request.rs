@@ -11,7 +11,7 @@ use std::{
 use lockstep_model::{Allowance, LogTime, Position, Time, message::Flow};
 use slab::Slab;
 
-use super::{Answer, Charge, Obstacle, Refusal, Submission, Token, recon::Recon};
+use super::{Answer, Charge, Refusal, Submission, SubmissionId, ThrottleReason, recon::Recon};
 
 /// Room is reserved for this many, and a sole flow can have no more.
 const MAX_REQUESTS: usize = 100_000;
@@ -39,16 +39,16 @@ pub struct Handle {
 pub struct Request {
     serial: u32,
     /// Taken by the answer. A request stays for as long as it holds a charge, answered or not.
-    pub token: Option<Token>,
+    pub submission_id: Option<SubmissionId>,
     pub submission: Submission,
     pub expires: Time,
     /// No copy may run later, however often it is sent, or it could outlive the record of its id.
     pub deadline: LogTime,
     pub stage: Stage,
-    /// Held while it is scouting or sent.
+    /// Held while it is in reconnaissance or sent.
     pub charge: Option<Charge>,
     /// Earlier copies have shown that it needs this much.
-    pub least_allowance: Allowance,
+    pub min_allowance: Allowance,
     flow: Flow,
     /// Copies sent, and those among them that are not known to have done nothing.
     pub copies: u32,
@@ -59,9 +59,9 @@ pub struct Request {
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum Stage {
-    Scouting,
-    /// With the last obstacle met, and when the first was.
-    Waiting(Option<(Obstacle, Time)>),
+    InRecon,
+    /// With the last throttle reason met, and when the first was.
+    Waiting(Option<(ThrottleReason, Time)>),
     /// Admitted, and in the batch with this number.
     Sent(u64),
 }
@@ -115,7 +115,7 @@ impl Requests {
     #[inline]
     pub fn insert(
         &mut self,
-        token: Token,
+        submission_id: SubmissionId,
         submission: Submission,
         flow: Flow,
         deadline: LogTime,
@@ -125,12 +125,12 @@ impl Requests {
         self.reserve(&submission, flow);
         self.slots.insert(Request {
             serial: self.last_serial,
-            token: Some(token),
+            submission_id: Some(submission_id),
             expires: now + submission.timeout,
             deadline,
             stage: Stage::Waiting(None),
             charge: None,
-            least_allowance: submission.least_allowance,
+            min_allowance: submission.min_allowance,
             flow,
             copies: 0,
             live_copies: 0,
@@ -195,7 +195,9 @@ impl Request {
         match (self.saved, self.live_copies, self.stage) {
             (Some(position), ..) => Answer::Saved(position),
             (None, 1.., _) => Answer::Unknown,
-            (None, 0, Stage::Waiting(Some((obstacle, _)))) => Answer::Refused(obstacle.refusal()),
+            (None, 0, Stage::Waiting(Some((throttle_reason, _)))) => {
+                Answer::Refused(throttle_reason.refusal())
+            }
             (None, 0, _) if self.recon.is_some() && self.copies > 0 => {
                 Answer::Refused(Refusal::Stale)
             }

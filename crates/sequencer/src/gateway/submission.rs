@@ -20,7 +20,7 @@ const ALLOWED_BYTES_PER_WEIGHT: usize = 2048;
 
 /// The driver's name for a caller who is waiting for an answer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct Token(pub u64);
+pub struct SubmissionId(pub u64);
 
 /// Who sends a request. One caller's flood must shed only that caller.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -47,12 +47,12 @@ pub struct Submission {
     /// The fingerprints of the keys that it writes, and of the tags that it touches.
     pub(super) written: SmallVec<[u64; 4]>,
     pub(super) tags: SmallVec<[u64; 2]>,
-    /// The partition on which it would leave a request record.
+    /// The partition on which it would leave an idempotency record.
     pub(super) recorded_on: Option<PartitionId>,
     /// A hash of its procedure, or else of its kind of operation, by which costs are estimated.
     pub(super) kind: u64,
     /// What its size and its keys suggest that it needs, and its weight apart from any allowance.
-    pub(super) least_allowance: Allowance,
+    pub(super) min_allowance: Allowance,
     own_weight: u32,
     /// Whether it only reads the catalog, so that any partition can answer it.
     pub(super) runs_anywhere: bool,
@@ -92,7 +92,7 @@ pub enum Refusal {
     )]
     OverShare,
     #[error(
-        "this token has used its quota of request records on partition {0}: wait for some to expire, and give read-only requests no id and their keys"
+        "this token has used its quota of idempotency records on partition {0}: wait for some to expire, and give read-only requests no id and their keys"
     )]
     RecordQuota(PartitionId),
     #[error(
@@ -124,29 +124,32 @@ impl Submission {
         timeout: Duration,
         caller: Caller,
     ) -> Self {
-        let footprint = &txn.footprint;
+        let read_write_set = &txn.read_write_set;
         let mut encoded = Vec::with_capacity(192);
         txn.encode_for(caller.tenant, &mut encoded);
         let mut tags = SmallVec::new();
-        for tag in footprint.accesses.iter().map(|access| fingerprint(tag_of(&access.key))) {
+        for tag in read_write_set.accesses.iter().map(|access| fingerprint(tag_of(&access.key))) {
             if tags.last() != Some(&tag) {
                 tags.push(tag);
             }
         }
-        let written = footprint.accesses.iter().filter(|access| access.write);
-        let partitions =
-            if footprint.everywhere { SmallVec::new() } else { footprint.partitions(topology) };
-        let size = Size { rows: footprint.accesses.len(), bytes: encoded.len() };
-        let record = footprint.request.filter(|_| txn.op != Op::LookUp);
-        let is_on_catalog = txn.op.is_on_catalog() && footprint.request.is_none();
+        let written = read_write_set.accesses.iter().filter(|access| access.write);
+        let partitions = if read_write_set.everywhere {
+            SmallVec::new()
+        } else {
+            read_write_set.partitions(topology)
+        };
+        let size = Size { rows: read_write_set.accesses.len(), bytes: encoded.len() };
+        let record = read_write_set.request.filter(|_| txn.op != Op::LookUp);
+        let is_on_catalog = txn.op.is_on_catalog() && read_write_set.request.is_none();
         Submission {
             encoded,
             recorded_on: record.map(|request| topology.partition_of_slot(request.slot)),
             kind: kind_of(txn),
-            least_allowance: Allowance::covering(size, 0),
+            min_allowance: Allowance::covering(size, 0),
             own_weight: (size.bytes / BYTES_PER_WEIGHT + size.rows.saturating_sub(FREE_KEYS))
                 as u32,
-            runs_anywhere: is_on_catalog && !footprint.everywhere,
+            runs_anywhere: is_on_catalog && !read_write_set.everywhere,
             is_remedy: match &txn.op {
                 Op::Deploy { name, .. } => **name == *catalog::TOKENS.as_bytes(),
                 op => op.changes_catalog(),
@@ -183,7 +186,7 @@ fn kind_of(txn: &Txn) -> u64 {
         Op::Call { module, procedure, .. } => {
             fingerprint(module).rotate_left(1) ^ fingerprint(procedure)
         }
-        Op::Read if txn.footprint.accesses.iter().any(|access| access.prefix) => 0,
+        Op::Read if txn.read_write_set.accesses.iter().any(|access| access.prefix) => 0,
         Op::Read => 1,
         Op::Update { .. } => 2,
         _ => 3,

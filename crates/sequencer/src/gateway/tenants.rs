@@ -8,7 +8,7 @@
 //!
 //! The limiters are tight only while a flow is *contended*, that is, while someone else could be
 //! hurt: another tenant or, for a heavy flow, its own tenant's light one. Sequencers list their
-//! recent flows in their pulses, so each knows of traffic that enters elsewhere. Those that carry a
+//! recent flows in their status broadcasts, so each knows of traffic that enters elsewhere. Those that carry a
 //! flow divide its floor between them, so a tenant gains nothing by sending through all at once.
 
 use std::{
@@ -30,7 +30,7 @@ const CONTENDED_FLOOR: u32 = 512;
 const MIN_FLOOR: u32 = CONTENDED_FLOOR / 16;
 /// A heavy flow that is alone, such as a bulk load, may have a few of the largest requests in flight.
 const UNCONTENDED_FLOOR: u32 = 16_384;
-/// How long a flow's traffic is remembered, here and in other sequencers' pulses.
+/// How long a flow's traffic is remembered, here and in other sequencers' status broadcasts.
 const USAGE_FADES_OVER: Duration = Duration::from_secs(2);
 /// A tenant's bytes in the log are counted in steps of this many epochs.
 const LOGGED_STEP_EPOCHS: u64 = 16;
@@ -63,8 +63,8 @@ impl Class {
 /// they share, so it can spread them out with no message.
 pub struct Turns {
     pub log_time: LogTime,
-    seat: u64,
-    seats: u64,
+    member_index: u64,
+    group_size: u64,
 }
 
 impl Turns {
@@ -73,14 +73,15 @@ impl Turns {
     const MIN_MS: u32 = 16;
 
     pub fn new(topology: Topology, me: NodeId) -> Turns {
-        let seat = topology.sequencers().position(|node| node == me).expect("a sequencer");
-        let seats = topology.sequencers().count() as u64;
-        Turns { log_time: LogTime::default(), seat: seat as u64, seats }
+        let member_index = topology.sequencers().position(|node| node == me).expect("a sequencer");
+        let group_size = topology.sequencers().count() as u64;
+        Turns { log_time: LogTime::default(), member_index: member_index as u64, group_size }
     }
 
     fn is_ours(&self, tenant: Tenant, weight: u32) -> bool {
         let turn_ms = (weight / Turns::WEIGHT_PER_MS).max(Turns::MIN_MS);
-        (self.log_time.millis / u64::from(turn_ms) + u64::from(tenant.0)) % self.seats == self.seat
+        (self.log_time.millis / u64::from(turn_ms) + u64::from(tenant.0)) % self.group_size
+            == self.member_index
     }
 }
 
@@ -146,7 +147,7 @@ impl Tenants {
         self.accounts.get_mut(&tenant)
     }
 
-    /// The flows that have been active here, with their usage, for this sequencer's pulse.
+    /// The flows that have been active here, with their usage, for this sequencer's status broadcast.
     pub fn flows(&self) -> impl Iterator<Item = (Flow, u32)> {
         let flows = self.accounts.iter().flat_map(|(&tenant, account)| {
             [false, true]
@@ -155,14 +156,20 @@ impl Tenants {
         flows.filter(|&(_, usage)| usage > 0)
     }
 
-    /// Takes in the flows in another sequencer's pulse.
+    /// Takes in the flows in another sequencer's status broadcast.
     pub fn hear(&mut self, from: NodeId, flows: Vec<(Flow, u32)>, now: Time) {
         self.reports.insert(from, (now, flows));
         self.divide_floors();
     }
 
-    /// Lets `elapsed` pass, and forgets what the log has dropped by its `horizon`.
-    pub fn fade(&mut self, elapsed: Duration, target_delay: Duration, horizon: Epoch, now: Time) {
+    /// Lets `elapsed` pass, and forgets what the log has dropped by its `truncation_point`.
+    pub fn fade(
+        &mut self,
+        elapsed: Duration,
+        target_delay: Duration,
+        truncation_point: Epoch,
+        now: Time,
+    ) {
         let (kept, usage_kept) =
             (kept_after(elapsed, target_delay), kept_after(elapsed, USAGE_FADES_OVER));
         self.reports.retain(|_, (at, _)| now - *at < USAGE_FADES_OVER);
@@ -170,7 +177,9 @@ impl Tenants {
             account.light.iter_mut().chain([&mut account.heavy]).for_each(|it| it.fade(kept));
             account.usage =
                 account.usage.map(|usage| if usage < 1.0 { 0.0 } else { usage * usage_kept });
-            while let Some((_, bytes)) = account.logged.pop_front_if(|(sent, _)| *sent < horizon) {
+            while let Some((_, bytes)) =
+                account.logged.pop_front_if(|(sent, _)| *sent < truncation_point)
+            {
                 account.logged_bytes -= bytes;
             }
             account.usage != [0.0; 2]

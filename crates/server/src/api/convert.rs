@@ -14,21 +14,19 @@ use lockstep_model::{
 use lockstep_sequencer::Answer;
 
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(10);
-const LONGEST_TIMEOUT: Duration = Duration::from_secs(60);
+const MAX_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// Decoders stop at this many keys, arguments, checks or mutations, to bound their memory.
-pub const MOST_ITEMS: usize = 65_536;
+pub const MAX_ITEMS: usize = 65_536;
 
 pub fn too_many_items() -> Invalid {
-    Invalid(format!(
-        "a request can list at most {MOST_ITEMS} keys, arguments, checks and mutations"
-    ))
+    Invalid(format!("a request can list at most {MAX_ITEMS} keys, arguments, checks and mutations"))
 }
 
 pub fn timeout(request: &api::Request) -> Duration {
     match request.timeout_ms {
         0 => DEFAULT_TIMEOUT,
-        millis => Duration::from_millis(millis.into()).min(LONGEST_TIMEOUT),
+        millis => Duration::from_millis(millis.into()).min(MAX_TIMEOUT),
     }
 }
 
@@ -99,8 +97,8 @@ fn check(check: &api::Check) -> Result<Check, Invalid> {
         Some(check::Condition::Exists(true)) => Condition::Exists,
         Some(check::Condition::Exists(false)) => Condition::Absent,
         Some(check::Condition::Equals(value)) => Condition::Equals(blob(value)),
-        Some(check::Condition::AtLeast(least)) => Condition::AtLeast(*least),
-        Some(check::Condition::AtMost(most)) => Condition::AtMost(*most),
+        Some(check::Condition::AtLeast(min)) => Condition::AtLeast(*min),
+        Some(check::Condition::AtMost(max)) => Condition::AtMost(*max),
         None => {
             let needs = "exactly one of `exists`, `equals`, `at_least` and `at_most`";
             return Err(Invalid(format!("the check of `{key}` needs {needs}")));
@@ -169,7 +167,7 @@ fn decided(at: Position, outcome: Outcome) -> api::Answer {
         }
         Ok(Output::Modules(modules)) => answer.modules = modules.iter().map(module).collect(),
         Ok(Output::Module(_)) => unreachable!("only a node reads a module's code"),
-        Ok(Output::Record(record)) => {
+        Ok(Output::IdempotencyRecord(record)) => {
             answer.found = record.map(|(at, outcome)| {
                 Box::new(decided(at, codec::decode(&outcome).expect("records hold outcomes")))
             });

@@ -201,9 +201,9 @@ fn check_room(op: &Op, current: Option<&ModuleInfo>, modules: &[ModuleInfo]) -> 
 
 async fn procedures_of(code: Bytes) -> Result<Vec<String>, Stop> {
     let check = move || lockstep_procedure::validate(&code).map_err(|error| error.to_string());
-    let verdict = tokio::task::spawn_blocking(check).await;
-    let verdict = verdict.unwrap_or_else(|failure| Err(failure.to_string()));
-    verdict.map_err(|problem| refusal("invalid_module", problem))
+    let exec_result = tokio::task::spawn_blocking(check).await;
+    let exec_result = exec_result.unwrap_or_else(|failure| Err(failure.to_string()));
+    exec_result.map_err(|problem| refusal("invalid_module", problem))
 }
 
 fn refusal(code: &str, message: String) -> Stop {

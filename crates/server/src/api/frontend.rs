@@ -27,7 +27,7 @@ use super::{
 };
 use crate::{
     ClusterFile, NodeEntry,
-    roster::Replacements,
+    membership::Replacements,
     security::{Grant, Identity, Keyring, Rights},
     vitals,
 };
@@ -118,7 +118,7 @@ impl Frontend {
     /// On a replica, the message that sends a transaction elsewhere.
     pub(super) fn redirection(&self) -> Option<String> {
         let NodeId::Replica(partition, zone) = self.me else { return None };
-        let name = NodeId::Sequencer(self.cluster.topology().feeder_of(partition), zone);
+        let name = NodeId::Sequencer(self.cluster.topology().dispatcher_of(partition), zone);
         let address = self.node(name).address;
         Some(format!(
             "{} is a replica: send transactions to a sequencer, such as {name} at {address}",
@@ -300,7 +300,7 @@ impl Frontend {
             NodeId::Replica(..) => sizes.extend([
                 ("cache_limit_bytes", memory.cache_bytes),
                 ("record_limit_bytes", memory.record_bytes),
-                ("kept_limit_bytes", memory.kept_bytes),
+                ("sent_log_limit_bytes", memory.sent_log_bytes),
             ]),
         }
         sizes.into_iter().map(|(name, bytes)| (name, bytes as u64))

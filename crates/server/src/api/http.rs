@@ -168,8 +168,8 @@ impl<S: Send + Sync> FromRequest<S> for Body {
     type Rejection = Reply;
     async fn from_request(request: Request, state: &S) -> Result<Body, Reply> {
         Bytes::from_request(request, state).await.map(Body).map_err(|rejection| {
-            let (problem, most) = (rejection.body_text(), api::MAX_MESSAGE_BYTES);
-            Reply::invalid(rejection.status(), format!("{problem}: send at most {most} bytes"))
+            let (problem, max) = (rejection.body_text(), api::MAX_MESSAGE_BYTES);
+            Reply::invalid(rejection.status(), format!("{problem}: send at most {max} bytes"))
         })
     }
 }
@@ -216,12 +216,12 @@ struct Options {
 
 #[derive(Default, Deserialize)]
 #[serde(default, deny_unknown_fields)]
-struct Patience {
+struct TimeoutOption {
     timeout_ms: u32,
 }
 
-impl From<Patience> for Options {
-    fn from(Patience { timeout_ms }: Patience) -> Options {
+impl From<TimeoutOption> for Options {
+    fn from(TimeoutOption { timeout_ms }: TimeoutOption) -> Options {
         Options { timeout_ms, ..Options::default() }
     }
 }
@@ -282,9 +282,9 @@ where
     }
 }
 
-async fn get_key(caller: Caller, uri: Uri, Params(patience): Params<Patience>) -> Reply {
+async fn get_key(caller: Caller, uri: Uri, Params(max_wait): Params<TimeoutOption>) -> Reply {
     let read = api::Read { keys: vec![tail(&uri)], prefixes: Vec::new() };
-    let mut answer = caller.run(patience.into(), Operation::Read(read)).await;
+    let mut answer = caller.run(max_wait.into(), Operation::Read(read)).await;
     let row = answer.rows.pop();
     let mut reply = found_or_not(&answer, row.is_some());
     if let Some(row) = row {
@@ -306,21 +306,21 @@ fn change(uri: &Uri, change: Change) -> Operation {
     Operation::Update(api::Update { checks: Vec::new(), mutations })
 }
 
-async fn list_modules(caller: Caller, Params(patience): Params<Patience>) -> Reply {
-    Reply::from(&caller.run(patience.into(), Operation::ListModules(api::ListModules {})).await)
+async fn list_modules(caller: Caller, Params(max_wait): Params<TimeoutOption>) -> Reply {
+    Reply::from(&caller.run(max_wait.into(), Operation::ListModules(api::ListModules {})).await)
 }
 
 async fn deploy(caller: Caller, uri: Uri, params: Params<DeployOptions>, body: Body) -> Reply {
     let DeployOptions { version, timeout_ms } = params.0;
     let name = name_in(&uri);
     let operation = Operation::Deploy(api::Deploy { name, code: body.0, version });
-    Reply::from(&caller.run(Patience { timeout_ms }.into(), operation).await)
+    Reply::from(&caller.run(TimeoutOption { timeout_ms }.into(), operation).await)
 }
 
 async fn roll_back(caller: Caller, uri: Uri, params: Params<RollBackOptions>, _: NoBody) -> Reply {
     let RollBackOptions { to, version, timeout_ms } = params.0;
     let operation = Operation::RollBack(api::RollBack { name: name_in(&uri), to, version });
-    Reply::from(&caller.run(Patience { timeout_ms }.into(), operation).await)
+    Reply::from(&caller.run(TimeoutOption { timeout_ms }.into(), operation).await)
 }
 
 async fn disable(caller: Caller, uri: Uri, params: Params<DeployOptions>, _: NoBody) -> Reply {
@@ -338,13 +338,13 @@ async fn switch(
     how: fn(api::ProcedureSwitch) -> Operation,
 ) -> Reply {
     let operation = how(api::ProcedureSwitch { procedure: name_in(uri), version });
-    Reply::from(&caller.run(Patience { timeout_ms }.into(), operation).await)
+    Reply::from(&caller.run(TimeoutOption { timeout_ms }.into(), operation).await)
 }
 
-async fn look_up(caller: Caller, uri: Uri, Params(patience): Params<Patience>) -> Reply {
+async fn look_up(caller: Caller, uri: Uri, Params(max_wait): Params<TimeoutOption>) -> Reply {
     let request = api::Request {
         id: tail(&uri),
-        timeout_ms: patience.timeout_ms,
+        timeout_ms: max_wait.timeout_ms,
         operation: Some(Operation::LookUp(api::LookUp {})),
         ..Default::default()
     };

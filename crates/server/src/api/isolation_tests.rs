@@ -22,7 +22,7 @@ use super::{
 use crate::reactor::Reactor;
 
 /// Only ever reached by a test that has failed.
-const PATIENCE: Duration = Duration::from_secs(60);
+const TIMEOUT: Duration = Duration::from_secs(60);
 
 /// A node whose core always gives this answer, and the account of its one tenant.
 fn node(answer: Answer) -> (Fixture, Arc<budget::Account>) {
@@ -34,8 +34,8 @@ fn node(answer: Answer) -> (Fixture, Arc<budget::Account>) {
 
 fn connect(node: &Fixture) -> TcpStream {
     let stream = TcpStream::connect(&node.address).unwrap();
-    stream.set_read_timeout(Some(PATIENCE)).unwrap();
-    stream.set_write_timeout(Some(PATIENCE)).unwrap();
+    stream.set_read_timeout(Some(TIMEOUT)).unwrap();
+    stream.set_write_timeout(Some(TIMEOUT)).unwrap();
     stream
 }
 
@@ -48,7 +48,7 @@ fn next_reply(stream: &TcpStream) -> Value {
 fn wait_until(holds: impl Fn() -> bool) {
     let started = std::time::Instant::now();
     while !holds() {
-        assert!(started.elapsed() < PATIENCE, "it never happened");
+        assert!(started.elapsed() < TIMEOUT, "it never happened");
         std::thread::sleep(Duration::from_millis(5));
     }
 }

@@ -107,7 +107,7 @@ impl<'de, T: Deserialize<'de>> Deserialize<'de> for List<T> {
             fn visit_seq<S: de::SeqAccess<'de>>(self, mut array: S) -> Result<List<T>, S::Error> {
                 let mut items = Vec::new();
                 while let Some(item) = array.next_element()? {
-                    if items.len() == convert::MOST_ITEMS {
+                    if items.len() == convert::MAX_ITEMS {
                         return Err(de::Error::custom(convert::too_many_items()));
                     }
                     items.push(item);

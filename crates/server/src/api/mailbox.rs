@@ -14,7 +14,7 @@ use std::{
 };
 
 use lockstep_model::{Blob, Output, Time, catalog::ModuleInfo, limits};
-use lockstep_sequencer::{Answer, Sequencer, Token};
+use lockstep_sequencer::{Answer, Sequencer, SubmissionId};
 use slab::Slab;
 
 use super::{
@@ -72,9 +72,10 @@ impl Mailbox {
 
 fn answer_bytes(answer: &Answer) -> usize {
     match answer {
-        Answer::Decided(_, Ok(Output::Value(value) | Output::Record(Some((_, value))))) => {
-            value.len()
-        }
+        Answer::Decided(
+            _,
+            Ok(Output::Value(value) | Output::IdempotencyRecord(Some((_, value)))),
+        ) => value.len(),
         Answer::Decided(_, Ok(Output::Rows(rows))) => {
             rows.iter().map(|row| size_of_val(row) + row.0.len() + row.1.len()).sum()
         }
@@ -99,20 +100,20 @@ impl Waiters {
     pub fn submit(&mut self, now: Time, batch: Batch, sequencer: &mut Sequencer) {
         let waited = batch.arrived.elapsed();
         for (ticket, submission) in batch.submissions {
-            let token = self.waiting.insert((batch.mailbox.clone(), ticket));
-            sequencer.submit(now, Token(token as u64), submission, waited);
+            let submission_id = self.waiting.insert((batch.mailbox.clone(), ticket));
+            sequencer.submit(now, SubmissionId(submission_id as u64), submission, waited);
         }
     }
 
     /// `observe` is shown each answer, with how long it was waited for.
     pub fn answer(
         &mut self,
-        answers: impl Iterator<Item = (Token, Answer)>,
+        answers: impl Iterator<Item = (SubmissionId, Answer)>,
         mut observe: impl FnMut(Duration, &Answer),
     ) {
         let now = Instant::now();
-        let wakers = answers.filter_map(|(token, answer)| {
-            let (mailbox, ticket) = self.waiting.remove(token.0 as usize);
+        let wakers = answers.filter_map(|(submission_id, answer)| {
+            let (mailbox, ticket) = self.waiting.remove(submission_id.0 as usize);
             observe(now - ticket.received, &answer);
             mailbox.put(ticket, answer)
         });

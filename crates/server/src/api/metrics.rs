@@ -25,16 +25,19 @@ const SIZES: &[(&str, &str)] = &[
     ("pending_limit_bytes", "The share of the memory budget for requests that await their answer"),
     ("cache_limit_bytes", "The share of the memory budget for rows"),
     ("record_limit_bytes", "The share of the memory budget for request ids"),
-    ("kept_limit_bytes", "The share of the memory budget for loans and returns"),
+    ("sent_log_limit_bytes", "The share of the memory budget for loans and returns"),
     ("disk_free_bytes", "Space left on the file system of the node's folder"),
     ("disk_size_bytes", "The size of the file system of the node's folder"),
     ("log_bytes", "The lane's log that is not trimmed yet"),
     ("pending_requests", "Requests that await their answer"),
-    ("parked_requests", "Requests held back by admission, which are refused if that lasts"),
+    ("throttled_requests", "Requests held back by admission, which are refused if that lasts"),
     ("cache_bytes", "Rows held in memory"),
     ("record_bytes", "Request ids remembered"),
-    ("record_quota_percent", "The most that any token has used of its quota of request records"),
-    ("kept_bytes", "Loans and returns kept for other partitions to replay"),
+    (
+        "record_quota_percent",
+        "The most that any token has used of its quota of idempotency records",
+    ),
+    ("sent_log_bytes", "Loans and returns kept for other partitions to replay"),
     ("hash_disputes", "Siblings whose state hash differs from this replica's now"),
 ];
 
@@ -49,13 +52,13 @@ const COUNTS: [Count; 5] = [
 ];
 const SEQUENCER_COUNTS: [Count; 2] = [
     ("elections_won", "elected", "Times that it became leader of its lane or of the epoch log"),
-    ("verdict_mismatches", "copies_differed", "Requests for which two replicas' outcomes differed"),
+    ("result_mismatches", "copies_differed", "Requests for which two replicas' outcomes differed"),
 ];
 const REPLICA_COUNTS: [Count; 6] = [
     ("executed", "executed", "Transactions run"),
     ("disk_loads", "loaded", "Keys and prefixes that were not in memory, and were read from disk"),
     ("checkpoints", "checkpointed", "Checkpoints made durable"),
-    ("fetched_rows", "fetched_rows", "Rows copied from a sibling while catching up"),
+    ("transferred_rows", "transferred_rows", "Rows copied from a sibling while catching up"),
     ("hash_agreements", "hashes_agreed", "Comparisons with a sibling's state hash that were equal"),
     ("hash_mismatches", "hashes_differed", "Times that a sibling's state hash began to differ"),
 ];

@@ -45,7 +45,7 @@ const ANSWERS_PER_RAISE: usize = 16;
 /// An allowance lapses. Requests that wait for a dead partition can fill it, and then no answer comes
 /// to raise it, though the core would admit what names other partitions.
 const ALLOWANCE_LASTS: Duration = Duration::from_millis(500);
-const LEAST_ALLOWANCE: usize = 256;
+const MIN_ALLOWANCE: usize = 256;
 /// Requests handed over at once, after which other connections get their turn.
 const BATCH_REQUESTS: usize = 512;
 /// A message of answers is closed at this size, well under what gRPC clients accept by default.
@@ -242,7 +242,7 @@ impl<Input: Stream<Item = Result<Bytes, Status>> + Unpin> Pipeline<Input> {
             self.in_flight -= 1;
             self.in_flight_bytes -= ticket.request_bytes;
             if matches!(answer, Answer::Refused(Refusal::TooMany | Refusal::OverShare)) {
-                let (since, requests) = (Instant::now(), self.in_flight.max(LEAST_ALLOWANCE));
+                let (since, requests) = (Instant::now(), self.in_flight.max(MIN_ALLOWANCE));
                 self.allowance = Some(Allowance { since, requests, answered: 0 });
             } else if let Some(allowance) = &mut self.allowance {
                 allowance.answered += 1;

@@ -12,7 +12,7 @@ use axum::{
     routing::post,
 };
 use lockstep_api::{self as api, recovery_server::SERVICE_NAME};
-use lockstep_model::{codec::FORMAT_VERSION, store::Finding};
+use lockstep_model::{codec::FORMAT_VERSION, store::RecoveryBound};
 use lockstep_sequencer::recovery::Voucher;
 use prost::Message;
 use tonic::Status;
@@ -54,7 +54,7 @@ async fn vouch(frontend: &Frontend, voucher: api::Voucher) -> Result<api::Vouche
         return Err(Denial::unconfirmed().into());
     }
     let api::Voucher { boot, term, floor_term, floor_index } = voucher;
-    let voucher = Voucher { boot, finding: Finding { term, floor: (floor_term, floor_index) } };
+    let voucher = Voucher { boot, bound: RecoveryBound { term, floor: (floor_term, floor_index) } };
     match frontend.query(|reply| Command::Vouch(voucher, reply)).await {
         Some(true) => Ok(api::Vouched {}),
         Some(false) => Err(Status::aborted(

@@ -106,7 +106,7 @@ fn make_room(strangers: &mut VecDeque<Weak<Connection>>, max_strangers: usize) {
 
 async fn accept(mut listener: Watched<TcpListener>, site: Arc<Site>) {
     let places = Arc::new(Semaphore::new(tenants::max_connections()));
-    let most_strangers = site.limits.strangers.min(site.frontend.tenants.max_strangers);
+    let max_strangers = site.limits.strangers.min(site.frontend.tenants.max_strangers);
     let mut strangers: VecDeque<Weak<Connection>> = VecDeque::new();
     for number in 0.. {
         let place = places.clone().acquire_owned().await;
@@ -116,8 +116,8 @@ async fn accept(mut listener: Watched<TcpListener>, site: Arc<Site>) {
             Ok((stream, backlog, worker)) => {
                 let connection = Connection::new(site.clone(), number, backlog);
                 strangers.push_back(Arc::downgrade(&connection));
-                if strangers.len() > most_strangers {
-                    make_room(&mut strangers, most_strangers);
+                if strangers.len() > max_strangers {
+                    make_room(&mut strangers, max_strangers);
                 }
                 worker.spawn(async move {
                     if let Err(error) = connection.serve(stream).await {

@@ -117,7 +117,10 @@ fn json_becomes_the_transaction_that_it_describes() {
         |text| convert::transaction(&serde_json::from_str::<json::Call>(text).unwrap().into());
     let declared =
         call(r#"{"procedure": "m.p", "reads": ["a"], "write_prefixes": ["{b}/"]}"#).unwrap();
-    assert_eq!(declared.footprint.accesses, [Access::read("a"), Access::write("{b}/").as_prefix()]);
+    assert_eq!(
+        declared.read_write_set.accesses,
+        [Access::read("a"), Access::write("{b}/").as_prefix()]
+    );
     assert!(!declared.op.discovers());
     assert!(call(r#"{"procedure": "m.p"}"#).unwrap().op.discovers());
 }

@@ -29,7 +29,7 @@ use crate::security::{self, Keyring, Rights, Table};
 const TIMEOUT: Duration = Duration::from_secs(10);
 const REFRESH_INTERVAL: Duration = Duration::from_secs(2);
 /// Far more than any token takes, and little enough to decode without counting.
-const MOST_BYTES: usize = 64 << 10;
+const MAX_BYTES: usize = 64 << 10;
 /// The node itself. No connection has this number.
 const NODE: Caller = Caller { tenant: Tenant::ROOT, connection: u64::MAX, is_admin: true };
 
@@ -183,7 +183,7 @@ async fn grpc_call(
 ) -> Response {
     let (desk, client) = (&|| Desk::new(&frontend), &client);
     let token = |encoded: Bytes| match encoded.len() {
-        ..=MOST_BYTES => api::Token::decode(encoded).map_err(wire::malformed),
+        ..=MAX_BYTES => api::Token::decode(encoded).map_err(wire::malformed),
         _ => Err(Status::invalid_argument("the message is too large for a token")),
     };
     match method.as_str() {

@@ -13,7 +13,7 @@ use prost::{
 };
 use tonic::Status;
 
-use super::convert::{self, MOST_ITEMS};
+use super::convert::{self, MAX_ITEMS};
 
 /// The field of `Requests`, and those of `Request` whose messages hold lists.
 const REQUESTS_FIELD: u32 = 1;
@@ -35,7 +35,7 @@ pub fn next_request(requests: &mut Bytes) -> Result<Option<Bytes>, Status> {
 
 /// The request, or the answer that refuses it.
 pub fn request(encoded: Bytes) -> Result<api::Request, Box<api::Answer>> {
-    let problem = if encoded.len() > 2 * MOST_ITEMS && count_items(encoded.clone()) > MOST_ITEMS {
+    let problem = if encoded.len() > 2 * MAX_ITEMS && count_items(encoded.clone()) > MAX_ITEMS {
         convert::too_many_items()
     } else {
         match api::Request::decode(encoded.clone()) {
@@ -98,8 +98,8 @@ mod tests {
 
     #[test]
     fn endless_lists_and_broken_text_are_refused_under_their_sequence() {
-        let keys = vec![Bytes::new(); MOST_ITEMS + 1];
-        let checks = vec![api::Check::default(); MOST_ITEMS + 1];
+        let keys = vec![Bytes::new(); MAX_ITEMS + 1];
+        let checks = vec![api::Check::default(); MAX_ITEMS + 1];
         let not_text = |byte| if byte == b'.' { 0xff } else { byte };
         for (bytes, complaint) in [
             (

@@ -36,7 +36,7 @@ impl Gossip {
                 (others.collect(), topology.fed_by(lane).flat_map(group).collect())
             }
             NodeId::Replica(partition, _) => {
-                let lane = topology.feeder_of(partition);
+                let lane = topology.dispatcher_of(partition);
                 (Zone::ALL.map(|zone| NodeId::Sequencer(lane, zone)).into(), Vec::new())
             }
         };

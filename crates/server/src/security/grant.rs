@@ -8,7 +8,7 @@ use lockstep_model::{Tenant, txn::validate_name};
 use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
 
-const MOST_PROCEDURES: usize = 64;
+const MAX_PROCEDURES: usize = 64;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
@@ -58,8 +58,8 @@ impl Rights {
         if role != Role::Application && (read || !procedures.is_empty()) {
             return Err("only an application's token names procedures, or adds reading".into());
         }
-        if role == Role::Application && !(1..=MOST_PROCEDURES).contains(&procedures.len()) {
-            return Err(format!("name 1 to {MOST_PROCEDURES} procedures that it may call"));
+        if role == Role::Application && !(1..=MAX_PROCEDURES).contains(&procedures.len()) {
+            return Err(format!("name 1 to {MAX_PROCEDURES} procedures that it may call"));
         }
         let is_name = |name: &str| validate_name(&name.into()).is_ok();
         let is_pattern = |(module, name)| is_name(module) && (name == "*" || is_name(name));

@@ -18,7 +18,7 @@ use super::{
     hello::{self, Hello},
     tls::Tls,
 };
-use crate::roster::{Incarnation, Replacement, Roster};
+use crate::membership::{Incarnation, Membership, Replacement};
 
 /// Unacknowledged data ends a connection after this long. Left alone, TCP would back off for
 /// minutes, and a healed network would stay silent.
@@ -90,13 +90,13 @@ impl Connection {
         remote: SocketAddr,
         peer: NodeId,
         me: &Hello,
-        roster: &Roster,
+        membership: &Membership,
         now: Time,
     ) -> io::Result<Connection> {
         let fresh = Connection::accept(TcpStream::connect(remote)?, remote, now)?;
         let mut connection =
             Connection { peer: Some(peer), dialled: true, stage: Stage::Dialling, ..fresh };
-        connection.say_hello(peer, me, roster);
+        connection.say_hello(peer, me, membership);
         Ok(connection)
     }
 
@@ -123,17 +123,17 @@ impl Connection {
         })
     }
 
-    fn say_hello(&mut self, to: NodeId, me: &Hello, roster: &Roster) {
+    fn say_hello(&mut self, to: NodeId, me: &Hello, membership: &Membership) {
         self.outbox.push(&me.addressed_to(to));
         self.outbox.close_frame();
-        self.outbox.push(&Item::Replacements(roster.known.all()));
+        self.outbox.push(&Item::Replacements(membership.known.all()));
     }
 
     /// Whether the other side has lost its name to another machine. It is told so and not heard.
-    pub fn is_superseded(&self, roster: &Roster) -> bool {
+    pub fn is_superseded(&self, membership: &Membership) -> bool {
         self.peer
             .zip(self.incarnation)
-            .is_some_and(|(peer, its)| its < roster.known.incarnation(peer))
+            .is_some_and(|(peer, its)| its < membership.known.incarnation(peer))
     }
 
     /// Whether messages may be queued: this side has said hello.
@@ -186,7 +186,7 @@ impl Connection {
         &mut self,
         now: Time,
         me: &Hello,
-        roster: &mut Roster,
+        membership: &mut Membership,
         scratch: &mut [u8],
         deliver: &mut impl FnMut(NodeId, Message),
     ) -> Result<bool, Ended> {
@@ -203,7 +203,7 @@ impl Connection {
                 None => &scratch[..count],
             };
             let mut partial = std::mem::take(&mut self.partial);
-            partial.feed(fresh, |bytes| self.consume(now, me, roster, bytes, deliver))?;
+            partial.feed(fresh, |bytes| self.consume(now, me, membership, bytes, deliver))?;
             self.partial = partial;
             // A short read has emptied the socket. Asking again would double the system calls.
             if count < scratch.len() && !self.closing {
@@ -217,7 +217,7 @@ impl Connection {
         &mut self,
         now: Time,
         me: &Hello,
-        roster: &mut Roster,
+        membership: &mut Membership,
         bytes: &mut &[u8],
         deliver: &mut impl FnMut(NodeId, Message),
     ) -> Result<(), Ended> {
@@ -235,14 +235,14 @@ impl Connection {
                 return Err(Ended::Refused(format!("{from} answered at another node's address")));
             }
             if !self.dialled {
-                self.say_hello(from, me, roster);
+                self.say_hello(from, me, membership);
             }
             self.incarnation = Some(incarnation);
             self.stage = Stage::Greeted;
         }
         self.heard_at = Some(now);
         let from = self.peer.expect("it has said hello");
-        let mut superseded = self.is_superseded(roster);
+        let mut superseded = self.is_superseded(membership);
         while let Some(mut payload) = frame::take(bytes, frame::MAX_PAYLOAD_BYTES)? {
             while !payload.is_empty() {
                 match codec::take(&mut payload)
@@ -251,8 +251,8 @@ impl Connection {
                     Item::Message(_) if superseded => {}
                     Item::Message(message) => deliver(from, message),
                     Item::Replacements(heard) => {
-                        roster.learn(heard);
-                        superseded = self.is_superseded(roster);
+                        membership.learn(heard);
+                        superseded = self.is_superseded(membership);
                     }
                 }
             }

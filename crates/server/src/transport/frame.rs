@@ -32,11 +32,11 @@ fn checksum(payload: &[u8]) -> u32 {
 }
 
 /// Takes one frame off the front of `bytes`, if all of it is there, and returns its payload.
-pub fn take<'a>(bytes: &mut &'a [u8], most_bytes: usize) -> Result<Option<&'a [u8]>, BadFrame> {
+pub fn take<'a>(bytes: &mut &'a [u8], max_bytes: usize) -> Result<Option<&'a [u8]>, BadFrame> {
     let Some((header, rest)) = bytes.split_first_chunk::<HEADER_BYTES>() else { return Ok(None) };
     let header = u64::from_le_bytes(*header);
     let (length, expected) = (header as u32 as usize, (header >> 32) as u32);
-    if length > most_bytes {
+    if length > max_bytes {
         return Err(BadFrame::TooLong(length));
     }
     let Some((payload, rest)) = rest.split_at_checked(length) else { return Ok(None) };

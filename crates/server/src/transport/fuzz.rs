@@ -11,7 +11,7 @@ use super::{
     frame::{Outbox, Partial},
     hello::Hello,
 };
-use crate::{ClusterFile, roster::Roster};
+use crate::{ClusterFile, membership::Membership};
 
 static CLUSTER: LazyLock<ClusterFile> = LazyLock::new(|| {
     let cluster = ClusterFile::local(Topology { partitions: 2, lanes: 1 }, 7000).unwrap();
@@ -37,8 +37,8 @@ impl serde::Serialize for Verbatim<'_> {
 }
 
 /// The caller says a proper hello if `greets`, sends each of `payloads` in a sound frame, and then
-/// `noise`. All of it arrives `piece_bytes` at a time. Returns the number of messages delivered.
-pub fn peer(greets: bool, payloads: &[&[u8]], noise: &[u8], piece_bytes: usize) -> usize {
+/// `noise`. All of it arrives `fragment_bytes` at a time. Returns the number of messages delivered.
+pub fn peer(greets: bool, payloads: &[&[u8]], noise: &[u8], fragment_bytes: usize) -> usize {
     let (me, caller) = (CLUSTER.nodes[0].name, CLUSTER.nodes[1].name);
     let (mut outbox, mut wire) = (Outbox::default(), Vec::new());
     if greets {
@@ -52,7 +52,7 @@ pub fn peer(greets: bool, payloads: &[&[u8]], noise: &[u8], piece_bytes: usize) 
     wire.extend(noise);
 
     let (hello, now) = (Hello::new(&CLUSTER, me, Default::default()), Time::default());
-    let mut roster = Roster::load(Path::new("/nonexistent"), me).unwrap();
+    let mut membership = Membership::load(Path::new("/nonexistent"), me).unwrap();
     let (stream, remote) = (SOCKET.try_clone().unwrap(), ([127, 0, 0, 1], 1).into());
     let mut connection = Connection::accept(TcpStream::from_std(stream), remote, now).unwrap();
     let (mut partial, mut delivered) = (Partial::default(), 0);
@@ -61,16 +61,17 @@ pub fn peer(greets: bool, payloads: &[&[u8]], noise: &[u8], piece_bytes: usize) 
         assert!(codec::decode::<Message>(&codec::encode(&message)).unwrap() == message);
         delivered += 1;
     };
-    _ = wire.chunks(piece_bytes).try_for_each(|piece| {
-        partial
-            .feed(piece, |bytes| connection.consume(now, &hello, &mut roster, bytes, &mut deliver))
+    _ = wire.chunks(fragment_bytes).try_for_each(|fragment| {
+        partial.feed(fragment, |bytes| {
+            connection.consume(now, &hello, &mut membership, bytes, &mut deliver)
+        })
     });
     delivered
 }
 
 #[test]
 fn the_fuzzer_s_frames_are_heard_only_after_a_hello() {
-    let message = Message::Verdicts { origin: CLUSTER.nodes[0].name, verdicts: "x".into() };
+    let message = Message::ExecResults { origin: CLUSTER.nodes[0].name, exec_results: "x".into() };
     let payload = codec::encode(&super::Item::Message(message));
     assert_eq!([true, false].map(|greets| peer(greets, &[&payload], b"noise", 3)), [1, 0]);
 }

@@ -7,7 +7,7 @@ use lockstep_model::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{ClusterFile, roster::Incarnation};
+use crate::{ClusterFile, membership::Incarnation};
 
 pub const MAX_BYTES: usize = 256;
 

@@ -28,14 +28,14 @@ use frame::Outbox;
 use hello::Hello;
 use lockstep_model::{HashMap, NodeId, Time, message::Message};
 use mio::{Interest, Registry, Token, net::TcpListener};
-use peer::{LONGEST_BACKOFF, Peer, peer_entry};
+use peer::{MAX_BACKOFF, Peer, peer_entry};
 use slab::Slab;
 use tls::Tls;
 
 use crate::{
     ClusterFile, NodeError,
+    membership::Membership,
     reactor::{self, Reactor},
-    roster::Roster,
     security::{Gossip, Identity},
 };
 
@@ -68,7 +68,7 @@ pub struct Transport {
     me: NodeId,
     hello: Hello,
     cluster: Arc<ClusterFile>,
-    roster: Roster,
+    membership: Membership,
     registry: Registry,
     listener: TcpListener,
     connections: Slab<Connection>,
@@ -92,7 +92,7 @@ impl Transport {
     pub fn new(
         cluster: Arc<ClusterFile>,
         me: NodeId,
-        roster: Roster,
+        membership: Membership,
         listener: std::net::TcpListener,
         reactor: &Reactor,
     ) -> io::Result<Transport> {
@@ -100,10 +100,10 @@ impl Transport {
         reactor.registry().register(&mut listener, LISTENER, Interest::READABLE)?;
         Ok(Transport {
             me,
-            hello: Hello::new(&cluster, me, roster.mine),
+            hello: Hello::new(&cluster, me, membership.mine),
             max_backlog_bytes: cluster.settings_of(me).memory.peer_bytes,
             cluster,
-            roster,
+            membership,
             registry: reactor.registry().try_clone()?,
             listener,
             connections: Slab::new(),
@@ -212,7 +212,7 @@ impl Transport {
 
     /// Where a message to this peer goes. Arranges for the write, or for the dial.
     fn outbox_to(&mut self, to: NodeId) -> &mut Outbox {
-        let peer = peer_entry(&mut self.peers, &self.cluster, &self.roster, to);
+        let peer = peer_entry(&mut self.peers, &self.cluster, &self.membership, to);
         let Some(key) = peer.active else {
             self.chores_at = self.chores_at.min(peer.dial_at);
             return &mut peer.waiting;
@@ -235,7 +235,7 @@ impl Transport {
         let result = connection.read(
             now,
             &self.hello,
-            &mut self.roster,
+            &mut self.membership,
             &mut self.scratch,
             &mut |from, message| {
                 self.traffic.messages_received += 1;
@@ -252,7 +252,7 @@ impl Transport {
         }
         self.spread_news(now)?;
         let Some(connection) = self.connections.get(key) else { return Ok(()) };
-        let superseded = connection.is_superseded(&self.roster);
+        let superseded = connection.is_superseded(&self.membership);
         if (superseded || connection.tls.is_some()) && connection.has_unsent() {
             self.to_write.push(key);
         }
@@ -270,7 +270,7 @@ impl Transport {
 
     fn greeted(&mut self, now: Time, key: usize, from: NodeId) {
         self.to_write.push(key);
-        let peer = peer_entry(&mut self.peers, &self.cluster, &self.roster, from);
+        let peer = peer_entry(&mut self.peers, &self.cluster, &self.membership, from);
         peer.backoff = Duration::ZERO;
         if !self.connections[key].dialled
             && let Some(abandoned) = peer.accepted.replace(key)
@@ -282,7 +282,7 @@ impl Transport {
     /// Decides whether to send on `key`, on which `from` has just spoken. Two nodes that dial each
     /// other at once have two connections, and settle on one because the greater follows the lesser.
     fn choose(&mut self, now: Time, key: usize, from: NodeId) {
-        let peer = peer_entry(&mut self.peers, &self.cluster, &self.roster, from);
+        let peer = peer_entry(&mut self.peers, &self.cluster, &self.membership, from);
         let heard_at = peer.active.and_then(|active| self.connections[active].heard_at);
         if self.me > from || heard_at.is_none_or(|heard_at| now - heard_at >= SILENCE) {
             peer.active = Some(key);
@@ -307,7 +307,7 @@ impl Transport {
                 Err(error) if error.kind() == io::ErrorKind::WouldBlock => return,
                 Err(error) => {
                     // The listener will not announce the remaining callers again.
-                    self.chores_at = self.chores_at.min(now + LONGEST_BACKOFF);
+                    self.chores_at = self.chores_at.min(now + MAX_BACKOFF);
                     return self.complain(now, format_args!("cannot accept a peer: {error}"));
                 }
             }
@@ -340,11 +340,11 @@ impl Transport {
 
     fn dial(&mut self, now: Time, to: NodeId) {
         let remote =
-            peer_entry(&mut self.peers, &self.cluster, &self.roster, to).address.current(now);
+            peer_entry(&mut self.peers, &self.cluster, &self.membership, to).address.current(now);
         let dialled = remote.map(|remote| {
-            self.register(Connection::dial(remote, to, &self.hello, &self.roster, now)?)
+            self.register(Connection::dial(remote, to, &self.hello, &self.membership, now)?)
         });
-        let peer = peer_entry(&mut self.peers, &self.cluster, &self.roster, to);
+        let peer = peer_entry(&mut self.peers, &self.cluster, &self.membership, to);
         match dialled {
             Some(Ok(key)) => {
                 peer.active = Some(key);
@@ -389,7 +389,7 @@ impl Transport {
         for key in keys.map(|(key, _)| key).collect::<Vec<_>>() {
             self.close(now, key, io::Error::from(io::ErrorKind::TimedOut).into());
         }
-        if self.peers.values().any(|peer| peer.wants_dial() && peer.backoff == LONGEST_BACKOFF) {
+        if self.peers.values().any(|peer| peer.wants_dial() && peer.backoff == MAX_BACKOFF) {
             self.ask_around(now);
         }
         let due = self.peers.iter().filter(|(_, peer)| peer.wants_dial() && peer.dial_at <= now);

@@ -1,4 +1,4 @@
-//! Passing on the news that a machine has been replaced. [`crate::roster`] says why it must travel
+//! Passing on the news that a machine has been replaced. [`crate::membership`] says why it must travel
 //! ahead of every later message.
 
 use std::{collections::HashSet, io, time::Duration};
@@ -28,7 +28,7 @@ impl Transport {
             .collect();
         let name = fastrand::choice(&self.cluster.nodes).expect("a cluster has nodes").name;
         if in_touch.len() < ENOUGH_PEERS && name != self.me {
-            let peer = peer_entry(&mut self.peers, &self.cluster, &self.roster, name);
+            let peer = peer_entry(&mut self.peers, &self.cluster, &self.membership, name);
             if peer.active.is_none() {
                 // Anything waiting gets it dialled, and the news comes with its hello.
                 peer.waiting.push(&Item::Replacements(Vec::new()));
@@ -36,18 +36,18 @@ impl Transport {
         }
     }
 
-    /// Stores what the roster has just learnt, and tells everyone who is connected.
+    /// Stores what the membership record has just learnt, and tells everyone who is connected.
     pub(super) fn spread_news(&mut self, now: Time) -> Result<(), NodeError> {
-        let names = self.roster.store_news()?;
+        let names = self.membership.store_news()?;
         if names.is_empty() {
             return Ok(());
         }
-        for latest in names.into_iter().filter_map(|name| self.roster.known.of(name)) {
+        for latest in names.into_iter().filter_map(|name| self.membership.known.of(name)) {
             tracing::info!("{} is now the machine at {}", latest.node.name, latest.node.peer);
             // Its connections stay open, so that the old machine hears too, but carry nothing more.
             self.peers.remove(&latest.node.name);
         }
-        let (news, mut clogged) = (Item::Replacements(self.roster.known.all()), Vec::new());
+        let (news, mut clogged) = (Item::Replacements(self.membership.known.all()), Vec::new());
         for (key, connection) in self.connections.iter_mut().filter(|(_, it)| it.is_open()) {
             match connection.outbox.push(&news) {
                 true => self.to_write.push(key),

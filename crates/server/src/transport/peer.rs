@@ -1,16 +1,16 @@
 //! Another node, as the transport sees it: where it is, which connection to use, and when to dial.
 //!
-//! A peer is entered when it is first spoken to or heard from, at the address that the roster gives.
+//! A peer is entered when it is first spoken to or heard from, at the address that the membership record gives.
 
 use std::time::Duration;
 
 use lockstep_model::{HashMap, NodeId, Time};
 
 use super::frame::Outbox;
-use crate::{ClusterFile, address::Address, roster::Roster};
+use crate::{ClusterFile, address::Address, membership::Membership};
 
 const FIRST_BACKOFF: Duration = Duration::from_millis(10);
-pub const LONGEST_BACKOFF: Duration = Duration::from_millis(80);
+pub const MAX_BACKOFF: Duration = Duration::from_millis(80);
 
 pub struct Peer {
     pub address: Address,
@@ -31,19 +31,19 @@ impl Peer {
 
     pub fn back_off(&mut self, now: Time) {
         self.dial_at = now + self.backoff;
-        self.backoff = (self.backoff * 2).clamp(FIRST_BACKOFF, LONGEST_BACKOFF);
+        self.backoff = (self.backoff * 2).clamp(FIRST_BACKOFF, MAX_BACKOFF);
     }
 }
 
 pub fn peer_entry<'a>(
     peers: &'a mut HashMap<NodeId, Peer>,
     cluster: &ClusterFile,
-    roster: &Roster,
+    membership: &Membership,
     name: NodeId,
 ) -> &'a mut Peer {
     peers.entry(name).or_insert_with(|| Peer {
         address: Address::new(
-            &roster.known.locate(cluster.node(name).expect("a node of this cluster")).peer,
+            &membership.known.locate(cluster.node(name).expect("a node of this cluster")).peer,
         ),
         active: None,
         accepted: None,

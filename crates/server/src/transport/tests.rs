@@ -10,7 +10,7 @@ use super::*;
 use crate::{Certs, address};
 
 /// Only ever reached by a test that has failed.
-const PATIENCE: Duration = Duration::from_secs(60);
+const TIMEOUT: Duration = Duration::from_secs(60);
 
 struct End {
     reactor: Reactor,
@@ -31,9 +31,9 @@ impl End {
         folder: TempDir,
     ) -> End {
         let (reactor, name) = (Reactor::new().unwrap(), cluster.nodes[index].name);
-        let roster = Roster::load(folder.path(), name).unwrap();
+        let membership = Membership::load(folder.path(), name).unwrap();
         let transport =
-            Transport::new(cluster.clone().into(), name, roster, listener, &reactor).unwrap();
+            Transport::new(cluster.clone().into(), name, membership, listener, &reactor).unwrap();
         End { reactor, transport, heard: Vec::new(), folder }
     }
 
@@ -42,7 +42,7 @@ impl End {
         let (listener, folder) = (address::listen_anywhere(), TempDir::new().unwrap());
         let mut node = cluster.nodes[index].clone();
         node.peer = listener.local_addr().unwrap().to_string();
-        Roster::load(folder.path(), node.name).unwrap().claim(node, 0).unwrap();
+        Membership::load(folder.path(), node.name).unwrap().claim(node, 0).unwrap();
         End::in_folder(cluster, index, listener, folder)
     }
 
@@ -84,13 +84,13 @@ fn cluster<const N: usize>() -> (ClusterFile, [net::TcpListener; N]) {
 
 fn note(number: u8, bytes: usize) -> Message {
     let origin = "seq-0-0".parse().unwrap();
-    Message::Verdicts { origin, verdicts: Bytes::from(vec![number; bytes]) }
+    Message::ExecResults { origin, exec_results: Bytes::from(vec![number; bytes]) }
 }
 
 fn turn_until(a: &mut End, b: &mut End, mut done: impl FnMut(&mut End, &mut End) -> bool) {
     let started = Instant::now();
     while !done(a, b) {
-        assert!(started.elapsed() < PATIENCE);
+        assert!(started.elapsed() < TIMEOUT);
         a.turn();
         b.turn();
     }
@@ -247,7 +247,7 @@ fn assert_turned_away(old: &mut End, peer: &mut End) {
     let started = Instant::now();
     peer.heard.clear();
     let error = loop {
-        assert!(started.elapsed() < PATIENCE);
+        assert!(started.elapsed() < TIMEOUT);
         old.say(peer.transport.me, note(0, 10));
         peer.turn();
         if let Err(error) = old.try_turn() {
@@ -263,21 +263,22 @@ fn assert_turned_away(old: &mut End, peer: &mut End) {
 fn whoever_hears_from_someone_who_met_the_replacement_is_deaf_to_the_old_machine() {
     let (cluster, [first, second, third]) = cluster();
     let mut old = End::new(&cluster, 0, first);
-    let (mut witness, mut distant) = (End::new(&cluster, 1, second), End::new(&cluster, 2, third));
+    let (mut recovery_peer, mut distant) =
+        (End::new(&cluster, 1, second), End::new(&cluster, 2, third));
     old.say(distant.transport.me, note(1, 10));
     turn_until(&mut old, &mut distant, |_, distant| distant.heard.len() == 1);
-    witness.say(distant.transport.me, note(2, 10));
-    turn_until(&mut witness, &mut distant, |_, distant| distant.heard.len() == 2);
+    recovery_peer.say(distant.transport.me, note(2, 10));
+    turn_until(&mut recovery_peer, &mut distant, |_, distant| distant.heard.len() == 2);
 
     let mut out_of_reach = cluster.clone();
     for index in [0, 2] {
         out_of_reach.nodes[index].peer = "127.0.0.1:1".into();
     }
     let mut new = End::replacing(&out_of_reach, 0);
-    new.say(witness.transport.me, note(3, 10));
-    turn_until(&mut new, &mut witness, |_, witness| witness.heard.len() == 1);
-    witness.say(distant.transport.me, note(4, 10));
-    turn_until(&mut witness, &mut distant, |_, distant| distant.heard.len() == 3);
+    new.say(recovery_peer.transport.me, note(3, 10));
+    turn_until(&mut new, &mut recovery_peer, |_, recovery_peer| recovery_peer.heard.len() == 1);
+    recovery_peer.say(distant.transport.me, note(4, 10));
+    turn_until(&mut recovery_peer, &mut distant, |_, distant| distant.heard.len() == 3);
 
     assert_turned_away(&mut old, &mut distant);
     distant.say(new.transport.me, note(5, 10));
@@ -304,7 +305,7 @@ fn of_two_machines_that_claim_a_name_at_once_the_lesser_stops() {
     let (cluster, [_, second]) = cluster();
     let mut peer = End::new(&cluster, 1, second);
     let mut rivals = [(); 2].map(|()| End::replacing(&cluster, 0));
-    rivals.sort_by_key(|rival| rival.transport.roster.mine);
+    rivals.sort_by_key(|rival| rival.transport.membership.mine);
     let [lesser, greater] = &mut rivals;
     greater.say(peer.transport.me, note(1, 10));
     turn_until(greater, &mut peer, |_, peer| peer.heard.len() == 1);
@@ -315,7 +316,7 @@ fn of_two_machines_that_claim_a_name_at_once_the_lesser_stops() {
 fn a_change_to_what_surrounds_the_messages_comes_with_a_new_version() {
     let name = "seq-0-0".parse().unwrap();
     let node = crate::NodeEntry { name, api: String::new(), peer: String::new() };
-    let news = vec![crate::roster::Replacement { incarnation: Default::default(), node }];
+    let news = vec![crate::membership::Replacement { incarnation: Default::default(), node }];
     lockstep_model::assert_formats!(
         (6, "4152027f08eba07e"),
         [NodeId, Hello],

@@ -1,16 +1,16 @@
-//! One leg of a reconnaissance: run the procedure outside the order, on whatever is here now, to
+//! One hop of a reconnaissance: run the procedure outside the order, on whatever is here now, to
 //! learn which keys it touches. Nothing that it reads or decides is ever given as an answer.
 
 use lockstep_model::{
-    Epoch, PartitionId, Position, Runtime, Size, Topology, Workspace, message::Scout,
+    Epoch, PartitionId, Position, Runtime, Size, Topology, Workspace, message::ReconQuery,
 };
 
 use crate::state::{LoadGroup, State};
 
-/// Reads what the scout is missing here and runs it again, until the rest is elsewhere or the leg
+/// Reads what the reconnaissance query is missing here and runs it again, until the rest is elsewhere or the hop
 /// has had its runs.
 pub fn advance(
-    scout: &mut Scout,
+    recon_query: &mut ReconQuery,
     state: &mut State,
     topology: Topology,
     partition: PartitionId,
@@ -18,42 +18,55 @@ pub fn advance(
 ) -> Result<(), LoadGroup> {
     let mut workspace = Workspace::default();
     let mut size = Size::default();
-    scout.known.iter().flat_map(|(_, rows)| rows).for_each(|(key, value)| size.add(key, value));
-    for run in 0..Scout::RUNS_PER_LEG {
-        let own = scout.missing().filter(|access| topology.partition_of(&access.key) == partition);
+    recon_query
+        .known
+        .iter()
+        .flat_map(|(_, rows)| rows)
+        .for_each(|(key, value)| size.add(key, value));
+    for run in 0..ReconQuery::RUNS_PER_HOP {
+        let own =
+            recon_query.missing().filter(|access| topology.partition_of(&access.key) == partition);
         let own: Vec<_> = own.cloned().collect();
         if own.is_empty() && run > 0 {
             break;
         }
         for (index, access) in own.iter().enumerate() {
-            workspace.reset(scout.allowance);
+            workspace.reset(recon_query.allowance);
             if let Err(load) = state.gather(access, &mut workspace) {
-                return Err(state.cold_rows(Some(load), own[index..].iter(), scout.allowance));
+                return Err(state.cold_rows(
+                    Some(load),
+                    own[index..].iter(),
+                    recon_query.allowance,
+                ));
             }
             let rows = workspace.rows();
             rows.iter().for_each(|(key, value)| size.add(key, value));
-            if size.exceeds(scout.allowance) {
+            if size.exceeds(recon_query.allowance) {
                 // The trip ends here, without those rows. The run in the order finds any other keys.
-                scout.known = scout.touched.iter().map(|it| (it.clone(), Vec::new())).collect();
+                recon_query.known =
+                    recon_query.touched.iter().map(|it| (it.clone(), Vec::new())).collect();
                 return Ok(());
             }
-            scout.known.push((access.clone(), rows));
+            recon_query.known.push((access.clone(), rows));
         }
 
-        let mut view = Workspace::scouting();
-        view.set_allowance(scout.allowance);
-        for (key, value) in scout.known.iter().flat_map(|(_, rows)| rows) {
+        let mut view = Workspace::recon();
+        view.set_allowance(recon_query.allowance);
+        for (key, value) in recon_query.known.iter().flat_map(|(_, rows)| rows) {
             view.give_row(key.clone(), value.clone());
         }
         let latest = Position { epoch: Epoch(u64::MAX), index: 0 };
-        match state.catalog.callable(&scout.module, &scout.procedure, latest) {
+        match state.catalog.callable(&recon_query.module, &recon_query.procedure, latest) {
             Ok(module) => {
                 // Whether it commits or aborts, only the keys matter.
-                let _ = runtime.call(module, &scout.procedure, &scout.args, &mut view);
-                scout.touched = view.take_touched();
+                let _ = runtime.call(module, &recon_query.procedure, &recon_query.args, &mut view);
+                recon_query.touched = view.take_touched();
             }
             // The run in the order will abort and say why.
-            _ => scout.touched = scout.known.iter().map(|(access, _)| access.clone()).collect(),
+            _ => {
+                recon_query.touched =
+                    recon_query.known.iter().map(|(access, _)| access.clone()).collect()
+            }
         }
     }
     Ok(())
@@ -86,7 +99,7 @@ mod tests {
     }
 
     #[test]
-    fn a_scout_does_not_run_a_disabled_procedure() {
+    fn a_recon_query_does_not_run_a_disabled_procedure() {
         let mut catalog = Catalog::default();
         let deploy = Op::Deploy { name: "m".into(), version: 1, code: "code".into() };
         let revision = Revision::Disable("p".into());
@@ -99,8 +112,8 @@ mod tests {
         let mut state = State { cache: Cache::new(0, 1), records, catalog };
 
         let (args, known, touched, allowance) = Default::default();
-        let mut scout = Scout {
-            leg: 0,
+        let mut recon_query = ReconQuery {
+            hop: 0,
             module: "m".into(),
             procedure: "p".into(),
             allowance,
@@ -109,12 +122,12 @@ mod tests {
             touched,
         };
         let topology = Topology { partitions: 1, lanes: 1 };
-        advance(&mut scout, &mut state, topology, PartitionId(0), &mut NeverRuns).unwrap();
-        assert!(scout.missing().next().is_none(), "its trip is over");
+        advance(&mut recon_query, &mut state, topology, PartitionId(0), &mut NeverRuns).unwrap();
+        assert!(recon_query.missing().next().is_none(), "its trip is over");
     }
 
     #[test]
-    fn a_scout_stops_gathering_once_it_has_more_than_its_allowance() {
+    fn a_recon_query_stops_gathering_once_it_has_more_than_its_allowance() {
         let key = Blob::from(format!("{{a}}{}", "x".repeat(200)));
         let rows = vec![(key.clone(), vec![0; VALUE_BYTES].into())];
         let mut cache = Cache::new(0, 1);
@@ -126,11 +139,11 @@ mod tests {
         // Each of these prefixes holds the one row.
         let mut touched: Vec<_> =
             (3..200).map(|end| Access::read(&key[..end]).as_prefix()).collect();
-        // This one is cold, so a scout that went on gathering would ask for a load.
+        // This one is cold, so a reconnaissance query that went on gathering would ask for a load.
         touched.push(Access::read("{b}").as_prefix());
         let (module, procedure, args, known) = Default::default();
-        let mut scout = Scout {
-            leg: 0,
+        let mut recon_query = ReconQuery {
+            hop: 0,
             allowance: Allowance::at_level(7),
             module,
             procedure,
@@ -139,8 +152,11 @@ mod tests {
             touched,
         };
         let topology = Topology { partitions: 1, lanes: 1 };
-        advance(&mut scout, &mut state, topology, PartitionId(0), &mut NeverRuns).unwrap();
-        assert!(scout.known.iter().all(|(_, rows)| rows.is_empty()), "it carries no rows back");
-        assert!(scout.missing().next().is_none(), "its trip is over");
+        advance(&mut recon_query, &mut state, topology, PartitionId(0), &mut NeverRuns).unwrap();
+        assert!(
+            recon_query.known.iter().all(|(_, rows)| rows.is_empty()),
+            "it carries no rows back"
+        );
+        assert!(recon_query.missing().next().is_none(), "its trip is over");
     }
 }

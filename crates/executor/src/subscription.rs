@@ -1,6 +1,6 @@
 //! A replica's subscription to its slices.
 //!
-//! Its *home* feeder is the one in its own zone. When that goes quiet or falls out of touch, it
+//! Its *home* dispatcher is the one in its own zone. When that goes quiet or falls out of touch, it
 //! also pulls from a stand-in, until home is back. Feeds are the same whoever sends them.
 
 use std::{collections::VecDeque, time::Duration};
@@ -8,49 +8,49 @@ use std::{collections::VecDeque, time::Duration};
 use lockstep_model::{
     Epoch, Event, LaneId, NodeId, Time, Zone,
     log::Stamp,
-    message::{Feed, Trouble, Up},
+    message::{HealthIssue, Slices, Up},
 };
 
 use crate::context::Context;
 
-/// A feeder sends something at least every 100 ms.
+/// A dispatcher sends something at least every 100 ms.
 const QUIET_AFTER: Duration = Duration::from_millis(220);
-/// The newest epoch is not known, once no feeder has named it for this long.
+/// The newest epoch is not known, once no dispatcher has named it for this long.
 const HEAD_LIFETIME: Duration = Duration::from_secs(2);
 const KEEP_ALIVE: Duration = Duration::from_millis(300);
 const REWIND_INTERVAL: Duration = Duration::from_millis(20);
 /// Further behind than this, a replica is replaying.
 const CURRENT_EPOCHS: u64 = 40;
 
-pub struct Intake {
+pub struct Subscription {
     lane: LaneId,
     home: Zone,
-    /// The feeder that is relied on, and also carries what this replica sends.
-    feeder: Zone,
+    /// The dispatcher that is relied on, and also carries what this replica sends.
+    dispatcher: Zone,
     /// When it was last heard from and in touch, or was chosen.
     heard: Time,
-    /// The newest epoch, and when a feeder last named it.
+    /// The newest epoch, and when a dispatcher last named it.
     head: Option<(Epoch, Time)>,
     /// The first head that was news, and so was ordered after this replica started.
     goal: Option<Epoch>,
     received: Stamp,
-    /// Received but not admitted. Feeders bound it, by what has been acknowledged.
-    backlog: VecDeque<Feed>,
-    /// By zone: whether that feeder should go back to `received`.
+    /// Received but not admitted. Dispatchers bound it, by what has been acknowledged.
+    backlog: VecDeque<Slices>,
+    /// By zone: whether that dispatcher should go back to `received`.
     rewind: [bool; 3],
     rewound: Time,
     pulled: Time,
-    /// Whether there is news for the feeder.
+    /// Whether there is news for the dispatcher.
     owes_pull: bool,
-    trouble: Option<Trouble>,
+    health_issue: Option<HealthIssue>,
 }
 
-impl Intake {
-    pub fn new(lane: LaneId, home: Zone, admitted: Stamp, now: Time) -> Intake {
-        Intake {
+impl Subscription {
+    pub fn new(lane: LaneId, home: Zone, admitted: Stamp, now: Time) -> Subscription {
+        Subscription {
             lane,
             home,
-            feeder: home,
+            dispatcher: home,
             heard: now,
             head: None,
             goal: None,
@@ -60,15 +60,15 @@ impl Intake {
             rewound: now,
             pulled: now,
             owes_pull: true,
-            trouble: None,
+            health_issue: None,
         }
     }
 
-    pub fn feeder(&self) -> NodeId {
-        NodeId::Sequencer(self.lane, self.feeder)
+    pub fn dispatcher(&self) -> NodeId {
+        NodeId::Sequencer(self.lane, self.dispatcher)
     }
 
-    /// How many epochs `admitted` is behind the newest, if any feeder is in touch.
+    /// How many epochs `admitted` is behind the newest, if any dispatcher is in touch.
     pub fn lag(&self, admitted: Epoch, now: Time) -> Option<u64> {
         let (head, _) = self.head.filter(|&(_, heard)| now - heard < HEAD_LIFETIME)?;
         Some(head.0.saturating_sub(admitted.0))
@@ -83,15 +83,15 @@ impl Intake {
         self.goal.is_some_and(|goal| complete >= goal)
     }
 
-    pub fn receive(&mut self, from: Zone, mut feed: Feed, now: Time) {
+    pub fn receive(&mut self, from: Zone, mut feed: Slices, now: Time) {
         if let Some(head) = feed.head {
             if self.head.is_some_and(|(known, _)| head > known) {
                 self.goal.get_or_insert(head);
             }
             self.head = Some((self.head.map_or(head, |(known, _)| known.max(head)), now));
             let keeps_up = feed.through.epoch >= self.received.epoch.back(CURRENT_EPOCHS);
-            if keeps_up && (from == self.feeder || from == self.home) {
-                (self.feeder, self.heard) = (from, now);
+            if keeps_up && (from == self.dispatcher || from == self.home) {
+                (self.dispatcher, self.heard) = (from, now);
             }
         }
         if feed.after > self.received.epoch {
@@ -118,31 +118,32 @@ impl Intake {
     }
 
     /// The next feed to admit.
-    pub fn pop(&mut self) -> Option<Feed> {
+    pub fn pop(&mut self) -> Option<Slices> {
         let feed = self.backlog.pop_front()?;
         self.owes_pull |= !feed.slices.is_empty();
         Some(feed)
     }
 
     pub fn is_troubled(&self) -> bool {
-        self.trouble.is_some() && self.head.is_some()
+        self.health_issue.is_some() && self.head.is_some()
     }
 
-    pub fn set_trouble(&mut self, trouble: Option<Trouble>) {
-        self.owes_pull |= trouble != self.trouble;
-        self.trouble = trouble;
+    pub fn set_health_issue(&mut self, health_issue: Option<HealthIssue>) {
+        self.owes_pull |= health_issue != self.health_issue;
+        self.health_issue = health_issue;
     }
 
     pub fn poll(&mut self, admitted: Epoch, context: &mut Context) {
         let now = context.now;
         if now - self.heard >= QUIET_AFTER {
-            (self.feeder, self.heard, self.owes_pull) = (self.feeder.plus(1), now, true);
-            self.rewind[self.feeder.index()] = true;
-            context.counters.count(Event::FeederChanged);
+            (self.dispatcher, self.heard, self.owes_pull) = (self.dispatcher.plus(1), now, true);
+            self.rewind[self.dispatcher.index()] = true;
+            context.counters.count(Event::DispatcherChanged);
         }
         if self.owes_pull || now - self.pulled >= KEEP_ALIVE {
-            let zones =
-                [self.home].into_iter().chain((self.feeder != self.home).then_some(self.feeder));
+            let zones = [self.home]
+                .into_iter()
+                .chain((self.dispatcher != self.home).then_some(self.dispatcher));
             for zone in zones {
                 let rewind = std::mem::take(&mut self.rewind[zone.index()]);
                 self.rewound = if rewind { now } else { self.rewound };
@@ -150,7 +151,7 @@ impl Intake {
                     received: self.received,
                     admitted,
                     rewind,
-                    trouble: self.trouble.clone(),
+                    health_issue: self.health_issue.clone(),
                 };
                 context.send(NodeId::Sequencer(self.lane, zone), pull);
             }

@@ -24,14 +24,14 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     NodeEntry, NodeError,
-    roster::{Replacement, Replacements},
+    membership::{Replacement, Replacements},
 };
 
 pub const SHARED_MEMORY: &str = "/dev/shm";
 const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
-const MOST_BYTES: u64 = 1 << 20;
+const MAX_BYTES: u64 = 1 << 20;
 
-pub struct Memento {
+pub struct RollbackGuard {
     path: PathBuf,
     file: File,
     known: Replacements,
@@ -47,26 +47,26 @@ struct Note {
     promises: Promises,
 }
 
-impl Memento {
+impl RollbackGuard {
     /// `None` if no note can be kept here, and none is left.
     pub fn open(
         dir: &Path,
         cluster_id: &str,
         node: &NodeEntry,
         known: Replacements,
-    ) -> Result<Option<Memento>, NodeError> {
+    ) -> Result<Option<RollbackGuard>, NodeError> {
         let path = path_of(dir, cluster_id, node);
-        if let Ok(memento) = Memento::resume(&path, node, &known) {
-            return Ok(Some(memento));
+        if let Ok(rollback_guard) = RollbackGuard::resume(&path, node, &known) {
+            return Ok(Some(rollback_guard));
         }
         if fs::symlink_metadata(&path).is_ok_and(|found| found.is_file()) {
             fs::remove_file(&path)
-                .map_err(|cause| NodeError::Memento { path: path.clone(), cause })?;
+                .map_err(|cause| NodeError::RollbackGuard { path: path.clone(), cause })?;
         }
         let warn = |error: &io::Error| {
-            tracing::warn!("{}: {error}; a restart will need witnesses", path.display())
+            tracing::warn!("{}: {error}; a restart will need recovery peers", path.display())
         };
-        Ok(Memento::resume(&path, node, &known).inspect_err(warn).ok())
+        Ok(RollbackGuard::resume(&path, node, &known).inspect_err(warn).ok())
     }
 
     /// At first, what the last process promised, as far as its note still counts.
@@ -74,10 +74,10 @@ impl Memento {
         self.note.promises
     }
 
-    fn resume(path: &Path, node: &NodeEntry, known: &Replacements) -> io::Result<Memento> {
+    fn resume(path: &Path, node: &NodeEntry, known: &Replacements) -> io::Result<RollbackGuard> {
         let file = open_private(path)?;
         let mut stored = Vec::new();
-        (&file).take(MOST_BYTES).read_to_end(&mut stored)?;
+        (&file).take(MAX_BYTES).read_to_end(&mut stored)?;
 
         let writer = format!("{}{}", fs::read_to_string(BOOT_ID)?, node.peer);
         let mut note = Note { writer, replacements: known.all(), promises: Promises::default() };
@@ -87,9 +87,9 @@ impl Memento {
         {
             note.promises = old.promises;
         }
-        let memento = Memento { path: path.into(), file, known: known.clone(), note };
-        memento.write()?;
-        Ok(memento)
+        let rollback_guard = RollbackGuard { path: path.into(), file, known: known.clone(), note };
+        rollback_guard.write()?;
+        Ok(rollback_guard)
     }
 
     /// Must come before the promises are sent. If it fails, they must never be.
@@ -138,15 +138,15 @@ fn open_private(path: &Path) -> io::Result<File> {
 mod tests {
     use lockstep_model::{
         Topology,
-        store::{Finding, Promise},
+        store::{Promise, RecoveryBound},
     };
 
     use super::*;
-    use crate::{ClusterFile, roster::Roster};
+    use crate::{ClusterFile, membership::Membership};
 
     const PROMISED: Promises = Promises {
         lane: Some(Promise {
-            finding: Finding { term: 7, floor: (6, 1000) },
+            bound: RecoveryBound { term: 7, floor: (6, 1000) },
             durable: Some((6, 1000)),
         }),
         epochs: None,
@@ -157,9 +157,9 @@ mod tests {
     }
 
     fn reopen(dir: &Path, node: &NodeEntry, known: Replacements) -> Promises {
-        let mut memento = Memento::open(dir, "shop", node, known).unwrap().unwrap();
-        let promises = memento.promises();
-        memento.keep(PROMISED).unwrap();
+        let mut rollback_guard = RollbackGuard::open(dir, "shop", node, known).unwrap().unwrap();
+        let promises = rollback_guard.promises();
+        rollback_guard.keep(PROMISED).unwrap();
         promises
     }
 
@@ -186,10 +186,12 @@ mod tests {
     #[test]
     fn a_note_that_cannot_be_written_stops_the_node_as_a_failed_disk_does() {
         let (dir, node) = (tempfile::tempdir().unwrap(), &nodes()[0]);
-        let mut memento =
-            Memento::open(dir.path(), "shop", node, Replacements::default()).unwrap().unwrap();
-        memento.file = File::options().write(true).open("/dev/full").unwrap();
-        let last_words = memento.keep(PROMISED).unwrap_err().to_string();
+        let mut rollback_guard =
+            RollbackGuard::open(dir.path(), "shop", node, Replacements::default())
+                .unwrap()
+                .unwrap();
+        rollback_guard.file = File::options().write(true).open("/dev/full").unwrap();
+        let last_words = rollback_guard.keep(PROMISED).unwrap_err().to_string();
         for part in ["the disk failed", "lockstep-shop-seq-0-0", "No space left"] {
             assert!(last_words.contains(part), "{last_words}");
         }
@@ -201,21 +203,25 @@ mod tests {
         let path = path_of(dir.path(), "shop", node);
         rustix::fs::mkfifoat(rustix::fs::CWD, path, rustix::fs::Mode::RWXU).unwrap();
         assert!(
-            Memento::open(dir.path(), "shop", node, Replacements::default()).unwrap().is_none()
+            RollbackGuard::open(dir.path(), "shop", node, Replacements::default())
+                .unwrap()
+                .is_none()
         );
     }
 
     #[test]
     fn a_note_does_not_vouch_for_a_folder_that_has_forgotten_a_replacement() {
         let (dir, nodes) = (tempfile::tempdir().unwrap(), nodes());
-        let mut roster = Roster::load(dir.path(), nodes[1].name).unwrap();
-        let mut memento =
-            Memento::open(dir.path(), "shop", &nodes[0], roster.known.clone()).unwrap().unwrap();
-        memento.keep(PROMISED).unwrap();
-        roster.claim(nodes[1].clone(), 0).unwrap();
-        memento.keep(PROMISED).unwrap();
+        let mut membership = Membership::load(dir.path(), nodes[1].name).unwrap();
+        let mut rollback_guard =
+            RollbackGuard::open(dir.path(), "shop", &nodes[0], membership.known.clone())
+                .unwrap()
+                .unwrap();
+        rollback_guard.keep(PROMISED).unwrap();
+        membership.claim(nodes[1].clone(), 0).unwrap();
+        rollback_guard.keep(PROMISED).unwrap();
 
-        assert_eq!(reopen(dir.path(), &nodes[0], roster.known), PROMISED);
+        assert_eq!(reopen(dir.path(), &nodes[0], membership.known), PROMISED);
         assert_eq!(reopen(dir.path(), &nodes[0], Replacements::default()), Promises::default());
     }
 }

@@ -1,14 +1,14 @@
 //! Union-find over an epoch's transactions, by their indexes.
 
-pub struct Circles {
-    /// An earlier member of the same circle, or itself for the first.
+pub struct Components {
+    /// An earlier member of the same component, or itself for the first.
     earlier: Vec<usize>,
 }
 
-impl Circles {
+impl Components {
     /// Each begins alone.
-    pub fn new(members: usize) -> Circles {
-        Circles { earlier: (0..members).collect() }
+    pub fn new(members: usize) -> Components {
+        Components { earlier: (0..members).collect() }
     }
 
     #[inline]
@@ -17,7 +17,7 @@ impl Circles {
         self.earlier[one.max(other)] = one.min(other);
     }
 
-    /// The earliest in its circle.
+    /// The earliest in its component.
     #[inline]
     pub fn first(&mut self, mut member: usize) -> usize {
         while self.earlier[member] != member {

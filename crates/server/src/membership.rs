@@ -22,7 +22,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{NodeEntry, NodeError};
 
-const FILE: &str = "roster";
+const FILE: &str = "membership record";
 
 /// The machine in the cluster file has the default, which is the lowest.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -69,7 +69,7 @@ struct Stored {
 }
 
 /// What one node knows of replacements, and keeps in its folder.
-pub struct Roster {
+pub struct Membership {
     me: NodeId,
     /// This folder's incarnation of `me`.
     pub mine: Incarnation,
@@ -79,16 +79,16 @@ pub struct Roster {
     path: PathBuf,
 }
 
-impl Roster {
-    pub fn load(folder: &Path, me: NodeId) -> Result<Roster, NodeError> {
+impl Membership {
+    pub fn load(folder: &Path, me: NodeId) -> Result<Membership, NodeError> {
         let path = folder.join(FILE);
         let parse = |text: String| toml::from_str(&text).map_err(io::Error::other);
         let Stored { mine, replacements } = sealed::read(&path)
             .and_then(|text| text.map_or(Ok(Stored::default()), parse))
-            .map_err(|cause| NodeError::Roster { path: path.clone(), cause })?;
+            .map_err(|cause| NodeError::Membership { path: path.clone(), cause })?;
         let known = replacements.into_iter().map(|latest| (latest.node.name, latest)).collect();
         let known = Replacements(Arc::new(RwLock::new(known)));
-        Ok(Roster { me, mine, known, news: Vec::new(), path })
+        Ok(Membership { me, mine, known, news: Vec::new(), path })
     }
 
     /// Makes this folder the holder of its name at new addresses, after `earlier` replacements.
@@ -99,7 +99,7 @@ impl Roster {
         self.store_news().map(drop)
     }
 
-    /// [`Roster::store_news`] must follow before the node sends or writes anything.
+    /// [`Membership::store_news`] must follow before the node sends or writes anything.
     pub fn learn(&mut self, heard: Vec<Replacement>) {
         for replacement in heard {
             let name = replacement.node.name;

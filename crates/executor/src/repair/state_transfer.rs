@@ -10,11 +10,11 @@ use std::{ops::Range, time::Duration};
 use bytes::Bytes;
 use lockstep_model::{
     Blob, Change, Event, NodeId, Row, StateHash, Time,
-    message::{Mark, Sibling, fingerprint},
+    message::{Sibling, Watermark, fingerprint},
     store::Fault,
 };
 
-use super::survey::{Survey, weight_of};
+use super::digest_scan::{DigestScan, weight_of};
 use crate::{
     checkpoint::{FETCHING, Label},
     context::Context,
@@ -24,7 +24,7 @@ use crate::{
 
 /// Ranges fetched side by side. Each has one request or job at a time.
 pub const STREAMS: usize = 8;
-/// Four of them are of rows, and the others of request records.
+/// Four of them are of rows, and the others of idempotency records.
 const ROW_BOUNDS: [&[u8]; 5] = [b"", &[0x20], &[0x40], &[0x60], layout::RECORDS];
 
 /// The donor is executing too. At this rate 10 GB take two and a half minutes.
@@ -33,24 +33,24 @@ const RESEND_AFTER: Duration = Duration::from_millis(700);
 const GIVE_UP_AFTER: Duration = Duration::from_secs(4);
 
 /// Asks both siblings for a checkpoint, until one makes an offer.
-pub struct Seeker {
+pub struct DonorSearch {
     session: u64,
     since: Time,
     next: Time,
 }
 
-/// A sibling's reply to a [`Seeker`].
+/// A sibling's reply to a [`DonorSearch`].
 pub struct Offer {
     pub donor: NodeId,
     pub session: u64,
     pub summary: Bytes,
 }
 
-pub struct Fetch {
+pub struct StateTransfer {
     pub donor: NodeId,
     ticket: u64,
     summary: Bytes,
-    mark: Mark,
+    watermark: Watermark,
     expected: StateHash,
     /// Of the ranges done so far.
     hash: StateHash,
@@ -75,18 +75,18 @@ enum Stage {
 
 enum Stream {
     AtDisk,
-    Asking { survey: Survey, first_asked: Time, ask_at: Time },
+    Asking { digest_scan: DigestScan, first_asked: Time, ask_at: Time },
     Done,
 }
 
-impl Seeker {
-    pub fn new(context: &mut Context) -> Seeker {
-        Seeker { session: context.random.u64(..), since: context.now, next: context.now }
+impl DonorSearch {
+    pub fn new(context: &mut Context) -> DonorSearch {
+        DonorSearch { session: context.random.u64(..), since: context.now, next: context.now }
     }
 
     pub fn poll(&mut self, context: &mut Context) {
         if context.now - self.since > 8 * GIVE_UP_AFTER {
-            *self = Seeker::new(context);
+            *self = DonorSearch::new(context);
         }
         if context.now >= self.next {
             for sibling in context.siblings() {
@@ -98,14 +98,14 @@ impl Seeker {
     }
 
     /// Starts fetching, if this is the offer that was asked for. No job may be running.
-    pub fn accept(&self, offer: Offer, context: &mut Context) -> Option<Fetch> {
+    pub fn accept(&self, offer: Offer, context: &mut Context) -> Option<StateTransfer> {
         let Offer { donor, session, summary } = offer;
         let label = Label::decode(&summary).ok().filter(|_| session == self.session)?;
-        tracing::warn!(%donor, epoch = %label.mark.through, "fetching a sibling's state");
-        context.counters.count(Event::FetchStarted);
+        tracing::warn!(%donor, epoch = %label.watermark.through, "fetching a sibling's state");
+        context.counters.count(Event::TransferStarted);
         let writes = vec![(layout::SUMMARY.into(), Some(FETCHING.into()))];
-        context.start(Work::Patch { stream: 0, writes, survey: None });
-        Some(Fetch {
+        context.start(Work::Patch { stream: 0, writes, digest_scan: None });
+        Some(StateTransfer {
             donor,
             ticket: ticket_for(&summary),
             summary,
@@ -113,7 +113,7 @@ impl Seeker {
                 .chain(label.record_quartiles.map(|expiry| layout::chunk_key(expiry, 0)))
                 .chain([layout::SUMMARY.into()])
                 .collect(),
-            mark: label.mark,
+            watermark: label.watermark,
             expected: label.stored_hash,
             hash: StateHash::default(),
             streams: std::array::from_fn(|_| Stream::AtDisk),
@@ -125,10 +125,10 @@ impl Seeker {
     }
 }
 
-impl Fetch {
+impl StateTransfer {
     /// That of the checkpoint being fetched. What comes after it must be kept meanwhile.
-    pub fn mark(&self) -> &Mark {
-        &self.mark
+    pub fn watermark(&self) -> &Watermark {
+        &self.watermark
     }
 
     pub fn is_finished(&self) -> bool {
@@ -153,19 +153,19 @@ impl Fetch {
     pub fn patched(
         &mut self,
         stream: usize,
-        survey: Option<Survey>,
+        digest_scan: Option<DigestScan>,
         context: &mut Context,
     ) -> Result<(), Fault> {
-        match (&self.stage, survey) {
+        match (&self.stage, digest_scan) {
             (Stage::Marking, _) => {
                 self.stage = Stage::Copying;
                 for (stream, from) in self.bounds[..STREAMS].iter().enumerate() {
                     self.patch(stream, Vec::new(), from.clone(), context);
                 }
             }
-            (Stage::Copying, Some(survey)) => {
+            (Stage::Copying, Some(digest_scan)) => {
                 let ask_at = self.paced_until.max(context.now);
-                self.streams[stream] = Stream::Asking { survey, first_asked: ask_at, ask_at };
+                self.streams[stream] = Stream::Asking { digest_scan, first_asked: ask_at, ask_at };
             }
             (Stage::Copying, None) => {
                 self.streams[stream] = Stream::Done;
@@ -187,17 +187,17 @@ impl Fetch {
         kept: Vec<bool>,
         context: &mut Context,
     ) {
-        let asked = |s: &Stream| matches!(s, Stream::Asking { survey, .. } if survey.from == from);
+        let asked = |s: &Stream| matches!(s, Stream::Asking { digest_scan, .. } if digest_scan.from == from);
         let Some(stream) = self.streams.iter().position(asked).filter(|_| ticket == self.ticket)
         else {
             return;
         };
-        let Stream::Asking { survey, .. } =
+        let Stream::Asking { digest_scan, .. } =
             std::mem::replace(&mut self.streams[stream], Stream::AtDisk)
         else {
             unreachable!("just matched")
         };
-        context.counters.add(Event::FetchedRows, rows.len());
+        context.counters.add(Event::TransferredRows, rows.len());
         let mut writes: Vec<Change> = Vec::with_capacity(rows.len());
         let bytes: usize = rows.iter().map(|(key, value)| key.len() + value.len()).sum();
         self.received_bytes += bytes as u64;
@@ -207,10 +207,11 @@ impl Fetch {
             self.hash += weight_of(&key, &value);
             writes.push((key, Some(value)));
         }
-        for (own, kept) in survey.rows.into_iter().zip(kept).filter(|(own, _)| own.key < until) {
+        for (own, kept) in digest_scan.rows.into_iter().zip(kept).filter(|(own, _)| own.key < until)
+        {
             if kept {
                 self.hash += own.weight;
-                context.counters.count(Event::FetchKeptRows);
+                context.counters.count(Event::TransferReusedRows);
             } else {
                 writes.push((own.key, None));
             }
@@ -225,10 +226,10 @@ impl Fetch {
 
     pub fn poll(&mut self, context: &mut Context) {
         for stream in &mut self.streams {
-            let Stream::Asking { survey, ask_at, .. } = stream else { continue };
+            let Stream::Asking { digest_scan, ask_at, .. } = stream else { continue };
             if context.now >= *ask_at {
                 *ask_at = context.now + RESEND_AFTER;
-                context.send(self.donor, request(self.ticket, survey));
+                context.send(self.donor, request(self.ticket, digest_scan));
             }
             context.wake_by(*ask_at);
         }
@@ -238,20 +239,21 @@ impl Fetch {
     fn patch(&self, stream: usize, writes: Vec<Change>, from: Blob, context: &mut Context) {
         let (to, chunk_bytes) =
             (self.bounds[stream + 1].clone(), context.settings.fetch_chunk_bytes);
-        let survey = (from < to).then(|| Survey { from, to, chunk_bytes, rows: Vec::new() });
-        context.start(Work::Patch { stream, writes, survey });
+        let digest_scan =
+            (from < to).then(|| DigestScan { from, to, chunk_bytes, rows: Vec::new() });
+        context.start(Work::Patch { stream, writes, digest_scan });
     }
 
     fn finish(&mut self, context: &mut Context) -> Result<(), Fault> {
         if self.hash != self.expected {
-            let Fetch { donor, hash, expected, .. } = self;
+            let StateTransfer { donor, hash, expected, .. } = self;
             return Err(Fault::Corrupt(format!(
                 "the rows of {donor} hash to {hash}, not {expected}"
             )));
         }
         self.stage = Stage::Finishing;
         let writes = vec![(layout::SUMMARY.into(), Some(self.summary[..].into()))];
-        context.start(Work::Patch { stream: 0, writes, survey: None });
+        context.start(Work::Patch { stream: 0, writes, digest_scan: None });
         Ok(())
     }
 }
@@ -262,7 +264,7 @@ pub fn ticket_for(summary: &[u8]) -> u64 {
     fingerprint(summary)
 }
 
-fn request(ticket: u64, survey: &Survey) -> Sibling {
-    let have = survey.rows.iter().map(|row| row.digest).collect();
-    Sibling::WantRows { ticket, from: survey.from.clone(), to: survey.to.clone(), have }
+fn request(ticket: u64, digest_scan: &DigestScan) -> Sibling {
+    let have = digest_scan.rows.iter().map(|row| row.digest).collect();
+    Sibling::WantRows { ticket, from: digest_scan.from.clone(), to: digest_scan.to.clone(), have }
 }

@@ -1,4 +1,4 @@
-//! Batches that this sequencer has proposed, until their verdicts are in.
+//! Batches that this sequencer has proposed, until their execution results are in.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -14,12 +14,12 @@ use super::{Handle, Outlook, Submission};
 use crate::context::Context;
 
 const BATCH_BYTES: usize = 512 << 10;
-const LEAST_PATIENCE: Duration = Duration::from_millis(40);
-/// Verdicts come from three replicas, so all three are rarely lost.
-const VERDICT_PATIENCE: Duration = Duration::from_millis(500);
+const MIN_TIMEOUT: Duration = Duration::from_millis(40);
+/// Execution results come from three replicas, so all three are rarely lost.
+const RESULT_TIMEOUT: Duration = Duration::from_millis(500);
 /// How long a lane that has let a batch down is passed over.
 const SUSPECT_FOR: Duration = Duration::from_millis(250);
-/// An answered batch stays this long, to compare the later copies of its verdicts.
+/// An answered batch stays this long, to compare the later copies of its execution results.
 const COMPARE_FOR: Duration = Duration::from_millis(200);
 pub const FORGET_AFTER: Duration = Duration::from_secs(10);
 
@@ -30,8 +30,8 @@ pub struct Leader {
     pub term: u64,
 }
 
-pub struct Flights {
-    by_number: BTreeMap<u64, Flight>,
+pub struct Proposals {
+    by_number: BTreeMap<u64, Proposal>,
     last_number: u64,
     /// By lane.
     suspect_until: Vec<Time>,
@@ -48,18 +48,17 @@ pub struct OrderingDelay {
     /// A moving average.
     pub usual: Duration,
     /// The least of the last few thousand batches, which is about what it takes with no queue.
-    pub least: Duration,
+    pub min: Duration,
 }
 
 impl OrderingDelay {
     fn observe(&mut self, delay: Duration) {
-        let crept_up =
-            if self.usual.is_zero() { delay } else { (self.least * 4095 + delay) / 4096 };
-        (self.usual, self.least) = ((self.usual * 15 + delay) / 16, delay.min(crept_up));
+        let crept_up = if self.usual.is_zero() { delay } else { (self.min * 4095 + delay) / 4096 };
+        (self.usual, self.min) = ((self.usual * 15 + delay) / 16, delay.min(crept_up));
     }
 }
 
-pub struct Flight {
+pub struct Proposal {
     lane: LaneId,
     term: u64,
     sent: Time,
@@ -77,13 +76,13 @@ pub struct Member {
     pub handle: Handle,
     pub allowance: Allowance,
     /// Its fingerprint, once it has come.
-    pub first_verdict: Option<u64>,
+    pub first_exec_result: Option<u64>,
 }
 
 /// A batch that is being filled.
 #[derive(Default)]
 pub struct Builder {
-    /// By partition, with crossing transactions under `None`, which sorts first.
+    /// By partition, with cross-partition transactions under `None`, which sorts first.
     sections: BTreeMap<Option<PartitionId>, (Vec<u8>, Vec<Member>)>,
     bytes: usize,
     /// The earliest of its requests'.
@@ -106,7 +105,7 @@ impl Builder {
         codec::append(txns, &Raw(&submission.encoded));
         let start = txns.len() - submission.encoded.len();
         Txn::set_allowance(&mut txns[start..], allowance);
-        members.push(Member { handle, allowance, first_verdict: None });
+        members.push(Member { handle, allowance, first_exec_result: None });
         self.bytes += submission.encoded.len();
         self.deadline = Some(self.deadline.map_or(deadline, |other| other.min(deadline)));
         self.retries = self.retries.max(retries);
@@ -121,9 +120,9 @@ impl Builder {
     }
 }
 
-impl Flights {
-    pub fn new(context: &Context) -> Flights {
-        Flights {
+impl Proposals {
+    pub fn new(context: &Context) -> Proposals {
+        Proposals {
             by_number: BTreeMap::new(),
             last_number: 0,
             suspect_until: vec![Time::default(); context.topology.lanes.into()],
@@ -158,7 +157,7 @@ impl Flights {
         let mut batch = Batch {
             id,
             deadline: builder.deadline.expect("a batch is not empty"),
-            crossing: Section::default(),
+            cross_partition: Section::default(),
             locals: Vec::new(),
             local_count: 0,
         };
@@ -171,7 +170,7 @@ impl Flights {
             };
             members.extend(of_section);
             match partition {
-                None => batch.crossing = section,
+                None => batch.cross_partition = section,
                 Some(partition) => {
                     batch.local_count += section.count;
                     batch.locals.push((partition, section));
@@ -182,7 +181,7 @@ impl Flights {
             leaders[lane.index()].expect("the lane was chosen for having a leader");
         context.send(node, Order::Propose { term, batch });
         let (sent, retries, unanswered) = (context.now, builder.retries, members.len());
-        let flight = Flight {
+        let proposal = Proposal {
             lane,
             term,
             sent,
@@ -192,7 +191,7 @@ impl Flights {
             members,
             unanswered,
         };
-        self.by_number.insert(self.last_number, flight);
+        self.by_number.insert(self.last_number, proposal);
     }
 
     pub fn note_epoch(&mut self, now: Time) {
@@ -200,47 +199,48 @@ impl Flights {
     }
 
     /// Notes that an epoch covers the batch.
-    pub fn cover(&mut self, number: u64, now: Time) -> Option<&Flight> {
-        let flight = self.by_number.get_mut(&number)?;
-        flight.covered = true;
-        self.delay.observe((now - flight.sent).min(VERDICT_PATIENCE));
-        Some(flight)
+    pub fn cover(&mut self, number: u64, now: Time) -> Option<&Proposal> {
+        let proposal = self.by_number.get_mut(&number)?;
+        proposal.covered = true;
+        self.delay.observe((now - proposal.sent).min(RESULT_TIMEOUT));
+        Some(proposal)
     }
 
     #[inline]
-    pub fn get(&mut self, number: u64) -> Option<&mut Flight> {
+    pub fn get(&mut self, number: u64) -> Option<&mut Proposal> {
         self.by_number.get_mut(&number)
     }
 
     /// The unanswered requests of batches that seem to be lost, each with its batch's number. Such a
     /// batch may still turn up, which the request's record makes harmless.
     pub fn write_off(&mut self, outlook: &Outlook, now: Time) -> Vec<(Handle, u64)> {
-        self.by_number.retain(|_, flight| match flight.unanswered {
-            0 => now - flight.sent < COMPARE_FOR + self.epoch_interval,
-            _ => !flight.written_off || now - flight.sent < FORGET_AFTER,
+        self.by_number.retain(|_, proposal| match proposal.unanswered {
+            0 => now - proposal.sent < COMPARE_FOR + self.epoch_interval,
+            _ => !proposal.written_off || now - proposal.sent < FORGET_AFTER,
         });
-        let least_patience = LEAST_PATIENCE.max(2 * self.epoch_interval);
+        let min_max_wait = MIN_TIMEOUT.max(2 * self.epoch_interval);
         let mut unanswered = Vec::new();
-        for (&number, flight) in
+        for (&number, proposal) in
             self.by_number.iter_mut().filter(|(_, f)| f.unanswered > 0 && !f.written_off)
         {
-            let backoff = 1 << flight.retries.min(3);
-            let deposed = outlook.leaders[flight.lane.index()]
-                .is_none_or(|leader| leader.term != flight.term);
+            let backoff = 1 << proposal.retries.min(3);
+            let deposed = outlook.leaders[proposal.lane.index()]
+                .is_none_or(|leader| leader.term != proposal.term);
             // A new leader usually has the batch. One more copy is worth the time that it may save,
             // but a copy for every election would swamp a lane that is overloaded already.
-            let lost = outlook.assembled_terms[flight.lane.index()] > flight.term;
+            let lost = outlook.assembled_terms[proposal.lane.index()] > proposal.term;
             let overdue =
-                self.progress_at - flight.sent > least_patience.max(4 * self.delay.usual) * backoff;
-            flight.written_off = match flight.covered {
-                true => now - flight.sent > VERDICT_PATIENCE * backoff + self.epoch_interval,
-                false => lost || overdue || (deposed && flight.retries == 0),
+                self.progress_at - proposal.sent > min_max_wait.max(4 * self.delay.usual) * backoff;
+            proposal.written_off = match proposal.covered {
+                true => now - proposal.sent > RESULT_TIMEOUT * backoff + self.epoch_interval,
+                false => lost || overdue || (deposed && proposal.retries == 0),
             };
-            if flight.written_off {
-                if !flight.covered && !deposed {
-                    self.suspect_until[flight.lane.index()] = now + SUSPECT_FOR;
+            if proposal.written_off {
+                if !proposal.covered && !deposed {
+                    self.suspect_until[proposal.lane.index()] = now + SUSPECT_FOR;
                 }
-                let members = flight.members.iter().filter(|member| member.first_verdict.is_none());
+                let members =
+                    proposal.members.iter().filter(|member| member.first_exec_result.is_none());
                 unanswered.extend(members.map(|member| (member.handle, number)));
             }
         }

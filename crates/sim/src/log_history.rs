@@ -11,7 +11,7 @@ use lockstep_model::{
     store::{Entry, EntryId},
 };
 
-pub struct Ledger {
+pub struct LogHistory {
     /// Every lane entry ever written, by its hash, with the id of the one before it.
     entries: HashMap<(LaneId, Digest), (Entry, EntryId)>,
     /// Every record ever written, with the entries of the epoch log that have held it.
@@ -22,9 +22,9 @@ pub struct Ledger {
     batches: HashSet<(NodeId, u64, u64)>,
 }
 
-impl Ledger {
-    pub fn new(topology: Topology) -> Ledger {
-        Ledger {
+impl LogHistory {
+    pub fn new(topology: Topology) -> LogHistory {
+        LogHistory {
             entries: HashMap::default(),
             candidates: BTreeMap::new(),
             history: vec![Digest::default()],
@@ -89,7 +89,7 @@ impl Ledger {
         let (epoch, head) = (record.epoch, &self.head);
         let step_ms = record.time.millis.checked_sub(head.time.millis);
         assert!(matches!(step_ms, Some(..=1000)), "log time goes back or leaps in epoch {epoch}");
-        assert!(record.horizon <= epoch, "the horizon is ahead of epoch {epoch}");
+        assert!(record.truncation_point <= epoch, "the truncation point is ahead of epoch {epoch}");
 
         let cuts = |lane: LaneId| (head.cuts[lane.index()], record.cuts[lane.index()]);
         let batches: Vec<Batch> =

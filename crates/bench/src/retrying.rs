@@ -24,9 +24,9 @@ pub fn resend_window(client: &Client) -> Duration {
 }
 
 #[derive(Clone, Copy)]
-pub struct Patient<'a> {
+pub struct Retrying<'a> {
     pub client: &'a Client,
-    pub patience: Duration,
+    pub max_wait: Duration,
 }
 
 pub enum Wanted {
@@ -34,10 +34,10 @@ pub enum Wanted {
     Prefix(Text),
 }
 
-impl Patient<'_> {
+impl Retrying<'_> {
     /// Sends the request under one id until it commits or aborts.
     pub async fn outcome(self, request: impl Into<Request>) -> Result<Answer> {
-        let (request, deadline) = (request.into().identified(), Instant::now() + self.patience);
+        let (request, deadline) = (request.into().identified(), Instant::now() + self.max_wait);
         // Set once a copy with an id may have run.
         let mut resend_until: Option<Instant> = None;
         loop {
@@ -55,7 +55,7 @@ impl Patient<'_> {
                 outcome @ (Answer::Committed(_) | Answer::Aborted(..)) => return Ok(outcome),
                 Answer::Refused(why) if !why.retryable => bail!("refused: {}", why.message),
                 other if Instant::now() > deadline => {
-                    bail!("still {other} after {:?}", self.patience)
+                    bail!("still {other} after {:?}", self.max_wait)
                 }
                 _ => tokio::time::sleep(PAUSE).await,
             }
@@ -68,7 +68,7 @@ impl Patient<'_> {
 
     /// A deploy needs every partition, and another share's loading may have put one behind.
     pub async fn deploy(self, name: &str, code: &'static [u8]) -> Result<()> {
-        let deadline = Instant::now() + self.patience;
+        let deadline = Instant::now() + self.max_wait;
         loop {
             match self.client.deploy(name, code).await {
                 Err(Error::NotCommitted(answer))

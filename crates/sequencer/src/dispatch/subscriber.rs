@@ -6,10 +6,10 @@ use std::{collections::VecDeque, time::Duration};
 use lockstep_model::{
     Digest, Epoch, LogTime, NodeId, Time,
     log::Stamp,
-    message::{Down, Feed, Trouble},
+    message::{Down, HealthIssue, Slices},
 };
 
-use super::Shelf;
+use super::SliceBuffer;
 use crate::{context::Context, epochs::Chain};
 
 const FEED_BYTES: usize = 128 << 10;
@@ -28,7 +28,7 @@ pub struct Subscriber {
     received: Stamp,
     outstanding: VecDeque<Outstanding>,
     outstanding_bytes: usize,
-    trouble: Option<Trouble>,
+    health_issue: Option<HealthIssue>,
     heard: Time,
     next_heartbeat: Time,
 }
@@ -48,7 +48,7 @@ impl Subscriber {
             received: Stamp::default(),
             outstanding: VecDeque::new(),
             outstanding_bytes: 0,
-            trouble: None,
+            health_issue: None,
             heard: Time::default(),
             next_heartbeat: Time::default(),
         }
@@ -58,10 +58,10 @@ impl Subscriber {
         &mut self,
         received: Stamp,
         admitted: Epoch,
-        trouble: Option<Trouble>,
+        health_issue: Option<HealthIssue>,
         now: Time,
     ) {
-        (self.received, self.trouble, self.heard) = (received, trouble, now);
+        (self.received, self.health_issue, self.heard) = (received, health_issue, now);
         self.cursor = self.cursor.max(received.epoch);
         while let Some(feed) = self.outstanding.pop_front_if(|feed| feed.through <= admitted) {
             self.outstanding_bytes -= feed.bytes;
@@ -76,30 +76,30 @@ impl Subscriber {
         !self.outstanding.is_empty()
     }
 
-    pub fn trouble(&self, now: Time) -> Option<&Trouble> {
+    pub fn health_issue(&self, now: Time) -> Option<&HealthIssue> {
         let late = self.outstanding.front().is_some_and(|feed| now - feed.sent > UNAVAILABLE_AFTER);
-        if late { Some(&Trouble::Unavailable) } else { self.trouble.as_ref() }
+        if late { Some(&HealthIssue::Unavailable) } else { self.health_issue.as_ref() }
     }
 
     pub fn feed(
         &mut self,
-        shelf: &Shelf,
+        slice_buffer: &SliceBuffer,
         chain: &Chain,
         assembled: Epoch,
         head: Option<Epoch>,
         context: &mut Context,
     ) {
-        if self.cursor < shelf.base() {
-            // Until every epoch is assembled, a stash may yet bring the slices back.
+        if self.cursor < slice_buffer.base() {
+            // Until every epoch is assembled, a copy-forward may yet bring the slices back.
             if head == Some(assembled) && context.is_due(self.next_heartbeat) {
                 self.next_heartbeat = context.now + HEARTBEAT_INTERVAL;
-                context.send(self.node, Down::Gone(shelf.base()));
+                context.send(self.node, Down::Gone(slice_buffer.base()));
             }
             return;
         }
         loop {
             let (mut slices, mut bytes) = (Vec::new(), 0);
-            let mut unsent = shelf.since(self.cursor).peekable();
+            let mut unsent = slice_buffer.since(self.cursor).peekable();
             let has_room = self.outstanding_bytes < WINDOW_BYTES;
             while let Some(slice) = unsent.next_if(|_| has_room && bytes < FEED_BYTES) {
                 bytes += slice.bytes();
@@ -108,7 +108,7 @@ impl Subscriber {
             if slices.is_empty() && !context.is_due(self.next_heartbeat) {
                 return;
             }
-            // Epochs behind the horizon, which only a stash holds, have no hash to check.
+            // Epochs behind the truncation point, which only a copy-forward holds, have no hash to check.
             let known = chain
                 .stamp_of(self.received.epoch)
                 .filter(|_| self.received.hash != Digest::default());
@@ -118,9 +118,10 @@ impl Subscriber {
             }
 
             let (epoch, time) = match (unsent.peek(), slices.last()) {
-                (None, _) => {
-                    (assembled, chain.get(assembled).expect("at or after the horizon").time)
-                }
+                (None, _) => (
+                    assembled,
+                    chain.get(assembled).expect("at or after the truncation point").time,
+                ),
                 (Some(_), Some(last)) => (last.epoch, last.time),
                 // The window is full. This moves nothing forward, so its time is not used.
                 (Some(_), None) => (self.cursor, LogTime::default()),
@@ -136,7 +137,7 @@ impl Subscriber {
             }
             context.send(
                 self.node,
-                Down::Feed(Feed { after: self.cursor, slices, through, time, head }),
+                Down::Slices(Slices { after: self.cursor, slices, through, time, head }),
             );
             (self.cursor, self.next_heartbeat) =
                 (self.cursor.max(epoch), context.now + HEARTBEAT_INTERVAL);

@@ -55,7 +55,7 @@ enum Occasion {
     RouteFailed,
 }
 
-struct Dispatcher {
+struct Multiplexer {
     routes: Vec<Route>,
     /// The routes that have refused the token since they were last open, and their words.
     denials: BTreeMap<usize, String>,
@@ -63,7 +63,7 @@ struct Dispatcher {
     agenda: BinaryHeap<Reverse<(Instant, u64)>>,
     next_sequence: u64,
     default_timeout: Duration,
-    longest_timeout: Duration,
+    max_timeout: Duration,
     /// A moving average of the time from sending a copy to its outcome.
     usual_wait: Duration,
     /// In requests submitted.
@@ -89,12 +89,12 @@ pub(crate) async fn run(
             routes.push(Route::new(node.name.clone(), lane, node.zone));
         }
     }
-    let mut dispatcher = Dispatcher::new(routes, default_timeout, longest_timeout(&nodes.cluster));
+    let mut multiplexer = Multiplexer::new(routes, default_timeout, max_timeout(&nodes.cluster));
     let mut ticks = tokio::time::interval(TICK);
     ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
     let (mut batch, mut open, mut last_tick) = (Vec::new(), true, Instant::now());
 
-    while open || !dispatcher.pending.is_empty() {
+    while open || !multiplexer.pending.is_empty() {
         let mut ticked = false;
         let mut event = tokio::select! {
             count = inbox.recv_many(&mut batch, 8 * RUN), if open => {
@@ -102,47 +102,47 @@ pub(crate) async fn run(
                 None
             }
             event = events.recv() => event,
-            _ = ticks.tick(), if dispatcher.is_busy() => {
+            _ = ticks.tick(), if multiplexer.is_busy() => {
                 ticked = true;
                 None
             }
         };
-        dispatcher.now = Instant::now();
+        multiplexer.now = Instant::now();
         while let Some((route, event)) = event.take().or_else(|| events.try_recv().ok()) {
-            dispatcher.on_event(route, event);
+            multiplexer.on_event(route, event);
         }
-        dispatcher.admit(&mut batch);
+        multiplexer.admit(&mut batch);
         if ticked {
             // After a stall of this process, answers may be waiting unread: the silence is ours.
-            if dispatcher.now - last_tick < QUIET_MIN / 2 {
-                dispatcher.hedge_around_quiet_routes();
+            if multiplexer.now - last_tick < QUIET_MIN / 2 {
+                multiplexer.hedge_around_quiet_routes();
             }
-            dispatcher.review_due();
-            last_tick = dispatcher.now;
+            multiplexer.review_due();
+            last_tick = multiplexer.now;
         }
-        dispatcher.routes.iter_mut().for_each(Route::flush);
-        room.add_permits(std::mem::take(&mut dispatcher.ended));
+        multiplexer.routes.iter_mut().for_each(Route::flush);
+        room.add_permits(std::mem::take(&mut multiplexer.ended));
     }
 }
 
 /// Retries must end well before the record of a first attempt can expire.
-fn longest_timeout(cluster: &api::Cluster) -> Duration {
+fn max_timeout(cluster: &api::Cluster) -> Duration {
     match cluster.request_ttl_s {
         0 => TIMEOUT_MAX,
         ttl_s => TIMEOUT_MAX.min(Duration::from_secs(ttl_s.into()) / 2),
     }
 }
 
-impl Dispatcher {
-    fn new(routes: Vec<Route>, default_timeout: Duration, longest_timeout: Duration) -> Dispatcher {
-        Dispatcher {
+impl Multiplexer {
+    fn new(routes: Vec<Route>, default_timeout: Duration, max_timeout: Duration) -> Multiplexer {
+        Multiplexer {
             routes,
             denials: BTreeMap::new(),
             pending: HashMap::default(),
             agenda: BinaryHeap::new(),
             next_sequence: 0,
             default_timeout,
-            longest_timeout,
+            max_timeout,
             usual_wait: Duration::ZERO,
             hedge_credit: 0,
             stalled: false,
@@ -176,7 +176,7 @@ impl Dispatcher {
             }
             let timeout = submission.request.timeout.unwrap_or(self.default_timeout);
             let pending =
-                Pending::new(submission, taken_at, self.now + timeout.min(self.longest_timeout));
+                Pending::new(submission, taken_at, self.now + timeout.min(self.max_timeout));
             self.next_sequence += 1;
             self.hedge_credit = (self.hedge_credit + 1).min(HEDGES_SAVED * REQUESTS_PER_HEDGE);
             self.pending.insert(self.next_sequence, pending);

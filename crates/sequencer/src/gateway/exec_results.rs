@@ -1,8 +1,8 @@
 //! What comes back for a batch: first the epoch that covers it, which makes its requests *saved*,
-//! and then three copies of each verdict. The first is acted on, and the others are compared with it.
+//! and then three copies of each execution result. The first is acted on, and the others are compared with it.
 
 use lockstep_model::{
-    Allowance, Epoch, Event, Position, Verdict,
+    Allowance, Epoch, Event, ExecResult, Position,
     codec::{self, Raw},
     log::{BatchId, Offsets},
     message::{Addressed, fingerprint},
@@ -10,7 +10,7 @@ use lockstep_model::{
 
 use super::{
     Answer, Gateway, Handle, Refusal, Stage, Wait,
-    flights::{FORGET_AFTER, Member},
+    proposals::{FORGET_AFTER, Member},
     reply,
 };
 use crate::context::Context;
@@ -27,15 +27,15 @@ impl Gateway {
         batches: Vec<(BatchId, Offsets)>,
         context: &mut Context,
     ) {
-        self.flights.note_epoch(context.now);
+        self.proposals.note_epoch(context.now);
         for (id, offsets) in batches {
-            let Some(flight) = (id.boot == context.boot)
-                .then(|| self.flights.cover(id.number, context.now))
+            let Some(proposal) = (id.boot == context.boot)
+                .then(|| self.proposals.cover(id.number, context.now))
                 .flatten()
             else {
                 continue;
             };
-            for (&Member { handle, allowance, .. }, ordinal) in flight.members.iter().zip(0..) {
+            for (&Member { handle, allowance, .. }, ordinal) in proposal.members.iter().zip(0..) {
                 // A run that may turn out stale, or pass its allowance, promises nothing.
                 let request = self.requests.find(handle).filter(|_| allowance == Allowance::FULL);
                 let Some(request) = request.filter(|request| request.recon.is_none()) else {
@@ -44,37 +44,42 @@ impl Gateway {
                 let position = *request
                     .saved
                     .get_or_insert(Position { epoch, index: offsets.index_of(ordinal) });
-                if let Some(token) =
-                    request.token.take_if(|_| request.submission.wait == Wait::Saved)
+                if let Some(submission_id) =
+                    request.submission_id.take_if(|_| request.submission.wait == Wait::Saved)
                 {
                     request.expires = context.now + FORGET_AFTER;
-                    reply(token, Answer::Saved(position), context);
+                    reply(submission_id, Answer::Saved(position), context);
                 }
             }
         }
     }
 
-    pub fn hear_verdicts(&mut self, verdicts: &[u8], context: &mut Context) {
-        for Addressed { boot, batch: number, ordinal, cost, verdict: Raw(verdict) } in
-            codec::each(verdicts)
+    pub fn hear_exec_results(&mut self, exec_results: &[u8], context: &mut Context) {
+        for Addressed { boot, batch: number, ordinal, cost, exec_result: Raw(exec_result) } in
+            codec::each(exec_results)
         {
-            let Some(flight) = self.flights.get(number).filter(|_| boot == context.boot) else {
+            let Some(proposal) = self.proposals.get(number).filter(|_| boot == context.boot) else {
                 continue;
             };
-            let Member { handle, allowance, first_verdict } = &mut flight.members[ordinal as usize];
-            let copy = fingerprint(verdict);
-            match *first_verdict {
+            let Member { handle, allowance, first_exec_result } =
+                &mut proposal.members[ordinal as usize];
+            let copy = fingerprint(exec_result);
+            match *first_exec_result {
                 Some(first) if first == copy => {}
                 Some(_) => {
-                    tracing::error!(number, ordinal, "two replicas gave different verdicts");
+                    tracing::error!(
+                        number,
+                        ordinal,
+                        "two replicas gave different execution results"
+                    );
                     context.counters.count(Event::CopiesDiffered);
                 }
                 None => {
-                    *first_verdict = Some(copy);
-                    flight.unanswered -= 1;
+                    *first_exec_result = Some(copy);
+                    proposal.unanswered -= 1;
                     let (handle, raised) = (*handle, allowance.raised_by(LEVELS_PER_RAISE));
-                    let verdict = codec::decode(verdict).expect("a replica encoded this");
-                    self.decide(handle, number, verdict, cost, raised, context);
+                    let exec_result = codec::decode(exec_result).expect("a replica encoded this");
+                    self.decide(handle, number, exec_result, cost, raised, context);
                 }
             }
         }
@@ -85,16 +90,16 @@ impl Gateway {
         &mut self,
         handle: Handle,
         number: u64,
-        verdict: Verdict,
+        exec_result: ExecResult,
         cost: Allowance,
         raised: Allowance,
         context: &mut Context,
     ) {
         let Some(request) = self.requests.find(handle) else { return };
         let (slot, is_latest_copy) = (handle.slot as usize, request.stage == Stage::Sent(number));
-        match verdict {
-            Verdict::Decided(..) => self.admission.learn(&request.submission, cost),
-            Verdict::OverAllowance => self.admission.learn(&request.submission, raised),
+        match exec_result {
+            ExecResult::Decided(..) => self.admission.learn(&request.submission, cost),
+            ExecResult::OverAllowance => self.admission.learn(&request.submission, raised),
             _ => {}
         }
         if let Some(charge) = request.charge.take_if(|_| is_latest_copy) {
@@ -106,40 +111,40 @@ impl Gateway {
                 &mut context.counters,
             );
         }
-        match verdict {
-            Verdict::Decided(position, outcome) => {
+        match exec_result {
+            ExecResult::Decided(position, outcome) => {
                 self.finish(slot, Answer::Decided(position, outcome), context)
             }
             // Another copy could still run, once the other request's record has expired.
-            Verdict::IdReused if request.live_copies > 1 => {
+            ExecResult::IdReused if request.live_copies > 1 => {
                 self.finish(slot, Answer::Unknown, context)
             }
-            Verdict::IdReused => self.finish(slot, Answer::Refused(Refusal::IdReused), context),
-            Verdict::Expired => {
+            ExecResult::IdReused => self.finish(slot, Answer::Refused(Refusal::IdReused), context),
+            ExecResult::Expired => {
                 context.counters.count(Event::ExpiredCopy);
                 request.live_copies -= 1;
                 self.retry(handle, number, context);
             }
-            Verdict::OverAllowance | Verdict::Stale(_) if !is_latest_copy => {
+            ExecResult::OverAllowance | ExecResult::Stale(_) if !is_latest_copy => {
                 request.live_copies -= 1
             }
-            Verdict::OverAllowance | Verdict::Stale(_) if request.token.is_none() => {
+            ExecResult::OverAllowance | ExecResult::Stale(_) if request.submission_id.is_none() => {
                 self.finish(slot, Answer::Unknown, context)
             }
-            Verdict::OverAllowance => {
+            ExecResult::OverAllowance => {
                 context.counters.count(Event::AllowanceRaised);
                 request.live_copies -= 1;
-                request.least_allowance = raised.max(cost);
-                self.scout_or_enqueue(slot, context);
+                request.min_allowance = raised.max(cost);
+                self.start_recon_or_enqueue(slot, context);
             }
-            Verdict::Stale(wanted) => {
+            ExecResult::Stale(wanted) => {
                 context.counters.count(Event::StaleRun);
                 request.live_copies -= 1;
                 let recon = request.recon.as_mut().expect("only reconnaissance goes stale");
                 if !recon.went_stale(wanted) && request.live_copies == 0 {
                     return self.finish(slot, Answer::Refused(Refusal::Stale), context);
                 }
-                self.end_scouting(slot, context);
+                self.end_recon(slot, context);
             }
         }
     }

@@ -8,22 +8,22 @@ use lockstep_model::{blob, store::Write};
 
 use super::{layout, packed::PackedRow};
 
-pub struct Journal {
+pub struct WriteBuffer {
     /// By the first byte of the stored key. Each holds packed rows, oldest first.
     piles: Vec<Vec<u8>>,
     bytes: usize,
 }
 
-impl Journal {
-    pub fn new() -> Journal {
-        Journal { piles: vec![Vec::new(); layout::RECORDS[0].into()], bytes: 0 }
+impl WriteBuffer {
+    pub fn new() -> WriteBuffer {
+        WriteBuffer { piles: vec![Vec::new(); layout::RECORDS[0].into()], bytes: 0 }
     }
 
     /// Leaves it empty, with room for as much again: all piles would outgrow theirs at one moment.
-    pub fn take(&mut self) -> Journal {
+    pub fn take(&mut self) -> WriteBuffer {
         let usual = self.bytes / self.piles.len() * 2;
         let room = |pile: &Vec<u8>| Vec::with_capacity(pile.len().min(usual) / 8 * 9);
-        let next = Journal { piles: self.piles.iter().map(room).collect(), bytes: 0 };
+        let next = WriteBuffer { piles: self.piles.iter().map(room).collect(), bytes: 0 };
         std::mem::replace(self, next)
     }
 

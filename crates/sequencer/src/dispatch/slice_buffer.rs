@@ -2,7 +2,7 @@
 //!
 //! After a restart they are assembled again from the log, so the log must be kept for as long as
 //! they are. A partition that is down would therefore fill every lane's disk. But little is ordered
-//! for it while it is down, so its lane *stashes* its slices: writes them at the head of the log,
+//! for it while it is down, so its lane *copy-forwards* its slices: writes them at the head of the log,
 //! again and again, letting the rest be trimmed. If the lane itself is down, its deputy does that.
 
 use std::{
@@ -10,27 +10,27 @@ use std::{
     time::Duration,
 };
 
-use lockstep_model::{Epoch, Event, LaneId, PartitionId, Time, log::Stash, slice::Slice};
+use lockstep_model::{Epoch, Event, LaneId, PartitionId, Time, log::CopyForward, slice::Slice};
 
 use crate::context::Context;
 
-/// Paces a stash at about 25 MB/s, so that it does not delay the lane's batches.
+/// Paces a copy-forward at about 25 MB/s, so that it does not delay the lane's batches.
 const ENTRY_BYTES: usize = 256 << 10;
 const ENTRY_INTERVAL: Duration = Duration::from_millis(10);
 
 #[derive(Default)]
-pub struct Shelf {
+pub struct SliceBuffer {
     /// Every slice after this epoch that has been assembled, and is not empty, is here.
     base: Epoch,
     slices: VecDeque<Slice>,
-    /// The slices up to here are in a stash that an epoch covers.
-    stashed: Epoch,
+    /// The slices up to here are in a copy-forward that an epoch covers.
+    copied_forward: Epoch,
     /// The entries so far of each pass that was seen from its first, by the lane that writes it.
     /// A lane and its deputy may both be writing one.
-    unstashing: BTreeMap<LaneId, Stash>,
+    unstashing: BTreeMap<LaneId, CopyForward>,
 }
 
-/// A stash that is being written.
+/// A copy-forward that is being written.
 pub struct Pass {
     pub term: u64,
     pub partition: PartitionId,
@@ -41,17 +41,17 @@ pub struct Pass {
     written_at: Option<Time>,
 }
 
-impl Shelf {
-    pub fn after(base: Epoch) -> Shelf {
-        Shelf { base, ..Shelf::default() }
+impl SliceBuffer {
+    pub fn after(base: Epoch) -> SliceBuffer {
+        SliceBuffer { base, ..SliceBuffer::default() }
     }
 
     pub fn base(&self) -> Epoch {
         self.base
     }
 
-    pub fn stashed(&self) -> Epoch {
-        self.stashed
+    pub fn copied_forward(&self) -> Epoch {
+        self.copied_forward
     }
 
     pub fn push(&mut self, slice: Slice) {
@@ -88,8 +88,8 @@ impl Shelf {
         }
     }
 
-    /// Takes in an assembled entry of a stash. The last one fills in what a restart has lost.
-    pub fn unstash(&mut self, writer: LaneId, entry: Stash, context: &mut Context) {
+    /// Takes in an assembled entry of a copy-forward. The last one fills in what a restart has lost.
+    pub fn unstash(&mut self, writer: LaneId, entry: CopyForward, context: &mut Context) {
         let is_last = entry.last;
         if entry.first {
             self.unstashing.insert(writer, entry);
@@ -97,25 +97,27 @@ impl Shelf {
             assert_eq!((pass.after, pass.through), (entry.after, entry.through), "two passes mix");
             pass.slices.extend(entry.slices);
         }
-        let Some(stash) = is_last.then(|| self.unstashing.remove(&writer)).flatten() else {
+        let Some(copy_forward) = is_last.then(|| self.unstashing.remove(&writer)).flatten() else {
             return;
         };
-        self.stashed = self.stashed.max(stash.through);
-        if stash.after < self.base && self.base <= stash.through {
-            context.counters.count(Event::StashRestored);
-            let feeder = context.topology.feeder_of(stash.partition);
-            let is_handed_back = feeder == context.lane && writer != feeder;
-            context.counters.add(Event::DeputyStashRestored, usize::from(is_handed_back));
-            for slice in stash.slices.into_iter().rev().filter(|slice| slice.epoch <= self.base) {
+        self.copied_forward = self.copied_forward.max(copy_forward.through);
+        if copy_forward.after < self.base && self.base <= copy_forward.through {
+            context.counters.count(Event::CopyForwardRestored);
+            let dispatcher = context.topology.dispatcher_of(copy_forward.partition);
+            let is_handed_back = dispatcher == context.lane && writer != dispatcher;
+            context.counters.add(Event::DeputyCopyForwardRestored, usize::from(is_handed_back));
+            for slice in
+                copy_forward.slices.into_iter().rev().filter(|slice| slice.epoch <= self.base)
+            {
                 self.slices.push_front(slice);
             }
-            self.base = stash.after;
+            self.base = copy_forward.after;
         }
     }
 }
 
 impl Pass {
-    pub fn next_entry(&mut self, context: &mut Context) -> Option<Stash> {
+    pub fn next_entry(&mut self, context: &mut Context) -> Option<CopyForward> {
         let left = self.slices.as_mut()?;
         if self.written_at.is_some_and(|at| !context.is_due(at + ENTRY_INTERVAL)) {
             return None;
@@ -128,7 +130,7 @@ impl Pass {
         let first = self.written_at.replace(context.now).is_none();
         let last = self.slices.take_if(|left| left.is_empty()).is_some();
         context.wake_by(context.now + ENTRY_INTERVAL);
-        Some(Stash {
+        Some(CopyForward {
             partition: self.partition,
             after: self.after,
             through: self.through,

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 const HISTORY_EPOCHS: usize = 16_384;
 /// Behind an epoch that stays open, finished ones are merged beyond this many.
-const MOST_UNMERGED: usize = 4096;
+const MAX_UNMERGED: usize = 4096;
 
 /// Why a replica cannot give its hash at some epoch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -24,13 +24,13 @@ pub enum NoHash {
     NotServing,
 }
 
-pub struct Ledger {
+pub struct HashHistory {
     sums: Sums,
     /// Each hash holds from its epoch until the next entry's. Never empty.
     history: VecDeque<(Epoch, Option<StateHash>)>,
 }
 
-/// What a checkpoint holds of the ledger.
+/// What a checkpoint holds of the hash history.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Sums {
     /// Every task up to here has finished.
@@ -62,9 +62,9 @@ impl Sums {
     }
 }
 
-impl Ledger {
-    pub fn new(sums: Sums) -> Ledger {
-        Ledger { history: VecDeque::from([(sums.complete, Some(sums.hash))]), sums }
+impl HashHistory {
+    pub fn new(sums: Sums) -> HashHistory {
+        HashHistory { history: VecDeque::from([(sums.complete, Some(sums.hash))]), sums }
     }
 
     pub fn sums(&self) -> &Sums {
@@ -114,7 +114,7 @@ impl Ledger {
         }
         sums.complete = sums.tallies.first_key_value().map_or(admitted, |(open, _)| open.back(1));
         self.history.drain(..self.history.len().saturating_sub(HISTORY_EPOCHS));
-        if sums.tallies.len() > MOST_UNMERGED && admitted.0.is_multiple_of(64) {
+        if sums.tallies.len() > MAX_UNMERGED && admitted.0.is_multiple_of(64) {
             self.merge_finished();
         }
     }
@@ -142,20 +142,20 @@ mod tests {
 
     #[test]
     fn an_epoch_that_waits_on_a_dead_partition_costs_bounded_memory_and_no_wrong_hash() {
-        let mut ledger = Ledger::new(Sums::default());
-        ledger.admit(Epoch(1), LogTime::default(), 1);
+        let mut hash_history = HashHistory::new(Sums::default());
+        hash_history.admit(Epoch(1), LogTime::default(), 1);
         for epoch in (2..=50_000).map(Epoch) {
-            ledger.admit(epoch, LogTime::default(), 1);
-            ledger.finish_tasks(epoch, 1, StateHash(1));
-            ledger.settle(epoch);
-            assert!(ledger.sums.tallies.len() <= MOST_UNMERGED + 64);
+            hash_history.admit(epoch, LogTime::default(), 1);
+            hash_history.finish_tasks(epoch, 1, StateHash(1));
+            hash_history.settle(epoch);
+            assert!(hash_history.sums.tallies.len() <= MAX_UNMERGED + 64);
         }
-        assert_eq!(ledger.hash_at(Epoch(2)), Err(NoHash::NotYet));
+        assert_eq!(hash_history.hash_at(Epoch(2)), Err(NoHash::NotYet));
 
-        ledger.finish_tasks(Epoch(1), 1, StateHash(1));
-        ledger.settle(Epoch(50_000));
-        assert_eq!(ledger.hash_at(Epoch(1)), Ok(StateHash(1)));
-        assert_eq!(ledger.hash_at(Epoch(100)), Err(NoHash::Forgotten));
-        assert_eq!(ledger.hash_at(Epoch(49_999)), Ok(StateHash(49_999)));
+        hash_history.finish_tasks(Epoch(1), 1, StateHash(1));
+        hash_history.settle(Epoch(50_000));
+        assert_eq!(hash_history.hash_at(Epoch(1)), Ok(StateHash(1)));
+        assert_eq!(hash_history.hash_at(Epoch(100)), Err(NoHash::Forgotten));
+        assert_eq!(hash_history.hash_at(Epoch(49_999)), Ok(StateHash(49_999)));
     }
 }

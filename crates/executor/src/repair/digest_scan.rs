@@ -1,4 +1,4 @@
-//! The two disk scans of a state fetch. The fetcher surveys a range of its own store and sends the
+//! The two disk scans of a state transfer. The fetcher surveys a range of its own store and sends the
 //! rows' digests; the donor scans the same range and sends only the rows that are not among them.
 
 use std::{ops::Range, sync::Arc};
@@ -17,15 +17,15 @@ const SCAN_CHUNKS: usize = 4;
 const ROW_OVERHEAD_BYTES: usize = 64;
 
 /// A range of the fetcher's store, and once run, what is in it.
-pub struct Survey {
+pub struct DigestScan {
     pub from: Blob,
     /// Running may bring this closer.
     pub to: Blob,
     pub chunk_bytes: usize,
-    pub rows: Vec<Surveyed>,
+    pub rows: Vec<Digests>,
 }
 
-pub struct Surveyed {
+pub struct Digests {
     pub key: Blob,
     pub digest: Digest,
     pub weight: StateHash,
@@ -52,7 +52,7 @@ pub fn weight_of(key: &[u8], value: &[u8]) -> StateHash {
             weight
         }
         // The label vouches for these.
-        None if key.starts_with(layout::PIECES) => StateHash::default(),
+        None if key.starts_with(layout::FRAGMENTS) => StateHash::default(),
         None => hash_of_chunk(value).unwrap_or_default(),
     }
 }
@@ -63,8 +63,8 @@ fn digest_of(key: &[u8], value: &[u8]) -> Digest {
     Digest::of(&[&(key.len() as u32).to_le_bytes(), key, value])
 }
 
-impl Survey {
-    pub fn run(mut self, store: &dyn View) -> Result<Survey, Fault> {
+impl DigestScan {
+    pub fn run(mut self, store: &dyn View) -> Result<DigestScan, Fault> {
         let (mut scanned, end) = (0, self.to.clone());
         store.scan(&self.from, &end, &mut |key, value| {
             if scanned >= self.chunk_bytes * SCAN_CHUNKS {
@@ -73,7 +73,7 @@ impl Survey {
             }
             scanned += key.len() + value.len() + ROW_OVERHEAD_BYTES;
             let (digest, weight) = (digest_of(key, value), weight_of(key, value));
-            self.rows.push(Surveyed { key: key.into(), digest, weight });
+            self.rows.push(Digests { key: key.into(), digest, weight });
             true
         })?;
         Ok(self)

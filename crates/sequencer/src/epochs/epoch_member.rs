@@ -20,28 +20,28 @@ use crate::{
 
 /// The most that log time moves in one epoch, whatever the leader's clock does. With epochs
 /// as long as this, log time runs slightly slow, which only makes request ids last longer.
-const LONGEST_STEP: Duration = Duration::from_secs(1);
+const MAX_STEP: Duration = Duration::from_secs(1);
 /// The most that an epoch is stretched for a contended loan's sake, and how long that takes to fade.
-const LONGEST_STRETCH: Duration = Duration::from_millis(10);
+const MAX_STRETCH: Duration = Duration::from_millis(10);
 const STRETCH_FADES_IN: Duration = Duration::from_secs(1);
-const MOST_UNCOMMITTED: u64 = 16;
+const MAX_UNCOMMITTED: u64 = 16;
 /// After a takeover only the newest epochs are announced. Whoever lacks more asks.
-const MOST_ANNOUNCED: usize = 32;
+const MAX_ANNOUNCED: usize = 32;
 
-pub struct Cutter {
+pub struct EpochMember {
     pub group: Group,
     /// By lane: the best cut reported, and how much of the log its partitions have released.
     cuts: Vec<Cut>,
     releasable: Vec<Epoch>,
     fences: Vec<(LaneId, u64)>,
-    reign: Option<Reign>,
+    leader_state: Option<LeaderState>,
     /// When epochs will be back to their usual length.
     stretched_until: Time,
-    /// The horizon that the log has been trimmed to.
+    /// The truncation point that the log has been trimmed to.
     trimmed: Epoch,
 }
 
-struct Reign {
+struct LeaderState {
     term: u64,
     /// The newest record in the log, committed or not.
     last: EpochRecord,
@@ -51,16 +51,16 @@ struct Reign {
     announced: u64,
 }
 
-impl Cutter {
+impl EpochMember {
     /// `None` if this sequencer is not a member.
-    pub fn new(stored: StoredLog, trusted: bool, context: &Context) -> Option<Cutter> {
+    pub fn new(stored: StoredLog, trusted: bool, context: &Context) -> Option<EpochMember> {
         let (members, lanes) = (context.topology.epoch_members(), context.topology.lanes.into());
-        members.contains(&context.me).then(|| Cutter {
+        members.contains(&context.me).then(|| EpochMember {
             group: Group::new(LogId::Epochs, members, 0, stored, trusted, context),
             cuts: vec![Cut::default(); lanes],
             releasable: vec![Epoch(0); lanes],
             fences: Vec::new(),
-            reign: None,
+            leader_state: None,
             stretched_until: context.now,
             trimmed: Epoch(0),
         })
@@ -93,8 +93,8 @@ impl Cutter {
 
     /// Stretches epochs to the time that a contended loan takes to come back.
     pub fn hear_cycle(&mut self, cycle: Duration, context: &Context) {
-        let stretch = cycle.saturating_sub(context.settings.epoch_interval).min(LONGEST_STRETCH);
-        let fades_in = STRETCH_FADES_IN.mul_f64(stretch.div_duration_f64(LONGEST_STRETCH));
+        let stretch = cycle.saturating_sub(context.settings.epoch_interval).min(MAX_STRETCH);
+        let fades_in = STRETCH_FADES_IN.mul_f64(stretch.div_duration_f64(MAX_STRETCH));
         self.stretched_until = self.stretched_until.max(context.now + fades_in);
     }
 
@@ -108,17 +108,17 @@ impl Cutter {
         self.group.poll(context);
         self.trim(chain.oldest().epoch, context);
         if !self.group.is_leader() {
-            self.reign = None;
+            self.leader_state = None;
             self.fences.clear();
             return;
         }
-        let mut reign = match self.reign.take() {
-            Some(reign) if reign.term == self.group.term() => reign,
-            _ => self.begin_reign(context),
+        let mut leader_state = match self.leader_state.take() {
+            Some(leader_state) if leader_state.term == self.group.term() => leader_state,
+            _ => self.begin_leader_state(context),
         };
-        self.announce(&mut reign, chain, context);
-        self.cut(&mut reign, context);
-        self.reign = Some(reign);
+        self.announce(&mut leader_state, chain, context);
+        self.cut(&mut leader_state, context);
+        self.leader_state = Some(leader_state);
     }
 
     /// The newest record in this member's log, committed or not.
@@ -126,9 +126,9 @@ impl Cutter {
         self.group.log().from(0).rev().find_map(|(_, entry)| EpochRecord::of(entry))
     }
 
-    fn begin_reign(&self, context: &Context) -> Reign {
+    fn begin_leader_state(&self, context: &Context) -> LeaderState {
         let log = self.group.log();
-        Reign {
+        LeaderState {
             term: self.group.term(),
             last: self.newest_record().unwrap_or_else(|| EpochRecord::genesis(context.topology)),
             cut_at: Time::default(),
@@ -137,39 +137,39 @@ impl Cutter {
         }
     }
 
-    fn cut(&mut self, reign: &mut Reign, context: &mut Context) {
-        let (now, last) = (context.now, &reign.last);
+    fn cut(&mut self, leader_state: &mut LeaderState, context: &mut Context) {
+        let (now, last) = (context.now, &leader_state.last);
         let moves = |lane: usize| {
             let (cut, old) = (self.cuts[lane].entry, last.cuts[lane].entry);
             generation_of(cut.term) == last.generations[lane] && cut.index > old.index
         };
         let has_news = (0..self.cuts.len()).any(moves) || !self.fences.is_empty();
-        let stretch = LONGEST_STRETCH
-            .mul_f64((self.stretched_until - now).div_duration_f64(STRETCH_FADES_IN));
+        let stretch =
+            MAX_STRETCH.mul_f64((self.stretched_until - now).div_duration_f64(STRETCH_FADES_IN));
         let interval = if has_news {
             context.settings.epoch_interval + stretch
         } else {
             context.settings.idle_epoch_interval()
         };
-        let uncommitted = self.group.log().last().index - reign.announced;
-        if !context.is_due(reign.cut_at + interval)
-            || (uncommitted >= MOST_UNCOMMITTED && reign.cut_at != Time::default())
+        let uncommitted = self.group.log().last().index - leader_state.announced;
+        if !context.is_due(leader_state.cut_at + interval)
+            || (uncommitted >= MAX_UNCOMMITTED && leader_state.cut_at != Time::default())
         {
             return;
         }
 
-        let elapsed = Duration::from_millis((now - reign.clock).as_millis() as u64);
+        let elapsed = Duration::from_millis((now - leader_state.clock).as_millis() as u64);
         let releasable = self.releasable.iter().copied().min().expect("there is a lane");
         let mut record = EpochRecord {
             epoch: last.epoch.next(),
-            time: last.time + elapsed.min(LONGEST_STEP),
+            time: last.time + elapsed.min(MAX_STEP),
             previous: last.stamp().hash,
             cuts: (0..self.cuts.len())
                 .map(|l| if moves(l) { self.cuts[l] } else { last.cuts[l] })
                 .collect(),
             generations: last.generations.clone(),
             fences: Vec::new(),
-            horizon: releasable.clamp(last.horizon, last.epoch),
+            truncation_point: releasable.clamp(last.truncation_point, last.epoch),
         };
         for (lane, nonce) in self.fences.drain(..) {
             record.generations[lane.index()] = last.generations[lane.index()] + 1;
@@ -177,24 +177,26 @@ impl Cutter {
         }
         context.counters.count(Event::EpochCut);
         self.group.propose(codec::encode(&record).into(), context);
-        (reign.last, reign.cut_at, reign.clock) = (record, now, reign.clock + elapsed);
+        (leader_state.last, leader_state.cut_at, leader_state.clock) =
+            (record, now, leader_state.clock + elapsed);
         context.wake_by(now + context.settings.idle_epoch_interval());
     }
 
     /// Releases the epochs that have been committed.
-    fn announce(&mut self, reign: &mut Reign, chain: &Chain, context: &mut Context) {
+    fn announce(&mut self, leader_state: &mut LeaderState, chain: &Chain, context: &mut Context) {
         let Some(committed) =
-            self.group.committed_as_leader().filter(|id| id.index > reign.announced)
+            self.group.committed_as_leader().filter(|id| id.index > leader_state.announced)
         else {
             return;
         };
         let log = self.group.log();
-        let new = log.from(reign.announced + 1).take_while(|(id, _)| id.index <= committed.index);
+        let new =
+            log.from(leader_state.announced + 1).take_while(|(id, _)| id.index <= committed.index);
         let records: Vec<_> = new.filter_map(|(_, entry)| EpochRecord::of(entry)).collect();
-        let oldest = reign.announced <= log.base().index;
-        reign.announced = committed.index;
+        let oldest = leader_state.announced <= log.base().index;
+        leader_state.announced = committed.index;
 
-        let newest = &records[records.len().saturating_sub(MOST_ANNOUNCED)..];
+        let newest = &records[records.len().saturating_sub(MAX_ANNOUNCED)..];
         for node in
             context.topology.sequencers().filter(|&node| node != context.me).collect::<Vec<_>>()
         {
@@ -208,9 +210,9 @@ impl Cutter {
         context.send(context.me, Order::Epochs { records, oldest, from_leader: true });
     }
 
-    /// Keeps the horizon's own record, which holds the cuts that replay starts from.
-    fn trim(&mut self, horizon: Epoch, context: &mut Context) {
-        if std::mem::replace(&mut self.trimmed, horizon) == horizon {
+    /// Keeps the truncation point's own record, which holds the cuts that replay starts from.
+    fn trim(&mut self, truncation_point: Epoch, context: &mut Context) {
+        if std::mem::replace(&mut self.trimmed, truncation_point) == truncation_point {
             return;
         }
         let records = self
@@ -218,7 +220,9 @@ impl Cutter {
             .log()
             .from(0)
             .filter_map(|(id, entry)| Some((id.index, EpochRecord::of(entry)?)));
-        if let Some((index, _)) = records.take_while(|(_, record)| record.epoch < horizon).last() {
+        if let Some((index, _)) =
+            records.take_while(|(_, record)| record.epoch < truncation_point).last()
+        {
             self.group.trim(index, context);
         }
     }

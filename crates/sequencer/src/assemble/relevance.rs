@@ -1,21 +1,21 @@
-//! Which of an epoch's crossing transactions a lane has to plan.
+//! Which of an epoch's cross-partition transactions a lane has to plan.
 //!
 //! If every lane planned them all, that work would grow with the square of the cluster. But a
-//! transaction's plan depends only on its *circle*, those that a chain of shared tags or request ids
-//! links it to, and concerns only the partitions that they name. Finding the circles takes a hash of
-//! each tag, and no key is copied. Two hashes that collide only make a circle larger.
+//! transaction's plan depends only on its *component*, those that a chain of shared tags or request ids
+//! links it to, and concerns only the partitions that they name. Finding the components takes a hash of
+//! each tag, and no key is copied. Two hashes that collide only make a component larger.
 
 use lockstep_model::{
     HashMap, LaneId, Slot, Topology, codec, message::fingerprint, tag_of, txn::Outline,
 };
 
-use super::{circles::Circles, plan::Crossing};
+use super::{components::Components, plan::CrossPartition};
 
-/// Of the encoded `txns`, those that run everywhere, and those whose circle names a partition that
+/// Of the encoded `txns`, those that run everywhere, and those whose component names a partition that
 /// `lane` feeds.
-pub fn sift(txns: &[&[u8]], lane: LaneId, topology: Topology) -> Vec<Crossing> {
+pub fn sift(txns: &[&[u8]], lane: LaneId, topology: Topology) -> Vec<CrossPartition> {
     let mut first_users = HashMap::with_capacity_and_hasher(3 * txns.len(), Default::default());
-    let mut circles = Circles::new(txns.len());
+    let mut components = Components::new(txns.len());
     let mut concerned = vec![false; txns.len()];
     let (mut first_loans, mut next_loan) = (Vec::with_capacity(txns.len()), 0);
     for (index, txn) in txns.iter().enumerate() {
@@ -25,8 +25,8 @@ pub fn sift(txns: &[&[u8]], lane: LaneId, topology: Topology) -> Vec<Crossing> {
         concerned[index] = outline.everywhere;
 
         let mut meet = |name: &[u8], slot| {
-            circles.join(index, *first_users.entry(fingerprint(name)).or_insert(index));
-            concerned[index] |= topology.feeder_of(topology.partition_of_slot(slot)) == lane;
+            components.join(index, *first_users.entry(fingerprint(name)).or_insert(index));
+            concerned[index] |= topology.dispatcher_of(topology.partition_of_slot(slot)) == lane;
         };
         let mut last_tag = None;
         for tag in outline.accesses.iter().map(|(key, ..)| tag_of(key)) {
@@ -40,13 +40,13 @@ pub fn sift(txns: &[&[u8]], lane: LaneId, topology: Topology) -> Vec<Crossing> {
     }
 
     for index in 0..txns.len() {
-        concerned[circles.first(index)] |= concerned[index];
+        concerned[components.first(index)] |= concerned[index];
     }
-    let kept = (0..txns.len()).filter(|&index| concerned[circles.first(index)]);
-    kept.map(|index| Crossing {
+    let kept = (0..txns.len()).filter(|&index| concerned[components.first(index)]);
+    kept.map(|index| CrossPartition {
         index,
         first_loan: first_loans[index],
-        footprint: codec::decode(txns[index]).expect("it has an outline"),
+        read_write_set: codec::decode(txns[index]).expect("it has an outline"),
     })
     .collect()
 }
@@ -96,8 +96,8 @@ mod tests {
             let lends = plan(&all, TOPOLOGY).lends;
             assert!(lends.is_sorted_by(|(_, one), (_, next)| one.loan < next.loan));
             for lane in TOPOLOGY.all_lanes() {
-                let is_fed = |partition: PartitionId| TOPOLOGY.feeder_of(partition) == lane;
-                let own_share = |txns: &[Crossing]| {
+                let is_fed = |partition: PartitionId| TOPOLOGY.dispatcher_of(partition) == lane;
+                let own_share = |txns: &[CrossPartition]| {
                     let mut plan = plan(txns, TOPOLOGY);
                     plan.lends.retain(|(home, _)| is_fed(*home));
                     let hosts = txns.iter().map(|txn| txn.index).zip(plan.hosts);

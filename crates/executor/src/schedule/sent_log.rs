@@ -1,15 +1,15 @@
-//! The parcels that this partition has sent, kept for receivers that replay.
+//! The row sets that this partition has sent, kept for receivers that replay.
 //!
 //! The log alone cannot replay a partition: it also needs its old loans and returns, and their
 //! sender has moved on. So the sender keeps them, in its checkpoints too, until the receiver's
-//! [`Mark`] passes them. Replicas drop them at different times, so they are not in the state hash.
+//! [`Watermark`] passes them. Replicas drop them at different times, so they are not in the state hash.
 //!
 //! A receiver that has used many checkpoints early. If too much is kept even so, sequencers are told
-//! to admit nothing that would add to it: see [`Kept::full`]. Long before that, they refuse only
+//! to admit nothing that would add to it: see [`SentLog::full`]. Long before that, they refuse only
 //! the tenant that causes it: see [`Senders`].
 //!
-//! A shared loan can be as large as all its users' allowances together, and so can its return. So a large parcel is only kept, and
-//! its receiver asks for it a piece at a time.
+//! A shared loan can be as large as all its users' allowances together, and so can its return. So a large row set is only kept, and
+//! its receiver asks for it a fragment at a time.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -17,22 +17,22 @@ use bytes::Bytes;
 use lockstep_model::{
     Epoch, PartitionId, Tenant, Topology,
     codec::{self, Raw},
-    message::{Mark, Piece, fingerprint},
-    slice::ParcelId,
+    message::{Fragment, Watermark, fingerprint},
+    slice::LoanId,
 };
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 const CHUNK_BYTES: usize = 16 << 10;
 const REPLY_BYTES: usize = 4 << 20;
-/// Each piece is as large as all before it, within these bounds. So a request that is repeated
-/// while the sender is busy costs little, and Raft's messages never wait long behind a piece.
-const FIRST_PIECE_BYTES: usize = 1 << 10;
-const MOST_PIECE_BYTES: usize = 512 << 10;
-/// At this many times its room, a sender takes part in no new crossing transaction.
+/// Each fragment is as large as all before it, within these bounds. So a request that is repeated
+/// while the sender is busy costs little, and Raft's messages never wait long behind a fragment.
+const FIRST_FRAGMENT_BYTES: usize = 1 << 10;
+const MAX_FRAGMENT_BYTES: usize = 512 << 10;
+/// At this many times its room, a sender takes part in no new cross-partition transaction.
 const OVERRUN: usize = 2;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Kept(BTreeMap<PartitionId, Pile>);
+pub struct SentLog(BTreeMap<PartitionId, Pile>);
 
 /// What was sent to one partition. It is in chunks so that a checkpoint can share them.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -40,18 +40,18 @@ struct Pile {
     sealed: VecDeque<Chunk<Bytes>>,
     open: Option<Chunk<Vec<u8>>>,
     /// With their fingerprints.
-    large: BTreeMap<ParcelId, (u64, Bytes)>,
-    dropped: Mark,
+    large: BTreeMap<LoanId, (u64, Bytes)>,
+    dropped: Watermark,
 }
 
-/// A run of parcels, in no particular order, and the span of their epochs.
+/// A run of row sets, in no particular order, and the span of their epochs.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(bound = "B: AsRef<[u8]> + From<Bytes>")]
 struct Chunk<B> {
     first: Epoch,
     last: Epoch,
     #[serde(serialize_with = "as_bytes", deserialize_with = "from_bytes")]
-    parcels: B,
+    row_sets: B,
 }
 
 /// A `Vec` would go one byte at a time, to the same result.
@@ -63,44 +63,49 @@ fn from_bytes<'a, B: From<Bytes>, D: Deserializer<'a>>(input: D) -> Result<B, D:
     Bytes::deserialize(input).map(B::from)
 }
 
-impl Kept {
+impl SentLog {
     #[inline]
-    pub fn keep(&mut self, to: PartitionId, id: ParcelId, parcel: &[u8]) {
-        self.0.entry(to).or_default().keep(id, parcel);
+    pub fn keep(&mut self, to: PartitionId, id: LoanId, row_set: &[u8]) {
+        self.0.entry(to).or_default().keep(id, row_set);
     }
 
-    pub fn keep_large(&mut self, to: PartitionId, id: ParcelId, parcel: Bytes) {
-        self.0.entry(to).or_default().large.insert(id, (fingerprint(&parcel), parcel));
+    pub fn keep_large(&mut self, to: PartitionId, id: LoanId, row_set: Bytes) {
+        self.0.entry(to).or_default().large.insert(id, (fingerprint(&row_set), row_set));
     }
 
-    /// A piece of the first large parcel among the `wanted`.
-    pub fn find_piece(&self, to: PartitionId, wanted: &[ParcelId], offset: u64) -> Option<Piece> {
+    /// A fragment of the first large row set among the `wanted`.
+    pub fn find_fragment(
+        &self,
+        to: PartitionId,
+        wanted: &[LoanId],
+        offset: u64,
+    ) -> Option<Fragment> {
         let large = &self.0.get(&to)?.large;
-        let (&id, (fingerprint, parcel)) = wanted.iter().find_map(|id| large.get_key_value(id))?;
-        let start = parcel.len().min(offset as usize);
-        let end = parcel.len().min(start + start.clamp(FIRST_PIECE_BYTES, MOST_PIECE_BYTES));
-        let (bytes, last) = (parcel.slice(start..end), end == parcel.len());
-        Some(Piece { id, fingerprint: *fingerprint, offset: start as u64, bytes, last })
+        let (&id, (fingerprint, row_set)) = wanted.iter().find_map(|id| large.get_key_value(id))?;
+        let start = row_set.len().min(offset as usize);
+        let end = row_set.len().min(start + start.clamp(FIRST_FRAGMENT_BYTES, MAX_FRAGMENT_BYTES));
+        let (bytes, last) = (row_set.slice(start..end), end == row_set.len());
+        Some(Fragment { id, fingerprint: *fingerprint, offset: start as u64, bytes, last })
     }
 
-    /// The small ones of the `wanted` parcels, ascending, that are here, and any that is gone
+    /// The small ones of the `wanted` row sets, ascending, that are here, and any that is gone
     /// for good.
-    pub fn find(&self, to: PartitionId, wanted: &[ParcelId]) -> (Vec<u8>, Option<ParcelId>) {
+    pub fn find(&self, to: PartitionId, wanted: &[LoanId]) -> (Vec<u8>, Option<LoanId>) {
         let (Some(pile), Some(first), Some(last)) =
             (self.0.get(&to), wanted.first(), wanted.last())
         else {
             return (Vec::new(), None);
         };
-        let sealed = pile.sealed.iter().map(|chunk| (chunk.first, chunk.last, &chunk.parcels[..]));
-        let open = pile.open.iter().map(|chunk| (chunk.first, chunk.last, &chunk.parcels[..]));
+        let sealed = pile.sealed.iter().map(|chunk| (chunk.first, chunk.last, &chunk.row_sets[..]));
+        let open = pile.open.iter().map(|chunk| (chunk.first, chunk.last, &chunk.row_sets[..]));
         let chunks = sealed.chain(open).filter(|c| c.0 <= last.epoch && c.1 >= first.epoch);
 
         let is_large = |id| pile.large.contains_key(id);
         let (mut reply, mut found) = (Vec::new(), Vec::from_iter(wanted.iter().map(is_large)));
-        for (id, parcel) in chunks.flat_map(|chunk| codec::each::<(ParcelId, &[u8])>(chunk.2)) {
+        for (id, row_set) in chunks.flat_map(|chunk| codec::each::<(LoanId, &[u8])>(chunk.2)) {
             let Ok(at) = wanted.binary_search(&id) else { continue };
             if !std::mem::replace(&mut found[at], true) && reply.len() < REPLY_BYTES {
-                codec::append(&mut reply, &(id, Raw(parcel)));
+                codec::append(&mut reply, &(id, Raw(row_set)));
             }
         }
         let gone =
@@ -108,11 +113,11 @@ impl Kept {
         (reply, gone.map(|(&id, _)| id))
     }
 
-    /// Drops what the receivers' marks, by partition, have passed.
-    pub fn trim(&mut self, marks: &[Mark]) {
+    /// Drops what the receivers' watermarks, by partition, have passed.
+    pub fn trim(&mut self, watermarks: &[Watermark]) {
         for (to, pile) in &mut self.0 {
-            if let Some(mark) = marks.get(to.index()) {
-                pile.trim(mark);
+            if let Some(watermark) = watermarks.get(to.index()) {
+                pile.trim(watermark);
             }
         }
     }
@@ -136,7 +141,7 @@ impl Kept {
     }
 }
 
-/// On whose behalf parcels have been sent lately. Parcels are dropped by the chunk, so a tenant's
+/// On whose behalf row sets have been sent lately. Row sets are dropped by the chunk, so a tenant's
 /// part of what is kept is estimated from its part of what was sent.
 #[derive(Default)]
 pub struct Senders {
@@ -150,10 +155,10 @@ impl Senders {
     }
 
     /// Forgets the oldest, in proportion, down to what is still kept.
-    pub fn scale_to(&mut self, kept_bytes: usize) {
+    pub fn scale_to(&mut self, sent_log_bytes: usize) {
         let sent_bytes: usize = self.recent_bytes.values().sum();
         self.recent_bytes.retain(|_, bytes| {
-            *bytes = (*bytes as u128 * kept_bytes.min(sent_bytes) as u128
+            *bytes = (*bytes as u128 * sent_log_bytes.min(sent_bytes) as u128
                 / sent_bytes.max(1) as u128) as usize;
             *bytes > 0
         });
@@ -168,43 +173,48 @@ impl Senders {
 
 impl Pile {
     fn bytes(&self) -> usize {
-        let sealed = self.sealed.iter().map(|chunk| chunk.parcels.len());
-        let open = self.open.iter().map(|chunk| chunk.parcels.len());
-        sealed.chain(open).chain(self.large.values().map(|(_, parcel)| parcel.len())).sum()
+        let sealed = self.sealed.iter().map(|chunk| chunk.row_sets.len());
+        let open = self.open.iter().map(|chunk| chunk.row_sets.len());
+        sealed.chain(open).chain(self.large.values().map(|(_, row_set)| row_set.len())).sum()
     }
 
     #[inline]
-    fn keep(&mut self, id: ParcelId, parcel: &[u8]) {
-        let new = || Chunk { first: id.epoch, last: id.epoch, parcels: Vec::new() };
+    fn keep(&mut self, id: LoanId, row_set: &[u8]) {
+        let new = || Chunk { first: id.epoch, last: id.epoch, row_sets: Vec::new() };
         let open = self.open.get_or_insert_with(new);
         (open.first, open.last) = (open.first.min(id.epoch), open.last.max(id.epoch));
-        codec::append(&mut open.parcels, &(id, Raw(parcel)));
-        if open.parcels.len() >= CHUNK_BYTES {
+        codec::append(&mut open.row_sets, &(id, Raw(row_set)));
+        if open.row_sets.len() >= CHUNK_BYTES {
             self.seal();
         }
     }
 
     fn seal(&mut self) {
-        if let Some(Chunk { first, last, parcels }) = self.open.take() {
-            self.sealed.push_back(Chunk { first, last, parcels: Bytes::copy_from_slice(&parcels) });
+        if let Some(Chunk { first, last, row_sets }) = self.open.take() {
+            self.sealed.push_back(Chunk {
+                first,
+                last,
+                row_sets: Bytes::copy_from_slice(&row_sets),
+            });
         }
     }
 
-    fn trim(&mut self, mark: &Mark) {
-        let mark = mark.union(&self.dropped);
-        if mark == self.dropped {
+    fn trim(&mut self, watermark: &Watermark) {
+        let watermark = watermark.union(&self.dropped);
+        if watermark == self.dropped {
             return;
         }
-        self.dropped = mark.clone();
-        self.large.retain(|id, _| !mark.covers(id.epoch));
+        self.dropped = watermark.clone();
+        self.large.retain(|id, _| !watermark.covers(id.epoch));
         self.seal();
         for chunk in std::mem::take(&mut self.sealed) {
-            if chunk.last > mark.through {
+            if chunk.last > watermark.through {
                 self.sealed.push_back(chunk);
-            } else if mark.open.iter().any(|epoch| (chunk.first..=chunk.last).contains(epoch)) {
-                let parcels = codec::each::<(ParcelId, &[u8])>(&chunk.parcels);
-                for (id, parcel) in parcels.filter(|(id, _)| !mark.covers(id.epoch)) {
-                    self.keep(id, parcel);
+            } else if watermark.open.iter().any(|epoch| (chunk.first..=chunk.last).contains(epoch))
+            {
+                let row_sets = codec::each::<(LoanId, &[u8])>(&chunk.row_sets);
+                for (id, row_set) in row_sets.filter(|(id, _)| !watermark.covers(id.epoch)) {
+                    self.keep(id, row_set);
                 }
             }
         }
@@ -219,11 +229,11 @@ mod tests {
 
     #[test]
     fn a_receiver_that_never_checkpoints_shuts_out_only_itself_until_the_room_is_overrun() {
-        let mut kept = Kept::default();
+        let mut sent_log = SentLog::default();
         let mut send = |to, epoch, bytes| {
-            let id = ParcelId { epoch: Epoch(epoch), loan: LoanNumber(0) };
-            kept.keep(PartitionId(to), id, &vec![0; bytes]);
-            let full = kept.full(4000, Topology { partitions: 4, lanes: 1 });
+            let id = LoanId { epoch: Epoch(epoch), loan: LoanNumber(0) };
+            sent_log.keep(PartitionId(to), id, &vec![0; bytes]);
+            let full = sent_log.full(4000, Topology { partitions: 4, lanes: 1 });
             full.iter().map(|to| to.index()).collect::<Vec<_>>()
         };
         assert!(send(1, 1, 3000).is_empty());

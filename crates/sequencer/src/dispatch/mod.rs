@@ -1,0 +1,320 @@
+//! The partitions that this lane feeds: their slices, their replicas' subscriptions, the row sets
+//! between them, and how much of the log they still need.
+
+mod router;
+mod slice_buffer;
+mod subscriber;
+mod watermarks;
+
+use std::{collections::BTreeMap, time::Duration};
+
+use lockstep_model::{
+    Epoch, Event, LaneId, NodeId, PartitionId, Time, Zone,
+    log::{CopyForward, LaneEntry},
+    message::{Down, HealthIssue, Up, Watermark},
+    slice::Slice,
+    store::EntryId,
+};
+pub use router::Router;
+use slice_buffer::{Pass, SliceBuffer};
+use subscriber::Subscriber;
+use watermarks::Reports;
+
+use crate::{context::Context, epochs::Chain, lane::Lane};
+
+const WATERMARKS_INTERVAL: Duration = Duration::from_secs(1);
+/// A partition that holds back the truncation point by this many replay windows has its slices copied forward.
+const COPY_FORWARD_AFTER_WINDOWS: u64 = 3;
+
+pub struct Dispatcher {
+    partitions: BTreeMap<PartitionId, FedPartition>,
+    /// For every partition of the cluster.
+    watermarks: Vec<Watermark>,
+    next_watermarks: Time,
+    /// For a leader: the entry in which it last proposed watermarks, and when it may again.
+    proposed_watermarks: (EntryId, Time),
+    /// Since the epoch leader was last told.
+    pub max_cycle: Option<Duration>,
+    /// For a leader: the pass that it is writing or waiting to see assembled.
+    pass: Option<Pass>,
+}
+
+struct FedPartition {
+    slice_buffer: SliceBuffer,
+    reports: Reports,
+    /// The last epoch that holds the partition's newest watermark.
+    marked_in: Epoch,
+    /// By zone.
+    subscribers: [Option<Subscriber>; 3],
+}
+
+impl Dispatcher {
+    /// `lane` is this sequencer's own, or the ward that it stands in for.
+    pub fn new(lane: LaneId, context: &Context) -> Dispatcher {
+        let fed = || FedPartition {
+            slice_buffer: SliceBuffer::default(),
+            reports: Reports::new(context.now),
+            marked_in: Epoch(0),
+            subscribers: Default::default(),
+        };
+        Dispatcher {
+            partitions: context.topology.fed_by(lane).map(|partition| (partition, fed())).collect(),
+            watermarks: vec![Watermark::default(); context.topology.partitions.into()],
+            next_watermarks: context.now,
+            proposed_watermarks: (EntryId::default(), context.now),
+            max_cycle: None,
+            pass: None,
+        }
+    }
+
+    /// Starts again after `epoch`, the ones before having been trimmed.
+    pub fn restart_after(&mut self, epoch: Epoch) {
+        self.partitions.values_mut().for_each(|fed| fed.slice_buffer = SliceBuffer::after(epoch));
+    }
+
+    pub fn buffer(
+        &mut self,
+        slices: Vec<(PartitionId, Slice)>,
+        copy_forwards: Vec<(LaneId, CopyForward)>,
+        context: &mut Context,
+    ) {
+        for (partition, slice) in slices {
+            self.fed(partition).slice_buffer.push(slice);
+        }
+        for (writer, copy_forward) in copy_forwards {
+            self.fed(copy_forward.partition).slice_buffer.unstash(writer, copy_forward, context);
+        }
+    }
+
+    pub fn receive(
+        &mut self,
+        partition: PartitionId,
+        zone: Zone,
+        message: Up,
+        context: &mut Context,
+    ) {
+        let Some(fed) = self.partitions.get_mut(&partition) else { return };
+        match message {
+            Up::Pull { received, admitted, rewind, health_issue } => {
+                let subscriber = &mut fed.subscribers[zone.index()];
+                subscriber.take_if(|_| rewind);
+                let subscriber = subscriber
+                    .get_or_insert_with(|| Subscriber::new(NodeId::Replica(partition, zone)));
+                subscriber.pulled(received, admitted, health_issue, context.now);
+            }
+            Up::Cycle(cycle) => self.max_cycle = self.max_cycle.max(Some(cycle)),
+            Up::Checkpoint { watermark, durable } => {
+                fed.reports.hear(zone, watermark, durable, context.now)
+            }
+        }
+    }
+
+    /// Writes new watermarks to the log, if this sequencer leads. It must have assembled every epoch, up
+    /// to the lane's entry `covered`: each watermark rests on the one before, so none may be unknown.
+    pub fn propose_watermarks(&mut self, lane: &mut Lane, covered: EntryId, context: &mut Context) {
+        let (term, (last, next)) = (lane.group.term(), self.proposed_watermarks);
+        let knows_all = covered.term == term && (last.term != term || last.index <= covered.index);
+        if !lane.group.is_leader()
+            || !knows_all
+            || self.partitions.is_empty()
+            || !context.is_due(next)
+        {
+            return;
+        }
+        let watermarks = self.partitions.iter().map(|(&partition, fed)| {
+            let current = &self.watermarks[partition.index()];
+            (
+                partition,
+                fed.reports
+                    .watermark(current, context)
+                    .map_or(current.clone(), |new| new.union(current)),
+            )
+        });
+        lane.append(&LaneEntry::Watermarks(watermarks.collect()), context);
+        self.proposed_watermarks =
+            (lane.group.log().last(), context.now + watermarks_interval(context));
+    }
+
+    /// Takes in the watermarks, of any lanes, that an epoch holds.
+    pub fn apply_watermarks(
+        &mut self,
+        epoch: Epoch,
+        watermarks: Vec<(PartitionId, Watermark)>,
+        context: &mut Context,
+    ) {
+        for (partition, watermark) in watermarks {
+            // A deputy repeats the watermarks that it knows, and its ward may have written newer ones
+            // meanwhile. The newer ones must stay in force, and must stay in the log.
+            if !watermark.includes(&self.watermarks[partition.index()]) {
+                context.counters.count(Event::StaleWatermarkIgnored);
+                continue;
+            }
+            if let Some(fed) = self.partitions.get_mut(&partition) {
+                fed.slice_buffer.trim(watermark.through);
+                fed.marked_in = epoch;
+            }
+            self.watermarks[partition.index()] = watermark;
+        }
+    }
+
+    /// The epoch up to which this lane's partitions can do without the log. The newest watermarks stay in
+    /// it, for a sequencer that restarts.
+    pub fn releasable(&self, assembled: Epoch) -> Epoch {
+        let partitions = self.partitions.iter();
+        let released = partitions.map(|(&id, fed)| self.released_by(id).min(fed.marked_in.back(1)));
+        released.min().unwrap_or(assembled)
+    }
+
+    /// The replicas of a partition that subscribe here.
+    pub fn subscribers(&self, partition: PartitionId) -> impl Iterator<Item = NodeId> {
+        let subscribers =
+            self.partitions.get(&partition).into_iter().flat_map(|fed| &fed.subscribers);
+        subscribers.flatten().map(|subscriber| subscriber.node)
+    }
+
+    /// Each partition whose best subscriber is in ill health.
+    pub fn health_issues(&self, now: Time) -> Vec<(PartitionId, HealthIssue)> {
+        let troubled = self.partitions.iter().filter_map(|(&partition, fed)| {
+            let health_issues =
+                fed.subscribers.iter().flatten().map(|subscriber| subscriber.health_issue(now));
+            let best = HealthIssue::mildest(health_issues.collect::<Option<Vec<_>>>()?.into_iter());
+            Some((partition, best.clone()))
+        });
+        troubled.collect()
+    }
+
+    /// Whether some replica has slices that it has not acknowledged.
+    pub fn is_busy(&self) -> bool {
+        self.partitions
+            .values()
+            .flat_map(|fed| &fed.subscribers)
+            .flatten()
+            .any(Subscriber::owes_ack)
+    }
+
+    /// Sends what has been assembled. `head` is the newest epoch, if this sequencer is in touch.
+    pub fn feed(
+        &mut self,
+        chain: &Chain,
+        assembled: Epoch,
+        head: Option<Epoch>,
+        context: &mut Context,
+    ) {
+        let send_watermarks = context.now >= self.next_watermarks;
+        if send_watermarks {
+            self.next_watermarks = context.now + watermarks_interval(context);
+        }
+        for fed in self.partitions.values_mut() {
+            for envelope in &mut fed.subscribers {
+                envelope.take_if(|subscriber| subscriber.has_lapsed(context.now));
+                let Some(subscriber) = envelope else { continue };
+                subscriber.feed(&fed.slice_buffer, chain, assembled, head, context);
+                if send_watermarks {
+                    context.send(subscriber.node, Down::Watermarks(self.watermarks.clone()));
+                }
+            }
+        }
+    }
+
+    /// Writes the next entry of a copy-forward, if this sequencer leads and a partition needs one. No
+    /// earlier copy-forward may be missing from the slice buffer: see `Assembler::has_recovered_skipped`.
+    pub fn copy_forward(&mut self, lane: &mut Lane, assembled: Epoch, context: &mut Context) {
+        let term = lane.group.term();
+        let released = self.pass.as_ref().map(|pass| self.released_by(pass.partition));
+        self.pass.take_if(|pass| pass.term != term || released >= Some(pass.through));
+        if !lane.group.is_leader() {
+            return;
+        }
+        if self.pass.is_none() {
+            let overdue =
+                assembled.back(COPY_FORWARD_AFTER_WINDOWS * context.settings.replay_epochs);
+            let laggard =
+                self.partitions.iter().min_by_key(|&(&partition, _)| self.released_by(partition));
+            let laggard = laggard.filter(|&(&partition, _)| self.released_by(partition) < overdue);
+            self.pass = laggard
+                .map(|(&partition, fed)| fed.slice_buffer.start_pass(partition, assembled, term));
+        }
+        if let Some(copy_forward) = self.pass.as_mut().and_then(|pass| pass.next_entry(context)) {
+            context.counters.count(Event::CopiedForward);
+            lane.append(&LaneEntry::CopyForward(copy_forward), context);
+        }
+    }
+
+    fn released_by(&self, partition: PartitionId) -> Epoch {
+        self.watermarks[partition.index()]
+            .through
+            .max(self.partitions[&partition].slice_buffer.copied_forward())
+    }
+
+    fn fed(&mut self, partition: PartitionId) -> &mut FedPartition {
+        self.partitions.get_mut(&partition).expect("assembled for this lane")
+    }
+}
+
+fn watermarks_interval(context: &Context) -> Duration {
+    WATERMARKS_INTERVAL.min(context.settings.checkpoint_interval)
+}
+
+#[cfg(test)]
+mod tests {
+    use lockstep_model::{LogTime, Settings, Topology};
+
+    use super::*;
+
+    const WARD: LaneId = LaneId(0);
+    const DEPUTY: LaneId = LaneId(1);
+    const PARTITION: PartitionId = PartitionId(0);
+
+    fn dispatcher_of_the_ward() -> (Dispatcher, Context) {
+        let (me, topology) =
+            (NodeId::Sequencer(WARD, Zone(0)), Topology { partitions: 1, lanes: 2 });
+        let context = Context::new(me, topology, Settings::default(), 1, Time::default());
+        (Dispatcher::new(WARD, &context), context)
+    }
+
+    /// One of the two entries of a pass over epochs 1 and 2, with the slice of that epoch.
+    fn copy_forward_entry(epoch: u64) -> CopyForward {
+        let slice = Slice {
+            epoch: Epoch(epoch),
+            time: LogTime::default(),
+            lends: Default::default(),
+            hosted: Default::default(),
+            cross_partition: 0,
+            locals: Vec::new(),
+        };
+        let (after, through, first, last) = (Epoch(0), Epoch(50), epoch == 1, epoch == 2);
+        CopyForward { partition: PARTITION, after, through, first, last, slices: vec![slice] }
+    }
+
+    #[test]
+    fn a_stale_watermark_from_the_deputy_neither_replaces_the_newest_nor_releases_its_epoch() {
+        let (mut dispatcher, mut context) = dispatcher_of_the_ward();
+        let watermark =
+            |through| vec![(PARTITION, Watermark { through: Epoch(through), open: Vec::new() })];
+        dispatcher.apply_watermarks(Epoch(20), watermark(10), &mut context);
+        dispatcher.apply_watermarks(Epoch(30), watermark(5), &mut context);
+        assert_eq!(dispatcher.releasable(Epoch(60)), Epoch(10));
+
+        // A copy-forward frees the log up to epoch 50, but a restart still needs the watermark in epoch 20.
+        let copy_forward = [1, 2].map(|epoch| (DEPUTY, copy_forward_entry(epoch)));
+        dispatcher.buffer(Vec::new(), copy_forward.into(), &mut context);
+        assert_eq!(dispatcher.releasable(Epoch(60)), Epoch(19));
+        dispatcher.apply_watermarks(Epoch(55), watermark(10), &mut context);
+        assert_eq!(dispatcher.releasable(Epoch(60)), Epoch(50));
+    }
+
+    #[test]
+    fn passes_that_a_lane_and_its_deputy_write_at_the_same_time_do_not_mix() {
+        let (mut dispatcher, mut context) = dispatcher_of_the_ward();
+        dispatcher.restart_after(Epoch(40));
+        let entries = [(WARD, 1), (DEPUTY, 1), (WARD, 2)];
+        let entries = entries.map(|(writer, epoch)| match writer {
+            WARD => (writer, copy_forward_entry(epoch)),
+            _ => (writer, CopyForward { slices: Vec::new(), ..copy_forward_entry(epoch) }),
+        });
+        dispatcher.buffer(Vec::new(), entries.into(), &mut context);
+        let restored =
+            dispatcher.fed(PARTITION).slice_buffer.since(Epoch(0)).map(|slice| slice.epoch.0);
+        assert_eq!(restored.collect::<Vec<_>>(), [1, 2]);
+    }
+}
