@@ -8,28 +8,28 @@ PYTHON := target/python/bin/python -m
 .PHONY: build checker test test-clients chaos hostile fuzz demo compare sim planted
 
 build:
-	@scripts/setup.sh
+	@tools/setup.sh
 	cargo build $(SELECT)
 
 checker:
-	@scripts/setup.sh go
-	cd checker && CGO_ENABLED=0 go build -o ../bin/checker .
+	@tools/setup.sh go
+	cd tests/checker && CGO_ENABLED=0 go build -o ../../bin/checker .
 
 test: build checker
-	@scripts/setup.sh rustfmt clippy prometheus chromium
+	@tools/setup.sh rustfmt clippy prometheus chromium
 	cargo fmt --all --check
 	cargo clippy $(SELECT) --all-targets -- -D warnings
 	examples/marketplace/check-build.sh
 	cargo test $(SELECT)
 	cd crates/console/browser && npm ci --no-audit --no-fund --loglevel=error && npm test
-	cd checker && ! gofmt -l . | grep . && go vet ./... && go test ./...
+	cd tests/checker && ! gofmt -l . | grep . && go vet ./... && go test ./...
 	cd tests/hostile && ! gofmt -l . | grep . && go vet ./...
 	bin/checker run --seed 1 --lanes 1 --partitions 2
 	@$(MAKE) --no-print-directory test-clients
 
 # The three clients, the API's descriptions and the documents' examples, against real clusters.
 test-clients: build
-	@scripts/setup.sh curl go node python
+	@tools/setup.sh curl go node python
 	cargo build $(SELECT) --examples
 	clients/generate.sh --check
 	cd clients/go && ! gofmt -l . | grep . && go vet ./... && go test ./...
@@ -48,27 +48,27 @@ chaos: build checker
 # Two tokens do their worst beside checkout. It judges latency, so it needs an idle machine of about 32 cores.
 SECONDS ?= 600
 hostile: build
-	@scripts/setup.sh go
+	@tools/setup.sh go
 	go build -C tests/hostile -o ../../bin/hostile .
 	bin/hostile --seed 1 --seconds $(SECONDS)
 
 fuzz: build
-	@scripts/fuzz.sh
+	@tools/fuzz.sh
 
 demo: build
-	@scripts/demo.sh
+	@tools/demo.sh
 
-# PostgreSQL and Lockstep on the same cores. `scripts/compare/run --help` lists the FLAGS.
+# PostgreSQL and Lockstep on the same cores. `tools/compare/run --help` lists the FLAGS.
 compare: build
-	@scripts/setup.sh postgres
-	@scripts/compare/run $(FLAGS)
+	@tools/setup.sh postgres
+	@tools/compare/run $(FLAGS)
 
 # The simulator needs neither RocksDB nor the server, so these two build it alone.
 SEEDS ?= 0..10000
 sim:
-	@scripts/setup.sh
+	@tools/setup.sh
 	cargo run --release --locked -p lockstep-sim -- --seeds $(SEEDS)
 
 planted:
-	@scripts/setup.sh
-	@scripts/planted-bugs
+	@tools/setup.sh
+	@tools/planted-bugs

@@ -3,7 +3,7 @@
 # nothing, and fails unless the committed code is what it would write.
 set -eu
 cd "$(dirname "$0")/.."
-scripts/setup.sh go python
+tools/setup.sh go python
 
 # The newest that Debian 12's Go can build. The first has the version in clients/go/go.mod.
 export GOBIN="$PWD/target/go"

@@ -65,7 +65,7 @@ after the long one at 185.
 For ordinary trades, the API's threads take the same processor time as before: 2.20 s against 2.30 s
 in an open cluster and 2.86 s against 2.83 s in a secure one, for 20,000 trades a second.
 The whole cluster took 1 to 3% more, nearly all of it on the cores' threads. The likely cause is that the
-recorded [profile](../profiles) no longer fitted the server's crate, whose dependencies had changed.
+recorded [profile](../tools/pgo) no longer fitted the server's crate, whose dependencies had changed.
 
 ## Wrong guesses
 

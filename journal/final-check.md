@@ -6,7 +6,7 @@ record against each promise. Every seed was run once on each build, and these ar
 
 ## The promises
 
-| [Promise](../checker/README.md#the-promises) | Checked by |
+| [Promise](../tests/checker/README.md#the-promises) | Checked by |
 |---|---|
 | 1. What is acknowledged is never lost or reversed | `saved`, `tally`, `replay`; the benchmark's balances |
 | 2. Strictly serializable | `porcupine`, `positions`, `replay` |

@@ -1,6 +1,6 @@
 # Fuzzing
 
-`fuzz/README.md` lists the targets, what each checks, and what is trusted. They ran under libFuzzer with
+`tests/fuzz/README.md` lists the targets, what each checks, and what is trusted. They ran under libFuzzer with
 overflow checks and debug assertions, on a core each of a busy shared machine, from a few hand-made seeds.
 
 | Target | Seconds | Runs | Edges covered | Bugs in Lockstep |

@@ -86,7 +86,7 @@ The profile was flat, with no function over 7%. That is the case for building fr
 | CPU-s per million, 160,000 trades/s on a Xeon, in alternate runs | Uniform | Zipf 0.99 |
 |---|---|---|
 | plain | 40.6, 40.7, 38.6 | 42.9, 45.7 |
-| [with a profile](../profiles) | 35.9, 34.2, 37.3 | 42.9, 39.4 |
+| [with a profile](../tools/pgo) | 35.9, 34.2, 37.3 | 42.9, 39.4 |
 
 Only our own crates get it. Instrumenting the WebAssembly interpreter breaks its tail calls, and it overflows the stack. The price is a
 binary file in the tree that slowly goes stale. Fetching the rows of queued tasks together, as for new ones, seemed to save replicas 3%,

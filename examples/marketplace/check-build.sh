@@ -3,7 +3,7 @@
 set -eu
 cd "$(dirname "$0")"
 
-../../scripts/setup.sh node
+../../tools/setup.sh node
 npm ci --no-audit --no-fund --loglevel=error
 
 built=$(mktemp -d)

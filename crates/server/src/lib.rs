@@ -34,7 +34,7 @@ pub use node::{
 pub use security::{Certs, CertsError};
 pub use vitals::resident_bytes;
 
-/// Ways in for the targets in `fuzz/`.
+/// Ways in for the targets in `tests/fuzz/`.
 #[cfg(fuzzing)]
 pub mod fuzz {
     pub use crate::{api::fuzz::*, transport::fuzz::*};

@@ -1,4 +1,4 @@
-//! `new` and `try`, which need no cluster. `tests/test_docs.py` builds and deploys a new project.
+//! `new` and `try`, which need no cluster. `tests/end-to-end/test_docs.py` builds and deploys a new project.
 
 use std::fs;
 

@@ -1,5 +1,5 @@
 //! The fuzzer's way into the API: everything from a client's bytes to the core's queue, with no
-//! socket. `fuzz/README.md` has the rest.
+//! socket. `tests/fuzz/README.md` has the rest.
 
 use std::sync::{Arc, LazyLock};
 
@@ -71,7 +71,7 @@ pub fn http(bytes: &[u8]) -> Option<u16> {
 #[test]
 fn the_fuzzer_s_seeds_reach_the_core() {
     let seeds = |target: &str| {
-        let files = std::fs::read_dir(format!("../../fuzz/seeds/{target}")).unwrap();
+        let files = std::fs::read_dir(format!("../../tests/fuzz/seeds/{target}")).unwrap();
         files.map(|file| std::fs::read(file.unwrap().path()).unwrap())
     };
     assert!(seeds("grpc").all(|seed| !grpc(&seed).is_empty()));

@@ -1,5 +1,5 @@
 //! The fuzzer's way into the peer port: from a caller's bytes to the messages that the core would
-//! be given. `fuzz/README.md` has the rest.
+//! be given. `tests/fuzz/README.md` has the rest.
 
 use std::{net, path::Path, sync::LazyLock};
 

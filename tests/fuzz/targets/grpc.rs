@@ -18,7 +18,7 @@ use lockstep_server::fuzz;
 thread_local! {
     static MARKETPLACE: RefCell<(Sandbox, Module)> = RefCell::new((
         Sandbox::new(),
-        module(include_bytes!("../../examples/marketplace/marketplace.wasm")),
+        module(include_bytes!("../../../examples/marketplace/marketplace.wasm")),
     ));
 }
 

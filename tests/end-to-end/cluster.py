@@ -13,7 +13,7 @@ from contextlib import contextmanager
 from pathlib import Path
 from typing import Any
 
-ROOT = Path(__file__).parent.parent
+ROOT = Path(__file__).parents[2]
 LOCKSTEP = ROOT / "target/release/lockstep"
 # Only there so that a broken test ends.
 TIMEOUT_S = 120

@@ -40,11 +40,11 @@ fi
 
 # Python's packages go in a virtual environment, which remembers what it was made from.
 python_environment() {
-    cmp -s tests/requirements.txt target/python/requirements.txt && return
+    cmp -s tests/end-to-end/requirements.txt target/python/requirements.txt && return
     python3 -c 'import ensurepip' 2>/dev/null || apt_install python3-venv ca-certificates
     python3 -m venv --clear target/python
-    target/python/bin/pip install --quiet --disable-pip-version-check -r tests/requirements.txt
-    cp tests/requirements.txt target/python/
+    target/python/bin/pip install --quiet --disable-pip-version-check -r tests/end-to-end/requirements.txt
+    cp tests/end-to-end/requirements.txt target/python/
 }
 
 for tool; do
