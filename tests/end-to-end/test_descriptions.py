@@ -80,7 +80,7 @@ def test_the_description_is_valid_and_served(cluster: Cluster) -> None:
 
 
 def test_every_route_and_method_is_described(cluster: Cluster) -> None:
-    sources = "".join(file.read_text() for file in (ROOT / "crates/server/src").rglob("*.rs"))
+    sources = "".join(file.read_text() for file in (ROOT / "crates/frontend/src").rglob("*.rs"))
     routes = {path.replace("*", "") for path in re.findall(r'\.route\(\s*"(/v1/[^"]*)"', sources)}
     assert routes == {path for path in SPEC["paths"] if path.startswith("/v1/")}
     for path, item in SPEC["paths"].items():

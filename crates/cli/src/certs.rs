@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use lockstep_server::{Certs, ClusterFile};
+use lockstep_platform::{Certs, ClusterFile};
 
 use crate::{exit::Exit, output::say};
 

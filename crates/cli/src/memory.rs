@@ -15,7 +15,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use lockstep_server::resident_bytes;
+use lockstep_frontend::resident_bytes;
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;

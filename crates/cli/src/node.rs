@@ -7,7 +7,8 @@ use std::{
 
 use anyhow::ensure;
 use lockstep_model::NodeId;
-use lockstep_server::{Certs, ClusterFile, NodeOptions, Protection, run_node};
+use lockstep_node::{NodeOptions, Protection, run_node};
+use lockstep_platform::{Certs, ClusterFile};
 use rustix::process::{Signal, set_parent_process_death_signal};
 use tracing_subscriber::{EnvFilter, filter::LevelFilter};
 

@@ -10,7 +10,7 @@ use std::{
 
 use anyhow::ensure;
 use lockstep_model::{Topology, Zone};
-use lockstep_server::ClusterFile;
+use lockstep_platform::ClusterFile;
 use serde_json::json;
 
 use crate::{

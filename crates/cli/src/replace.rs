@@ -8,7 +8,8 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use lockstep_client::{Client, NodeReport, api::NodeStatus};
 use lockstep_model::{NodeId, Topology, Zone};
-use lockstep_server::{ClusterFile, NodeEntry, NodeError, claim_name, claimed_address};
+use lockstep_node::{NodeError, claim_name, claimed_address};
+use lockstep_platform::{ClusterFile, NodeEntry};
 
 use crate::{exit::Exit, node::Home, output::note};
 

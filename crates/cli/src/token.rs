@@ -5,7 +5,7 @@
 use std::time::{Duration, Instant};
 
 use lockstep_client::{Client, NodeReport, api};
-use lockstep_server::tokens_json;
+use lockstep_frontend::tokens_json;
 use serde_json::json;
 
 use crate::{

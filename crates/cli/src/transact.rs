@@ -219,7 +219,7 @@ impl Once {
 
 pub fn report(answer: &Answer, connection: &Connection) -> Exit {
     if connection.json {
-        say(lockstep_server::answer_json(&answer.clone().into()));
+        say(lockstep_frontend::answer_json(&answer.clone().into()));
         return Exit::of(answer);
     }
     if let Answer::Committed(committed) = answer

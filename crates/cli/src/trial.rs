@@ -7,13 +7,13 @@
 use std::{collections::BTreeMap, ffi::OsString, fs, os::unix::ffi::OsStrExt, path::PathBuf};
 
 use anyhow::{Context, bail};
+use lockstep_frontend::data_json;
 use lockstep_model::{
     Abort, Blob, Halt, Runtime, Workspace,
     catalog::Module,
     txn::{Access, Draft, Op},
 };
 use lockstep_procedure::{Sandbox, limits::CALL_FUEL};
-use lockstep_server::data_json;
 use serde_json::{Value, json};
 
 use crate::{

@@ -5,7 +5,8 @@
 
 use std::{fs, sync::LazyLock, time::Duration};
 
-use lockstep_server::{ClusterFile, NodeOptions, Protection, claimed_address};
+use lockstep_platform::{ClusterFile};
+use lockstep_node::{NodeOptions, Protection, claimed_address};
 use lockstep_storage::{Folder, Identity, sealed};
 use tempfile::TempDir;
 

@@ -13,7 +13,7 @@ use lockstep_model::{
     txn::Op,
 };
 use lockstep_procedure::Sandbox;
-use lockstep_server::fuzz;
+use lockstep_frontend::{fuzz};
 
 thread_local! {
     static MARKETPLACE: RefCell<(Sandbox, Module)> = RefCell::new((

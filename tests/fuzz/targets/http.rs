@@ -3,5 +3,5 @@
 #![no_main]
 
 libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
-    assert_ne!(lockstep_server::fuzz::http(bytes), Some(500));
+    assert_ne!(lockstep_frontend::fuzz::http(bytes), Some(500));
 });

@@ -4,5 +4,5 @@
 
 libfuzzer_sys::fuzz_target!(|input: (bool, u8, Vec<&[u8]>, &[u8])| {
     let (greets, fragment_bytes, payloads, noise) = input;
-    lockstep_server::fuzz::peer(greets, &payloads, noise, usize::from(fragment_bytes) + 1);
+    lockstep_node::fuzz::peer(greets, &payloads, noise, usize::from(fragment_bytes) + 1);
 });

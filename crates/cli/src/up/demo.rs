@@ -111,7 +111,7 @@ async fn overview(State(demo): State<Arc<Demo>>) -> Result<impl IntoResponse, Fa
 
 async fn look_up(demo: State<Arc<Demo>>, Path(id): Path<String>) -> Result<Json<Value>, Failure> {
     let answer = demo.client().await?.execute(lockstep_client::Request::look_up(id)).await;
-    Ok(Json(lockstep_server::answer_json(&answer.into())))
+    Ok(Json(lockstep_frontend::answer_json(&answer.into())))
 }
 
 async fn start_drop(demo: State<Arc<Demo>>) -> Result<Json<Value>, Failure> {

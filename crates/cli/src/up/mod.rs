@@ -16,7 +16,7 @@ use anyhow::bail;
 use clap::value_parser;
 use futures::future::join_all;
 use lockstep_model::NodeId;
-use lockstep_server::{Certs, ClusterFile, NodeEntry};
+use lockstep_platform::{Certs, ClusterFile, NodeEntry};
 use tokio::{
     signal::unix::{SignalKind, signal},
     sync::mpsc,

@@ -9,9 +9,8 @@ use std::{
 
 use anyhow::{Context, bail, ensure};
 use lockstep_model::NodeId;
-use lockstep_server::{
-    Certs, ClusterFile, NodeError, NodeOptions, Protection, check_node, claimed_address,
-};
+use lockstep_node::{NodeError, NodeOptions, Protection, check_node, claimed_address};
+use lockstep_platform::{Certs, ClusterFile};
 use tokio::net::{TcpListener, TcpSocket};
 
 use super::Args;

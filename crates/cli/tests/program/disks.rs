@@ -2,7 +2,7 @@
 
 use std::{fs, process::Command};
 
-use lockstep_server::ClusterFile;
+use lockstep_platform::ClusterFile;
 use rustix::process::{Pid, Resource, Rlimit, Signal, prlimit};
 
 use crate::{

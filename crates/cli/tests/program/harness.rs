@@ -10,7 +10,8 @@ use std::{
     time::{Duration, Instant},
 };
 
-use lockstep_server::{ClusterFile, NodeOptions, Protection, check_node};
+use lockstep_node::{NodeOptions, Protection, check_node};
+use lockstep_platform::ClusterFile;
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 use tempfile::TempDir;

@@ -8,7 +8,7 @@ use std::{
 };
 
 use lockstep_model::Topology;
-use lockstep_server::ClusterFile;
+use lockstep_platform::ClusterFile;
 use rustix::process::{Pid, Signal, kill_process};
 
 use crate::harness::{Running, Site, eventually};

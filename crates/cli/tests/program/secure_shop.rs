@@ -8,7 +8,7 @@ use std::{
 };
 
 use lockstep_client::{Client, Credentials, Options};
-use lockstep_server::ClusterFile;
+use lockstep_platform::ClusterFile;
 use rustls::{
     ClientConfig, ClientConnection, RootCertStore, StreamOwned,
     pki_types::{CertificateDer, pem::PemObject},

@@ -1,0 +1,120 @@
+//! What the API's threads hand to the core's, and the report that they get back.
+
+use std::{sync::Arc, time::Instant};
+
+use lockstep_api as api;
+use lockstep_executor::NoHash;
+use lockstep_model::{Blob, Epoch, StateHash};
+use lockstep_sequencer::{Submission, recovery::Voucher};
+use tokio::sync::oneshot;
+
+use crate::vitals::Totals;
+use crate::{
+    budget::Reservation,
+    mailbox::{Mailbox, Ticket},
+};
+
+/// The core spends about as long on this many bytes of a request as on one small request.
+const BYTES_PER_WEIGHT: usize = 4096;
+
+pub enum Command {
+    /// Only of a sequencer.
+    Submit(Batch),
+    Report(oneshot::Sender<Report>),
+    /// Only of a replica. Without an epoch, at its newest.
+    Hash(Option<Epoch>, oneshot::Sender<Result<(Epoch, StateHash), NoHash>>),
+    /// For `lockstep recover`. A replica has no evidence until it has read its checkpoint.
+    Evidence(oneshot::Sender<Option<api::node_evidence::Role>>),
+    /// The reply says whether the node took the voucher.
+    Vouch(Voucher, oneshot::Sender<bool>),
+    /// Stop once that costs the clients nothing.
+    Drain,
+    Stop,
+}
+
+impl Command {
+    pub fn submissions(&self) -> usize {
+        if let Command::Submit(batch) = self { batch.submissions.len() } else { 0 }
+    }
+
+    /// What the command costs the core, in small requests.
+    pub(crate) fn weight(&self) -> usize {
+        let bytes = if let Command::Submit(batch) = self { batch.reservation.amount() } else { 0 };
+        self.submissions().max(bytes / BYTES_PER_WEIGHT).max(1)
+    }
+
+    /// Whether it is a query for whose answer nobody waits any more.
+    pub(crate) fn is_abandoned(&self) -> bool {
+        match self {
+            Command::Report(reply) => reply.is_closed(),
+            Command::Hash(_, reply) => reply.is_closed(),
+            Command::Evidence(reply) => reply.is_closed(),
+            Command::Vouch(_, reply) => reply.is_closed(),
+            Command::Submit(_) | Command::Drain | Command::Stop => false,
+        }
+    }
+}
+
+/// Messages between this node and its peers, counted since the process started.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Traffic {
+    pub messages_received: u64,
+    pub messages_sent: u64,
+    pub messages_dropped: u64,
+    pub connections_refused: u64,
+    /// What waits to be sent now, to all peers together.
+    pub backlog_bytes: u64,
+}
+
+/// Submissions from one caller.
+pub struct Batch {
+    pub mailbox: Arc<Mailbox>,
+    pub submissions: Vec<(Ticket, Submission)>,
+    /// None of them reached this machine before this.
+    pub arrived: Instant,
+    /// How many more were refused as too many. The core only counts them.
+    pub shed: usize,
+    /// Covers the submissions until the core has taken them, and accounts for them itself.
+    pub reservation: Reservation,
+}
+
+impl Batch {
+    /// What a request of this encoded size takes while it waits in a batch. Short keys grow the most.
+    pub fn bytes_for(request_bytes: usize) -> usize {
+        size_of::<(Ticket, Submission)>() + 256 + request_bytes + request_bytes.min(64 << 10)
+    }
+}
+
+/// How a node of either kind is doing.
+#[derive(Clone, Default)]
+pub struct Report {
+    pub serving: bool,
+    pub lane_leader: bool,
+    pub epoch_leader: bool,
+    pub lane_voter: bool,
+    pub epoch_voter: bool,
+    pub epoch: Epoch,
+    pub lag_epochs: u64,
+    pub durable_epoch: Epoch,
+    pub notes: Vec<String>,
+    /// These only grow.
+    pub counts: Vec<(&'static str, u64)>,
+    pub sizes: Vec<(&'static str, u64)>,
+    pub busiest_keys: Vec<(Blob, u32)>,
+    pub load: Option<api::Load>,
+    /// `None` if the core did not answer.
+    pub totals: Option<Totals>,
+}
+
+impl Report {
+    pub fn with_traffic(mut self, traffic: Traffic) -> Report {
+        self.counts.extend([
+            ("peer_messages_received", traffic.messages_received),
+            ("peer_messages_sent", traffic.messages_sent),
+            ("peer_messages_dropped", traffic.messages_dropped),
+            ("peer_connections_refused", traffic.connections_refused),
+        ]);
+        self.sizes.push(("peer_backlog_bytes", traffic.backlog_bytes));
+        self
+    }
+}

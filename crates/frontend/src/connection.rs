@@ -1,0 +1,331 @@
+//! One client's connection, and the limits that keep it from costing more than its share.
+//!
+//! A connection is a *stranger* until one of its calls has been admitted with a grant. A stranger
+//! has a few seconds for that, handshake and headers included, and gives way when too many wait. So
+//! whoever has no token cannot keep out those who have.
+//!
+//! With its first grant, a connection *settles*: it reserves its buffers from that tenant's memory,
+//! and moves to one of that tenant's threads. If the tenant has no room, it remains a stranger.
+
+use std::{
+    convert::Infallible,
+    future::poll_fn,
+    net,
+    sync::{
+        Arc, Mutex, OnceLock,
+        atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
+    },
+    task::{Context, Poll},
+    time::{Duration, Instant},
+};
+
+use axum::{Router, body::Body, http::Request};
+use futures::{FutureExt, future::BoxFuture};
+use hyper::service::service_fn;
+use hyper_util::{
+    rt::{TokioIo, TokioTimer},
+    server::conn::auto,
+};
+use socket2::{SockRef, TcpKeepalive};
+use tokio::{
+    io::{AsyncRead, AsyncWrite},
+    net::TcpStream,
+    runtime::Handle,
+    sync::Notify,
+    time::sleep,
+};
+use tower::BoxError;
+
+use crate::{
+    Client, Frontend,
+    backlog::{Backlog, Watched},
+    budget::{Account, Class, Reservation},
+    call,
+    socket::{Flow, Socket},
+    tenants::{CONNECTION_BYTES, Tenancy},
+    workers::Workers,
+};
+use lockstep_platform::security::Grant;
+
+const STREAMS_PER_CONNECTION: usize = 4096;
+pub const STREAM_WINDOW_BYTES: usize = 256 << 10;
+/// Several streams' worth, so that one stalled stream leaves room for the others.
+const CONNECTION_WINDOW_BYTES: usize = 8 * STREAM_WINDOW_BYTES;
+/// With this much of a stream's response unsent, no more of the response is made.
+pub const SEND_BUFFER_BYTES: usize = 64 << 10;
+/// HTTP/2 keeps its tables at the size that the most calls at once have needed: this much for each.
+const TABLE_BYTES_PER_CALL: usize = 2048;
+/// [`CONNECTION_BYTES`] covers this many calls.
+const PREPAID_CALLS: usize = 4;
+const HEADER_BYTES: usize = 64 << 10;
+const IDLE_BEFORE_PROBE: Duration = Duration::from_secs(30);
+/// A client that takes none of what it is sent for this long is dropped.
+const UNREAD_TIMEOUT: Duration = Duration::from_secs(120);
+/// The first byte of a TLS handshake, which starts no HTTP request.
+const TLS_HANDSHAKE: u8 = 0x16;
+
+/// What a node allows its clients.
+#[derive(Clone, Copy)]
+pub struct Limits {
+    /// A stranger gives way when there are more than this many.
+    pub strangers: usize,
+    pub stranger_time: Duration,
+    /// For HTTP/1 this counts from the end of the last request, so it is also the idle time.
+    pub header_time: Duration,
+    pub body_time: Duration,
+}
+
+impl Default for Limits {
+    fn default() -> Limits {
+        Limits {
+            strangers: 4096,
+            stranger_time: Duration::from_secs(10),
+            header_time: Duration::from_secs(120),
+            body_time: Duration::from_secs(30),
+        }
+    }
+}
+
+/// What all connections are served with.
+pub struct Site {
+    pub frontend: Arc<Frontend>,
+    pub router: Router,
+    pub limits: Limits,
+    pub workers: Workers,
+}
+
+pub struct Connection {
+    pub site: Arc<Site>,
+    number: u64,
+    backlog: Arc<Backlog>,
+    flow: Arc<Flow>,
+    home: OnceLock<Home>,
+    crowded: Notify,
+    /// Whether it has shown a token that had no room for it.
+    was_refused: AtomicBool,
+    open_calls: AtomicUsize,
+    tables: Mutex<Tables>,
+    /// Set when the connection must be closed, because even its refusals find no room.
+    is_overdrawn: AtomicBool,
+}
+
+/// What a connection has once it is no longer a stranger.
+struct Home {
+    tenancy: Arc<Tenancy>,
+    /// `None` in an open cluster, where connections stay in the lobby.
+    worker: Option<Handle>,
+    _buffers: Reservation,
+    _descriptor: Option<Reservation>,
+}
+
+/// An estimate of how far HTTP/2's tables have grown.
+#[derive(Default)]
+struct Tables {
+    /// Calls since the client last took all that it was sent. Their responses may still be queued.
+    unread_calls: usize,
+    reserved_calls: usize,
+    reservations: Vec<Reservation>,
+}
+
+type Serving = BoxFuture<'static, Result<(), BoxError>>;
+
+impl Connection {
+    pub fn new(site: Arc<Site>, number: u64, backlog: Arc<Backlog>) -> Arc<Connection> {
+        Arc::new(Connection {
+            site,
+            number,
+            backlog,
+            flow: Arc::default(),
+            home: OnceLock::new(),
+            crowded: Notify::new(),
+            was_refused: false.into(),
+            open_calls: 0.into(),
+            tables: Mutex::default(),
+            is_overdrawn: false.into(),
+        })
+    }
+
+    /// Closes it, if it is still a stranger.
+    pub fn give_way(&self) {
+        self.crowded.notify_one();
+    }
+
+    pub fn is_stranger(&self) -> bool {
+        self.home.get().is_none()
+    }
+
+    pub fn was_refused(&self) -> bool {
+        self.was_refused.load(Relaxed)
+    }
+
+    pub fn has_own_worker(&self) -> bool {
+        self.worker().is_some()
+    }
+
+    fn worker(&self) -> Option<&Handle> {
+        self.home.get()?.worker.as_ref()
+    }
+
+    /// A proxy may send several tokens' calls on one connection. Each call is charged to its own.
+    pub(crate) fn client(&self, grant: Arc<Grant>) -> Client {
+        let tenancy = match self.home.get() {
+            Some(home) if home.tenancy.tenant == Some(grant.tenant) => home.tenancy.clone(),
+            _ => self.site.frontend.tenants.of(grant.tenant),
+        };
+        Client { number: self.number, grant, tenancy, backlog: self.backlog.clone() }
+    }
+
+    /// Makes a stranger this tenant's connection. Returns false if the tenant has no room for it.
+    pub fn settle(&self, tenancy: &Arc<Tenancy>) -> bool {
+        let find_home = || {
+            let _buffers = tenancy.memory.reserve(Class::Small, CONNECTION_BYTES)?;
+            let mut home =
+                Home { tenancy: tenancy.clone(), worker: None, _buffers, _descriptor: None };
+            if self.site.frontend.keyring.is_some() {
+                home._descriptor = Some(tenancy.connections.reserve(Class::Small, 1)?);
+                let crew = tenancy.crew.get_or_init(|| self.site.workers.least_used_crew());
+                home.worker = Some(crew.next_worker().ok()?);
+            }
+            Some(home)
+        };
+        if self.is_stranger() {
+            match find_home() {
+                Some(home) => _ = self.home.set(home),
+                None => self.was_refused.store(true, Relaxed),
+            }
+        }
+        !self.is_stranger()
+    }
+
+    /// Counts a call, admitted or not, that has been charged to `account`.
+    pub fn call_opened(&self, account: &Arc<Account>) {
+        let open_calls = self.open_calls.fetch_add(1, Relaxed) + 1;
+        let mut tables = self.tables.lock().unwrap();
+        let is_unread = self.flow.is_write_blocked.load(Relaxed);
+        tables.unread_calls = if is_unread { tables.unread_calls + 1 } else { 0 };
+        let calls = (open_calls + tables.unread_calls).min(STREAMS_PER_CONNECTION);
+        if calls <= PREPAID_CALLS {
+            return;
+        }
+        // The tables grow by doubling.
+        let more_calls = calls.next_power_of_two().saturating_sub(tables.reserved_calls);
+        match account.reserve(Class::Refusal, more_calls * TABLE_BYTES_PER_CALL) {
+            None => self.is_overdrawn.store(true, Relaxed),
+            Some(_) if more_calls == 0 => {}
+            Some(reservation) => {
+                tables.reserved_calls += more_calls;
+                tables.reservations.push(reservation);
+            }
+        }
+    }
+
+    pub fn call_closed(&self) {
+        self.open_calls.fetch_sub(1, Relaxed);
+    }
+
+    pub async fn serve(self: Arc<Self>, stream: net::TcpStream) -> Result<(), BoxError> {
+        let mut serving: Serving = self.clone().negotiate(stream).boxed();
+        let as_stranger = poll_fn(|context| match self.take_turn(&mut serving, context) {
+            Poll::Pending if self.is_stranger() => Poll::Pending,
+            turn => Poll::Ready(turn),
+        });
+        let last_turn = tokio::select! {
+            biased;
+            turn = as_stranger => Some(turn),
+            () = sleep_while_running(self.site.limits.stranger_time) => None,
+            () = self.crowded.notified() => None,
+        };
+        if let Poll::Ready(result) = last_turn.ok_or("it showed no token")? {
+            return result;
+        }
+        let worker = self.worker().cloned();
+        self.flow.has_moved.store(worker.is_some(), Relaxed);
+        let settled = poll_fn(move |context| self.take_turn(&mut serving, context));
+        match worker {
+            Some(worker) => worker.spawn(settled).await?,
+            None => settled.await,
+        }
+    }
+
+    fn take_turn(
+        &self,
+        serving: &mut Serving,
+        context: &mut Context,
+    ) -> Poll<Result<(), BoxError>> {
+        self.flow.read_in_turn_bytes.store(0, Relaxed);
+        match serving.poll_unpin(context) {
+            _ if self.is_overdrawn.load(Relaxed) => Poll::Ready(Err("it had no room".into())),
+            poll => poll,
+        }
+    }
+
+    /// Plain HTTP is served beside TLS, for health checks and to say what is wrong.
+    async fn negotiate(self: Arc<Self>, stream: net::TcpStream) -> Result<(), BoxError> {
+        stream.set_nodelay(true)?;
+        let socket = SockRef::from(&stream);
+        socket.set_tcp_keepalive(&TcpKeepalive::new().with_time(IDLE_BEFORE_PROBE))?;
+        socket.set_tcp_user_timeout(Some(UNREAD_TIMEOUT))?;
+        let (stream, mut first) = (TcpStream::from_std(stream)?, [0]);
+        if let Some(tls) = &self.site.frontend.tls
+            && stream.peek(&mut first).await? > 0
+            && first == [TLS_HANDSHAKE]
+        {
+            let stream = tls.accept(stream).await?;
+            return self.speak_http(stream, |tls| tls.get_mut().0, true).await;
+        }
+        self.speak_http(stream, |tcp| tcp, false).await
+    }
+
+    async fn speak_http<Stream: AsyncRead + AsyncWrite + Unpin + Send + 'static>(
+        self: Arc<Self>,
+        stream: Stream,
+        tcp_of: fn(&mut Stream) -> &mut TcpStream,
+        encrypted: bool,
+    ) -> Result<(), BoxError> {
+        let mut builder = auto::Builder::new(Spawner(self.clone()));
+        builder
+            .http1()
+            .timer(TokioTimer::new())
+            .header_read_timeout(self.site.limits.header_time)
+            .max_buf_size(HEADER_BYTES);
+        builder
+            .http2()
+            .max_header_list_size(HEADER_BYTES as u32)
+            .max_concurrent_streams(STREAMS_PER_CONNECTION as u32)
+            .max_send_buf_size(SEND_BUFFER_BYTES)
+            .initial_stream_window_size(STREAM_WINDOW_BYTES as u32)
+            .initial_connection_window_size(CONNECTION_WINDOW_BYTES as u32);
+        let stream = Watched::new(stream, self.backlog.clone());
+        let socket = Socket { stream, tcp_of, flow: self.flow.clone() };
+        let service = service_fn(move |request: Request<_>| {
+            call::start(self.clone(), request.map(Body::new), encrypted).map(Ok::<_, Infallible>)
+        });
+        builder.serve_connection(TokioIo::new(socket), service).await
+    }
+}
+
+/// Starts the tasks of HTTP/2's calls on the thread that the connection is on, or is moving to.
+#[derive(Clone)]
+struct Spawner(Arc<Connection>);
+
+impl<Task: Future<Output = ()> + Send + 'static> hyper::rt::Executor<Task> for Spawner {
+    fn execute(&self, task: Task) {
+        match self.0.worker() {
+            _ if self.0.is_overdrawn.load(Relaxed) => {}
+            Some(worker) => drop(worker.spawn(task)),
+            None => drop(tokio::spawn(task)),
+        }
+    }
+}
+
+/// A step that overslept does not count, since a pause of this process is not the caller's fault.
+async fn sleep_while_running(mut left: Duration) {
+    const STEP: Duration = Duration::from_millis(50);
+    while !left.is_zero() {
+        let started = Instant::now();
+        sleep(STEP.min(left)).await;
+        if started.elapsed() < 4 * STEP {
+            left = left.saturating_sub(started.elapsed());
+        }
+    }
+}

@@ -1,0 +1,215 @@
+//! Between the API's messages and the model. Whatever a client sends becomes a transaction or an
+//! [`Invalid`], and never a panic.
+
+use std::{cell::RefCell, time::Duration};
+
+use bytes::Bytes;
+use lockstep_api::{self as api, check, mutation, request::Operation};
+use lockstep_model::{
+    Blob, Outcome, Output, Position,
+    catalog::{EarlierCode, ModuleInfo, Revision},
+    codec,
+    txn::{Access, Check, Condition, Draft, Invalid, Mutation, Op, Txn},
+};
+use lockstep_sequencer::Answer;
+
+const DEFAULT_TIMEOUT: Duration = Duration::from_secs(10);
+const MAX_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// Decoders stop at this many keys, arguments, checks or mutations, to bound their memory.
+pub const MAX_ITEMS: usize = 65_536;
+
+pub fn too_many_items() -> Invalid {
+    Invalid(format!("a request can list at most {MAX_ITEMS} keys, arguments, checks and mutations"))
+}
+
+pub fn timeout(request: &api::Request) -> Duration {
+    match request.timeout_ms {
+        0 => DEFAULT_TIMEOUT,
+        millis => Duration::from_millis(millis.into()).min(MAX_TIMEOUT),
+    }
+}
+
+pub fn transaction(request: &api::Request) -> Result<Txn, Invalid> {
+    let mut accesses = Vec::new();
+    let mut declare = |keys: &[Bytes], access: fn(Blob) -> Access| {
+        accesses.extend(keys.iter().map(blob).map(access));
+    };
+    let op = match &request.operation {
+        Some(Operation::Read(read)) => {
+            declare(&read.keys, Access::read);
+            declare(&read.prefixes, |prefix| Access::read(prefix).as_prefix());
+            Op::Read
+        }
+        Some(Operation::Update(update)) => Op::Update {
+            checks: update.checks.iter().map(check).collect::<Result<_, _>>()?,
+            mutations: update.mutations.iter().map(mutation).collect::<Result<_, _>>()?,
+        },
+        Some(Operation::Call(call)) => {
+            let (module, procedure) = split_procedure(&call.procedure)?;
+            declare(&call.writes, Access::write);
+            declare(&call.reads, Access::read);
+            declare(&call.write_prefixes, |prefix| Access::write(prefix).as_prefix());
+            declare(&call.read_prefixes, |prefix| Access::read(prefix).as_prefix());
+            Op::Call {
+                module,
+                procedure,
+                args: call.args.iter().map(blob).collect(),
+                discover: call.discover || accesses.is_empty(),
+            }
+        }
+        Some(Operation::Deploy(api::Deploy { name, code, version })) => {
+            Op::Deploy { name: name.as_str().into(), version: *version, code: code.clone() }
+        }
+        Some(Operation::RollBack(api::RollBack { name, to, version })) => {
+            let revision = Revision::RollBack { to: (*to > 0).then_some(*to) };
+            Op::Revise { name: name.as_str().into(), version: *version, revision }
+        }
+        Some(Operation::Disable(switch)) => revise_procedure(switch, Revision::Disable)?,
+        Some(Operation::Enable(switch)) => revise_procedure(switch, Revision::Enable)?,
+        Some(Operation::ListModules(_)) => Op::ListModules,
+        Some(Operation::LookUp(_)) => Op::LookUp,
+        None => return Err(Invalid("the request has no operation".into())),
+    };
+    let id = (!request.id.is_empty()).then(|| blob(&request.id));
+    Draft { id, accesses, op }.seal(nonce())
+}
+
+fn split_procedure(name: &str) -> Result<(Blob, Blob), Invalid> {
+    let Some((module, procedure)) = name.split_once('.') else {
+        let name = Blob::from(name);
+        return Err(Invalid(format!("write the procedure `{name}` as MODULE.PROCEDURE")));
+    };
+    Ok((module.into(), procedure.into()))
+}
+
+fn revise_procedure(
+    switch: &api::ProcedureSwitch,
+    how: fn(Blob) -> Revision,
+) -> Result<Op, Invalid> {
+    let (name, procedure) = split_procedure(&switch.procedure)?;
+    Ok(Op::Revise { name, version: switch.version, revision: how(procedure) })
+}
+
+fn check(check: &api::Check) -> Result<Check, Invalid> {
+    let key = blob(&check.key);
+    let condition = match &check.condition {
+        Some(check::Condition::Exists(true)) => Condition::Exists,
+        Some(check::Condition::Exists(false)) => Condition::Absent,
+        Some(check::Condition::Equals(value)) => Condition::Equals(blob(value)),
+        Some(check::Condition::AtLeast(min)) => Condition::AtLeast(*min),
+        Some(check::Condition::AtMost(max)) => Condition::AtMost(*max),
+        None => {
+            let needs = "exactly one of `exists`, `equals`, `at_least` and `at_most`";
+            return Err(Invalid(format!("the check of `{key}` needs {needs}")));
+        }
+    };
+    Ok(Check { key, condition })
+}
+
+fn mutation(mutation: &api::Mutation) -> Result<Mutation, Invalid> {
+    let key = blob(&mutation.key);
+    match &mutation.change {
+        Some(mutation::Change::Put(value)) => Ok(Mutation::Put(key, blob(value))),
+        Some(mutation::Change::Delete(true)) => Ok(Mutation::Delete(key)),
+        Some(mutation::Change::Add(amount)) => Ok(Mutation::Add(key, *amount)),
+        Some(mutation::Change::Delete(false)) | None => {
+            let needs = "exactly one of `put`, `add` and `delete`, which must be true";
+            Err(Invalid(format!("the mutation of `{key}` needs {needs}")))
+        }
+    }
+}
+
+fn blob(bytes: &Bytes) -> Blob {
+    bytes[..].into()
+}
+
+/// One generator has only 64 bits of state, too few to keep a whole fleet's nonces apart.
+pub fn nonce() -> u128 {
+    thread_local! {
+        static HALVES: RefCell<[fastrand::Rng; 2]> =
+            RefCell::new([(); 2].map(|()| fastrand::Rng::with_seed(lockstep_platform::entropy())));
+    }
+    HALVES.with_borrow_mut(|[high, low]| u128::from(high.u64(..)) << 64 | u128::from(low.u64(..)))
+}
+
+pub fn answer(answer: Answer) -> api::Answer {
+    match answer {
+        Answer::Saved(at) => ordered(api::Status::Saved, at),
+        Answer::Decided(at, outcome) => decided(at, outcome),
+        Answer::Refused(refusal) => {
+            refused(refusal.code(), refusal.to_string(), refusal.retryable())
+        }
+        Answer::Unknown => {
+            let message = "the request may have taken effect: send it again with the same id";
+            let reason = reason("no_answer", message.into(), true);
+            api::Answer { status: api::Status::Unknown.into(), reason, ..Default::default() }
+        }
+    }
+}
+
+pub fn refused(code: &str, message: String, retryable: bool) -> api::Answer {
+    let reason = reason(code, message, retryable);
+    api::Answer { status: api::Status::Refused.into(), reason, ..Default::default() }
+}
+
+pub fn invalid(Invalid(message): Invalid) -> api::Answer {
+    refused("invalid", message, false)
+}
+
+fn decided(at: Position, outcome: Outcome) -> api::Answer {
+    let mut answer = ordered(api::Status::Committed, at);
+    match outcome {
+        Ok(Output::Value(value)) => answer.result = bytes(&value),
+        Ok(Output::Rows(rows)) => {
+            let row = |(key, value)| api::Row { key: bytes(&key), value: bytes(&value) };
+            answer.rows = rows.into_iter().map(row).collect();
+        }
+        Ok(Output::Modules(modules)) => answer.modules = modules.iter().map(module).collect(),
+        Ok(Output::Module(_)) => unreachable!("only a node reads a module's code"),
+        Ok(Output::IdempotencyRecord(record)) => {
+            answer.found = record.map(|(at, outcome)| {
+                Box::new(decided(at, codec::decode(&outcome).expect("records hold outcomes")))
+            });
+        }
+        Err(abort) => {
+            answer.set_status(api::Status::Aborted);
+            answer.reason = reason(abort.code.into(), abort.message, false);
+        }
+    }
+    answer
+}
+
+fn ordered(status: api::Status, at: Position) -> api::Answer {
+    api::Answer { status: status.into(), position: Some(position(at)), ..Default::default() }
+}
+
+fn reason(code: &str, message: String, retryable: bool) -> Option<api::Reason> {
+    Some(api::Reason { code: code.into(), message, retryable })
+}
+
+fn module(info: &ModuleInfo) -> api::Module {
+    let earlier = |&EarlierCode { version, digest, size_bytes }: &EarlierCode| api::EarlierCode {
+        version,
+        digest: digest.to_string(),
+        size_bytes,
+    };
+    api::Module {
+        name: info.name.to_string(),
+        version: info.version,
+        digest: info.digest.to_string(),
+        deployed: Some(position(info.deployed)),
+        size_bytes: info.size_bytes,
+        origin: info.origin,
+        disabled: info.disabled.iter().map(Blob::to_string).collect(),
+        restorable: info.restorable.iter().map(earlier).collect(),
+    }
+}
+
+fn position(at: Position) -> api::Position {
+    api::Position { epoch: at.epoch.0, index: at.index }
+}
+
+fn bytes(blob: &Blob) -> Bytes {
+    if blob.is_empty() { Bytes::new() } else { Bytes::copy_from_slice(blob) }
+}

@@ -1,0 +1,434 @@
+//! The API's side of the hand-over to the core: the calls that gRPC and HTTP share.
+
+use std::{
+    future::poll_fn,
+    path::PathBuf,
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::{Duration, Instant},
+};
+
+use bytes::Bytes;
+use lockstep_api::{self as api, node::Group};
+use lockstep_executor::NoHash;
+use lockstep_model::{Blob, Epoch, Memory, NodeId, Tenant, Zone, limits, txn::Txn};
+use lockstep_sequencer::{Answer, Caller, Submission, Wait};
+use prost::Message;
+use tokio::{sync::oneshot, time};
+use tokio_rustls::TlsAcceptor;
+use tonic::Status;
+
+use crate::vitals;
+use crate::{
+    Batch, Client, Command, Commands, Report,
+    budget::{LARGE_BYTES, Reservation},
+    convert, deploy, guard,
+    mailbox::{Mailbox, Ticket},
+    tenants::{Tenancy, Tenants},
+    workers::on_helper,
+};
+use lockstep_platform::{
+    ClusterFile, NodeEntry,
+    membership::Replacements,
+    security::{Grant, Identity, Keyring, Rights},
+};
+
+/// The least time between two of one tenant's queries, so that a flood of them costs the core little.
+const QUERY_INTERVAL: Duration = Duration::from_millis(2);
+const QUERY_TIMEOUT: Duration = Duration::from_secs(1);
+const HASH_TIMEOUT: Duration = Duration::from_secs(2);
+const HASH_POLL_INTERVAL: Duration = Duration::from_millis(10);
+pub(crate) const CORE_IS_BUSY: &str = "the node is starting, repairing its folder or overloaded";
+
+/// What is to be done with a request.
+pub(crate) enum Route {
+    Submit(Submission),
+    Deploy(Box<api::Request>),
+    Refuse(Box<api::Answer>),
+}
+
+/// All that is kept of a request once it has been decoded and routed.
+pub(crate) struct Routed {
+    pub sequence: u64,
+    pub has_id: bool,
+    pub request_bytes: usize,
+    pub route: Route,
+}
+
+/// Turns a body into its request, or into the answer that refuses it.
+pub(crate) type Decode = fn(Bytes) -> Result<api::Request, Box<api::Answer>>;
+
+/// One tenant's questions to the core. Whoever asks holds the lock around this.
+#[derive(Default)]
+pub struct Queries {
+    last_asked: Option<Instant>,
+    /// The newest report, and when it was asked for.
+    report: Option<(Instant, Report)>,
+}
+
+pub struct Frontend {
+    pub(crate) me: NodeId,
+    pub(crate) cluster: Arc<ClusterFile>,
+    /// Both are set in a secure cluster. In an open one, every caller has the grant `anyone`.
+    pub(crate) tls: Option<TlsAcceptor>,
+    pub(crate) keyring: Option<Arc<Keyring>>,
+    /// The CA's certificate, with which the console reaches the other nodes.
+    pub ca: Option<PathBuf>,
+    pub(crate) anyone: Arc<Grant>,
+    pub(crate) replacements: Replacements,
+    pub(crate) commands: Arc<Commands>,
+    pub(crate) tenants: Tenants,
+    memory: Memory,
+}
+
+impl Frontend {
+    pub fn new(
+        cluster: Arc<ClusterFile>,
+        me: NodeId,
+        replacements: Replacements,
+        commands: Arc<Commands>,
+    ) -> Frontend {
+        let anyone = Arc::new(Grant::new("anyone", Rights::ADMIN, Tenant::ANYONE));
+        let memory = cluster.settings_of(me).memory;
+        Frontend {
+            me,
+            cluster,
+            replacements,
+            tls: None,
+            keyring: None,
+            ca: None,
+            anyone,
+            commands,
+            tenants: Tenants::new(api_bytes(me, &memory)),
+            memory,
+        }
+    }
+
+    pub fn secure(&mut self, identity: &Identity, keyring: Arc<Keyring>) {
+        (self.tls, self.keyring) = (Some(identity.for_clients.clone().into()), Some(keyring));
+    }
+
+    pub(crate) fn own_address(&self) -> String {
+        self.node(self.me).address
+    }
+
+    pub(crate) fn is_sequencer(&self) -> bool {
+        matches!(self.me, NodeId::Sequencer(..))
+    }
+
+    /// On a replica, the message that sends a transaction elsewhere.
+    pub(crate) fn redirection(&self) -> Option<String> {
+        let NodeId::Replica(partition, zone) = self.me else { return None };
+        let name = NodeId::Sequencer(self.cluster.topology().dispatcher_of(partition), zone);
+        let address = self.node(name).address;
+        Some(format!(
+            "{} is a replica: send transactions to a sequencer, such as {name} at {address}",
+            self.me
+        ))
+    }
+
+    /// Decodes and routes a body. Only what the core needs outlives the call.
+    pub(crate) fn prepare(&self, body: Bytes, decode: Decode, client: &Client) -> Routed {
+        // A JSON body can be far longer than the transaction that it describes.
+        let request_bytes = body.len().min(limits::TXN_BYTES);
+        let (sequence, has_id, route) = match decode(body) {
+            Ok(request) => (request.sequence, !request.id.is_empty(), self.route(&request, client)),
+            Err(refusal) => (refusal.sequence, false, Route::Refuse(refusal)),
+        };
+        Routed { sequence, has_id, request_bytes, route }
+    }
+
+    pub(crate) fn route(&self, request: &api::Request, client: &Client) -> Route {
+        if let Some(message) = self.redirection() {
+            return Route::Refuse(convert::refused("not_a_sequencer", message, false).into());
+        }
+        if let Err(denial) = guard::permit(self, &client.grant, request) {
+            return Route::Refuse(denial.into_answer().into());
+        }
+        match convert::transaction(request) {
+            Err(invalid) => Route::Refuse(convert::invalid(invalid).into()),
+            Ok(txn) if txn.op.changes_catalog() => Route::Deploy(request.clone().into()),
+            Ok(txn) => {
+                let wait = if request.saved_only { Wait::Saved } else { Wait::Outcome };
+                Route::Submit(self.submission(
+                    &txn,
+                    wait,
+                    convert::timeout(request),
+                    client.caller(),
+                ))
+            }
+        }
+    }
+
+    pub(crate) fn submission(
+        &self,
+        txn: &Txn,
+        wait: Wait,
+        timeout: Duration,
+        caller: Caller,
+    ) -> Submission {
+        Submission::new(txn, self.cluster.topology(), wait, timeout, caller)
+    }
+
+    /// Every submission will be answered in the batch's mailbox.
+    pub(crate) fn submit(&self, tenancy: &Tenancy, batch: Batch) {
+        self.commands.post(tenancy.tenant, Command::Submit(batch));
+    }
+
+    /// Submits for the node itself, which waits behind no tenant and is never short of room.
+    pub(crate) async fn submit_one(&self, submission: Submission, arrived: Instant) -> Answer {
+        self.submit_for(&self.tenants.node, submission, 0, arrived).await.0
+    }
+
+    async fn submit_for(
+        &self,
+        tenancy: &Tenancy,
+        submission: Submission,
+        request_bytes: usize,
+        arrived: Instant,
+    ) -> (Answer, Option<Reservation>) {
+        let mailbox = Mailbox::new(&tenancy.memory);
+        let ticket = Ticket { sequence: 0, request_bytes, received: Instant::now() };
+        // The submission takes the place of a body that had reserved at least as much.
+        let reservation = tenancy.memory.charge(Batch::bytes_for(request_bytes));
+        let submissions = vec![(ticket, submission)];
+        let batch = Batch { mailbox: mailbox.clone(), submissions, arrived, shed: 0, reservation };
+        self.submit(tenancy, batch);
+        let (_, answer, held) = poll_fn(|context| mailbox.poll_take(context)).await.remove(0);
+        (answer, held)
+    }
+
+    pub(crate) async fn execute(&self, request: api::Request, client: &Client) -> api::Answer {
+        let routed = Routed {
+            sequence: request.sequence,
+            has_id: !request.id.is_empty(),
+            request_bytes: request.encoded_len(),
+            route: self.route(&request, client),
+        };
+        drop(request);
+        self.finish(routed, client.backlog.since(), client).await.0
+    }
+
+    /// Like [`Frontend::execute`], for a request that is still encoded. An answer that is not small
+    /// comes with its reservation.
+    pub(crate) async fn execute_body(
+        self: &Arc<Self>,
+        body: Bytes,
+        decode: Decode,
+        client: &Client,
+    ) -> (api::Answer, Option<Reservation>) {
+        let unread_since = client.backlog.since();
+        let routed = if body.len() > LARGE_BYTES {
+            let (frontend, client) = (self.clone(), client.clone());
+            on_helper(move || frontend.prepare(body, decode, &client)).await
+        } else {
+            self.prepare(body, decode, client)
+        };
+        self.finish(routed, unread_since, client).await
+    }
+
+    async fn finish(
+        &self,
+        Routed { sequence, has_id, request_bytes, route }: Routed,
+        unread_since: Instant,
+        client: &Client,
+    ) -> (api::Answer, Option<Reservation>) {
+        // Only a request with an id can be a repeat.
+        let arrived = if has_id { unread_since } else { Instant::now() };
+        let (answer, reservation) = match route {
+            Route::Submit(submission) => {
+                let (answer, reservation) =
+                    self.submit_for(&client.tenancy, submission, request_bytes, arrived).await;
+                (convert::answer(answer), reservation)
+            }
+            Route::Deploy(request) => {
+                (Box::pin(deploy::deploy(self, *request, client)).await, None)
+            }
+            Route::Refuse(answer) => (*answer, None),
+        };
+        (api::Answer { sequence, ..answer }, reservation)
+    }
+
+    pub(crate) fn describe(&self) -> api::Cluster {
+        api::Cluster {
+            id: self.cluster.id.clone(),
+            partitions: self.cluster.partitions.into(),
+            lanes: self.cluster.lanes.into(),
+            nodes: self.cluster.nodes.iter().map(|listed| self.locate(listed)).collect(),
+            request_ttl_s: self.cluster.settings().request_ttl.as_secs() as u32,
+        }
+    }
+
+    /// Callers that wait together share one report, which is newer than any of their calls.
+    pub(crate) async fn report(&self, tenancy: &Tenancy) -> Report {
+        let called = Instant::now();
+        let ask = async {
+            let mut queries = tenancy.queries.lock().await;
+            if queries.report.as_ref().is_none_or(|(asked, _)| *asked < called) {
+                queries.report = Some(self.ask_core(tenancy, &mut queries, Command::Report).await?);
+            }
+            queries.report.as_ref().map(|(_, report)| report.clone())
+        };
+        let silent = || Report { notes: vec![CORE_IS_BUSY.into()], ..Report::default() };
+        let mut report =
+            time::timeout(QUERY_TIMEOUT, ask).await.ok().flatten().unwrap_or_else(silent);
+        report.sizes.extend(self.memory_sizes());
+        report.counts.push(("api_refusals", self.tenants.refusals.load(Relaxed)));
+        if let Some(keyring) = &self.keyring {
+            report.sizes.push(("tokens_version", keyring.stored_version()));
+            if !keyring.is_confirmed() {
+                report.serving = false;
+                report.notes.push(guard::UNCONFIRMED.into());
+            }
+        }
+        report
+    }
+
+    /// The budget, the limits of this role's shares, and what the API holds of its own.
+    fn memory_sizes(&self) -> impl Iterator<Item = (&'static str, u64)> {
+        let memory = &self.memory;
+        let mut sizes = vec![
+            ("memory_budget_bytes", memory.budget_bytes),
+            ("api_bytes", self.tenants.held_bytes()),
+            ("api_limit_bytes", api_bytes(self.me, memory)),
+            ("peer_backlog_limit_bytes", memory.peer_bytes),
+        ];
+        match self.me {
+            NodeId::Sequencer(..) => sizes.extend([
+                ("log_limit_bytes", memory.log_bytes),
+                ("pending_limit_bytes", memory.pending_bytes),
+            ]),
+            NodeId::Replica(..) => sizes.extend([
+                ("cache_limit_bytes", memory.cache_bytes),
+                ("record_limit_bytes", memory.record_bytes),
+                ("sent_log_limit_bytes", memory.sent_log_bytes),
+            ]),
+        }
+        sizes.into_iter().map(|(name, bytes)| (name, bytes as u64))
+    }
+
+    pub(crate) async fn status(&self, tenancy: &Tenancy) -> api::NodeStatus {
+        let report = self.report(tenancy).await;
+        let counters = report.counts.iter().chain(&report.sizes);
+        api::NodeStatus {
+            node: Some(self.node(self.me)),
+            replacements: self
+                .replacements
+                .all()
+                .iter()
+                .map(|latest| u64::from(latest.incarnation.number))
+                .sum(),
+            pid: std::process::id(),
+            serving: report.serving,
+            lane_leader: report.lane_leader,
+            epoch_leader: report.epoch_leader,
+            epoch: report.epoch.0,
+            durable_epoch: report.durable_epoch.0,
+            cpu_seconds: vitals::cpu_seconds(),
+            resident_bytes: vitals::resident_bytes(),
+            counters: counters.map(|&(name, value)| (name.into(), value)).collect(),
+            notes: report.notes,
+            lane_voter: report.lane_voter,
+            epoch_voter: report.epoch_voter,
+            lag_epochs: report.lag_epochs,
+            load: report.load,
+            busiest_keys: report.busiest_keys.iter().map(busy_key).collect(),
+        }
+    }
+
+    /// Epoch 0 means the newest.
+    pub(crate) async fn hash(&self, tenancy: &Tenancy, epoch: u64) -> Result<api::Hash, Status> {
+        let NodeId::Replica(partition, _) = self.me else {
+            let message = format!("{} is a sequencer and holds no state: ask a replica", self.me);
+            return Err(Status::failed_precondition(message));
+        };
+        let wanted = (epoch > 0).then_some(Epoch(epoch));
+        let deadline = Instant::now() + HASH_TIMEOUT;
+        loop {
+            let reply = self.query_for(tenancy, |reply| Command::Hash(wanted, reply)).await;
+            let error = match reply.ok_or_else(|| Status::unavailable(CORE_IS_BUSY))? {
+                Ok((Epoch(epoch), hash)) => {
+                    return Ok(api::Hash {
+                        partition: partition.0.into(),
+                        epoch,
+                        hash: hash.to_string(),
+                    });
+                }
+                Err(error) => error,
+            };
+            let message = error.to_string();
+            match error {
+                NoHash::NotYet if Instant::now() < deadline => {
+                    time::sleep(HASH_POLL_INTERVAL).await
+                }
+                NoHash::NotYet => return Err(Status::deadline_exceeded(message)),
+                NoHash::Forgotten => return Err(Status::out_of_range(message)),
+                NoHash::NotServing => return Err(Status::unavailable(message)),
+            }
+        }
+    }
+
+    /// Asks the core for the node itself, which waits behind no tenant.
+    pub(crate) async fn query<T>(
+        &self,
+        command: impl FnOnce(oneshot::Sender<T>) -> Command,
+    ) -> Option<T> {
+        self.query_for(&self.tenants.node, command).await
+    }
+
+    async fn query_for<T>(
+        &self,
+        tenancy: &Tenancy,
+        command: impl FnOnce(oneshot::Sender<T>) -> Command,
+    ) -> Option<T> {
+        let ask =
+            async { self.ask_core(tenancy, &mut *tenancy.queries.lock().await, command).await };
+        time::timeout(QUERY_TIMEOUT, ask).await.ok().flatten().map(|(_, answer)| answer)
+    }
+
+    /// Returns when the core was asked, and its answer.
+    async fn ask_core<T>(
+        &self,
+        tenancy: &Tenancy,
+        queries: &mut Queries,
+        command: impl FnOnce(oneshot::Sender<T>) -> Command,
+    ) -> Option<(Instant, T)> {
+        if let Some(last) = queries.last_asked.filter(|last| last.elapsed() < QUERY_INTERVAL) {
+            time::sleep_until((last + QUERY_INTERVAL).into()).await;
+        }
+        let (reply, answer) = oneshot::channel();
+        let asked = *queries.last_asked.insert(Instant::now());
+        self.commands.post(tenancy.tenant, command(reply));
+        Some((asked, answer.await.ok()?))
+    }
+
+    fn node(&self, name: NodeId) -> api::Node {
+        self.locate(self.cluster.node(name).expect("a node of this cluster"))
+    }
+
+    fn locate(&self, listed: &NodeEntry) -> api::Node {
+        match self.replacements.of(listed.name) {
+            Some(latest) => node(&latest.node, latest.incarnation.number),
+            None => node(listed, 0),
+        }
+    }
+}
+
+fn api_bytes(name: NodeId, memory: &Memory) -> usize {
+    match name {
+        NodeId::Sequencer(..) => memory.sequencer_api_bytes,
+        NodeId::Replica(..) => memory.replica_api_bytes,
+    }
+}
+
+fn busy_key((key, writes_per_second): &(Blob, u32)) -> api::BusyKey {
+    api::BusyKey { key: key.to_vec().into(), writes_per_second: *writes_per_second }
+}
+
+fn node(entry: &NodeEntry, replacements: u32) -> api::Node {
+    let (group, Zone(zone)) = match entry.name {
+        NodeId::Sequencer(lane, zone) => (Group::Lane(lane.0.into()), zone),
+        NodeId::Replica(partition, zone) => (Group::Partition(partition.0.into()), zone),
+    };
+    let (name, address) = (entry.name.to_string(), entry.api.clone());
+    api::Node { name, address, group: Some(group), zone: zone.into(), replacements }
+}

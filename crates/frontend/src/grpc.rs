@@ -1,0 +1,107 @@
+//! The gRPC service. A transaction that fails still gets an answer: gRPC errors are only for calls
+//! that could not be understood.
+//!
+//! The routes are written out, not generated, so that requests reach [`wire`] undecoded.
+
+use std::sync::{Arc, atomic::Ordering::Relaxed};
+
+use axum::{
+    Extension, Router,
+    extract::{Path, Request, State},
+    response::Response,
+    routing::post,
+};
+use bytes::Bytes;
+use futures::{TryStreamExt, stream};
+use lockstep_api::{self as api, lockstep_server::SERVICE_NAME};
+use prost::Message;
+use tonic::Status;
+
+use crate::{
+    Client, Frontend,
+    backlog::{Backlog, Watched},
+    call::reserve_response,
+    framing::{self, Messages, Unreceived},
+    guard::Denial,
+    pipeline::Pipeline,
+    wire,
+};
+
+pub fn routes(frontend: Arc<Frontend>) -> Router {
+    Router::new().route(&format!("/{SERVICE_NAME}/{{method}}"), post(call)).with_state(frontend)
+}
+
+async fn call(
+    State(frontend): State<Arc<Frontend>>,
+    Extension(client): Extension<Client>,
+    Path(method): Path<String>,
+    request: Request,
+) -> Response {
+    let (frontend, client) = (&frontend, &client);
+    match method.as_str() {
+        "Execute" => execute(frontend, client, request).await,
+        "Pipeline" => {
+            let backlog = Backlog::within(client.backlog.clone());
+            let chunks = Watched::new(request.into_body().into_data_stream(), backlog.clone());
+            let memory = client.tenancy.memory.clone();
+            let input = Messages::of_pipeline(chunks, memory.clone()).map_err(Status::from);
+            let answers =
+                Pipeline::new(frontend.clone(), Client { backlog, ..client.clone() }, input);
+            framing::respond(answers.map_ok(move |answers| framing::encode(&answers, &memory)))
+        }
+        "Describe" => unary(request, |_| async { Ok(frontend.describe()) }).await,
+        "GetStatus" => {
+            unary(request, |_| async { Ok(frontend.status(&client.tenancy).await) }).await
+        }
+        "GetHash" => {
+            let hash = |encoded| async move {
+                frontend
+                    .hash(
+                        &client.tenancy,
+                        api::HashRequest::decode(encoded).map_err(wire::malformed)?.epoch,
+                    )
+                    .await
+            };
+            unary(request, hash).await
+        }
+        _ => Status::unimplemented(format!("there is no call {method:?}")).into_http(),
+    }
+}
+
+async fn execute(frontend: &Arc<Frontend>, client: &Client, request: Request) -> Response {
+    let (answer, _reservation) = match receive(client, request).await {
+        Ok(encoded) => frontend.execute_body(encoded, wire::request, client).await,
+        Err(Unreceived::NoRoom(sequence)) => {
+            frontend.tenants.refusals.fetch_add(1, Relaxed);
+            (api::Answer { sequence, ..Denial::no_room().into_answer() }, None)
+        }
+        Err(Unreceived::Failed(status)) => return status.into_http(),
+    };
+    reply(client, &answer)
+}
+
+pub async fn unary<Reply, Work>(mut request: Request, handle: impl Fn(Bytes) -> Work) -> Response
+where
+    Reply: Message,
+    Work: Future<Output = Result<Reply, Status>>,
+{
+    let client: Client = request.extensions_mut().remove().expect("the guard has admitted it");
+    let result = match receive(&client, request).await {
+        Ok(encoded) => handle(encoded).await,
+        Err(unreceived) => Err(unreceived.into()),
+    };
+    let respond =
+        |message: Reply| match reserve_response(&client.tenancy.memory, message.encoded_len()) {
+            Some(_until_it_is_framed) => reply(&client, &message),
+            None => Status::from(Denial::no_room()).into_http(),
+        };
+    result.map_or_else(Status::into_http, respond)
+}
+
+async fn receive(client: &Client, request: Request) -> Result<Bytes, Unreceived> {
+    Messages::single(request.into_body().into_data_stream(), client.tenancy.memory.clone()).await
+}
+
+fn reply(client: &Client, message: &impl Message) -> Response {
+    framing::respond(stream::iter([Ok(framing::encode(message, &client.tenancy.memory))]))
+}

@@ -1,0 +1,235 @@
+//! What every call passes before it is routed: where it comes from, and whose token it has.
+//!
+//! A path that is not named here needs a token that may read, so a new route is closed until
+//! someone opens it. A transaction is judged here if its route tells what it does, so that its body
+//! need not be read. Otherwise it passes with any token, and is judged in the frontend.
+
+use std::{net::IpAddr, sync::Arc};
+
+use axum::{
+    http::{HeaderMap, Method, StatusCode, Version, header, request::Parts},
+    response::{IntoResponse, Response},
+};
+use lockstep_api::{self as api, BAD_TOKEN, request::Operation};
+use tonic::{Code, Status};
+
+use crate::{Frontend, convert, framing::NO_ROOM, json};
+use lockstep_platform::{
+    address,
+    security::{Grant, Role},
+};
+
+pub const UNCONFIRMED: &str = "it has not yet compared its tokens with a sequencer's";
+
+/// Why a call goes no further.
+pub struct Denial {
+    pub http: StatusCode,
+    pub grpc: Code,
+    pub code: &'static str,
+    pub message: String,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Need {
+    Nothing,
+    Encryption,
+    AnyToken,
+    Reader,
+    Admin,
+}
+
+fn need(path: &str) -> Need {
+    let mut segments = path.split('/').skip(1);
+    match (segments.next().unwrap_or_default(), segments.next()) {
+        ("healthz" | "readyz", None) => Need::Nothing,
+        ("", None) | ("console", Some(_)) => Need::Encryption,
+        ("openapi.json", None) => Need::AnyToken,
+        (standard, _) if standard.starts_with("grpc.") => Need::AnyToken,
+        ("v1", Some("call" | "read" | "update" | "keys" | "modules" | "requests"))
+        | ("v1", Some("procedures" | "cluster" | "status"))
+        | ("lockstep.v1.Lockstep", Some("Execute" | "Pipeline" | "Describe" | "GetStatus")) => {
+            Need::AnyToken
+        }
+        ("v1", Some("tokens")) | ("lockstep.v1.Tokens", _) => Need::Admin,
+        ("lockstep.v1.Recovery", _) => Need::Admin,
+        _ => Need::Reader,
+    }
+}
+
+/// The caller's grant. Only a call that needs none can pass without. [`authorize`] must follow.
+pub fn admit(
+    frontend: &Frontend,
+    call: &Parts,
+    encrypted: bool,
+) -> Result<Option<Arc<Grant>>, Denial> {
+    let need = need(call.uri.path());
+    // A link may lead to the console's page, which does nothing by being loaded.
+    if need != Need::Encryption {
+        same_origin(call)?;
+    }
+    let Some(keyring) = &frontend.keyring else {
+        if need != Need::Nothing {
+            known_host(frontend, call)?;
+        }
+        return Ok(Some(frontend.anyone.clone()));
+    };
+    if !encrypted && need != Need::Nothing {
+        let message = "this cluster is secure: use TLS, with LOCKSTEP_CA set to its ca.pem";
+        return Err(Denial { grpc: Code::Unauthenticated, ..denial("tls_required", message) });
+    }
+    // Read first, so that a table which arrives in between cannot make a good token look bad.
+    let confirmed = keyring.is_confirmed();
+    let token = bearer(&call.headers).filter(|_| encrypted);
+    match (need, token.and_then(|token| keyring.find(token))) {
+        (Need::Nothing | Need::Encryption, grant) => Ok(grant),
+        (_, None) if token.is_none() => Err(Denial::unauthenticated(
+            "this cluster is secure: set LOCKSTEP_TOKEN, or send `authorization: Bearer TOKEN`",
+        )),
+        (_, None) if !confirmed => Err(Denial::unconfirmed()),
+        (_, None) => Err(Denial::unauthenticated(BAD_TOKEN)),
+        (_, grant) => Ok(grant),
+    }
+}
+
+/// Whether the grant covers the call, as far as that can be told without its body.
+pub fn authorize(frontend: &Frontend, grant: &Grant, call: &Parts) -> Result<(), Denial> {
+    match need(call.uri.path()) {
+        Need::Reader if !grant.rights.may_read() => {
+            return Err(denial("forbidden", grant.may_not("read")));
+        }
+        Need::Admin if grant.rights.role != Role::Admin => {
+            return Err(denial("forbidden", grant.may_not("manage tokens or the cluster")));
+        }
+        _ => {}
+    }
+    let operation = match (&call.method, call.uri.path()) {
+        (&Method::POST, "/v1/read") => Operation::Read(Default::default()),
+        (&Method::POST, "/v1/update") => Operation::Update(Default::default()),
+        (&Method::POST, "/v1/call") => Operation::Call(Default::default()),
+        (&Method::PUT, path) if path.starts_with("/v1/keys/") => {
+            Operation::Update(Default::default())
+        }
+        (&Method::PUT, path) if path.starts_with("/v1/modules/") => {
+            Operation::Deploy(Default::default())
+        }
+        _ => return Ok(()),
+    };
+    if let Some(message) = frontend.redirection() {
+        let http = StatusCode::MISDIRECTED_REQUEST;
+        return Err(Denial { http, ..denial("not_a_sequencer", message) });
+    }
+    // Only the body says which procedure an application calls.
+    if matches!(operation, Operation::Call(_)) && grant.rights.role == Role::Application {
+        return Ok(());
+    }
+    permit(frontend, grant, &api::Request { operation: Some(operation), ..Default::default() })
+}
+
+/// Whether a transaction may go on. Its call may have been admitted long before.
+pub fn permit(frontend: &Frontend, grant: &Grant, request: &api::Request) -> Result<(), Denial> {
+    if frontend.keyring.as_ref().is_some_and(|keyring| !keyring.is_confirmed()) {
+        return Err(Denial::unconfirmed());
+    }
+    if grant.is_revoked() {
+        return Err(Denial::unauthenticated(BAD_TOKEN));
+    }
+    match grant.rights.objection(request) {
+        Some(deed) => Err(denial("forbidden", grant.may_not(deed))),
+        None => Ok(()),
+    }
+}
+
+pub fn bearer(headers: &HeaderMap) -> Option<&[u8]> {
+    let (scheme, token) = headers.get(header::AUTHORIZATION)?.as_bytes().split_at_checked(7)?;
+    scheme.eq_ignore_ascii_case(b"bearer ").then(|| token.trim_ascii())
+}
+
+fn authority(call: &Parts) -> Option<&str> {
+    let host = || call.headers.get(header::HOST).map(|host| host.to_str().unwrap_or("?"));
+    call.uri.authority().map(|authority| authority.as_str()).or_else(host)
+}
+
+/// Against forged requests: a browser says which page a request comes from, and no page can stop it.
+fn same_origin(call: &Parts) -> Result<(), Denial> {
+    let foreign_origin = call.headers.get(header::ORIGIN).is_some_and(|origin| {
+        let site = origin.to_str().ok().and_then(|origin| origin.split_once("://"));
+        site.is_none_or(|(_, site)| Some(site) != authority(call))
+    });
+    let site = call.headers.get("sec-fetch-site");
+    if foreign_origin || site.is_some_and(|site| site != "same-origin" && site != "none") {
+        return Err(denial("foreign_origin", "a page from another site cannot use this cluster"));
+    }
+    Ok(())
+}
+
+/// Against DNS rebinding, where a page points its own name at this machine and so becomes its own
+/// origin. TLS rules that out, and so does plain HTTP/2, which no browser speaks.
+fn known_host(frontend: &Frontend, call: &Parts) -> Result<(), Denial> {
+    let Some(host) = authority(call).map(address::host_of) else { return Ok(()) };
+    let is = |name: &str| name.eq_ignore_ascii_case(host);
+    let known = call.version == Version::HTTP_2
+        || host.parse::<IpAddr>().is_ok()
+        || is("localhost")
+        || frontend.cluster.nodes.iter().any(|node| is(address::host_of(&node.api)))
+        || frontend.replacements.all().iter().any(|moved| is(address::host_of(&moved.node.api)));
+    known.then_some(()).ok_or_else(|| {
+        let names = "an IP address, `localhost` or a host in its cluster file";
+        denial("foreign_origin", format!("without TLS, a cluster answers only to {names}"))
+    })
+}
+
+fn denial(code: &'static str, message: impl Into<String>) -> Denial {
+    let (http, grpc) = (StatusCode::FORBIDDEN, Code::PermissionDenied);
+    Denial { http, grpc, code, message: message.into() }
+}
+
+impl Denial {
+    pub fn unauthenticated(message: &str) -> Denial {
+        let (http, grpc) = (StatusCode::UNAUTHORIZED, Code::Unauthenticated);
+        Denial { http, grpc, ..denial("unauthenticated", message) }
+    }
+
+    pub fn unconfirmed() -> Denial {
+        let (http, grpc) = (StatusCode::SERVICE_UNAVAILABLE, Code::Unavailable);
+        Denial { http, grpc, ..denial("not_serving", format!("the node waits: {UNCONFIRMED}")) }
+    }
+
+    pub fn no_room() -> Denial {
+        let (http, grpc) = (StatusCode::TOO_MANY_REQUESTS, Code::ResourceExhausted);
+        Denial { http, grpc, ..denial("overloaded", NO_ROOM) }
+    }
+
+    pub fn invalid(http: StatusCode, message: String) -> Denial {
+        Denial { http, grpc: Code::InvalidArgument, code: "invalid", message }
+    }
+
+    pub fn into_answer(self) -> api::Answer {
+        let retryable = matches!(self.grpc, Code::Unavailable | Code::ResourceExhausted);
+        convert::refused(self.code, self.message, retryable)
+    }
+
+    /// In the protocol of the call.
+    pub fn reply_to(self, call: &Parts) -> Response {
+        let content_type = call.headers.get(header::CONTENT_TYPE);
+        if content_type.is_some_and(|kind| kind.as_bytes().starts_with(b"application/grpc")) {
+            return Status::from(self).into_http();
+        }
+        self.into_response()
+    }
+}
+
+impl From<Denial> for Status {
+    fn from(denial: Denial) -> Status {
+        Status::new(denial.grpc, denial.message)
+    }
+}
+
+impl IntoResponse for Denial {
+    fn into_response(self) -> Response {
+        let code = self.http;
+        let challenge =
+            (code == StatusCode::UNAUTHORIZED).then_some([("www-authenticate", "Bearer")]);
+        let body = format!("{}\n", json::answer(&self.into_answer()));
+        (code, challenge, [(header::CONTENT_TYPE, "application/json")], body).into_response()
+    }
+}

@@ -1,0 +1,83 @@
+//! The public API: gRPC and HTTP/JSON on one port, served on threads of their own.
+//!
+//! Everything that can be done without the core is done here: decoding, checking limits, sealing
+//! transactions, encoding answers. HTTP is translated to and from the gRPC messages, so the two
+//! cannot drift apart. `docs/api.md` is the contract.
+//!
+//! Tenants are isolated from each other in memory (`budget.rs`), in processor time (`workers.rs`) and
+//! in their access to the core (`queue.rs`).
+
+mod backlog;
+mod body;
+mod budget;
+mod call;
+mod command;
+mod connection;
+mod console;
+mod convert;
+#[cfg(test)]
+mod defence_tests;
+mod deploy;
+mod framing;
+mod frontend;
+#[cfg(any(test, fuzzing))]
+pub mod fuzz;
+mod grpc;
+mod guard;
+mod http;
+#[cfg(test)]
+mod isolation_tests;
+mod json;
+mod mailbox;
+mod metrics;
+mod pipeline;
+mod queue;
+mod recovery;
+mod serve;
+mod socket;
+mod standard;
+mod tenants;
+#[cfg(test)]
+mod tests;
+mod tokens;
+mod vitals;
+mod wire;
+mod workers;
+
+use std::sync::Arc;
+
+pub use command::{Batch, Command, Report, Traffic};
+pub use frontend::Frontend;
+pub use json::{answer as answer_json, data as data_json, tokens as tokens_json};
+use lockstep_sequencer::Caller;
+pub use mailbox::Waiters;
+pub use queue::Commands;
+pub use serve::Server;
+pub use vitals::{Vitals, resident_bytes};
+
+use lockstep_platform::security::{Grant, Role};
+
+/// Who is calling: on which connection, and with what rights.
+#[derive(Clone)]
+struct Client {
+    number: u64,
+    grant: Arc<Grant>,
+    tenancy: Arc<tenants::Tenancy>,
+    backlog: Arc<backlog::Backlog>,
+}
+
+impl Client {
+    fn caller(&self) -> Caller {
+        let is_admin = self.grant.rights.role == Role::Admin;
+        Caller { tenant: self.grant.tenant, connection: self.number, is_admin }
+    }
+}
+
+#[cfg(any(test, fuzzing))]
+impl Client {
+    fn anyone(frontend: &Frontend) -> Client {
+        let backlog = backlog::Backlog::new(std::time::Instant::now());
+        let tenancy = frontend.tenants.of(frontend.anyone.tenant);
+        Client { number: 0, grant: frontend.anyone.clone(), tenancy, backlog }
+    }
+}

@@ -1,0 +1,132 @@
+//! The way back from the core to a caller. The core drops answers in the caller's mailbox and
+//! wakes it once a turn, so it never waits for a caller, and a busy stream costs one wake-up for
+//! hundreds of answers.
+//!
+//! A mailbox holds no more answers than its caller has requests in flight. Each of those has
+//! reserved room for a small answer. The size of a larger answer is known only once its request has
+//! run, so it reserves when the core gives it, and becomes `Unknown` if its tenant has no room.
+
+use std::{
+    mem,
+    sync::{Arc, Mutex},
+    task::{Context, Poll, Waker},
+    time::{Duration, Instant},
+};
+
+use lockstep_model::{Blob, Output, Time, catalog::ModuleInfo, limits};
+use lockstep_sequencer::{Answer, Sequencer, SubmissionId};
+use slab::Slab;
+
+use crate::{
+    Batch,
+    budget::{Account, Class, Reservation, SMALL_BYTES},
+};
+
+/// What a caller wants back with an answer.
+#[derive(Clone, Copy)]
+pub struct Ticket {
+    pub sequence: u64,
+    pub request_bytes: usize,
+    pub received: Instant,
+}
+
+pub type Letter = (Ticket, Answer, Option<Reservation>);
+
+pub struct Mailbox(Mutex<Contents>, Arc<Account>);
+
+#[derive(Default)]
+struct Contents {
+    answers: Vec<Letter>,
+    waker: Option<Waker>,
+}
+
+impl Mailbox {
+    pub(crate) fn new(account: &Arc<Account>) -> Arc<Mailbox> {
+        Arc::new(Mailbox(Mutex::default(), account.clone()))
+    }
+
+    /// Returns whom to wake, if anyone is asleep on it.
+    pub fn put(&self, ticket: Ticket, mut answer: Answer) -> Option<Waker> {
+        let (bytes, mut reservation) = (answer_bytes(&answer), None);
+        if bytes > SMALL_BYTES {
+            reservation = self.1.reserve(Class::of(bytes), bytes);
+            if reservation.is_none() {
+                answer = Answer::Unknown;
+            }
+        }
+        let mut contents = self.0.lock().unwrap();
+        contents.answers.push((ticket, answer, reservation));
+        contents.waker.take()
+    }
+
+    /// Takes all the answers, once there is one.
+    pub fn poll_take(&self, context: &mut Context) -> Poll<Vec<Letter>> {
+        let mut contents = self.0.lock().unwrap();
+        if contents.answers.is_empty() {
+            contents.waker = Some(context.waker().clone());
+            return Poll::Pending;
+        }
+        Poll::Ready(mem::take(&mut *contents).answers)
+    }
+}
+
+fn answer_bytes(answer: &Answer) -> usize {
+    match answer {
+        Answer::Decided(
+            _,
+            Ok(Output::Value(value) | Output::IdempotencyRecord(Some((_, value)))),
+        ) => value.len(),
+        Answer::Decided(_, Ok(Output::Rows(rows))) => {
+            rows.iter().map(|row| size_of_val(row) + row.0.len() + row.1.len()).sum()
+        }
+        Answer::Decided(_, Ok(Output::Modules(modules))) => {
+            let disabled_bytes = |count| count * (size_of::<Blob>() + limits::NAME_BYTES);
+            let heap_bytes = |module: &ModuleInfo| {
+                disabled_bytes(module.disabled.len()) + size_of_val(&module.restorable[..])
+            };
+            size_of_val(&modules[..]) + modules.iter().map(heap_bytes).sum::<usize>()
+        }
+        _ => 0,
+    }
+}
+
+/// The core thread's record of who waits for which token. A token is free again once answered.
+#[derive(Default)]
+pub struct Waiters {
+    waiting: Slab<(Arc<Mailbox>, Ticket)>,
+}
+
+impl Waiters {
+    pub fn submit(&mut self, now: Time, batch: Batch, sequencer: &mut Sequencer) {
+        let waited = batch.arrived.elapsed();
+        for (ticket, submission) in batch.submissions {
+            let submission_id = self.waiting.insert((batch.mailbox.clone(), ticket));
+            sequencer.submit(now, SubmissionId(submission_id as u64), submission, waited);
+        }
+    }
+
+    /// `observe` is shown each answer, with how long it was waited for.
+    pub fn answer(
+        &mut self,
+        answers: impl Iterator<Item = (SubmissionId, Answer)>,
+        mut observe: impl FnMut(Duration, &Answer),
+    ) {
+        let now = Instant::now();
+        let wakers = answers.filter_map(|(submission_id, answer)| {
+            let (mailbox, ticket) = self.waiting.remove(submission_id.0 as usize);
+            observe(now - ticket.received, &answer);
+            mailbox.put(ticket, answer)
+        });
+        wakers.collect::<Vec<_>>().into_iter().for_each(Waker::wake);
+    }
+}
+
+/// The sequencer is gone, and with it all knowledge of what became of these.
+impl Drop for Waiters {
+    fn drop(&mut self) {
+        let orphans = self.waiting.drain();
+        orphans
+            .filter_map(|(mailbox, ticket)| mailbox.put(ticket, Answer::Unknown))
+            .for_each(Waker::wake);
+    }
+}

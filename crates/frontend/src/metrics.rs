@@ -1,0 +1,197 @@
+//! Prometheus metrics. The cores keep their own counts, so each scrape renders one [`Report`].
+//!
+//! Whatever an alert may count is there from the start, at zero: `increase` does not see a series
+//! being born. If the core does not answer, its numbers are left out, so that none seems to reset.
+
+use std::fmt;
+
+use prometheus_client::{
+    collector::Collector,
+    encoding::{DescriptorEncoder, EncodeMetric, NoLabelSet, text},
+    metrics::{MetricType, counter::ConstCounter, gauge::ConstGauge},
+    registry::Registry,
+};
+
+use crate::Report;
+use crate::vitals::{self, Totals, WAIT_BOUNDS_MS};
+
+/// Those of a report's sizes that it has.
+const SIZES: &[(&str, &str)] = &[
+    ("api_bytes", "Memory reserved for the connections, requests and unread answers of clients"),
+    ("api_limit_bytes", "The API's share of the memory budget. One token gets under half of it"),
+    ("peer_backlog_bytes", "Messages that wait to be sent to other nodes"),
+    ("peer_backlog_limit_bytes", "Their share of the memory budget. Beyond it they are dropped"),
+    ("log_limit_bytes", "The log's share of the memory budget. At it the lane refuses requests"),
+    ("pending_limit_bytes", "The share of the memory budget for requests that await their answer"),
+    ("cache_limit_bytes", "The share of the memory budget for rows"),
+    ("record_limit_bytes", "The share of the memory budget for request ids"),
+    ("sent_log_limit_bytes", "The share of the memory budget for loans and returns"),
+    ("disk_free_bytes", "Space left on the file system of the node's folder"),
+    ("disk_size_bytes", "The size of the file system of the node's folder"),
+    ("log_bytes", "The lane's log that is not trimmed yet"),
+    ("pending_requests", "Requests that await their answer"),
+    ("throttled_requests", "Requests held back by admission, which are refused if that lasts"),
+    ("cache_bytes", "Rows held in memory"),
+    ("record_bytes", "Request ids remembered"),
+    (
+        "record_quota_percent",
+        "The most that any token has used of its quota of idempotency records",
+    ),
+    ("sent_log_bytes", "Loans and returns kept for other partitions to replay"),
+    ("hash_disputes", "Siblings whose state hash differs from this replica's now"),
+];
+
+/// The metric, the report's count behind it, and its help.
+type Count = (&'static str, &'static str, &'static str);
+const COUNTS: [Count; 5] = [
+    ("api_refusals", "api_refusals", "Calls and requests whose token had no room in memory"),
+    ("peer_messages_received", "peer_messages_received", "Messages from other nodes"),
+    ("peer_messages_sent", "peer_messages_sent", "Messages to other nodes"),
+    ("peer_messages_dropped", "peer_messages_dropped", "Messages to nodes that were down or slow"),
+    ("peer_connections_refused", "peer_connections_refused", "Callers that were no known node"),
+];
+const SEQUENCER_COUNTS: [Count; 2] = [
+    ("elections_won", "elected", "Times that it became leader of its lane or of the epoch log"),
+    ("result_mismatches", "copies_differed", "Requests for which two replicas' outcomes differed"),
+];
+const REPLICA_COUNTS: [Count; 6] = [
+    ("executed", "executed", "Transactions run"),
+    ("disk_loads", "loaded", "Keys and prefixes that were not in memory, and were read from disk"),
+    ("checkpoints", "checkpointed", "Checkpoints made durable"),
+    ("transferred_rows", "transferred_rows", "Rows copied from a sibling while catching up"),
+    ("hash_agreements", "hashes_agreed", "Comparisons with a sibling's state hash that were equal"),
+    ("hash_mismatches", "hashes_differed", "Times that a sibling's state hash began to differ"),
+];
+const STATUSES: [&str; 5] = ["committed", "aborted", "saved", "refused", "unknown"];
+const REFUSALS: [&str; 8] = [
+    "overloaded",
+    "hot_key",
+    "over_quota",
+    "partition_unavailable",
+    "no_leader",
+    "draining",
+    "stale",
+    "id_reused",
+];
+
+pub fn render(report: Report, is_sequencer: bool) -> String {
+    let (mut registry, mut text) = (Registry::default(), String::new());
+    registry.register_collector(Box::new(Scrape { report, is_sequencer }));
+    text::encode(&mut text, &registry).expect("a string takes any text");
+    text
+}
+
+struct Scrape {
+    report: Report,
+    is_sequencer: bool,
+}
+
+impl fmt::Debug for Scrape {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.write_str("a scrape")
+    }
+}
+
+impl Collector for Scrape {
+    fn encode(&self, encoder: DescriptorEncoder) -> fmt::Result {
+        let (report, page) = (&self.report, &mut Page(encoder));
+        let (cpu, resident) = (vitals::cpu_seconds(), vitals::resident_bytes());
+        page.put("process_cpu_seconds", "User and system time", ConstCounter::new(cpu))?;
+        page.put("process_resident_memory_bytes", "Resident memory", ConstGauge::new(resident))?;
+        page.gauge("serving", "1 if the node is caught up and taking part", report.serving)?;
+        let budget = find(&report.sizes, "memory_budget_bytes").expect("every report has it");
+        page.gauge("memory_budget_bytes", "What resident memory is meant to stay below", budget)?;
+        let Some(totals) = &report.totals else { return Ok(()) };
+
+        let (epoch, durable) = (report.epoch.0, report.durable_epoch.0);
+        page.gauge("epoch", "The newest epoch known (sequencer) or completed (replica)", epoch)?;
+        page.gauge("durable_epoch", "The epoch of the last trim or checkpoint", durable)?;
+        page.gauge("lag_epochs", "Epochs heard of and not finished with", report.lag_epochs)?;
+        let busy = totals.busy.as_secs_f64();
+        page.counter("loop_busy_seconds", "Time for which the event loop was not asleep", busy)?;
+        for &(name, help) in SIZES {
+            if let Some(size) = find(&report.sizes, name) {
+                page.gauge(name, help, size)?;
+            }
+        }
+        let own = if self.is_sequencer { &SEQUENCER_COUNTS[..] } else { &REPLICA_COUNTS[..] };
+        for (name, count, help) in own.iter().chain(&COUNTS) {
+            page.counter(name, help, self.count(count) as f64)?;
+        }
+        if self.is_sequencer {
+            self.encode_sequencer(totals, page)?;
+        }
+        let events = report.counts.iter().copied().filter(|&(_, count)| count > 0);
+        page.family("events", "All that the node counts, for debugging", "event", events)
+    }
+}
+
+impl Scrape {
+    fn count(&self, name: &str) -> u64 {
+        find(&self.report.counts, name).expect("a report has every count")
+    }
+
+    fn encode_sequencer(&self, totals: &Totals, page: &mut Page) -> fmt::Result {
+        let report = &self.report;
+        page.gauge("lane_leader", "1 if the node leads its lane", report.lane_leader)?;
+        page.gauge("epoch_leader", "1 if the node leads the epoch log", report.epoch_leader)?;
+        page.gauge("lane_voter", "1 if it counts towards its lane's majority", report.lane_voter)?;
+        page.gauge("epoch_voter", "1 if it counts towards the epoch log's", report.epoch_voter)?;
+        let busiest = report.busiest_keys.first().map_or(0, |&(_, rate)| rate);
+        let help = "Writes a second to one key through this node. `lockstep status` names the key";
+        page.gauge("busiest_key_rate", help, busiest)?;
+        page.counter("log_syncs", "Writes to the log, each with one fsync", totals.syncs as f64)?;
+        page.counter("log_sync_seconds", "Time spent in them", totals.syncing.as_secs_f64())?;
+
+        let answers = STATUSES.map(|status| (status, self.count(status)));
+        page.family("answers", "Answers given to clients", "status", answers)?;
+        let mut refusals = totals.refusals.clone();
+        REFUSALS.into_iter().for_each(|code| _ = refusals.entry(code).or_default());
+        page.family("refusals", "Valid requests that were turned away", "reason", refusals)?;
+
+        // The last range also holds whatever took longer still.
+        let mut bounds = WAIT_BOUNDS_MS.map(|millis| f64::from(millis) / 1000.0);
+        bounds[bounds.len() - 1] = f64::INFINITY;
+        let buckets: Vec<_> = bounds.into_iter().zip(totals.waits).collect();
+        let (sum, count) = (totals.waited.as_secs_f64(), totals.waits.iter().sum());
+        let help = "From a request's arrival to its answer, without refusals";
+        page.0
+            .encode_descriptor("lockstep_request_seconds", help, None, MetricType::Histogram)?
+            .encode_histogram::<NoLabelSet>(sum, count, &buckets, None)
+    }
+}
+
+fn find(values: &[(&str, u64)], wanted: &str) -> Option<u64> {
+    values.iter().find(|(name, _)| *name == wanted).map(|&(_, value)| value)
+}
+
+struct Page<'a>(DescriptorEncoder<'a>);
+
+impl Page<'_> {
+    fn put(&mut self, name: &str, help: &str, metric: impl EncodeMetric) -> fmt::Result {
+        metric.encode(self.0.encode_descriptor(name, help, None, metric.metric_type())?)
+    }
+
+    fn gauge(&mut self, name: &str, help: &str, value: impl Into<u64>) -> fmt::Result {
+        self.put(&format!("lockstep_{name}"), help, ConstGauge::new(value.into()))
+    }
+
+    fn counter(&mut self, name: &str, help: &str, value: f64) -> fmt::Result {
+        self.put(&format!("lockstep_{name}"), help, ConstCounter::new(value))
+    }
+
+    /// Counters that differ in one label.
+    fn family(
+        &mut self,
+        name: &str,
+        help: &str,
+        label: &str,
+        counts: impl IntoIterator<Item = (&'static str, u64)>,
+    ) -> fmt::Result {
+        let name = format!("lockstep_{name}");
+        let mut family = self.0.encode_descriptor(&name, help, None, MetricType::Counter)?;
+        counts.into_iter().try_for_each(|(value, count)| {
+            ConstCounter::new(count).encode(family.encode_family(&[(label, value)])?)
+        })
+    }
+}

@@ -1,0 +1,278 @@
+//! A stream of requests in, a stream of answers out, in any order.
+//!
+//! It has no task and no channel of its own: it runs when the connection has room for answers. So a
+//! client that does not read stops being read, and holds up nobody else. Requests are also left
+//! unread while a window of them is in flight.
+//!
+//! Once the core has said that this client has too many, the excess is refused here without being
+//! decoded, so that refusing a burst does not take the processor from the requests that were admitted.
+//! So is a request for which the client's tenant has no room in memory.
+
+use std::{
+    pin::Pin,
+    sync::{Arc, atomic::Ordering::Relaxed},
+    task::{Context, Poll},
+    time::{Duration, Instant},
+    vec,
+};
+
+use bytes::Bytes;
+use futures::{Stream, StreamExt, future::BoxFuture, stream::FuturesUnordered};
+use lockstep_api as api;
+use lockstep_sequencer::{Answer, Refusal, Submission};
+use prost::Message;
+use tonic::Status;
+
+use crate::{
+    Batch, Client, Frontend,
+    budget::{Class, LARGE_BYTES, Reservation, SMALL_BYTES},
+    convert,
+    frontend::{Route, Routed},
+    guard::Denial,
+    mailbox::{Letter, Mailbox, Ticket},
+    wire,
+    workers::on_helper,
+};
+
+pub const WINDOW_REQUESTS: usize = 65_536;
+const WINDOW_BYTES: usize = 64 << 20;
+const WINDOW_DEPLOYS: usize = 16;
+const WINDOW_LARGE_REQUESTS: usize = 16;
+/// What a request in flight reserves: room for its ticket and a small answer.
+const IN_FLIGHT_BYTES: usize = SMALL_BYTES + 2 * size_of::<Letter>();
+/// The allowance grows by one for this many other answers, to find out whether there is room again.
+const ANSWERS_PER_RAISE: usize = 16;
+/// An allowance lapses. Requests that wait for a dead partition can fill it, and then no answer comes
+/// to raise it, though the core would admit what names other partitions.
+const ALLOWANCE_LASTS: Duration = Duration::from_millis(500);
+const MIN_ALLOWANCE: usize = 256;
+/// Requests handed over at once, after which other connections get their turn.
+const BATCH_REQUESTS: usize = 512;
+/// A message of answers is closed at this size, well under what gRPC clients accept by default.
+const MESSAGE_BYTES: usize = 1 << 20;
+
+pub struct Pipeline<Input> {
+    frontend: Arc<Frontend>,
+    client: Client,
+    revocation: BoxFuture<'static, ()>,
+    /// Until the client has finished sending.
+    input: Option<Input>,
+    /// What broke the input. It ends the stream once everything before it is answered.
+    failure: Option<Status>,
+    /// The rest of the `Requests` message in hand.
+    undecoded: Bytes,
+    mailbox: Arc<Mailbox>,
+    unsent: vec::IntoIter<Letter>,
+    deploys: FuturesUnordered<BoxFuture<'static, api::Answer>>,
+    /// Large requests that the helper thread is decoding, each with the time of its arrival.
+    decoding: FuturesUnordered<BoxFuture<'static, (Routed, Instant)>>,
+    /// Covers the requests in flight.
+    reservation: Reservation,
+    in_flight: usize,
+    in_flight_bytes: usize,
+    allowance: Option<Allowance>,
+}
+
+/// Set when the core says "too many".
+struct Allowance {
+    since: Instant,
+    /// How many were in flight then, and the answers since.
+    requests: usize,
+    answered: usize,
+}
+
+impl<Input: Stream<Item = Result<Bytes, Status>> + Unpin> Pipeline<Input> {
+    pub fn new(frontend: Arc<Frontend>, client: Client, input: Input) -> Self {
+        let grant = client.grant.clone();
+        Pipeline {
+            mailbox: Mailbox::new(&client.tenancy.memory),
+            reservation: client.tenancy.memory.charge(0),
+            frontend,
+            client,
+            revocation: Box::pin(async move { grant.revoked().await }),
+            input: Some(input),
+            failure: None,
+            undecoded: Bytes::new(),
+            unsent: vec::IntoIter::default(),
+            deploys: FuturesUnordered::new(),
+            decoding: FuturesUnordered::new(),
+            in_flight: 0,
+            in_flight_bytes: 0,
+            allowance: None,
+        }
+    }
+
+    fn has_room(&self) -> bool {
+        self.in_flight < WINDOW_REQUESTS
+            && self.in_flight_bytes < WINDOW_BYTES
+            && self.deploys.len() < WINDOW_DEPLOYS
+            && self.decoding.len() < WINDOW_LARGE_REQUESTS
+    }
+
+    fn next_request(&mut self, context: &mut Context) -> Option<Bytes> {
+        self.failure = loop {
+            let input = self.input.as_mut()?;
+            match wire::next_request(&mut self.undecoded) {
+                Ok(Some(encoded)) => return Some(encoded),
+                Ok(None) => {}
+                Err(failure) => break Some(failure),
+            }
+            match input.poll_next_unpin(context) {
+                Poll::Pending => return None,
+                Poll::Ready(Some(Ok(message))) => self.undecoded = message,
+                Poll::Ready(end) => break end.and_then(Result::err),
+            }
+        };
+        self.input = None;
+        None
+    }
+
+    /// Hands one batch to the core, and adds the requests that go no further to `answers`.
+    fn take_requests(&mut self, context: &mut Context, answers: &mut Vec<api::Answer>) {
+        if self.input.is_some() && self.revocation.as_mut().poll(context).is_ready() {
+            (self.input, self.failure) = (None, Some(Status::unauthenticated(api::BAD_TOKEN)));
+        }
+        let (arrived, received) = (self.client.backlog.since(), Instant::now());
+        self.allowance.take_if(|allowance| received - allowance.since > ALLOWANCE_LASTS);
+        let allowed = self.allowance.as_ref().map_or(WINDOW_REQUESTS, |allowance| {
+            allowance.requests + allowance.answered / ANSWERS_PER_RAISE
+        });
+        let mut submissions = Vec::new();
+        let (mut taken, mut shed) = (0, 0);
+        let mut room = self.client.tenancy.memory.room(Class::Medium).unwrap_or(0);
+        while taken < BATCH_REQUESTS
+            && self.has_room()
+            && let Some(encoded) = self.next_request(context)
+        {
+            taken += 1;
+            if self.in_flight >= allowed {
+                let refusal = convert::answer(Answer::Refused(Refusal::TooMany));
+                answers.push(api::Answer { sequence: wire::sequence_of(encoded), ..refusal });
+                shed += 1;
+                continue;
+            }
+            // A large request is covered by the reservation of the message that brought it.
+            let is_large = encoded.len() > LARGE_BYTES;
+            let needed =
+                IN_FLIGHT_BYTES + if is_large { 0 } else { Batch::bytes_for(encoded.len()) };
+            if needed > room {
+                self.frontend.tenants.refusals.fetch_add(1, Relaxed);
+                let refusal = Denial::no_room().into_answer();
+                answers.push(api::Answer { sequence: wire::sequence_of(encoded), ..refusal });
+                continue;
+            }
+            room -= needed;
+            if is_large {
+                let (frontend, client) = (self.frontend.clone(), self.client.clone());
+                let decode = move || (frontend.prepare(encoded, wire::request, &client), arrived);
+                self.decoding.push(Box::pin(on_helper(decode)));
+            } else {
+                let routed = self.frontend.prepare(encoded, wire::request, &self.client);
+                submissions.extend(self.dispatch(routed, received, answers));
+            }
+        }
+        if taken == BATCH_REQUESTS {
+            context.waker().wake_by_ref();
+        }
+        // A batch that only reports refusals takes memory too.
+        if !submissions.is_empty() || (shed > 0 && room > 0) {
+            self.submit(submissions, arrived, shed);
+        }
+    }
+
+    fn take_decoded(&mut self, context: &mut Context, answers: &mut Vec<api::Answer>) {
+        while let Poll::Ready(Some((routed, arrived))) = self.decoding.poll_next_unpin(context) {
+            if let Some(submission) = self.dispatch(routed, Instant::now(), answers) {
+                self.submit(vec![submission], arrived, 0);
+            }
+            // The input was not polled if the window of large requests was full.
+            context.waker().wake_by_ref();
+        }
+    }
+
+    /// Returns the request if it is for the core, and counts it as in flight.
+    fn dispatch(
+        &mut self,
+        Routed { sequence, request_bytes, route, .. }: Routed,
+        received: Instant,
+        answers: &mut Vec<api::Answer>,
+    ) -> Option<(Ticket, Submission)> {
+        match route {
+            Route::Submit(submission) => {
+                self.in_flight += 1;
+                self.in_flight_bytes += request_bytes;
+                return Some((Ticket { sequence, request_bytes, received }, submission));
+            }
+            Route::Deploy(request) => {
+                let (frontend, client) = (self.frontend.clone(), self.client.clone());
+                // The request keeps alive the whole message that brought it.
+                let reservation = client.tenancy.memory.charge(LARGE_BYTES);
+                self.deploys.push(Box::pin(async move {
+                    let _reservation = reservation;
+                    frontend.execute(*request, &client).await
+                }));
+            }
+            Route::Refuse(answer) => answers.push(api::Answer { sequence, ..*answer }),
+        }
+        None
+    }
+
+    fn submit(&self, submissions: Vec<(Ticket, Submission)>, arrived: Instant, shed: usize) {
+        let sizes = submissions.iter().map(|(ticket, _)| Batch::bytes_for(ticket.request_bytes));
+        let tenancy = &self.client.tenancy;
+        let reservation = tenancy.memory.charge(size_of::<Batch>() + sizes.sum::<usize>());
+        let mailbox = self.mailbox.clone();
+        self.frontend.submit(tenancy, Batch { mailbox, submissions, arrived, shed, reservation });
+    }
+
+    fn take_answers(&mut self, context: &mut Context, answers: &mut Vec<api::Answer>) {
+        while let Poll::Ready(Some(answer)) = self.deploys.poll_next_unpin(context) {
+            answers.push(answer);
+        }
+        if self.unsent.len() == 0
+            && let Poll::Ready(fresh) = self.mailbox.poll_take(context)
+        {
+            self.unsent = fresh.into_iter();
+        }
+        let mut bytes = 0;
+        answers.reserve(self.unsent.len().min(BATCH_REQUESTS));
+        while bytes < MESSAGE_BYTES
+            && let Some((ticket, answer, _reservation)) = self.unsent.next()
+        {
+            self.in_flight -= 1;
+            self.in_flight_bytes -= ticket.request_bytes;
+            if matches!(answer, Answer::Refused(Refusal::TooMany | Refusal::OverShare)) {
+                let (since, requests) = (Instant::now(), self.in_flight.max(MIN_ALLOWANCE));
+                self.allowance = Some(Allowance { since, requests, answered: 0 });
+            } else if let Some(allowance) = &mut self.allowance {
+                allowance.answered += 1;
+            }
+            let answer = api::Answer { sequence: ticket.sequence, ..convert::answer(answer) };
+            bytes += answer.encoded_len();
+            answers.push(answer);
+        }
+        self.reservation.resize(self.in_flight * IN_FLIGHT_BYTES);
+    }
+}
+
+impl<Input: Stream<Item = Result<Bytes, Status>> + Unpin> Stream for Pipeline<Input> {
+    type Item = Result<api::Answers, Status>;
+
+    fn poll_next(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<Option<Self::Item>> {
+        let mut answers = Vec::new();
+        self.take_requests(context, &mut answers);
+        self.take_decoded(context, &mut answers);
+        self.take_answers(context, &mut answers);
+        if !answers.is_empty() {
+            Poll::Ready(Some(Ok(api::Answers { answers })))
+        } else if self.input.is_none()
+            && self.in_flight == 0
+            && self.deploys.is_empty()
+            && self.decoding.is_empty()
+        {
+            Poll::Ready(self.failure.take().map(Err))
+        } else {
+            Poll::Pending
+        }
+    }
+}

@@ -1,0 +1,100 @@
+//! What the API keeps for each tenant, so that one token's load falls on that token alone.
+//!
+//! A tenant has an account of memory, an account of connections, a crew of threads, and a queue to
+//! the core. Two tenants have no token. *Strangers* are callers that have shown none, and the *node*
+//! itself runs the transactions that manage tokens and modules. Neither draws on the tokens' pool.
+//!
+//! Invariant: a token has at most one [`Tenancy`], which lives for as long as it holds anything.
+
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, Mutex, OnceLock, atomic::AtomicU64},
+};
+
+use lockstep_model::Tenant;
+use rustix::process::{Resource, getrlimit};
+
+use crate::{
+    budget::{Account, Pool},
+    frontend::Queries,
+    workers::Crew,
+};
+
+/// What a connection is counted as: the buffers of HTTP and TLS, when they are full.
+pub const CONNECTION_BYTES: usize = 128 << 10;
+
+pub struct Tenancy {
+    /// `None` for the node itself.
+    pub tenant: Option<Tenant>,
+    pub memory: Arc<Account>,
+    pub connections: Arc<Account>,
+    pub crew: OnceLock<Arc<Crew>>,
+    pub queries: tokio::sync::Mutex<Queries>,
+}
+
+pub struct Tenants {
+    memory: Arc<Pool>,
+    connections: Arc<Pool>,
+    by_token: Mutex<BTreeMap<Tenant, Arc<Tenancy>>>,
+    pub strangers: Arc<Tenancy>,
+    pub node: Arc<Tenancy>,
+    /// How many connections of strangers fit in the budget.
+    pub max_strangers: usize,
+    /// Calls and requests that were refused because their tenant had no room.
+    pub refusals: AtomicU64,
+}
+
+/// Clients get half of the file descriptors at most, so that they cannot starve the disk or the peers.
+pub fn max_connections() -> usize {
+    getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX).min(1 << 20) as usize / 2
+}
+
+impl Tenants {
+    /// Sets a sixth of `api_bytes` aside for the connections of strangers, and up to half of the
+    /// file descriptors.
+    pub fn new(api_bytes: usize) -> Tenants {
+        let strangers_bytes = api_bytes / 6;
+        let max_strangers = (strangers_bytes / CONNECTION_BYTES).min(max_connections() / 2);
+        let connections = Pool::new(max_connections() - max_strangers);
+        let apart = |tenant, bytes| Tenancy::new(tenant, &Pool::new(bytes), &connections);
+        Tenants {
+            memory: Pool::new(api_bytes - strangers_bytes),
+            by_token: Mutex::default(),
+            // Few strangers fill their buffers, which leaves this much for their calls.
+            strangers: apart(Some(Tenant::ANYONE), strangers_bytes / 2),
+            // The node acts only for calls that hold reservations of their own.
+            node: apart(None, usize::MAX),
+            connections,
+            max_strangers,
+            refusals: 0.into(),
+        }
+    }
+
+    pub fn of(&self, tenant: Tenant) -> Arc<Tenancy> {
+        let mut by_token = self.by_token.lock().unwrap();
+        if let Some(known) = by_token.get(&tenant) {
+            return known.clone();
+        }
+        by_token.retain(|_, other| Arc::strong_count(other) > 1 || other.memory.held() > 0);
+        let tenancy = Tenancy::new(Some(tenant), &self.memory, &self.connections);
+        by_token.insert(tenant, tenancy.clone());
+        tenancy
+    }
+
+    /// What all tokens have reserved together.
+    pub fn held_bytes(&self) -> usize {
+        self.memory.held()
+    }
+}
+
+impl Tenancy {
+    fn new(tenant: Option<Tenant>, memory: &Arc<Pool>, connections: &Arc<Pool>) -> Arc<Tenancy> {
+        Arc::new(Tenancy {
+            tenant,
+            memory: memory.open_account(),
+            connections: connections.open_account(),
+            crew: OnceLock::new(),
+            queries: Default::default(),
+        })
+    }
+}

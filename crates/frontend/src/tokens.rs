@@ -1,0 +1,234 @@
+//! Creating, listing and revoking tokens, over gRPC and HTTP.
+//!
+//! The table is an entry of the catalog, under a name that no caller can use. A change reads the
+//! current version and creates the next, which fails if another change came first. So changes are
+//! ordered and as durable as any other, and any one running partition is enough to make them.
+
+use std::{sync::Arc, time::Duration};
+
+use axum::{
+    Extension, Json, Router,
+    extract::{Path, Request, State},
+    http::StatusCode,
+    response::Response,
+    routing::{delete, get, post},
+};
+use bytes::Bytes;
+use lockstep_api as api;
+use lockstep_model::{AbortCode, Output, Tenant, txn::Txn};
+use lockstep_sequencer::{Answer, Caller, Wait};
+use prost::Message;
+use serde::Deserialize;
+use serde_json::Value;
+use tokio::time::{Instant, sleep_until};
+use tonic::{Code, Status};
+
+use crate::{Client, Frontend, grpc, guard::Denial, json, wire};
+use lockstep_platform::security::{self, Keyring, Rights, Table};
+
+const TIMEOUT: Duration = Duration::from_secs(10);
+const REFRESH_INTERVAL: Duration = Duration::from_secs(2);
+/// Far more than any token takes, and little enough to decode without counting.
+const MAX_BYTES: usize = 64 << 10;
+/// The node itself. No connection has this number.
+const NODE: Caller = Caller { tenant: Tenant::ROOT, connection: u64::MAX, is_admin: true };
+
+pub fn routes(frontend: Arc<Frontend>) -> Router {
+    Router::new()
+        .route(&format!("/{}/{{method}}", api::tokens_server::SERVICE_NAME), post(grpc_call))
+        .route("/v1/tokens", get(http_list).post(http_create))
+        .route("/v1/tokens/{name}", delete(http_revoke))
+        .with_state(frontend)
+}
+
+/// A sequencer may die between committing a change and telling anyone. The others find it here.
+pub async fn refresh(frontend: Arc<Frontend>) {
+    let Ok(desk) = Desk::new(&frontend) else { return };
+    loop {
+        let next = Instant::now() + REFRESH_INTERVAL;
+        _ = desk.read(desk.keyring.version(), next).await;
+        sleep_until(next).await;
+    }
+}
+
+struct Desk<'a> {
+    frontend: &'a Frontend,
+    keyring: &'a Keyring,
+}
+
+impl<'a> Desk<'a> {
+    fn new(frontend: &'a Frontend) -> Result<Desk<'a>, Denial> {
+        let wrong_node = |code, message: &str| Denial {
+            http: StatusCode::MISDIRECTED_REQUEST,
+            grpc: Code::FailedPrecondition,
+            code,
+            message: message.into(),
+        };
+        match &frontend.keyring {
+            None => Err(wrong_node("not_secure", "this cluster is open, and has no tokens")),
+            Some(_) if !frontend.is_sequencer() => {
+                Err(wrong_node("not_a_sequencer", "this is a replica: ask a sequencer"))
+            }
+            Some(keyring) => Ok(Desk { frontend, keyring }),
+        }
+    }
+
+    async fn create(&self, by: &Client, wanted: api::Token) -> Result<api::NewToken, Denial> {
+        let api::Token { name, role, procedures, read } = wanted;
+        let rights = Rights::new(&role, procedures, read).map_err(invalid)?;
+        let (secret, hash) = security::new_token();
+        let version = self.change(by, |table| table.with(&name, &hash, rights.clone())).await?;
+        tracing::info!("`{}` created the {role} token `{name}`", by.grant.name);
+        Ok(api::NewToken { secret, version })
+    }
+
+    async fn revoke(&self, by: &Client, name: &str) -> Result<api::TokenList, Denial> {
+        self.change(by, |table| table.without(name, self.keyring.root_hash())).await?;
+        tracing::info!("`{}` revoked the token `{name}`", by.grant.name);
+        Ok(self.list())
+    }
+
+    /// From this node's copy, so that it works whatever else is down.
+    fn list(&self) -> api::TokenList {
+        let table = self.keyring.table();
+        let token = |(name, _, Rights { role, procedures, read }, _): (&str, _, _, _)| api::Token {
+            name: name.into(),
+            role: role.name().into(),
+            procedures,
+            read,
+        };
+        let tokens = table.in_force(self.keyring.root_hash()).map(token).collect();
+        api::TokenList { tokens, version: table.version }
+    }
+
+    async fn change(
+        &self,
+        by: &Client,
+        edit: impl Fn(Table) -> Result<Table, String>,
+    ) -> Result<u64, Denial> {
+        let deadline = Instant::now() + TIMEOUT;
+        loop {
+            let table = self.read(0, deadline).await?.unwrap_or_default();
+            // The read has brought this node up to date, and the write depends on it. So nobody
+            // can make a token after the revocation of their own.
+            if by.grant.is_revoked() {
+                return Err(Denial::unauthenticated(api::BAD_TOKEN));
+            }
+            let next = edit(table).map_err(invalid)?;
+            let write = Txn::write_tokens(catalog_version(next.version), next.encode());
+            match self.run(&write, deadline).await {
+                Answer::Decided(_, Ok(_)) => {
+                    let version = next.version;
+                    self.keyring.adopt(next);
+                    return Ok(version);
+                }
+                Answer::Decided(_, Err(abort)) if abort.code == AbortCode::VersionConflict => {}
+                Answer::Saved(_) | Answer::Unknown => {
+                    return Err(Denial {
+                        http: StatusCode::GATEWAY_TIMEOUT,
+                        grpc: Code::DeadlineExceeded,
+                        code: "no_answer",
+                        message: "the change may yet take effect: list the tokens to see".into(),
+                    });
+                }
+                answer => return Err(unavailable(answer)),
+            }
+        }
+    }
+
+    /// The catalog's table, which is also put in force here, if it is later than `newer_than`.
+    async fn read(&self, newer_than: u64, deadline: Instant) -> Result<Option<Table>, Denial> {
+        let stored = match self.run(&Txn::read_tokens(catalog_version(newer_than)), deadline).await
+        {
+            Answer::Decided(_, Ok(Output::Module(stored))) => stored,
+            answer => return Err(unavailable(answer)),
+        };
+        Ok(stored.map(|stored| {
+            let table = Table::decode(&stored.code).expect("only this file writes the table");
+            assert_eq!(catalog_version(table.version), stored.info.version);
+            self.keyring.adopt(table.clone());
+            table
+        }))
+    }
+
+    async fn run(&self, txn: &Txn, deadline: Instant) -> Answer {
+        let timeout = deadline.saturating_duration_since(Instant::now());
+        let submission = self.frontend.submission(txn, Wait::Outcome, timeout, NODE);
+        self.frontend.submit_one(submission, Instant::now().into()).await
+    }
+}
+
+fn catalog_version(table_version: u64) -> u32 {
+    table_version.try_into().unwrap_or(u32::MAX)
+}
+
+fn invalid(message: String) -> Denial {
+    Denial { http: StatusCode::BAD_REQUEST, grpc: Code::InvalidArgument, code: "invalid", message }
+}
+
+fn unavailable(answer: Answer) -> Denial {
+    let why = match answer {
+        Answer::Refused(refusal) => refusal.to_string(),
+        _ => "no answer came in time".into(),
+    };
+    let message = format!("the table of tokens cannot be reached, and is unchanged: {why}");
+    Denial { code: "tokens_unavailable", message, ..Denial::unconfirmed() }
+}
+
+async fn grpc_call(
+    State(frontend): State<Arc<Frontend>>,
+    Extension(client): Extension<Client>,
+    Path(method): Path<String>,
+    request: Request,
+) -> Response {
+    let (desk, client) = (&|| Desk::new(&frontend), &client);
+    let token = |encoded: Bytes| match encoded.len() {
+        ..=MAX_BYTES => api::Token::decode(encoded).map_err(wire::malformed),
+        _ => Err(Status::invalid_argument("the message is too large for a token")),
+    };
+    match method.as_str() {
+        "Create" => {
+            let create =
+                |encoded| async move { Ok(desk()?.create(client, token(encoded)?).await?) };
+            grpc::unary(request, create).await
+        }
+        "Revoke" => {
+            let revoke =
+                |encoded| async move { Ok(desk()?.revoke(client, &token(encoded)?.name).await?) };
+            grpc::unary(request, revoke).await
+        }
+        "List" => grpc::unary(request, |_| async { Ok(desk()?.list()) }).await,
+        _ => Status::unimplemented(format!("there is no call {method:?}")).into_http(),
+    }
+}
+
+#[derive(Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+struct Wanted {
+    name: String,
+    role: String,
+    procedures: Vec<String>,
+    read: bool,
+}
+
+type Reply = Result<Json<Value>, Denial>;
+
+async fn http_create(frontend: State<Arc<Frontend>>, by: Extension<Client>, body: Bytes) -> Reply {
+    let Wanted { name, role, procedures, read } = serde_json::from_slice(&body)
+        .map_err(|error| invalid(format!("cannot read the JSON body: {error}")))?;
+    let wanted = api::Token { name, role, procedures, read };
+    let api::NewToken { secret, version } = Desk::new(&frontend)?.create(&by, wanted).await?;
+    Ok(Json(serde_json::json!({"secret": secret, "version": version})))
+}
+
+async fn http_list(frontend: State<Arc<Frontend>>) -> Reply {
+    Ok(Json(json::tokens(&Desk::new(&frontend)?.list())))
+}
+
+async fn http_revoke(
+    frontend: State<Arc<Frontend>>,
+    by: Extension<Client>,
+    Path(name): Path<String>,
+) -> Reply {
+    Ok(Json(json::tokens(&Desk::new(&frontend)?.revoke(&by, &name).await?)))
+}

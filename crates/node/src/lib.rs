@@ -1,0 +1,25 @@
+//! Runs a node as a process: the thin driver that gives the pure [`Sequencer`] and [`Replica`]
+//! their sockets, disks and clock. The public API is in `lockstep-frontend`.
+//!
+//! One *core thread* owns the protocol and the peers' sockets. Each turn it reads all that is
+//! ready, feeds the core, polls it once and writes. What could block or can be done elsewhere is on
+//! other threads, and crosses over in batches: the public API, the log's syncs, a replica's reads
+//! and checkpoints.
+//!
+//! [`Sequencer`]: lockstep_sequencer::Sequencer
+//! [`Replica`]: lockstep_executor::Replica
+
+mod drain;
+mod jobs;
+mod log_writer;
+mod node;
+mod replica;
+mod rollback_guard;
+mod sequencer;
+mod transport;
+
+pub use node::{
+    NodeError, NodeOptions, Protection, check_node, claim_name, claimed_address, run_node,
+};
+#[cfg(fuzzing)]
+pub use transport::fuzz;

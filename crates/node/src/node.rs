@@ -1,0 +1,237 @@
+//! A node from start to stop: claim the ports and the folder, serve, and repair what can be.
+//!
+//! Stopping is always safe, because a node must survive a power cut anyway. Draining first only
+//! spares the clients a wait.
+
+use std::{
+    io,
+    net::{SocketAddr, TcpListener},
+    path::PathBuf,
+    sync::Arc,
+    time::Instant,
+};
+
+use lockstep_model::{NodeId, store::Fault};
+use lockstep_storage::{Folder, FolderError, Identity};
+
+use crate::{replica, sequencer, transport::Transport};
+use lockstep_frontend::{Commands, Frontend, Server};
+use lockstep_platform::{
+    Certs, CertsError, ClusterFile, NodeEntry, address,
+    membership::{Membership, MembershipError, Replacements},
+    reactor::Reactor,
+    security::{self, Gossip, Keyring},
+};
+
+#[derive(Clone, Debug)]
+pub struct NodeOptions {
+    pub name: NodeId,
+    /// The node's own folder. It is created if need be.
+    pub folder: PathBuf,
+    /// The operator's word that a sequencer's disk is not an old copy, so that it may vote without
+    /// recovery peers.
+    pub trust_disk: bool,
+    pub protection: Protection,
+}
+
+#[derive(Clone, Debug)]
+pub enum Protection {
+    /// Open to anyone on this machine. The node refuses any other address.
+    Loopback,
+    /// TLS and tokens.
+    Secure(Certs),
+    /// Open to anyone who can reach it.
+    Insecure,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum NodeError {
+    #[error("the cluster has no node {0}: its cluster file lists the names")]
+    UnknownNode(NodeId),
+    #[error("{address} is in use: stop what listens there, or give {name} another port")]
+    PortBusy { name: NodeId, address: String },
+    #[error("{name} cannot listen on {address}: {cause}; is that an address of this machine?")]
+    Listen { name: NodeId, address: String, cause: io::Error },
+    #[error(
+        "{name} will not listen on {address} without TLS and tokens: run `lockstep certs`, and put \
+         the folder that it makes beside the cluster file. If you trust the whole network, pass \
+         --insecure"
+    )]
+    Exposed { name: NodeId, address: SocketAddr },
+    #[error(transparent)]
+    Certs(#[from] CertsError),
+    #[error(transparent)]
+    Membership(#[from] MembershipError),
+    #[error(
+        "cannot remove {path}, which an earlier run left and this one would put out of date: \
+         {cause}. Remove it, or run the node as the user who owns it"
+    )]
+    RollbackGuard { path: PathBuf, cause: io::Error },
+    #[error(transparent)]
+    Folder(#[from] FolderError),
+    #[error(transparent)]
+    Fault(#[from] Fault),
+    #[error("the operating system refused")]
+    System(#[from] io::Error),
+}
+
+/// What a core runs in. It outlives a core that is started again on an emptied folder.
+pub struct Node {
+    pub name: NodeId,
+    pub cluster: Arc<ClusterFile>,
+    pub known: Replacements,
+    pub folder: Folder,
+    pub reactor: Reactor,
+    pub transport: Transport,
+    pub commands: Arc<Commands>,
+}
+
+/// Runs a node on the calling thread, until SIGINT or SIGTERM or until it fails. It logs through
+/// `tracing`.
+pub fn run_node(cluster: &ClusterFile, options: &NodeOptions) -> Result<(), NodeError> {
+    let (name, started) = (options.name, Instant::now());
+    let [api, peers] = claim_ports(cluster, options)?;
+    let tls = protect(options, [&api, &peers])?;
+    let folder = Folder::open(&options.folder, &identity(cluster, name))?;
+
+    tracing::info!("{name} of cluster {} serves clients at {}", cluster.id, api.local_addr()?);
+    let cluster = Arc::new(cluster.clone());
+    let reactor = Reactor::new()?;
+    let commands = Commands::new(reactor.inbox());
+    let membership = Membership::load(&options.folder, name)?;
+    let known = membership.known.clone();
+    let mut frontend = Frontend::new(cluster.clone(), name, known.clone(), commands.clone());
+    let mut transport = Transport::new(cluster.clone(), name, membership, peers, &reactor)?;
+    if let Some(tls) = tls {
+        let keyring = Keyring::open(&options.folder, &tls, reactor.inbox());
+        frontend.secure(&tls, keyring.clone());
+        transport.secure(tls, Some(Gossip::new(keyring, name, cluster.topology())));
+    }
+    if let Protection::Secure(certs) = &options.protection {
+        frontend.ca = Some(certs.ca());
+    }
+    let server = Server::start(api, started, frontend)?;
+    server.stop_on_signals()?;
+
+    let mut node = Node { name, cluster, known, folder, reactor, transport, commands };
+    // The operator vouched for the data that was there, not for what is left once it is discarded.
+    let mut trust_disk = options.trust_disk && !node.folder.was_emptied();
+    loop {
+        let result = match name {
+            NodeId::Sequencer(..) => sequencer::run(&mut node, trust_disk),
+            NodeId::Replica(..) => replica::run(&mut node),
+        };
+        let Err(NodeError::Fault(fault @ Fault::Corrupt(_))) = result else {
+            return result.inspect(|()| tracing::info!("{name} stops, as it was asked to"));
+        };
+        tracing::error!("{fault}. {name} discards its data, and will catch up from its peers");
+        node.folder.discard_data()?;
+        trust_disk = false;
+    }
+}
+
+/// Whether [`run_node`] could have its ports and its folder now. Changes nothing.
+pub fn check_node(cluster: &ClusterFile, options: &NodeOptions) -> Result<(), NodeError> {
+    protect(options, claim_ports(cluster, options)?.each_ref()).map(drop)
+}
+
+/// Loads the certificates of a secure node, and keeps an open one from the network. It judges the
+/// sockets and not the cluster file, since a name can stand for any address.
+fn protect(
+    options: &NodeOptions,
+    listeners: [&TcpListener; 2],
+) -> Result<Option<security::Identity>, NodeError> {
+    let name = options.name;
+    for listener in listeners {
+        let address = listener.local_addr()?;
+        match &options.protection {
+            Protection::Secure(certs) => return Ok(Some(security::Identity::load(certs, name)?)),
+            _ if address.ip().to_canonical().is_loopback() => {}
+            Protection::Loopback => return Err(NodeError::Exposed { name, address }),
+            Protection::Insecure => tracing::warn!("anyone who reaches {address} may do anything"),
+        }
+    }
+    Ok(None)
+}
+
+/// Makes the folder the home of its node, at the addresses in `node`, in place of a machine that has
+/// had `earlier` predecessors. The cluster hears of it once [`run_node`] is called.
+pub fn claim_name(
+    cluster: &ClusterFile,
+    options: &NodeOptions,
+    node: NodeEntry,
+    earlier: u32,
+) -> Result<(), NodeError> {
+    // A claim stops the old machine for good, so it is made only by a node that can start.
+    let ports = listen(&node)?;
+    protect(options, ports.each_ref())?;
+    if let Protection::Secure(certs) = &options.protection {
+        security::Identity::check_host(certs, node.name, address::host_of(&node.api))?;
+    }
+    let _lock = Folder::open(&options.folder, &identity(cluster, options.name))?;
+    Ok(Membership::load(&options.folder, options.name)?.claim(node, earlier)?)
+}
+
+/// The addresses that the folder was given by [`claim_name`], unless it knows of a later claim.
+pub fn claimed_address(options: &NodeOptions) -> Result<Option<NodeEntry>, NodeError> {
+    let membership = Membership::load(&options.folder, options.name)?;
+    let latest = membership.known.of(options.name);
+    Ok(latest.filter(|latest| latest.incarnation == membership.mine).map(|latest| latest.node))
+}
+
+/// Looks at the folder first: if the node is running already, that gives the clearer error.
+fn claim_ports(
+    cluster: &ClusterFile,
+    options: &NodeOptions,
+) -> Result<[TcpListener; 2], NodeError> {
+    let name = options.name;
+    let listed = cluster.node(name).ok_or(NodeError::UnknownNode(name))?;
+    Folder::check(&options.folder, &identity(cluster, name))?;
+    let membership = Membership::load(&options.folder, name)?;
+    membership.check_mine()?;
+    listen(&membership.known.locate(listed))
+}
+
+fn listen(
+    &NodeEntry { name, ref api, ref peer }: &NodeEntry,
+) -> Result<[TcpListener; 2], NodeError> {
+    let listen = |address: &String| {
+        address::listen(address).map_err(|cause| match cause.kind() {
+            io::ErrorKind::AddrInUse => NodeError::PortBusy { name, address: address.clone() },
+            _ => NodeError::Listen { name, address: address.clone(), cause },
+        })
+    };
+    Ok([listen(api)?, listen(peer)?])
+}
+
+fn identity(cluster: &ClusterFile, name: NodeId) -> Identity {
+    Identity {
+        cluster: cluster.id.clone(),
+        node: name.to_string(),
+        partitions: cluster.partitions,
+        lanes: cluster.lanes,
+        request_ttl: cluster.settings().request_ttl,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use lockstep_model::Topology;
+
+    use super::*;
+
+    #[test]
+    fn a_node_whose_port_is_busy_says_so_and_leaves_no_folder() {
+        let squatter = address::listen_anywhere();
+        let mut cluster = ClusterFile::local(Topology { partitions: 1, lanes: 1 }, 7000).unwrap();
+        cluster.nodes[0].api = squatter.local_addr().unwrap().to_string();
+        let root = tempfile::tempdir().unwrap();
+        let folder = root.path().join("node");
+        let (name, protection) = (cluster.nodes[0].name, Protection::Loopback);
+        let options = NodeOptions { name, folder, trust_disk: false, protection };
+
+        let error = run_node(&cluster, &options).unwrap_err().to_string();
+        assert!(error.starts_with(&format!("{} is in use", cluster.nodes[0].api)), "{error}");
+        assert!(!options.folder.exists());
+    }
+}

@@ -1,0 +1,95 @@
+//! The event loop of a replica.
+
+use std::sync::Arc;
+
+use lockstep_api::node_evidence::Role;
+use lockstep_executor::{Effects, Job, Replica, Status, Urgency};
+use lockstep_model::store::StateStore;
+use lockstep_procedure::Sandbox;
+use lockstep_storage::RocksStore;
+
+use crate::{
+    NodeError,
+    drain::Drain,
+    jobs::{self, Pool},
+    node::Node,
+};
+use lockstep_frontend::{Command, Report, Vitals};
+
+pub fn run(node: &mut Node) -> Result<(), NodeError> {
+    let Node { name, cluster, folder, reactor, transport, commands, .. } = node;
+    let (topology, settings) = (cluster.topology(), cluster.settings_of(*name));
+    let store = RocksStore::open_with_cache(&folder.data_dir(), settings.memory.store_bytes)?;
+    let store: Arc<dyn StateStore> = Arc::new(store);
+    let finished = reactor.inbox();
+    let run = move |job: Job| job.run(&store);
+    let mut loads = Pool::new(jobs::LOADS, run.clone(), finished.clone());
+    let mut background = Pool::new(jobs::BACKGROUND, run, finished.clone());
+
+    let sandbox = Box::new(Sandbox::with_cache(settings.memory.module_bytes));
+    let mut deadline = reactor.now();
+    let mut core =
+        Replica::new(*name, topology, settings, sandbox, lockstep_platform::entropy(), deadline);
+    let mut effects = Effects::default();
+    let mut vitals = Vitals::new(folder.data_dir(), reactor);
+    let mut drain = Drain::of_replica();
+    loop {
+        let now = transport.receive(reactor, deadline, |now, from, message| {
+            core.receive(now, from, message);
+        })?;
+        for done in finished.take().into_iter().flatten() {
+            core.finished(now, done?);
+        }
+        for command in commands.take_turn() {
+            match command {
+                Command::Submit(_) => unreachable!("only sequencers are given transactions"),
+                Command::Report(reply) => {
+                    let report = report(core.status(now)).with_traffic(transport.traffic());
+                    _ = reply.send(vitals.add_to(report, reactor));
+                }
+                Command::Hash(epoch, reply) => {
+                    let epoch = epoch.unwrap_or_else(|| core.status(now).complete);
+                    _ = reply.send(core.hash_at(epoch).map(|hash| (epoch, hash)));
+                }
+                Command::Evidence(reply) => {
+                    _ = reply
+                        .send(core.status(now).received.map(|epoch| Role::ReplicaEpoch(epoch.0)));
+                }
+                Command::Vouch(_, reply) => _ = reply.send(false),
+                Command::Drain => {
+                    core.drain();
+                    drain.begin(now);
+                }
+                Command::Stop => return Ok(()),
+            }
+        }
+        deadline = core.poll(now, &mut effects)?;
+        transport.send(now, effects.messages.drain(..));
+        let (urgent, long) = effects.jobs.drain(..).partition(|job| job.urgency() == Urgency::Load);
+        loads.run(urgent);
+        background.run(long);
+        vitals.tick(now, reactor, || core.status(now).counters);
+        if drain.is_over(now, core.is_drained(), &mut deadline) {
+            return Ok(());
+        }
+    }
+}
+
+fn report(status: Status) -> Report {
+    Report {
+        serving: status.serving,
+        epoch: status.complete,
+        durable_epoch: status.checkpointed,
+        lag_epochs: status.lag_epochs,
+        notes: status.notes,
+        counts: status.counters.iter().collect(),
+        sizes: vec![
+            ("cache_bytes", status.cache_bytes),
+            ("record_bytes", status.record_bytes),
+            ("record_quota_percent", status.record_quota_percent),
+            ("sent_log_bytes", status.sent_log_bytes),
+            ("hash_disputes", status.hash_disputes),
+        ],
+        ..Report::default()
+    }
+}

@@ -1,0 +1,228 @@
+//! A note of what a sequencer has promised, kept in the machine's memory.
+//!
+//! It outlives the process but not the kernel, and no restore of a disk brings an older one back. So
+//! it can tell the next process whether its disk has forgotten anything, when the peers that
+//! would otherwise have to say so are dead.
+//!
+//! Losing a note is always safe. Leaving one that is out of date never is, since it would vouch for
+//! a copy of the disk from its time. A process that can neither keep the note nor remove it must not run.
+
+use std::{
+    fs::{self, File},
+    io::{self, Read},
+    os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt},
+    path::{Path, PathBuf},
+};
+
+use lockstep_model::{
+    Digest, codec,
+    store::{Fault, Promises},
+};
+use lockstep_storage::files::disk_fault;
+use rustix::fs::OFlags;
+use serde::{Deserialize, Serialize};
+
+use crate::NodeError;
+use lockstep_platform::{
+    NodeEntry,
+    membership::{Replacement, Replacements},
+};
+
+pub const SHARED_MEMORY: &str = "/dev/shm";
+const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
+const MAX_BYTES: u64 = 1 << 20;
+
+pub struct RollbackGuard {
+    path: PathBuf,
+    file: File,
+    known: Replacements,
+    note: Note,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct Note {
+    /// The kernel's boot and the node's address. A note from any other is void.
+    writer: String,
+    /// Ignoring a replaced machine is a promise too.
+    replacements: Vec<Replacement>,
+    promises: Promises,
+}
+
+impl RollbackGuard {
+    /// `None` if no note can be kept here, and none is left.
+    pub fn open(
+        dir: &Path,
+        cluster_id: &str,
+        node: &NodeEntry,
+        known: Replacements,
+    ) -> Result<Option<RollbackGuard>, NodeError> {
+        let path = path_of(dir, cluster_id, node);
+        if let Ok(rollback_guard) = RollbackGuard::resume(&path, node, &known) {
+            return Ok(Some(rollback_guard));
+        }
+        if fs::symlink_metadata(&path).is_ok_and(|found| found.is_file()) {
+            fs::remove_file(&path)
+                .map_err(|cause| NodeError::RollbackGuard { path: path.clone(), cause })?;
+        }
+        let warn = |error: &io::Error| {
+            tracing::warn!("{}: {error}; a restart will need recovery peers", path.display())
+        };
+        Ok(RollbackGuard::resume(&path, node, &known).inspect_err(warn).ok())
+    }
+
+    /// At first, what the last process promised, as far as its note still counts.
+    pub fn promises(&self) -> Promises {
+        self.note.promises
+    }
+
+    fn resume(path: &Path, node: &NodeEntry, known: &Replacements) -> io::Result<RollbackGuard> {
+        let file = open_private(path)?;
+        let mut stored = Vec::new();
+        (&file).take(MAX_BYTES).read_to_end(&mut stored)?;
+
+        let writer = format!("{}{}", fs::read_to_string(BOOT_ID)?, node.peer);
+        let mut note = Note { writer, replacements: known.all(), promises: Promises::default() };
+        if let Ok((old, checksum)) = codec::decode::<(Note, Digest)>(&stored)
+            && checksum == old.checksum()
+            && (&old.writer, &old.replacements) == (&note.writer, &note.replacements)
+        {
+            note.promises = old.promises;
+        }
+        let rollback_guard = RollbackGuard { path: path.into(), file, known: known.clone(), note };
+        rollback_guard.write()?;
+        Ok(rollback_guard)
+    }
+
+    /// Must come before the promises are sent. If it fails, they must never be.
+    pub fn keep(&mut self, promises: Promises) -> Result<(), Fault> {
+        let replacements = self.known.all();
+        if (promises, &replacements) == (self.note.promises, &self.note.replacements) {
+            return Ok(());
+        }
+        (self.note.promises, self.note.replacements) = (promises, replacements);
+        self.write().map_err(disk_fault(&self.path))
+    }
+
+    fn write(&self) -> io::Result<()> {
+        self.file.write_all_at(&codec::encode(&(&self.note, self.note.checksum())), 0)
+    }
+}
+
+impl Note {
+    fn checksum(&self) -> Digest {
+        Digest::of(&[&codec::encode(self)])
+    }
+}
+
+fn path_of(dir: &Path, cluster_id: &str, node: &NodeEntry) -> PathBuf {
+    dir.join(format!("lockstep-{}-{}", cluster_id.replace('/', "_"), node.name))
+}
+
+/// Anyone may create files in shared memory, so only one of this user's own will do.
+fn open_private(path: &Path) -> io::Result<File> {
+    let file = File::options()
+        .read(true)
+        .write(true)
+        .create(true)
+        .truncate(false)
+        .mode(0o600)
+        .custom_flags(OFlags::NOFOLLOW.bits().cast_signed())
+        .open(path)?;
+    let found = file.metadata()?;
+    if !found.is_file() || found.uid() != rustix::process::geteuid().as_raw() {
+        return Err(io::Error::other("it is not a file of this user's"));
+    }
+    Ok(file)
+}
+
+#[cfg(test)]
+mod tests {
+    use lockstep_model::{
+        Topology,
+        store::{Promise, RecoveryBound},
+    };
+
+    use super::*;
+    use lockstep_platform::{ClusterFile, membership::Membership};
+
+    const PROMISED: Promises = Promises {
+        lane: Some(Promise {
+            bound: RecoveryBound { term: 7, floor: (6, 1000) },
+            durable: Some((6, 1000)),
+        }),
+        epochs: None,
+    };
+
+    fn nodes() -> Vec<NodeEntry> {
+        ClusterFile::local(Topology { partitions: 1, lanes: 1 }, 7000).unwrap().nodes
+    }
+
+    fn reopen(dir: &Path, node: &NodeEntry, known: Replacements) -> Promises {
+        let mut rollback_guard = RollbackGuard::open(dir, "shop", node, known).unwrap().unwrap();
+        let promises = rollback_guard.promises();
+        rollback_guard.keep(PROMISED).unwrap();
+        promises
+    }
+
+    #[test]
+    fn a_note_counts_for_the_next_process_unless_it_is_torn_or_from_another_address() {
+        let (dir, node) = (tempfile::tempdir().unwrap(), &nodes()[0]);
+        let reopen = |node| reopen(dir.path(), node, Replacements::default());
+        assert_eq!(reopen(node), Promises::default());
+        assert_eq!(reopen(node), PROMISED);
+
+        let path = path_of(dir.path(), "shop", node);
+        let whole = fs::read(&path).unwrap();
+        for at in 0..whole.len() {
+            let mut torn = whole.clone();
+            torn[at] ^= 1;
+            fs::write(&path, torn).unwrap();
+            assert_eq!(reopen(node), Promises::default(), "byte {at}");
+        }
+        let moved = NodeEntry { peer: "127.0.0.1:9".into(), ..node.clone() };
+        assert_eq!(reopen(&moved), Promises::default());
+        assert_eq!(reopen(node), Promises::default());
+    }
+
+    #[test]
+    fn a_note_that_cannot_be_written_stops_the_node_as_a_failed_disk_does() {
+        let (dir, node) = (tempfile::tempdir().unwrap(), &nodes()[0]);
+        let mut rollback_guard =
+            RollbackGuard::open(dir.path(), "shop", node, Replacements::default())
+                .unwrap()
+                .unwrap();
+        rollback_guard.file = File::options().write(true).open("/dev/full").unwrap();
+        let last_words = rollback_guard.keep(PROMISED).unwrap_err().to_string();
+        for part in ["the disk failed", "lockstep-shop-seq-0-0", "No space left"] {
+            assert!(last_words.contains(part), "{last_words}");
+        }
+    }
+
+    #[test]
+    fn a_pipe_in_the_notes_place_does_not_hold_up_the_start() {
+        let (dir, node) = (tempfile::tempdir().unwrap(), &nodes()[0]);
+        let path = path_of(dir.path(), "shop", node);
+        rustix::fs::mkfifoat(rustix::fs::CWD, path, rustix::fs::Mode::RWXU).unwrap();
+        assert!(
+            RollbackGuard::open(dir.path(), "shop", node, Replacements::default())
+                .unwrap()
+                .is_none()
+        );
+    }
+
+    #[test]
+    fn a_note_does_not_vouch_for_a_folder_that_has_forgotten_a_replacement() {
+        let (dir, nodes) = (tempfile::tempdir().unwrap(), nodes());
+        let mut membership = Membership::load(dir.path(), nodes[1].name).unwrap();
+        let mut rollback_guard =
+            RollbackGuard::open(dir.path(), "shop", &nodes[0], membership.known.clone())
+                .unwrap()
+                .unwrap();
+        rollback_guard.keep(PROMISED).unwrap();
+        membership.claim(nodes[1].clone(), 0).unwrap();
+        rollback_guard.keep(PROMISED).unwrap();
+
+        assert_eq!(reopen(dir.path(), &nodes[0], membership.known), PROMISED);
+        assert_eq!(reopen(dir.path(), &nodes[0], Replacements::default()), Promises::default());
+    }
+}

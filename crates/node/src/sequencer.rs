@@ -1,0 +1,102 @@
+//! The event loop of a sequencer.
+
+use lockstep_api::node_evidence::Role;
+use lockstep_model::codec;
+use lockstep_sequencer::{Boot, Effects, Refusal, Sequencer, Status};
+use lockstep_storage::LogStore;
+
+use crate::{
+    NodeError,
+    drain::Drain,
+    log_writer::{LogWriter, Synced},
+    node::Node,
+    rollback_guard::{RollbackGuard, SHARED_MEMORY},
+};
+use lockstep_frontend::{Command, Report, Vitals, Waiters};
+
+pub fn run(node: &mut Node, trust_disk: bool) -> Result<(), NodeError> {
+    let Node { name, cluster, known, folder, reactor, transport, commands } = node;
+    let (store, lane_log, epoch_log) = LogStore::open(&folder.data_dir())?;
+    let synced = reactor.inbox();
+    let log = LogWriter::start(store, synced.clone());
+    let entry = cluster.node(*name).expect("it is running");
+    let mut rollback_guard =
+        RollbackGuard::open(SHARED_MEMORY.as_ref(), &cluster.id, entry, known.clone())?;
+    let promised = rollback_guard.as_ref().map(RollbackGuard::promises).unwrap_or_default();
+    let boot =
+        Boot { lane_log, epoch_log, promised, trust_disk, seed: lockstep_platform::entropy() };
+    let mut deadline = reactor.now();
+    let settings = cluster.settings_of(*name);
+    let mut core = Sequencer::new(*name, cluster.topology(), settings, boot, deadline);
+    let mut waiters = Waiters::default();
+    let mut effects = Effects::default();
+    let mut vitals = Vitals::new(folder.data_dir(), reactor);
+    let mut drain = Drain::of_sequencer();
+    loop {
+        let now = transport.receive(reactor, deadline, |now, from, message| {
+            core.receive(now, from, message);
+        })?;
+        for group in synced.take() {
+            let Synced { writes, took } = group?;
+            core.synced(writes);
+            vitals.synced(took);
+        }
+        for command in commands.take_turn() {
+            match command {
+                Command::Submit(batch) => {
+                    core.count_refused(batch.shed);
+                    vitals.refused(Refusal::TooMany, batch.shed);
+                    waiters.submit(now, batch, &mut core);
+                }
+                Command::Report(reply) => {
+                    let report = report(core.status(now)).with_traffic(transport.traffic());
+                    _ = reply.send(vitals.add_to(report, reactor));
+                }
+                Command::Hash(..) => unreachable!("only replicas are asked for a hash"),
+                Command::Evidence(reply) => {
+                    _ = reply.send(Some(Role::Sequencer(codec::encode(&core.evidence()))));
+                }
+                Command::Vouch(voucher, reply) => _ = reply.send(core.vouch(now, voucher)),
+                Command::Drain => {
+                    core.drain();
+                    drain.begin(now);
+                }
+                Command::Stop => return Ok(()),
+            }
+        }
+        deadline = core.poll(now, &mut effects)?;
+        // The disk is the slowest, so it starts first.
+        log.write(&mut effects.writes);
+        if let Some(rollback_guard) = &mut rollback_guard {
+            rollback_guard.keep(core.promised())?;
+        }
+        waiters.answer(effects.answers.drain(..), |wait, answer| vitals.answered(wait, answer));
+        transport.send(now, effects.messages.drain(..));
+        vitals.tick(now, reactor, || core.status(now).counters);
+        if drain.is_over(now, core.is_drained(), &mut deadline) {
+            return Ok(());
+        }
+    }
+}
+
+fn report(status: Status) -> Report {
+    Report {
+        serving: status.serving,
+        lane_leader: status.lane_leader,
+        epoch_leader: status.epoch_leader,
+        lane_voter: status.lane_voter,
+        epoch_voter: status.epoch_voter,
+        epoch: status.epoch,
+        lag_epochs: status.lag_epochs,
+        busiest_keys: status.busiest_keys,
+        durable_epoch: status.truncation_point,
+        notes: status.notes,
+        counts: status.counters.iter().collect(),
+        sizes: vec![
+            ("log_bytes", status.log_bytes),
+            ("pending_requests", status.pending),
+            ("throttled_requests", status.throttled),
+        ],
+        ..Report::default()
+    }
+}

@@ -1,0 +1,65 @@
+//! The first frame in each direction of a connection. It keeps out whoever would compute a
+//! different state from the same messages, or was meant for someone else.
+
+use lockstep_model::{
+    NodeId, Topology,
+    codec::{self, FORMAT_VERSION},
+};
+use serde::{Deserialize, Serialize};
+
+use lockstep_platform::{ClusterFile, membership::Incarnation};
+
+pub const MAX_BYTES: usize = 256;
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Hello {
+    /// First, so that any version can read it.
+    version: u32,
+    cluster: String,
+    topology: Topology,
+    request_ttl_s: u64,
+    from: NodeId,
+    incarnation: Incarnation,
+    to: NodeId,
+}
+
+impl Hello {
+    /// What `me` would say to itself.
+    pub fn new(cluster: &ClusterFile, me: NodeId, incarnation: Incarnation) -> Hello {
+        Hello {
+            version: FORMAT_VERSION,
+            cluster: cluster.id.clone(),
+            topology: cluster.topology(),
+            request_ttl_s: cluster.settings().request_ttl.as_secs(),
+            from: me,
+            incarnation,
+            to: me,
+        }
+    }
+
+    pub fn addressed_to(&self, to: NodeId) -> Hello {
+        Hello { to, ..self.clone() }
+    }
+
+    /// Who sent `payload`, or why this node will not talk to it.
+    pub fn check(&self, payload: &[u8]) -> Result<(NodeId, Incarnation), String> {
+        let stranger = |_| "it is not a Lockstep node".to_string();
+        let version: u32 = codec::decode(payload).map_err(stranger)?;
+        if version != self.version {
+            return Err(format!("it has format version {version}, and this node {}", self.version));
+        }
+        let Hello { cluster, topology, request_ttl_s, from, incarnation, to, .. } =
+            codec::decode(payload).map_err(stranger)?;
+        if cluster != self.cluster {
+            Err(format!("it is {from} of another cluster, {cluster:?}"))
+        } else if (topology, request_ttl_s) != (self.topology, self.request_ttl_s) {
+            Err(format!("the cluster file of {from} has other partitions, lanes or request_ttl_s"))
+        } else if to != self.from {
+            Err(format!("{from} expects {to} at this address: compare the cluster files"))
+        } else if from == to || !topology.contains(from) {
+            Err(format!("it claims to be {from}"))
+        } else {
+            Ok((from, incarnation))
+        }
+    }
+}

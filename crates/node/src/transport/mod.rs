@@ -1,0 +1,402 @@
+//! Messages between nodes, over TCP, on the core's own thread.
+//!
+//! System calls and wake-ups are what messages cost, so a turn's messages to one peer leave in one
+//! write, and both directions share a connection, which lets acknowledgements ride on replies.
+//!
+//! The protocol tolerates loss, so nothing here blocks or resends. Messages are dropped when their
+//! peer's backlog is full or their connection fails.
+//!
+//! The backlogs share one part of the memory budget. A backlog is full once it is as large as what
+//! is left of that part, so peers that have stopped reading never take all of it. A short backlog
+//! always takes another message, of any size, so a peer that keeps up loses nothing.
+
+mod connection;
+mod frame;
+#[cfg(any(test, fuzzing))]
+pub mod fuzz;
+mod hello;
+mod news;
+mod peer;
+#[cfg(test)]
+mod tests;
+mod tls;
+
+use std::{io, mem, sync::Arc, time::Duration};
+
+use connection::{Connection, Ended, Item};
+use frame::Outbox;
+use hello::Hello;
+use lockstep_frontend::Traffic;
+use lockstep_model::{HashMap, NodeId, Time, message::Message};
+use mio::{Interest, Registry, Token, net::TcpListener};
+use peer::{MAX_BACKOFF, Peer, peer_entry};
+use slab::Slab;
+use tls::Tls;
+
+use crate::NodeError;
+use lockstep_platform::{
+    ClusterFile,
+    membership::Membership,
+    reactor::{self, Reactor},
+    security::{Gossip, Identity},
+};
+
+const LISTENER: Token = Token(usize::MAX - 1);
+const NEVER: Time = Time { micros: u64::MAX };
+/// A connection that has been silent this long gives way to one that speaks.
+const SILENCE: Duration = Duration::from_millis(200);
+const COMPLAINT_INTERVAL: Duration = Duration::from_secs(5);
+const SCRATCH_BYTES: usize = 128 << 10;
+/// A backlog below this size is never full.
+const MIN_BACKLOG_BYTES: usize = 256 << 10;
+/// Callers that have not said hello, beyond one for each node. The oldest gives way to a new one.
+const SPARE_STRANGERS: usize = 64;
+/// A handshake is work for the core's thread, so only so many begin in one turn.
+const ACCEPTS_PER_TURN: usize = 16;
+const ACCEPT_PAUSE: Duration = Duration::from_millis(5);
+
+pub struct Transport {
+    me: NodeId,
+    hello: Hello,
+    cluster: Arc<ClusterFile>,
+    membership: Membership,
+    registry: Registry,
+    listener: TcpListener,
+    connections: Slab<Connection>,
+    peers: HashMap<NodeId, Peer>,
+    /// Connections with something to write this turn, and those not read to the end last turn.
+    to_write: Vec<usize>,
+    to_read: Vec<usize>,
+    /// No dial is due and no connection overdue before this.
+    chores_at: Time,
+    ask_at: Time,
+    complain_at: Time,
+    accept_at: Time,
+    scratch: Vec<u8>,
+    max_backlog_bytes: usize,
+    traffic: Traffic,
+    identity: Option<Identity>,
+    gossip: Option<Gossip>,
+}
+
+impl Transport {
+    pub fn new(
+        cluster: Arc<ClusterFile>,
+        me: NodeId,
+        membership: Membership,
+        listener: std::net::TcpListener,
+        reactor: &Reactor,
+    ) -> io::Result<Transport> {
+        let mut listener = TcpListener::from_std(listener);
+        reactor.registry().register(&mut listener, LISTENER, Interest::READABLE)?;
+        Ok(Transport {
+            me,
+            hello: Hello::new(&cluster, me, membership.mine),
+            max_backlog_bytes: cluster.settings_of(me).memory.peer_bytes,
+            cluster,
+            membership,
+            registry: reactor.registry().try_clone()?,
+            listener,
+            connections: Slab::new(),
+            peers: HashMap::default(),
+            to_write: Vec::new(),
+            to_read: Vec::new(),
+            chores_at: NEVER,
+            ask_at: Time::default(),
+            complain_at: Time::default(),
+            accept_at: Time::default(),
+            scratch: vec![0; SCRATCH_BYTES],
+            traffic: Traffic::default(),
+            identity: None,
+            gossip: None,
+        })
+    }
+
+    /// From now on talks only to holders of the cluster's certificates. Call it before any turn.
+    pub fn secure(&mut self, identity: Identity, gossip: Option<Gossip>) {
+        (self.identity, self.gossip) = (Some(identity), gossip);
+    }
+
+    pub fn traffic(&self) -> Traffic {
+        Traffic { backlog_bytes: self.backlog_bytes() as u64, ..self.traffic }
+    }
+
+    fn backlog_bytes(&self) -> usize {
+        let connected = self.connections.iter().map(|(_, connection)| &connection.outbox);
+        let waiting = self.peers.values().map(|peer| &peer.waiting);
+        connected.chain(waiting).map(Outbox::unsent_bytes).sum()
+    }
+
+    /// Sleeps until there is something to do, at the latest until `deadline`. Then delivers what
+    /// has arrived, and returns the time. [`Transport::send`] must follow, even with no messages.
+    pub fn receive(
+        &mut self,
+        reactor: &mut Reactor,
+        deadline: Time,
+        mut deliver: impl FnMut(Time, NodeId, Message),
+    ) -> Result<Time, NodeError> {
+        let deadline = if self.to_read.is_empty() { deadline } else { Time::default() };
+        let deadline = deadline.min(self.gossip.as_ref().map_or(NEVER, Gossip::deadline));
+        let (now, events) = reactor.wait(deadline.min(self.chores_at))?;
+        let mut called = false;
+        for event in events.iter().filter(|event| event.token() != reactor::WAKE) {
+            called |= event.token() == LISTENER;
+            let key = event.token().0;
+            let Some(connection) = self.connections.get_mut(key) else { continue };
+            connection.closing |= event.is_read_closed() || event.is_error();
+            if event.is_readable() || connection.closing {
+                self.to_read.push(key);
+            }
+            if event.is_writable() {
+                connection.became_writable();
+                if connection.has_unsent() {
+                    self.to_write.push(key);
+                }
+            }
+        }
+        self.to_read.sort_unstable();
+        self.to_read.dedup();
+        for key in mem::take(&mut self.to_read) {
+            self.read(now, key, &mut deliver)?;
+        }
+        if called {
+            self.accept(now);
+        }
+        Ok(now)
+    }
+
+    /// Ends a turn: queues `messages`, and writes once to each connection that has something.
+    pub fn send(&mut self, now: Time, messages: impl Iterator<Item = (NodeId, Message)>) {
+        let gossip = self.gossip.as_mut().map(|gossip| gossip.speak(now));
+        // Adding up the backlogs visits every peer, so it is done only in a turn that finds a long one.
+        let mut total_bytes = None;
+        for (to, message) in messages.chain(gossip.into_iter().flatten()) {
+            let mut outbox = self.outbox_to(to);
+            let unsent_bytes = outbox.unsent_bytes();
+            if unsent_bytes >= MIN_BACKLOG_BYTES {
+                let total_bytes = *total_bytes.get_or_insert_with(|| self.backlog_bytes());
+                if unsent_bytes + total_bytes >= self.max_backlog_bytes {
+                    self.traffic.messages_dropped += 1;
+                    continue;
+                }
+                outbox = self.outbox_to(to);
+            }
+            let queued = outbox.push(&Item::Message(message));
+            if let Some(total_bytes) = &mut total_bytes {
+                *total_bytes += outbox.unsent_bytes() - unsent_bytes;
+            }
+            match queued {
+                true => self.traffic.messages_sent += 1,
+                false => self.traffic.messages_dropped += 1,
+            }
+        }
+        // In the order of the messages, so that the core decides who hears first.
+        for key in mem::take(&mut self.to_write) {
+            if let Some(Err(error)) = self.connections.get_mut(key).map(Connection::flush) {
+                self.close(now, key, error.into());
+            }
+        }
+        if now >= self.chores_at {
+            self.do_chores(now);
+        }
+    }
+
+    /// Where a message to this peer goes. Arranges for the write, or for the dial.
+    fn outbox_to(&mut self, to: NodeId) -> &mut Outbox {
+        let peer = peer_entry(&mut self.peers, &self.cluster, &self.membership, to);
+        let Some(key) = peer.active else {
+            self.chores_at = self.chores_at.min(peer.dial_at);
+            return &mut peer.waiting;
+        };
+        let outbox = &mut self.connections[key].outbox;
+        if outbox.is_empty() {
+            self.to_write.push(key);
+        }
+        outbox
+    }
+
+    fn read(
+        &mut self,
+        now: Time,
+        key: usize,
+        deliver: &mut impl FnMut(Time, NodeId, Message),
+    ) -> Result<(), NodeError> {
+        let Some(connection) = self.connections.get_mut(key) else { return Ok(()) };
+        let was_greeted = connection.heard_at.is_some();
+        let result = connection.read(
+            now,
+            &self.hello,
+            &mut self.membership,
+            &mut self.scratch,
+            &mut |from, message| {
+                self.traffic.messages_received += 1;
+                match (message, &mut self.gossip) {
+                    (Message::Tokens(tokens), Some(gossip)) => gossip.hear(from, tokens),
+                    (message, _) => deliver(now, from, message),
+                }
+            },
+        );
+        match result {
+            Ok(true) => self.to_read.push(key),
+            Ok(false) => {}
+            Err(ended) => self.close(now, key, ended),
+        }
+        self.spread_news(now)?;
+        let Some(connection) = self.connections.get(key) else { return Ok(()) };
+        let superseded = connection.is_superseded(&self.membership);
+        if (superseded || connection.tls.is_some()) && connection.has_unsent() {
+            self.to_write.push(key);
+        }
+        if let Some(from) = connection.peer
+            && !superseded
+            && connection.heard_at == Some(now)
+        {
+            if !was_greeted {
+                self.greeted(now, key, from);
+            }
+            self.choose(now, key, from);
+        }
+        Ok(())
+    }
+
+    fn greeted(&mut self, now: Time, key: usize, from: NodeId) {
+        self.to_write.push(key);
+        let peer = peer_entry(&mut self.peers, &self.cluster, &self.membership, from);
+        peer.backoff = Duration::ZERO;
+        if !self.connections[key].dialled
+            && let Some(abandoned) = peer.accepted.replace(key)
+        {
+            self.close(now, abandoned, io::Error::other("the peer dialled again").into());
+        }
+    }
+
+    /// Decides whether to send on `key`, on which `from` has just spoken. Two nodes that dial each
+    /// other at once have two connections, and settle on one because the greater follows the lesser.
+    fn choose(&mut self, now: Time, key: usize, from: NodeId) {
+        let peer = peer_entry(&mut self.peers, &self.cluster, &self.membership, from);
+        let heard_at = peer.active.and_then(|active| self.connections[active].heard_at);
+        if self.me > from || heard_at.is_none_or(|heard_at| now - heard_at >= SILENCE) {
+            peer.active = Some(key);
+        }
+        if !peer.waiting.is_empty() {
+            self.connections[key].outbox.append(mem::take(&mut peer.waiting));
+            self.to_write.push(key);
+        }
+    }
+
+    fn accept(&mut self, now: Time) {
+        if now < self.accept_at {
+            self.chores_at = self.chores_at.min(self.accept_at);
+            return;
+        }
+        for _ in 0..ACCEPTS_PER_TURN {
+            let accepted = self.listener.accept().and_then(|(stream, remote)| {
+                self.register(Connection::accept(stream, remote, now)?)
+            });
+            match accepted {
+                Ok(_) => self.limit_strangers(now),
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => return,
+                Err(error) => {
+                    // The listener will not announce the remaining callers again.
+                    self.chores_at = self.chores_at.min(now + MAX_BACKOFF);
+                    return self.complain(now, format_args!("cannot accept a peer: {error}"));
+                }
+            }
+        }
+        self.accept_at = now + ACCEPT_PAUSE;
+        self.chores_at = self.chores_at.min(self.accept_at);
+    }
+
+    fn limit_strangers(&mut self, now: Time) {
+        let strangers = || self.connections.iter().filter(|(_, it)| it.peer.is_none());
+        if strangers().count() > self.cluster.nodes.len() + SPARE_STRANGERS
+            && let Some((oldest, _)) = strangers().min_by_key(|(_, it)| it.deadline())
+        {
+            self.close(now, oldest, Ended::Refused("too many callers are silent".into()));
+        }
+    }
+
+    fn register(&mut self, mut connection: Connection) -> io::Result<usize> {
+        connection.tls = match (&self.identity, connection.peer) {
+            (Some(identity), Some(dialled)) => Some(Tls::dial(identity, dialled)?),
+            (Some(identity), None) => Some(Tls::accept(identity)?),
+            (None, _) => None,
+        };
+        let token = Token(self.connections.vacant_key());
+        let interest = Interest::READABLE | Interest::WRITABLE;
+        self.registry.register(&mut connection.stream, token, interest)?;
+        self.chores_at = self.chores_at.min(connection.deadline().unwrap_or(NEVER));
+        Ok(self.connections.insert(connection))
+    }
+
+    fn dial(&mut self, now: Time, to: NodeId) {
+        let remote =
+            peer_entry(&mut self.peers, &self.cluster, &self.membership, to).address.current(now);
+        let dialled = remote.map(|remote| {
+            self.register(Connection::dial(remote, to, &self.hello, &self.membership, now)?)
+        });
+        let peer = peer_entry(&mut self.peers, &self.cluster, &self.membership, to);
+        match dialled {
+            Some(Ok(key)) => {
+                peer.active = Some(key);
+                self.connections[key].outbox.append(mem::take(&mut peer.waiting));
+            }
+            Some(Err(error)) => {
+                tracing::debug!("cannot dial {to}: {error}");
+                peer.waiting = Outbox::default();
+                peer.back_off(now);
+            }
+            // Its name is being looked up, and the messages wait for that as for a dial.
+            None => peer.back_off(now),
+        }
+    }
+
+    fn close(&mut self, now: Time, key: usize, ended: Ended) {
+        let Connection { peer, remote, heard_at, .. } = self.connections.remove(key);
+        match (ended, peer) {
+            (Ended::Refused(reason), _) => {
+                self.traffic.connections_refused += 1;
+                self.complain(now, format_args!("refused the peer at {remote}: {reason}"));
+            }
+            (Ended::Lost(error), Some(peer)) if heard_at.is_some() => {
+                tracing::debug!("lost the connection with {peer}: {error}");
+            }
+            (Ended::Lost(_), _) => {}
+        }
+        let Some(peer) = peer.and_then(|peer| self.peers.get_mut(&peer)) else { return };
+        peer.accepted.take_if(|accepted| *accepted == key);
+        if peer.active == Some(key) {
+            peer.active = peer.accepted;
+            peer.back_off(now);
+        }
+    }
+
+    /// Dials the peers that messages are waiting for, and gives up on silent connections.
+    fn do_chores(&mut self, now: Time) {
+        self.chores_at = NEVER;
+        self.accept(now);
+        let overdue = |connection: &Connection| connection.deadline().is_some_and(|at| at <= now);
+        let keys = self.connections.iter().filter(|(_, connection)| overdue(connection));
+        for key in keys.map(|(key, _)| key).collect::<Vec<_>>() {
+            self.close(now, key, io::Error::from(io::ErrorKind::TimedOut).into());
+        }
+        if self.peers.values().any(|peer| peer.wants_dial() && peer.backoff == MAX_BACKOFF) {
+            self.ask_around(now);
+        }
+        let due = self.peers.iter().filter(|(_, peer)| peer.wants_dial() && peer.dial_at <= now);
+        for to in due.map(|(&to, _)| to).collect::<Vec<_>>() {
+            self.dial(now, to);
+        }
+        let dials = self.peers.values().filter(|peer| peer.wants_dial()).map(|peer| peer.dial_at);
+        let deadlines = self.connections.iter().filter_map(|(_, connection)| connection.deadline());
+        self.chores_at = dials.chain(deadlines).fold(self.chores_at, Time::min);
+    }
+
+    /// Whoever was refused dials again at once, so most repeats are left out of the log.
+    fn complain(&mut self, now: Time, complaint: std::fmt::Arguments) {
+        if now >= self.complain_at {
+            self.complain_at = now + COMPLAINT_INTERVAL;
+            tracing::warn!("{complaint}");
+        }
+    }
+}

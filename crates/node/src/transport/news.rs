@@ -1,0 +1,62 @@
+//! Passing on the news that a machine has been replaced. [`lockstep_platform::membership`] says why it must travel
+//! ahead of every later message.
+
+use std::{collections::HashSet, io, time::Duration};
+
+use lockstep_model::Time;
+
+use super::{Item, Transport, peer_entry};
+use crate::NodeError;
+
+const ASK_INTERVAL: Duration = Duration::from_millis(250);
+/// A node in touch with this many peers hears the news without asking.
+const ENOUGH_PEERS: usize = 8;
+
+impl Transport {
+    /// Calls on a random node, because some peer cannot be reached. The few that this node talks to
+    /// may all have moved, and then nobody would tell it.
+    pub(super) fn ask_around(&mut self, now: Time) {
+        if now < self.ask_at {
+            return;
+        }
+        self.ask_at = now + ASK_INTERVAL;
+        let in_touch: HashSet<_> = self
+            .connections
+            .iter()
+            .filter(|(_, it)| it.heard_at.is_some())
+            .filter_map(|(_, it)| it.peer)
+            .collect();
+        let name = fastrand::choice(&self.cluster.nodes).expect("a cluster has nodes").name;
+        if in_touch.len() < ENOUGH_PEERS && name != self.me {
+            let peer = peer_entry(&mut self.peers, &self.cluster, &self.membership, name);
+            if peer.active.is_none() {
+                // Anything waiting gets it dialled, and the news comes with its hello.
+                peer.waiting.push(&Item::Replacements(Vec::new()));
+            }
+        }
+    }
+
+    /// Stores what the membership record has just learnt, and tells everyone who is connected.
+    pub(super) fn spread_news(&mut self, now: Time) -> Result<(), NodeError> {
+        let names = self.membership.store_news()?;
+        if names.is_empty() {
+            return Ok(());
+        }
+        for latest in names.into_iter().filter_map(|name| self.membership.known.of(name)) {
+            tracing::info!("{} is now the machine at {}", latest.node.name, latest.node.peer);
+            // Its connections stay open, so that the old machine hears too, but carry nothing more.
+            self.peers.remove(&latest.node.name);
+        }
+        let (news, mut clogged) = (Item::Replacements(self.membership.known.all()), Vec::new());
+        for (key, connection) in self.connections.iter_mut().filter(|(_, it)| it.is_open()) {
+            match connection.outbox.push(&news) {
+                true => self.to_write.push(key),
+                false => clogged.push(key),
+            }
+        }
+        for key in clogged {
+            self.close(now, key, io::Error::other("it is too far behind to take news").into());
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,346 @@
+//! The file that describes a cluster. Every node reads its own copy, and the copies must agree.
+//!
+//! A [`ClusterFile`] that was loaded or generated is whole: it lists each node of its topology
+//! exactly once, and no address twice.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fs, io,
+    ops::RangeInclusive,
+    path::{Path, PathBuf},
+    time::Duration,
+};
+
+use lockstep_model::{Memory, NodeId, Settings, Slot, Topology};
+use lockstep_storage::files;
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ClusterFile {
+    /// Keeps the nodes and folders of different clusters apart.
+    pub id: String,
+    pub partitions: u16,
+    pub lanes: u16,
+    #[serde(default)]
+    pub settings: Overrides,
+    #[serde(rename = "node")]
+    pub nodes: Vec<NodeEntry>,
+}
+
+/// The settings that an operator may change. What is left out has its default.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Overrides {
+    pub epoch_interval_ms: Option<u64>,
+    pub election_timeout_ms: Option<u64>,
+    /// Each node's memory budget. The default depends on the node's role.
+    pub memory_mb: Option<u64>,
+    /// A replica's cache of rows. It is a part of the budget, and enlarges a default budget.
+    pub cache_mb: Option<u64>,
+    pub checkpoint_interval_s: Option<u64>,
+    /// Outcomes depend on it, so it cannot change once the cluster has started.
+    pub request_ttl_s: Option<u64>,
+    /// See [`Settings::disks_never_restored`].
+    pub disks_never_restored: Option<bool>,
+}
+
+impl Overrides {
+    fn sequencer_memory(&self) -> Memory {
+        Memory::of(self.memory_mb.map_or(Memory::SEQUENCER_DEFAULT_BYTES, mb_to_bytes))
+    }
+
+    fn replica_memory(&self) -> Memory {
+        let usual = Memory::of(self.memory_mb.map_or(Memory::REPLICA_DEFAULT_BYTES, mb_to_bytes));
+        let Some(cache_bytes) = self.cache_mb.map(mb_to_bytes) else { return usual };
+        match self.memory_mb {
+            Some(_) => usual.with_cache(cache_bytes),
+            None => Memory::of(usual.budget_with_cache(cache_bytes)).with_cache(cache_bytes),
+        }
+    }
+
+    /// Checks that the budget is large enough for a node, and for the cache if that is set too.
+    pub fn check_memory(&self) -> Result<(), String> {
+        let min_mb = Memory::MIN_BUDGET_BYTES as u64 >> 20;
+        within("the memory budget (`memory_mb`, --memory-mb)", self.memory_mb, min_mb..=1 << 22)?;
+        within("`cache_mb`", self.cache_mb, 1..=1 << 20)?;
+        let Some((memory_mb, cache_mb)) = self.memory_mb.zip(self.cache_mb) else { return Ok(()) };
+        let smallest = Memory::of(Memory::MIN_BUDGET_BYTES);
+        let needed_mb = smallest.budget_with_cache(mb_to_bytes(cache_mb)) as u64 >> 20;
+        if memory_mb < needed_mb {
+            return Err(format!(
+                "a cache of {cache_mb} MB does not fit in a memory budget of {memory_mb} MB: \
+                 raise `memory_mb` to at least {needed_mb}, or lower `cache_mb`"
+            ));
+        }
+        Ok(())
+    }
+}
+
+fn mb_to_bytes(mb: u64) -> usize {
+    (mb << 20) as usize
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct NodeEntry {
+    #[serde(with = "node_name")]
+    pub name: NodeId,
+    /// `HOST:PORT` for clients: gRPC and HTTP.
+    pub api: String,
+    /// `HOST:PORT` for the other nodes.
+    pub peer: String,
+}
+
+impl NodeEntry {
+    pub fn api_port(&self) -> u16 {
+        self.api.rsplit(':').next().and_then(|port| port.parse().ok()).expect("HOST:PORT")
+    }
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum ClusterFileError {
+    #[error("cannot {verb} the cluster file {path}: {cause}")]
+    Io { verb: &'static str, path: PathBuf, cause: io::Error },
+    #[error("{path} is not a valid cluster file: {problem}")]
+    Invalid { path: PathBuf, problem: String },
+    #[error("cannot lay out the cluster: {0}")]
+    Layout(String),
+}
+
+impl ClusterFile {
+    /// What the file is called in a cluster's folder.
+    pub const NAME: &str = "cluster.toml";
+
+    /// A new cluster on this machine's loopback. See [`ClusterFile::on_hosts`] for the ports.
+    pub fn local(topology: Topology, base_port: u16) -> Result<ClusterFile, ClusterFileError> {
+        ClusterFile::on_hosts(topology, &["127.0.0.1".into()], base_port)
+    }
+
+    /// A new cluster, dealt out over `hosts` in turn, sequencers first. Given three hosts or more,
+    /// no two copies of anything share one. Each host's nodes take two ports each from `base_port`
+    /// up, the API's first, so `seq-0-0` serves clients on `base_port`.
+    pub fn on_hosts(
+        topology: Topology,
+        hosts: &[String],
+        base_port: u16,
+    ) -> Result<ClusterFile, ClusterFileError> {
+        if hosts.is_empty() {
+            return Err(ClusterFileError::Layout("name at least one host".into()));
+        }
+        let mut next_port = BTreeMap::new();
+        let mut nodes = Vec::new();
+        for (name, host) in topology.nodes().zip(hosts.iter().cycle()) {
+            let port = next_port.entry(host).or_insert(u32::from(base_port));
+            let (api, peer) = (format!("{host}:{port}"), format!("{host}:{}", *port + 1));
+            nodes.push(NodeEntry { name, api, peer });
+            *port += 2;
+        }
+        let Topology { partitions, lanes } = topology;
+        let id = format!("{:016x}", crate::entropy());
+        let file = ClusterFile { id, partitions, lanes, settings: Overrides::default(), nodes };
+        file.validate().map_err(ClusterFileError::Layout)?;
+        Ok(file)
+    }
+
+    pub fn load(path: &Path) -> Result<ClusterFile, ClusterFileError> {
+        let unreadable = |cause| ClusterFileError::Io { verb: "read", path: path.into(), cause };
+        let invalid = |problem| ClusterFileError::Invalid { path: path.into(), problem };
+        let text = fs::read_to_string(path).map_err(unreadable)?;
+        let file: ClusterFile = toml::from_str(&text).map_err(|e| invalid(e.to_string()))?;
+        file.validate().map_err(invalid)?;
+        Ok(file)
+    }
+
+    /// Writes the whole file or nothing, durably: without it the nodes' folders are of no use.
+    pub fn save(&self, path: &Path) -> Result<(), ClusterFileError> {
+        let invalid = |problem| ClusterFileError::Invalid { path: path.into(), problem };
+        self.validate().map_err(invalid)?;
+        let text = toml::to_string(self).expect("every field is plain TOML");
+        files::replace(path, "tmp", files::USUAL_MODE, text.as_bytes())
+            .map_err(|cause| ClusterFileError::Io { verb: "write", path: path.into(), cause })
+    }
+
+    pub fn topology(&self) -> Topology {
+        Topology { partitions: self.partitions, lanes: self.lanes }
+    }
+
+    pub fn node(&self, name: NodeId) -> Option<&NodeEntry> {
+        self.nodes.iter().find(|node| node.name == name)
+    }
+
+    /// The settings with which one node runs. They differ between the roles only in `memory`.
+    pub fn settings_of(&self, name: NodeId) -> Settings {
+        let memory = match name {
+            NodeId::Sequencer(..) => self.settings.sequencer_memory(),
+            NodeId::Replica(..) => self.settings.replica_memory(),
+        };
+        Settings { memory, ..self.settings() }
+    }
+
+    /// The protocol's settings, with this file's changes. The memory is that of a replica.
+    pub fn settings(&self) -> Settings {
+        let (tuning, default) = (&self.settings, Settings::default());
+        let millis = |value: Option<u64>, default| value.map_or(default, Duration::from_millis);
+        let seconds = |value: Option<u64>, default| value.map_or(default, Duration::from_secs);
+        let epoch_interval = millis(tuning.epoch_interval_ms, default.epoch_interval);
+        // The replay window bounds the logs, so longer epochs must not make it last longer.
+        let epoch_share = default.epoch_interval.div_duration_f64(epoch_interval).min(1.0);
+        Settings {
+            epoch_interval,
+            replay_epochs: (default.replay_epochs as f64 * epoch_share) as u64,
+            election_timeout: millis(tuning.election_timeout_ms, default.election_timeout),
+            checkpoint_interval: seconds(tuning.checkpoint_interval_s, default.checkpoint_interval),
+            request_ttl: seconds(tuning.request_ttl_s, default.request_ttl),
+            disks_never_restored: tuning
+                .disks_never_restored
+                .unwrap_or(default.disks_never_restored),
+            memory: tuning.replica_memory(),
+            ..default
+        }
+    }
+
+    fn validate(&self) -> Result<(), String> {
+        within("the length of `id`", Some(self.id.len() as u64), 1..=64)?;
+        within("`partitions`", Some(self.partitions.into()), 1..=Slot::COUNT.into())?;
+        within("`lanes`", Some(self.lanes.into()), 1..=256)?;
+        let tuning = &self.settings;
+        within("`epoch_interval_ms`", tuning.epoch_interval_ms, 1..=1000)?;
+        within("`election_timeout_ms`", tuning.election_timeout_ms, 10..=60_000)?;
+        tuning.check_memory()?;
+        within("`checkpoint_interval_s`", tuning.checkpoint_interval_s, 1..=3600)?;
+        within("`request_ttl_s`", tuning.request_ttl_s, 1..=7 * 86_400)?;
+
+        let (mut names, mut addresses) = (BTreeSet::new(), BTreeSet::new());
+        for NodeEntry { name, api, peer } in &self.nodes {
+            if !self.topology().contains(*name) {
+                return Err(format!(
+                    "there is no {name} among {} partitions and {} lanes: numbers start at 0",
+                    self.partitions, self.lanes
+                ));
+            }
+            if !names.insert(name) {
+                return Err(format!("{name} is listed twice"));
+            }
+            for address in [api, peer] {
+                if !is_host_and_port(address) {
+                    return Err(format!(
+                        "the address `{address}` of {name} is not HOST:PORT with a port of 1-65535"
+                    ));
+                }
+                if !addresses.insert(address) {
+                    return Err(format!("the address `{address}` of {name} is used twice"));
+                }
+            }
+        }
+        match self.topology().nodes().find(|name| !names.contains(name)) {
+            Some(name) => Err(format!("{name} is missing: add a [[node]] for it")),
+            None => Ok(()),
+        }
+    }
+}
+
+fn is_host_and_port(address: &str) -> bool {
+    let Some((host, port)) = address.rsplit_once(':') else { return false };
+    let name = |c: char| c.is_ascii_alphanumeric() || ".-_".contains(c);
+    address.parse::<std::net::SocketAddr>().is_ok_and(|literal| literal.port() > 0)
+        || (!host.is_empty() && host.chars().all(name) && port.parse().is_ok_and(|p: u16| p > 0))
+}
+
+fn within(what: &str, value: Option<u64>, range: RangeInclusive<u64>) -> Result<(), String> {
+    match value.filter(|value| !range.contains(value)) {
+        Some(value) => {
+            Err(format!("{what} must be {} to {}, not {value}", range.start(), range.end()))
+        }
+        None => Ok(()),
+    }
+}
+
+mod node_name {
+    use lockstep_model::NodeId;
+    use serde::{Deserialize, Deserializer, Serializer, de::Error};
+
+    pub fn serialize<S: Serializer>(name: &NodeId, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_str(name)
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<NodeId, D::Error> {
+        String::deserialize(deserializer)?.parse().map_err(D::Error::custom)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const SMALL: Topology = Topology { partitions: 2, lanes: 1 };
+
+    #[test]
+    fn a_saved_file_loads_the_same_with_its_settings() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join(ClusterFile::NAME);
+        let mut file = ClusterFile::local(SMALL, 7000).unwrap();
+        file.settings.cache_mb = Some(3);
+        file.save(&path).unwrap();
+
+        let loaded = ClusterFile::load(&path).unwrap();
+        assert_eq!(loaded, file);
+        assert_eq!(loaded.nodes[0].api, "127.0.0.1:7000");
+        assert_eq!(loaded.settings().memory.cache_bytes, 3 << 20);
+    }
+
+    #[test]
+    fn a_large_cache_enlarges_a_default_budget_and_takes_from_a_chosen_one() {
+        let mut file = ClusterFile::local(SMALL, 7000).unwrap();
+        let mut memory = |name: &str, memory_mb, cache_mb| {
+            file.settings = Overrides { memory_mb, cache_mb, ..Overrides::default() };
+            let memory = file.settings_of(name.parse().unwrap()).memory;
+            [memory.budget_bytes, memory.cache_bytes, memory.sent_log_bytes]
+                .map(|bytes| bytes >> 20)
+        };
+        assert_eq!(memory("rep-0-0", None, None), [4096, 512, 256]);
+        assert_eq!(memory("rep-0-0", None, Some(2048)), [5632, 2048, 256]);
+        assert_eq!(memory("rep-0-0", Some(4096), Some(2304)), [4096, 2304, 128]);
+        assert_eq!(memory("rep-0-0", Some(4096), Some(1)), [4096, 1, 256]);
+        assert_eq!(memory("seq-0-0", None, Some(2048))[0], 8192);
+        assert_eq!(memory("seq-0-0", Some(512), None)[0], 512);
+    }
+
+    #[test]
+    fn the_copies_of_a_group_are_on_different_hosts() {
+        let hosts = ["a", "b", "c", "d"].map(String::from);
+        let file = ClusterFile::on_hosts(SMALL, &hosts, 7000).unwrap();
+        for group in file.nodes.chunks(3) {
+            assert_eq!(group.iter().map(|node| &node.api[..1]).collect::<BTreeSet<_>>().len(), 3);
+        }
+    }
+
+    #[test]
+    fn a_cluster_that_runs_out_of_ports_is_refused() {
+        let error = ClusterFile::local(SMALL, 65_530).unwrap_err().to_string();
+        assert!(error.contains("65536"), "{error}");
+    }
+
+    #[test]
+    fn each_mistake_in_a_file_is_named() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join(ClusterFile::NAME);
+        let good = toml::to_string(&ClusterFile::local(SMALL, 7000).unwrap()).unwrap();
+        for (from, to, complaint) in [
+            ("lanes = 1", "lanes = 0", "`lanes` must be 1 to"),
+            ("lanes = 1", "lanes = 2", "seq-1-0 is missing"),
+            ("partitions = 2", "partitions = 1", "there is no rep-1-0"),
+            ("[settings]", "[settings]\ncache = 1", "unknown field `cache`"),
+            ("[settings]", "[settings]\nmemory_mb = 511", "must be 512 to"),
+            ("[settings]", "[settings]\nmemory_mb = 600\ncache_mb = 200", "at least 648"),
+            ("rep-1-2", "rep-1-1", "rep-1-1 is listed twice"),
+            ("rep-1-2", "replica", "not a node name"),
+            (":7001", ":7000", "used twice"),
+            (":7001", "", "not HOST:PORT"),
+        ] {
+            fs::write(&path, good.replace(from, to)).unwrap();
+            let error = ClusterFile::load(&path).unwrap_err().to_string();
+            assert!(error.contains(complaint), "{error}");
+        }
+    }
+}

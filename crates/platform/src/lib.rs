@@ -1,0 +1,18 @@
+//! What a node's public API and its driver both stand on: the description of the cluster, the
+//! node's credentials, and the operating system's addresses, threads and timers.
+
+pub mod address;
+mod cluster_file;
+pub mod membership;
+pub mod reactor;
+pub mod security;
+pub mod threads;
+
+pub use cluster_file::{ClusterFile, ClusterFileError, NodeEntry, Tuning};
+pub use security::{Certs, CertsError};
+
+/// 64 bits that the operating system's randomness decides.
+pub fn entropy() -> u64 {
+    use std::hash::{BuildHasher, RandomState};
+    RandomState::new().hash_one(())
+}
