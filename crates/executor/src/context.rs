@@ -2,6 +2,7 @@
 
 use lockstep_model::{
     Counters, LaneId, NodeId, PartitionId, Runtime, Settings, Time, Topology, message::Message,
+    tuning::Tuning,
 };
 
 use crate::{
@@ -14,6 +15,7 @@ pub struct Context {
     pub partition: PartitionId,
     pub topology: Topology,
     pub settings: Settings,
+    pub tuning: Tuning,
     pub now: Time,
     pub runtime: Box<dyn Runtime>,
     pub random: fastrand::Rng,

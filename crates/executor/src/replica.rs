@@ -7,6 +7,7 @@ use lockstep_model::{
     Counters, Epoch, Event, NodeId, Runtime, Settings, StateHash, Time, Topology, Zone,
     message::{Message, Sibling, Up, Watermark},
     store::Fault,
+    tuning::Tuning,
 };
 
 use crate::{
@@ -53,6 +54,7 @@ impl Replica {
     ) -> Replica {
         let NodeId::Replica(partition, _) = me else { panic!("{me} is not a replica") };
         let mut context = Context {
+            tuning: Tuning::derive(&settings).expect("the settings have been validated"),
             me,
             partition,
             topology,

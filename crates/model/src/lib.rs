@@ -23,6 +23,7 @@ mod settings;
 pub mod slice;
 pub mod store;
 mod time;
+pub mod tuning;
 pub mod txn;
 mod workspace;
 

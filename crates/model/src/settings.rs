@@ -1,5 +1,6 @@
-//! The protocol's timings and bounds. The defaults are meant for production; the simulator shrinks
-//! them so that rare paths are taken all the time.
+//! The few values from which the protocol's timers and limits are [derived](crate::tuning). The
+//! defaults are meant for production. The simulator shrinks them, so that rare paths are taken all
+//! the time.
 
 use std::time::Duration;
 
@@ -15,6 +16,12 @@ pub struct Settings {
     pub copy_lifetime: Duration,
     /// How long the first follower in rank waits for a silent leader, on a healthy machine.
     pub election_timeout: Duration,
+    /// A generous round trip between two nodes. A network that is slower causes needless retries.
+    pub round_trip: Duration,
+    /// How often nodes tell each other how they are.
+    pub report_interval: Duration,
+    /// 1 in production. The simulator divides the sizes of windows and queues by it.
+    pub limit_divisor: u32,
     /// The operator's word that no sequencer ever starts on an old copy of its disk. A sequencer
     /// whose log is intact then votes without asking recovery peers.
     pub disks_never_restored: bool,
@@ -39,6 +46,9 @@ impl Default for Settings {
             request_ttl: Duration::from_secs(600),
             copy_lifetime: Duration::from_secs(20),
             election_timeout: Duration::from_millis(40),
+            round_trip: Duration::from_millis(5),
+            report_interval: Duration::from_millis(100),
+            limit_divisor: 1,
             disks_never_restored: false,
             checkpoint_interval: Duration::from_secs(10),
             replay_epochs: 4000,
@@ -53,7 +63,7 @@ impl Settings {
     /// The time between two epochs when no lane has news. A healthy cluster has no longer gap, so
     /// whatever waits for an epoch must wait at least this long.
     pub fn idle_epoch_interval(&self) -> Duration {
-        self.epoch_interval.max(Duration::from_millis(100))
+        self.epoch_interval.max(self.report_interval)
     }
 
     /// When an idempotency record made at `made` stops counting. It outlives every copy submitted

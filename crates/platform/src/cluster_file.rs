@@ -11,7 +11,7 @@ use std::{
     time::Duration,
 };
 
-use lockstep_model::{Memory, NodeId, Settings, Slot, Topology};
+use lockstep_model::{Memory, NodeId, Settings, Slot, Topology, tuning::Tuning};
 use lockstep_storage::files;
 use serde::{Deserialize, Serialize};
 
@@ -180,22 +180,25 @@ impl ClusterFile {
 
     /// The protocol's settings, with this file's changes. The memory is that of a replica.
     pub fn settings(&self) -> Settings {
-        let (tuning, default) = (&self.settings, Settings::default());
+        let (overrides, default) = (&self.settings, Settings::default());
         let millis = |value: Option<u64>, default| value.map_or(default, Duration::from_millis);
         let seconds = |value: Option<u64>, default| value.map_or(default, Duration::from_secs);
-        let epoch_interval = millis(tuning.epoch_interval_ms, default.epoch_interval);
+        let epoch_interval = millis(overrides.epoch_interval_ms, default.epoch_interval);
         // The replay window bounds the logs, so longer epochs must not make it last longer.
         let epoch_share = default.epoch_interval.div_duration_f64(epoch_interval).min(1.0);
         Settings {
             epoch_interval,
             replay_epochs: (default.replay_epochs as f64 * epoch_share) as u64,
-            election_timeout: millis(tuning.election_timeout_ms, default.election_timeout),
-            checkpoint_interval: seconds(tuning.checkpoint_interval_s, default.checkpoint_interval),
-            request_ttl: seconds(tuning.request_ttl_s, default.request_ttl),
-            disks_never_restored: tuning
+            election_timeout: millis(overrides.election_timeout_ms, default.election_timeout),
+            checkpoint_interval: seconds(
+                overrides.checkpoint_interval_s,
+                default.checkpoint_interval,
+            ),
+            request_ttl: seconds(overrides.request_ttl_s, default.request_ttl),
+            disks_never_restored: overrides
                 .disks_never_restored
                 .unwrap_or(default.disks_never_restored),
-            memory: tuning.replica_memory(),
+            memory: overrides.replica_memory(),
             ..default
         }
     }
@@ -204,12 +207,13 @@ impl ClusterFile {
         within("the length of `id`", Some(self.id.len() as u64), 1..=64)?;
         within("`partitions`", Some(self.partitions.into()), 1..=Slot::COUNT.into())?;
         within("`lanes`", Some(self.lanes.into()), 1..=256)?;
-        let tuning = &self.settings;
-        within("`epoch_interval_ms`", tuning.epoch_interval_ms, 1..=1000)?;
-        within("`election_timeout_ms`", tuning.election_timeout_ms, 10..=60_000)?;
-        tuning.check_memory()?;
-        within("`checkpoint_interval_s`", tuning.checkpoint_interval_s, 1..=3600)?;
-        within("`request_ttl_s`", tuning.request_ttl_s, 1..=7 * 86_400)?;
+        let overrides = &self.settings;
+        within("`epoch_interval_ms`", overrides.epoch_interval_ms, 1..=1000)?;
+        within("`election_timeout_ms`", overrides.election_timeout_ms, 10..=60_000)?;
+        overrides.check_memory()?;
+        Tuning::derive(&self.settings()).map_err(|broken| broken.to_string())?;
+        within("`checkpoint_interval_s`", overrides.checkpoint_interval_s, 1..=3600)?;
+        within("`request_ttl_s`", overrides.request_ttl_s, 1..=7 * 86_400)?;
 
         let (mut names, mut addresses) = (BTreeSet::new(), BTreeSet::new());
         for NodeEntry { name, api, peer } in &self.nodes {

@@ -6,6 +6,7 @@ use lockstep_model::{
     Counters, LaneId, NodeId, Settings, Time, Topology,
     message::Message,
     store::{Fault, LogId, LogWrite},
+    tuning::Tuning,
 };
 
 use crate::Effects;
@@ -15,6 +16,7 @@ pub struct Context {
     pub lane: LaneId,
     pub topology: Topology,
     pub settings: Settings,
+    pub tuning: Tuning,
     pub now: Time,
     /// Tells this life of the process from its others.
     pub boot: u64,
@@ -43,6 +45,7 @@ impl Context {
             me,
             lane,
             topology,
+            tuning: Tuning::derive(&settings).expect("the settings have been validated"),
             settings,
             now,
             boot: random.u64(1..),

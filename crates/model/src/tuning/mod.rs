@@ -1,0 +1,88 @@
+//! Every timer and limit of the protocol, derived from a few [`Settings`] and checked in one place.
+//!
+//! Timers depend on each other: a node must not give up on a report before the next one is due, or
+//! resend a message before its reply can have come. As separate constants they would be related only
+//! by comments, and changing one setting could break a rule that nobody had written down. So each
+//! timer is a multiple of one of the values in [`Base`], and each part's `check` states the rules.
+//!
+//! The simulator draws the base values from its seed, and divides the limits, so that windows and
+//! queues that take thousands of requests to fill in production are full all the time.
+//!
+//! No outcome depends on anything here. What does affect outcomes is in [`limits`](crate::limits).
+
+mod consensus;
+mod executor;
+mod pull;
+mod sequencer;
+
+use std::time::Duration;
+
+pub use consensus::*;
+pub use executor::*;
+pub use pull::*;
+pub use sequencer::*;
+
+use crate::Settings;
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct Tuning {
+    pub consensus: ConsensusTuning,
+    pub sequencer: SequencerTuning,
+    pub executor: ExecutorTuning,
+    pub pull: PullTuning,
+}
+
+/// The values from which the rest are derived.
+#[derive(Clone, Copy, Debug)]
+pub struct Base {
+    /// See [`Settings::round_trip`]. Retries are multiples of it.
+    pub round_trip: Duration,
+    /// See [`Settings::report_interval`]. Judgements that a peer is gone are multiples of it.
+    pub report_interval: Duration,
+    pub epoch_interval: Duration,
+    /// See [`Settings::idle_epoch_interval`]. Whatever waits for an epoch is a multiple of it.
+    pub idle_epoch_interval: Duration,
+    pub election_timeout: Duration,
+    limit_divisor: u32,
+}
+
+/// A rule between two timers or limits that the settings break.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("these settings do not fit together: {0}")]
+pub struct Inconsistent(&'static str);
+
+impl Tuning {
+    pub fn derive(settings: &Settings) -> Result<Tuning, Inconsistent> {
+        let base = Base {
+            round_trip: settings.round_trip,
+            report_interval: settings.report_interval,
+            epoch_interval: settings.epoch_interval,
+            idle_epoch_interval: settings.idle_epoch_interval(),
+            election_timeout: settings.election_timeout,
+            limit_divisor: settings.limit_divisor,
+        };
+        require(base.limit_divisor > 0, "limits cannot be divided by zero")?;
+        let tuning = Tuning {
+            consensus: ConsensusTuning::derive(&base),
+            sequencer: SequencerTuning::derive(&base),
+            executor: ExecutorTuning::derive(&base),
+            pull: PullTuning::derive(&base),
+        };
+        consensus::check(&tuning, &base)?;
+        sequencer::check(&tuning, &base)?;
+        executor::check(&tuning, &base)?;
+        pull::check(&tuning, &base)?;
+        Ok(tuning)
+    }
+}
+
+impl Base {
+    /// A limit that is `usual` in production, and that the simulator may shrink as far as `min`.
+    pub fn limit(&self, usual: usize, min: usize) -> usize {
+        (usual / self.limit_divisor as usize).max(min)
+    }
+}
+
+fn require(holds: bool, rule: &'static str) -> Result<(), Inconsistent> {
+    if holds { Ok(()) } else { Err(Inconsistent(rule)) }
+}
