@@ -107,7 +107,7 @@ pub struct Args {
     #[arg(long, default_value_t = 10_000, value_parser = clap::value_parser!(u64).range(1..=60_000), help_heading = GENERATOR)]
     pub timeout_ms: u64,
     /// Seconds for which each step of loading and checking waits for a cluster that is down.
-    #[arg(long, default_value_t = 120, value_parser = clap::value_parser!(u64).range(1..=480), help_heading = GENERATOR)]
+    #[arg(long, alias = "patience", default_value_t = 120, value_parser = clap::value_parser!(u64).range(1..=480), help_heading = GENERATOR)]
     pub max_wait: u64,
     /// Count the trades that name this partition as a class of their own, `apart`.
     #[arg(long, value_name = "PARTITION", help_heading = GENERATOR)]

@@ -66,7 +66,7 @@ async fn a_database_that_breaks_a_promise_fails_the_check() {
 #[tokio::test(flavor = "multi_thread")]
 async fn an_id_is_not_sent_again_once_the_cluster_may_have_forgotten_it() {
     let database = OneMap::start(Fault::KeepsTradesInDoubt).await;
-    let report = bench(&database, "--players 300 --rate 20 --timeout 5").await;
+    let report = bench(&database, "--players 300 --rate 20 --max-wait 5").await;
     let (max_s, ttl_s) = (database.max_resend().as_secs_f64(), f64::from(SHORT_TTL_S));
     assert!((ttl_s / 2.0..ttl_s).contains(&max_s), "resent after {max_s} s");
     assert_eq!(report["checked"], false);

@@ -8,7 +8,7 @@ pub mod reactor;
 pub mod security;
 pub mod threads;
 
-pub use cluster_file::{ClusterFile, ClusterFileError, NodeEntry, Tuning};
+pub use cluster_file::{ClusterFile, ClusterFileError, NodeEntry, Overrides};
 pub use security::{Certs, CertsError};
 
 /// 64 bits that the operating system's randomness decides.
