@@ -34,13 +34,16 @@ pub struct Args {
     /// Skews both players of a trade by this Zipf exponent. 0 is even.
     #[arg(long, default_value_t = 0.0, value_parser = |text: &str| within(text, 0.0..=4.0))]
     pub zipf: f64,
-    /// Claims a second on one drop.
+    /// Claims a second, on one drop unless `--drops` says otherwise.
     #[arg(long, default_value_t = 0.0, value_parser = rate)]
     pub drop_rate: f64,
     /// The share of claims that come from 100 wallets.
     #[arg(long, default_value_t = 0.0, value_parser = share)]
     pub drop_bots: f64,
-    /// Copies in the drop. By default it does not run out.
+    /// Spreads the claims evenly over this many drops, on different partitions as far as there are any.
+    #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u32).range(1..=500))]
+    pub drops: u32,
+    /// Copies in each drop. By default it does not run out.
     #[arg(long, default_value_t = 1_000_000_000_000, value_parser = clap::value_parser!(i64).range(1..))]
     pub drop_stock: i64,
     /// Bytes of filler for each player that is created.
@@ -65,12 +68,21 @@ pub struct Args {
     /// Attempts a second to buy a listing, through reconnaissance.
     #[arg(long, default_value_t = 0.0, value_parser = rate, help_heading = REALISM)]
     pub buy_rate: f64,
+    /// The share of buys that come from 500 returning wallets.
+    #[arg(long, default_value_t = 0.0, value_parser = share, help_heading = REALISM)]
+    pub buy_bots: f64,
     /// Times a second that a listing is opened by a new seller, or cancelled if it is open.
     #[arg(long, default_value_t = 0.0, value_parser = rate, help_heading = REALISM)]
     pub list_rate: f64,
     /// How many listings the buyers race for.
     #[arg(long, default_value_t = 4, value_parser = clap::value_parser!(u32).range(1..=1_000_000), help_heading = REALISM)]
     pub listings: u32,
+    /// How many more players trade only with each other, as the class `crowd`.
+    #[arg(long, default_value_t = 0, value_parser = clap::value_parser!(u32).range(..=1_000_000), help_heading = REALISM)]
+    pub crowd: u32,
+    /// Trades a second among the crowd.
+    #[arg(long, default_value_t = 0.0, value_parser = rate, help_heading = REALISM)]
+    pub crowd_rate: f64,
     /// Swaps a second among many players.
     #[arg(long, default_value_t = 0.0, value_parser = rate, help_heading = REALISM)]
     pub swap_rate: f64,

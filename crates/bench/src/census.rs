@@ -129,15 +129,16 @@ impl Census {
 
 /// Runs `work` on batches of players, each of one partition, keeping all partitions busy.
 fn in_batches<'a, F: Future + 'a>(
-    population: &'a Population,
+    populations: [&'a Population; 2],
     size: usize,
     work: impl FnMut(&'a [Player]) -> F + 'a,
 ) -> impl Stream<Item = F::Output> + 'a {
-    let partitions = population.by_partition();
+    let partitions = populations.iter().flat_map(|population| population.by_partition());
     let mut batches: Vec<_> =
-        partitions.iter().flat_map(|players| players.chunks(size).enumerate()).collect();
+        partitions.flat_map(|players| players.chunks(size).enumerate()).collect();
     batches.sort_by_key(|&(round, _)| round);
-    let at_once = (BATCHES_PER_PARTITION * partitions.len()).min(BATCHES_AT_ONCE);
+    let at_once =
+        (BATCHES_PER_PARTITION * populations[0].by_partition().len()).min(BATCHES_AT_ONCE);
     stream::iter(batches.into_iter().map(|(_, batch)| batch).map(work)).buffer_unordered(at_once)
 }
 
@@ -166,12 +167,12 @@ async fn seed(cluster: Retrying<'_>, players: &[Player], filler_bytes: u32) -> R
 /// Fills the ledger from the database, creating the players who are not there.
 pub async fn open(
     cluster: Retrying<'_>,
-    population: &Population,
+    populations: [&Population; 2],
     ledger: &Ledger,
     filler_bytes: u32,
 ) -> Result<Census> {
     let seed_size = (BATCH_FILLER_BYTES / (filler_bytes as usize + 1)).max(1);
-    let mut batches = in_batches(population, BATCH_PLAYERS, |players| async move {
+    let mut batches = in_batches(populations, BATCH_PLAYERS, |players| async move {
         let rows = read(cluster, players).await?;
         let present = players_in(&rows);
         let absent: Vec<_> = players.iter().copied().filter(|p| !present.contains(p)).collect();
@@ -180,7 +181,8 @@ pub async fn open(
         }
         anyhow::Ok((players.len(), rows, absent))
     });
-    let (mut census, bar) = (Census::default(), progress("loading", ledger.player_count()));
+    let (mut census, bar) =
+        (Census::default(), progress("loading", ledger.player_count() + ledger.crowd().len()));
     while let Some((count, rows, absent)) = batches.try_next().await? {
         for (player, account) in census.count_rows(&rows) {
             *ledger.account(player) = account;
@@ -199,13 +201,14 @@ fn players_in(rows: &[Row]) -> HashSet<Player> {
 /// Compares every player with the ledger.
 pub async fn close(
     cluster: Retrying<'_>,
-    population: &Population,
+    populations: [&Population; 2],
     ledger: &Ledger,
 ) -> Result<Census> {
-    let mut batches = in_batches(population, BATCH_PLAYERS, |players| async move {
+    let mut batches = in_batches(populations, BATCH_PLAYERS, |players| async move {
         anyhow::Ok((players, read(cluster, players).await?))
     });
-    let (mut census, bar) = (Census::default(), progress("checking", ledger.player_count()));
+    let (mut census, bar) =
+        (Census::default(), progress("checking", ledger.player_count() + ledger.crowd().len()));
     while let Some((players, rows)) = batches.try_next().await? {
         census.audit(players, &rows, ledger);
         bar.inc(players.len() as u64);

@@ -1,7 +1,7 @@
 //! The final check: the database must hold exactly what the acknowledgements add up to.
 //!
 //! Each share compares its own players and listings with its ledger. What they have in common (the
-//! drop, the fee wallet and the totals) is judged once all the shares' evidence is added up. What
+//! drops, the fee wallet and the totals) is judged once all the shares' evidence is added up. What
 //! could not be checked is a problem like any other.
 
 use anyhow::Result;
@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     census::{Census, Totals},
-    ledger::{Books, SetSum},
+    ledger::{Books, DropBooks, SetSum},
     market::{self, Names, coins_key, parse, words},
     retrying::{Retrying, Wanted},
 };
@@ -79,19 +79,27 @@ impl Evidence {
         self.partial |= other.partial;
     }
 
-    /// Judges all the shares' evidence, given the rows of the drop and the fee wallet.
+    /// Judges all the shares' evidence, given the rows of the drops and the fee wallet.
     pub fn judge(&self, names: &Names, stock: i64, commons: &[Row]) -> Problems {
         let Evidence { books, before, after, .. } = self;
         let numbers = |key: &[u8]| -> Option<Vec<i64>> {
             words(&commons.iter().find(|row| row.key == key)?.value).map(parse).collect()
         };
-        let (drop, fees) = (numbers(&names.drop_key()), numbers(&coins_key(&names.fee_wallet())));
         let mut problems = Problems::default();
-        let (Some(&[left, sold, _, takings]), Some(&[fees])) = (drop.as_deref(), fees.as_deref())
-        else {
-            problems.add("the drop or the fee wallet is gone, or damaged".into());
+        let Some(&[fees]) = numbers(&coins_key(&names.fee_wallet())).as_deref() else {
+            problems.add("the fee wallet is gone, or damaged".into());
             return problems;
         };
+        let mut takings = 0;
+        for drop in 0..names.drops.len() {
+            let Some(&[left, sold, _, taken]) = numbers(&names.drop_key(drop)).as_deref() else {
+                problems.add("a drop is gone, or damaged".into());
+                return problems;
+            };
+            takings += taken;
+            let acked = books.drops.get(&drop).copied().unwrap_or_default();
+            problems.merge(judge_drop(acked, stock, [left, sold, taken]));
+        }
 
         let gained = after.coins + i128::from(takings) + i128::from(fees) - before.coins;
         problems.unless(gained == 0, format!("coins are not conserved: they changed by {gained}"));
@@ -100,23 +108,24 @@ impl Evidence {
         problems.unless(items == after.items, "items were lost, made up or altered".into());
         let acked = books.fees;
         problems.unless(fees == acked, format!("the fees are {fees}, but the acks say {acked}"));
-
-        let copies = books.copies as i64;
-        problems.unless(
-            (left, sold, takings) == (stock - copies, copies, copies * market::DROP_PRICE)
-                && left >= 0,
-            format!(
-                "the drop has {left} left, sold {sold} and took {takings}, after {copies} acks"
-            ),
-        );
-        let mut in_order = SetSum::default();
-        (1..=books.copies).for_each(|number| in_order.add(SetSum::of(&number.to_le_bytes())));
-        let problem = "the copies' numbers have a gap or a repeat".into();
-        problems.unless(in_order == books.copy_numbers, problem);
-        let problem = format!("claims were told `sold out` with {left} left");
-        problems.unless(books.sold_out == 0 || left == 0, problem);
         problems
     }
+}
+
+fn judge_drop(acked: DropBooks, stock: i64, [left, sold, takings]: [i64; 3]) -> Problems {
+    let mut problems = Problems::default();
+    let copies = acked.copies as i64;
+    problems.unless(
+        (left, sold, takings) == (stock - copies, copies, copies * market::DROP_PRICE) && left >= 0,
+        format!("a drop has {left} left, sold {sold} and took {takings}, after {copies} acks"),
+    );
+    let mut in_order = SetSum::default();
+    (1..=acked.copies).for_each(|number| in_order.add(SetSum::of(&number.to_le_bytes())));
+    let problem = "the copies' numbers have a gap or a repeat".into();
+    problems.unless(in_order == acked.copy_numbers, problem);
+    let problem = format!("claims were told `sold out` with {left} left");
+    problems.unless(acked.sold_out == 0 || left == 0, problem);
+    problems
 }
 
 pub async fn read_listings(
@@ -133,7 +142,8 @@ pub async fn read_listings(
 }
 
 pub async fn read_commons(cluster: Retrying<'_>, names: &Names) -> Result<Vec<Row>> {
-    cluster.read([names.drop_key(), coins_key(&names.fee_wallet())].map(Wanted::Key).into()).await
+    let drops = (0..names.drops.len()).map(|drop| names.drop_key(drop));
+    cluster.read(drops.chain([coins_key(&names.fee_wallet())]).map(Wanted::Key).collect()).await
 }
 
 pub fn judge_hashes(comparison: &Comparison, allow_dead: usize) -> Problems {
@@ -193,8 +203,8 @@ mod tests {
         let list = |item| Op::List { seller: 1, listing: 0, item: Item::Seeded(item), price: 5 };
         let acks = vec![
             (trade(0, 30), committed("")),
-            (Op::Claim { buyer: 0 }, committed("2")),
-            (Op::Claim { buyer: 1 }, committed("1")),
+            (Op::Claim { buyer: 0, drop: 0 }, committed("2")),
+            (Op::Claim { buyer: 1, drop: 0 }, committed("1")),
             (Op::Buy { buyer: 0, listing: 0 }, committed("1 1-0 5")),
             (list(4), committed("")),
             (list(5), committed("")),
@@ -269,8 +279,8 @@ mod tests {
             (trade(1, 9), committed(""), "player 0 has 1000000014 coins"),
             (trade(1, 9), aborted("no such item"), "rule out"),
             (trade(1, market::RUINOUS_PRICE), committed(""), "rule out"),
-            (Op::Claim { buyer: 0 }, committed("2"), "a gap or a repeat"),
-            (Op::Claim { buyer: 0 }, aborted("sold out"), "with 98 left"),
+            (Op::Claim { buyer: 0, drop: 0 }, committed("2"), "a gap or a repeat"),
+            (Op::Claim { buyer: 0, drop: 0 }, aborted("sold out"), "with 98 left"),
             (Op::View { player: 0, calm }, committed("1000000000"), "rule out"),
             (Op::ViewFees { at_least: 1 }, committed("0"), "rule out"),
             (Op::Sweep { payee: 0, amount: 1 }, aborted("not enough coins"), "rule out"),

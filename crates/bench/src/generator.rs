@@ -183,7 +183,7 @@ impl Stage<'_> {
             Op::Swap(ref deals) => {
                 deals.iter().flat_map(|deal| [player(deal.seller), player(deal.buyer)]).collect()
             }
-            Op::Claim { buyer } => [player(buyer), key(&names.drop_key())][..].into(),
+            Op::Claim { buyer, drop } => [player(buyer), key(&names.drop_key(drop))][..].into(),
             Op::View { player: viewed, .. } => [player(viewed)][..].into(),
             Op::ViewFees { .. } => [fees()][..].into(),
             Op::Sweep { payee, .. } => [player(payee), fees()][..].into(),

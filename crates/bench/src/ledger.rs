@@ -7,7 +7,10 @@
 //! An operation *holds* the players whose coins it may change, from when it is drawn until its fate
 //! is certain. A read of a wallet that nobody held meanwhile has exactly one right answer.
 
-use std::sync::{Mutex, MutexGuard};
+use std::{
+    collections::BTreeMap,
+    sync::{Mutex, MutexGuard},
+};
 
 use lockstep_client::Answer;
 use serde::{Deserialize, Serialize};
@@ -68,7 +71,12 @@ impl Account {
 pub struct Ledger {
     pub names: Names,
     share: Share,
+    /// The ordinary players, and then the crowd.
     accounts: Vec<Mutex<Account>>,
+    /// How many ordinary players all the shares have together.
+    all_players: u32,
+    /// By member of the crowd: its [`Item::Crowd`]s that no operation in flight is using.
+    crowd_items: Vec<Mutex<Vec<u32>>>,
     /// The large items not in use, with their owners.
     large: Mutex<Vec<(Player, u32)>>,
     /// The seller of each listing that is thought to be open. Only a hint for the traffic.
@@ -78,11 +86,10 @@ pub struct Ledger {
 /// The entries that belong to no one player. Each generator keeps its own, and they add up.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Books {
-    pub copies: u64,
-    pub copy_numbers: SetSum,
+    /// By drop, once it has been claimed from.
+    pub drops: BTreeMap<usize, DropBooks>,
     /// The names and data of the items made.
     pub made: SetSum,
-    pub sold_out: u64,
     /// The names of the items in open listings.
     pub escrow: SetSum,
     pub fees: i64,
@@ -93,12 +100,23 @@ pub struct Books {
     pub problems: Problems,
 }
 
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct DropBooks {
+    pub copies: u64,
+    pub copy_numbers: SetSum,
+    /// Claims that were told that the drop is sold out.
+    pub sold_out: u64,
+}
+
 impl Books {
     pub fn merge(&mut self, other: Books) {
-        self.copies += other.copies;
-        self.copy_numbers.add(other.copy_numbers);
+        for (drop, theirs) in other.drops {
+            let ours = self.drops.entry(drop).or_default();
+            ours.copies += theirs.copies;
+            ours.copy_numbers.add(theirs.copy_numbers);
+            ours.sold_out += theirs.sold_out;
+        }
         self.made.add(other.made);
-        self.sold_out += other.sold_out;
         self.escrow.add(other.escrow);
         self.fees += other.fees;
         self.fees_free += other.fees_free;
@@ -118,9 +136,32 @@ impl Ledger {
             names,
             share,
             accounts: share.players(players).map(|_| Mutex::default()).collect(),
+            all_players: players,
+            crowd_items: Vec::new(),
             large: Mutex::default(),
             listings: Mutex::new(vec![None; listings as usize]),
         }
+    }
+
+    /// Adds this share's part of a crowd of that many players.
+    pub fn with_crowd(mut self, members: u32) -> Ledger {
+        let own_members =
+            self.share.players(self.all_players + members).count() - self.accounts.len();
+        self.accounts.resize_with(self.accounts.len() + own_members, Mutex::default);
+        self.crowd_items.resize_with(own_members, Mutex::default);
+        self
+    }
+
+    pub fn crowd(&self) -> impl ExactSizeIterator<Item = Player> {
+        (0..self.crowd_items.len()).map(|index| self.crowd_member(index))
+    }
+
+    pub fn crowd_member(&self, index: usize) -> Player {
+        self.nth_player(self.player_count() + index)
+    }
+
+    pub fn crowd_items(&self, member: Player) -> MutexGuard<'_, Vec<u32>> {
+        lock(&self.crowd_items[(member / self.share.count) as usize - self.player_count()])
     }
 
     pub fn account(&self, player: Player) -> MutexGuard<'_, Account> {
@@ -135,8 +176,9 @@ impl Ledger {
         lock(&self.listings)
     }
 
+    /// Without the crowd.
     pub fn player_count(&self) -> usize {
-        self.accounts.len()
+        self.accounts.len() - self.crowd_items.len()
     }
 
     /// The player with this place among the share's own.
@@ -156,7 +198,9 @@ impl Ledger {
             Answer::Committed(done) => self.commit(op, serial, &done.result, books).is_some(),
             Answer::Aborted(_, reason) => {
                 self.undo(op, books);
-                books.sold_out += u64::from(reason.message == "sold out");
+                if let (Op::Claim { drop, .. }, "sold out") = (op, &*reason.message) {
+                    books.drops.entry(*drop).or_default().sold_out += 1;
+                }
                 may_abort(op, &reason.message)
             }
             Answer::Refused(_) => {
@@ -186,12 +230,13 @@ impl Ledger {
                 books.fees_free += fee;
             }
             Op::Swap(ref deals) => deals.iter().for_each(|&deal| self.close(deal, 0)),
-            Op::Claim { buyer } => {
+            Op::Claim { buyer, drop } => {
                 let (number, name) = (parse::<u64>(result)?, self.names.unique(serial));
                 self.release(buyer, -market::DROP_PRICE).items.add(SetSum::of(&name));
-                books.copies += 1;
-                books.copy_numbers.add(SetSum::of(&number.to_le_bytes()));
-                books.made.add(SetSum::of_pair(&name, &self.names.copy_data(number)));
+                let claimed = books.drops.entry(drop).or_default();
+                claimed.copies += 1;
+                claimed.copy_numbers.add(SetSum::of(&number.to_le_bytes()));
+                books.made.add(SetSum::of_pair(&name, &self.names.copy_data(drop, number)));
             }
             Op::View { player, calm } => {
                 let (seen, account) = (parse::<i64>(result)?, self.account(player));
@@ -238,7 +283,7 @@ impl Ledger {
         match *op {
             Op::Trade { ref deal, .. } => undo_deal(deal),
             Op::Swap(ref deals) => deals.iter().for_each(undo_deal),
-            Op::Claim { buyer } | Op::Buy { buyer, .. } => drop(self.release(buyer, 0)),
+            Op::Claim { buyer, .. } | Op::Buy { buyer, .. } => drop(self.release(buyer, 0)),
             Op::View { .. } | Op::Cancel { .. } => {}
             Op::ViewFees { at_least } => books.fees_free += at_least,
             Op::Sweep { payee, amount } => {
@@ -285,6 +330,7 @@ impl Ledger {
                 drop(account);
                 self.large().push((owner, number));
             }
+            Some(Item::Crowd(number)) => self.crowd_items(owner).push(number),
             None => {}
         }
     }

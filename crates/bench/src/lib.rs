@@ -7,6 +7,7 @@ mod args;
 mod census;
 mod check;
 mod cpu;
+mod crowd;
 mod generator;
 mod ledger;
 mod market;
@@ -56,29 +57,42 @@ pub async fn run(client: &Client, args: Args, json: bool) -> Result<bool> {
 pub async fn measure(client: &Client, args: Args) -> Result<Report> {
     let share = args.my_share();
     ensure!(args.players >= 2 * share.count, "each share needs two players; raise --players");
+    ensure!(
+        args.crowd_rate == 0.0 || args.crowd >= 2 * share.count,
+        "--crowd-rate needs a crowd of two players for each share; raise --crowd"
+    );
     let fresh_name = || std::iter::repeat_with(fastrand::alphanumeric).take(8).collect();
     let names = Names::new(&args.run.clone().unwrap_or_else(fresh_name), share.index);
+    let names = names.with_drops(args.drops, client.topology());
     let total_rate: f64 = traffic::rates(&args).iter().map(|(_, rate)| rate).sum();
     let peak_rate = total_rate * if args.burst_at.is_empty() { 1.0 } else { args.burst };
     let threads = (peak_rate / f64::from(share.count) / REQUESTS_PER_THREAD).ceil() as u32;
     let run = Arc::new(Run {
         client: client.clone(),
-        population: Population::new(client.topology(), args.players, share, args.zipf),
-        ledger: Ledger::new(names, args.players, share, args.listings),
+        population: Population::new(client.topology(), 0..args.players, share, args.zipf),
+        crowd: Population::new(
+            client.topology(),
+            args.players..args.players + args.crowd,
+            share,
+            0.0,
+        ),
+        ledger: Ledger::new(names, args.players, share, args.listings).with_crowd(args.crowd),
         tally: Mutex::default(),
         threads: args.threads.unwrap_or(threads.clamp(1, 256)),
         args,
     });
 
     run.deploy().await?;
-    let Run { population, ledger, args, .. } = &*run;
-    let before = census::open(run.cluster(), population, ledger, args.filler_bytes).await?;
+    let Run { population, crowd, ledger, args, .. } = &*run;
+    let before =
+        census::open(run.cluster(), [population, crowd], ledger, args.filler_bytes).await?;
     let mut books = run.furnish().await?;
     share.meet(run.cluster(), &format!("{}:start", ledger.names.run), &()).await?;
     let mut results = run.trade(&mut books).await?;
 
     let closing = async {
-        let after = census::close(run.cluster(), population, ledger).await?;
+        let after = census::close(run.cluster(), [population, crowd], ledger).await?;
+        crowd::clear(run.cluster(), ledger).await?;
         anyhow::Ok((
             after,
             check::read_listings(run.cluster(), &ledger.names, args.listings).await?,
@@ -99,6 +113,7 @@ struct Run {
     args: Args,
     client: Client,
     population: Population,
+    crowd: Population,
     ledger: Ledger,
     tally: Mutex<Tally>,
     threads: u32,
@@ -127,17 +142,19 @@ impl Run {
         deployed.context("cannot deploy the marketplace")
     }
 
-    /// Makes the run's drop, fee wallet and large items.
+    /// Makes the run's drops, fee wallet, large items and the crowd's items.
     async fn furnish(&self) -> Result<Books> {
         let (args, names) = (&self.args, &self.ledger.names);
         if args.my_share().index == 0 {
-            let open = Call::new("marketplace.open_drop").arg(&names.run).number(args.drop_stock);
-            let open = open.number(market::DROP_PRICE).write(names.drop_key());
-            let opened = self.cluster().outcome(open).await?;
-            ensure!(
-                matches!(opened, Answer::Committed(_)),
-                "give a new --run: the drop was {opened}"
-            );
+            for (drop, name) in names.drops.iter().enumerate() {
+                let open = Call::new("marketplace.open_drop").arg(name).number(args.drop_stock);
+                let open = open.number(market::DROP_PRICE).write(names.drop_key(drop));
+                let opened = self.cluster().outcome(open).await?;
+                ensure!(
+                    matches!(opened, Answer::Committed(_)),
+                    "give a new --run: the drop was {opened}"
+                );
+            }
             let wallet = names.fee_wallet();
             let create = Call::new("marketplace.create_player").arg(&wallet).number(0);
             self.cluster().commit(create.write(coins_key(&wallet))).await?;
@@ -159,6 +176,7 @@ impl Run {
             self.ledger.large().push((owner, number));
             books.made.add(SetSum::of_pair(&name, &data));
         }
+        crowd::stock(self.cluster(), args, &self.ledger, &mut books).await?;
         Ok(books)
     }
 
@@ -168,7 +186,7 @@ impl Run {
         let spawn = |thread| {
             let run = self.clone();
             tokio::task::spawn_blocking(move || {
-                let Run { args, client, population, ledger, tally, threads } = &*run;
+                let Run { args, client, population, ledger, tally, threads, .. } = &*run;
                 let stage =
                     Stage { args, client, population, ledger, tally, threads: *threads, start };
                 generator::run(&stage, thread)

@@ -1,7 +1,10 @@
 //! The marketplace as the benchmark uses it: names, keys, and each operation as a request.
 //! `examples/marketplace/README.md` has the schema.
 
+use std::collections::HashSet;
+
 use lockstep_client::{Call, Request};
+use lockstep_model::Topology;
 use smallvec::SmallVec;
 
 pub const MODULE: &[u8] = include_bytes!("../../../examples/marketplace/marketplace.wasm");
@@ -25,6 +28,8 @@ pub enum Item {
     Seeded(u32),
     /// Made by this run.
     Large(u32),
+    /// Made by this run, for its [crowd](crate::crowd).
+    Crowd(u32),
 }
 
 /// An item moving one way, coins moving the other, or both.
@@ -46,7 +51,7 @@ pub struct Calm {
 pub enum Op {
     Trade { deal: Deal, fee: bool },
     Swap(Vec<Deal>),
-    Claim { buyer: Player },
+    Claim { buyer: Player, drop: usize },
     View { player: Player, calm: Option<Calm> },
     ViewFees { at_least: i64 },
     Sweep { payee: Player, amount: i64 },
@@ -81,6 +86,10 @@ pub fn item_key(player: &[u8], item: &[u8]) -> Text {
     join(&[b"{", player, b"}/i/", item])
 }
 
+fn drop_key(name: &[u8]) -> Text {
+    join(&[b"{drop:", name, b"}"])
+}
+
 pub fn seeded_name(number: u32) -> Text {
     join(&[&decimal(number / START_ITEMS), b"-", &decimal(number % START_ITEMS)])
 }
@@ -95,23 +104,39 @@ pub fn seeded_number(name: &[u8]) -> Option<u32> {
 /// The names of what a run makes, so that it never meets what another run left behind.
 #[derive(Clone, Debug)]
 pub struct Names {
-    /// Also the name of the drop.
     pub run: String,
+    /// The same in every share.
+    pub drops: Vec<Text>,
     /// The run and the share.
     own: String,
 }
 
 impl Names {
     pub fn new(run: &str, share: u32) -> Names {
-        Names { run: run.into(), own: format!("{run}.{share}") }
+        Names { run: run.into(), drops: vec![run.as_bytes().into()], own: format!("{run}.{share}") }
     }
 
-    pub fn drop_key(&self) -> Text {
-        join(&[b"{drop:", self.run.as_bytes(), b"}"])
+    /// Names that many drops, so that no partition has two before every partition has one.
+    pub fn with_drops(mut self, count: u32, topology: Topology) -> Names {
+        let mut taken = HashSet::new();
+        let candidates =
+            (0u32..).map(|number| join(&[self.run.as_bytes(), b".", &decimal(number)]));
+        let spread = candidates.filter(|name| {
+            if taken.len() == usize::from(topology.partitions) {
+                taken.clear();
+            }
+            taken.insert(topology.partition_of(&drop_key(name)))
+        });
+        self.drops = spread.take(count as usize).collect();
+        self
     }
 
-    pub fn copy_data(&self, number: u64) -> Text {
-        join(&[self.run.as_bytes(), b"#", &decimal(number)])
+    pub fn drop_key(&self, drop: usize) -> Text {
+        drop_key(&self.drops[drop])
+    }
+
+    pub fn copy_data(&self, drop: usize, number: u64) -> Text {
+        join(&[&self.drops[drop], b"#", &decimal(number)])
     }
 
     pub fn fee_wallet(&self) -> Text {
@@ -136,6 +161,7 @@ impl Names {
         match item {
             Item::Seeded(number) => seeded_name(number),
             Item::Large(number) => join(&[b"L", &self.unique(number.into())]),
+            Item::Crowd(number) => join(&[b"C", &self.unique(number.into())]),
         }
     }
 
@@ -149,11 +175,12 @@ impl Names {
                 let call = Call::new("marketplace.swap");
                 (deals[0].seller, deals.iter().fold(call, |call, &deal| self.leg(call, deal)))
             }
-            Op::Claim { buyer } => {
+            Op::Claim { buyer, drop } => {
                 let (name, copy) = (decimal(buyer), self.unique(serial));
-                let call = Call::new("marketplace.claim").arg(&name).arg(&self.run).arg(&copy);
+                let call =
+                    Call::new("marketplace.claim").arg(&name).arg(&self.drops[drop]).arg(&copy);
                 let call = call.write(coins_key(&name)).write(item_key(&name, &copy));
-                (buyer, call.write(self.drop_key()))
+                (buyer, call.write(self.drop_key(drop)))
             }
             Op::Sweep { payee, amount } => {
                 let (from, to) = (self.fee_wallet(), decimal(payee));
@@ -219,6 +246,15 @@ fn view(player: &[u8]) -> Request {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn drops_are_spread_evenly_over_the_partitions() {
+        let topology = Topology { partitions: 5, lanes: 1 };
+        let names = Names::new("t", 0).with_drops(15, topology);
+        let mut counts = [0; 5];
+        (0..15).for_each(|drop| counts[topology.partition_of(&names.drop_key(drop)).index()] += 1);
+        assert_eq!(counts, [3; 5]);
+    }
 
     #[test]
     fn only_names_that_seed_could_have_made_have_a_number() {

@@ -4,6 +4,8 @@
 //! is drawn by the same weights from the first's partition, or from all the others, so skew and the
 //! share that crosses are set independently.
 
+use std::ops::Range;
+
 use fastrand::Rng;
 use lockstep_model::{PartitionId, Topology};
 
@@ -27,9 +29,9 @@ pub struct Population {
 }
 
 impl Population {
-    pub fn new(topology: Topology, players: u32, share: Share, zipf: f64) -> Population {
+    pub fn new(topology: Topology, players: Range<Player>, share: Share, zipf: f64) -> Population {
         let mut members = vec![Vec::new(); topology.partitions.into()];
-        for player in share.players(players) {
+        for player in share.players(players.end).filter(|player| players.contains(player)) {
             members[topology.partition_of(&decimal(player)).index()].push(player);
         }
         let weigh = |members: &Vec<Player>| {
@@ -121,7 +123,7 @@ mod tests {
     #[test]
     fn skew_reaches_both_players_and_does_not_decide_who_crosses() {
         let topology = Topology { partitions: 8, lanes: 1 };
-        let population = Population::new(topology, 10_000, Share::WHOLE, 0.99);
+        let population = Population::new(topology, 0..10_000, Share::WHOLE, 0.99);
         let mut rng = Rng::with_seed(1);
         let (mut hottest_first, mut hottest_second) = (0, 0);
         for round in 0..100_000 {
@@ -141,7 +143,7 @@ mod tests {
     fn two_players_can_always_trade() {
         for partitions in [1, 200] {
             let population =
-                Population::new(Topology { partitions, lanes: 1 }, 2, Share::WHOLE, 4.0);
+                Population::new(Topology { partitions, lanes: 1 }, 0..2, Share::WHOLE, 4.0);
             for cross in [false, true] {
                 let (a, b) = population.pair(cross, &mut Rng::with_seed(1));
                 assert_eq!(a + b, 1);

@@ -12,7 +12,8 @@ use crate::{
     population::{Population, draw, running_total},
 };
 
-const BOTS: usize = 100;
+const DROP_BOTS: usize = 100;
+const BUY_BOTS: usize = 500;
 /// The fee wallet is read this often a second, and emptied a tenth as often.
 const FEE_READ_RATE: f64 = 100.0;
 /// Pairs tried in search of one with something to sell.
@@ -39,12 +40,14 @@ pub enum Class {
     List,
     Swap,
     Large,
+    /// A trade between two players of the [crowd](crate::crowd).
+    Crowd,
     /// A trade that names the partition of `--apart`.
     Apart,
 }
 
 /// Each class's rate for the whole run.
-pub fn rates(args: &Args) -> [(Class, f64); 10] {
+pub fn rates(args: &Args) -> [(Class, f64); 11] {
     let fee_read_rate = if args.fee > 0.0 { FEE_READ_RATE } else { 0.0 };
     [
         (Class::Trade, args.rate),
@@ -57,6 +60,7 @@ pub fn rates(args: &Args) -> [(Class, f64); 10] {
         (Class::List, args.list_rate),
         (Class::Swap, args.swap_rate),
         (Class::Large, args.large_rate),
+        (Class::Crowd, args.crowd_rate),
     ]
 }
 
@@ -125,9 +129,8 @@ impl Drawer<'_> {
                 fee: false,
             },
             Class::Claim => {
-                let bots = BOTS.div_ceil(self.args.my_share().count as usize);
-                let among = if self.chance(self.args.drop_bots) { bots } else { usize::MAX };
-                Op::Claim { buyer: self.hold_any(among) }
+                let buyer = self.hold_buyer(DROP_BOTS, self.args.drop_bots);
+                Op::Claim { buyer, drop: self.rng.usize(..self.ledger.names.drops.len()) }
             }
             Class::Read => {
                 let player = self.population.one(&mut self.rng);
@@ -142,11 +145,12 @@ impl Drawer<'_> {
             }
             Class::Buy => {
                 let listing = self.rng.u32(..self.args.listings);
-                Op::Buy { buyer: self.hold_any(usize::MAX), listing }
+                Op::Buy { buyer: self.hold_buyer(BUY_BOTS, self.args.buy_bots), listing }
             }
             Class::List => self.relist()?,
             Class::Swap => Op::Swap((0..self.args.swap_legs).map(|_| self.leg()).collect()),
             Class::Large => Op::Trade { deal: self.large_sale()?, fee: false },
+            Class::Crowd => Op::Trade { deal: self.crowd_sale()?, fee: false },
             Class::Repeat | Class::Apart => unreachable!("these are drawn as other classes"),
         })
     }
@@ -164,6 +168,30 @@ impl Drawer<'_> {
         let player = self.any(among);
         self.ledger.account(player).hold();
         player
+    }
+
+    /// One of the first `bots` players of the whole run for a `share` of the calls, and else anyone.
+    fn hold_buyer(&mut self, bots: usize, share: f64) -> Player {
+        let own_bots = bots.div_ceil(self.args.my_share().count as usize);
+        let among = if self.chance(share) { own_bots } else { usize::MAX };
+        self.hold_any(among)
+    }
+
+    fn crowd_sale(&mut self) -> Option<Deal> {
+        let ledger = self.ledger;
+        (0..PAIR_TRIES).find_map(|_| {
+            let [a, b] =
+                [(); 2].map(|()| ledger.crowd_member(self.rng.usize(..ledger.crowd().len())));
+            if a == b {
+                return None;
+            }
+            let (seller, buyer, number) =
+                [(a, b), (b, a)].into_iter().find_map(|(seller, buyer)| {
+                    Some((seller, buyer, ledger.crowd_items(seller).pop()?))
+                })?;
+            [seller, buyer].into_iter().for_each(|player| ledger.account(player).hold());
+            Some(Deal { seller, buyer, item: Some(Item::Crowd(number)), price: self.price() })
+        })
     }
 
     /// If the first of a pair has nothing to sell they change roles, so hot players keep their
@@ -262,10 +290,32 @@ mod tests {
     }
 
     #[test]
+    fn bots_make_their_share_of_the_buys_and_nobody_else_trades_with_the_crowd() {
+        let args = args("--players 10000 --buy-bots 0.8 --crowd 10");
+        let topology = Topology { partitions: 4, lanes: 1 };
+        let population = Population::new(topology, 0..args.players, Share::WHOLE, 0.0);
+        let ledger = Ledger::new(Names::new("t", 0), args.players, Share::WHOLE, 4).with_crowd(10);
+        ledger.crowd().for_each(|member| ledger.crowd_items(member).extend(0..2000));
+        let rng = Rng::with_seed(1);
+        let mut drawer = Drawer { args: &args, population: &population, ledger: &ledger, rng };
+
+        let (mut by_bots, books) = (0, &mut Books::default());
+        for _ in 0..10_000 {
+            let Some(Op::Buy { buyer, .. }) = drawer.draw(Class::Buy, books) else { panic!() };
+            assert!(buyer < 10_000);
+            by_bots += u32::from(buyer < 500);
+            let Some(Op::Trade { deal, .. }) = drawer.draw(Class::Crowd, books) else { panic!() };
+            assert!(deal.seller != deal.buyer && deal.seller.min(deal.buyer) >= 10_000);
+        }
+        // The bots are also 5% of everyone.
+        assert!((7900..8300).contains(&by_bots), "{by_bots}");
+    }
+
+    #[test]
     fn a_hot_player_keeps_trading_with_thousands_of_trades_in_flight() {
         let args = args("--zipf 0.99");
         let topology = Topology { partitions: 16, lanes: 2 };
-        let population = Population::new(topology, args.players, Share::WHOLE, args.zipf);
+        let population = Population::new(topology, 0..args.players, Share::WHOLE, args.zipf);
         let ledger = Ledger::new(Names::new("t", 0), args.players, Share::WHOLE, 1);
         let mut census = census::Census::default();
         (0..args.players).for_each(|p| *ledger.account(p) = census.count_seeded(p));

@@ -44,6 +44,26 @@ async fn every_kind_of_traffic_passes_and_so_does_a_later_run_with_other_players
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_crowd_returning_buyers_and_several_drops_pass_when_shared_and_when_repeated() {
+    let database = OneMap::start(Fault::None).await;
+    for (run, players) in [("a", 1001), ("b", 1010)] {
+        let flags = |share| {
+            format!(
+                "--players {players} --run {run} --share {share}/2 {EVERYTHING} --drops 3 \
+                 --drop-stock 50 --buy-bots 0.9 --crowd 21 --crowd-rate 3000"
+            )
+            .replace("--drop-stock 200", "")
+        };
+        let (first, second) = (flags(0), flags(1));
+        let (report, _) = tokio::join!(bench(&database, &first), bench(&database, &second));
+        assert_eq!(report["checked"], true, "{}", report["check"]);
+        assert_eq!(count(&report, "claim", "committed"), 3 * 50);
+        assert!(count(&report, "crowd", "committed") > 5000);
+        assert_eq!(count(&report, "crowd", "committed"), count(&report, "crowd", "sent"));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn refusals_and_lost_answers_count_as_failures_but_the_books_still_balance() {
     let report =
         bench(&OneMap::start(Fault::Flaky).await, &format!("--players 3000 {EVERYTHING}")).await;
