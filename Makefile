@@ -5,11 +5,17 @@ export PATH := $(PATH):$(HOME)/.cargo/bin
 SELECT := --release --workspace --locked
 PYTHON := target/python/bin/python -m
 
-.PHONY: build checker test test-clients chaos hostile fuzz demo compare sim planted
+.PHONY: build quick checker test test-clients chaos hostile fuzz demo compare sim planted
 
 build:
 	@tools/setup.sh
 	cargo build $(SELECT)
+	@tools/pgo/check
+
+# The edit loop: the protocol and the simulator alone, with little optimisation and no RocksDB.
+quick:
+	@tools/setup.sh
+	@tools/quick
 
 checker:
 	@tools/setup.sh go
