@@ -155,7 +155,7 @@ process that is killed while it is still catching up needs recovery peers at its
 
 ## Changed tests, checked by someone who did not write the change
 
-| Change | Execution result |
+| Change | Verdict |
 |---|---|
 | The checker deals `trusted-majority` and not `bare-majority`. | **Weaker, and rightly listed as a promise not kept.** The old fault cannot be passed safely: to two members, an old disk and a paused third that holds an ack look just like a good disk and a dead third. Only a recovery peer outside the group can tell them apart, as the epoch log does for a lane while it has its own majority. The new fault can fail, but shows only that an operator can restore service. |
 | The checker asks for the outcome when it repeats a saved-only request. | Sound. Such a request may be answered *saved* every time, so the old loop need never end. First attempts are still saved-only, and half of those that are saved are never repeated, so a loss still shows. |
@@ -223,7 +223,7 @@ seen from outside
        14719436 message_held                      44452 torn_tail
           58223 disk_failed                       53244 corruption_found
            2041 rot_repaired                     192839 damage_repaired
-      100204308 answer_checked                382680099 exec_result_checked
+      100204308 answer_checked                382680099 verdict_checked
       284140412 hash_checked                   32375551 epoch
        12681658 repeat_answered                 1781551 id_reused
          282748 id_forgotten                     533733 copy_expired
@@ -232,31 +232,33 @@ seen from outside
 counted by the nodes
        38515430 committed                       4634786 aborted
        10318095 saved                          32365630 refused
-        9415073 unknown                        37724121 throttled
-        4594280 resubmitted                    20701485 recon_hop
+        9415073 unknown                        37724121 parked
+        4594280 resubmitted                    20701485 scout_leg
         4141559 stale_run                        321697 expired_copy
               0 copies_differed                 4935715 campaigned
          815349 elected                          159800 resigned
-         370655 found_behind                       149835 recalled
+         370655 wound_back                       149835 recalled
           47141 fenced                            42235 entries_overwritten
          202226 log_reset                      31084976 log_trimmed
        32425735 epoch_cut                       4349770 epochs_pulled
          541216 epochs_skipped                 13321930 parts_pulled
-        4198153 copied forward                          671553 copy_forward_restored
+        4198153 stashed                          671553 stash_restored
       215956840 executed                      194154730 queued
        92112447 lent                             850317 renewed
        80760108 hosted                         26270761 loaded
        15130341 evicted                         2609595 shed
-       17398671 records_expired                74461109 row_sets_wanted
-        6310899 row_sets_resent                    25900 row_sets_gone
-        1756462 row_set_fragments                  52949097 checkpointed
+       17398671 records_expired                74461109 parcels_wanted
+        6310899 parcels_resent                    25900 parcels_gone
+        1756462 parcel_pieces                  52949097 checkpointed
        12608362 checkpointed_mid_epoch           265890 restored_mid_epoch
-        3265780 dispatcher_changed                   412943 slices_gone
-         206402 transfer_started                      4142 transfer_abandoned
-         181672 transfer_finished                 18382217 transferred_rows
-       13457295 transfer_reused_rows                  378206 donated
+        3265780 feeder_changed                   412943 slices_gone
+         206402 fetch_started                      4142 fetch_abandoned
+         181672 fetch_finished                 18382217 fetched_rows
+       13457295 fetch_kept_rows                  378206 donated
           16098 scrubbed                       14807367 hashes_agreed
            6052 hashes_differed
 
 100000 seeds passed (5000 played twice, alike) and 0 failed: 566982 simulated seconds in 652s
 ```
+
+These counters have their names of the time. [The changelog](../CHANGELOG.md) gives the present ones.

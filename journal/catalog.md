@@ -1,4 +1,4 @@
-# The catalog: undoing a deploy, and revoking a token, on a cluster in ill health
+# The catalog: undoing a deploy, and revoking a token, on a cluster in trouble
 
 ## The problem
 

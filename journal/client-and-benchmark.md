@@ -45,7 +45,7 @@ thread, because tokio's timers tick in whole milliseconds and lateness counts as
   12-minute run outlives the records.
 - **The ledger is all sums.** Answers come in any order and from several machines. A set of items, or
   of copy numbers, is the sum of their hashes, which needs no order and merges by addition.
-- **Inventories are read in fragments when they must be.** A bot in a 60,000/s drop passes the 16,384 rows
+- **Inventories are read in pieces when they must be.** A bot in a 60,000/s drop passes the 16,384 rows
   of one read in 90 s. Copies' names start with what varies, so a longer prefix splits them evenly.
 - **A failure is 10^9 ms in JSON.** `null` compares below every number in jq, and as 0 in JavaScript.
 

@@ -2,7 +2,7 @@
 
 The tag `v0.1.0` is commit `05f85b653681feed666b41ceadcf448fde9fb339`. Later versions are measured
 against it. These figures are from a quiet 32-core virtual machine (AMD EPYC) that ran every node and
-the generator, with 15% of trades spanning partitions. Each file has the command and every run.
+the generator, with 15% of trades crossing partitions. Each file has the command and every run.
 
 **1. 8 partitions, 2 lanes, 1.6M players, 16,000 trades/s: p99 at most 25 ms.** Met
 ([runs](../docs/figures/first-8-partitions.csv)). In three runs of 25 s, p99 was 11.0, 11.0 and

@@ -40,7 +40,7 @@ somewhere that a restore does not reach.
 | a hardware counter | survives a power cut, but takes milliseconds a step and wears out |
 | **a note in the machine's memory** | exact, costs one write to `/dev/shm` for each fsync, and losing it is safe. It does not survive a reboot |
 
-The note is only one more recovery peer. It holds the same finding that peers give, a term and a floor, so the rule for using it
+The note is only one more recovery peer. It holds the same bound that peers give, a term and a floor, so the rule for using it
 was there already. It is written after the fsync and before the acknowledgement: any earlier, and a killed process would
 leave a note that its own good disk falls short of. That is also why a member now counts as caught up only once its
 *durable* log reaches its floor. The note names the replacements that the node knew of too, since a folder that has

@@ -7,7 +7,7 @@ declare its keys before it is ordered.
 
 ## Options
 
-| | Cost of a `buy` | Execution result |
+| | Cost of a `buy` | Verdict |
 |---|---|---|
 | The client reads, then declares (Calvin's own scheme) | two ordered transactions | every client must repeat the procedure's logic |
 | Submit with what is known, and let each stale run name one more key | one trip through the log for each key: three for `buy` | kept as the fallback when a reconnaissance query is lost |

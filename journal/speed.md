@@ -10,7 +10,7 @@ figures from a quiet one.
 | rows packed end to end; 32 tasks' memory fetched together, pass by pass | that fell to 5%. Checkpoints now 16%, sorting 64 MB with a miss for each comparison | 46 | 151,000 |
 | writes sorted in 128 piles; the store takes borrowed bytes | checkpoints 8% | 42 | 158,000 |
 | freed memory kept for 15 s | page faults had stalled whole seconds | 40 | 160,000 |
-| a relevance filter before the lock table; the last tag remembered | no gain that we could measure | 40 | 160,000 |
+| a filter before the lock table; the last tag remembered | no gain that we could measure | 40 | 160,000 |
 
 What is left is flat. On a replica: copying and comparing short strings 15%, the procedure about 20%, hashing 8%, and no
 other function over 7%. Replicas take three quarters of the total, three times over the same work. With no cross-partition, or
@@ -58,7 +58,7 @@ gives all of it back on whichever thread next frees something, and all nodes sta
 |---|---|
 | the allocator's purge, 15 to 70 ms | a thread of its own, at times that differ between nodes |
 | copying idempotency records for a checkpoint, 12 to 17 ms | they are cut into chunks as they come |
-| a compaction's reads of 4 MB held up the logs' fsyncs for 9 to 15 ms | a new table is read back in fragments of 512 KB, and compaction's rate follows its backlog |
+| a compaction's reads of 4 MB held up the logs' fsyncs for 9 to 15 ms | a new table is read back in pieces of 512 KB, and compaction's rate follows its backlog |
 | discarding a deleted table's blocks, 21 to 80 ms for every fsync on that disk | **none.** A sequencer should not share a disk with replicas |
 
 Turns over 6 ms fell from 163 and 49 in two runs of 24 s to 2. But p99 moved much less than we expected:

@@ -91,7 +91,7 @@ func (k *checkout) run(c *cluster, token string, o options, start time.Time, len
 		}
 		k.offer(due, choices)
 	}
-	for deadline := time.Now().Add(max_wait); k.unsettled() > 0 && time.Now().Before(deadline) && ctx.Err() == nil; {
+	for deadline := time.Now().Add(maxWait); k.unsettled() > 0 && time.Now().Before(deadline) && ctx.Err() == nil; {
 		time.Sleep(50 * time.Millisecond)
 	}
 	return maxLate

@@ -19,7 +19,7 @@ import (
 )
 
 // timeout bounds each step outside the measured run.
-const max_wait = 60 * time.Second
+const maxWait = 60 * time.Second
 
 // access is what a client needs to reach the cluster.
 type access struct {
@@ -83,7 +83,7 @@ func (c *cluster) launch(args []string) error {
 		return err
 	}
 	c.up = up
-	defer time.AfterFunc(max_wait, func() { output.Close() }).Stop()
+	defer time.AfterFunc(maxWait, func() { output.Close() }).Stop()
 	for lines := bufio.NewScanner(output); lines.Scan(); {
 		if strings.HasPrefix(lines.Text(), "ready") {
 			go io.Copy(io.Discard, output)
@@ -140,7 +140,7 @@ func (c *cluster) stop() {
 
 // command runs the program as the administrator, and returns what it printed.
 func (c *cluster) command(args ...string) (string, error) {
-	ctx, cancel := context.WithTimeout(c.ctx, max_wait)
+	ctx, cancel := context.WithTimeout(c.ctx, maxWait)
 	defer cancel()
 	var stderr strings.Builder
 	command := exec.CommandContext(ctx, c.program, args...)
@@ -164,7 +164,7 @@ func (c *cluster) deployRelease(release int) error {
 
 // insist sends a request that is safe to repeat, as the administrator, until it commits.
 func (c *cluster) insist(path string, body any) (a answer, err error) {
-	ctx, cancel := context.WithTimeout(c.ctx, max_wait)
+	ctx, cancel := context.WithTimeout(c.ctx, maxWait)
 	defer cancel()
 	for attempt := 0; ; attempt++ {
 		admin := newClient(ctx, c.CA, c.Sequencers[attempt%len(c.Sequencers)], c.adminToken, http2)

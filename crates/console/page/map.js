@@ -1,5 +1,5 @@
 // The map: a tile for each group, and in it a cell for each node. A healthy fleet is dim, so that
-// health issue is what the eye finds. Cells are kept and updated, so that a click or the focus survives.
+// trouble is what the eye finds. Cells are kept and updated, so that a click or the focus survives.
 
 import { $, element, short, whole } from "./dom.js";
 

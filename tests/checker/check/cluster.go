@@ -34,7 +34,7 @@ func hashes(r *record, v *Verdict) {
 		partition int
 		epoch     uint64
 	}
-	first, recovery_peers := map[point]*Hash{}, map[point]map[string]bool{}
+	first, witnesses := map[point]*Hash{}, map[point]map[string]bool{}
 	compared, complete, lastEpoch := 0, map[int]bool{}, r.newestEpoch(never)
 	for _, event := range r.events {
 		hash := event.Hash
@@ -43,15 +43,15 @@ func hashes(r *record, v *Verdict) {
 		}
 		at := point{hash.Partition, hash.Epoch}
 		if first[at] == nil {
-			first[at], recovery_peers[at] = hash, map[string]bool{}
+			first[at], witnesses[at] = hash, map[string]bool{}
 		} else {
 			compared++
 		}
 		if hash.Hash == "" || hash.Hash != first[at].Hash {
 			v.fail("at epoch %d, %s has %q and %s has %q", at.epoch, first[at].Node, first[at].Hash, hash.Node, hash.Hash)
 		}
-		recovery_peers[at][hash.Node] = true
-		complete[at.partition] = complete[at.partition] || len(recovery_peers[at]) == 3 && at.epoch >= lastEpoch
+		witnesses[at][hash.Node] = true
+		complete[at.partition] = complete[at.partition] || len(witnesses[at]) == 3 && at.epoch >= lastEpoch
 	}
 	v.cover("%d comparisons", compared)
 	if r.end() == nil {
