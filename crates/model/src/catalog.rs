@@ -1,6 +1,6 @@
 //! The catalog: deployed modules, their history, and a secure cluster's table of tokens.
 //!
-//! An operator changes these when the cluster is in ill health, so a change must not depend on any one
+//! An operator changes these when the cluster is in trouble, so a change must not depend on any one
 //! partition or wait for any lock. Every partition therefore holds the whole catalog and changes it
 //! at the same position, and any partition can answer for it.
 //!

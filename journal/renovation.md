@@ -1,0 +1,49 @@
+# Words, layout and the edit loop
+
+## The problem
+
+An outside reader found version 0.1 sound, but hard to take over. It used about thirty private words for things that have standard names, and three words
+(*seat*, *generation* and *token*) had two meanings each. One crate, `server`, held the public API, the driver and some protocol. The top level had thirteen folders.
+A change to one constant took 66 s to rebuild.
+
+## Words
+
+A word stayed if it names an idea that the field has no word for: lane, cut, slice, bundle, host and loan. The rest were renamed by a script in commit `d1200ba`,
+in the code, the metrics and the documents. [The glossary](../docs/glossary.md) has the result. Older commit messages, and the recorded output in this journal, use the old words:
+
+| Before | Now | Before | Now |
+|---|---|---|---|
+| scout, leg | reconnaissance query, hop | parked, obstacle | throttled, throttle reason |
+| parcel, piece | row set, fragment | trouble, pulse | health issue, status broadcast |
+| kept | sent log | witness, testimony, finding | recovery peer, response, bound |
+| circle, sieve | component, relevance filter | memento, roster | rollback guard, membership |
+| mark, horizon | watermark, truncation point | cutter, reign | epoch leader, leader state |
+| shelf, stash | slice buffer, copy-forward | journal, ledger | write buffer, hash history |
+| feeder, intake | dispatcher, subscription | fetch | state transfer |
+| verdict, record | execution result, idempotency record | flight, patience | proposal, timeout |
+| crossing, footprint | cross-partition, read/write set | `MOST_`, `LEAST_` | `MAX_`, `MIN_` |
+
+Two obvious names were passed over because they were taken. A pulse is not a *heartbeat*, since Raft has those, and a piece is not a *chunk*, since state transfer has those.
+
+A rename in Rust can change behaviour without an error, because a new name may shadow an old one. So the simulator now prints a digest of every message and answer of a sweep, and
+each move or rename was compared by it. The rename did change the digest, and the first guess was shadowing. The cause was harmless: the digest hashed each answer's debug
+text, in which two variants had new names. With those two spelled as before, the digest was the same.
+
+The script also renamed a few things that it should not have, such as a flag of the benchmark and, in one document, the header `Sec-Fetch-Site`. Reading its word diff found them.
+
+## Layout
+
+| Option for `server` | Why not, or why |
+|---|---|
+| two crates, the API and the driver | both need the cluster file, the credentials and the reactor, so the API would have had to own the driver's timers |
+| **three: `frontend`, `node`, and `platform` below both** | chosen: only files moved, and the API can no longer reach the transport |
+
+The top level now has nine folders. All tests that are not Rust's own are under `tests/`, and all scripts under `tools/`.
+
+## The edit loop
+
+`make quick` builds only the pure crates and the simulator, with little optimisation, and runs their test programs side by side.
+
+The recorded profile is still used by `make build`, because that program is the one that is measured and shipped. The compiler could report each function that no longer
+matches the profile, but it cannot tell a renamed function from one that the recording never ran. So `tools/pgo/check` compares checksums of the sources and of `Cargo.lock` instead.
+That warns after harmless edits too, but it never misses a change.
