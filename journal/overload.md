@@ -52,4 +52,4 @@ requests that wait for a dead partition could keep it full.
 
 A flood on one key once got 66 ordinary trades refused. Its partition was 50 ms behind for a moment, so the claims queued
 under "partition unavailable" and filled that queue. A hot key is now the first throttle reason that admission looks for,
-and [its requests queue apart](hot-keys.md#what-a-queue-of-parked-requests-is-for).
+and [its requests queue apart](hot-keys.md#what-a-queue-of-throttled-requests-is-for).

@@ -38,7 +38,7 @@ The script also renamed a few things that it should not have, such as a flag of 
 | two crates, the API and the driver | both need the cluster file, the credentials and the reactor, so the API would have had to own the driver's timers |
 | **three: `frontend`, `node`, and `platform` below both** | chosen: only files moved, and the API can no longer reach the transport |
 
-The top level now has nine folders. All tests that are not Rust's own are under `tests/`, and all scripts under `tools/`.
+The top level now has ten folders. All tests that are not Rust's own are under `tests/`, and all scripts under `tools/`.
 
 ## The edit loop
 
