@@ -55,12 +55,17 @@ func runCommand(args []string) error {
 	partitions := flags.Int("partitions", 2, "groups of three replicas")
 	rounds := flags.Int("rounds", 1, "how often each fault is dealt")
 	deck := flags.String("faults", strings.Join(faults.Names(), ","), "the faults to deal")
+	delayMs := flags.Float64("delay-ms", 0, "a one-way delay on every peer link, as in lockstep up")
 	keep := flags.Bool("keep", false, "keep the history, logs and data of a run that passes")
 	_ = flags.Parse(args) // It exits on an error.
 
 	if *lanes < 1 || *partitions < 1 || cluster.Zones*(*lanes+*partitions) > cluster.MostNodes {
 		return fmt.Errorf("give at least one lane and one partition, and at most %d nodes", cluster.MostNodes)
 	}
+	if !(*delayMs >= 0 && *delayMs <= 1000) {
+		return errors.New("give --delay-ms from 0 to 1000")
+	}
+	linkDelay := time.Duration(*delayMs * float64(time.Millisecond))
 	names := strings.Split(*deck, ",")
 	for _, name := range names {
 		if !faults.Exists(name) {
@@ -85,7 +90,7 @@ func runCommand(args []string) error {
 		path := filepath.Join(dir, "history.jsonl")
 		fmt.Printf("seed %d, %d lanes, %d partitions, hand %d of %d, in %s\n", *seed, *lanes, *partitions, i+1, len(hands), dir)
 		err = record(path, func(recorder *history.Recorder) error {
-			nodes, err := cluster.Start(recorder, *program, dir, *lanes, *partitions)
+			nodes, err := cluster.Start(recorder, *program, dir, *lanes, *partitions, linkDelay)
 			if err != nil {
 				return err
 			}

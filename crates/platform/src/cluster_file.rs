@@ -43,9 +43,23 @@ pub struct Overrides {
     pub request_ttl_s: Option<u64>,
     /// See [`Settings::disks_never_restored`].
     pub disks_never_restored: Option<bool>,
+    /// For experiments: an artificial one-way delay on every link between two nodes.
+    pub link_delay_us: Option<u64>,
 }
 
 impl Overrides {
+    pub const MAX_LINK_DELAY_US: u64 = 1_000_000;
+
+    pub fn link_delay(&self) -> Option<Duration> {
+        self.link_delay_us.filter(|&micros| micros > 0).map(Duration::from_micros)
+    }
+
+    /// What to tell an operator while the links are delayed, so that the delay is not forgotten.
+    pub fn link_delay_note(&self) -> Option<String> {
+        let millis = self.link_delay()?.as_micros() as f64 / 1000.0;
+        Some(format!("every peer link is delayed by {millis} ms each way (--delay-ms)"))
+    }
+
     fn sequencer_memory(&self) -> Memory {
         Memory::of(self.memory_mb.map_or(Memory::SEQUENCER_DEFAULT_BYTES, mb_to_bytes))
     }
@@ -210,6 +224,7 @@ impl ClusterFile {
         let overrides = &self.settings;
         within("`epoch_interval_ms`", overrides.epoch_interval_ms, 1..=1000)?;
         within("`election_timeout_ms`", overrides.election_timeout_ms, 10..=60_000)?;
+        within("`link_delay_us`", overrides.link_delay_us, 0..=Overrides::MAX_LINK_DELAY_US)?;
         overrides.check_memory()?;
         Tuning::derive(&self.settings()).map_err(|broken| broken.to_string())?;
         within("`checkpoint_interval_s`", overrides.checkpoint_interval_s, 1..=3600)?;

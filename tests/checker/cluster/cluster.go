@@ -12,6 +12,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"time"
 
 	"lockstep/checker/history"
 )
@@ -34,7 +35,8 @@ type Cluster struct {
 	recorder          *history.Recorder
 }
 
-func Start(recorder *history.Recorder, program, dir string, lanes, partitions int) (*Cluster, error) {
+// Start runs every node. Each node delays what it sends to its peers by linkDelay.
+func Start(recorder *history.Recorder, program, dir string, lanes, partitions int, linkDelay time.Duration) (*Cluster, error) {
 	var id [8]byte
 	if _, err := rand.Read(id[:]); err != nil {
 		return nil, err
@@ -44,6 +46,9 @@ func Start(recorder *history.Recorder, program, dir string, lanes, partitions in
 	c.Lanes = c.addGroups("seq", lanes, subnet)
 	c.Partitions = c.addGroups("rep", partitions, subnet)
 	header := fmt.Sprintf("id = \"%x\"\npartitions = %d\nlanes = %d\n\n%s", id, partitions, lanes, settings)
+	if linkDelay > 0 {
+		header += fmt.Sprintf("link_delay_us = %d\n", linkDelay.Microseconds())
+	}
 	for _, node := range c.Nodes {
 		if err := c.configure(node, header); err != nil {
 			c.Stop()

@@ -16,7 +16,7 @@ use anyhow::bail;
 use clap::value_parser;
 use futures::future::join_all;
 use lockstep_model::NodeId;
-use lockstep_platform::{Certs, ClusterFile, NodeEntry};
+use lockstep_platform::{Certs, ClusterFile, NodeEntry, Overrides};
 use tokio::{
     signal::unix::{SignalKind, signal},
     sync::mpsc,
@@ -38,10 +38,12 @@ const REMINDER_INTERVAL: Duration = Duration::from_secs(15);
 #[derive(clap::Args)]
 #[command(after_help = "\
 Prints a line that begins `ready` once every node serves, and stops them all on Ctrl-C or SIGTERM.
-A node that dies is reported, not restarted. Logs are in DIR/logs. A restart keeps the earlier flags.
+A node that dies is reported, not restarted. Logs are in DIR/logs. A restart keeps the earlier flags,
+except --delay-ms.
 
 Examples:
   lockstep up --dir /tmp/shop --partitions 8
+  lockstep up --dir /tmp/shop --delay-ms 3
   lockstep up --dir /tmp/shop")]
 pub struct Args {
     /// The cluster's folder: its cluster file, and a folder for each node
@@ -58,6 +60,16 @@ pub struct Args {
     /// Also serve a console that can start a drop, and pause, kill and restart nodes
     #[arg(long, conflicts_with = "secure")]
     demo: bool,
+    /// Delay every message between nodes by D ms each way, such as 0.5 or 3. A restart does not keep it
+    #[arg(long = "delay-ms", value_name = "D", value_parser = millis_as_micros)]
+    link_delay_us: Option<u64>,
+}
+
+fn millis_as_micros(text: &str) -> Result<u64, String> {
+    let max_ms = Overrides::MAX_LINK_DELAY_US as f64 / 1000.0;
+    let millis = text.parse().ok().filter(|millis| (0.0..=max_ms).contains(millis));
+    let millis = millis.ok_or(format!("give a number of milliseconds from 0 to {max_ms}"))?;
+    Ok((millis * 1000.0).round() as u64)
 }
 
 pub async fn run(args: Args) -> anyhow::Result<Exit> {
@@ -90,6 +102,9 @@ pub async fn run(args: Args) -> anyhow::Result<Exit> {
             replicas.len(),
             processes.logs().display()
         ));
+        if let Some(delay) = file.settings.link_delay_note() {
+            note(delay);
+        }
         if let Some(certs) = &certs {
             note(format_args!(
                 "it is secure. To be its admin:\n  {}",

@@ -76,6 +76,7 @@ fn lay_out(args: &Args, existing: Option<&ClusterFile>) -> anyhow::Result<(Clust
         file = ClusterFile { nodes: file.nodes, ..existing.clone() };
     }
     args.shape.tune(&mut file.settings)?;
+    file.settings.link_delay_us = args.link_delay_us;
     Ok((file, port))
 }
 

@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 use socket2::{SockRef, TcpKeepalive};
 
 use super::{
+    delay::DelayLine,
     frame::{self, BadFrame, Outbox, Partial},
     hello::{self, Hello},
     tls::Tls,
@@ -75,6 +76,7 @@ pub struct Connection {
     incarnation: Option<Incarnation>,
     pub dialled: bool,
     pub outbox: Outbox,
+    pub delayed: DelayLine,
     pub heard_at: Option<Time>,
     /// Whether the other side has closed, so that a short read does not mean there is no more.
     pub closing: bool,
@@ -114,6 +116,7 @@ impl Connection {
             incarnation: None,
             dialled: false,
             outbox: Outbox::default(),
+            delayed: DelayLine::default(),
             heard_at: None,
             closing: false,
             stage: Stage::AwaitingHello,
@@ -166,10 +169,11 @@ impl Connection {
             return Ok(());
         }
         let (outbox, stream) = (&mut self.outbox, &mut self.stream);
+        let held_bytes = self.delayed.held_bytes();
         let written = match &mut self.tls {
-            None => outbox.write_to(stream),
+            None => outbox.write_all_but(held_bytes, stream),
             Some(tls) if tls.is_established() => {
-                let taken = outbox.write_to(&mut tls.onto(stream));
+                let taken = outbox.write_all_but(held_bytes, &mut tls.onto(stream));
                 taken.and_then(|()| tls.flush(stream))
             }
             Some(tls) => tls.flush(stream),

@@ -83,6 +83,8 @@ impl Partial {
 pub struct Outbox {
     bytes: Vec<u8>,
     written: usize,
+    /// Bytes that were written and are no longer in `bytes`.
+    discarded: u64,
     /// Where the header of the frame that still takes values is.
     open: Option<usize>,
 }
@@ -94,6 +96,11 @@ impl Outbox {
 
     pub fn unsent_bytes(&self) -> usize {
         self.bytes.len() - self.written
+    }
+
+    /// All the bytes that were ever queued, written or not.
+    pub fn queued_bytes(&self) -> u64 {
+        self.discarded + self.bytes.len() as u64
     }
 
     /// Returns false if the value was dropped: the backlog is full, or no frame could hold it.
@@ -134,19 +141,30 @@ impl Outbox {
         self.bytes.append(&mut later.bytes);
     }
 
-    /// Writes until all is gone, or `sink` fails or would block.
+    #[cfg(any(test, fuzzing))]
     pub fn write_to(&mut self, sink: &mut impl Write) -> io::Result<()> {
+        self.write_all_but(0, sink)
+    }
+
+    /// Writes until only the newest `held_bytes` are left, or `sink` fails or would block.
+    pub fn write_all_but(&mut self, held_bytes: usize, sink: &mut impl Write) -> io::Result<()> {
         self.close_frame();
         if self.written > self.bytes.len() / 2 {
             self.bytes.drain(..self.written);
+            self.discarded += self.written as u64;
             self.written = 0;
         }
-        while self.written < self.bytes.len() {
-            match sink.write(&self.bytes[self.written..])? {
+        let end = self.bytes.len() - held_bytes;
+        while self.written < end {
+            match sink.write(&self.bytes[self.written..end])? {
                 0 => return Err(io::ErrorKind::WriteZero.into()),
                 count => self.written += count,
             }
         }
+        if held_bytes > 0 {
+            return Ok(());
+        }
+        self.discarded += self.written as u64;
         self.written = 0;
         self.bytes.clear();
         if self.bytes.capacity() > KEPT_BUFFER_BYTES {

@@ -11,6 +11,7 @@
 //! always takes another message, of any size, so a peer that keeps up loses nothing.
 
 mod connection;
+mod delay;
 mod frame;
 #[cfg(any(test, fuzzing))]
 pub mod fuzz;
@@ -24,6 +25,7 @@ mod tls;
 use std::{io, mem, sync::Arc, time::Duration};
 
 use connection::{Connection, Ended, Item};
+use delay::Delay;
 use frame::Outbox;
 use hello::Hello;
 use lockstep_frontend::Traffic;
@@ -69,6 +71,9 @@ pub struct Transport {
     to_read: Vec<usize>,
     /// No dial is due and no connection overdue before this.
     chores_at: Time,
+    delay: Option<Delay>,
+    /// No delayed bytes are due before this.
+    release_at: Time,
     ask_at: Time,
     complain_at: Time,
     accept_at: Time,
@@ -93,6 +98,8 @@ impl Transport {
             me,
             hello: Hello::new(&cluster, me, membership.mine),
             max_backlog_bytes: cluster.settings_of(me).memory.peer_bytes,
+            delay: cluster.settings.link_delay().map(|one_way| Delay::new(one_way, reactor)),
+            release_at: NEVER,
             cluster,
             membership,
             registry: reactor.registry().try_clone()?,
@@ -137,7 +144,7 @@ impl Transport {
     ) -> Result<Time, NodeError> {
         let deadline = if self.to_read.is_empty() { deadline } else { Time::default() };
         let deadline = deadline.min(self.gossip.as_ref().map_or(NEVER, Gossip::deadline));
-        let (now, events) = reactor.wait(deadline.min(self.chores_at))?;
+        let (now, events) = reactor.wait(deadline.min(self.chores_at).min(self.release_at))?;
         let mut called = false;
         for event in events.iter().filter(|event| event.token() != reactor::WAKE) {
             called |= event.token() == LISTENER;
@@ -190,6 +197,7 @@ impl Transport {
                 false => self.traffic.messages_dropped += 1,
             }
         }
+        self.delay_links();
         // In the order of the messages, so that the core decides who hears first.
         for key in mem::take(&mut self.to_write) {
             if let Some(Err(error)) = self.connections.get_mut(key).map(Connection::flush) {

@@ -1,0 +1,110 @@
+//! An artificial one-way delay on every peer link, so that a cluster on one machine shows the
+//! defects that appear only when a message takes time. `lockstep up --delay-ms` turns it on.
+//!
+//! The sender holds its bytes back. They stay in the connection's [`Outbox`], and a [`DelayLine`]
+//! only records how many of the newest may not be written yet. So the delay cannot reorder a
+//! connection's stream, in which the news of a replacement travels ahead of later messages, and
+//! delayed bytes count against the bound on unsent bytes like any others.
+//!
+//! Unlike a real network, a sender that is killed or paused takes its delayed bytes with it.
+
+use std::{
+    collections::VecDeque,
+    time::{Duration, Instant},
+};
+
+use lockstep_model::Time;
+use lockstep_platform::reactor::Reactor;
+
+use super::{NEVER, Transport, frame::Outbox};
+
+/// The delay of all of a node's links.
+pub struct Delay {
+    one_way: Duration,
+    /// One moment on both clocks. The delay starts when a turn ends, and the transport is only told
+    /// when the turn began.
+    origin: (Time, Instant),
+}
+
+impl Delay {
+    pub fn new(one_way: Duration, reactor: &Reactor) -> Delay {
+        Delay { one_way, origin: (reactor.now(), Instant::now()) }
+    }
+}
+
+/// The bytes at the end of one outbox that are not due yet.
+#[derive(Default)]
+pub struct DelayLine {
+    /// When each turn's bytes are due, and how many they are, oldest first.
+    turns: VecDeque<(Time, usize)>,
+    held_bytes: usize,
+    /// The outbox's [`Outbox::queued_bytes`] when it was last looked at.
+    seen_bytes: u64,
+}
+
+impl DelayLine {
+    pub fn held_bytes(&self) -> usize {
+        self.held_bytes
+    }
+
+    /// Holds back what has been queued since the last call, and returns whether any bytes fell due.
+    fn advance(&mut self, now: Time, one_way: Duration, outbox: &mut Outbox) -> bool {
+        outbox.close_frame();
+        let fresh_bytes = (outbox.queued_bytes() - self.seen_bytes) as usize;
+        if fresh_bytes > 0 {
+            self.turns.push_back((now + one_way, fresh_bytes));
+            self.held_bytes += fresh_bytes;
+            self.seen_bytes = outbox.queued_bytes();
+        }
+        let held_before = self.held_bytes;
+        while let Some((_, bytes)) = self.turns.pop_front_if(|(due, _)| *due <= now) {
+            self.held_bytes -= bytes;
+        }
+        assert!(self.held_bytes <= outbox.unsent_bytes(), "bytes were written before their time");
+        self.held_bytes < held_before
+    }
+}
+
+impl Transport {
+    /// Delays this turn's bytes, and arranges to write the bytes that are due. It must run before
+    /// any connection is flushed.
+    pub(super) fn delay_links(&mut self) {
+        let Some(Delay { one_way, origin }) = self.delay else { return };
+        let now = origin.0 + origin.1.elapsed();
+        self.release_at = NEVER;
+        for (key, connection) in &mut self.connections {
+            if connection.delayed.advance(now, one_way, &mut connection.outbox) {
+                self.to_write.push(key);
+            }
+            if let Some(&(due, _)) = connection.delayed.turns.front() {
+                self.release_at = self.release_at.min(due);
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::{super::frame, *};
+
+    #[test]
+    fn each_turn_leaves_after_the_delay_in_order_and_counts_as_unsent_until_then() {
+        let (mut line, mut outbox) = (DelayLine::default(), Outbox::default());
+        let mut turn = |micros, value: Option<u8>| {
+            value.map(|value| outbox.push(&value));
+            line.advance(Time { micros }, Duration::from_micros(2500), &mut outbox);
+            let mut wire = Vec::new();
+            outbox.write_all_but(line.held_bytes(), &mut wire).unwrap();
+            let mut wire = &wire[..];
+            let frames = std::iter::from_fn(|| frame::take(&mut wire, 1).unwrap());
+            (frames.map(|payload| payload[0]).collect::<Vec<_>>(), outbox.unsent_bytes())
+        };
+        assert_eq!(turn(0, Some(1)), (vec![], 9));
+        assert_eq!(turn(100, Some(2)), (vec![], 18));
+        assert_eq!(turn(2499, Some(3)), (vec![], 27));
+        assert_eq!(turn(2500, None), (vec![1], 18));
+        assert_eq!(turn(4999, Some(4)), (vec![2, 3], 9));
+        assert_eq!(turn(7498, None), (vec![], 9));
+        assert_eq!(turn(7499, None), (vec![4], 0));
+    }
+}
