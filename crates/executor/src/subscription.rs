@@ -6,19 +6,15 @@
 use std::{collections::VecDeque, time::Duration};
 
 use lockstep_model::{
-    Epoch, Event, LaneId, NodeId, Time, Zone,
+    Epoch, Event, LaneId, NodeId, Pull, Time, Zone,
     log::Stamp,
     message::{HealthIssue, Slices, Up},
 };
 
 use crate::context::Context;
 
-/// A dispatcher sends something at least every 100 ms.
-const QUIET_AFTER: Duration = Duration::from_millis(220);
 /// The newest epoch is not known, once no dispatcher has named it for this long.
 const HEAD_LIFETIME: Duration = Duration::from_secs(2);
-const KEEP_ALIVE: Duration = Duration::from_millis(300);
-const REWIND_INTERVAL: Duration = Duration::from_millis(20);
 /// Further behind than this, a replica is replaying.
 const CURRENT_EPOCHS: u64 = 40;
 
@@ -27,8 +23,8 @@ pub struct Subscription {
     home: Zone,
     /// The dispatcher that is relied on, and also carries what this replica sends.
     dispatcher: Zone,
-    /// When it was last heard from and in touch, or was chosen.
-    heard: Time,
+    /// Comes due when that dispatcher has been silent or out of touch for too long.
+    failover: Pull,
     /// The newest epoch, and when a dispatcher last named it.
     head: Option<(Epoch, Time)>,
     /// The first head that was news, and so was ordered after this replica started.
@@ -38,27 +34,30 @@ pub struct Subscription {
     backlog: VecDeque<Slices>,
     /// By zone: whether that dispatcher should go back to `received`.
     rewind: [bool; 3],
-    rewound: Time,
-    pulled: Time,
+    /// Every message after a gap reveals the gap again. This limits the requests to go back.
+    next_rewind_at: Time,
+    /// When to send an [`Up::Pull`] even if there is no news.
+    keep_alive_at: Time,
     /// Whether there is news for the dispatcher.
     owes_pull: bool,
     health_issue: Option<HealthIssue>,
 }
 
 impl Subscription {
-    pub fn new(lane: LaneId, home: Zone, admitted: Stamp, now: Time) -> Subscription {
+    pub fn new(admitted: Stamp, context: &Context) -> Subscription {
+        let (lane, home) = (context.feeding_lane(), context.me.zone());
         Subscription {
             lane,
             home,
             dispatcher: home,
-            heard: now,
+            failover: Pull::after_grace(context.now, &context.tuning.pull.dispatcher),
             head: None,
             goal: None,
             received: admitted,
             backlog: VecDeque::new(),
             rewind: [true; 3],
-            rewound: now,
-            pulled: now,
+            next_rewind_at: context.now + context.tuning.pull.rewind_interval,
+            keep_alive_at: context.now,
             owes_pull: true,
             health_issue: None,
         }
@@ -83,7 +82,8 @@ impl Subscription {
         self.goal.is_some_and(|goal| complete >= goal)
     }
 
-    pub fn receive(&mut self, from: Zone, mut feed: Slices, now: Time) {
+    pub fn receive(&mut self, from: Zone, mut feed: Slices, context: &Context) {
+        let now = context.now;
         if let Some(head) = feed.head {
             if self.head.is_some_and(|(known, _)| head > known) {
                 self.goal.get_or_insert(head);
@@ -91,12 +91,13 @@ impl Subscription {
             self.head = Some((self.head.map_or(head, |(known, _)| known.max(head)), now));
             let keeps_up = feed.through.epoch >= self.received.epoch.back(CURRENT_EPOCHS);
             if keeps_up && (from == self.dispatcher || from == self.home) {
-                (self.dispatcher, self.heard) = (from, now);
+                self.dispatcher = from;
+                self.failover = Pull::after_grace(now, &context.tuning.pull.dispatcher);
             }
         }
         if feed.after > self.received.epoch {
             self.rewind[from.index()] = true;
-            self.owes_pull |= now - self.rewound >= REWIND_INTERVAL;
+            self.owes_pull |= now >= self.next_rewind_at;
         } else if feed.through.epoch > self.received.epoch {
             feed.slices.retain(|slice| slice.epoch > self.received.epoch);
             feed.after = std::mem::replace(&mut self.received, feed.through).epoch;
@@ -134,19 +135,22 @@ impl Subscription {
     }
 
     pub fn poll(&mut self, admitted: Epoch, context: &mut Context) {
-        let now = context.now;
-        if now - self.heard >= QUIET_AFTER {
-            (self.dispatcher, self.heard, self.owes_pull) = (self.dispatcher.plus(1), now, true);
+        let (now, tuning) = (context.now, &context.tuning.pull);
+        if self.failover.poll(now, &tuning.dispatcher).is_some() {
+            (self.dispatcher, self.owes_pull) = (self.dispatcher.plus(1), true);
             self.rewind[self.dispatcher.index()] = true;
             context.counters.count(Event::DispatcherChanged);
         }
-        if self.owes_pull || now - self.pulled >= KEEP_ALIVE {
+        if self.owes_pull || now >= self.keep_alive_at {
+            (self.keep_alive_at, self.owes_pull) = (now + tuning.subscription_keep_alive, false);
             let zones = [self.home]
                 .into_iter()
                 .chain((self.dispatcher != self.home).then_some(self.dispatcher));
             for zone in zones {
                 let rewind = std::mem::take(&mut self.rewind[zone.index()]);
-                self.rewound = if rewind { now } else { self.rewound };
+                if rewind {
+                    self.next_rewind_at = now + context.tuning.pull.rewind_interval;
+                }
                 let pull = Up::Pull {
                     received: self.received,
                     admitted,
@@ -155,8 +159,7 @@ impl Subscription {
                 };
                 context.send(NodeId::Sequencer(self.lane, zone), pull);
             }
-            (self.pulled, self.owes_pull) = (now, false);
         }
-        context.wake_by((self.heard + QUIET_AFTER).min(self.pulled + KEEP_ALIVE));
+        context.wake_by(self.failover.due().min(self.keep_alive_at));
     }
 }

@@ -9,7 +9,7 @@ use std::{ops::Range, time::Duration};
 
 use bytes::Bytes;
 use lockstep_model::{
-    Blob, Change, Event, NodeId, Row, StateHash, Time,
+    Blob, Change, Event, NodeId, Pull, Row, StateHash, Time,
     message::{Sibling, Watermark, fingerprint},
     store::Fault,
 };
@@ -29,14 +29,12 @@ const ROW_BOUNDS: [&[u8]; 5] = [b"", &[0x20], &[0x40], &[0x60], layout::RECORDS]
 
 /// The donor is executing too. At this rate 10 GB take two and a half minutes.
 const BYTES_PER_SECOND: f64 = 64e6;
-const RESEND_AFTER: Duration = Duration::from_millis(700);
-const GIVE_UP_AFTER: Duration = Duration::from_secs(4);
 
 /// Asks both siblings for a checkpoint, until one makes an offer.
 pub struct DonorSearch {
     session: u64,
-    since: Time,
-    next: Time,
+    expires: Time,
+    pull: Pull,
 }
 
 /// A sibling's reply to a [`DonorSearch`].
@@ -75,26 +73,26 @@ enum Stage {
 
 enum Stream {
     AtDisk,
-    Asking { digest_scan: DigestScan, first_asked: Time, ask_at: Time },
+    Asking { digest_scan: DigestScan, pull: Pull, give_up_at: Time },
     Done,
 }
 
 impl DonorSearch {
     pub fn new(context: &mut Context) -> DonorSearch {
-        DonorSearch { session: context.random.u64(..), since: context.now, next: context.now }
+        let expires = context.now + context.tuning.pull.donor_search_lifetime;
+        DonorSearch { session: context.random.u64(..), expires, pull: Pull::AT_ONCE }
     }
 
     pub fn poll(&mut self, context: &mut Context) {
-        if context.now - self.since > 8 * GIVE_UP_AFTER {
+        if context.now > self.expires {
             *self = DonorSearch::new(context);
         }
-        if context.now >= self.next {
+        if self.pull.poll(context.now, &context.tuning.pull.state).is_some() {
             for sibling in context.siblings() {
                 context.send(sibling, Sibling::WantState { session: self.session });
             }
-            self.next = context.now + RESEND_AFTER;
         }
-        context.wake_by(self.next);
+        context.wake_by(self.pull.due());
     }
 
     /// Starts fetching, if this is the offer that was asked for. No job may be running.
@@ -137,10 +135,9 @@ impl StateTransfer {
 
     /// Whether the donor has stopped answering.
     pub fn is_hopeless(&self, now: Time) -> bool {
-        let late = |first_asked: Time| now - first_asked > GIVE_UP_AFTER;
-        self.streams
-            .iter()
-            .any(|s| matches!(s, Stream::Asking { first_asked, .. } if late(*first_asked)))
+        let is_late =
+            |s: &Stream| matches!(s, Stream::Asking { give_up_at, .. } if now > *give_up_at);
+        self.streams.iter().any(is_late)
     }
 
     pub fn progress(&self) -> String {
@@ -164,8 +161,9 @@ impl StateTransfer {
                 }
             }
             (Stage::Copying, Some(digest_scan)) => {
-                let ask_at = self.paced_until.max(context.now);
-                self.streams[stream] = Stream::Asking { digest_scan, first_asked: ask_at, ask_at };
+                let pull = Pull::at(self.paced_until.max(context.now));
+                let give_up_at = pull.due() + context.tuning.pull.donor_timeout;
+                self.streams[stream] = Stream::Asking { digest_scan, pull, give_up_at };
             }
             (Stage::Copying, None) => {
                 self.streams[stream] = Stream::Done;
@@ -226,12 +224,11 @@ impl StateTransfer {
 
     pub fn poll(&mut self, context: &mut Context) {
         for stream in &mut self.streams {
-            let Stream::Asking { digest_scan, ask_at, .. } = stream else { continue };
-            if context.now >= *ask_at {
-                *ask_at = context.now + RESEND_AFTER;
+            let Stream::Asking { digest_scan, pull, .. } = stream else { continue };
+            if pull.poll(context.now, &context.tuning.pull.state).is_some() {
                 context.send(self.donor, request(self.ticket, digest_scan));
             }
-            context.wake_by(*ask_at);
+            context.wake_by(pull.due());
         }
     }
 

@@ -21,7 +21,9 @@ impl Running {
     ) -> Result<(), Fault> {
         let now = context.now;
         match message {
-            Message::Down(Down::Slices(feed)) => self.subscription.receive(from.zone(), feed, now),
+            Message::Down(Down::Slices(feed)) => {
+                self.subscription.receive(from.zone(), feed, context)
+            }
             Message::Down(Down::Watermarks(watermarks)) => {
                 let performer = &mut self.scheduler.performer;
                 performer.sent_log.trim(&watermarks);

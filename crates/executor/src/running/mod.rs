@@ -9,7 +9,7 @@ mod messages;
 use std::{collections::VecDeque, time::Duration};
 
 use lockstep_model::{
-    Epoch, Event, NodeId, Time, Zone,
+    Epoch, Event, NodeId, Pull, Time, Zone,
     message::{HealthIssue, Message, ReconQuery, Relayed, Up, Watermark},
     slice::LoanId,
     store::Fault,
@@ -67,16 +67,12 @@ impl Running {
         // Replicas checkpoint at different moments, so that one of the three is always undisturbed.
         let first_checkpoint = context.settings.checkpoint_interval.mul_f64(context.random.f64());
         Running {
-            subscription: Subscription::new(
-                context.feeding_lane(),
-                context.me.zone(),
-                summary.admitted,
-                now,
-            ),
+            subscription: Subscription::new(summary.admitted, context),
             scheduler: Scheduler::restore(
                 summary,
                 records,
                 &context.settings,
+                &context.tuning,
                 context.topology,
                 context.random.u64(..),
                 now,
@@ -278,8 +274,10 @@ impl Running {
         self.oldest_open_when_asked = oldest_open;
         let overdue = self.scheduler.performer.inbox.take_overdue(oldest_open, now);
         for ((from, attempt, offset), wanted) in overdue {
-            let (zone, via) =
-                (context.me.zone().plus(attempt), context.me.zone().plus(attempt + attempt / 3));
+            let (zone, via) = (
+                context.me.zone().plus(attempt),
+                context.me.zone().plus(attempt + attempt / Pull::ROUND),
+            );
             context.counters.add(Event::RowSetsWanted, wanted.len());
             let request = Relayed::WantRowSets { wanted, offset };
             self.relay(NodeId::Replica(from, zone), via, request, context);

@@ -7,11 +7,11 @@
 //! Since a row set can always be asked for again, the inbox drops those for which it has no room. It
 //! still takes those of the oldest unfinished epoch, which depends on no later one.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::collections::BTreeMap;
 
 use indexmap::IndexMap;
 use lockstep_model::{
-    Blob, Change, Epoch, PartitionId, Time, Workspace, codec,
+    Blob, Change, Epoch, PartitionId, Pull, PullTimers, Time, Workspace, codec,
     message::Fragment,
     slice::{LoanId, LoanUse, RowSet},
     txn::{Access, IdempotencyRecord},
@@ -21,8 +21,6 @@ use smallvec::SmallVec;
 
 use super::{TaskId, renewals::Renewals};
 
-const TIMEOUT: Duration = Duration::from_millis(40);
-const MAX_TIMEOUT: Duration = Duration::from_millis(400);
 const MAX_WANTED_AT_ONCE: usize = 8192;
 const ENCODED: &str = "a replica encoded this";
 
@@ -34,6 +32,7 @@ pub struct Inbox {
     /// Of the row sets that are here, as they arrived.
     bytes: usize,
     max_bytes: usize,
+    timers: PullTimers,
     awaited: Map<Awaited>,
     here: Map<Holding>,
     pub renewals: Renewals,
@@ -45,8 +44,7 @@ pub struct Inbox {
 
 struct Awaited {
     from: PartitionId,
-    due: Time,
-    attempts: u32,
+    pull: Pull,
     waiters: SmallVec<[TaskId; 1]>,
     partial: Option<Box<Partial>>,
 }
@@ -73,9 +71,9 @@ pub struct Holding {
 pub type Wanted = BTreeMap<(PartitionId, u32, u64), Vec<LoanId>>;
 
 impl Inbox {
-    pub fn restore(here: Vec<(LoanId, Holding)>, max_bytes: usize) -> Inbox {
+    pub fn restore(here: Vec<(LoanId, Holding)>, max_bytes: usize, timers: PullTimers) -> Inbox {
         let bytes = here.iter().map(|(_, holding)| holding.arrived_bytes).sum();
-        Inbox { here: here.into_iter().collect(), bytes, max_bytes, ..Inbox::default() }
+        Inbox { here: here.into_iter().collect(), bytes, max_bytes, timers, ..Inbox::default() }
     }
 
     /// What a checkpoint must hold.
@@ -88,9 +86,8 @@ impl Inbox {
     #[inline]
     pub fn expect(&mut self, id: LoanId, from: PartitionId, now: Time, replaying: bool) {
         if !self.here.contains_key(&id) {
-            let due = if replaying { now } else { now + TIMEOUT };
-            let awaited =
-                Awaited { from, due, attempts: 0, waiters: SmallVec::new(), partial: None };
+            let pull = if replaying { Pull::AT_ONCE } else { Pull::after_grace(now, &self.timers) };
+            let awaited = Awaited { from, pull, waiters: SmallVec::new(), partial: None };
             self.awaited.entry(id).or_insert(awaited);
         }
     }
@@ -110,7 +107,7 @@ impl Inbox {
                 let Some(awaited) = self.awaited.get_mut(&id) else { continue };
                 if !has_room {
                     // It is asked for again as soon as there is room.
-                    awaited.due = Time::default();
+                    awaited.pull.reschedule(Time::default());
                     continue;
                 }
             }
@@ -140,7 +137,8 @@ impl Inbox {
             self.deliver(id, row_set);
             return None;
         }
-        awaited.due = now + MAX_TIMEOUT;
+        // The caller asks the same sender for the next fragment, which is large and takes a while.
+        awaited.pull.reschedule(now + self.timers.max_timeout);
         Some(awaited.offset())
     }
 
@@ -220,13 +218,12 @@ impl Inbox {
         let mut overdue: Vec<_> = self
             .awaited
             .iter_mut()
-            .filter(|(id, awaited)| awaited.due <= now && id.epoch <= last)
+            .filter(|(id, awaited)| awaited.pull.due() <= now && id.epoch <= last)
             .collect();
         overdue.sort_unstable_by_key(|(id, _)| **id);
         for (&id, awaited) in overdue.into_iter().take(MAX_WANTED_AT_ONCE) {
-            wanted.entry((awaited.from, awaited.attempts, awaited.offset())).or_default().push(id);
-            awaited.attempts += 1;
-            awaited.due = now + (TIMEOUT * awaited.attempts.div_ceil(3)).min(MAX_TIMEOUT);
+            let attempt = awaited.pull.poll(now, &self.timers).expect("it is overdue");
+            wanted.entry((awaited.from, attempt, awaited.offset())).or_default().push(id);
         }
         wanted
     }

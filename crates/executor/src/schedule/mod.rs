@@ -27,7 +27,7 @@ use loads::Loads;
 use locks::{Claims, Kind, Lock, Locks};
 use lockstep_model::{
     Counters, Event, LogTime, Memory, Runtime, Settings, StateHash, Time, Topology, log::Stamp,
-    message::Slices,
+    message::Slices, tuning::Tuning,
 };
 use perform::{Need, Performer};
 pub use sent_log::SentLog;
@@ -100,6 +100,7 @@ impl Scheduler {
         summary: Summary,
         records: Records,
         settings: &Settings,
+        tuning: &Tuning,
         topology: Topology,
         seed: u64,
         now: Time,
@@ -109,7 +110,8 @@ impl Scheduler {
             records,
             catalog: summary.catalog,
         };
-        let inbox = Inbox::restore(summary.holdings, settings.memory.inbox_bytes);
+        let inbox =
+            Inbox::restore(summary.holdings, settings.memory.inbox_bytes, tuning.pull.row_sets);
         let mut scheduler = Scheduler {
             performer: Performer::new(
                 state,
@@ -431,8 +433,15 @@ fn a_slice_of_huge_reads_is_answered_over_several_turns_and_in_full() {
     let (settings, topology, now) =
         (Settings::default(), Topology { partitions: 1, lanes: 1 }, Time::default());
     let records = Records::new(&settings, StateHash::default());
-    let mut scheduler =
-        Scheduler::restore(Summary::default(), records, &settings, topology, 1, now);
+    let mut scheduler = Scheduler::restore(
+        Summary::default(),
+        records,
+        &settings,
+        &Tuning::derive(&settings).unwrap(),
+        topology,
+        1,
+        now,
+    );
     let row = |number| (format!("{{a}}{number:02}").into(), vec![0; limits::VALUE_BYTES].into());
     let cache = &mut scheduler.performer.state.cache;
     let started = cache.start_loads(1);

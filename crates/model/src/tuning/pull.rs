@@ -1,16 +1,77 @@
-//! The timers and limits of asking again for what did not arrive.
+//! The timers of asking again for what did not arrive. [`Pull`](crate::Pull) explains how they work.
 
-use super::{Base, Inconsistent, Tuning};
+use std::time::Duration;
+
+use super::{Base, Inconsistent, Tuning, require};
+use crate::PullTimers;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
-pub struct PullTuning {}
+pub struct PullTuning {
+    /// A sequencer's requests for parts of lane entries. Every partition that the sequencer feeds
+    /// is stalled meanwhile, so these timers are the shortest.
+    pub parts: PullTimers,
+    /// A sequencer's requests for the epoch records that it missed.
+    pub epochs: PullTimers,
+    /// A replica's requests for loans and returns. Their sender may have to execute earlier
+    /// transactions first, so these timers allow for more than the network.
+    pub row_sets: PullTimers,
+    /// How long a replica's dispatcher may be silent before the replica turns to the next one.
+    pub dispatcher: PullTimers,
+    /// The least time between a replica's requests that a dispatcher resend slices that were lost.
+    pub rewind_interval: Duration,
+    /// A replica renews its subscription this often, even when it has nothing to acknowledge.
+    pub subscription_keep_alive: Duration,
+    /// The requests of a state transfer. A reply takes a disk scan and can be megabytes long.
+    pub state: PullTimers,
+    /// A state transfer is abandoned when one range has gone unanswered for this long.
+    pub donor_timeout: Duration,
+    /// A search for a donor starts afresh, under a new session, after this long.
+    pub donor_search_lifetime: Duration,
+}
 
 impl PullTuning {
-    pub(super) fn derive(_base: &Base) -> PullTuning {
-        PullTuning {}
+    pub(super) fn derive(base: &Base) -> PullTuning {
+        let Base { round_trip, report_interval, .. } = *base;
+        PullTuning {
+            parts: PullTimers {
+                grace: round_trip * 4 / 5,
+                timeout: round_trip * 12 / 5,
+                max_timeout: round_trip * 48,
+            },
+            epochs: PullTimers::every(round_trip * 4),
+            row_sets: PullTimers {
+                grace: round_trip * 8,
+                timeout: round_trip * 8,
+                max_timeout: round_trip * 80,
+            },
+            dispatcher: PullTimers::every(report_interval * 11 / 5),
+            rewind_interval: round_trip * 4,
+            subscription_keep_alive: report_interval * 3,
+            state: PullTimers::every(report_interval * 7),
+            donor_timeout: report_interval * 40,
+            donor_search_lifetime: report_interval * 320,
+        }
     }
 }
 
-pub(super) fn check(_tuning: &Tuning, _base: &Base) -> Result<(), Inconsistent> {
-    Ok(())
+pub(super) fn check(tuning: &Tuning, base: &Base) -> Result<(), Inconsistent> {
+    let PullTuning { parts, epochs, row_sets, dispatcher, state, donor_timeout, .. } = tuning.pull;
+    for timers in [parts, epochs, row_sets, dispatcher, state] {
+        require(
+            timers.timeout > base.round_trip,
+            "a request must not be repeated before its reply can have arrived",
+        )?;
+    }
+    require(
+        tuning.pull.rewind_interval > base.round_trip,
+        "a replica must not ask for a rewind again before the resent slices can have arrived",
+    )?;
+    require(
+        dispatcher.timeout > base.report_interval * 2,
+        "a replica must not leave its dispatcher because one heartbeat was lost",
+    )?;
+    require(
+        donor_timeout > state.timeout * 3,
+        "a state transfer must ask several times before it gives up on its donor",
+    )
 }

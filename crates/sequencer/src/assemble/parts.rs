@@ -4,20 +4,16 @@
 //! the right ones, whoever sent them. So missing parts can be pulled from any member of the lane,
 //! or from any member of its deputy, which matters when the whole lane is down.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::collections::BTreeMap;
 
 use lockstep_model::{
-    Digest, Event, LaneId, NodeId, Time, Zone,
+    Digest, Event, LaneId, NodeId, Pull,
     log::{Cut, LaneEntry, Part},
     message::{Order, WantParts},
     store::EntryId,
 };
 
 use crate::context::Context;
-
-/// Parts normally arrive before their epoch. One that does not is probably just behind it.
-const TIMEOUT: Duration = Duration::from_millis(4);
-const RETRY_AFTER: Duration = Duration::from_millis(12);
 
 pub struct Parts {
     /// The lane that has the entries, and the lane whose parts of them these are.
@@ -26,17 +22,12 @@ pub struct Parts {
     held: BTreeMap<(u64, Digest), Part>,
     /// The last index that has been assembled.
     done: u64,
-    pull: Option<Pull>,
+    /// While parts are missing: the requests for them, and the first index that was missing.
+    pull: Option<(Pull, u64)>,
     /// Whether the last epoch's parts had to be asked for, so that the next one's probably must.
     pulled_last: bool,
     /// Whether the last parts came from the lane's deputy, which is then asked before the lane.
     from_deputy: bool,
-}
-
-struct Pull {
-    first: u64,
-    due: Time,
-    attempts: u32,
 }
 
 impl Parts {
@@ -55,7 +46,7 @@ impl Parts {
     /// Whether every part after `from` and up to `to` is here. If not, asks the members of the lane
     /// and of its deputy in turn for those up to `newest`.
     pub fn has_all(&mut self, from: EntryId, to: Cut, newest: u64, context: &mut Context) -> bool {
-        let Parts { lane, reader, .. } = *self;
+        let lane = self.lane;
         let mut link = (to.entry.index, to.entry.hash);
         while link.0 > from.index
             && let Some(part) = self.held.get(&link)
@@ -76,28 +67,30 @@ impl Parts {
                 .is_none_or(|(key, _)| key.0 > index)
         };
         let first = (from.index + 1..link.0).find(absent).unwrap_or(link.0);
-        let (now, members) = (context.now, Zone::ALL.len() as u32);
-        let due = if self.pulled_last { now } else { now + TIMEOUT };
-        let pull = self.pull.get_or_insert(Pull { first, due, attempts: 0 });
-        if pull.attempts > 0 && first > pull.first {
-            // The last member asked has delivered, so go on with it.
-            (pull.due, pull.attempts) = (now, (pull.attempts - 1) % members);
-        }
-        pull.first = first;
-        if context.is_due(pull.due) {
-            // This zone's member would have sent them unasked, so it comes last.
-            let nearest =
-                if to.leader == context.me.zone() { to.leader.plus(1) } else { to.leader };
-            let asks_deputy = self.from_deputy == (pull.attempts / members).is_multiple_of(2);
-            let group = context.topology.deputy_of(lane).filter(|_| asks_deputy).unwrap_or(lane);
-            let source = NodeId::Sequencer(group, nearest.plus(pull.attempts));
-            context.send(source, Order::WantParts(WantParts { lane, reader, first, last: newest }));
-            context.counters.count(Event::PartsPulled);
-            pull.attempts += 1;
-            pull.due = now + RETRY_AFTER * (1 + pull.attempts / members).min(20);
-            context.wake_by(pull.due);
-        }
+        let wanted = WantParts { lane, reader: self.reader, first, last: newest };
+        self.ask(wanted, to, context);
         false
+    }
+
+    /// Sends a request for the missing parts, if one is due.
+    fn ask(&mut self, wanted: WantParts, cut: Cut, context: &mut Context) {
+        let (now, timers, lane) = (context.now, context.tuning.pull.parts, self.lane);
+        let fresh = if self.pulled_last { Pull::AT_ONCE } else { Pull::after_grace(now, &timers) };
+        let (pull, first_missing) = self.pull.get_or_insert((fresh, wanted.first));
+        if wanted.first > std::mem::replace(first_missing, wanted.first) {
+            pull.progressed();
+        }
+        if let Some(attempt) = pull.poll(now, &timers) {
+            // This zone's member would have sent the parts unasked, so it comes last.
+            let zone =
+                if cut.leader == context.me.zone() { cut.leader.plus(1) } else { cut.leader };
+            // Rounds alternate between the lane and its deputy.
+            let asks_deputy = self.from_deputy == (attempt / Pull::ROUND).is_multiple_of(2);
+            let group = context.topology.deputy_of(lane).filter(|_| asks_deputy).unwrap_or(lane);
+            context.send(NodeId::Sequencer(group, zone.plus(attempt)), Order::WantParts(wanted));
+            context.counters.count(Event::PartsPulled);
+        }
+        context.wake_by(pull.due());
     }
 
     /// Takes the entries up to `to`, all of which are here, in order.
@@ -111,7 +104,7 @@ impl Parts {
         }
         entries.reverse();
         if to.index > self.done {
-            self.pulled_last = self.pull.as_ref().is_some_and(|pull| pull.attempts > 0);
+            self.pulled_last = self.pull.is_some_and(|(pull, _)| pull.has_asked());
         }
         self.skip_to(to.index);
         entries

@@ -6,7 +6,7 @@
 use std::{collections::VecDeque, time::Duration};
 
 use lockstep_model::{
-    Epoch, Event, NodeId, Time,
+    Epoch, Event, NodeId, Pull, Time,
     log::{EpochRecord, Stamp},
     message::Order,
 };
@@ -15,7 +15,6 @@ use crate::context::Context;
 
 /// A sequencer is out of touch once the next epoch is this much overdue.
 const MAX_EPOCH_DELAY: Duration = Duration::from_millis(400);
-const ASK_INTERVAL: Duration = Duration::from_millis(20);
 const REPLY_EPOCHS: usize = 2048;
 
 pub struct Chain {
@@ -27,7 +26,8 @@ pub struct Chain {
     /// When the head last moved up to that.
     current_at: Option<Time>,
     out_of_touch_after: Duration,
-    next_ask: Time,
+    /// The requests for missing records. Each goes to the peer that has just shown that it has them.
+    pull: Pull,
 }
 
 impl Chain {
@@ -38,7 +38,7 @@ impl Chain {
             newest: Epoch(0),
             current_at: None,
             out_of_touch_after: context.settings.idle_epoch_interval() + MAX_EPOCH_DELAY,
-            next_ask: Time::default(),
+            pull: Pull::AT_ONCE,
         }
     }
 
@@ -113,7 +113,9 @@ impl Chain {
 
         if head < self.newest {
             // A reply that helped earns the next question. Announcements that were slept through do not.
-            self.next_ask = if head > before && !from_leader { context.now } else { self.next_ask };
+            if head > before && !from_leader {
+                self.pull.progressed();
+            }
             self.ask(from, context);
         } else if head > before && self.leader.is_some() {
             self.current_at = Some(context.now);
@@ -138,8 +140,7 @@ impl Chain {
     }
 
     fn ask(&mut self, peer: NodeId, context: &mut Context) {
-        if context.now >= self.next_ask {
-            self.next_ask = context.now + ASK_INTERVAL;
+        if self.pull.poll(context.now, &context.tuning.pull.epochs).is_some() {
             context.counters.count(Event::EpochsPulled);
             context.send(peer, Order::WantEpochs { after: self.head().epoch });
         }
