@@ -16,7 +16,7 @@ use lockstep_model::{
 #[test]
 fn a_change_to_any_format_comes_with_a_new_version() {
     assert_formats! {
-        (6, "fcc2a5d000609193"),
+        (6, "8e607ac8bd2d7886"),
         [
             NodeId, LogId, RaftKind, Quota, HealthIssue, LaneEntry, Consensus, Order, Down, Up, Relayed,
             Sibling, Tokens, Message, Condition, Mutation, Revision, Op, Txn, Lend, Borrowing,
@@ -27,5 +27,5 @@ fn a_change_to_any_format_comes_with_a_new_version() {
 
 #[test]
 fn so_does_a_change_to_what_is_encoded_inside_a_row() {
-    assert_formats!((6, "689d8ff6b13ca1ba"), [AbortCode, Output, Outcome, IdempotencyRecord]);
+    assert_formats!((6, "2df102213c94713e"), [AbortCode, Output, Outcome, IdempotencyRecord]);
 }

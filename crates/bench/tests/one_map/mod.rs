@@ -126,15 +126,16 @@ fn transaction(request: api::Request) -> Txn {
             Op::Call { module, procedure, args: blobs(&call.args), discover: call.discover }
         }
         Operation::Update(update) => {
-            let put = |mutation: api::Mutation| match mutation.change {
+            let convert = |mutation: api::Mutation| match mutation.change {
+                Some(Change::Delete(_)) => Mutation::Delete(mutation.key[..].into()),
                 Some(Change::Put(value)) => {
                     Mutation::Put(mutation.key[..].into(), value[..].into())
                 }
-                other => panic!("the benchmark only puts, not {other:?}"),
+                other => panic!("the benchmark only puts and deletes, not {other:?}"),
             };
             Op::Update {
                 checks: vec![],
-                mutations: update.mutations.into_iter().map(put).collect(),
+                mutations: update.mutations.into_iter().map(convert).collect(),
             }
         }
         Operation::Deploy(api::Deploy { name, code, version }) => {

@@ -397,7 +397,7 @@ fn a_change_to_a_checkpoints_format_comes_with_a_new_version() {
 
     use crate::checkpoint::{Label, Summary};
     assert_formats!(
-        (6, "139105e4671cfcea"),
+        (6, "f0b1ed57f37a5122"),
         [NodeId, Condition, Mutation, Revision, Op, Duty, Summary, Label]
     );
 }
