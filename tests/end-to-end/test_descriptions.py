@@ -142,7 +142,13 @@ def test_every_operation_answers_as_described(cluster: Cluster) -> None:
     expect(200, "look_up", b"first")
     expect(404, "look_up", b"never")
     expect(200, "deploy", b"marketplace", "?version=1", WASM)
-    expect(409, "deploy", b"marketplace", "?version=1", (ROOT / "tests/end-to-end/empty.wasm").read_bytes())
+    expect(
+        409,
+        "deploy",
+        b"marketplace",
+        "?version=1",
+        (ROOT / "tests/end-to-end/empty.wasm").read_bytes(),
+    )
     expect(422, "deploy", b"marketplace", "?version=3", WASM)
     expect(409, "roll_back", b"marketplace")
     expect(200, "deploy", b"marketplace", body=(ROOT / "tests/end-to-end/empty.wasm").read_bytes())

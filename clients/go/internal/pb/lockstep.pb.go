@@ -1846,7 +1846,7 @@ type NodeStatus struct {
 	// User and system time since the process started.
 	CpuSeconds    float64 `protobuf:"fixed64,8,opt,name=cpu_seconds,json=cpuSeconds,proto3" json:"cpu_seconds,omitempty"`
 	ResidentBytes uint64  `protobuf:"varint,9,opt,name=resident_bytes,json=residentBytes,proto3" json:"resident_bytes,omitempty"`
-	// What a person should know: why it is not serving, what is parked, what does not match.
+	// What a person should know: why it is not serving, what is throttled, what does not match.
 	Notes []string `protobuf:"bytes,10,rep,name=notes,proto3" json:"notes,omitempty"`
 	// Counts of events since the process started, and sizes, by name.
 	Counters map[string]uint64 `protobuf:"bytes,11,rep,name=counters,proto3" json:"counters,omitempty" protobuf_key:"bytes,1,opt,name=key,proto3" protobuf_val:"varint,2,opt,name=value,proto3"`
