@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use lockstep_model::{
     Counters, LaneId, NodeId, Settings, Time, Topology,
-    message::Message,
+    message::{Consensus, Message},
     store::{Fault, LogId, LogWrite},
     tuning::Tuning,
 };
@@ -87,5 +87,39 @@ impl Context {
     /// Stops the node: going on could give a wrong answer.
     pub fn forked(&mut self, what: String) {
         self.fault.get_or_insert(Fault::Fork(what));
+    }
+}
+
+impl lockstep_consensus::Environment for Context {
+    fn me(&self) -> NodeId {
+        self.me
+    }
+
+    fn boot(&self) -> u64 {
+        self.boot
+    }
+
+    fn settings(&self) -> &Settings {
+        &self.settings
+    }
+
+    fn now(&self) -> Time {
+        self.now
+    }
+
+    fn send(&mut self, to: NodeId, log: LogId, message: Consensus) {
+        Context::send(self, to, Message::Consensus(log, message));
+    }
+
+    fn write(&mut self, write: LogWrite) {
+        Context::write(self, write);
+    }
+
+    fn wake_by(&mut self, time: Time) {
+        Context::wake_by(self, time);
+    }
+
+    fn counters(&mut self) -> &mut Counters {
+        &mut self.counters
     }
 }

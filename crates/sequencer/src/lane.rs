@@ -6,6 +6,7 @@
 
 use std::{ops::RangeInclusive, time::Duration};
 
+use lockstep_consensus::{Group, first_term_of};
 use lockstep_model::{
     Event, HashMap, LaneId, NodeId, Time, Topology, Zone, codec,
     log::{Batch, Cut, EpochRecord, LaneEntry, Part},
@@ -13,12 +14,7 @@ use lockstep_model::{
     store::{Entry, EntryId, LogId, RecoveryBound, StoredLog},
 };
 
-use crate::{
-    consensus::{Group, first_term_of},
-    context::Context,
-    deputy::Deputy,
-    epochs::Chain,
-};
+use crate::{context::Context, deputy::Deputy, epochs::Chain};
 
 /// A cut whose epoch is this much overdue is sent to every member of the epoch log.
 const RESEND_CUT_AFTER: Duration = Duration::from_millis(20);

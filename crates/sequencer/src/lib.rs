@@ -2,14 +2,13 @@
 //!
 //! A request enters at the `gateway` and is made durable in a `lane`. The `epochs` log says where
 //! it falls in the order; `assemble` cuts each epoch into slices, and `dispatch` gets them to the
-//! replicas. Lanes and the epoch log are both built on `consensus`. While a whole lane is down,
+//! replicas. Lanes and the epoch log are both built on `lockstep_consensus`. While a whole lane is down,
 //! its `deputy` keeps the logs trimmed.
 //!
 //! Nothing here does I/O. A driver calls any of [`Sequencer::submit`], [`Sequencer::receive`] and
 //! [`Sequencer::synced`], then [`Sequencer::poll`] once, and carries out the [`Effects`].
 
 mod assemble;
-mod consensus;
 mod context;
 mod deputy;
 mod dispatch;

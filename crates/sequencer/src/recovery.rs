@@ -1,7 +1,7 @@
 //! The judgement behind `lockstep recover`.
 //!
 //! After a power cut, the members of the epoch log cannot vote until they have heard from enough
-//! recovery peers (see `consensus::recovery_peer`). If a member is gone for good, they wait for ever: a good
+//! recovery peers (see `lockstep_consensus`). If a member is gone for good, they wait for ever: a good
 //! disk beside a dead peer looks exactly like an old disk beside the only peer that knew better.
 //! Only an operator can know which it is.
 //!
@@ -16,12 +16,12 @@
 
 use std::{collections::BTreeMap, fmt};
 
+pub use lockstep_consensus::LogEvidence;
+use lockstep_consensus::generation_of;
 use lockstep_model::{
     Epoch, LaneId, NodeId, Topology, Zone, log::EpochRecord, store::RecoveryBound,
 };
 use serde::{Deserialize, Serialize};
-
-use crate::consensus::generation_of;
 
 /// What the nodes that could be reached have said.
 #[derive(Clone, Debug, Default)]
@@ -47,19 +47,6 @@ pub struct EpochLogEvidence {
     pub log: LogEvidence,
     /// The newest record in the log, committed or not.
     pub newest: Option<EpochRecord>,
-}
-
-/// One member's copy of one log. Entries are given by term and index.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct LogEvidence {
-    pub voter: bool,
-    /// See [`Vote::intact`](lockstep_model::store::Vote::intact).
-    pub intact: bool,
-    /// Whether the note in the machine's memory showed the disk to be an old copy.
-    pub proved_old: bool,
-    pub term: u64,
-    pub trimmed: (u64, u64),
-    pub last: (u64, u64),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -5,6 +5,7 @@
 
 use std::time::Duration;
 
+use lockstep_consensus::{Group, generation_of};
 use lockstep_model::{
     Epoch, Event, LaneId, Time, codec,
     log::{Cut, EpochRecord},
@@ -13,10 +14,7 @@ use lockstep_model::{
 };
 
 use super::Chain;
-use crate::{
-    consensus::{Group, generation_of},
-    context::Context,
-};
+use crate::context::Context;
 
 /// The most that log time moves in one epoch, whatever the leader's clock does. With epochs
 /// as long as this, log time runs slightly slow, which only makes request ids last longer.

@@ -7,7 +7,7 @@ use lockstep_model::{
 };
 use raft::eraftpb::{self, MessageType, Snapshot};
 
-use super::Log;
+use crate::Log;
 
 const KINDS: [(RaftKind, MessageType); 8] = [
     (RaftKind::Append, MessageType::MsgAppend),

@@ -1,7 +1,7 @@
 //! How a restarted member rejoins its group, and how the others help it.
 //!
 //! It probes its peers until their recovery response amounts to a [`RecoveryBound`], then follows, and votes
-//! freely once its log has reached the floor. [`super::recovery_peer`] says why that is safe.
+//! freely once its log has reached the floor. [`crate::recovery_peer`] says why that is safe.
 
 use lockstep_model::{
     Event, Time,
@@ -9,12 +9,26 @@ use lockstep_model::{
     store::{LogId, Promise, RecoveryBound},
 };
 use raft::INVALID_ID;
+use serde::{Deserialize, Serialize};
 
-use super::{
-    Group,
+use super::Group;
+use crate::{
+    Environment,
     recovery_peer::{Conclusion, FENCE_AFTER, OwnLog, Standing, first_term_of, generation_of},
 };
-use crate::{context::Context, recovery::LogEvidence};
+
+/// One member's copy of one log. Entries are given by term and index.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LogEvidence {
+    pub voter: bool,
+    /// See [`Vote::intact`](lockstep_model::store::Vote::intact).
+    pub intact: bool,
+    /// Whether the note in the machine's memory showed the disk to be an old copy.
+    pub proved_old: bool,
+    pub term: u64,
+    pub trimmed: (u64, u64),
+    pub last: (u64, u64),
+}
 
 impl Group {
     pub fn is_voter(&self) -> bool {
@@ -88,26 +102,26 @@ impl Group {
 
     /// Uses what is known at start-up without asking the peers: the machine's note of what the last
     /// process [`Group::promised`], and the operator's word that disks are never restored.
-    pub fn recall(&mut self, noted: Option<Promise>, context: &mut Context) {
+    pub fn recall(&mut self, noted: Option<Promise>, env: &mut impl Environment) {
         if self.is_voter() {
             // The operator vouches for this disk, whatever the note says.
-            return self.raft.set_intact(true, context);
+            return self.raft.set_intact(true, env);
         }
         // An empty disk is left to the peers: the note may be of an earlier cluster with this name.
         let noted = noted.filter(|_| self.term() > 0);
         if let Some(Promise { bound, durable }) = noted {
             if self.log().vote.intact && durable.is_none_or(|durable| self.last() < durable) {
                 tracing::warn!(log = ?self.raft.id, "the disk is an old copy, and must catch up");
-                context.counters.count(Event::ProvedOld);
+                env.counters().count(Event::ProvedOld);
                 self.proved_old = true;
-                self.raft.set_intact(false, context);
+                self.raft.set_intact(false, env);
             }
-            context.counters.add(Event::Recalled, usize::from(bound.floor <= self.last()));
-            self.accept(bound, context);
+            env.counters().add(Event::Recalled, usize::from(bound.floor <= self.last()));
+            self.accept(bound, env);
         }
         // With an empty log the group may still be new, and must then wait for all of its members.
-        if context.settings.disks_never_restored && self.log().vote.intact && self.last() > (0, 0) {
-            self.accept(RecoveryBound { term: self.term(), floor: self.last() }, context);
+        if env.settings().disks_never_restored && self.log().vote.intact && self.last() > (0, 0) {
+            self.accept(RecoveryBound { term: self.term(), floor: self.last() }, env);
         }
     }
 
@@ -118,47 +132,51 @@ impl Group {
 
     /// Leaves the terms of earlier generations behind. What was committed in them may be replaced,
     /// unless a floor protects it.
-    pub fn enter_generation(&mut self, generation: u32, context: &mut Context) {
+    pub fn enter_generation(&mut self, generation: u32, env: &mut impl Environment) {
         if generation > generation_of(self.term()) {
-            self.raft.restart_in(first_term_of(generation), context);
-            self.timer.lose_leader(context.now);
-            self.settle(context);
+            self.raft.restart_in(first_term_of(generation), env);
+            self.timer.lose_leader(env.now());
+            self.settle(env);
         }
     }
 
     /// Joins in, as one who has voted in every term that it might have.
-    pub fn accept(&mut self, RecoveryBound { term, floor }: RecoveryBound, context: &mut Context) {
+    pub fn accept(
+        &mut self,
+        RecoveryBound { term, floor }: RecoveryBound,
+        env: &mut impl Environment,
+    ) {
         self.standing = match self.standing {
             Standing::Voter => return,
             // Each finding is enough by itself, and a dead leader's tail may never be reached.
             Standing::CatchingUp(earlier) => Standing::CatchingUp(earlier.min(floor)),
             Standing::Recovering => {
-                self.enter_generation(generation_of(term), context);
+                self.enter_generation(generation_of(term), env);
                 let raft = &mut self.raft.node.raft;
                 raft.become_follower(term.max(raft.term), INVALID_ID);
                 if raft.vote == INVALID_ID {
                     raft.vote = raft.id;
                 }
-                context.counters.add(Event::FoundBehind, usize::from(self.last() < floor));
-                self.timer.wait(context.now);
+                env.counters().add(Event::FoundBehind, usize::from(self.last() < floor));
+                self.timer.wait(env.now());
                 Standing::CatchingUp(floor)
             }
         };
-        self.led_at = context.now;
-        self.settle(context);
+        self.led_at = env.now();
+        self.settle(env);
     }
 
     /// Asks the peers whose recovery response is missing or may yet improve, if it is time to.
-    pub(super) fn probe(&mut self, context: &mut Context) {
-        if !context.is_due(self.recovery_round.next_probe) {
+    pub(super) fn probe(&mut self, env: &mut impl Environment) {
+        if !env.is_due(self.recovery_round.next_probe) {
             return;
         }
-        let may_fence = self.raft.id == LogId::Epochs && self.needs_fence(context.now);
-        let probe = self.recovery_round.probe(may_fence, context.now);
+        let may_fence = self.raft.id == LogId::Epochs && self.needs_fence(env.now());
+        let probe = self.recovery_round.probe(may_fence, env.now());
         for peer in self.recovery_round.peers(|heard| heard.is_none_or(|peer| !peer.voter)) {
-            self.raft.send(self.peer(peer), probe.clone(), context);
+            self.raft.send(self.peer(peer), probe.clone(), env);
         }
-        context.wake_by(self.recovery_round.next_probe);
+        env.wake_by(self.recovery_round.next_probe);
     }
 
     pub(super) fn hear_response(
@@ -167,7 +185,7 @@ impl Group {
         boot: u64,
         round: u64,
         response: RecoveryResponse,
-        context: &mut Context,
+        env: &mut impl Environment,
     ) {
         let peer = member_index - usize::from(member_index > self.member_index);
         let own_log = match (self.log().vote.intact, self.standing, self.last()) {
@@ -175,15 +193,15 @@ impl Group {
             (false, Standing::Recovering, (0, 0)) => OwnLog::Blank,
             (false, ..) => OwnLog::Lost,
         };
-        match self.recovery_round.hear(peer, boot, round, response, own_log, context.now) {
-            Some(Conclusion::Bounded(bound)) => self.accept(bound, context),
+        match self.recovery_round.hear(peer, boot, round, response, own_log, env.now()) {
+            Some(Conclusion::Bounded(bound)) => self.accept(bound, env),
             Some(Conclusion::NewGroup) => {
                 // The library takes term 0 for "no term", and cannot send a message in it.
                 if self.term() == 0 {
-                    self.raft.restart_in(1, context);
+                    self.raft.restart_in(1, env);
                     self.seen = (1, false);
                 }
-                self.raft.set_intact(true, context);
+                self.raft.set_intact(true, env);
             }
             None => {}
         }
@@ -195,25 +213,25 @@ impl Group {
         boot: u64,
         round: u64,
         fence: Option<u64>,
-        context: &mut Context,
+        env: &mut impl Environment,
     ) {
         if std::mem::replace(&mut self.boots[member_index], boot) != boot {
             self.forget_progress(member_index as u64 + 1);
         }
         if let Some(term) = fence.filter(|&term| term > self.term()) {
-            context.counters.count(Event::Fenced);
-            self.enter_generation(generation_of(term), context);
+            env.counters().count(Event::Fenced);
+            self.enter_generation(generation_of(term), env);
         }
         let (voter, intact) = (self.is_voter(), self.log().vote.intact);
         let response = RecoveryResponse {
-            boot: context.boot,
+            boot: env.boot(),
             term: self.term(),
             last: self.last(),
             voter,
             intact,
         };
         let reply = Consensus::RecoveryResponse { boot, round, response };
-        self.raft.send_when_synced(self.raft.members[member_index], reply, context);
+        self.raft.send_when_synced(self.raft.members[member_index], reply, env);
     }
 
     /// Raft assumes that a follower keeps what it acknowledged. This one may not have.

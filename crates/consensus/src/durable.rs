@@ -5,13 +5,12 @@ use std::{collections::VecDeque, time::Duration};
 
 use lockstep_model::{
     Event, NodeId, Time,
-    message::{Consensus, Message, RaftKind},
+    message::{Consensus, RaftKind},
     store::{LogId, LogWrite, StoredLog, Vote},
 };
 use raft::{RawNode, SnapshotStatus, eraftpb};
 
-use super::{Log, wire};
-use crate::context::Context;
+use crate::{Environment, Log, wire};
 
 pub struct DurableRaft {
     pub id: LogId,
@@ -53,21 +52,21 @@ impl DurableRaft {
     }
 
     /// Starts Raft afresh on the same log in a later term, forgetting what it took to be committed.
-    pub fn restart_in(&mut self, term: u64, context: &mut Context) {
+    pub fn restart_in(&mut self, term: u64, env: &mut impl Environment) {
         let mut log = std::mem::take(self.node.mut_store());
         log.vote = Vote { term, member: 0, ..log.vote };
         let write = LogWrite { vote: Some(log.vote), ..self.empty_write() };
         self.node = start(self.node.raft.id, log);
         self.unsynced.iter_mut().for_each(|write| write.batch = None);
-        self.write(write, context);
+        self.write(write, env);
     }
 
     /// Records whether the log is [intact](Vote::intact).
-    pub fn set_intact(&mut self, intact: bool, context: &mut Context) {
+    pub fn set_intact(&mut self, intact: bool, env: &mut impl Environment) {
         let vote = &mut self.node.mut_store().vote;
         if std::mem::replace(&mut vote.intact, intact) != intact {
             let vote = Some(*vote);
-            self.write(LogWrite { vote, ..self.empty_write() }, context);
+            self.write(LogWrite { vote, ..self.empty_write() }, env);
         }
     }
 
@@ -78,7 +77,7 @@ impl DurableRaft {
     }
 
     /// Carries out all that Raft has asked for.
-    pub fn flush(&mut self, idle: bool, context: &mut Context) {
+    pub fn flush(&mut self, idle: bool, env: &mut impl Environment) {
         while self.node.has_ready() {
             let mut ready = self.node.ready();
             let mut write = self.empty_write();
@@ -90,19 +89,18 @@ impl DurableRaft {
             if !ready.snapshot().is_empty() {
                 log.reset(wire::base_of(ready.snapshot()));
                 (write.clear, write.base) = (true, Some(log.base()));
-                context.counters.count(Event::LogReset);
+                env.counters().count(Event::LogReset);
             }
             write.entries = ready.take_entries().into_iter().map(wire::our_entry).collect();
             if let Some(first) = write.entries.first() {
-                context
-                    .counters
+                env.counters()
                     .add(Event::EntriesOverwritten, usize::from(first.index <= log.last().index));
                 self.appended_from =
                     Some(self.appended_from.map_or(first.index, |i| i.min(first.index)));
                 log.append(&write.entries);
             }
             if write != self.empty_write() {
-                self.write(write, context);
+                self.write(write, env);
             }
 
             // A leader's messages promise nothing about its own disk, so it writes in parallel.
@@ -118,23 +116,23 @@ impl DurableRaft {
             let (base, log) = (self.node.store().base().index, &mut self.node.raft.raft_log);
             log.applied = base.max(log.committed.min(log.persisted));
             for message in at_once {
-                self.dispatch(message, true, idle, context);
+                self.dispatch(message, true, idle, env);
             }
             for message in after_sync {
-                self.dispatch(message, false, idle, context);
+                self.dispatch(message, false, idle, env);
             }
         }
     }
 
     /// The oldest write has synced.
-    pub fn synced(&mut self, context: &mut Context) {
+    pub fn synced(&mut self, env: &mut impl Environment) {
         let write = self.unsynced.pop_front().expect("a write was outstanding");
         self.synced_last = write.last;
         if let Some(batch) = write.batch {
             self.node.on_persist_ready(batch);
         }
         for (to, message) in write.held {
-            self.send(to, message, context);
+            self.send(to, message, env);
         }
     }
 
@@ -144,26 +142,26 @@ impl DurableRaft {
     }
 
     /// Drops entries up to `index`, as far as Raft has finished with them.
-    pub fn trim(&mut self, index: u64, context: &mut Context) {
+    pub fn trim(&mut self, index: u64, env: &mut impl Environment) {
         let index = index.min(self.node.raft.raft_log.applied);
         if index > self.node.store().base().index {
             self.node.mut_store().trim(index);
-            context.counters.count(Event::LogTrimmed);
+            env.counters().count(Event::LogTrimmed);
             self.write(
                 LogWrite { base: Some(self.node.store().base()), ..self.empty_write() },
-                context,
+                env,
             );
         }
     }
 
-    pub fn send(&self, to: NodeId, message: Consensus, context: &mut Context) {
-        context.send(to, Message::Consensus(self.id, message));
+    pub fn send(&self, to: NodeId, message: Consensus, env: &mut impl Environment) {
+        env.send(to, self.id, message);
     }
 
-    pub fn send_when_synced(&mut self, to: NodeId, message: Consensus, context: &mut Context) {
+    pub fn send_when_synced(&mut self, to: NodeId, message: Consensus, env: &mut impl Environment) {
         match self.unsynced.back_mut() {
             Some(write) => write.held.push((to, message)),
-            None => self.send(to, message, context),
+            None => self.send(to, message, env),
         }
     }
 
@@ -172,7 +170,7 @@ impl DurableRaft {
         message: eraftpb::Message,
         at_once: bool,
         idle: bool,
-        context: &mut Context,
+        env: &mut impl Environment,
     ) {
         let (member, message) = (message.to, wire::outgoing(message, idle));
         if let RaftKind::Snapshot(_) = message.kind {
@@ -182,16 +180,16 @@ impl DurableRaft {
         let to = self.members[member as usize - 1];
         // A follower with a slow disk is still alive, and its leader should know.
         if at_once || message.kind == RaftKind::HeartbeatResponse {
-            self.send(to, Consensus::Raft(message), context);
+            self.send(to, Consensus::Raft(message), env);
         } else {
-            self.send_when_synced(to, Consensus::Raft(message), context);
+            self.send_when_synced(to, Consensus::Raft(message), env);
         }
     }
 
-    fn write(&mut self, write: LogWrite, context: &mut Context) {
-        let (since, last) = (context.now, self.node.store().rank());
+    fn write(&mut self, write: LogWrite, env: &mut impl Environment) {
+        let (since, last) = (env.now(), self.node.store().rank());
         self.unsynced.push_back(Unsynced { since, last, batch: None, held: Vec::new() });
-        context.write(write);
+        env.write(write);
     }
 
     fn empty_write(&self) -> LogWrite {
@@ -199,7 +197,7 @@ impl DurableRaft {
     }
 }
 
-/// Raft is never ticked: its timeouts are random, and ours are in [`super::timer`].
+/// Raft is never ticked: its timeouts are random, and ours are in [`crate::timer`].
 fn start(id: u64, log: Log) -> RawNode<Log> {
     let config = raft::Config {
         id,

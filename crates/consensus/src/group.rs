@@ -1,31 +1,24 @@
-//! One member of a Raft group. A lane and the epoch log are each such a group.
-//!
-//! The library does the replication and counts the votes. This adds what it leaves out: fast,
-//! ranked elections (`timer`), and safety when a disk comes back old or empty (`recovery_peer` has the reasoning,
-//! and `rejoin` acts on it).
+//! One member of a Raft group.
 
-mod durable;
-mod log;
-mod recovery_peer;
 mod rejoin;
-mod timer;
-mod wire;
 
 use std::time::Duration;
 
-use durable::DurableRaft;
 use lockstep_model::{
     Event, NodeId, Time,
     message::{Consensus, RaftKind, RaftMessage},
     store::{EntryId, LogId, StoredLog},
 };
-pub use log::Log;
 use raft::{INVALID_ID, StateRole};
-use recovery_peer::{RecoveryRound, Standing};
-pub use recovery_peer::{first_term_of, generation_of};
-use timer::Timer;
+pub use rejoin::LogEvidence;
 
-use crate::context::Context;
+use crate::{
+    Environment, Log,
+    durable::DurableRaft,
+    recovery_peer::{RecoveryRound, Standing, generation_of},
+    timer::Timer,
+    wire,
+};
 
 const IDLE_AFTER: Duration = Duration::from_secs(1);
 /// A leader commits without its own disk, so only this stops its writes from piling up.
@@ -61,20 +54,19 @@ impl Group {
         preferred: usize,
         stored: StoredLog,
         trusted: bool,
-        context: &Context,
+        env: &impl Environment,
     ) -> Group {
-        let (now, group_size) = (context.now, members.len());
-        let member_index =
-            members.iter().position(|&member| member == context.me).expect("a member");
+        let (now, group_size) = (env.now(), members.len());
+        let member_index = members.iter().position(|&member| member == env.me()).expect("a member");
         let mut timer =
-            Timer::new(context.settings.election_timeout, member_index, group_size, preferred, now);
+            Timer::new(env.settings().election_timeout, member_index, group_size, preferred, now);
         timer.wait(now);
         Group {
             seen: (stored.vote.term, false),
             raft: DurableRaft::new(id, members, member_index, stored),
             member_index,
             standing: if trusted { Standing::Voter } else { Standing::Recovering },
-            recovery_round: RecoveryRound::new(context.boot, group_size - 1, now),
+            recovery_round: RecoveryRound::new(env.boot(), group_size - 1, now),
             proved_old: false,
             timer,
             led_at: now,
@@ -134,70 +126,68 @@ impl Group {
     }
 
     /// Appends an entry. Only a leader may.
-    pub fn propose(&mut self, data: Vec<u8>, context: &mut Context) {
+    pub fn propose(&mut self, data: Vec<u8>, env: &mut impl Environment) {
         self.raft.node.propose(Vec::new(), data).expect("a leader takes any proposal");
-        self.settle(context);
+        self.settle(env);
     }
 
     /// Drops entries up to `index`, as far as they are known to be committed.
-    pub fn trim(&mut self, index: u64, context: &mut Context) {
-        self.raft.trim(index, context);
+    pub fn trim(&mut self, index: u64, env: &mut impl Environment) {
+        self.raft.trim(index, env);
     }
 
-    pub fn synced(&mut self, context: &mut Context) {
-        self.raft.synced(context);
-        self.settle(context);
+    pub fn synced(&mut self, env: &mut impl Environment) {
+        self.raft.synced(env);
+        self.settle(env);
     }
 
-    pub fn receive(&mut self, from: NodeId, message: Consensus, context: &mut Context) {
+    pub fn receive(&mut self, from: NodeId, message: Consensus, env: &mut impl Environment) {
         let Some(member_index) = self.raft.members.iter().position(|&member| member == from) else {
             return;
         };
         match message {
             Consensus::Raft(_) if self.standing == Standing::Recovering => {}
-            Consensus::Raft(message) => self.step(member_index, message, context),
+            Consensus::Raft(message) => self.step(member_index, message, env),
             Consensus::Probe { boot, round, fence } => {
-                self.answer_probe(member_index, boot, round, fence, context)
+                self.answer_probe(member_index, boot, round, fence, env)
             }
             Consensus::RecoveryResponse { boot, round, response }
                 if self.standing != Standing::Voter =>
             {
-                self.hear_response(member_index, boot, round, response, context)
+                self.hear_response(member_index, boot, round, response, env)
             }
-            Consensus::Resign { term } if term == self.term() => {
-                self.timer.lose_leader(context.now)
-            }
+            Consensus::Resign { term } if term == self.term() => self.timer.lose_leader(env.now()),
             Consensus::RecoveryResponse { .. } | Consensus::Resign { .. } => {}
         }
     }
 
-    pub fn poll(&mut self, context: &mut Context) {
-        let now = context.now;
+    pub fn poll(&mut self, env: &mut impl Environment) {
+        let now = env.now();
         if self.standing != Standing::Voter {
-            self.probe(context);
+            self.probe(env);
         } else if self.retired {
             if self.is_leader() {
                 tracing::info!(log = ?self.raft.id, term = self.term(), "handing over");
-                self.resign(context);
+                self.resign(env);
             }
         } else if self.is_leader() {
-            self.lead(context);
-        } else if context.is_due(self.timer.campaign_at) {
+            self.lead(env);
+        } else if env.is_due(self.timer.campaign_at) {
             self.timer.idle = false;
             self.timer.wait(now);
-            context.wake_by(self.timer.campaign_at);
+            env.wake_by(self.timer.campaign_at);
             // One whose disk is slow would win only to resign, or keep the others waiting.
             if self.raft.disk_delay(now) < self.timer.timeout(now) {
-                context.counters.count(Event::Campaigned);
+                env.counters().count(Event::Campaigned);
                 self.raft.node.campaign().expect("campaigning cannot fail");
-                self.settle(context);
+                self.settle(env);
             }
         }
     }
 
-    fn lead(&mut self, context: &mut Context) {
-        let now = context.now;
-        if !context.is_due(self.next_heartbeat) {
+    fn lead(&mut self, env: &mut impl Environment) {
+        let now = env.now();
+        if !env.is_due(self.next_heartbeat) {
             return;
         }
         // Time for which this process did not run says nothing about the others.
@@ -213,30 +203,30 @@ impl Group {
         if in_touch <= self.heard.len() / 2 || slow {
             let (log, term) = (self.raft.id, self.term());
             tracing::warn!(?log, term, "resigning: no majority is in touch, or the disk is slow");
-            return self.resign(context);
+            return self.resign(env);
         }
         self.timer.idle = now - self.busy_at >= IDLE_AFTER;
         self.next_heartbeat = now + self.timer.heartbeat_interval();
-        context.wake_by(self.next_heartbeat);
+        env.wake_by(self.next_heartbeat);
         self.answered.fill(false);
         self.raft.node.ping();
-        self.settle(context);
+        self.settle(env);
     }
 
-    fn resign(&mut self, context: &mut Context) {
+    fn resign(&mut self, env: &mut impl Environment) {
         let term = self.term();
-        context.counters.count(Event::Resigned);
+        env.counters().count(Event::Resigned);
         self.raft.node.raft.become_follower(term, INVALID_ID);
         for peer in 0..self.heard.len() - 1 {
-            self.raft.send(self.peer(peer), Consensus::Resign { term }, context);
+            self.raft.send(self.peer(peer), Consensus::Resign { term }, env);
         }
-        self.settle(context);
-        context.wake_by(self.timer.campaign_at);
+        self.settle(env);
+        env.wake_by(self.timer.campaign_at);
     }
 
-    fn step(&mut self, member_index: usize, message: RaftMessage, context: &mut Context) {
-        let (now, member) = (context.now, member_index as u64 + 1);
-        self.enter_generation(generation_of(message.term), context);
+    fn step(&mut self, member_index: usize, message: RaftMessage, env: &mut impl Environment) {
+        let (now, member) = (env.now(), member_index as u64 + 1);
+        self.enter_generation(generation_of(message.term), env);
         let current = message.term >= self.term();
         match message.kind {
             RaftKind::PreVote if self.is_leader() || self.timer.trusts_leader(now) => return,
@@ -276,34 +266,34 @@ impl Group {
         }
         let message = wire::incoming(message, member, self.raft.node.raft.id, self.log());
         self.raft.node.step(message).expect("a member's message is of a kind that Raft takes");
-        self.settle(context);
+        self.settle(env);
     }
 
     /// Carries out Raft's output, and takes note of what has changed.
-    fn settle(&mut self, context: &mut Context) {
-        let (now, (term, led)) = (context.now, self.seen);
+    fn settle(&mut self, env: &mut impl Environment) {
+        let (now, (term, led)) = (env.now(), self.seen);
         self.seen = (self.term(), self.is_leader());
         if self.term() != term {
             self.timer.note_new_term(now);
         }
         if self.is_leader() && self.seen != (term, led) {
             tracing::info!(log = ?self.raft.id, term = self.term(), "elected leader");
-            context.counters.count(Event::Elected);
+            env.counters().count(Event::Elected);
             self.timer.became_leader();
             self.heard.fill(now);
             (self.next_heartbeat, self.busy_at) = (now + self.timer.heartbeat_interval(), now);
-            context.wake_by(self.next_heartbeat);
+            env.wake_by(self.next_heartbeat);
         } else if led && !self.is_leader() {
             self.timer.idle = false;
             self.timer.wait(now);
         }
-        self.raft.flush(self.timer.idle, context);
+        self.raft.flush(self.timer.idle, env);
         if matches!(self.standing, Standing::CatchingUp(floor) if self.raft.synced_last >= floor) {
             self.standing = Standing::Voter;
         }
         if self.standing == Standing::Voter {
             self.proved_old = false;
-            self.raft.set_intact(true, context);
+            self.raft.set_intact(true, env);
         }
     }
 

@@ -11,7 +11,7 @@ use raft::{
     eraftpb::{self, ConfState, HardState, Snapshot},
 };
 
-use super::wire;
+use crate::wire;
 
 #[derive(Default)]
 pub struct Log {
