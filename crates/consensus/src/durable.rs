@@ -1,5 +1,17 @@
-//! The Raft library, joined to the disk: it turns Raft's output into writes and messages, and holds
-//! each message that makes a promise until the writes before it have synced.
+//! The Raft library joined to a disk whose writes finish later.
+//!
+//! A vote or an acknowledgement is a promise that must survive a crash, but waiting for each sync
+//! would stop the node. So the log in memory runs ahead of the disk. Each write joins a queue, and a
+//! message that makes a promise waits behind the newest write in that queue. A leader's appends
+//! promise nothing about its own disk, so they leave at once, and the leader counts itself towards a
+//! majority only when its own write has synced.
+//!
+//! Invariants, asserted here:
+//!
+//! - The stored term never goes back, and a vote is never changed within its term.
+//! - The commit index never goes back, and no committed entry is replaced, except across
+//!   [`DurableRaft::restart_in`].
+//! - No vote, request for votes or acknowledgement leaves before the write that backs it has synced.
 
 use std::{collections::VecDeque, time::Duration};
 
@@ -8,9 +20,9 @@ use lockstep_model::{
     message::{Consensus, RaftKind},
     store::{LogId, LogWrite, StoredLog, Vote},
 };
-use raft::{RawNode, SnapshotStatus, eraftpb};
+use raft::{INVALID_ID, RawNode, SnapshotStatus, eraftpb};
 
-use crate::{Environment, Log, wire};
+use crate::{Environment, Log, recovery::Rank, wire};
 
 pub struct DurableRaft {
     pub id: LogId,
@@ -19,16 +31,24 @@ pub struct DurableRaft {
     pub node: RawNode<Log>,
     unsynced: VecDeque<Unsynced>,
     /// The [`Log::rank`] of what is durable.
-    pub synced_last: (u64, u64),
+    pub synced_last: Rank,
+    /// The term that is durable.
+    synced_term: u64,
+    /// The commit index at the end of the last flush.
+    committed: u64,
     /// The lowest index that has been written since the owner last asked.
     pub appended_from: Option<u64>,
 }
 
+/// A write that the disk has not finished.
 struct Unsynced {
     since: Time,
-    last: (u64, u64),
+    /// The term, and the end of the log, that are durable once this write is.
+    term: u64,
+    last: Rank,
     /// The last of Raft's batches that is durable once this write is.
     batch: Option<u64>,
+    /// The messages to send once this write is durable.
     held: Vec<(NodeId, Consensus)>,
 }
 
@@ -42,6 +62,8 @@ impl DurableRaft {
         let node = start(member_index as u64 + 1, Log::new(stored, members.len()));
         let synced_last = node.store().rank();
         DurableRaft {
+            synced_term: node.store().vote.term,
+            committed: node.raft.raft_log.committed,
             id,
             members,
             node,
@@ -53,10 +75,12 @@ impl DurableRaft {
 
     /// Starts Raft afresh on the same log in a later term, forgetting what it took to be committed.
     pub fn restart_in(&mut self, term: u64, env: &mut impl Environment) {
+        assert!(term > self.node.raft.term, "a restart clears the vote, so it needs a new term");
         let mut log = std::mem::take(self.node.mut_store());
         log.vote = Vote { term, member: 0, ..log.vote };
         let write = LogWrite { vote: Some(log.vote), ..self.empty_write() };
         self.node = start(self.node.raft.id, log);
+        self.committed = self.node.raft.raft_log.committed;
         self.unsynced.iter_mut().for_each(|write| write.batch = None);
         self.write(write, env);
     }
@@ -64,7 +88,8 @@ impl DurableRaft {
     /// Records whether the log is [intact](Vote::intact).
     pub fn set_intact(&mut self, intact: bool, env: &mut impl Environment) {
         let vote = &mut self.node.mut_store().vote;
-        if std::mem::replace(&mut vote.intact, intact) != intact {
+        if vote.intact != intact {
+            vote.intact = intact;
             let vote = Some(*vote);
             self.write(LogWrite { vote, ..self.empty_write() }, env);
         }
@@ -72,7 +97,7 @@ impl DurableRaft {
 
     /// The lowest [`Log::rank`] that a crash could leave on the disk now. It can be below
     /// `synced_last`, because a leader may replace entries with others of an earlier term.
-    pub fn rank_after_crash(&self) -> (u64, u64) {
+    pub fn rank_after_crash(&self) -> Rank {
         self.unsynced.iter().map(|write| write.last).fold(self.synced_last, Ord::min)
     }
 
@@ -85,7 +110,12 @@ impl DurableRaft {
             let vote =
                 ready.hs().map(|state| Vote { term: state.term, member: state.vote, ..log.vote });
             write.vote = vote.filter(|&vote| vote != log.vote);
-            log.vote = vote.unwrap_or(log.vote);
+            if let Some(vote) = write.vote {
+                assert!(vote.term >= log.vote.term, "a term never goes back");
+                let is_first_vote = vote.term > log.vote.term || log.vote.member == INVALID_ID;
+                assert!(is_first_vote, "a member votes once in a term");
+                log.vote = vote;
+            }
             if !ready.snapshot().is_empty() {
                 log.reset(wire::base_of(ready.snapshot()));
                 (write.clear, write.base) = (true, Some(log.base()));
@@ -93,6 +123,7 @@ impl DurableRaft {
             }
             write.entries = ready.take_entries().into_iter().map(wire::our_entry).collect();
             if let Some(first) = write.entries.first() {
+                assert!(first.index > self.committed, "a committed entry is never replaced");
                 env.counters()
                     .add(Event::EntriesOverwritten, usize::from(first.index <= log.last().index));
                 self.appended_from =
@@ -115,6 +146,8 @@ impl DurableRaft {
             // that has not synced, and a campaign would on entries between `applied` and the base.
             let (base, log) = (self.node.store().base().index, &mut self.node.raft.raft_log);
             log.applied = base.max(log.committed.min(log.persisted));
+            assert!(log.committed >= self.committed, "the commit index never goes back");
+            self.committed = log.committed;
             for message in at_once {
                 self.dispatch(message, true, idle, env);
             }
@@ -127,7 +160,7 @@ impl DurableRaft {
     /// The oldest write has synced.
     pub fn synced(&mut self, env: &mut impl Environment) {
         let write = self.unsynced.pop_front().expect("a write was outstanding");
-        self.synced_last = write.last;
+        (self.synced_term, self.synced_last) = (write.term, write.last);
         if let Some(batch) = write.batch {
             self.node.on_persist_ready(batch);
         }
@@ -145,6 +178,7 @@ impl DurableRaft {
     pub fn trim(&mut self, index: u64, env: &mut impl Environment) {
         let index = index.min(self.node.raft.raft_log.applied);
         if index > self.node.store().base().index {
+            assert!(index <= self.committed, "only committed entries are trimmed");
             self.node.mut_store().trim(index);
             env.counters().count(Event::LogTrimmed);
             self.write(
@@ -155,9 +189,26 @@ impl DurableRaft {
     }
 
     pub fn send(&self, to: NodeId, message: Consensus, env: &mut impl Environment) {
+        assert!(self.is_backed_by_disk(&message), "{message:?} promises what has not synced");
         env.send(to, self.id, message);
     }
 
+    /// Whether the disk already holds whatever the message promises.
+    fn is_backed_by_disk(&self, message: &Consensus) -> bool {
+        match message {
+            Consensus::Raft(message) if message.reject.is_none() => match message.kind {
+                RaftKind::Vote | RaftKind::VoteResponse => message.term <= self.synced_term,
+                RaftKind::AppendResponse => message.index <= self.synced_last.1,
+                _ => true,
+            },
+            Consensus::RecoveryResponse { response, .. } => {
+                response.term <= self.synced_term && response.last == self.synced_last
+            }
+            _ => true,
+        }
+    }
+
+    /// Sends a message once every write so far is durable.
     pub fn send_when_synced(&mut self, to: NodeId, message: Consensus, env: &mut impl Environment) {
         match self.unsynced.back_mut() {
             Some(write) => write.held.push((to, message)),
@@ -174,7 +225,7 @@ impl DurableRaft {
     ) {
         let (member, message) = (message.to, wire::outgoing(message, idle));
         if let RaftKind::Snapshot(_) = message.kind {
-            // It is one small message. If it is lost, the follower's next refusal brings another.
+            // A snapshot is one small message. If it is lost, the next refusal brings another.
             self.node.report_snapshot(member, SnapshotStatus::Finish);
         }
         let to = self.members[member as usize - 1];
@@ -188,7 +239,8 @@ impl DurableRaft {
 
     fn write(&mut self, write: LogWrite, env: &mut impl Environment) {
         let (since, last) = (env.now(), self.node.store().rank());
-        self.unsynced.push_back(Unsynced { since, last, batch: None, held: Vec::new() });
+        let term = self.node.store().vote.term;
+        self.unsynced.push_back(Unsynced { since, term, last, batch: None, held: Vec::new() });
         env.write(write);
     }
 

@@ -1,4 +1,16 @@
-//! One member of a Raft group.
+//! One member of a Raft group: it routes messages, starts elections and sends heartbeats.
+//!
+//! The Raft library is never ticked. [`Group::poll`] tells the library when to campaign and when to
+//! send heartbeats, and [`Group::receive`] decides which messages the library may see. That filter
+//! is how recovery is enforced: the library never sees a request for a vote that the member must not
+//! grant. Every change to the library's state is followed by `advance`, which carries out the
+//! writes and messages that the change calls for.
+//!
+//! Invariants, asserted here:
+//!
+//! - A member that is still recovering takes no part in Raft.
+//! - A member casts no vote for a log below its floor.
+//! - Only a voter campaigns or leads.
 
 mod rejoin;
 
@@ -15,8 +27,8 @@ pub use rejoin::LogEvidence;
 use crate::{
     Environment, Log,
     durable::DurableRaft,
-    recovery_peer::{RecoveryRound, Standing, generation_of},
-    timer::Timer,
+    recovery::{Rank, RecoveryRound, Status, generation_of},
+    timer::ElectionTimer,
     wire,
 };
 
@@ -27,27 +39,35 @@ const SLOWEST_DISK: Duration = Duration::from_secs(1);
 pub struct Group {
     raft: DurableRaft,
     member_index: usize,
-    standing: Standing,
+    status: Status,
     recovery_round: RecoveryRound,
-    /// Set from when the machine's note shows the disk to be an old copy, until it has caught up.
+    /// When the current recovery round began, and when its probe is next sent.
+    round_started_at: Time,
+    next_probe: Time,
+    /// Whether the rollback guard showed the disk to be an old copy. Cleared on becoming a voter.
     proved_old: bool,
-    timer: Timer,
+    timer: ElectionTimer,
     /// When the group last had a leader that this member could follow, or when it started.
     led_at: Time,
-    /// The term at the last look, and whether this member led in it.
+    /// The term at the last `advance`, and whether this member led in that term.
     seen: (u64, bool),
-    /// By member index, for a leader: when each member was last heard from, and its last probe's boot.
-    heard: Vec<Time>,
-    boots: Vec<u64>,
+    /// By member index, for a leader: when each member was last heard from.
+    heard_at: Vec<Time>,
+    /// By member index: the boot number in each member's last probe.
+    peer_boots: Vec<u64>,
     /// By member index, for a leader: who has answered a heartbeat since the last one was sent.
-    answered: Vec<bool>,
+    answered_heartbeat: Vec<bool>,
     next_heartbeat: Time,
+    /// When the group last had work. A group that has had none for a while becomes idle.
     busy_at: Time,
-    /// Set once the process is about to stop. It still follows and votes, but never leads.
+    /// Set once the process is about to stop. The member still votes, but never leads.
     retired: bool,
 }
 
 impl Group {
+    /// Starts a member on what its disk holds. At a cold start, the member with the index
+    /// `preferred` campaigns first. `trusted` is an operator's word that the disk is up to date,
+    /// and skips recovery. Call [`Group::recall`] next.
     pub fn new(
         id: LogId,
         members: Vec<NodeId>,
@@ -58,21 +78,28 @@ impl Group {
     ) -> Group {
         let (now, group_size) = (env.now(), members.len());
         let member_index = members.iter().position(|&member| member == env.me()).expect("a member");
-        let mut timer =
-            Timer::new(env.settings().election_timeout, member_index, group_size, preferred, now);
-        timer.wait(now);
+        let mut timer = ElectionTimer::new(
+            env.settings().election_timeout,
+            member_index,
+            group_size,
+            preferred,
+            now,
+        );
+        timer.reset(now);
         Group {
             seen: (stored.vote.term, false),
             raft: DurableRaft::new(id, members, member_index, stored),
             member_index,
-            standing: if trusted { Standing::Voter } else { Standing::Recovering },
-            recovery_round: RecoveryRound::new(env.boot(), group_size - 1, now),
+            status: if trusted { Status::Voter } else { Status::Recovering },
+            recovery_round: RecoveryRound::new(env.boot(), group_size - 1),
+            round_started_at: now,
+            next_probe: now,
             proved_old: false,
             timer,
             led_at: now,
-            heard: vec![now; group_size],
-            boots: vec![0; group_size],
-            answered: vec![false; group_size],
+            heard_at: vec![now; group_size],
+            peer_boots: vec![0; group_size],
+            answered_heartbeat: vec![false; group_size],
             next_heartbeat: now,
             busy_at: now,
             retired: false,
@@ -114,8 +141,9 @@ impl Group {
     /// Notes that there is work, so that a failure should be noticed quickly.
     pub fn set_busy(&mut self, now: Time) {
         self.busy_at = now;
-        if self.is_leader() && std::mem::take(&mut self.timer.idle) {
-            self.heard.fill(now);
+        if self.is_leader() && self.timer.idle {
+            self.timer.idle = false;
+            self.heard_at.fill(now);
             self.next_heartbeat = now;
         }
     }
@@ -127,8 +155,9 @@ impl Group {
 
     /// Appends an entry. Only a leader may.
     pub fn propose(&mut self, data: Vec<u8>, env: &mut impl Environment) {
+        assert!(self.is_leader(), "only a leader proposes");
         self.raft.node.propose(Vec::new(), data).expect("a leader takes any proposal");
-        self.settle(env);
+        self.advance(env);
     }
 
     /// Drops entries up to `index`, as far as they are known to be committed.
@@ -136,9 +165,10 @@ impl Group {
         self.raft.trim(index, env);
     }
 
+    /// Reports that the oldest outstanding write of this group is durable.
     pub fn synced(&mut self, env: &mut impl Environment) {
         self.raft.synced(env);
-        self.settle(env);
+        self.advance(env);
     }
 
     pub fn receive(&mut self, from: NodeId, message: Consensus, env: &mut impl Environment) {
@@ -146,24 +176,25 @@ impl Group {
             return;
         };
         match message {
-            Consensus::Raft(_) if self.standing == Standing::Recovering => {}
+            Consensus::Raft(_) if self.status == Status::Recovering => {}
             Consensus::Raft(message) => self.step(member_index, message, env),
             Consensus::Probe { boot, round, fence } => {
                 self.answer_probe(member_index, boot, round, fence, env)
             }
             Consensus::RecoveryResponse { boot, round, response }
-                if self.standing != Standing::Voter =>
+                if self.status != Status::Voter =>
             {
-                self.hear_response(member_index, boot, round, response, env)
+                self.receive_recovery_response(member_index, (boot, round), response, env)
             }
-            Consensus::Resign { term } if term == self.term() => self.timer.lose_leader(env.now()),
+            Consensus::Resign { term } if term == self.term() => self.timer.leader_lost(env.now()),
             Consensus::RecoveryResponse { .. } | Consensus::Resign { .. } => {}
         }
     }
 
+    /// Does whatever is due: a probe, a heartbeat, a resignation or a campaign.
     pub fn poll(&mut self, env: &mut impl Environment) {
         let now = env.now();
-        if self.standing != Standing::Voter {
+        if self.status != Status::Voter {
             self.probe(env);
         } else if self.retired {
             if self.is_leader() {
@@ -174,17 +205,18 @@ impl Group {
             self.lead(env);
         } else if env.is_due(self.timer.campaign_at) {
             self.timer.idle = false;
-            self.timer.wait(now);
+            self.timer.reset(now);
             env.wake_by(self.timer.campaign_at);
-            // One whose disk is slow would win only to resign, or keep the others waiting.
+            // A member with a slow disk would win only to resign, or keep the others waiting.
             if self.raft.disk_delay(now) < self.timer.timeout(now) {
                 env.counters().count(Event::Campaigned);
                 self.raft.node.campaign().expect("campaigning cannot fail");
-                self.settle(env);
+                self.advance(env);
             }
         }
     }
 
+    /// Sends a heartbeat if one is due, or resigns if this member is no longer fit to lead.
     fn lead(&mut self, env: &mut impl Environment) {
         let now = env.now();
         if !env.is_due(self.next_heartbeat) {
@@ -192,15 +224,15 @@ impl Group {
         }
         // Time for which this process did not run says nothing about the others.
         let overslept = now - self.next_heartbeat > self.timer.timeout(now) / 2;
-        self.timer.note_silence(now - self.next_heartbeat + self.timer.heartbeat_interval(), now);
+        self.timer.record_silence(now - self.next_heartbeat + self.timer.heartbeat_interval(), now);
         if overslept {
-            self.heard.fill(now);
+            self.heard_at.fill(now);
         }
-        self.heard[self.member_index] = now;
+        self.heard_at[self.member_index] = now;
         let max_wait = self.timer.timeout(now) * 5 / 4;
-        let in_touch = self.heard.iter().filter(|&&heard| now - heard < max_wait).count();
+        let in_touch = self.heard_at.iter().filter(|&&heard| now - heard < max_wait).count();
         let slow = !overslept && self.raft.disk_delay(now) > SLOWEST_DISK.max(max_wait);
-        if in_touch <= self.heard.len() / 2 || slow {
+        if in_touch <= self.heard_at.len() / 2 || slow {
             let (log, term) = (self.raft.id, self.term());
             tracing::warn!(?log, term, "resigning: no majority is in touch, or the disk is slow");
             return self.resign(env);
@@ -208,38 +240,40 @@ impl Group {
         self.timer.idle = now - self.busy_at >= IDLE_AFTER;
         self.next_heartbeat = now + self.timer.heartbeat_interval();
         env.wake_by(self.next_heartbeat);
-        self.answered.fill(false);
+        self.answered_heartbeat.fill(false);
         self.raft.node.ping();
-        self.settle(env);
+        self.advance(env);
     }
 
     fn resign(&mut self, env: &mut impl Environment) {
         let term = self.term();
         env.counters().count(Event::Resigned);
         self.raft.node.raft.become_follower(term, INVALID_ID);
-        for peer in 0..self.heard.len() - 1 {
+        for peer in 0..self.heard_at.len() - 1 {
             self.raft.send(self.peer(peer), Consensus::Resign { term }, env);
         }
-        self.settle(env);
+        self.advance(env);
         env.wake_by(self.timer.campaign_at);
     }
 
+    /// Passes a message to the Raft library, unless the timer or recovery forbids that.
     fn step(&mut self, member_index: usize, message: RaftMessage, env: &mut impl Environment) {
+        assert_ne!(self.status, Status::Recovering, "a recovering member takes no part in Raft");
         let (now, member) = (env.now(), member_index as u64 + 1);
         self.enter_generation(generation_of(message.term), env);
         let current = message.term >= self.term();
+        let candidate = (message.log_term, message.index);
         match message.kind {
             RaftKind::PreVote if self.is_leader() || self.timer.trusts_leader(now) => return,
             RaftKind::PreVote | RaftKind::Vote => {
-                let candidate = (message.log_term, message.index);
-                if matches!(self.standing, Standing::CatchingUp(floor) if candidate < floor) {
+                if !self.status.may_vote_for(candidate) {
                     return;
                 }
-                if candidate < self.last() {
-                    // It cannot have this vote, so there is no point in waiting for it to win.
-                    self.timer.lose_leader(now);
+                if candidate < self.rank() {
+                    // Raft will refuse this candidate, so this member need not wait for it to win.
+                    self.timer.leader_lost(now);
                 } else if current && message.kind == RaftKind::Vote {
-                    self.timer.wait(now);
+                    self.timer.reset(now);
                 }
             }
             RaftKind::Append | RaftKind::Heartbeat | RaftKind::Snapshot(_) if current => {
@@ -249,15 +283,18 @@ impl Group {
             RaftKind::AppendResponse | RaftKind::HeartbeatResponse
                 if message.term == self.term() =>
             {
-                self.heard[member_index] = now;
-                // A member that wakes answers thousands at once, and for each Raft would send it
-                // the same entries again.
-                let is_heartbeat = message.kind == RaftKind::HeartbeatResponse;
-                if is_heartbeat && std::mem::replace(&mut self.answered[member_index], true) {
-                    return;
+                self.heard_at[member_index] = now;
+                // A member that wakes from a pause answers thousands of heartbeats at once, and for
+                // each answer Raft would send the same entries again.
+                if message.kind == RaftKind::HeartbeatResponse {
+                    if self.answered_heartbeat[member_index] {
+                        return;
+                    }
+                    self.answered_heartbeat[member_index] = true;
                 }
                 let matched =
                     self.raft.node.raft.prs().get(member).map_or(0, |progress| progress.matched);
+                // A follower that refuses an entry that it once acknowledged has lost that entry.
                 if message.reject.is_some() && message.index <= matched {
                     self.forget_progress(member);
                 }
@@ -265,39 +302,43 @@ impl Group {
             _ => {}
         }
         let message = wire::incoming(message, member, self.raft.node.raft.id, self.log());
+        let earlier_vote = (self.term(), self.raft.node.raft.vote);
         self.raft.node.step(message).expect("a member's message is of a kind that Raft takes");
-        self.settle(env);
+        if self.raft.node.raft.vote == member && earlier_vote != (self.term(), member) {
+            assert!(self.status.may_vote_for(candidate), "no vote goes to a log below the floor");
+        }
+        self.advance(env);
     }
 
     /// Carries out Raft's output, and takes note of what has changed.
-    fn settle(&mut self, env: &mut impl Environment) {
+    fn advance(&mut self, env: &mut impl Environment) {
         let (now, (term, led)) = (env.now(), self.seen);
         self.seen = (self.term(), self.is_leader());
+        let is_follower = self.raft.node.raft.state == StateRole::Follower;
+        assert!(is_follower || self.is_voter(), "only a voter campaigns or leads");
         if self.term() != term {
-            self.timer.note_new_term(now);
+            self.timer.record_election(now);
         }
         if self.is_leader() && self.seen != (term, led) {
             tracing::info!(log = ?self.raft.id, term = self.term(), "elected leader");
             env.counters().count(Event::Elected);
             self.timer.became_leader();
-            self.heard.fill(now);
+            self.heard_at.fill(now);
             (self.next_heartbeat, self.busy_at) = (now + self.timer.heartbeat_interval(), now);
             env.wake_by(self.next_heartbeat);
         } else if led && !self.is_leader() {
             self.timer.idle = false;
-            self.timer.wait(now);
+            self.timer.reset(now);
         }
         self.raft.flush(self.timer.idle, env);
-        if matches!(self.standing, Standing::CatchingUp(floor) if self.raft.synced_last >= floor) {
-            self.standing = Standing::Voter;
-        }
-        if self.standing == Standing::Voter {
+        self.status = self.status.with_synced_log(self.raft.synced_last);
+        if self.status == Status::Voter {
             self.proved_old = false;
             self.raft.set_intact(true, env);
         }
     }
 
-    fn last(&self) -> (u64, u64) {
+    fn rank(&self) -> Rank {
         self.log().rank()
     }
 

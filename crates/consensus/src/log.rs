@@ -1,4 +1,11 @@
-//! A Raft log's retained entries, in memory, each with the hash of the log up to it.
+//! The entries that a member retains, in memory, as the Raft library's storage.
+//!
+//! The disk is read only at start-up. From then on this copy answers every read, and runs ahead of
+//! the disk by the writes that have not synced. Each entry is kept with the hash of the log up to
+//! that entry, so that a node outside the group can check that the entries it was sent are the ones
+//! that were committed.
+//!
+//! The entries are consecutive, and start just after the *base*, the last entry that was trimmed.
 
 use std::collections::VecDeque;
 

@@ -62,8 +62,8 @@ pub enum Tokens {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Consensus {
     Raft(RaftMessage),
-    /// A restarted member asks what it may have forgotten. With a `fence`, the recovery peer first moves
-    /// to that term.
+    /// A restarted member asks what it may have forgotten. With a `fence`, the peer moves to that
+    /// term before it responds.
     Probe {
         boot: u64,
         round: u64,
@@ -110,16 +110,16 @@ pub enum RaftKind {
 }
 
 /// What a recovery peer knows.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct RecoveryResponse {
     /// The recovery peer's own boot number.
     pub boot: u64,
     pub term: u64,
     /// The term and index of its last entry.
     pub last: (u64, u64),
-    /// Whether it has itself been checked since it started.
+    /// Whether the peer has itself finished recovery since it started.
     pub voter: bool,
-    /// See [`Vote::intact`](crate::store::Vote::intact). Without it, the recovery response bounds nothing.
+    /// See [`Vote::intact`](crate::store::Vote::intact). If false, the response bounds nothing.
     pub intact: bool,
 }
 

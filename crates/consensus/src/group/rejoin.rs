@@ -1,7 +1,10 @@
-//! How a restarted member rejoins its group, and how the others help it.
+//! How a restarted member rejoins its group, and how its peers help.
 //!
-//! It probes its peers until their recovery response amounts to a [`RecoveryBound`], then follows, and votes
-//! freely once its log has reached the floor. [`crate::recovery_peer`] says why that is safe.
+//! [`crate::recovery`] makes the decisions and explains why they are safe. This module sends the
+//! probes, answers the probes of others, and applies a [`RecoveryBound`] to the Raft library.
+//!
+//! The library has no interface for a member that forgets, so `accept` and `forget_progress` write
+//! to its fields directly. That is why the library's version is pinned exactly.
 
 use lockstep_model::{
     Event, Time,
@@ -14,8 +17,12 @@ use serde::{Deserialize, Serialize};
 use super::Group;
 use crate::{
     Environment,
-    recovery_peer::{Conclusion, FENCE_AFTER, OwnLog, Standing, first_term_of, generation_of},
+    recovery::{Outcome, OwnLog, Status, first_term_of, generation_of, is_old_copy},
 };
+
+/// A fence costs an election, so slow peers get this long first.
+const FENCE_AFTER: std::time::Duration = std::time::Duration::from_millis(500);
+const RESEND_AFTER: std::time::Duration = std::time::Duration::from_millis(25);
 
 /// One member's copy of one log. Entries are given by term and index.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -23,7 +30,7 @@ pub struct LogEvidence {
     pub voter: bool,
     /// See [`Vote::intact`](lockstep_model::store::Vote::intact).
     pub intact: bool,
-    /// Whether the note in the machine's memory showed the disk to be an old copy.
+    /// Whether the rollback guard showed the disk to be an old copy.
     pub proved_old: bool,
     pub term: u64,
     pub trimmed: (u64, u64),
@@ -32,7 +39,7 @@ pub struct LogEvidence {
 
 impl Group {
     pub fn is_voter(&self) -> bool {
-        self.standing == Standing::Voter
+        self.status == Status::Voter
     }
 
     /// Why this member cannot vote freely, if it cannot.
@@ -43,34 +50,34 @@ impl Group {
         };
         let silent = peers(|heard| heard.is_none());
         let lost = peers(|heard| heard.is_some_and(|peer| !peer.intact));
-        let has_history = self.last() > (0, 0)
+        let has_history = self.rank() > (0, 0)
             || !peers(|heard| heard.is_some_and(|peer| peer.last > (0, 0))).is_empty();
         let lost_count = lost.len() + usize::from(!self.log().vote.intact);
-        Some(match self.standing {
-            Standing::Voter => return None,
-            Standing::CatchingUp(_) if self.leader().is_some() => {
+        Some(match self.status {
+            Status::Voter => return None,
+            Status::CatchingUp { .. } if self.leader().is_some() => {
                 "catching up before it votes".into()
             }
-            Standing::CatchingUp(_) => {
+            Status::CatchingUp { .. } => {
                 format!("must catch up before it votes, and has no leader to follow ({ADVICE})")
             }
-            Standing::Recovering if has_history && lost_count > self.raft.members.len() / 2 => {
+            Status::Recovering if has_history && lost_count > self.raft.members.len() / 2 => {
                 "a majority has lost its disks: this needs an operator".into()
             }
-            Standing::Recovering if !silent.is_empty() => format!(
+            Status::Recovering if !silent.is_empty() => format!(
                 "cannot tell whether its disk is old until it hears from {} \
                  (if that is gone for good, run `lockstep recover`)",
                 silent.join(", ")
             ),
-            Standing::Recovering if !has_history || lost_count == 0 => {
+            Status::Recovering if !has_history || lost_count == 0 => {
                 "comparing its log with its peers'".into()
             }
-            Standing::Recovering if self.log().vote.intact => format!(
+            Status::Recovering if self.log().vote.intact => format!(
                 "cannot tell whether its disk is old, and {} lost the data that would show it \
                  ({ADVICE})",
                 lost.join(", ")
             ),
-            Standing::Recovering => {
+            Status::Recovering => {
                 format!("has lost its data, and too few peers vote for it to catch up ({ADVICE})")
             }
         })
@@ -85,117 +92,126 @@ impl Group {
             proved_old: self.proved_old,
             term: self.term(),
             trimmed: (base.term, base.index),
-            last: self.last(),
+            last: self.rank(),
         }
     }
 
-    /// A bound on all that this member has promised so far, in this life and before.
+    /// A bound on all that this member has promised so far, in this life and before. The driver
+    /// must record it in the rollback guard before it sends this member's messages.
     pub fn promised(&self) -> Option<Promise> {
-        let floor = match self.standing {
-            Standing::Recovering => return None,
-            Standing::CatchingUp(floor) => floor,
-            Standing::Voter => self.raft.synced_last,
-        };
+        let floor = self.status.promised_floor(self.raft.synced_last)?;
         let durable = self.log().vote.intact.then(|| self.raft.rank_after_crash());
         Some(Promise { bound: RecoveryBound { term: self.term(), floor }, durable })
     }
 
-    /// Uses what is known at start-up without asking the peers: the machine's note of what the last
-    /// process [`Group::promised`], and the operator's word that disks are never restored.
-    pub fn recall(&mut self, noted: Option<Promise>, env: &mut impl Environment) {
+    /// Uses what is known at start-up without asking the peers: the rollback guard's record of what
+    /// the last process [`Group::promised`], and the operator's word that disks are never restored.
+    pub fn recall(&mut self, guard: Option<Promise>, env: &mut impl Environment) {
         if self.is_voter() {
-            // The operator vouches for this disk, whatever the note says.
+            // The operator vouches for this disk, whatever the rollback guard says.
             return self.raft.set_intact(true, env);
         }
-        // An empty disk is left to the peers: the note may be of an earlier cluster with this name.
-        let noted = noted.filter(|_| self.term() > 0);
-        if let Some(Promise { bound, durable }) = noted {
-            if self.log().vote.intact && durable.is_none_or(|durable| self.last() < durable) {
+        // An empty disk is left to the peers: the record may be an earlier cluster's.
+        let guard = guard.filter(|_| self.term() > 0);
+        if let Some(guard) = guard {
+            if self.log().vote.intact && is_old_copy(self.rank(), guard) {
                 tracing::warn!(log = ?self.raft.id, "the disk is an old copy, and must catch up");
                 env.counters().count(Event::ProvedOld);
                 self.proved_old = true;
                 self.raft.set_intact(false, env);
             }
-            env.counters().add(Event::Recalled, usize::from(bound.floor <= self.last()));
-            self.accept(bound, env);
+            env.counters().add(Event::Recalled, usize::from(guard.bound.floor <= self.rank()));
+            self.accept(guard.bound, env);
         }
         // With an empty log the group may still be new, and must then wait for all of its members.
-        if env.settings().disks_never_restored && self.log().vote.intact && self.last() > (0, 0) {
-            self.accept(RecoveryBound { term: self.term(), floor: self.last() }, env);
+        if env.settings().disks_never_restored && self.log().vote.intact && self.rank() > (0, 0) {
+            self.accept(RecoveryBound { term: self.term(), floor: self.rank() }, env);
         }
     }
 
     /// Whether only a fence can let this member vote again.
     pub fn needs_fence(&self, now: Time) -> bool {
-        self.standing != Standing::Voter && now - self.led_at >= FENCE_AFTER
+        self.status != Status::Voter && now - self.led_at >= FENCE_AFTER
     }
 
-    /// Leaves the terms of earlier generations behind. What was committed in them may be replaced,
-    /// unless a floor protects it.
+    /// Moves to a new generation of terms, which fences every leader of an earlier generation.
+    ///
+    /// This is the one place where the commit index goes back. When the epoch log fences a lane,
+    /// entries that the lane committed but that no epoch covers may be replaced. No client was told
+    /// of those entries.
     pub fn enter_generation(&mut self, generation: u32, env: &mut impl Environment) {
         if generation > generation_of(self.term()) {
             self.raft.restart_in(first_term_of(generation), env);
-            self.timer.lose_leader(env.now());
-            self.settle(env);
+            self.timer.leader_lost(env.now());
+            self.advance(env);
         }
     }
 
-    /// Joins in, as one who has voted in every term that it might have.
+    /// Rejoins the group. The member may have forgotten its votes, so it treats every term up to
+    /// the bound's as already voted in.
     pub fn accept(
         &mut self,
         RecoveryBound { term, floor }: RecoveryBound,
         env: &mut impl Environment,
     ) {
-        self.standing = match self.standing {
-            Standing::Voter => return,
-            // Each finding is enough by itself, and a dead leader's tail may never be reached.
-            Standing::CatchingUp(earlier) => Standing::CatchingUp(earlier.min(floor)),
-            Standing::Recovering => {
+        match self.status {
+            Status::Voter => return,
+            Status::CatchingUp { .. } => {}
+            Status::Recovering => {
                 self.enter_generation(generation_of(term), env);
                 let raft = &mut self.raft.node.raft;
                 raft.become_follower(term.max(raft.term), INVALID_ID);
+                // A vote for itself uses up the term without helping any candidate.
                 if raft.vote == INVALID_ID {
                     raft.vote = raft.id;
                 }
-                env.counters().add(Event::FoundBehind, usize::from(self.last() < floor));
-                self.timer.wait(env.now());
-                Standing::CatchingUp(floor)
+                env.counters().add(Event::FoundBehind, usize::from(self.rank() < floor));
+                self.timer.reset(env.now());
             }
-        };
+        }
+        self.status = self.status.with_floor(floor);
         self.led_at = env.now();
-        self.settle(env);
+        self.advance(env);
     }
 
-    /// Asks the peers whose recovery response is missing or may yet improve, if it is time to.
+    /// Asks the peers whose response is missing or may yet improve, if it is time to.
     pub(super) fn probe(&mut self, env: &mut impl Environment) {
-        if !env.is_due(self.recovery_round.next_probe) {
+        if !env.is_due(self.next_probe) {
             return;
         }
-        let may_fence = self.raft.id == LogId::Epochs && self.needs_fence(env.now());
-        let probe = self.recovery_round.probe(may_fence, env.now());
+        let now = env.now();
+        if now - self.round_started_at >= FENCE_AFTER {
+            // A lane is fenced by the epoch log, and never fences itself.
+            let may_fence = self.raft.id == LogId::Epochs && self.needs_fence(now);
+            self.recovery_round.time_out(may_fence);
+            self.round_started_at = now;
+        }
+        self.next_probe = now + RESEND_AFTER;
+        let probe = self.recovery_round.probe();
         for peer in self.recovery_round.peers(|heard| heard.is_none_or(|peer| !peer.voter)) {
             self.raft.send(self.peer(peer), probe.clone(), env);
         }
-        env.wake_by(self.recovery_round.next_probe);
+        env.wake_by(self.next_probe);
     }
 
-    pub(super) fn hear_response(
+    pub(super) fn receive_recovery_response(
         &mut self,
         member_index: usize,
-        boot: u64,
-        round: u64,
+        nonce: (u64, u64),
         response: RecoveryResponse,
         env: &mut impl Environment,
     ) {
         let peer = member_index - usize::from(member_index > self.member_index);
-        let own_log = match (self.log().vote.intact, self.standing, self.last()) {
-            (true, ..) => OwnLog::Intact,
-            (false, Standing::Recovering, (0, 0)) => OwnLog::Blank,
-            (false, ..) => OwnLog::Lost,
-        };
-        match self.recovery_round.hear(peer, boot, round, response, own_log, env.now()) {
-            Some(Conclusion::Bounded(bound)) => self.accept(bound, env),
-            Some(Conclusion::NewGroup) => {
+        let own_log = OwnLog::of(self.log().vote.intact, self.status, self.rank());
+        let outcome = self.recovery_round.receive(peer, nonce, response, own_log);
+        if outcome != Outcome::Pending {
+            self.round_started_at = env.now();
+        }
+        match outcome {
+            Outcome::Pending => {}
+            Outcome::Unconfirmed => self.next_probe = env.now(),
+            Outcome::Bounded(bound) => self.accept(bound, env),
+            Outcome::NewGroup => {
                 // The library takes term 0 for "no term", and cannot send a message in it.
                 if self.term() == 0 {
                     self.raft.restart_in(1, env);
@@ -203,10 +219,10 @@ impl Group {
                 }
                 self.raft.set_intact(true, env);
             }
-            None => {}
         }
     }
 
+    /// Tells a recovering peer this member's term and last entry, once both are durable.
     pub(super) fn answer_probe(
         &mut self,
         member_index: usize,
@@ -215,7 +231,8 @@ impl Group {
         fence: Option<u64>,
         env: &mut impl Environment,
     ) {
-        if std::mem::replace(&mut self.boots[member_index], boot) != boot {
+        if self.peer_boots[member_index] != boot {
+            self.peer_boots[member_index] = boot;
             self.forget_progress(member_index as u64 + 1);
         }
         if let Some(term) = fence.filter(|&term| term > self.term()) {
@@ -226,7 +243,7 @@ impl Group {
         let response = RecoveryResponse {
             boot: env.boot(),
             term: self.term(),
-            last: self.last(),
+            last: self.rank(),
             voter,
             intact,
         };
@@ -234,7 +251,8 @@ impl Group {
         self.raft.send_when_synced(self.raft.members[member_index], reply, env);
     }
 
-    /// Raft assumes that a follower keeps what it acknowledged. This one may not have.
+    /// Makes a leader find out afresh what a follower holds. Raft assumes that a follower keeps
+    /// what it acknowledged, and would never send those entries again.
     pub(super) fn forget_progress(&mut self, member: u64) {
         let next = self.log().last().index + 1;
         if self.is_leader()

@@ -1,0 +1,267 @@
+//! The recovery protocol: how a restarted member learns what it may have forgotten.
+//!
+//! This module only decides. [`crate::group`] sends the messages and acts on the decisions, and the
+//! model check in `recovery/model_check.rs` runs the same decisions against every order of events.
+//!
+//! # The idea
+//!
+//! As in Viewstamped Replication (Liskov and Cowling, 2012, section 4.3), a restarted member sends
+//! a *probe* with a nonce to its peers, and each peer responds with its term and the end of its
+//! log. The responses give a [`RecoveryBound`]:
+//!
+//! - The highest term bounds the votes that the member can have cast, because a candidate stores
+//!   its term before it asks for votes. The member treats every term up to that one as voted in.
+//! - The most up-to-date log is a *floor* that holds every entry that the member can have helped to
+//!   commit. The member supports no candidate whose log ends below the floor, itself included.
+//!
+//! Viewstamped Replication waits for a majority that has itself recovered. No such majority exists
+//! after a power cut, so this protocol has two ways to a bound.
+//!
+//! # When every peer responds: two rounds
+//!
+//! The peers need not have recovered themselves, so a whole group can return from a power cut.
+//! That is safe as long as only a minority of the disks is old.
+//!
+//! One round is not enough, because a leader sends an entry before its own write has synced:
+//!
+//! 1. A acknowledges an entry, and is then restarted on an older disk.
+//! 2. B responds to A's probe, and only afterwards receives the entry.
+//! 3. The leader commits with the acknowledgements of A and B, and crashes before its own sync.
+//! 4. The restarted leader responds to A's probe, without the entry.
+//!
+//! So A concludes only after two consecutive rounds in which no peer's boot number has changed.
+//!
+//! # When a peer is silent: a fence
+//!
+//! The silent peer may be a leader that holds a forgotten acknowledgement, and that could still
+//! complete a majority with it. The recovering member therefore *fences* that leader: the probe
+//! tells each peer to move to a new generation of terms before it responds, after which the peer
+//! refuses the old leader. The responses count only if they come from voters, and from enough of
+//! them to intersect every majority: three of the four peers in a group of five.
+//!
+//! A group of three has too few members for that. A lane is fenced by the epoch log instead, which
+//! knows every entry of the lane that was ever acknowledged to a client.
+//!
+//! # A member that has lost its data counts as a silent one
+//!
+//! The lost disk may have been the only evidence that another member's disk is old. So while a
+//! member's log is not [intact](lockstep_model::store::Vote::intact), its response bounds nothing,
+//! and it takes its own floor only from a quorum of voters. Emptying or replacing a machine
+//! therefore never lets a group decide what it could not have decided with that machine turned off.
+//!
+//! A new group is the exception, since all of its disks are empty. A member that finds every log
+//! empty marks its own log as intact, and nobody votes until all members have done so. So once the
+//! group has an entry, a log that is not intact has been lost.
+
+#[cfg(test)]
+mod model_check;
+
+use lockstep_model::{
+    message::{Consensus, RecoveryResponse},
+    store::{Promise, RecoveryBound},
+};
+
+/// The term and index of a log's last entry. Raft calls a log with a higher rank more up to date.
+pub type Rank = (u64, u64);
+
+const EMPTY: Rank = (0, 0);
+
+/// A term's generation is its high half. A fence starts a new generation, so it outranks every term
+/// that an unreachable member can have reached by ordinary elections.
+pub fn generation_of(term: u64) -> u32 {
+    (term >> 32) as u32
+}
+
+pub fn first_term_of(generation: u32) -> u64 {
+    u64::from(generation) << 32
+}
+
+/// How far a member has recovered. Within one life of the process, the status only moves down this
+/// list.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Status {
+    /// The member has no bound yet, and ignores Raft's messages.
+    Recovering,
+    /// The member follows a leader. It does not campaign, and votes for no log below the floor.
+    CatchingUp { floor: Rank },
+    /// The member's own durable log has reached the floor, so Raft's usual rules are enough.
+    Voter,
+}
+
+impl Status {
+    /// Whether recovery permits a vote for a candidate with this log. Raft's rules apply as well.
+    pub fn may_vote_for(self, candidate: Rank) -> bool {
+        match self {
+            Status::Recovering => false,
+            Status::CatchingUp { floor } => candidate >= floor,
+            Status::Voter => true,
+        }
+    }
+
+    /// The status once the member has learnt a floor.
+    pub fn with_floor(self, floor: Rank) -> Status {
+        match self {
+            Status::Recovering => Status::CatchingUp { floor },
+            // Each floor is safe by itself. The lower floor is kept, because the higher may be the
+            // uncommitted tail of a dead leader, which no log will ever reach.
+            Status::CatchingUp { floor: earlier } => {
+                Status::CatchingUp { floor: earlier.min(floor) }
+            }
+            Status::Voter => Status::Voter,
+        }
+    }
+
+    /// The status once the member's durable log ends at `synced`.
+    pub fn with_synced_log(self, synced: Rank) -> Status {
+        match self {
+            Status::CatchingUp { floor } if synced >= floor => Status::Voter,
+            _ => self,
+        }
+    }
+
+    /// The floor to record in the rollback guard, for the next process on this machine.
+    pub fn promised_floor(self, synced: Rank) -> Option<Rank> {
+        match self {
+            Status::Recovering => None,
+            Status::CatchingUp { floor } => Some(floor),
+            Status::Voter => Some(synced),
+        }
+    }
+}
+
+/// Whether the rollback guard's record shows that a log which claims to be intact is an old copy.
+pub fn is_old_copy(last: Rank, guard: Promise) -> bool {
+    guard.durable.is_none_or(|durable| last < durable)
+}
+
+/// What the recovering member knows of its own log.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum OwnLog {
+    Intact,
+    /// The log is not intact, and the member knows that the group has had entries.
+    Lost,
+    /// The log is not intact and is empty, so either the data was lost or the group is new.
+    Blank,
+}
+
+impl OwnLog {
+    pub fn of(intact: bool, status: Status, last: Rank) -> OwnLog {
+        match (intact, status, last) {
+            (true, ..) => OwnLog::Intact,
+            (false, Status::Recovering, EMPTY) => OwnLog::Blank,
+            (false, ..) => OwnLog::Lost,
+        }
+    }
+}
+
+/// What a response has led to.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Outcome {
+    /// The round goes on.
+    Pending,
+    /// Every peer has responded, and a second round must confirm that none of them has restarted.
+    Unconfirmed,
+    Bounded(RecoveryBound),
+    /// Every log is empty, so the member has nothing to have forgotten.
+    NewGroup,
+}
+
+/// The responses to one member's current probe. Peers are numbered from zero.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct RecoveryRound {
+    /// The member's boot number and the round's number together are the probe's nonce.
+    boot: u64,
+    round: u64,
+    /// The term that a peer must enter before it responds, if this round is a fence.
+    fence: Option<u64>,
+    responses: Vec<Option<RecoveryResponse>>,
+    /// The peers' boot numbers in the last complete round.
+    previous_boots: Vec<u64>,
+}
+
+impl RecoveryRound {
+    pub fn new(boot: u64, peers: usize) -> RecoveryRound {
+        let (responses, previous_boots) = (vec![None; peers], Vec::new());
+        RecoveryRound { boot, round: 0, fence: None, responses, previous_boots }
+    }
+
+    /// The peers whose response in this round, or lack of a response, passes the test.
+    pub fn peers(
+        &self,
+        test: impl Fn(Option<RecoveryResponse>) -> bool,
+    ) -> impl Iterator<Item = usize> {
+        (0..self.responses.len()).filter(move |&peer| test(self.responses[peer]))
+    }
+
+    pub fn probe(&self) -> Consensus {
+        Consensus::Probe { boot: self.boot, round: self.round, fence: self.fence }
+    }
+
+    /// Gives up on this round and starts another. The new round is a fence if that is permitted and
+    /// enough voters have responded for a fence to succeed.
+    pub fn time_out(&mut self, may_fence: bool) {
+        let bound = self.voter_quorum().filter(|_| may_fence);
+        self.start_round(bound.map(|bound| first_term_of(generation_of(bound.term) + 1)));
+    }
+
+    /// Takes a peer's response. Any outcome but [`Outcome::Pending`] starts a new round.
+    pub fn receive(
+        &mut self,
+        peer: usize,
+        nonce: (u64, u64),
+        response: RecoveryResponse,
+        own_log: OwnLog,
+    ) -> Outcome {
+        if nonce != (self.boot, self.round) {
+            return Outcome::Pending;
+        }
+        self.responses[peer] = Some(response);
+        if self.fence.is_some()
+            && let Some(bound) = self.voter_quorum()
+        {
+            self.start_round(None);
+            return Outcome::Bounded(bound);
+        }
+
+        let Some(all) = self.responses.iter().copied().collect::<Option<Vec<_>>>() else {
+            return Outcome::Pending;
+        };
+        let peers_are_intact = all.iter().all(|response| response.intact);
+        let may_rely_on_peers = own_log == OwnLog::Intact || self.voter_quorum().is_some();
+        let outcome = if peers_are_intact && may_rely_on_peers {
+            Outcome::Bounded(bound_of(&all))
+        } else if own_log == OwnLog::Blank && bound_of(&all).floor == EMPTY {
+            Outcome::NewGroup
+        } else {
+            // The round stays open, as it does for a silent peer, and may end in a fence.
+            return Outcome::Pending;
+        };
+        let boots: Vec<u64> = all.iter().map(|response| response.boot).collect();
+        let is_confirmed = boots == self.previous_boots;
+        self.previous_boots = boots;
+        self.start_round(None);
+        if is_confirmed { outcome } else { Outcome::Unconfirmed }
+    }
+
+    fn start_round(&mut self, fence: Option<u64>) {
+        (self.round, self.fence) = (self.round + 1, fence);
+        self.responses.fill(None);
+    }
+
+    /// The bound that the voters give, if enough have responded to intersect every majority.
+    fn voter_quorum(&self) -> Option<RecoveryBound> {
+        let counts = |response: &RecoveryResponse| {
+            response.voter && response.term >= self.fence.unwrap_or(0)
+        };
+        let voters: Vec<RecoveryResponse> =
+            self.responses.iter().flatten().copied().filter(counts).collect();
+        (voters.len() > self.responses.len() / 2).then(|| bound_of(&voters))
+    }
+}
+
+fn bound_of(responses: &[RecoveryResponse]) -> RecoveryBound {
+    RecoveryBound {
+        term: responses.iter().map(|response| response.term).max().unwrap_or(0),
+        floor: responses.iter().map(|response| response.last).max().unwrap_or(EMPTY),
+    }
+}
