@@ -19,6 +19,7 @@ use lockstep_model::{
     Event, NodeId, Time,
     message::{Consensus, RaftKind},
     store::{LogId, LogWrite, StoredLog, Vote},
+    tuning::ConsensusTuning,
 };
 use raft::{INVALID_ID, RawNode, SnapshotStatus, eraftpb};
 
@@ -58,8 +59,9 @@ impl DurableRaft {
         members: Vec<NodeId>,
         member_index: usize,
         stored: StoredLog,
+        tuning: &ConsensusTuning,
     ) -> DurableRaft {
-        let node = start(member_index as u64 + 1, Log::new(stored, members.len()));
+        let node = start(member_index as u64 + 1, Log::new(stored, members.len()), tuning);
         let synced_last = node.store().rank();
         DurableRaft {
             synced_term: node.store().vote.term,
@@ -79,7 +81,7 @@ impl DurableRaft {
         let mut log = std::mem::take(self.node.mut_store());
         log.vote = Vote { term, member: 0, ..log.vote };
         let write = LogWrite { vote: Some(log.vote), ..self.empty_write() };
-        self.node = start(self.node.raft.id, log);
+        self.node = start(self.node.raft.id, log, &env.tuning());
         self.committed = self.node.raft.raft_log.committed;
         self.unsynced.iter_mut().for_each(|write| write.batch = None);
         self.write(write, env);
@@ -250,16 +252,14 @@ impl DurableRaft {
 }
 
 /// Raft is never ticked: its timeouts are random, and ours are in [`crate::timer`].
-fn start(id: u64, log: Log) -> RawNode<Log> {
+fn start(id: u64, log: Log, tuning: &ConsensusTuning) -> RawNode<Log> {
     let config = raft::Config {
         id,
         applied: log.base().index,
         pre_vote: true,
         skip_bcast_commit: true,
-        // A member that is far behind is sent this much in one turn, which everyone waits for.
-        // It is more if single entries are larger.
-        max_size_per_msg: 32 << 10,
-        max_inflight_msgs: 128,
+        max_size_per_msg: tuning.max_append_bytes as u64,
+        max_inflight_msgs: tuning.max_appends_in_flight,
         ..raft::Config::default()
     };
     RawNode::new(&config, log, &slog::Logger::root(slog::Discard, slog::o!()))

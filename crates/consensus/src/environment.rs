@@ -5,9 +5,10 @@
 //! The sequencer implements the trait, and so does the runner of the golden scripts.
 
 use lockstep_model::{
-    Counters, NodeId, Settings, Time,
+    Counters, NodeId, Time,
     message::Consensus,
     store::{LogId, LogWrite},
+    tuning::ConsensusTuning,
 };
 
 pub trait Environment {
@@ -16,7 +17,10 @@ pub trait Environment {
     /// A nonzero number that differs at every start of the process.
     fn boot(&self) -> u64;
 
-    fn settings(&self) -> &Settings;
+    fn tuning(&self) -> ConsensusTuning;
+
+    /// An operator's word that a disk is never an old copy, though it may be empty.
+    fn disks_never_restored(&self) -> bool;
 
     fn now(&self) -> Time;
 

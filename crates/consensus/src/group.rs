@@ -14,12 +14,11 @@
 
 mod rejoin;
 
-use std::time::Duration;
-
 use lockstep_model::{
     Event, NodeId, Time,
     message::{Consensus, RaftKind, RaftMessage},
     store::{EntryId, LogId, StoredLog},
+    tuning::ConsensusTuning,
 };
 use raft::{INVALID_ID, StateRole};
 pub use rejoin::LogEvidence;
@@ -32,11 +31,8 @@ use crate::{
     wire,
 };
 
-const IDLE_AFTER: Duration = Duration::from_secs(1);
-/// A leader commits without its own disk, so only this stops its writes from piling up.
-const SLOWEST_DISK: Duration = Duration::from_secs(1);
-
 pub struct Group {
+    tuning: ConsensusTuning,
     raft: DurableRaft,
     member_index: usize,
     status: Status,
@@ -78,17 +74,13 @@ impl Group {
     ) -> Group {
         let (now, group_size) = (env.now(), members.len());
         let member_index = members.iter().position(|&member| member == env.me()).expect("a member");
-        let mut timer = ElectionTimer::new(
-            env.settings().election_timeout,
-            member_index,
-            group_size,
-            preferred,
-            now,
-        );
+        let tuning = env.tuning();
+        let mut timer = ElectionTimer::new(tuning, member_index, group_size, preferred, now);
         timer.reset(now);
         Group {
             seen: (stored.vote.term, false),
-            raft: DurableRaft::new(id, members, member_index, stored),
+            raft: DurableRaft::new(id, members, member_index, stored, &tuning),
+            tuning,
             member_index,
             status: if trusted { Status::Voter } else { Status::Recovering },
             recovery_round: RecoveryRound::new(env.boot(), group_size - 1),
@@ -231,13 +223,14 @@ impl Group {
         self.heard_at[self.member_index] = now;
         let max_wait = self.timer.timeout(now) * 5 / 4;
         let in_touch = self.heard_at.iter().filter(|&&heard| now - heard < max_wait).count();
-        let slow = !overslept && self.raft.disk_delay(now) > SLOWEST_DISK.max(max_wait);
+        let slow =
+            !overslept && self.raft.disk_delay(now) > self.tuning.max_disk_delay.max(max_wait);
         if in_touch <= self.heard_at.len() / 2 || slow {
             let (log, term) = (self.raft.id, self.term());
             tracing::warn!(?log, term, "resigning: no majority is in touch, or the disk is slow");
             return self.resign(env);
         }
-        self.timer.idle = now - self.busy_at >= IDLE_AFTER;
+        self.timer.idle = now - self.busy_at >= self.tuning.idle_after;
         self.next_heartbeat = now + self.timer.heartbeat_interval();
         env.wake_by(self.next_heartbeat);
         self.answered_heartbeat.fill(false);

@@ -20,20 +20,10 @@
 
 use std::time::Duration;
 
-use lockstep_model::Time;
-
-const IDLE_FACTOR: u32 = 8;
-/// Each election adds this much unrest, which then drains away in real time.
-const BACKOFF_PER_ELECTION: Duration = Duration::from_secs(3);
-/// One failure is no reason to back off, nor is a second soon after.
-const FREE_ELECTIONS: u32 = 2;
-const MAX_DOUBLINGS: u32 = 5;
-/// A silence is forgotten, bit by bit, in this many times its length.
-const SILENCE_FADES_IN: u32 = 50;
-const MAX_STRETCH: u32 = 8;
+use lockstep_model::{Time, tuning::ConsensusTuning};
 
 pub struct ElectionTimer {
-    base: Duration,
+    tuning: ConsensusTuning,
     member_index: usize,
     group_size: usize,
     /// The member index of the last known leader.
@@ -49,7 +39,7 @@ pub struct ElectionTimer {
 impl ElectionTimer {
     /// At a cold start, the `preferred` member index campaigns first.
     pub fn new(
-        base: Duration,
+        tuning: ConsensusTuning,
         member_index: usize,
         group_size: usize,
         preferred: usize,
@@ -57,7 +47,7 @@ impl ElectionTimer {
     ) -> ElectionTimer {
         let leader = (preferred + group_size - 1) % group_size;
         ElectionTimer {
-            base,
+            tuning,
             member_index,
             group_size,
             leader,
@@ -71,22 +61,26 @@ impl ElectionTimer {
 
     /// How long a leader may be silent before it is suspected.
     pub fn timeout(&self, now: Time) -> Duration {
-        let elections = (self.backoff_ends_at - now).div_duration_f32(BACKOFF_PER_ELECTION) as u32;
-        let backed_off = self.base * (1 << elections.saturating_sub(FREE_ELECTIONS));
-        let silence = (self.silence_fades_at - now) / SILENCE_FADES_IN;
-        backed_off.max((silence * 5 / 2).min(self.base * MAX_STRETCH)) * self.idle_factor()
+        let elections =
+            (self.backoff_ends_at - now).div_duration_f32(self.tuning.backoff_per_election) as u32;
+        let backed_off = self.tuning.election_timeout
+            * (1 << elections.saturating_sub(self.tuning.free_elections));
+        let silence = (self.silence_fades_at - now) / self.tuning.silence_memory_factor;
+        backed_off.max((silence * 5 / 2).min(self.tuning.max_stretched_timeout))
+            * self.idle_factor()
     }
 
     /// Notes that a live leader said nothing for this long. A silence that outlasted the
     /// timeout was a failure, and says nothing about load.
     pub fn record_silence(&mut self, silence: Duration, now: Time) {
         if !self.idle && silence < self.timeout(now) {
-            self.silence_fades_at = self.silence_fades_at.max(now + silence * SILENCE_FADES_IN);
+            self.silence_fades_at =
+                self.silence_fades_at.max(now + silence * self.tuning.silence_memory_factor);
         }
     }
 
     pub fn heartbeat_interval(&self) -> Duration {
-        self.base / 4 * self.idle_factor()
+        self.tuning.heartbeat_interval * self.idle_factor()
     }
 
     pub fn heard_from_leader(&mut self, member_index: usize, idle: bool, now: Time) {
@@ -118,9 +112,11 @@ impl ElectionTimer {
     }
 
     pub fn record_election(&mut self, now: Time) {
-        let max =
-            now + BACKOFF_PER_ELECTION * (FREE_ELECTIONS + MAX_DOUBLINGS) + Duration::from_secs(1);
-        self.backoff_ends_at = (self.backoff_ends_at.max(now) + BACKOFF_PER_ELECTION).min(max);
+        let backoff = self.tuning.backoff_per_election;
+        let max_elections = self.tuning.free_elections + self.tuning.max_timeout_doublings;
+        // The extra third keeps the last doubling in force for a while before it wears off.
+        let max = now + backoff * max_elections + backoff / 3;
+        self.backoff_ends_at = (self.backoff_ends_at.max(now) + backoff).min(max);
     }
 
     /// How much longer this member waits than the first member after the last leader.
@@ -130,6 +126,6 @@ impl ElectionTimer {
     }
 
     fn idle_factor(&self) -> u32 {
-        if self.idle { IDLE_FACTOR } else { 1 }
+        if self.idle { self.tuning.idle_factor } else { 1 }
     }
 }

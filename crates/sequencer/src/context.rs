@@ -6,7 +6,7 @@ use lockstep_model::{
     Counters, LaneId, NodeId, Settings, Time, Topology,
     message::{Consensus, Message},
     store::{Fault, LogId, LogWrite},
-    tuning::Tuning,
+    tuning::{ConsensusTuning, Tuning},
 };
 
 use crate::Effects;
@@ -99,8 +99,12 @@ impl lockstep_consensus::Environment for Context {
         self.boot
     }
 
-    fn settings(&self) -> &Settings {
-        &self.settings
+    fn tuning(&self) -> ConsensusTuning {
+        self.tuning.consensus
+    }
+
+    fn disks_never_restored(&self) -> bool {
+        self.settings.disks_never_restored
     }
 
     fn now(&self) -> Time {

@@ -20,10 +20,6 @@ use crate::{
     recovery::{Outcome, OwnLog, Status, first_term_of, generation_of, is_old_copy},
 };
 
-/// A fence costs an election, so slow peers get this long first.
-const FENCE_AFTER: std::time::Duration = std::time::Duration::from_millis(500);
-const RESEND_AFTER: std::time::Duration = std::time::Duration::from_millis(25);
-
 /// One member's copy of one log. Entries are given by term and index.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LogEvidence {
@@ -124,14 +120,14 @@ impl Group {
             self.accept(guard.bound, env);
         }
         // With an empty log the group may still be new, and must then wait for all of its members.
-        if env.settings().disks_never_restored && self.log().vote.intact && self.rank() > (0, 0) {
+        if env.disks_never_restored() && self.log().vote.intact && self.rank() > (0, 0) {
             self.accept(RecoveryBound { term: self.term(), floor: self.rank() }, env);
         }
     }
 
     /// Whether only a fence can let this member vote again.
     pub fn needs_fence(&self, now: Time) -> bool {
-        self.status != Status::Voter && now - self.led_at >= FENCE_AFTER
+        self.status != Status::Voter && now - self.led_at >= self.tuning.fence_after
     }
 
     /// Moves to a new generation of terms, which fences every leader of an earlier generation.
@@ -180,13 +176,13 @@ impl Group {
             return;
         }
         let now = env.now();
-        if now - self.round_started_at >= FENCE_AFTER {
+        if now - self.round_started_at >= self.tuning.fence_after {
             // A lane is fenced by the epoch log, and never fences itself.
             let may_fence = self.raft.id == LogId::Epochs && self.needs_fence(now);
             self.recovery_round.time_out(may_fence);
             self.round_started_at = now;
         }
-        self.next_probe = now + RESEND_AFTER;
+        self.next_probe = now + self.tuning.probe_interval;
         let probe = self.recovery_round.probe();
         for peer in self.recovery_round.peers(|heard| heard.is_none_or(|peer| !peer.voter)) {
             self.raft.send(self.peer(peer), probe.clone(), env);
