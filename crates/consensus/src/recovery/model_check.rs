@@ -1,1 +1,660 @@
+//! A model check: an exhaustive search for a way to lose an acknowledged entry, within a bound.
+//!
+//! The search starts from a healthy group with one committed entry, and tries every order of
+//! proposals, elections, syncs, restarts and deliveries. A restart may find the member's own disk,
+//! a copy of the disk from any earlier moment, or an empty disk. In every state it checks that:
+//!
+//! - no term has had two leaders, and
+//! - every leader holds all the entries that a leader of an earlier term acknowledged.
+//!
+//! # What is real
+//!
+//! Every decision in [`crate::recovery`] is made by the code that ships: [`RecoveryRound`],
+//! [`Status`], [`OwnLog`] and [`is_old_copy`]. That code has no switches for tests. A safeguard is
+//! removed by misusing the code from outside, as [`Without`] describes.
+//!
+//! # What is abstracted
+//!
+//! - **Raft** is rewritten here, with the few lines of `group/rejoin.rs` that apply a bound to it.
+//!   An entry is only its term, and an append carries any prefix of the leader's log. There are no
+//!   pre-votes and no timers, since both only forbid steps: any voter may campaign at any moment.
+//! - **Raft's messages** stay in the network for ever, so each may arrive late, twice or never, and
+//!   after its sender has restarted. An acknowledgement counts as soon as it is sent, which is the
+//!   worst case, and a leader never discards an acknowledgement.
+//! - **A probe and its response** are one step, at any moment of the round. A late response is thus
+//!   modelled as a member that is slow to ask its next peer. Responses to earlier rounds, which the
+//!   nonce rejects, are not generated.
+//! - **Only a leader has unsynced entries.** Any other member sends nothing until its write has
+//!   synced, so a crash before the sync looks like a lost message.
+//!
+//! Not covered: trimming and snapshots, the founding of a group, the epoch log's fence of a lane,
+//! an operator's overrides, and liveness. The simulator covers those, but not exhaustively.
+//!
+//! Each test gives its bound as a [`Budget`]. The larger bounds, and the group of five, are ignored
+//! by default. Run them with `cargo test --release -p lockstep-consensus -- --ignored --nocapture`.
 
+use std::sync::Arc;
+
+use stateright::{Checker, HasDiscoveries, Model, Property};
+
+use super::*;
+
+const ONE_LEADER: &str = "no term has two leaders";
+const NOTHING_LOST: &str = "no acknowledged entry is lost or replaced";
+/// Without a state like this, the search would have passed only because nothing happened.
+const RECOVERS: &str = "a member that lost data votes again, and a new leader commits";
+
+const MAX_MEMBERS: usize = 5;
+const MAX_ENTRIES: usize = 7;
+
+/// A term in one byte, to keep states small: four bits of generation and four of count.
+type Term = u8;
+
+fn real_term(term: Term) -> u64 {
+    first_term_of(u32::from(term >> 4)) + u64::from(term & 15)
+}
+
+fn small_term(term: u64) -> Term {
+    (generation_of(term) << 4 | term as u32).try_into().expect("the bounds keep terms small")
+}
+
+/// The term of each entry, followed by zeros.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+struct Log([Term; MAX_ENTRIES]);
+
+impl Log {
+    fn len(self) -> u8 {
+        self.0.iter().take_while(|&&term| term != 0).count() as u8
+    }
+
+    fn with(mut self, term: Term) -> Log {
+        self.0[usize::from(self.len())] = term;
+        self
+    }
+
+    fn prefix(mut self, len: u8) -> Log {
+        self.0[usize::from(len)..].fill(0);
+        self
+    }
+
+    fn holds(self, prefix: Log) -> bool {
+        self.prefix(prefix.len()) == prefix
+    }
+
+    fn rank(self) -> Rank {
+        match self.len() {
+            0 => EMPTY,
+            len => (real_term(self.0[usize::from(len - 1)]), len.into()),
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+struct Disk {
+    term: Term,
+    vote: Option<u8>,
+    intact: bool,
+    log: Log,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+enum Role {
+    Follower,
+    Candidate,
+    /// The leader's log in memory is in its [`Leadership`], and may be ahead of its disk.
+    Leader,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+struct Member {
+    disk: Disk,
+    /// The copy of the disk that will be restored, if this member is to suffer that.
+    copy: Option<Disk>,
+    boot: u8,
+    role: Role,
+    status: Status,
+    round: Option<Arc<RecoveryRound>>,
+}
+
+/// A term that has had a leader. It stands for all of that leader's appends, and their answers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+struct Leadership {
+    term: Term,
+    leader: u8,
+    log: [Term; MAX_ENTRIES],
+    /// By member: how many entries the member has acknowledged, while the leader still leads.
+    acknowledged: [u8; MAX_MEMBERS],
+    /// How many entries the leader has committed, and so may have acknowledged to a client.
+    committed: u8,
+}
+
+/// A request for votes, and the set of members that have granted it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+struct Ballot {
+    term: Term,
+    candidate: u8,
+    log: [Term; MAX_ENTRIES],
+    voters: u8,
+}
+
+/// How often each thing may still happen, and which kinds of step are searched at all.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+struct Budget {
+    proposals: u8,
+    campaigns: u8,
+    /// Restarts on the member's own disk.
+    crashes: u8,
+    old_disks: u8,
+    empty_disks: u8,
+    fences: u8,
+    /// Whether a member that is catching up goes on probing for a lower floor, as a real member
+    /// does. This multiplies the states, so only some searches include it.
+    lowers_floors: bool,
+    /// Whether an append may stop short of the leader's own term, as it does when it is large.
+    splits_appends: bool,
+    /// Whether a campaign may begin while restarts are still to come.
+    campaigns_early: bool,
+    /// Whether a recovering member's first peer, which is the leader if it can be, never responds.
+    silences_a_peer: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+struct State {
+    members: Vec<Member>,
+    /// Both are sorted, so that the order in which they arose does not tell states apart.
+    leaderships: Vec<Leadership>,
+    ballots: Vec<Ballot>,
+    left: Budget,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Step {
+    Propose,
+    Sync,
+    ReceiveAppend { term: Term, entries: u8 },
+    Campaign,
+    ReceiveVoteRequest { ballot: usize },
+    Win,
+    CopyDisk,
+    Restart { found: FoundDisk, keeps_guard: bool },
+    Probe { peer: u8 },
+    TimeOutRound { may_fence: bool },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum FoundDisk {
+    Current,
+    Old,
+    Empty,
+}
+
+/// A safeguard to take away.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Without {
+    /// A restarted member is a voter at once, as in plain Raft.
+    Recovery,
+    /// A member takes the floor from its bound, but ignores the term.
+    TermBound,
+    /// A member that has lost its data responds that its log is intact.
+    IntactFlag,
+    /// The first round's responses are played again as the second round's.
+    SecondRound,
+    /// A peer responds to a fence with the new term, but stays in its old term.
+    Fence,
+}
+
+#[derive(Clone, Copy)]
+struct Search {
+    members: u8,
+    budget: Budget,
+    without: Option<Without>,
+}
+
+impl State {
+    fn member(&mut self, id: u8) -> &mut Member {
+        &mut self.members[usize::from(id)]
+    }
+
+    /// The record of the term that this member leads, if it leads.
+    fn leadership(&mut self, id: u8) -> Option<&mut Leadership> {
+        let Member { role, disk, .. } = *self.member(id);
+        let is_own = |it: &&mut Leadership| (it.term, it.leader) == (disk.term, id);
+        self.leaderships.iter_mut().find(is_own).filter(|_| role == Role::Leader)
+    }
+
+    fn is_majority(&self, count: usize) -> bool {
+        count > self.members.len() / 2
+    }
+
+    fn sync(&mut self, id: u8) {
+        if let Some(&mut Leadership { term, log, .. }) = self.leadership(id) {
+            self.member(id).disk.log = Log(log);
+            self.acknowledge(id, term, Log(log).len());
+        }
+    }
+
+    /// Counts an acknowledgement. As in Raft, a leader commits only entries of its own term.
+    fn acknowledge(&mut self, id: u8, term: Term, entries: u8) {
+        let size = self.members.len();
+        for leader in 0..size as u8 {
+            let Some(it) = self.leadership(leader).filter(|it| it.term == term) else { continue };
+            it.acknowledged[usize::from(id)] = it.acknowledged[usize::from(id)].max(entries);
+            let holders = it.acknowledged.iter().filter(|&&held| held >= entries).count();
+            if holders > size / 2 && it.log[usize::from(entries - 1)] == term {
+                it.committed = it.committed.max(entries);
+            }
+        }
+    }
+
+    fn stop_leading(&mut self, id: u8) {
+        if let Some(leadership) = self.leadership(id) {
+            leadership.acknowledged = [0; MAX_MEMBERS];
+        }
+        self.member(id).role = Role::Follower;
+    }
+
+    fn enter_term(&mut self, id: u8, term: Term) {
+        if term > self.member(id).disk.term {
+            self.sync(id);
+            self.stop_leading(id);
+            let disk = &mut self.member(id).disk;
+            (disk.term, disk.vote) = (term, None);
+        }
+    }
+
+    fn receive_append(&mut self, id: u8, term: Term, entries: Log) {
+        self.enter_term(id, term);
+        let member = self.member(id);
+        member.role = Role::Follower;
+        if !member.disk.log.holds(entries) {
+            member.disk.log = entries;
+        }
+        self.acknowledge(id, term, entries.len());
+    }
+
+    fn receive_vote_request(&mut self, id: u8, ballot: usize) {
+        let Ballot { term, candidate, log, .. } = self.ballots[ballot];
+        self.enter_term(id, term);
+        let disk = &mut self.member(id).disk;
+        let is_free = disk.vote.is_none_or(|vote| vote == candidate);
+        if is_free && Log(log).rank() >= disk.log.rank() {
+            disk.vote = Some(candidate);
+            self.ballots[ballot].voters |= 1 << id;
+        }
+    }
+
+    /// A vote that was meant for the candidate's previous life counts too.
+    fn has_won(&self, id: u8) -> bool {
+        let term = self.members[usize::from(id)].disk.term;
+        let own = self.ballots.iter().filter(|it| (it.term, it.candidate) == (term, id));
+        self.is_majority(own.fold(1u8 << id, |voters, it| voters | it.voters).count_ones() as usize)
+    }
+
+    fn has_one_leader_a_term(&self) -> bool {
+        self.leaderships.windows(2).all(|pair| pair[0].term != pair[1].term)
+    }
+
+    fn has_lost_nothing(&self) -> bool {
+        self.leaderships.iter().all(|earlier| {
+            let committed = Log(earlier.log).prefix(earlier.committed);
+            let mut later = self.leaderships.iter().filter(|it| it.term > earlier.term);
+            later.all(|later| Log(later.log).holds(committed))
+        })
+    }
+
+    fn has_recovered(&self) -> bool {
+        let all_vote = self.members.iter().all(|member| member.status == Status::Voter);
+        let new_leader_committed = self.leaderships[1..].iter().any(|it| it.committed > 0);
+        all_vote && new_leader_committed && self.left.old_disks + self.left.empty_disks == 0
+    }
+}
+
+impl Search {
+    /// Mirrors `Group::promised` in the old life, and `Group::new` and `recall` in the new.
+    fn restart(&self, state: &mut State, id: u8, found: FoundDisk, keeps_guard: bool) {
+        state.stop_leading(id);
+        let member = &mut state.members[usize::from(id)];
+        let Disk { term, intact, log, .. } = member.disk;
+        let guard = member.status.promised_floor(log.rank()).map(|floor| Promise {
+            bound: RecoveryBound { term: real_term(term), floor },
+            durable: intact.then(|| log.rank()),
+        });
+        match found {
+            FoundDisk::Current => state.left.crashes -= 1,
+            FoundDisk::Old => {
+                member.disk = member.copy.take().expect("the step needs a copy");
+                state.left.old_disks -= 1;
+            }
+            FoundDisk::Empty => {
+                member.disk = Disk::default();
+                state.left.empty_disks -= 1;
+            }
+        }
+        member.boot += 1;
+        let peers = usize::from(self.members - 1);
+        member.round = Some(Arc::new(RecoveryRound::new(member.boot.into(), peers)));
+        member.status = Status::Recovering;
+        if self.without == Some(Without::Recovery) {
+            member.status = Status::Voter;
+        } else if let Some(guard) = guard.filter(|_| keeps_guard && member.disk.term > 0) {
+            member.disk.intact &= !is_old_copy(member.disk.log.rank(), guard);
+            self.accept(state, id, guard.bound);
+        }
+    }
+
+    /// Mirrors `Group::accept`.
+    fn accept(&self, state: &mut State, id: u8, bound: RecoveryBound) {
+        if state.member(id).status == Status::Recovering && self.without != Some(Without::TermBound)
+        {
+            state.enter_term(id, small_term(bound.term));
+            state.member(id).disk.vote.get_or_insert(id);
+        }
+        state.member(id).status = state.member(id).status.with_floor(bound.floor);
+    }
+
+    /// Mirrors `Group::answer_probe`.
+    fn answer_probe(&self, state: &mut State, id: u8, fence: Option<u64>) -> RecoveryResponse {
+        let fence = fence.unwrap_or(0);
+        if self.without != Some(Without::Fence) {
+            state.enter_term(id, small_term(fence));
+        }
+        state.sync(id);
+        let Member { disk, boot, status, .. } = *state.member(id);
+        RecoveryResponse {
+            boot: boot.into(),
+            term: real_term(disk.term).max(fence),
+            last: disk.log.rank(),
+            voter: status == Status::Voter,
+            intact: disk.intact || self.without == Some(Without::IntactFlag),
+        }
+    }
+
+    /// Mirrors `Group::receive_recovery_response`.
+    fn probe(&self, state: &mut State, id: u8, peer: u8) {
+        let fence = state.member(id).round.as_ref().expect("the member is recovering").fence;
+        let response = self.answer_probe(state, peer, fence);
+        let member = state.member(id);
+        let own_log = OwnLog::of(member.disk.intact, member.status, member.disk.log.rank());
+        let round = Arc::make_mut(member.round.as_mut().expect("the member is recovering"));
+        let (peer, responses) = (usize::from(peer - u8::from(peer > id)), round.responses.clone());
+        let mut outcome = round.receive(peer, (round.boot, round.round), response, own_log);
+        if outcome == Outcome::Unconfirmed && self.without == Some(Without::SecondRound) {
+            round.responses = responses;
+            outcome = round.receive(peer, (round.boot, round.round), response, own_log);
+        }
+        match outcome {
+            Outcome::Pending | Outcome::Unconfirmed => {}
+            Outcome::Bounded(bound) => self.accept(state, id, bound),
+            Outcome::NewGroup => {
+                member.disk.intact = true;
+                state.enter_term(id, 1);
+            }
+        }
+    }
+
+    fn steps_of(&self, state: &State, id: u8, mut add: impl FnMut(Step)) {
+        let Member { disk, copy, role, status, ref round, .. } = state.members[usize::from(id)];
+        let left = state.left;
+        if role == Role::Leader {
+            add(Step::Sync);
+            if left.proposals > 0 {
+                add(Step::Propose);
+            }
+        }
+        if role == Role::Candidate && state.has_won(id) {
+            add(Step::Win);
+        }
+        let may_campaign =
+            left.campaigns_early || left.crashes + left.old_disks + left.empty_disks == 0;
+        if status == Status::Voter && left.campaigns > 0 && may_campaign {
+            add(Step::Campaign);
+        }
+        for &Leadership { term, leader, log, .. } in &state.leaderships {
+            if status != Status::Recovering && leader != id && term >= disk.term {
+                for entries in 1..=Log(log).len() {
+                    if left.splits_appends || log[usize::from(entries - 1)] == term {
+                        add(Step::ReceiveAppend { term, entries });
+                    }
+                }
+            }
+        }
+        for (ballot, it) in state.ballots.iter().enumerate() {
+            if it.candidate != id && it.term >= disk.term && status.may_vote_for(Log(it.log).rank())
+            {
+                add(Step::ReceiveVoteRequest { ballot });
+            }
+        }
+
+        if let Some(round) = round {
+            // To ask a peer twice in a round is no different from asking only the second time.
+            for peer in round.peers(|response| response.is_none()).map(|peer| peer as u8) {
+                if peer > 0 || !left.silences_a_peer {
+                    add(Step::Probe { peer: peer + u8::from(peer >= id) });
+                }
+            }
+            if round.fence.is_some() {
+                add(Step::TimeOutRound { may_fence: false });
+            }
+            if left.fences > 0 && round.voter_quorum().is_some() {
+                add(Step::TimeOutRound { may_fence: true });
+            }
+        }
+
+        for keeps_guard in [false, true] {
+            if left.crashes > 0 {
+                add(Step::Restart { found: FoundDisk::Current, keeps_guard });
+            }
+            if copy.is_some() {
+                add(Step::Restart { found: FoundDisk::Old, keeps_guard });
+            }
+        }
+        if left.empty_disks > 0 {
+            add(Step::Restart { found: FoundDisk::Empty, keeps_guard: false });
+        }
+        if copy.is_some_and(|copy| copy != disk) {
+            add(Step::CopyDisk);
+        }
+    }
+}
+
+impl Model for Search {
+    type State = State;
+    /// A member, and what it does.
+    type Action = (u8, Step);
+
+    /// Member 0 leads. The followers are alike, so it is enough to choose whether the leader is
+    /// among the members whose disks will be restored.
+    fn init_states(&self) -> Vec<State> {
+        let disk = Disk { term: 1, vote: Some(0), intact: true, log: Log::default().with(1) };
+        let mut acknowledged = [0; MAX_MEMBERS];
+        acknowledged[..usize::from(self.members)].fill(1);
+        let first = Leadership { term: 1, leader: 0, log: disk.log.0, acknowledged, committed: 1 };
+        let state = |first_victim: u8| {
+            let victims = first_victim..first_victim + self.budget.old_disks;
+            let member = |id| Member {
+                disk,
+                copy: victims.contains(&id).then_some(disk),
+                boot: 1,
+                role: if id == 0 { Role::Leader } else { Role::Follower },
+                status: Status::Voter,
+                round: None,
+            };
+            let members = (0..self.members).map(member).collect();
+            State { members, leaderships: vec![first], ballots: Vec::new(), left: self.budget }
+        };
+        vec![state(0), state(1)]
+    }
+
+    fn actions(&self, state: &State, actions: &mut Vec<(u8, Step)>) {
+        for id in 0..self.members {
+            self.steps_of(state, id, |step| actions.push((id, step)));
+        }
+    }
+
+    fn next_state(&self, before: &State, (id, step): (u8, Step)) -> Option<State> {
+        let mut state = before.clone();
+        let disk = state.member(id).disk;
+        match step {
+            Step::Propose => {
+                state.left.proposals -= 1;
+                let leadership = state.leadership(id)?;
+                leadership.log = Log(leadership.log).with(disk.term).0;
+            }
+            Step::Sync => state.sync(id),
+            Step::ReceiveAppend { term, entries } => {
+                let log = Log(state.leaderships.iter().find(|it| it.term == term)?.log);
+                state.receive_append(id, term, log.prefix(entries));
+            }
+            Step::Campaign => {
+                state.left.campaigns -= 1;
+                state.enter_term(id, disk.term + 1);
+                let member = state.member(id);
+                (member.role, member.disk.vote) = (Role::Candidate, Some(id));
+                let Disk { term, log, .. } = member.disk;
+                state.ballots.push(Ballot { term, candidate: id, log: log.0, voters: 0 });
+            }
+            Step::ReceiveVoteRequest { ballot } => state.receive_vote_request(id, ballot),
+            Step::Win => {
+                state.member(id).role = Role::Leader;
+                state.leaderships.push(Leadership {
+                    term: disk.term,
+                    leader: id,
+                    log: disk.log.with(disk.term).0,
+                    acknowledged: [0; MAX_MEMBERS],
+                    committed: 0,
+                });
+            }
+            Step::CopyDisk => state.member(id).copy = Some(disk),
+            Step::Restart { found, keeps_guard } => {
+                self.restart(&mut state, id, found, keeps_guard)
+            }
+            Step::Probe { peer } => self.probe(&mut state, id, peer),
+            Step::TimeOutRound { may_fence } => {
+                state.left.fences -= u8::from(may_fence);
+                Arc::make_mut(state.member(id).round.as_mut()?).time_out(may_fence);
+            }
+        }
+
+        // Mirrors the end of `Group::advance`.
+        let member = state.member(id);
+        member.status = member.status.with_synced_log(member.disk.log.rank());
+        if member.status == Status::Voter {
+            (member.disk.intact, member.round) = (true, None);
+        } else if member.status != Status::Recovering && !self.budget.lowers_floors {
+            member.round = None;
+        }
+        // No response outlives its round here, so rounds need no numbers. That keeps states finite.
+        if let Some(round) = member.round.as_mut().filter(|round| round.round > 0) {
+            Arc::make_mut(round).round = 0;
+        }
+        state.leaderships.sort_unstable();
+        state.ballots.sort_unstable();
+        (state != *before).then_some(state)
+    }
+
+    fn properties(&self) -> Vec<Property<Self>> {
+        vec![
+            Property::always(ONE_LEADER, |_, state: &State| state.has_one_leader_a_term()),
+            Property::always(NOTHING_LOST, |_, state: &State| state.has_lost_nothing()),
+            Property::sometimes(RECOVERS, |_, state: &State| state.has_recovered()),
+        ]
+    }
+}
+
+/// Searches every state, and fails with the steps that break an invariant, if there are any.
+fn assert_safe(members: u8, budget: Budget) {
+    let checker = Search { members, budget, without: None }.checker().threads(2);
+    let checker = checker.finish_when(HasDiscoveries::AnyFailures).spawn_bfs().join();
+    println!("{members} members, {budget:?}: {} states", checker.unique_state_count());
+    checker.assert_no_discovery(ONE_LEADER);
+    checker.assert_no_discovery(NOTHING_LOST);
+    checker.assert_any_discovery(RECOVERS);
+}
+
+/// Demands a counterexample once the safeguard is gone, and prints the shortest.
+fn assert_broken(members: u8, budget: Budget, without: Without, invariant: &'static str) {
+    let checker = Search { members, budget, without: Some(without) }.checker();
+    let checker = checker.finish_when(HasDiscoveries::AnyOf([invariant].into())).spawn_bfs().join();
+    println!("without {without:?}, it is false that {invariant}:");
+    for (member, step) in checker.assert_any_discovery(invariant).into_actions() {
+        println!("  member {member}: {step:?}");
+    }
+}
+
+const OLD_DISK: Budget = Budget {
+    proposals: 1,
+    campaigns: 1,
+    crashes: 0,
+    old_disks: 1,
+    empty_disks: 0,
+    fences: 0,
+    lowers_floors: true,
+    splits_appends: true,
+    campaigns_early: true,
+    silences_a_peer: false,
+};
+const EMPTY_DISK: Budget = Budget { old_disks: 0, empty_disks: 1, ..OLD_DISK };
+
+// With more faults, the ordinary tests leave out some kinds of step, so as to finish in seconds.
+const NARROW: Budget =
+    Budget { lowers_floors: false, splits_appends: false, campaigns_early: false, ..OLD_DISK };
+const OLD_DISK_AND_RIVALS: Budget =
+    Budget { proposals: 0, campaigns: 2, campaigns_early: true, ..NARROW };
+const OLD_DISK_AND_CRASH: Budget = Budget { crashes: 1, ..NARROW };
+const OLD_AND_EMPTY_DISKS: Budget = Budget { empty_disks: 1, ..NARROW };
+const OLD_DISK_AND_FENCE: Budget = Budget { fences: 1, silences_a_peer: true, ..NARROW };
+
+#[test]
+fn a_member_with_an_old_disk_must_not_vote_at_once() {
+    assert_safe(3, OLD_DISK);
+    assert_broken(3, OLD_DISK, Without::Recovery, NOTHING_LOST);
+}
+
+#[test]
+fn a_member_with_an_empty_disk_must_not_vote_at_once() {
+    assert_safe(3, EMPTY_DISK);
+    assert_broken(3, EMPTY_DISK, Without::Recovery, NOTHING_LOST);
+}
+
+#[test]
+fn a_member_must_treat_the_recovered_term_as_voted_in() {
+    assert_safe(3, OLD_DISK_AND_RIVALS);
+    assert_broken(3, OLD_DISK_AND_RIVALS, Without::TermBound, ONE_LEADER);
+}
+
+#[test]
+fn an_empty_member_must_not_count_as_a_recovery_peer() {
+    assert_safe(3, OLD_AND_EMPTY_DISKS);
+    assert_broken(3, OLD_AND_EMPTY_DISKS, Without::IntactFlag, NOTHING_LOST);
+}
+
+#[test]
+fn recovery_needs_two_rounds() {
+    assert_safe(3, OLD_DISK_AND_CRASH);
+    assert_broken(3, OLD_DISK_AND_CRASH, Without::SecondRound, NOTHING_LOST);
+}
+
+#[test]
+#[ignore = "searches millions of states"]
+fn a_silent_leader_must_be_fenced_in_a_group_of_five() {
+    assert_safe(5, OLD_DISK_AND_FENCE);
+    assert_broken(5, OLD_DISK_AND_FENCE, Without::Fence, NOTHING_LOST);
+}
+
+#[test]
+#[ignore = "searches millions of states"]
+fn a_group_survives_a_crash_and_an_old_disk_with_every_kind_of_step() {
+    assert_safe(3, Budget { crashes: 1, ..OLD_DISK });
+}
+
+#[test]
+#[ignore = "searches millions of states"]
+fn a_group_survives_an_old_and_an_empty_disk_with_every_kind_of_step() {
+    assert_safe(3, Budget { empty_disks: 1, ..OLD_DISK });
+}
+
+#[test]
+#[ignore = "searches millions of states"]
+fn a_group_survives_an_old_disk_and_two_elections_with_every_kind_of_step() {
+    assert_safe(3, Budget { campaigns: 2, ..OLD_DISK });
+}
