@@ -1,0 +1,338 @@
+//! Runs the golden scripts in `tests/scripts` on real groups, with a scripted network and disks.
+//!
+//! Members are named A, B, C and so on. The commands are:
+//!
+//! | Command | Effect |
+//! |---|---|
+//! | `found N` | starts a new group of N members, and waits until A leads |
+//! | `propose A DATA` | appends an entry at the leader |
+//! | `run MS` | lets that many milliseconds pass |
+//! | `stop A`, `start A` | kills a process, and starts it again on its disk and its rollback guard |
+//! | `reboot A` | loses a stopped member's rollback guard |
+//! | `copy_disk A`, `restore_disk A`, `empty_disk A` | changes a stopped member's disk |
+//! | `isolate A`, `heal` | loses all messages to and from a member, and ends that |
+//! | `status` | prints each member's state and log |
+//!
+//! Messages and syncs take no time. The output leaves out heartbeats, and any message that repeats
+//! an earlier one of the same command. An entry is shown as `index@term`, and a term of a later
+//! generation as `generation.count`. A command in parentheses prints nothing.
+//!
+//! After a deliberate change, run the tests with `UPDATE_GOLDENFILES=1` and read the difference.
+
+use std::{collections::VecDeque, error::Error, time::Duration};
+
+use goldenscript::{Command, Context, Runner};
+use lockstep_consensus::{Environment, Group, generation_of};
+use lockstep_model::{
+    Counters, LaneId, NodeId, Settings, Time, Zone,
+    message::{Consensus, RaftKind, RaftMessage},
+    store::{Entry, LogId, LogWrite, Promise, StoredLog},
+    tuning::{ConsensusTuning, Tuning},
+};
+
+/// One life of a member's process.
+struct Process {
+    me: NodeId,
+    boot: u64,
+    now: Time,
+    outbox: Vec<(NodeId, Consensus)>,
+    writes: VecDeque<LogWrite>,
+    counters: Counters,
+}
+
+impl Environment for Process {
+    fn me(&self) -> NodeId {
+        self.me
+    }
+
+    fn boot(&self) -> u64 {
+        self.boot
+    }
+
+    fn tuning(&self) -> ConsensusTuning {
+        Tuning::derive(&Settings::default()).expect("the defaults are valid").consensus
+    }
+
+    fn disks_never_restored(&self) -> bool {
+        false
+    }
+
+    fn now(&self) -> Time {
+        self.now
+    }
+
+    fn send(&mut self, to: NodeId, _: LogId, message: Consensus) {
+        self.outbox.push((to, message));
+    }
+
+    fn write(&mut self, write: LogWrite) {
+        self.writes.push_back(write);
+    }
+
+    /// Every member is polled in every millisecond.
+    fn wake_by(&mut self, _: Time) {}
+
+    fn counters(&mut self) -> &mut Counters {
+        &mut self.counters
+    }
+}
+
+#[derive(Default)]
+struct Machine {
+    running: Option<(Group, Process)>,
+    disk: StoredLog,
+    disk_copy: StoredLog,
+    guard: Option<Promise>,
+    boots: u64,
+    isolated: bool,
+    /// The role that was last printed.
+    role: &'static str,
+}
+
+#[derive(Default)]
+struct World {
+    machines: Vec<Machine>,
+    now: Time,
+    network: VecDeque<(usize, usize, Consensus)>,
+    output: Vec<String>,
+}
+
+impl World {
+    fn nodes(&self) -> Vec<NodeId> {
+        let node = |index| NodeId::Sequencer(LaneId(index as _), Zone::ALL[0]);
+        (0..self.machines.len()).map(node).collect()
+    }
+
+    fn start(&mut self, member: usize) {
+        let nodes = self.nodes();
+        let machine = &mut self.machines[member];
+        machine.boots += 1;
+        let mut process = Process {
+            me: nodes[member],
+            boot: machine.boots,
+            now: self.now,
+            outbox: Vec::new(),
+            writes: VecDeque::new(),
+            counters: Counters::default(),
+        };
+        let mut group = Group::new(LogId::Epochs, nodes, 0, machine.disk.clone(), false, &process);
+        group.recall(machine.guard, &mut process);
+        (machine.running, machine.role) = (Some((group, process)), "");
+        self.act(member, |_, _| {});
+    }
+
+    /// Calls a member's group, and then does what a driver would: sends, writes and syncs.
+    fn act(&mut self, member: usize, call: impl FnOnce(&mut Group, &mut Process)) {
+        let (nodes, me) = (self.nodes(), name(member));
+        let Some((mut group, mut process)) = self.machines[member].running.take() else { return };
+        process.now = self.now;
+        call(&mut group, &mut process);
+        loop {
+            self.machines[member].guard = group.promised();
+            if self.machines[member].role != role(&group) {
+                self.machines[member].role = role(&group);
+                self.output.push(format!("{me} is now {}", role(&group)));
+            }
+            for (to, message) in process.outbox.drain(..) {
+                let to = nodes.iter().position(|&node| node == to).expect("a member");
+                self.send(member, to, message);
+            }
+            let Some(write) = process.writes.pop_front() else { break };
+            self.machines[member].disk.apply(&write);
+            self.output.push(format!("{me} syncs {}", describe_write(&write)));
+            group.synced(&mut process);
+        }
+        self.machines[member].running = Some((group, process));
+    }
+
+    fn send(&mut self, from: usize, to: usize, message: Consensus) {
+        let (sender, receiver) = (&self.machines[from], &self.machines[to]);
+        let arrives = !sender.isolated && !receiver.isolated && receiver.running.is_some();
+        if let Some(text) = describe(&message) {
+            let (arrow, fate) = if arrives { ("->", "") } else { ("-x", " (lost)") };
+            let line = format!("  {} {arrow} {}  {text}{fate}", name(from), name(to));
+            if !self.output.contains(&line) {
+                self.output.push(line);
+            }
+        }
+        if arrives {
+            self.network.push_back((from, to, message));
+        }
+    }
+
+    fn deliver_all(&mut self) {
+        while let Some((from, to, message)) = self.network.pop_front() {
+            let from = self.nodes()[from];
+            self.act(to, |group, process| group.receive(from, message, process));
+        }
+    }
+
+    fn pass_time(&mut self, millis: u64) {
+        for _ in 0..millis {
+            self.now = self.now + Duration::from_millis(1);
+            for member in 0..self.machines.len() {
+                self.act(member, |group, process| {
+                    // An idle group would only make the scripts wait longer.
+                    group.set_busy(process.now);
+                    group.poll(process);
+                });
+                self.deliver_all();
+            }
+        }
+    }
+
+    fn print_status(&mut self) {
+        for (member, Machine { running, disk, .. }) in self.machines.iter().enumerate() {
+            let role = running.as_ref().map_or("stopped", |(group, _)| role(group));
+            let (me, term, log) = (name(member), term(disk.vote.term), entries(&disk.entries));
+            self.output.push(format!("{me}: {role:<11} term={term} log={log}"));
+        }
+    }
+}
+
+impl Runner for World {
+    type Command = Command;
+
+    fn run(&mut self, command: &Command, _: &Context) -> Result<String, Box<dyn Error>> {
+        let mut args = command.consume_args();
+        let (first, second) = (args.next_pos().unwrap_or(""), args.next_pos().unwrap_or(""));
+        args.reject_next()?;
+        let member = (0..self.machines.len()).find(|&member| name(member).to_string() == first);
+        match (command.name.as_str(), member) {
+            ("found", None) => {
+                self.machines.resize_with(first.parse()?, Machine::default);
+                (0..self.machines.len()).for_each(|member| self.start(member));
+                self.pass_time(200);
+                self.output.clear();
+                self.print_status();
+            }
+            ("run", None) => self.pass_time(first.parse()?),
+            ("status", None) => self.print_status(),
+            ("heal", None) => self.machines.iter_mut().for_each(|it| it.isolated = false),
+            ("propose", Some(member)) => {
+                self.act(member, |group, process| group.propose(second.into(), process));
+                self.deliver_all();
+            }
+            ("start", Some(member)) => self.start(member),
+            (name, Some(member)) => {
+                let machine = &mut self.machines[member];
+                match name {
+                    "stop" => machine.running = None,
+                    "reboot" => machine.guard = None,
+                    "isolate" => machine.isolated = true,
+                    "copy_disk" => machine.disk_copy = machine.disk.clone(),
+                    "restore_disk" => machine.disk = machine.disk_copy.clone(),
+                    "empty_disk" => machine.disk = StoredLog::default(),
+                    _ => return Err(format!("unknown command: {command}").into()),
+                }
+            }
+            _ => return Err(format!("unknown command or member: {command}").into()),
+        }
+        Ok(self.output.drain(..).map(|line| line + "\n").collect())
+    }
+}
+
+fn name(member: usize) -> char {
+    char::from(b'A' + member as u8)
+}
+
+fn role(group: &Group) -> &'static str {
+    match group.promised() {
+        None => "recovering",
+        Some(_) if group.is_leader() => "leader",
+        Some(_) if group.is_voter() => "voter",
+        Some(_) => "catching up",
+    }
+}
+
+fn term(term: u64) -> String {
+    match generation_of(term) {
+        0 => term.to_string(),
+        generation => format!("{generation}.{}", term as u32),
+    }
+}
+
+fn position((entry_term, index): (u64, u64)) -> String {
+    format!("{index}@{}", term(entry_term))
+}
+
+fn entries(entries: &[Entry]) -> String {
+    let entry = |Entry { index, term, data }: &Entry| {
+        format!("{} {}", position((*term, *index)), String::from_utf8_lossy(data)).trim().to_owned()
+    };
+    format!("[{}]", entries.iter().map(entry).collect::<Vec<_>>().join(", "))
+}
+
+fn describe_write(write: &LogWrite) -> String {
+    let vote = write.vote.map(|vote| {
+        let choice = vote.member.checked_sub(1).map_or('-', |member| name(member as usize));
+        format!("term={} vote={choice} intact={}", term(vote.term), vote.intact)
+    });
+    let appended = (!write.entries.is_empty()).then(|| entries(&write.entries));
+    vote.into_iter().chain(appended).collect::<Vec<_>>().join(" ")
+}
+
+/// `None` for a heartbeat or its response.
+fn describe(message: &Consensus) -> Option<String> {
+    Some(match message {
+        Consensus::Probe { round, fence: None, .. } => format!("Probe round={round}"),
+        Consensus::Probe { round, fence: Some(fence), .. } => {
+            format!("Probe round={round} fence={}", term(*fence))
+        }
+        Consensus::RecoveryResponse { round, response: it, .. } => format!(
+            "RecoveryResponse round={round} boot={} term={} last={} voter={} intact={}",
+            it.boot,
+            term(it.term),
+            position(it.last),
+            it.voter,
+            it.intact
+        ),
+        Consensus::Resign { term: resigned } => format!("Resign term={}", term(*resigned)),
+        Consensus::Raft(message) => {
+            let RaftMessage { kind, log_term, index, commit, reject, .. } = *message;
+            let details = match kind {
+                RaftKind::Heartbeat | RaftKind::HeartbeatResponse => return None,
+                _ if reject.is_some() => "refused".into(),
+                RaftKind::PreVote | RaftKind::Vote => {
+                    format!("last={}", position((log_term, index)))
+                }
+                RaftKind::PreVoteResponse | RaftKind::VoteResponse => "granted".into(),
+                RaftKind::Append | RaftKind::Snapshot(_) => {
+                    let (after, entries) = (position((log_term, index)), entries(&message.entries));
+                    format!("after={after} commit={commit} {entries}")
+                }
+                RaftKind::AppendResponse => format!("holds={index}"),
+            };
+            format!("{kind:?} term={} {details}", term(message.term))
+        }
+    })
+}
+
+fn run_script(name: &str) {
+    goldenscript::run(&mut World::default(), format!("tests/scripts/{name}")).expect("a script");
+}
+
+#[test]
+fn election() {
+    run_script("election");
+}
+
+#[test]
+fn old_disk() {
+    run_script("old_disk");
+}
+
+#[test]
+fn empty_disk() {
+    run_script("empty_disk");
+}
+
+#[test]
+fn rollback_guard() {
+    run_script("rollback_guard");
+}
+
+#[test]
+fn fence() {
+    run_script("fence");
+}
