@@ -1,17 +1,18 @@
 //! The Raft library joined to a disk whose writes finish later.
 //!
 //! A vote or an acknowledgement is a promise that must survive a crash, but waiting for each sync
-//! would stop the node. So the log in memory runs ahead of the disk. Each write joins a queue, and a
-//! message that makes a promise waits behind the newest write in that queue. A leader's appends
-//! promise nothing about its own disk, so they leave at once, and the leader counts itself towards a
-//! majority only when its own write has synced.
+//! would stop the node. So the log in memory runs ahead of the disk. Each write joins a queue, and
+//! a message that makes a promise waits behind the newest write in that queue. A leader's appends
+//! promise nothing about its own disk, so they leave at once, and the leader counts itself towards
+//! a majority only when its own write has synced.
 //!
 //! Invariants, asserted here:
 //!
 //! - The stored term never goes back, and a vote is never changed within its term.
 //! - The commit index never goes back, and no committed entry is replaced, except across
 //!   [`DurableRaft::restart_in`].
-//! - No vote, request for votes or acknowledgement leaves before the write that backs it has synced.
+//! - No vote, request for votes or acknowledgement leaves before the write that backs it has
+//!   synced.
 
 use std::{collections::VecDeque, time::Duration};
 

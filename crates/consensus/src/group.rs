@@ -2,8 +2,8 @@
 //!
 //! The Raft library is never ticked. [`Group::poll`] tells the library when to campaign and when to
 //! send heartbeats, and [`Group::receive`] decides which messages the library may see. That filter
-//! is how recovery is enforced: the library never sees a request for a vote that the member must not
-//! grant. Every change to the library's state is followed by `advance`, which carries out the
+//! is how recovery is enforced: the library never sees a request for a vote that the member must
+//! not grant. Every change to the library's state is followed by `advance`, which carries out the
 //! writes and messages that the change calls for.
 //!
 //! Invariants, asserted here:

@@ -45,8 +45,8 @@
 //! - **An operator,** who knows that a disk was not restored: `lockstep recover`, `--trust-disk`
 //!   or the setting `disks_never_restored`.
 //!
-//! Without any of these the member waits. In the story above, A and B wait for C: the group gives up
-//! availability rather than lose the trade.
+//! Without any of these the member waits. In the story above, A and B wait for C: the group gives
+//! up availability rather than lose the trade.
 //!
 //! # What else is added
 //!

@@ -1,8 +1,8 @@
 //! Translation between the Raft library's messages and Lockstep's.
 //!
-//! Raft's messages travel in Lockstep's own format, so the library's protobuf decoder never sees the
-//! network, and a peer cannot send the kinds of message that Lockstep does not use, such as a change
-//! of membership. The translation changes one thing: only an append carries a commit index.
+//! Raft's messages travel in Lockstep's own format, so the library's protobuf decoder never sees
+//! the network, and a peer cannot send the kinds of message that Lockstep does not use, such as a
+//! change of membership. The translation changes one thing: only an append carries a commit index.
 
 use lockstep_model::{
     codec,

@@ -7,7 +7,7 @@
 //! | `found N` | starts a new group of N members, and waits until A leads |
 //! | `propose A DATA` | appends an entry at the leader |
 //! | `run MS` | lets that many milliseconds pass |
-//! | `stop A`, `start A` | kills a process, and starts it again on its disk and its rollback guard |
+//! | `stop A`, `start A` | kills a process, and starts it on its disk and rollback guard |
 //! | `reboot A` | loses a stopped member's rollback guard |
 //! | `copy_disk A`, `restore_disk A`, `empty_disk A` | changes a stopped member's disk |
 //! | `isolate A`, `heal` | loses all messages to and from a member, and ends that |
