@@ -21,7 +21,8 @@ use lockstep_model::{
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    schedule::{Holding, Scheduler, SentLog, Sums, Task},
+    exchange::{Holding, SentLog},
+    schedule::{Scheduler, Sums, Task},
     state::{CheckpointNumber, Records, WriteBuffer, layout},
 };
 
@@ -108,8 +109,8 @@ impl Summary {
 impl Checkpoint {
     pub fn take(scheduler: &mut Scheduler) -> Checkpoint {
         let summary = scheduler.summary();
-        (scheduler.performer.inbox.used_bytes, scheduler.slice_bytes) = (0, 0);
-        let state = &mut scheduler.performer.state;
+        (scheduler.exchange_mut().inbox.used_bytes, scheduler.slice_bytes) = (0, 0);
+        let state = scheduler.state_mut();
         let (write_buffer, checkpoint_number) = state.cache.take_write_buffer();
         let (records, record_quartiles) = (state.records.take_changes(), state.records.quartiles());
         Checkpoint { checkpoint_number, summary, write_buffer, records, record_quartiles }

@@ -9,6 +9,7 @@
 
 mod checkpoint;
 mod context;
+mod exchange;
 mod job;
 mod recon;
 mod repair;

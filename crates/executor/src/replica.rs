@@ -181,23 +181,22 @@ impl Replica {
             Phase::Stateless => status.notes.push("has no state: looking for a donor".into()),
             Phase::Fetching(fetch) => status.notes.push(fetch.progress()),
             Phase::Running(running) => {
-                let (impediment, performer) =
-                    (running.impediment(now), &running.scheduler.performer);
+                let (impediment, state) = (running.impediment(now), running.scheduler.state());
                 status.serving = impediment.is_none() && !self.draining;
                 status.complete = running.scheduler.hash_history.complete();
                 status.checkpointed = running.watermark.through;
                 status.received = Some(running.received());
                 status.lag_epochs = running.lag_epochs(now);
                 status.hash_disputes = running.audit.notes().count() as u64;
-                status.cache_bytes = performer.state.cache.bytes() as u64;
-                status.record_bytes = performer.state.records.bytes() as u64;
-                let quota_use = performer.state.records.quota_use();
+                status.cache_bytes = state.cache.bytes() as u64;
+                status.record_bytes = state.records.bytes() as u64;
+                let quota_use = state.records.quota_use();
                 let percent = quota_use.map(|(_, percent)| percent as u64).max().unwrap_or(0);
                 status.record_quota_percent = percent;
                 status.notes.extend((percent >= RECORD_QUOTA_WARNING_PERCENT).then(|| {
                     format!("a token has used {percent}% of its quota of idempotency records")
                 }));
-                status.sent_log_bytes = performer.sent_log.bytes() as u64;
+                status.sent_log_bytes = running.scheduler.exchange().sent_log.bytes() as u64;
                 status.notes.extend(impediment.into_iter().chain(running.audit.notes()));
             }
         }

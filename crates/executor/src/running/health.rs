@@ -14,7 +14,7 @@ impl Running {
     /// checkpoint, which could otherwise be one of the two that the partition's watermark rests on.
     pub fn is_stranded(&self) -> bool {
         self.subscription.received() < self.gone_through
-            || self.gone_row_set.is_some_and(|id| self.scheduler.performer.inbox.awaits(id))
+            || self.gone_row_set.is_some_and(|id| self.scheduler.exchange().inbox.awaits(id))
     }
 
     pub fn lag_epochs(&self, now: Time) -> u64 {
@@ -55,11 +55,12 @@ impl Running {
         if self.audit.is_mute(now) || !self.subscription.is_current(self.admitted(), now) {
             return Some(HealthIssue::Unavailable);
         }
-        let (performer, room) = (&self.scheduler.performer, context.settings.memory.sent_log_bytes);
-        let full = performer.sent_log.full(room, context.topology);
-        let records = performer.state.records.quota_use().filter(|&(_, percent)| percent >= 100);
+        let (exchange, room) = (self.scheduler.exchange(), context.settings.memory.sent_log_bytes);
+        let full = exchange.sent_log.full(room, context.topology);
+        let records =
+            self.scheduler.state().records.quota_use().filter(|&(_, percent)| percent >= 100);
         let over_quota: Vec<_> = (records.map(|(tenant, _)| (Quota::Records, tenant)))
-            .chain(performer.senders.over_quota(room).map(|tenant| (Quota::Loans, tenant)))
+            .chain(exchange.senders.over_quota(room).map(|tenant| (Quota::Loans, tenant)))
             .collect();
         let is_troubled = !stuck.is_empty() || !full.is_empty() || !over_quota.is_empty();
         is_troubled.then_some(HealthIssue::Partial { stuck, full, over_quota })

@@ -25,9 +25,9 @@ impl Running {
                 self.subscription.receive(from.zone(), feed, context)
             }
             Message::Down(Down::Watermarks(watermarks)) => {
-                let performer = &mut self.scheduler.performer;
-                performer.sent_log.trim(&watermarks);
-                performer.senders.scale_to(performer.sent_log.bytes());
+                let exchange = self.scheduler.exchange_mut();
+                exchange.sent_log.trim(&watermarks);
+                exchange.senders.scale_to(exchange.sent_log.bytes());
                 if let Some(own) = watermarks.get(context.partition.index()) {
                     self.released = self.released.union(own);
                 }
@@ -87,19 +87,20 @@ impl Running {
                 self.scheduler.receive_row_sets(&row_sets);
                 if let Some(fragment) = fragment {
                     context.counters.count(Event::RowSetFragments);
-                    let (wanted, inbox) = (vec![fragment.id], &mut self.scheduler.performer.inbox);
+                    let (wanted, inbox) =
+                        (vec![fragment.id], &mut self.scheduler.exchange_mut().inbox);
                     if let Some(offset) = inbox.receive_fragment(fragment, context.now) {
                         self.relay(from, via, Relayed::WantRowSets { wanted, offset }, context);
                     }
                 }
-                if gone.is_some_and(|id| self.scheduler.performer.inbox.awaits(id)) {
+                if gone.is_some_and(|id| self.scheduler.exchange().inbox.awaits(id)) {
                     context.counters.count(Event::RowSetsGone);
                     self.gone_row_set = gone;
                 }
             }
             _ if self.audit.is_mute(context.now) => {}
             (Relayed::WantRowSets { wanted, offset }, NodeId::Replica(partition, _)) => {
-                let sent_log = &self.scheduler.performer.sent_log;
+                let sent_log = &self.scheduler.exchange().sent_log;
                 let (row_sets, gone) = sent_log.find(partition, &wanted);
                 let fragment = sent_log.find_fragment(partition, &wanted, offset);
                 if gone.is_some() || fragment.is_some() || !row_sets.is_empty() {

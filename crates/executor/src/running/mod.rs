@@ -116,7 +116,7 @@ impl Running {
                 context
                     .counters
                     .add(Event::CheckpointedMidEpoch, usize::from(!watermark.open.is_empty()));
-                self.scheduler.performer.state.cache.checkpointed(checkpoint_number);
+                self.scheduler.state_mut().cache.checkpointed(checkpoint_number);
                 (self.watermark, self.checkpointing) = (watermark, false);
                 if let Some((summary, view)) = offer {
                     if self.scrub == Scrub::Wanted {
@@ -186,7 +186,7 @@ impl Running {
             && !self.scheduler.is_crowded()
         {
             let left = self.scheduler.locals_left();
-            if left > FEW_LOCALS && !self.scheduler.performer.outgoing.row_sets.is_empty() {
+            if left > FEW_LOCALS && !self.scheduler.outgoing().row_sets.is_empty() {
                 break;
             } else if left > 0 {
                 admitted += self.scheduler.admit_locals(ADMITTED_PER_TURN, turn);
@@ -216,13 +216,12 @@ impl Running {
                 continue;
             }
             let (topology, partition) = (context.topology, context.partition);
-            let performer = &mut self.scheduler.performer;
-            if performer.outgoing.is_due() {
+            if self.scheduler.outgoing().is_due() {
                 context.wake_by(context.now);
                 self.recon_queries.push_back((to, came, recon_query));
                 continue;
             }
-            let state = &mut performer.state;
+            let state = self.scheduler.state_mut();
             match recon::advance(
                 &mut recon_query,
                 state,
@@ -231,7 +230,7 @@ impl Running {
                 &mut *context.runtime,
             ) {
                 Ok(()) => {
-                    performer.outgoing.charge(recon_query.allowance.raised_by(2));
+                    self.scheduler.outgoing_mut().charge(recon_query.allowance.raised_by(2));
                     self.relay(to, to.zone(), Relayed::ReconQuery(recon_query), context);
                 }
                 Err(loads) => {
@@ -243,7 +242,7 @@ impl Running {
     }
 
     fn send_results(&mut self, context: &mut Context) {
-        let outgoing = std::mem::take(&mut self.scheduler.performer.outgoing);
+        let outgoing = std::mem::take(self.scheduler.outgoing_mut());
         if self.audit.is_mute(context.now) {
             return;
         }
@@ -272,7 +271,7 @@ impl Running {
             return;
         }
         self.oldest_open_when_asked = oldest_open;
-        let overdue = self.scheduler.performer.inbox.take_overdue(oldest_open, now);
+        let overdue = self.scheduler.exchange_mut().inbox.take_overdue(oldest_open, now);
         for ((from, attempt, offset), wanted) in overdue {
             let (zone, via) = (
                 context.me.zone().plus(attempt),
@@ -292,6 +291,7 @@ impl Running {
             let health_issue = self.health_issue(context);
             if let Some(cycle) = self
                 .scheduler
+                .exchange_mut()
                 .cycles
                 .take(now)
                 .filter(|_| health_issue != Some(HealthIssue::Unavailable))
@@ -300,7 +300,7 @@ impl Running {
             }
             self.subscription.set_health_issue(health_issue);
             self.scheduler.expire(&mut context.counters);
-            self.scheduler.performer.inbox.renewals.forget_old(now);
+            self.scheduler.exchange_mut().inbox.renewals.forget_old(now);
             self.donor.forget_abandoned(now);
         }
         if self.scheduler.unfinished() > 0 || self.subscription.is_troubled() {
@@ -320,15 +320,14 @@ impl Running {
         if self.checkpointing {
             return;
         }
-        let (settings, cache) = (&context.settings, &self.scheduler.performer.state.cache);
+        let (settings, cache) = (&context.settings, &self.scheduler.state().cache);
         // Written rows cannot be evicted, so a small cache needs them stored sooner.
         let max_bytes = settings.memory.checkpoint_bytes.min(settings.memory.cache_bytes / 8);
         // Lenders, sequencers and this replica each hold a copy of something until it is stored.
-        let performer = &self.scheduler.performer;
         let copied_bytes = [
-            performer.inbox.used_bytes,
+            self.scheduler.exchange().inbox.used_bytes,
             self.scheduler.slice_bytes,
-            performer.state.records.unstored_bytes(),
+            self.scheduler.state().records.unstored_bytes(),
         ];
         // Siblings write the same, and would otherwise all get there at the same moment.
         let staggered = |bytes: usize| bytes / 16 * [16, 13, 10][context.me.zone().index()];

@@ -5,32 +5,25 @@
 //! them all. Tasks that conflict therefore run in log order, and the rest in any order, which gives
 //! the same state as the serial run.
 
-mod cycles;
 mod hash_history;
-mod inbox;
 mod loads;
 mod locks;
 mod perform;
-mod renewals;
-mod sent_log;
 mod stuck;
 mod task;
 
 use std::collections::VecDeque;
 
-use cycles::Cycles;
 use hash_history::HashHistory;
 pub use hash_history::{NoHash, Sums};
-pub use inbox::Holding;
-use inbox::Inbox;
 use loads::Loads;
 use locks::{Claims, Kind, Lock, Locks};
 use lockstep_model::{
     Counters, Event, LogTime, Memory, Runtime, Settings, StateHash, Time, Topology, log::Stamp,
     message::Slices, tuning::Tuning,
 };
-use perform::{Need, Performer};
-pub use sent_log::SentLog;
+use perform::Performer;
+pub use perform::{Need, Outgoing};
 use slab::Slab;
 use smallvec::SmallVec;
 use stuck::Stuck;
@@ -39,6 +32,7 @@ use task::{Duty, Locals};
 
 use crate::{
     checkpoint::Summary,
+    exchange::Exchange,
     state::{Cache, Records, State},
 };
 
@@ -49,9 +43,8 @@ const WARMED_TOGETHER: usize = 32;
 pub struct TaskId(usize);
 
 pub struct Scheduler {
-    pub performer: Performer,
+    performer: Performer,
     pub hash_history: HashHistory,
-    pub cycles: Cycles,
     admitted: Stamp,
     time: LogTime,
     /// The rest of the last slice. These count as admitted, but have not asked for their locks.
@@ -110,18 +103,10 @@ impl Scheduler {
             records,
             catalog: summary.catalog,
         };
-        let inbox =
-            Inbox::restore(summary.holdings, settings.memory.inbox_bytes, tuning.pull.row_sets);
+        let exchange = Exchange::restore(summary.holdings, summary.sent_log, settings, tuning);
         let mut scheduler = Scheduler {
-            performer: Performer::new(
-                state,
-                inbox,
-                summary.sent_log,
-                settings.fragment_bytes,
-                topology,
-            ),
+            performer: Performer::new(state, exchange, topology),
             hash_history: HashHistory::new(summary.sums),
-            cycles: Cycles::default(),
             admitted: summary.admitted,
             time: summary.time,
             locals: Locals::default(),
@@ -147,7 +132,7 @@ impl Scheduler {
     pub fn summary(&self) -> Summary {
         let mut queued: Vec<&Queued> = self.tasks.iter().map(|(_, queued)| queued).collect();
         queued.sort_unstable_by_key(|queued| queued.order);
-        let Performer { state, inbox, sent_log, .. } = &self.performer;
+        let Performer { state, exchange: Exchange { inbox, sent_log, .. }, .. } = &self.performer;
         Summary {
             admitted: self.admitted,
             time: self.time,
@@ -164,6 +149,30 @@ impl Scheduler {
         }
     }
 
+    pub fn state(&self) -> &State {
+        &self.performer.state
+    }
+
+    pub fn state_mut(&mut self) -> &mut State {
+        &mut self.performer.state
+    }
+
+    pub fn exchange(&self) -> &Exchange {
+        &self.performer.exchange
+    }
+
+    pub fn exchange_mut(&mut self) -> &mut Exchange {
+        &mut self.performer.exchange
+    }
+
+    pub fn outgoing(&self) -> &Outgoing {
+        &self.performer.outgoing
+    }
+
+    pub fn outgoing_mut(&mut self) -> &mut Outgoing {
+        &mut self.performer.outgoing
+    }
+
     pub fn admitted(&self) -> Stamp {
         self.admitted
     }
@@ -173,7 +182,8 @@ impl Scheduler {
     }
 
     pub fn has_ready(&self) -> bool {
-        self.has_room() && !(self.ready.is_empty() && self.performer.inbox.woken.is_empty())
+        self.has_room()
+            && !(self.ready.is_empty() && self.performer.exchange.inbox.woken.is_empty())
     }
 
     /// Whether there are tasks to run, and more lock queues than the processor's cache holds. A
@@ -229,7 +239,7 @@ impl Scheduler {
     /// Attempts up to `max` of the tasks that hold their locks.
     pub fn run_ready(&mut self, max: usize, turn: &mut Turn) {
         for attempts in 0..max {
-            self.ready.extend(self.performer.inbox.woken.drain(..));
+            self.ready.extend(self.performer.exchange.inbox.woken.drain(..));
             if attempts % WARMED_TOGETHER == 0 {
                 let next = self.ready.iter().take(WARMED_TOGETHER);
                 self.warm(next.map(|id| &self.tasks[id.0].task));
@@ -239,7 +249,9 @@ impl Scheduler {
             let Queued { task, lent, .. } = &mut self.tasks[id.0];
             match self.performer.attempt(task, lent, turn.runtime, turn.counters) {
                 Ok(change) => self.finish(id, change, turn.now),
-                Err(Need::RowSet(row_set)) => self.performer.inbox.wake_when_here(row_set, id),
+                Err(Need::RowSet(row_set)) => {
+                    self.performer.exchange.inbox.wake_when_here(row_set, id)
+                }
                 Err(Need::Load(loads)) => self.request(loads, Some(id)),
             }
         }
@@ -250,7 +262,7 @@ impl Scheduler {
     }
 
     pub fn receive_row_sets(&mut self, row_sets: &[u8]) {
-        self.performer.inbox.receive(
+        self.performer.exchange.inbox.receive(
             row_sets,
             self.hash_history.complete().next(),
             self.admitted.epoch,
@@ -318,7 +330,7 @@ impl Scheduler {
         replaying: bool,
         counters: &mut Counters,
     ) {
-        let inbox = &mut self.performer.inbox;
+        let inbox = &mut self.performer.exchange.inbox;
         let mut expect = |loan, from| inbox.expect(task.row_set(loan), from, now, replaying);
         match &task.duty {
             Duty::Run(run) => {
@@ -361,6 +373,19 @@ impl Scheduler {
         }
     }
 
+    /// Renews a loan if all that it waits for are keys that are lent to the same host just before it.
+    fn renew(&mut self, task: &Task, blocked: &[(Lock, Option<TaskId>)]) -> bool {
+        let Some(lend) = task.renewable().filter(|_| !blocked.is_empty()) else { return false };
+        let inherited = blocked.iter().map(|&(lock, ahead)| {
+            let (key, ahead) = (self.locks.key_of(lock)?, &self.tasks[ahead?.0].task);
+            let earlier = ahead.renewable().filter(|earlier| earlier.host == lend.host)?;
+            Some((key.clone(), ahead.row_set(earlier.loan)))
+        });
+        let Some(inherited) = inherited.collect() else { return false };
+        let Performer { state, exchange, outgoing, .. } = &mut self.performer;
+        exchange.send_renewal(task, lend, inherited, state, outgoing)
+    }
+
     fn finish(&mut self, id: TaskId, change: StateHash, now: Time) {
         let Queued { task, bytes, locks, granted, renewed, stuck, .. } = self.tasks.remove(id.0);
         self.task_bytes -= bytes;
@@ -371,7 +396,7 @@ impl Scheduler {
             && lend.returns()
             && !renewed
         {
-            self.cycles.add(now - granted);
+            self.performer.exchange.cycles.add(now - granted);
         }
         self.hash_history.finish_tasks(task.epoch, 1, change);
         for &(lock, mode) in &locks {

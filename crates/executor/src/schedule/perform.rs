@@ -3,25 +3,19 @@
 use std::collections::BTreeMap;
 
 use lockstep_model::{
-    Allowance, Counters, Event, ExecResult, NodeId, PartitionId, Position, Runtime, Size,
-    StateHash, Topology, Workspace,
+    Allowance, Counters, Event, ExecResult, NodeId, PartitionId, Position, Runtime, StateHash,
+    Topology, Workspace,
     codec::{self, Raw},
     evaluate,
     message::Addressed,
-    slice::{Envelope, Lend, LoanId, RowSet},
+    slice::{Envelope, LoanId},
 };
 
-use super::{
-    inbox::Inbox,
-    sent_log::{Senders, SentLog},
-    task::{Duty, Run, Task},
+use super::task::{Duty, Run, Task};
+use crate::{
+    exchange::Exchange,
+    state::{LoadGroup, State},
 };
-use crate::state::{LoadGroup, State};
-
-/// A row set is sent whole, and unasked, up to this many times `fragment_bytes` and up to this size. A
-/// whole one is copied to nine sequencers' connections, and everything behind it on those waits.
-const WHOLE_FRAGMENTS: usize = 4;
-const MAX_WHOLE_BYTES: usize = 1 << 20;
 
 /// What a task needs before it can finish.
 pub enum Need {
@@ -61,41 +55,17 @@ impl Outgoing {
 /// Everything that tasks work on.
 pub struct Performer {
     pub state: State,
-    pub inbox: Inbox,
-    pub sent_log: SentLog,
-    pub senders: Senders,
+    pub exchange: Exchange,
     pub outgoing: Outgoing,
     topology: Topology,
-    fragment_bytes: usize,
     workspace: Workspace,
     encoded: Vec<u8>,
 }
 
 impl Performer {
-    pub fn new(
-        state: State,
-        inbox: Inbox,
-        sent_log: SentLog,
-        fragment_bytes: usize,
-        topology: Topology,
-    ) -> Performer {
-        let (senders, outgoing, workspace, encoded) = Default::default();
-        Performer {
-            state,
-            inbox,
-            sent_log,
-            senders,
-            outgoing,
-            topology,
-            fragment_bytes,
-            workspace,
-            encoded,
-        }
-    }
-
-    #[inline]
-    pub fn goes_whole(&self, row_set: &[u8]) -> bool {
-        row_set.len() <= MAX_WHOLE_BYTES.min(WHOLE_FRAGMENTS * self.fragment_bytes)
+    pub fn new(state: State, exchange: Exchange, topology: Topology) -> Performer {
+        let (outgoing, workspace, encoded) = Default::default();
+        Performer { state, exchange, outgoing, topology, workspace, encoded }
     }
 
     /// Finishes the task and gives its change to the state hash, or changes no state and says what
@@ -116,12 +86,13 @@ impl Performer {
                 Ok(change)
             }
             Duty::Lend(lend) => {
+                let Performer { state, exchange, outgoing, workspace, .. } = self;
                 if !*lent {
-                    self.lend(task, lend, counters)?;
+                    exchange.lend(task, lend, state, workspace, outgoing, counters)?;
                     counters.count(Event::Lent);
                     *lent = true;
                 }
-                self.take_back(task, lend)
+                exchange.take_back(task, lend, state)
             }
         }
     }
@@ -134,7 +105,7 @@ impl Performer {
         runtime: &mut dyn Runtime,
     ) -> Result<StateHash, Need> {
         let Run { envelope, borrowing, txn } = run;
-        let Performer { state, inbox, workspace, .. } = self;
+        let Performer { state, exchange: Exchange { inbox, .. }, workspace, .. } = self;
         let position = Position { epoch: task.epoch, index: envelope.index };
         let loan = |index: usize| task.row_set(borrowing.loans[index].loan);
         let mut change = StateHash::default();
@@ -191,87 +162,13 @@ impl Performer {
             (None, _) => {}
         }
         if returned_bytes > 0 {
-            self.senders.add(txn.read_write_set.tenant, returned_bytes);
+            self.exchange.senders.add(txn.read_write_set.tenant, returned_bytes);
         }
         for (index, used) in borrowing.loans.iter().enumerate() {
-            if let Some(row_set) = self.inbox.finish_use(loan(index), used) {
-                self.send(used.home, loan(index), &row_set);
-            }
+            self.exchange.finish_use(loan(index), used, &mut self.outgoing);
         }
         self.report(envelope, self.workspace.cost(), &exec_result);
         Ok(change)
-    }
-
-    fn lend(&mut self, task: &Task, lend: &Lend, counters: &mut Counters) -> Result<(), Need> {
-        let Performer { state, workspace, .. } = self;
-        let mut row_set = RowSet::default();
-        if lend.portions.is_empty() {
-            workspace.reset(lend.allowance);
-            if let Err(load) = lend.accesses.iter().try_for_each(|it| state.gather(it, workspace)) {
-                return Err(state
-                    .cold_rows(Some(load), lend.accesses.iter(), lend.allowance)
-                    .into());
-            }
-            if workspace.overfull() {
-                row_set.left_out.push(0);
-            } else {
-                row_set
-                    .rows
-                    .extend(workspace.rows().into_iter().map(|(key, value)| (key, Some(value))));
-            }
-        } else {
-            let added_bytes;
-            (row_set, added_bytes) = state.gather_portions(&lend.portions)?;
-            for (portion, bytes) in lend.portions.iter().zip(added_bytes) {
-                self.senders.add(portion.tenant, bytes);
-            }
-        }
-        row_set.record = lend.request.and_then(|id| state.records.get(id, task.time));
-        counters.add(Event::PortionLeftOut, row_set.left_out.len());
-        if !row_set.left_out.is_empty() {
-            self.outgoing.charge(lend.allowance);
-        }
-        let sent_bytes = self.send(lend.host, task.row_set(lend.loan), &row_set);
-        if lend.portions.is_empty() {
-            self.senders.add(lend.tenant, sent_bytes);
-        }
-        Ok(())
-    }
-
-    fn take_back(&mut self, task: &Task, lend: &Lend) -> Result<StateHash, Need> {
-        let mut change = StateHash::default();
-        if !lend.returns() {
-            return Ok(change);
-        }
-        let id = task.row_set(lend.loan);
-        // The old values must be here, to take them out of the hash.
-        for (key, _) in self.inbox.get(id).ok_or(Need::RowSet(id))?.rows() {
-            let alone = |load| LoadGroup { loads: vec![load], allowance: Allowance::MIN };
-            self.state.cache.need(key).map_err(alone)?;
-        }
-        let RowSet { rows, record, .. } = self.inbox.discard(id);
-        for (key, value) in &rows {
-            self.state.cache.write(key, value.as_ref(), &mut change);
-        }
-        if let Some(record) = record {
-            change += self.state.records.insert(&record, task.time);
-        }
-        Ok(change)
-    }
-
-    /// Returns the size of the row set.
-    fn send(&mut self, to: PartitionId, id: LoanId, row_set: &RowSet) -> usize {
-        self.encoded.clear();
-        codec::append(&mut self.encoded, row_set);
-        let size = Size { rows: row_set.rows.len(), bytes: self.encoded.len() };
-        self.outgoing.charge(Allowance::covering(size, 0));
-        if self.goes_whole(&self.encoded) {
-            self.sent_log.keep(to, id, &self.encoded);
-            codec::append(self.outgoing.row_sets.entry(to).or_default(), &(id, Raw(&self.encoded)));
-        } else {
-            self.sent_log.keep_large(to, id, std::mem::take(&mut self.encoded).into());
-        }
-        size.bytes
     }
 
     #[inline]

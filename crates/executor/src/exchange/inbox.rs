@@ -19,7 +19,8 @@ use lockstep_model::{
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use super::{TaskId, renewals::Renewals};
+use super::renewals::Renewals;
+use crate::schedule::TaskId;
 
 const MAX_WANTED_AT_ONCE: usize = 8192;
 const ENCODED: &str = "a replica encoded this";
@@ -297,7 +298,7 @@ mod tests {
     use lockstep_model::slice::LoanNumber;
 
     use super::*;
-    use crate::schedule::SentLog;
+    use crate::exchange::SentLog;
 
     #[test]
     fn fragments_are_joined_once_each_in_order_and_never_from_replicas_that_disagree() {

@@ -18,7 +18,11 @@ use lockstep_model::{
 };
 use smallvec::SmallVec;
 
-use super::{Scheduler, Task, TaskId, locks::Lock};
+use super::Exchange;
+use crate::{
+    schedule::{Outgoing, Task},
+    state::State,
+};
 
 /// A renewal arrives within a few hops of the loan that it inherits from finishing, or before.
 const KEEP_SPENT: Duration = Duration::from_millis(60);
@@ -83,22 +87,17 @@ impl Renewals {
 }
 
 /// The home's side.
-impl Scheduler {
-    /// Renews a loan if all that it waits for are keys that are lent to the same host just before it.
-    pub(super) fn renew(&mut self, task: &Task, blocked: &[(Lock, Option<TaskId>)]) -> bool {
-        let Some(lend) = task.renewable().filter(|_| !blocked.is_empty()) else { return false };
-        let inherited = blocked.iter().map(|&(lock, ahead)| {
-            let (key, ahead) = (self.locks.key_of(lock)?, &self.tasks[ahead?.0].task);
-            let earlier = ahead.renewable().filter(|earlier| earlier.host == lend.host)?;
-            Some((key.clone(), ahead.row_set(earlier.loan)))
-        });
-        inherited.collect::<Option<_>>().is_some_and(|keys| self.send_renewal(task, lend, keys))
-    }
-
+impl Exchange {
     /// Tells the host of a loan that only waits for `inherited` keys, which that host has. Returns
     /// whether it could, for which the other rows must be in the cache, and not too large.
-    fn send_renewal(&mut self, task: &Task, lend: &Lend, inherited: Vec<(Blob, LoanId)>) -> bool {
-        let state = &mut self.performer.state;
+    pub fn send_renewal(
+        &self,
+        task: &Task,
+        lend: &Lend,
+        inherited: Vec<(Blob, LoanId)>,
+        state: &mut State,
+        outgoing: &mut Outgoing,
+    ) -> bool {
         let record = lend.request.and_then(|id| state.records.get(id, task.time));
         let mut row_set = RowSet { record, ..RowSet::default() };
         let mut bytes = 0;
@@ -112,10 +111,10 @@ impl Scheduler {
             row_set.rows.extend(value.map(|value| (key.clone(), Some(value.into()))));
         }
         let renewal = codec::encode(&Renewal { row_set, inherited });
-        if !self.performer.goes_whole(&renewal) {
+        if !self.goes_whole(&renewal) {
             return false;
         }
-        let run = self.performer.outgoing.row_sets.entry(lend.host).or_default();
+        let run = outgoing.row_sets.entry(lend.host).or_default();
         codec::append(run, &(task.row_set(lend.loan).renewal(), Raw(&renewal)));
         true
     }

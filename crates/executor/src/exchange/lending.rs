@@ -1,0 +1,129 @@
+//! The three steps of a loan: the home lends, the host returns, and the home takes back.
+//!
+//! Each step runs while its task holds the locks, so every replica of a partition sends the same
+//! bytes. A step that lacks a cold row or a row set changes no state and is attempted again later.
+
+use lockstep_model::{
+    Allowance, Counters, Event, PartitionId, Size, StateHash, Workspace,
+    codec::{self, Raw},
+    slice::{Lend, LoanId, LoanUse, RowSet},
+};
+
+use super::Exchange;
+use crate::{
+    schedule::{Need, Outgoing, Task},
+    state::{LoadGroup, State},
+};
+
+/// A row set is sent whole, and unasked, up to this many times `fragment_bytes` and up to this size. A
+/// whole one is copied to nine sequencers' connections, and everything behind it on those waits.
+const WHOLE_FRAGMENTS: usize = 4;
+const MAX_WHOLE_BYTES: usize = 1 << 20;
+
+impl Exchange {
+    /// At the home: reads the rows of a loan whose locks are held, and sends them to the host.
+    pub fn lend(
+        &mut self,
+        task: &Task,
+        lend: &Lend,
+        state: &mut State,
+        workspace: &mut Workspace,
+        outgoing: &mut Outgoing,
+        counters: &mut Counters,
+    ) -> Result<(), Need> {
+        let mut row_set = RowSet::default();
+        if lend.portions.is_empty() {
+            workspace.reset(lend.allowance);
+            if let Err(load) = lend.accesses.iter().try_for_each(|it| state.gather(it, workspace)) {
+                return Err(state
+                    .cold_rows(Some(load), lend.accesses.iter(), lend.allowance)
+                    .into());
+            }
+            if workspace.overfull() {
+                row_set.left_out.push(0);
+            } else {
+                row_set
+                    .rows
+                    .extend(workspace.rows().into_iter().map(|(key, value)| (key, Some(value))));
+            }
+        } else {
+            let added_bytes;
+            (row_set, added_bytes) = state.gather_portions(&lend.portions)?;
+            for (portion, bytes) in lend.portions.iter().zip(added_bytes) {
+                self.senders.add(portion.tenant, bytes);
+            }
+        }
+        row_set.record = lend.request.and_then(|id| state.records.get(id, task.time));
+        counters.add(Event::PortionLeftOut, row_set.left_out.len());
+        if !row_set.left_out.is_empty() {
+            outgoing.charge(lend.allowance);
+        }
+        let sent_bytes = self.send(lend.host, task.row_set(lend.loan), &row_set, outgoing);
+        if lend.portions.is_empty() {
+            self.senders.add(lend.tenant, sent_bytes);
+        }
+        Ok(())
+    }
+
+    /// At the host: notes that one transaction has finished with a loan, and after the last user
+    /// sends the return.
+    #[inline]
+    pub fn finish_use(&mut self, id: LoanId, used: &LoanUse, outgoing: &mut Outgoing) {
+        if let Some(row_set) = self.inbox.finish_use(id, used) {
+            self.send(used.home, id, &row_set, outgoing);
+        }
+    }
+
+    /// At the home: applies the loan's return, and gives the change to the state hash.
+    pub fn take_back(
+        &mut self,
+        task: &Task,
+        lend: &Lend,
+        state: &mut State,
+    ) -> Result<StateHash, Need> {
+        let mut change = StateHash::default();
+        if !lend.returns() {
+            return Ok(change);
+        }
+        let id = task.row_set(lend.loan);
+        // The old values must be here, to take them out of the hash.
+        for (key, _) in self.inbox.get(id).ok_or(Need::RowSet(id))?.rows() {
+            let alone = |load| LoadGroup { loads: vec![load], allowance: Allowance::MIN };
+            state.cache.need(key).map_err(alone)?;
+        }
+        let RowSet { rows, record, .. } = self.inbox.discard(id);
+        for (key, value) in &rows {
+            state.cache.write(key, value.as_ref(), &mut change);
+        }
+        if let Some(record) = record {
+            change += state.records.insert(&record, task.time);
+        }
+        Ok(change)
+    }
+
+    /// Returns the size of the row set.
+    fn send(
+        &mut self,
+        to: PartitionId,
+        id: LoanId,
+        row_set: &RowSet,
+        outgoing: &mut Outgoing,
+    ) -> usize {
+        self.encoded.clear();
+        codec::append(&mut self.encoded, row_set);
+        let size = Size { rows: row_set.rows.len(), bytes: self.encoded.len() };
+        outgoing.charge(Allowance::covering(size, 0));
+        if self.goes_whole(&self.encoded) {
+            self.sent_log.keep(to, id, &self.encoded);
+            codec::append(outgoing.row_sets.entry(to).or_default(), &(id, Raw(&self.encoded)));
+        } else {
+            self.sent_log.keep_large(to, id, std::mem::take(&mut self.encoded).into());
+        }
+        size.bytes
+    }
+
+    #[inline]
+    pub(super) fn goes_whole(&self, row_set: &[u8]) -> bool {
+        row_set.len() <= MAX_WHOLE_BYTES.min(WHOLE_FRAGMENTS * self.fragment_bytes)
+    }
+}

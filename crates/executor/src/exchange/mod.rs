@@ -1,0 +1,95 @@
+//! Loans: how a transaction whose keys live on several partitions runs on just one of them.
+//!
+//! Such a transaction needs rows from each of its partitions, and must change all of them or none.
+//! Two-phase commit would hold the locks while the partitions vote. Here there is nothing to vote
+//! on, because the outcome is a function of the log. So one partition, the *host*, runs the
+//! transaction. Each other partition, a *home*, sends the host its rows (a *loan*) and gets back
+//! the rows that changed (a *return*). Loans and returns are both *row sets*, and are named by a
+//! [`LoanId`].
+//!
+//! # One trade
+//!
+//! Alice pays Bob. Her keys are on partition 0, and his wallet is on partition 1.
+//!
+//! ```text
+//!   partition 1 (home)                               partition 0 (host)
+//!   locks Bob's wallet, in log order                 locks Alice's keys, in log order
+//!   reads the wallet        ------- loan ------>     runs the trade and answers the client
+//!   writes the wallet       <----- return ------     writes Alice's keys, unlocks
+//!   unlocks
+//! ```
+//!
+//! 1. **Plan.** The sequencers choose the host from the epoch's declared keys alone, so they all
+//!    choose alike (`sequencer/src/assemble/plan.rs`). Transactions that share a written key get
+//!    one host, so a key makes one trip an epoch. The home's slice gets a `Lend`, and the host's
+//!    slice gets the transaction with a `Borrowing` that says which loan holds each key.
+//! 2. **Loan.** A `Lend` queues for its locks like any task. Once it holds them, the home sends the
+//!    rows ([`lending`]) and keeps the locks. All three replicas of the home send the same bytes,
+//!    and the dispatchers pass on the first copy (`sequencer/src/dispatch/router.rs`). A loan that
+//!    is only read is a copy: the home unlocks at once, and there is no return.
+//! 3. **Run.** The loan waits in the host's [`inbox`] until the trade holds its own locks. The
+//!    trade reads and writes Bob's wallet in the inbox, never in the host's state, and the client
+//!    is answered now.
+//! 4. **Return.** After the loan's last user, the host sends back the rows that changed, even if
+//!    there are none. The home writes them to its state and unlocks.
+//! 5. **Replay.** A replica that restarts from a checkpoint needs its old row sets again, and their
+//!    senders have moved on. So each sender keeps what it sent in a [`sent_log`] until the
+//!    receiver's checkpoints have passed that epoch. The receiver asks for any row set that is
+//!    late, so a lost message and a replay are repaired in the same way.
+//!
+//! If Bob trades in every epoch, each of his loans waits for the return of the one before. While
+//! the host stays the same, [`renewals`] skip that round trip. Otherwise [`cycles`] measures the
+//! trip, so that epochs can be stretched to fit.
+//!
+//! # Invariants
+//!
+//! - There is no deadlock. In each epoch every partition locks for its loans before its hosted
+//!   transactions, and a key is lent for writing to one host only. So a loan waits only for earlier
+//!   epochs.
+//! - A row set is a function of the log. Any copy from any replica will do, and repeats are
+//!   dropped.
+//! - A host returns a loan once, after its last user, and a home applies the return once.
+//! - A row set is kept by its sender until the receiver's watermark covers its epoch.
+
+mod cycles;
+mod inbox;
+mod lending;
+mod renewals;
+mod sent_log;
+
+use cycles::Cycles;
+pub use inbox::Holding;
+use inbox::Inbox;
+use lockstep_model::{Settings, slice::LoanId, tuning::Tuning};
+use sent_log::Senders;
+pub use sent_log::SentLog;
+
+/// One replica's side of all its loans, as a home and as a host.
+pub struct Exchange {
+    pub inbox: Inbox,
+    pub sent_log: SentLog,
+    pub senders: Senders,
+    pub cycles: Cycles,
+    fragment_bytes: usize,
+    /// A buffer for the row set that is being sent.
+    encoded: Vec<u8>,
+}
+
+impl Exchange {
+    /// Carries on from the loans and the sent log that a checkpoint holds.
+    pub fn restore(
+        holdings: Vec<(LoanId, Holding)>,
+        sent_log: SentLog,
+        settings: &Settings,
+        tuning: &Tuning,
+    ) -> Exchange {
+        Exchange {
+            inbox: Inbox::restore(holdings, settings.memory.inbox_bytes, tuning.pull.row_sets),
+            sent_log,
+            senders: Senders::default(),
+            cycles: Cycles::default(),
+            fragment_bytes: settings.fragment_bytes,
+            encoded: Vec::new(),
+        }
+    }
+}
