@@ -1,12 +1,19 @@
-//! Checkpoints: the state as it stands, with the tasks that have not finished.
+//! Checkpoints: the state as it stands, together with the tasks that have not finished.
 //!
-//! Waiting for a complete epoch would be simpler, but one transaction that waits on a dead
-//! partition would then stop the checkpoints of a healthy one, and its memory and the logs would
-//! grow. Taking one costs the executor a swap of the write buffer and a copy of its few queued tasks;
-//! sorting and storing happen elsewhere, in one atomic commit.
+//! A replica writes no log of its own, so after a restart it replays slices from its last
+//! checkpoint. Taking checkpoints only between complete epochs would be simpler. But one
+//! transaction that waits for a dead partition would then stop the checkpoints of a healthy
+//! partition, whose memory and logs would grow without bound. So a checkpoint may be taken between
+//! any two tasks, and its [`Summary`] lists the unfinished tasks, which a restart admits again.
 //!
-//! A summary holds row sets, and so has no limit on its size. It is stored as a [`Label`] and, if it
-//! is large, further fragments, which a state transfer copies as it does rows.
+//! Taking a checkpoint costs the executor's thread a swap of the write buffer and a copy of the
+//! queued tasks. A job then sorts the writes and stores them. A summary holds row sets, and so has
+//! no limit on its size. It is stored as a [`Label`] and, if it is large, further fragments, which
+//! a state transfer copies as it does rows.
+//!
+//! Invariants: rows, records and summary are stored in one atomic commit. Checkpoints are stored
+//! one at a time, in the order in which they were taken, and each one's watermark includes the
+//! watermark of the one before.
 
 use bytes::Bytes;
 use lockstep_model::{
@@ -46,7 +53,8 @@ pub struct Label {
     pub watermark: Watermark,
     /// What the stored rows and idempotency records must add up to.
     pub stored_hash: StateHash,
-    /// Records are not spread evenly as rows are, so a fetch must be told where to divide them.
+    /// Records are not spread evenly as rows are, so a state transfer must be told where to
+    /// divide them.
     pub record_quartiles: [LogTime; 3],
     /// Of the whole encoded summary.
     fingerprint: u64,
@@ -62,12 +70,12 @@ pub struct Checkpoint {
     record_quartiles: [LogTime; 3],
 }
 
-/// A fragment of a summary is a row to the store and to a state transfer, so it is as large as one may be.
-/// A fetch can take a round trip for each row.
+/// The store and a state transfer treat a fragment of a summary as a row. A transfer can take a
+/// round trip for each row, so a fragment is as large as a row may be.
 const FRAGMENT_BYTES: usize = limits::VALUE_BYTES;
 
 /// Stands in the summary's place while the store is a mixture of two states.
-pub const FETCHING: &[u8] = b"";
+pub const TRANSFER_IN_PROGRESS: &[u8] = b"";
 
 impl Label {
     pub fn decode(bytes: &[u8]) -> Result<Label, Fault> {
@@ -146,9 +154,10 @@ impl Checkpoint {
 /// Reads the stored checkpoint, except its rows. `None` if a state transfer left it unfinished.
 pub fn restore(store: &dyn View, settings: &Settings) -> Result<Option<(Summary, Records)>, Fault> {
     let summary = match store.get(layout::SUMMARY)? {
-        Some(bytes) if *bytes == *FETCHING => return Ok(None),
+        Some(bytes) if *bytes == *TRANSFER_IN_PROGRESS => return Ok(None),
         Some(bytes) => Label::decode(&bytes)?.read_summary(store)?,
         None => {
+            // Rows are only ever stored with a summary, so a store without one must be new.
             let mut empty = true;
             store.scan(&[], layout::SUMMARY, &mut |_, _| std::mem::take(&mut empty))?;
             if !empty {

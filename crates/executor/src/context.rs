@@ -1,4 +1,9 @@
-//! What every part of a replica needs: who it is, the time, and a way to ask for effects.
+//! What every part of a replica needs: its identity, its settings, the time, and a way to ask for
+//! effects.
+//!
+//! The replica may not read a clock, send a packet or touch a disk, or the simulator could not
+//! replay it. So each part is handed a [`Context`], and leaves its messages, its jobs and its next
+//! deadline there for the driver to collect.
 
 use lockstep_model::{
     Counters, LaneId, NodeId, PartitionId, Runtime, Settings, Time, Topology, message::Message,

@@ -1,4 +1,9 @@
-//! Work that needs the disk. The replica describes it, and the driver runs it on another thread.
+//! Work that needs the disk.
+//!
+//! One thread executes all of a partition's transactions, so that thread must never wait for a
+//! disk. The replica describes the work as a [`Job`], the driver runs the job on another thread,
+//! and the result comes back as a [`Done`]. A job owns all its inputs and shares nothing with the
+//! replica but the store, so jobs may finish in any order.
 
 use std::sync::Arc;
 
@@ -37,7 +42,7 @@ pub(crate) enum Work {
         checkpoint: Box<Checkpoint>,
         offer: bool,
     },
-    /// For a state transfer: commit some rows, and then perhaps survey the next range.
+    /// For a state transfer: commit some rows, and then compute the digests of the next range, if any.
     Patch {
         stream: usize,
         writes: Vec<Change>,

@@ -1,11 +1,23 @@
 //! Executes one partition's share of the order.
 //!
-//! Slices come in through `subscription`, `schedule` runs them against `state`, a `checkpoint` makes the
-//! result durable, and `repair` puts right a replica that is wrong or too far behind. The three
-//! replicas of a partition have no leader and write no log: each just executes.
+//! The sequencers have already decided which transactions run and in what order. A replica's job is
+//! to reach the state that running them one at a time would give, without ever waiting for a disk
+//! or for another partition when other work is ready. Because the result is a function of the log,
+//! the three replicas of a partition need no leader and write no log of their own.
 //!
-//! Nothing here does I/O. A driver calls any of [`Replica::receive`] and [`Replica::finished`], then
-//! [`Replica::poll`] once, and carries out the [`Effects`].
+//! Read the modules in this order:
+//!
+//! - `replica` and `running`: the phases of a replica's life, and one turn of its loop.
+//! - `subscription`: how slices arrive.
+//! - `schedule`: the lock queues that decide when each task runs.
+//! - `exchange`: loans, by which a transaction uses the rows of several partitions.
+//! - `state` and `checkpoint`: the rows in memory, and how they become durable.
+//! - `repair`: what happens to a replica that is wrong or too far behind.
+//!
+//! Nothing here does I/O. A driver calls any of [`Replica::receive`] and [`Replica::finished`],
+//! then [`Replica::poll`] once, and carries out the [`Effects`]. A broken invariant of the
+//! replica's own state panics. A corrupt disk or a forked log is a
+//! [`Fault`](lockstep_model::store::Fault) instead, on which the driver acts.
 
 mod checkpoint;
 mod context;
@@ -50,7 +62,8 @@ pub struct Status {
     pub record_quota_percent: u64,
     /// Loans and returns kept for other partitions to replay.
     pub sent_log_bytes: u64,
-    /// What a person should know: why it is not serving, how far a fetch is, what does not match.
+    /// For an operator: why the replica is not serving, how far a state transfer has got, and
+    /// which hashes do not match.
     pub notes: Vec<String>,
     pub counters: Counters,
 }

@@ -1,5 +1,13 @@
-//! One hop of a reconnaissance: run the procedure outside the order, on whatever is here now, to
-//! learn which keys it touches. Nothing that it reads or decides is ever given as an answer.
+//! One hop of a reconnaissance query, which finds the keys of a call that has not declared them.
+//!
+//! A transaction must name its keys before it is ordered, but a procedure may learn which keys it
+//! needs only by reading others. So the sequencer first has the procedure run outside the order,
+//! without locks, on whatever rows are here now. The query collects rows from partition to
+//! partition until a run touches no key that is unread.
+//!
+//! The rows may be stale or inconsistent. That is safe, because a query writes nothing and nothing
+//! that it reads is given as an answer. If its keys turn out to be wrong, the run in the order says
+//! so and the call is tried again.
 
 use lockstep_model::{
     Epoch, PartitionId, Position, Runtime, Size, Topology, Workspace, message::ReconQuery,
@@ -7,8 +15,8 @@ use lockstep_model::{
 
 use crate::state::{LoadGroup, State};
 
-/// Reads what the reconnaissance query is missing here and runs it again, until the rest is elsewhere or the hop
-/// has had its runs.
+/// Reads the rows that the query lacks from this partition and runs the procedure again, until the
+/// missing rows are all elsewhere or the hop has used up its runs.
 pub fn advance(
     recon_query: &mut ReconQuery,
     state: &mut State,
@@ -139,7 +147,7 @@ mod tests {
         // Each of these prefixes holds the one row.
         let mut touched: Vec<_> =
             (3..200).map(|end| Access::read(&key[..end]).as_prefix()).collect();
-        // This one is cold, so a reconnaissance query that went on gathering would ask for a load.
+        // This one is cold, so a query that went on gathering would ask for a load.
         touched.push(Access::read("{b}").as_prefix());
         let (module, procedure, args, known) = Default::default();
         let mut recon_query = ReconQuery {

@@ -1,5 +1,16 @@
-//! A replica's life: restore the checkpoint, run, and fetch a sibling's state if replay cannot
-//! catch up. It changes from one phase to another only while no job is running.
+//! A replica's life: restore the checkpoint, run, and copy a sibling's state if replay cannot catch
+//! up.
+//!
+//! ```text
+//! Restoring ---> Running ---(what it must replay is gone)---> Transferring ---> Restoring
+//!     |                                                         |     ^
+//!     +---(the last transfer was unfinished)---> Stateless <----+     |
+//!                                                    +----------------+
+//! ```
+//!
+//! A state transfer rewrites the store that loads and checkpoints use, so a transfer starts only
+//! while no job is running. Until a donor has made an offer, a running replica keeps its state: its
+//! checkpoint may be one that the partition still depends on.
 
 use std::time::Duration;
 
@@ -37,9 +48,9 @@ pub struct Replica {
 enum Phase {
     Restoring,
     Running(Box<Running>),
-    /// A fetch has left the store a mixture of two states.
+    /// An unfinished state transfer has left the store a mixture of two states.
     Stateless,
-    Fetching(Box<StateTransfer>),
+    Transferring(Box<StateTransfer>),
 }
 
 impl Replica {
@@ -87,10 +98,10 @@ impl Replica {
                 self.offer = Some(Offer { donor: from, session, summary });
             }
             (
-                Phase::Fetching(fetch),
+                Phase::Transferring(transfer),
                 Message::Sibling(Sibling::Rows { ticket, from: start, until, rows, kept }),
-            ) if from == fetch.donor => {
-                fetch.receive(ticket, start..until, rows, kept, context);
+            ) if from == transfer.donor => {
+                transfer.receive(ticket, start..until, rows, kept, context);
             }
             (Phase::Running(running), message) => {
                 let result = running.receive(from, message, context);
@@ -111,8 +122,8 @@ impl Replica {
                 self.phase = Phase::Running(Box::new(Running::new(summary, records, context)));
             }
             (_, Product::Restored(None)) => self.phase = Phase::Stateless,
-            (Phase::Fetching(fetch), Product::Patched { stream, digest_scan }) => {
-                let result = fetch.patched(stream, digest_scan, context);
+            (Phase::Transferring(transfer), Product::Patched { stream, digest_scan }) => {
+                let result = transfer.patched(stream, digest_scan, context);
                 self.note(result);
             }
             (Phase::Running(running), product) => running.finished(product, context),
@@ -130,21 +141,21 @@ impl Replica {
             return Err(fault.clone());
         }
         (self.context.now, self.context.wake) = (now, now + REPORT_INTERVAL);
-        self.seek_donor();
+        self.search_for_donor();
         let context = &mut self.context;
         match &mut self.phase {
             Phase::Running(running) => running.poll(self.offer.is_some(), context)?,
-            Phase::Fetching(fetch) if fetch.is_finished() => {
+            Phase::Transferring(transfer) if transfer.is_finished() => {
                 context.counters.count(Event::TransferFinished);
                 context.start(Work::Restore(context.settings.clone()));
                 self.phase = Phase::Restoring;
             }
-            Phase::Fetching(fetch) if fetch.is_hopeless(now) => {
+            Phase::Transferring(transfer) if transfer.is_hopeless(now) => {
                 context.counters.count(Event::TransferAbandoned);
                 context.wake_by(now);
                 self.phase = Phase::Stateless;
             }
-            Phase::Fetching(fetch) => fetch.poll(context),
+            Phase::Transferring(transfer) => transfer.poll(context),
             Phase::Restoring | Phase::Stateless => {}
         }
         self.report_checkpoint();
@@ -179,7 +190,7 @@ impl Replica {
         match &self.phase {
             Phase::Restoring => status.notes.push("reading its checkpoint".into()),
             Phase::Stateless => status.notes.push("has no state: looking for a donor".into()),
-            Phase::Fetching(fetch) => status.notes.push(fetch.progress()),
+            Phase::Transferring(transfer) => status.notes.push(transfer.progress()),
             Phase::Running(running) => {
                 let (impediment, state) = (running.impediment(now), running.scheduler.state());
                 status.serving = impediment.is_none() && !self.draining;
@@ -205,12 +216,12 @@ impl Replica {
     }
 
     /// Looks for a donor while one is needed. A running replica keeps its state until an offer comes.
-    fn seek_donor(&mut self) {
+    fn search_for_donor(&mut self) {
         let context = &mut self.context;
         let needed = match &self.phase {
             Phase::Running(running) => running.is_stranded(),
             Phase::Stateless => true,
-            Phase::Restoring | Phase::Fetching(_) => false,
+            Phase::Restoring | Phase::Transferring(_) => false,
         };
         if !needed {
             (self.donor_search, self.offer) = (None, None);
@@ -218,9 +229,9 @@ impl Replica {
         }
         let donor_search = self.donor_search.get_or_insert_with(|| DonorSearch::new(context));
         if let Some(offer) = self.offer.take_if(|_| context.running_jobs == 0)
-            && let Some(fetch) = donor_search.accept(offer, context)
+            && let Some(transfer) = donor_search.accept(offer, context)
         {
-            (self.phase, self.donor_search) = (Phase::Fetching(Box::new(fetch)), None);
+            (self.phase, self.donor_search) = (Phase::Transferring(Box::new(transfer)), None);
         } else {
             donor_search.poll(context);
         }
@@ -231,7 +242,7 @@ impl Replica {
         let context = &mut self.context;
         let (watermark, durable) = match &self.phase {
             Phase::Running(running) => (&running.watermark, true),
-            Phase::Fetching(fetch) => (fetch.watermark(), false),
+            Phase::Transferring(transfer) => (transfer.watermark(), false),
             Phase::Restoring | Phase::Stateless => return,
         };
         if self

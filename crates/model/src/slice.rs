@@ -1,8 +1,12 @@
-//! A slice: one partition's work in one epoch, and the row sets that partitions trade to do it.
+//! A slice is one partition's work in one epoch. Row sets are what partitions send each other to do
+//! it.
 //!
-//! A cross-partition transaction runs on one partition, its *host*. The others *lend* it their keys when
-//! their turn comes, and get back what it wrote. Nobody votes, and every wait points backwards in
-//! the order, so there is no deadlock.
+//! A cross-partition transaction runs on one partition, its *host*. Every other partition that it
+//! names is a *home*, which *lends* the host its rows when their turn comes and gets back what the
+//! transaction wrote. The sequencers write both halves of that agreement into the slices: a
+//! [`Lend`] for the home, and a [`Borrowing`] for the host. No partition votes, and every wait
+//! points backwards in the order, so there is no deadlock. The essay in
+//! `executor/src/exchange/mod.rs` follows one such transaction from start to end.
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -10,6 +14,7 @@ use smallvec::SmallVec;
 
 use crate::{
     Allowance, Blob, Change, Digest, Epoch, LogTime, PartitionId, Tenant,
+    codec::{self, Raw},
     log::{BatchId, Section},
     txn::{Access, IdempotencyRecord},
 };
@@ -18,16 +23,25 @@ use crate::{
 pub struct Slice {
     pub epoch: Epoch,
     pub time: LogTime,
-    /// A run of [`Lend`]. They take their locks first.
-    pub lends: Bytes,
-    /// A run of ([`Envelope`], [`Borrowing`], [`Raw`](crate::codec::Raw) transaction): the cross-partition
-    /// transactions hosted here.
-    pub hosted: Bytes,
-    /// How many those two runs hold together.
+    /// The loans that this partition makes. They take their locks first.
+    pub lends: EncodedLends,
+    /// The cross-partition transactions that this partition runs. They take their locks next.
+    pub hosted: EncodedHosted,
+    /// How many loans and hosted transactions there are together.
     pub cross_partition: u32,
     /// The local transactions, with the envelope of each section's first.
     pub locals: Vec<(Envelope, Section)>,
 }
+
+/// A sequence of [`Lend`]s. A sequencer encodes it once, and only replicas decode it.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(transparent)]
+pub struct EncodedLends(Bytes);
+
+/// A sequence of hosted transactions, each with its [`Envelope`] and its [`Borrowing`].
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(transparent)]
+pub struct EncodedHosted(Bytes);
 
 /// A transaction's place in its epoch, and where its execution result goes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -121,6 +135,46 @@ pub struct Renewal {
     pub inherited: Vec<(Blob, LoanId)>,
 }
 
+impl EncodedLends {
+    /// Adds a loan to a buffer, which becomes an `EncodedLends` through `From`.
+    #[inline]
+    pub fn append(buffer: &mut Vec<u8>, lend: &Lend) {
+        codec::append(buffer, lend);
+    }
+
+    #[inline]
+    pub fn iter(&self) -> impl Iterator<Item = Lend> {
+        codec::each(&self.0)
+    }
+}
+
+impl EncodedHosted {
+    /// Adds an encoded [`Txn`](crate::txn::Txn) to a buffer, which becomes an `EncodedHosted`
+    /// through `From`.
+    #[inline]
+    pub fn append(buffer: &mut Vec<u8>, envelope: Envelope, borrowing: &Borrowing, txn: &[u8]) {
+        codec::append(buffer, &(envelope, borrowing, Raw(txn)));
+    }
+
+    /// Each transaction is still encoded.
+    #[inline]
+    pub fn iter(&self) -> impl Iterator<Item = (Envelope, Borrowing, &[u8])> {
+        codec::each(&self.0)
+    }
+}
+
+impl From<Box<[u8]>> for EncodedLends {
+    fn from(buffer: Box<[u8]>) -> EncodedLends {
+        EncodedLends(buffer.into())
+    }
+}
+
+impl From<Box<[u8]>> for EncodedHosted {
+    fn from(buffer: Box<[u8]>) -> EncodedHosted {
+        EncodedHosted(buffer.into())
+    }
+}
+
 impl LoanId {
     const RENEWAL: u32 = 1 << 31;
 
@@ -143,7 +197,7 @@ impl Slice {
 
     pub fn bytes(&self) -> usize {
         let locals: usize = self.locals.iter().map(|(_, section)| section.txns.len() + 64).sum();
-        self.lends.len() + self.hosted.len() + locals + 64
+        self.lends.0.len() + self.hosted.0.len() + locals + 64
     }
 }
 

@@ -1,8 +1,9 @@
-//! How long a contended loan takes to go out, be used and come back.
+//! Measures how long a contended loan takes to go out, be used and come back.
 //!
-//! A key that is lent in every epoch makes one such trip an epoch. If the trip takes longer than
-//! an epoch, its queue grows without end. So replicas time the trips of loans that had to wait for
-//! their turn, and the epoch leader stretches epochs to fit.
+//! A key that is lent in every epoch must make one such trip an epoch. If the trip takes longer
+//! than an epoch, the key's queue grows without end. So the home times the trips of loans that had
+//! to wait for their locks, and reports the mean. The epoch leader stretches epochs to fit, which
+//! puts more transactions on each trip. The measurement affects timing only, and never an outcome.
 
 use std::time::Duration;
 

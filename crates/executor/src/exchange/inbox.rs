@@ -195,7 +195,7 @@ impl Inbox {
         if !used.returns {
             return None;
         }
-        for (heir, renewal) in self.renewals.spend(id, &row_set) {
+        for (heir, renewal) in self.renewals.note_return(id, &row_set) {
             // One that is not awaited has been overtaken by the loan itself, or is too early to keep.
             if let Some(row_set) =
                 self.renewals.resolve(heir, renewal).filter(|_| self.awaits(heir))

@@ -40,6 +40,7 @@ impl Exchange {
                     .into());
             }
             if workspace.overfull() {
+                // The user would pass its allowance anyway, so the host needs only to know that.
                 row_set.left_out.push(0);
             } else {
                 row_set
@@ -56,6 +57,7 @@ impl Exchange {
         row_set.record = lend.request.and_then(|id| state.records.get(id, task.time));
         counters.add(Event::PortionLeftOut, row_set.left_out.len());
         if !row_set.left_out.is_empty() {
+            // Rows that were left out cost time to read, though the row set does not show it.
             outgoing.charge(lend.allowance);
         }
         let sent_bytes = self.send(lend.host, task.row_set(lend.loan), &row_set, outgoing);
@@ -86,7 +88,8 @@ impl Exchange {
             return Ok(change);
         }
         let id = task.row_set(lend.loan);
-        // The old values must be here, to take them out of the hash.
+        // The old values must be in the cache, to be subtracted from the hash. Check them all
+        // before the first write, so that the return is applied whole or not at all.
         for (key, _) in self.inbox.get(id).ok_or(Need::RowSet(id))?.rows() {
             let alone = |load| LoadGroup { loads: vec![load], allowance: Allowance::MIN };
             state.cache.need(key).map_err(alone)?;
@@ -117,6 +120,7 @@ impl Exchange {
             self.sent_log.keep(to, id, &self.encoded);
             codec::append(outgoing.row_sets.entry(to).or_default(), &(id, Raw(&self.encoded)));
         } else {
+            // The receiver will find it late, and ask for it in fragments.
             self.sent_log.keep_large(to, id, std::mem::take(&mut self.encoded).into());
         }
         size.bytes

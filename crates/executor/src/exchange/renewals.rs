@@ -1,12 +1,14 @@
-//! Letting a key stay with its host.
+//! Lets a key stay with its host from one loan to the next.
 //!
-//! A bot's wallet is lent to a drop's partition in every epoch. Going home in between would take six
-//! hops, during which the whole drop waits. So when a home sees a loan queue right behind an earlier
-//! loan to the same host, it says at once: "that key is whatever you leave it as". The host can then
-//! put the later loan together by itself.
+//! Suppose that a bot's wallet is lent to the same host in every epoch. Going home in between takes
+//! six network hops, during which every transaction behind the wallet waits. So when a home sees a
+//! loan queue right behind an earlier loan to the same host, the home sends a *renewal* at once. A
+//! renewal says: "these keys are as you leave them in the earlier loan, and here are the other
+//! rows". The host remembers the final rows of the loans that it has just returned, and can put the
+//! later loan together by itself.
 //!
-//! A renewal is only a short cut. The loan itself still follows, and leads to the same outcomes, so a renewal
-//! can be lost or forgotten, and neither checkpoints nor replays know of them.
+//! A renewal is only a short cut. The loan itself still follows, and leads to the same outcomes. So
+//! a renewal may be lost or forgotten, and neither checkpoints nor replays know of renewals.
 
 use std::time::Duration;
 
@@ -32,14 +34,14 @@ const KEEP_WAITING: Duration = Duration::from_secs(1);
 /// A larger loan goes home before it is lent again.
 const MAX_RENEWED_BYTES: usize = 64 << 10;
 
-/// A loan's encoded rows. Few are ever looked at, and most need no allocation.
-type Spent = SmallVec<[u8; 80]>;
+/// A returned loan's encoded rows. Few are ever looked at, and most need no allocation.
+type FinalRows = SmallVec<[u8; 80]>;
 
 /// The host's side.
 #[derive(Default)]
 pub struct Renewals {
-    /// What finished loans were left as.
-    spent: ByLoan<Spent>,
+    /// The rows of recently returned loans, as their last users left them.
+    returned: ByLoan<FinalRows>,
     /// By the unfinished loan that they wait for.
     waiting: ByLoan<Vec<(LoanId, Renewal)>>,
     encoded: Vec<u8>,
@@ -49,10 +51,11 @@ impl Renewals {
     /// The loan that a renewal stands for, if all that it inherits from have finished.
     pub fn resolve(&mut self, id: LoanId, mut renewal: Renewal) -> Option<RowSet> {
         while let Some((key, earlier)) = renewal.inherited.last() {
-            let Some(left) = self.spent.get(*earlier) else {
+            let Some(left) = self.returned.get(*earlier) else {
                 self.waiting.place(*earlier).push((id, renewal));
                 return None;
             };
+            // A key that the earlier loan deleted, or never had, is absent from the new loan too.
             let row = codec::each::<Change>(left).find(|row| row.0 == *key && row.1.is_some());
             renewal.row_set.rows.extend(row);
             renewal.inherited.pop();
@@ -61,9 +64,9 @@ impl Renewals {
         Some(renewal.row_set)
     }
 
-    /// Notes what a loan was left as, and gives the renewals that were waiting for it.
+    /// Remembers the final rows of a returned loan, and gives the renewals that waited for them.
     #[inline]
-    pub fn spend(&mut self, id: LoanId, loan: &RowSet) -> Vec<(LoanId, Renewal)> {
+    pub fn note_return(&mut self, id: LoanId, loan: &RowSet) -> Vec<(LoanId, Renewal)> {
         let RowSet { rows, left_out, .. } = loan;
         let bytes =
             rows.iter().map(|(key, value)| key.len() + value.as_ref().map_or(0, |it| it.len()));
@@ -73,7 +76,7 @@ impl Renewals {
         }
         self.encoded.clear();
         rows.iter().for_each(|row| codec::append(&mut self.encoded, row));
-        *self.spent.place(id) = Spent::from_slice(&self.encoded);
+        *self.returned.place(id) = FinalRows::from_slice(&self.encoded);
         match self.waiting.get(id) {
             Some(_) => std::mem::take(self.waiting.place(id)),
             None => Vec::new(),
@@ -81,7 +84,7 @@ impl Renewals {
     }
 
     pub fn forget_old(&mut self, now: Time) {
-        self.spent.age(KEEP_SPENT, now);
+        self.returned.age(KEEP_SPENT, now);
         self.waiting.age(KEEP_WAITING, now);
     }
 }
@@ -101,6 +104,8 @@ impl Exchange {
         let record = lend.request.and_then(|id| state.records.get(id, task.time));
         let mut row_set = RowSet { record, ..RowSet::default() };
         let mut bytes = 0;
+        // The task already holds the locks on these keys, so their values cannot change before
+        // the loan itself is sent.
         let is_at_home = |access: &&Access| inherited.iter().all(|(key, _)| *key != access.key);
         for Access { key, .. } in lend.accesses.iter().filter(is_at_home) {
             let Ok(value) = state.cache.get(key) else { return false };

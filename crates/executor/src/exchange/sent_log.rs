@@ -1,15 +1,18 @@
 //! The row sets that this partition has sent, kept for receivers that replay.
 //!
-//! The log alone cannot replay a partition: it also needs its old loans and returns, and their
-//! sender has moved on. So the sender keeps them, in its checkpoints too, until the receiver's
-//! [`Watermark`] passes them. Replicas drop them at different times, so they are not in the state hash.
+//! The log alone cannot replay a partition: the partition also needs its old loans and returns, and
+//! their sender has moved on. So the sender keeps them, in its checkpoints too, until the
+//! receiver's [`Watermark`] covers them. Replicas drop them at different times, so they are not
+//! part of the state hash.
 //!
-//! A receiver that has used many checkpoints early. If too much is kept even so, sequencers are told
-//! to admit nothing that would add to it: see [`SentLog::full`]. Long before that, they refuse only
-//! the tenant that causes it: see [`Senders`].
+//! Three things bound the sent log. A receiver that has used many row sets takes its checkpoint
+//! early. A tenant that fills much of the log is refused: see [`Senders`]. If too much is kept even
+//! so, sequencers are told to admit nothing that would add to the log: see [`SentLog::full`].
 //!
-//! A shared loan can be as large as all its users' allowances together, and so can its return. So a large row set is only kept, and
-//! its receiver asks for it a fragment at a time.
+//! A shared loan can be as large as all its users' allowances together, and so can its return. So a
+//! large row set is only kept and not sent, and its receiver asks for it a fragment at a time.
+//!
+//! Invariant: a row set is dropped only if a watermark covers it, and the watermarks only grow.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -108,6 +111,7 @@ impl SentLog {
                 codec::append(&mut reply, &(id, Raw(row_set)));
             }
         }
+        // A row set that is missing but not covered has not been produced yet, and is not gone.
         let gone =
             wanted.iter().zip(found).find(|(id, found)| !found && pile.dropped.covers(id.epoch));
         (reply, gone.map(|(&id, _)| id))
@@ -206,6 +210,9 @@ impl Pile {
         }
         self.dropped = watermark.clone();
         self.large.retain(|id, _| !watermark.covers(id.epoch));
+        // A chunk goes whole once the watermark has passed its last epoch. If it also holds row
+        // sets of an epoch that is still open, only those are copied, so one stuck transaction
+        // does not pin its neighbours.
         self.seal();
         for chunk in std::mem::take(&mut self.sealed) {
             if chunk.last > watermark.through {

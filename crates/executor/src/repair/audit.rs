@@ -1,7 +1,13 @@
-//! Siblings compare state hashes all the time.
+//! Siblings compare state hashes all the time, so that a replica that has gone wrong is found.
 //!
-//! When two differ, both ask the third. The one that is outvoted discards its state and fetches a
-//! sibling's. Until the third has spoken neither can be trusted, so after a moment both go mute.
+//! Every replica sends its siblings the hash of its newest complete epoch. When two hashes for one
+//! epoch differ, the two replicas are in *dispute*, and both ask the third. The replica that is
+//! outvoted discards its state and copies a sibling's. Until the third has answered, neither can be
+//! trusted. So after a grace period both go *mute*: they go on executing, but send no results and
+//! no row sets.
+//!
+//! Invariant: the audit discards a replica's state only if both siblings agree on a different hash
+//! for the same epoch.
 
 use std::time::Duration;
 
@@ -71,6 +77,7 @@ impl Audit {
             Err(_) => {}
             Ok(mine) if mine == theirs => {
                 context.counters.count(Event::HashesAgreed);
+                // The hash is a running sum, so agreement now also settles every earlier epoch.
                 peer.dispute.take_if(|dispute| dispute.epoch <= epoch);
                 if let Some(dispute) = third.dispute.as_mut().filter(|d| d.epoch <= epoch) {
                     dispute.won = true;
@@ -86,6 +93,7 @@ impl Audit {
                     tracing::error!(%from, %epoch, %mine, %theirs, "state hashes differ");
                     context.counters.count(Event::HashesDiffered);
                 }
+                // Keep the start of the dispute, or each new hash would restart the grace period.
                 let (since, won) =
                     peer.dispute.take().map_or((context.now, false), |d| (d.since, d.won));
                 peer.dispute = Some(Dispute { epoch, theirs, since, won });

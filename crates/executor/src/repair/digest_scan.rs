@@ -1,5 +1,9 @@
-//! The two disk scans of a state transfer. The fetcher surveys a range of its own store and sends the
-//! rows' digests; the donor scans the same range and sends only the rows that are not among them.
+//! The two disk scans of a state transfer.
+//!
+//! A recipient often has most of the donor's rows already, and sending them all again would be
+//! slow. So the recipient scans a range of its own store and sends a digest of each row
+//! ([`DigestScan`]). The donor scans the same range, and sends only the rows whose digests are not
+//! among those ([`Donation`]). Both scans are jobs, and each stops after a bounded number of bytes.
 
 use std::{ops::Range, sync::Arc};
 
@@ -16,7 +20,7 @@ const SCAN_CHUNKS: usize = 4;
 /// What a row costs beyond its bytes, so that a chunk of tiny rows stays small.
 const ROW_OVERHEAD_BYTES: usize = 64;
 
-/// A range of the fetcher's store, and once run, what is in it.
+/// A range of the recipient's store. Running the scan fills in the digests of the rows there.
 pub struct DigestScan {
     pub from: Blob,
     /// Running may bring this closer.

@@ -1,4 +1,9 @@
-//! Serving a state transfer, from a snapshot of a fresh checkpoint. Execution goes on meanwhile.
+//! The donor's side of a state transfer.
+//!
+//! A recipient needs one consistent state, while the donor goes on executing. So the donor takes a
+//! fresh checkpoint for each session, and serves all of the session's requests from a snapshot of
+//! that checkpoint. A request names its checkpoint with a ticket, so rows of two checkpoints are
+//! never mixed. The donor never resends: the recipient asks again for whatever is lost.
 
 use std::{collections::BTreeMap, ops::Range, sync::Arc, time::Duration};
 

@@ -1,4 +1,16 @@
-//! Noticing that a replica is wrong or too far behind, and giving it a sibling's state.
+//! Notices that a replica is wrong or too far behind, and gives it a sibling's state.
+//!
+//! Replicas never vote on a result, so a bad disk or a bug could make one differ silently. And a
+//! replica that was away for long may need slices that have been trimmed. Both have the same cure,
+//! a *state transfer*, in which a *recipient* copies the checkpoint of a sibling, the *donor*.
+//!
+//! - `audit` compares hashes between siblings, and finds the replica that is outvoted.
+//! - `scrub` lets a replica check its own disk when there is no third replica to ask.
+//! - `state_transfer` is the recipient's side, `donor` is the donor's, and `digest_scan` finds the
+//!   rows that differ.
+//!
+//! A wrong row is a fault of the machine and not a broken invariant. It must end in a repair, and
+//! never in a panic.
 
 mod audit;
 mod digest_scan;

@@ -16,7 +16,7 @@ use lockstep_model::{
 
 use super::digest_scan::{DigestScan, weight_of};
 use crate::{
-    checkpoint::{FETCHING, Label},
+    checkpoint::{Label, TRANSFER_IN_PROGRESS},
     context::Context,
     job::Work,
     state::layout,
@@ -101,7 +101,7 @@ impl DonorSearch {
         let label = Label::decode(&summary).ok().filter(|_| session == self.session)?;
         tracing::warn!(%donor, epoch = %label.watermark.through, "fetching a sibling's state");
         context.counters.count(Event::TransferStarted);
-        let writes = vec![(layout::SUMMARY.into(), Some(FETCHING.into()))];
+        let writes = vec![(layout::SUMMARY.into(), Some(TRANSFER_IN_PROGRESS.into()))];
         context.start(Work::Patch { stream: 0, writes, digest_scan: None });
         Some(StateTransfer {
             donor,

@@ -1,5 +1,12 @@
-//! What a running replica is fit for: to serve, to be given more work, to give its state to a
-//! sibling, or only to fetch another's.
+//! What a running replica is fit for.
+//!
+//! A replica can be running and still be unfit: it may be replaying old epochs, out of touch, or in
+//! dispute with a sibling about its hash. Each question has its own answer here:
+//!
+//! - Can it catch up by replay, or does it need a state transfer? See [`Running::is_stranded`].
+//! - Should an operator count it as serving? See [`Running::impediment`].
+//! - Should sequencers hold back requests for it? See [`Running::health_issue`].
+//! - Could a sibling catch up from a copy of its state? See [`Running::is_fit_to_donate`].
 
 use lockstep_model::{
     Epoch, StateHash, Time,
@@ -10,8 +17,9 @@ use super::{MAX_UNFINISHED, Running};
 use crate::{context::Context, schedule::NoHash};
 
 impl Running {
-    /// Whether it still lacks something that is gone. Only then may a fetch overwrite its
-    /// checkpoint, which could otherwise be one of the two that the partition's watermark rests on.
+    /// Whether the replica needs a slice or a row set that its sender has dropped. Only then may a
+    /// state transfer overwrite its checkpoint, which could otherwise be one of the two that the
+    /// partition's watermark rests on.
     pub fn is_stranded(&self) -> bool {
         self.subscription.received() < self.gone_through
             || self.gone_row_set.is_some_and(|id| self.scheduler.exchange().inbox.awaits(id))

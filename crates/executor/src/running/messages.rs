@@ -1,5 +1,9 @@
-//! What a running replica does with each message: from its dispatchers, from its siblings, and relayed
-//! from further away. No task runs here. That waits for the next turn.
+//! What a running replica does with each message: from its dispatchers, from its siblings, and
+//! relayed from other partitions.
+//!
+//! Any message may be lost, repeated or late, so a handler only records what is news and ignores
+//! the rest. No task runs here. Tasks wait for the next turn, so that all the messages that arrived
+//! together are dealt with in one batch.
 
 use lockstep_model::{
     Event, NodeId, Time, Zone,
@@ -68,8 +72,8 @@ impl Running {
         Ok(())
     }
 
-    /// A sibling wants state. If this replica is mute, or the sibling's last fetch came to nothing,
-    /// the fault may be in this one's disk.
+    /// A sibling wants state. If this replica is mute, or the sibling's last state transfer
+    /// failed, the fault may be in this replica's disk.
     fn suspect_disk(&mut self, from: NodeId, session: u64, now: Time) {
         let suspect = self.audit.is_mute(now) || self.donor.has_served_before(from, session);
         match self.scrub {

@@ -1,7 +1,12 @@
 //! A replica that has state: it takes in slices, executes them, and looks after itself.
 //!
-//! This is its turn, and the jobs that it starts. `messages` takes in what arrives between turns, and
-//! `health` judges what it is fit for.
+//! One thread does all of this, in *turns*. A turn admits and runs a bounded number of tasks, sends
+//! their results, asks for whatever is late, and starts any loads and checkpoint that are due. The
+//! bounds matter because nothing is sent or received during a turn, and another partition may be
+//! idle until a loan from this turn reaches it.
+//!
+//! This file is the turn, and the jobs that the turn starts. `messages` takes in what arrives
+//! between turns, and `health` judges what the replica is fit for.
 
 mod health;
 mod messages;
@@ -140,7 +145,8 @@ impl Running {
         }
     }
 
-    /// With `winding_down`, starts no new job, so that a fetch can have the store to itself.
+    /// With `winding_down`, starts no new job, so that a state transfer can have the store to
+    /// itself.
     pub fn poll(&mut self, winding_down: bool, context: &mut Context) -> Result<(), Fault> {
         self.execute(context);
         self.run_recon_queries(context);
@@ -187,6 +193,7 @@ impl Running {
         {
             let left = self.scheduler.locals_left();
             if left > FEW_LOCALS && !self.scheduler.outgoing().row_sets.is_empty() {
+                // End the turn, so that the loans leave before the many local transactions run.
                 break;
             } else if left > 0 {
                 admitted += self.scheduler.admit_locals(ADMITTED_PER_TURN, turn);
@@ -243,6 +250,7 @@ impl Running {
 
     fn send_results(&mut self, context: &mut Context) {
         let outgoing = std::mem::take(self.scheduler.outgoing_mut());
+        // A mute replica drops its results. Its siblings send the same ones, if they are right.
         if self.audit.is_mute(context.now) {
             return;
         }
@@ -283,7 +291,7 @@ impl Running {
         }
     }
 
-    /// Reports health issue, and drops what has expired.
+    /// Reports the replica's health and its loans' trips, and drops what has expired.
     fn watch(&mut self, context: &mut Context) {
         let now = context.now;
         if now >= self.next_watch {

@@ -1,8 +1,13 @@
-//! The state hash at each recent epoch.
+//! The state hash at each recent epoch, by which siblings check each other.
 //!
-//! Tasks finish out of order, so the state is never exactly that of one epoch. But the hash is a
-//! sum: each epoch adds up what its own tasks changed, and the hash at an epoch is the sum of those
-//! up to it, known once they are all complete.
+//! Tasks finish out of order, so the state is never exactly that of one epoch, and no two replicas
+//! pass through the same states. But the hash is a sum over the rows, and a sum can be taken in any
+//! order. Each epoch keeps a *tally* of what its own tasks changed. The hash at an epoch is the sum
+//! of the tallies up to that epoch, and is known once all their tasks have finished. The epoch is
+//! then *complete*.
+//!
+//! Invariants: epochs are admitted in ascending order, the complete epoch never goes back, and a
+//! hash may be forgotten but is never wrong.
 
 use std::collections::{BTreeMap, VecDeque};
 

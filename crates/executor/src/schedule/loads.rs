@@ -1,8 +1,12 @@
-//! Having the rows in memory when a task's turn comes.
+//! Gets a task's rows into memory by the time its turn comes.
 //!
-//! Nothing here waits for the disk. A cold row is asked for as soon as a task is queued, once however
-//! many want it, and is not evicted while it is locked. Loads reserve the most that they can read,
-//! and wait their turn while the replica's share for loads is taken.
+//! A task that waited for the disk while it held its locks would delay every task behind it. So a
+//! cold row is requested as soon as its task is queued, once however many tasks want it, and the
+//! row is not evicted while it is locked.
+//!
+//! A load cannot know its size beforehand, so it reserves the most that it may read. Further loads
+//! wait while the replica's budget for loads is taken. When no load is outstanding, no bytes are
+//! reserved.
 
 use std::collections::{VecDeque, hash_map::Entry};
 

@@ -3,6 +3,12 @@
 //! A task asks for all its locks at once, when it is admitted. So it only ever waits for earlier
 //! tasks, and there is no deadlock. Waiting costs no thread and no scan: a release looks only at
 //! the head of its own queue.
+//!
+//! A prefix covers keys that do not exist yet, so locks have two levels. A task that names a prefix
+//! locks the prefix's tag, and a task that names a key takes an intention lock on the tag as well.
+//!
+//! Invariants: the holders of a lock never conflict, only a holder releases a lock, and a queue
+//! exists only while some task holds its lock.
 
 use std::{collections::VecDeque, hash::BuildHasher};
 

@@ -1,9 +1,20 @@
 //! The deterministic scheduler.
 //!
-//! Tasks are admitted in log order. One whose locks are free and whose rows are here runs on the
-//! spot, and never touches the lock table. Any other joins its lock queues, and runs when it heads
-//! them all. Tasks that conflict therefore run in log order, and the rest in any order, which gives
-//! the same state as the serial run.
+//! Running tasks strictly in log order would leave the whole partition idle whenever one task waits
+//! for a cold row or a loan. But only tasks that conflict need to keep their order. So tasks are
+//! *admitted* in log order, and take their locks in that order. A task whose locks are free and
+//! whose rows are here runs on the spot, and never touches the lock table. Any other task joins its
+//! lock queues, and is attempted when it heads them all. If it then lacks a row, it keeps its locks
+//! and is attempted again when the row arrives.
+//!
+//! Invariants:
+//!
+//! - Tasks that conflict run in log order, so the state is that of the serial run.
+//! - A task changes the state in one step, as it finishes. A failed attempt changes no row.
+//! - A queued task is waiting for exactly one thing: its locks, a load, a row set, or its turn in
+//!   the ready queue.
+//! - When no task is queued, no lock is held, no row set is awaited, and no bytes are charged to
+//!   tasks.
 
 mod hash_history;
 mod loads;
@@ -121,6 +132,8 @@ impl Scheduler {
             task_bytes: 0,
             slice_bytes: 0,
         };
+        // Whether a loan had gone out is not stored. Sending it again is harmless, since its rows
+        // have been locked ever since and the host drops repeats.
         let (lent, replaying) = (false, true);
         for task in summary.tasks {
             scheduler.enqueue(task, lent, now, replaying, &mut Counters::default());
@@ -219,6 +232,7 @@ impl Scheduler {
         assert_eq!(feed.after, self.admitted.epoch, "feeds are admitted without gap or overlap");
         let mut count = 0;
         for slice in &feed.slices {
+            // Locks are taken in log order, so the rest of the previous slice goes first.
             count += self.admit_locals(usize::MAX, turn);
             self.locals = Locals::of(slice);
             self.slice_bytes += slice.bytes();
@@ -256,6 +270,7 @@ impl Scheduler {
             }
         }
         if self.tasks.is_empty() {
+            // Resets the slab's free list, so that the next tasks lie side by side in memory.
             self.tasks.clear();
         }
         self.hash_history.settle(self.admitted.epoch);
@@ -330,6 +345,8 @@ impl Scheduler {
         replaying: bool,
         counters: &mut Counters,
     ) {
+        // Row sets are expected from now, and not from when the locks are granted, so that a lost
+        // one is asked for again while the task waits anyway.
         let inbox = &mut self.performer.exchange.inbox;
         let mut expect = |loan, from| inbox.expect(task.row_set(loan), from, now, replaying);
         match &task.duty {
@@ -392,6 +409,7 @@ impl Scheduler {
         if stuck {
             self.stuck.freed(&task);
         }
+        // Only a loan that had to queue, and whose host had to wait for it, limits the epoch rate.
         if let (Duty::Lend(lend), Some(granted)) = (&task.duty, granted)
             && lend.returns()
             && !renewed

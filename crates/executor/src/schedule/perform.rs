@@ -1,4 +1,12 @@
-//! What a task does once it has its locks: run a transaction, or lend rows and take them back.
+//! What a task does once it holds its locks.
+//!
+//! The scheduler decides when a task may run, and knows nothing of rows. The [`Performer`] owns the
+//! rows and knows nothing of locks. For a transaction, it gathers the declared rows from the state
+//! and from loans into a workspace, evaluates the transaction, and writes each change back to where
+//! the row came from. For a loan, it calls on the [`exchange`](crate::exchange).
+//!
+//! An attempt can fail only while it gathers rows, before it has changed any. It then says what it
+//! [`Need`]s.
 
 use std::collections::BTreeMap;
 
@@ -109,12 +117,14 @@ impl Performer {
         let position = Position { epoch: task.epoch, index: envelope.index };
         let loan = |index: usize| task.row_set(borrowing.loans[index].loan);
         let mut change = StateHash::default();
+        // Every partition runs a change to the catalog on its own copy, so no rows are involved.
         if txn.op.changes_catalog() {
             let exec_result = state.catalog.change(&txn.op, position, &mut change);
             self.report(envelope, Allowance::MIN, &exec_result);
             return Ok(change);
         }
 
+        // Gather. Nothing has changed yet, so the attempt can still fail and be repeated.
         if let Some(late) = (0..borrowing.loans.len()).map(loan).find(|&id| inbox.get(id).is_none())
         {
             return Err(Need::RowSet(late));
@@ -126,6 +136,7 @@ impl Performer {
                 let portion = borrowing.loans[source].portion;
                 inbox.get(loan(source)).expect(HERE).gather(access, portion, workspace);
             } else if let Err(load) = state.gather(access, workspace) {
+                // Ask for all the cold rows now, or each would cost another attempt.
                 return Err(state
                     .cold_rows(Some(load), task.own_accesses(), task.allowance())
                     .into());
@@ -139,6 +150,7 @@ impl Performer {
             None => state.records.get(request.id, task.time),
         });
 
+        // From here on the task finishes, whether the transaction commits or aborts.
         let (exec_result, record) =
             evaluate(txn, position, envelope.expired, prior, workspace, &state.catalog, runtime);
 
@@ -164,6 +176,7 @@ impl Performer {
         if returned_bytes > 0 {
             self.exchange.senders.add(txn.read_write_set.tenant, returned_bytes);
         }
+        // Even an abort returns its loans: their homes hold locks until then.
         for (index, used) in borrowing.loans.iter().enumerate() {
             self.exchange.finish_use(loan(index), used, &mut self.outgoing);
         }

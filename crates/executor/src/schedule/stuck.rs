@@ -1,7 +1,12 @@
-//! The tags that long-waiting tasks write, so that sequencers can throttle what would queue behind them.
+//! Finds the tags whose lock queues are not moving, so that sequencers can throttle requests for
+//! them.
 //!
-//! A task is counted once as it becomes stuck and once as it finishes. Looking through all the tasks
-//! instead would take longest just when there is a backlog to work off.
+//! Once a request is in the log it cannot be refused, and behind a flooded key or a dead partition
+//! it would only lengthen a queue. So a task that has been queued for long counts as *stuck*, and
+//! the replica reports the tags that stuck tasks write.
+//!
+//! A task is counted once as it becomes stuck, and once more as it finishes. Looking through all
+//! the tasks instead would take longest just when there is a backlog to work off.
 
 use std::{cmp::Reverse, collections::VecDeque, time::Duration};
 
@@ -45,6 +50,7 @@ impl Scheduler {
         while let Some((_, id, order)) =
             young.pop_front_if(|(since, ..)| now - *since > STUCK_AFTER)
         {
+            // Task ids are reused, so the order tells whether this is still the same task.
             if let Some(queued) = self.tasks.get_mut(id.0).filter(|queued| queued.order == order) {
                 queued.stuck = true;
                 written_tags(&queued.task).for_each(|tag| *writers.entry(tag).or_default() += 1);

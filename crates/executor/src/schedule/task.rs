@@ -1,4 +1,9 @@
-//! A task: one piece of a slice, with the locks that it needs.
+//! A task is one item of a slice, either a transaction to run or a loan to make, with the locks
+//! that it needs.
+//!
+//! The locks follow from the declared keys alone, so every replica computes the same ones. A task
+//! locks only this partition's own keys. A borrowed key is locked at its home, and if several
+//! transactions share the loan, they take turns through a lock on the loan itself.
 //!
 //! A task changes the state in a single step, as it finishes. So a checkpoint can hold unfinished
 //! tasks as they were admitted, and a restart simply admits them again.
@@ -52,9 +57,9 @@ impl Task {
     /// A slice's loans and hosted transactions, which take their locks in this order, and before
     /// its [`Locals`].
     pub fn cross_partition(slice: &Slice) -> impl Iterator<Item = Task> {
-        let lends = codec::each(&slice.lends).map(Duty::Lend);
+        let lends = slice.lends.iter().map(Duty::Lend);
         let hosted =
-            codec::each(&slice.hosted).map(|(envelope, from, txn)| Duty::run(envelope, from, txn));
+            slice.hosted.iter().map(|(envelope, from, txn)| Duty::run(envelope, from, txn));
         lends.chain(hosted).map(|duty| Task { epoch: slice.epoch, time: slice.time, duty })
     }
 

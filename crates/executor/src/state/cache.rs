@@ -1,10 +1,16 @@
 //! A write-back cache of rows, grouped by tag.
 //!
 //! The executor never waits for a disk: a miss says what to [`Load`], and the transaction steps
-//! aside. Writes change the cache and join a write buffer, which a checkpoint takes whole.
+//! aside. A write changes the cache and joins a write buffer, which the next checkpoint takes
+//! whole. The cache also remembers which ranges of keys it has seen in full, so that it can say
+//! that a key does not exist.
+//!
+//! Loads and checkpoints run side by side, so a slow load may return a value that has since been
+//! overwritten. A load therefore never replaces a cached row, and each written row carries the
+//! number of the checkpoint that will store it.
 //!
 //! Invariant: a cached row is at least as new as the stored one, and a row leaves the cache only
-//! when no load, finished or running, can bring back an older value.
+//! when no load, running or yet to start, can bring back an older value.
 
 use std::{collections::BTreeMap, hash::BuildHasher, hint::black_box, ops::Range};
 
@@ -214,6 +220,7 @@ impl Cache {
         };
         for (key, value) in rows.into_iter().map(|(key, value)| (key, Some(value))).chain(absent) {
             let place = group.rows.locate(&key);
+            // A row that is already cached may have been written since the load began.
             if group.rows.at(&place).is_none() {
                 let row = PackedRow {
                     key: &key,
@@ -264,6 +271,7 @@ impl Cache {
             }
             self.hand = (self.hand + 1) % self.groups.capacity();
             let Some(group) = self.groups.get_mut(self.hand) else { continue };
+            // The clock algorithm: a tag that was used since the hand last passed is spared once.
             let (recent, pin) = (std::mem::take(&mut group.recent), pin_of(&group.tag));
             if !recent && pin == Pin::Nothing && group.checkpoint_number <= settled {
                 let group = self.groups.remove(self.hand);

@@ -1,7 +1,12 @@
 //! A partition's state: rows behind a cache, idempotency records, and the catalog of modules.
 //!
-//! There is one version of everything. Locks make sure that a transaction sees a row only when all
-//! earlier writers of it have finished and no later one has started.
+//! There is one version of every row. The scheduler's locks make sure that a transaction sees a row
+//! only when all earlier writers have finished and no later writer has started, so nothing here
+//! needs versions or latches.
+//!
+//! Records and the catalog are always in memory, but rows may be on disk only. A read therefore
+//! returns either the rows or the [`Load`] that must run first, and never blocks. Every write also
+//! updates the state hash.
 
 mod cache;
 mod index;

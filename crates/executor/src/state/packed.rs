@@ -1,4 +1,7 @@
 //! A row as a run of bytes, which is how both the cache and the write buffer hold it.
+//!
+//! An allocation for each key and each value would cost more memory than a typical row, and a cache
+//! miss for each. So rows lie end to end, each as a fixed header, its key and its value.
 
 use super::CheckpointNumber;
 

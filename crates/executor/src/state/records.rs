@@ -65,7 +65,7 @@ struct Page {
     expiry: LogTime,
     /// The bytes before it in its bucket.
     start: usize,
-    /// A run of raw records. It takes no more once it is as large as a piece.
+    /// A run of raw records. It takes no more once it has reached `fragment_bytes`.
     data: Vec<u8>,
 }
 

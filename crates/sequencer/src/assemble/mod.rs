@@ -12,10 +12,9 @@ use std::{collections::BTreeMap, time::Duration};
 
 use lockstep_model::{
     Epoch, Event, LaneId, NodeId, PartitionId, Time, Topology,
-    codec::{self, Raw},
     log::{self, Batch, BatchId, CopyForward, EpochRecord, LaneEntry, Offsets, Part, Section},
     message::Watermark,
-    slice::{Borrowing, Envelope, Lend, Slice},
+    slice::{Borrowing, EncodedHosted, EncodedLends, Envelope, Lend, Slice},
 };
 use parts::Parts;
 use plan::CrossPartition;
@@ -61,12 +60,12 @@ struct Draft {
 
 impl Draft {
     fn lend(&mut self, lend: &Lend) {
-        codec::append(&mut self.lends, lend);
+        EncodedLends::append(&mut self.lends, lend);
         self.cross_partition += 1;
     }
 
     fn host(&mut self, envelope: Envelope, borrowing: &Borrowing, txn: &[u8]) {
-        codec::append(&mut self.hosted, &(envelope, borrowing, Raw(txn)));
+        EncodedHosted::append(&mut self.hosted, envelope, borrowing, txn);
         self.cross_partition += 1;
     }
 }
