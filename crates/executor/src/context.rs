@@ -52,3 +52,8 @@ impl Context {
         self.topology.dispatcher_of(self.partition)
     }
 }
+
+#[cfg(test)]
+pub fn default_tuning() -> lockstep_model::tuning::ExecutorTuning {
+    Tuning::derive(&Settings::default()).unwrap().executor
+}

@@ -12,8 +12,6 @@
 //! while no job is running. Until a donor has made an offer, a running replica keeps its state: its
 //! checkpoint may be one that the partition still depends on.
 
-use std::time::Duration;
-
 use lockstep_model::{
     Counters, Epoch, Event, NodeId, Runtime, Settings, StateHash, Time, Topology, Zone,
     message::{Message, Sibling, Up, Watermark},
@@ -29,9 +27,6 @@ use crate::{
     running::Running,
     schedule::NoHash,
 };
-
-const REPORT_INTERVAL: Duration = Duration::from_secs(1);
-const RECORD_QUOTA_WARNING_PERCENT: u64 = 60;
 
 pub struct Replica {
     context: Context,
@@ -140,7 +135,8 @@ impl Replica {
         if let Some(fault) = &self.fault {
             return Err(fault.clone());
         }
-        (self.context.now, self.context.wake) = (now, now + REPORT_INTERVAL);
+        self.context.now = now;
+        self.context.wake = now + self.context.tuning.executor.checkpoint_report_interval;
         self.search_for_donor();
         let context = &mut self.context;
         match &mut self.phase {
@@ -204,9 +200,15 @@ impl Replica {
                 let quota_use = state.records.quota_use();
                 let percent = quota_use.map(|(_, percent)| percent as u64).max().unwrap_or(0);
                 status.record_quota_percent = percent;
-                status.notes.extend((percent >= RECORD_QUOTA_WARNING_PERCENT).then(|| {
-                    format!("a token has used {percent}% of its quota of idempotency records")
-                }));
+                status.notes.extend(
+                    (percent >= self.context.tuning.executor.record_quota_warning_percent).then(
+                        || {
+                            format!(
+                                "a token has used {percent}% of its quota of idempotency records"
+                            )
+                        },
+                    ),
+                );
                 status.sent_log_bytes = running.scheduler.exchange().sent_log.bytes() as u64;
                 status.notes.extend(impediment.into_iter().chain(running.audit.notes()));
             }
@@ -245,11 +247,10 @@ impl Replica {
             Phase::Transferring(transfer) => (transfer.watermark(), false),
             Phase::Restoring | Phase::Stateless => return,
         };
-        if self
-            .reported
-            .as_ref()
-            .is_none_or(|(old, at)| old != watermark || context.now - *at >= REPORT_INTERVAL)
-        {
+        if self.reported.as_ref().is_none_or(|(old, at)| {
+            old != watermark
+                || context.now - *at >= context.tuning.executor.checkpoint_report_interval
+        }) {
             for zone in Zone::ALL {
                 let dispatcher = NodeId::Sequencer(context.feeding_lane(), zone);
                 context.send(dispatcher, Up::Checkpoint { watermark: watermark.clone(), durable });

@@ -7,11 +7,7 @@
 
 use std::time::Duration;
 
-use lockstep_model::Time;
-
-const PERIOD: Duration = Duration::from_millis(40);
-/// Fewer trips than this in a period are chance meetings, not a queue.
-const MIN_TRIPS: u32 = 3;
+use lockstep_model::{Time, tuning::ExecutorTuning};
 
 #[derive(Default)]
 pub struct Cycles {
@@ -27,12 +23,14 @@ impl Cycles {
     }
 
     /// The mean trip, if a period with a queue has just ended.
-    pub fn take(&mut self, now: Time) -> Option<Duration> {
+    pub fn take(&mut self, now: Time, tuning: &ExecutorTuning) -> Option<Duration> {
         if now < self.period_ends {
             return None;
         }
-        let ended =
-            std::mem::replace(self, Cycles { period_ends: now + PERIOD, ..Cycles::default() });
-        (ended.trips >= MIN_TRIPS).then(|| ended.total / ended.trips)
+        let ended = std::mem::replace(
+            self,
+            Cycles { period_ends: now + tuning.cycle_period, ..Cycles::default() },
+        );
+        (ended.trips >= tuning.min_cycle_trips).then(|| ended.total / ended.trips)
     }
 }

@@ -185,7 +185,12 @@ impl Inbox {
 
     /// Notes that one user of a loan has finished. After the last, gives what to return, if anything.
     #[inline]
-    pub fn finish_use(&mut self, id: LoanId, used: &LoanUse) -> Option<RowSet> {
+    pub fn finish_use(
+        &mut self,
+        id: LoanId,
+        used: &LoanUse,
+        max_renewed_bytes: usize,
+    ) -> Option<RowSet> {
         let holding = self.get(id).expect("the loan is here");
         holding.finished_users += 1;
         if holding.finished_users < used.users {
@@ -195,7 +200,7 @@ impl Inbox {
         if !used.returns {
             return None;
         }
-        for (heir, renewal) in self.renewals.note_return(id, &row_set) {
+        for (heir, renewal) in self.renewals.note_return(id, &row_set, max_renewed_bytes) {
             // One that is not awaited has been overtaken by the loan itself, or is too early to keep.
             if let Some(row_set) =
                 self.renewals.resolve(heir, renewal).filter(|_| self.awaits(heir))
@@ -316,7 +321,8 @@ mod tests {
         let mut inbox = Inbox::default();
         inbox.expect(id, PartitionId(1), Time::default(), false);
         let mut hear = |kept: &SentLog, offset| {
-            inbox.receive_fragment(kept.find_fragment(to, &[id], offset).unwrap(), Time::default())
+            let fragment = kept.find_fragment(to, &[id], offset, &crate::context::default_tuning());
+            inbox.receive_fragment(fragment.unwrap(), Time::default())
         };
 
         assert_eq!([hear(&wrong, 0), hear(&right, 1024)], [Some(1024), None]);

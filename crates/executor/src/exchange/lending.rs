@@ -15,11 +15,6 @@ use crate::{
     state::{LoadGroup, State},
 };
 
-/// A row set is sent whole, and unasked, up to this many times `fragment_bytes` and up to this size. A
-/// whole one is copied to nine sequencers' connections, and everything behind it on those waits.
-const WHOLE_FRAGMENTS: usize = 4;
-const MAX_WHOLE_BYTES: usize = 1 << 20;
-
 impl Exchange {
     /// At the home: reads the rows of a loan whose locks are held, and sends them to the host.
     pub fn lend(
@@ -71,7 +66,7 @@ impl Exchange {
     /// sends the return.
     #[inline]
     pub fn finish_use(&mut self, id: LoanId, used: &LoanUse, outgoing: &mut Outgoing) {
-        if let Some(row_set) = self.inbox.finish_use(id, used) {
+        if let Some(row_set) = self.inbox.finish_use(id, used, self.tuning.max_renewed_bytes) {
             self.send(used.home, id, &row_set, outgoing);
         }
     }
@@ -117,7 +112,7 @@ impl Exchange {
         let size = Size { rows: row_set.rows.len(), bytes: self.encoded.len() };
         outgoing.charge(Allowance::covering(size, 0));
         if self.goes_whole(&self.encoded) {
-            self.sent_log.keep(to, id, &self.encoded);
+            self.sent_log.keep(to, id, &self.encoded, &self.tuning);
             codec::append(outgoing.row_sets.entry(to).or_default(), &(id, Raw(&self.encoded)));
         } else {
             // The receiver will find it late, and ask for it in fragments.
@@ -128,6 +123,6 @@ impl Exchange {
 
     #[inline]
     pub(super) fn goes_whole(&self, row_set: &[u8]) -> bool {
-        row_set.len() <= MAX_WHOLE_BYTES.min(WHOLE_FRAGMENTS * self.fragment_bytes)
+        row_set.len() <= self.max_whole_bytes
     }
 }

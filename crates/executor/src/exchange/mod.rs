@@ -60,7 +60,11 @@ mod sent_log;
 use cycles::Cycles;
 pub use inbox::Holding;
 use inbox::Inbox;
-use lockstep_model::{Settings, slice::LoanId, tuning::Tuning};
+use lockstep_model::{
+    Settings,
+    slice::LoanId,
+    tuning::{ExecutorTuning, Tuning},
+};
 use sent_log::Senders;
 pub use sent_log::SentLog;
 
@@ -70,7 +74,9 @@ pub struct Exchange {
     pub sent_log: SentLog,
     pub senders: Senders,
     pub cycles: Cycles,
-    fragment_bytes: usize,
+    /// A larger row set is sent only on request, in fragments.
+    max_whole_bytes: usize,
+    tuning: ExecutorTuning,
     /// A buffer for the row set that is being sent.
     encoded: Vec<u8>,
 }
@@ -88,7 +94,11 @@ impl Exchange {
             sent_log,
             senders: Senders::default(),
             cycles: Cycles::default(),
-            fragment_bytes: settings.fragment_bytes,
+            max_whole_bytes: tuning
+                .executor
+                .max_whole_row_set_bytes
+                .min(tuning.executor.max_whole_row_set_fragments * settings.fragment_bytes),
+            tuning: tuning.executor,
             encoded: Vec::new(),
         }
     }

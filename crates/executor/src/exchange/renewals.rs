@@ -10,12 +10,11 @@
 //! A renewal is only a short cut. The loan itself still follows, and leads to the same outcomes. So
 //! a renewal may be lost or forgotten, and neither checkpoints nor replays know of renewals.
 
-use std::time::Duration;
-
 use lockstep_model::{
     Blob, ByLoan, Change, Time,
     codec::{self, Raw},
     slice::{Lend, LoanId, Renewal, RowSet},
+    tuning::ExecutorTuning,
     txn::Access,
 };
 use smallvec::SmallVec;
@@ -25,14 +24,6 @@ use crate::{
     schedule::{Outgoing, Task},
     state::State,
 };
-
-/// A renewal arrives within a few hops of the loan that it inherits from finishing, or before.
-const KEEP_SPENT: Duration = Duration::from_millis(60);
-/// Under a backlog a renewal waits long, and that is when falling back on the round trip hurts most.
-const KEEP_WAITING: Duration = Duration::from_secs(1);
-
-/// A larger loan goes home before it is lent again.
-const MAX_RENEWED_BYTES: usize = 64 << 10;
 
 /// A returned loan's encoded rows. Few are ever looked at, and most need no allocation.
 type FinalRows = SmallVec<[u8; 80]>;
@@ -66,12 +57,17 @@ impl Renewals {
 
     /// Remembers the final rows of a returned loan, and gives the renewals that waited for them.
     #[inline]
-    pub fn note_return(&mut self, id: LoanId, loan: &RowSet) -> Vec<(LoanId, Renewal)> {
+    pub fn note_return(
+        &mut self,
+        id: LoanId,
+        loan: &RowSet,
+        max_bytes: usize,
+    ) -> Vec<(LoanId, Renewal)> {
         let RowSet { rows, left_out, .. } = loan;
         let bytes =
             rows.iter().map(|(key, value)| key.len() + value.as_ref().map_or(0, |it| it.len()));
         // A row that was left out would pass for one that does not exist.
-        if bytes.sum::<usize>() > MAX_RENEWED_BYTES || !left_out.is_empty() {
+        if bytes.sum::<usize>() > max_bytes || !left_out.is_empty() {
             return Vec::new();
         }
         self.encoded.clear();
@@ -83,9 +79,9 @@ impl Renewals {
         }
     }
 
-    pub fn forget_old(&mut self, now: Time) {
-        self.returned.age(KEEP_SPENT, now);
-        self.waiting.age(KEEP_WAITING, now);
+    pub fn forget_old(&mut self, now: Time, tuning: &ExecutorTuning) {
+        self.returned.age(tuning.returned_loan_retention, now);
+        self.waiting.age(tuning.pending_renewal_retention, now);
     }
 }
 
@@ -110,7 +106,7 @@ impl Exchange {
         for Access { key, .. } in lend.accesses.iter().filter(is_at_home) {
             let Ok(value) = state.cache.get(key) else { return false };
             bytes += value.map_or(0, <[u8]>::len);
-            if bytes > MAX_RENEWED_BYTES.min(lend.allowance.bytes()) {
+            if bytes > self.tuning.max_renewed_bytes.min(lend.allowance.bytes()) {
                 return false;
             }
             row_set.rows.extend(value.map(|value| (key.clone(), Some(value.into()))));

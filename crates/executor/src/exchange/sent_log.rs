@@ -22,17 +22,9 @@ use lockstep_model::{
     codec::{self, Raw},
     message::{Fragment, Watermark, fingerprint},
     slice::LoanId,
+    tuning::ExecutorTuning,
 };
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
-
-const CHUNK_BYTES: usize = 16 << 10;
-const REPLY_BYTES: usize = 4 << 20;
-/// Each fragment is as large as all before it, within these bounds. So a request that is repeated
-/// while the sender is busy costs little, and Raft's messages never wait long behind a fragment.
-const FIRST_FRAGMENT_BYTES: usize = 1 << 10;
-const MAX_FRAGMENT_BYTES: usize = 512 << 10;
-/// At this many times its room, a sender takes part in no new cross-partition transaction.
-const OVERRUN: usize = 2;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct SentLog(BTreeMap<PartitionId, Pile>);
@@ -68,8 +60,8 @@ fn from_bytes<'a, B: From<Bytes>, D: Deserializer<'a>>(input: D) -> Result<B, D:
 
 impl SentLog {
     #[inline]
-    pub fn keep(&mut self, to: PartitionId, id: LoanId, row_set: &[u8]) {
-        self.0.entry(to).or_default().keep(id, row_set);
+    pub fn keep(&mut self, to: PartitionId, id: LoanId, row_set: &[u8], tuning: &ExecutorTuning) {
+        self.0.entry(to).or_default().keep(id, row_set, tuning);
     }
 
     pub fn keep_large(&mut self, to: PartitionId, id: LoanId, row_set: Bytes) {
@@ -82,18 +74,26 @@ impl SentLog {
         to: PartitionId,
         wanted: &[LoanId],
         offset: u64,
+        tuning: &ExecutorTuning,
     ) -> Option<Fragment> {
         let large = &self.0.get(&to)?.large;
         let (&id, (fingerprint, row_set)) = wanted.iter().find_map(|id| large.get_key_value(id))?;
         let start = row_set.len().min(offset as usize);
-        let end = row_set.len().min(start + start.clamp(FIRST_FRAGMENT_BYTES, MAX_FRAGMENT_BYTES));
+        let end = row_set
+            .len()
+            .min(start + start.clamp(tuning.min_fragment_bytes, tuning.max_fragment_bytes));
         let (bytes, last) = (row_set.slice(start..end), end == row_set.len());
         Some(Fragment { id, fingerprint: *fingerprint, offset: start as u64, bytes, last })
     }
 
     /// The small ones of the `wanted` row sets, ascending, that are here, and any that is gone
     /// for good.
-    pub fn find(&self, to: PartitionId, wanted: &[LoanId]) -> (Vec<u8>, Option<LoanId>) {
+    pub fn find(
+        &self,
+        to: PartitionId,
+        wanted: &[LoanId],
+        tuning: &ExecutorTuning,
+    ) -> (Vec<u8>, Option<LoanId>) {
         let (Some(pile), Some(first), Some(last)) =
             (self.0.get(&to), wanted.first(), wanted.last())
         else {
@@ -107,7 +107,7 @@ impl SentLog {
         let (mut reply, mut found) = (Vec::new(), Vec::from_iter(wanted.iter().map(is_large)));
         for (id, row_set) in chunks.flat_map(|chunk| codec::each::<(LoanId, &[u8])>(chunk.2)) {
             let Ok(at) = wanted.binary_search(&id) else { continue };
-            if !std::mem::replace(&mut found[at], true) && reply.len() < REPLY_BYTES {
+            if !std::mem::replace(&mut found[at], true) && reply.len() < tuning.max_resent_bytes {
                 codec::append(&mut reply, &(id, Raw(row_set)));
             }
         }
@@ -118,10 +118,10 @@ impl SentLog {
     }
 
     /// Drops what the receivers' watermarks, by partition, have passed.
-    pub fn trim(&mut self, watermarks: &[Watermark]) {
+    pub fn trim(&mut self, watermarks: &[Watermark], tuning: &ExecutorTuning) {
         for (to, pile) in &mut self.0 {
             if let Some(watermark) = watermarks.get(to.index()) {
-                pile.trim(watermark);
+                pile.trim(watermark, tuning);
             }
         }
     }
@@ -131,13 +131,19 @@ impl SentLog {
     }
 
     /// The partitions that should be sent no more, ascending. Once the `room` is used up, they are
-    /// those with more than an even share of it, so one that is dead or greedy costs the rest nothing.
-    /// A bundle can still take a loan to a host that its transaction does not name, hence [`OVERRUN`].
-    pub fn full(&self, room: usize, topology: Topology) -> Vec<PartitionId> {
+    /// those with more than an even share of it, so a dead or greedy one costs the rest nothing.
+    /// A bundle can still take a loan to a host that its transaction does not name. So if the log
+    /// grows to a multiple of its room even then, all partitions are full.
+    pub fn full(
+        &self,
+        room: usize,
+        topology: Topology,
+        tuning: &ExecutorTuning,
+    ) -> Vec<PartitionId> {
         let (bytes, share) = (self.bytes(), room / usize::from(topology.partitions));
         if bytes <= room {
             Vec::new()
-        } else if bytes <= OVERRUN * room {
+        } else if bytes <= tuning.sent_log_overrun_factor * room {
             self.0.iter().filter(|(_, pile)| pile.bytes() > share).map(|(&to, _)| to).collect()
         } else {
             (0..topology.partitions).map(PartitionId).collect()
@@ -168,9 +174,10 @@ impl Senders {
         });
     }
 
-    /// The tenants that take more than a quarter of the `room`, ascending.
-    pub fn over_quota(&self, room: usize) -> impl Iterator<Item = Tenant> {
-        let large = self.recent_bytes.iter().filter(move |(_, bytes)| **bytes > room / 4);
+    /// The tenants that take more than their quota of the `room`, ascending.
+    pub fn over_quota(&self, room: usize, tuning: &ExecutorTuning) -> impl Iterator<Item = Tenant> {
+        let quota = room / tuning.sent_log_tenant_divisor;
+        let large = self.recent_bytes.iter().filter(move |(_, bytes)| **bytes > quota);
         large.map(|(&tenant, _)| tenant).filter(|&tenant| tenant != Tenant::ANYONE)
     }
 }
@@ -183,12 +190,12 @@ impl Pile {
     }
 
     #[inline]
-    fn keep(&mut self, id: LoanId, row_set: &[u8]) {
+    fn keep(&mut self, id: LoanId, row_set: &[u8], tuning: &ExecutorTuning) {
         let new = || Chunk { first: id.epoch, last: id.epoch, row_sets: Vec::new() };
         let open = self.open.get_or_insert_with(new);
         (open.first, open.last) = (open.first.min(id.epoch), open.last.max(id.epoch));
         codec::append(&mut open.row_sets, &(id, Raw(row_set)));
-        if open.row_sets.len() >= CHUNK_BYTES {
+        if open.row_sets.len() >= tuning.sent_log_chunk_bytes {
             self.seal();
         }
     }
@@ -203,7 +210,7 @@ impl Pile {
         }
     }
 
-    fn trim(&mut self, watermark: &Watermark) {
+    fn trim(&mut self, watermark: &Watermark, tuning: &ExecutorTuning) {
         let watermark = watermark.union(&self.dropped);
         if watermark == self.dropped {
             return;
@@ -221,7 +228,7 @@ impl Pile {
             {
                 let row_sets = codec::each::<(LoanId, &[u8])>(&chunk.row_sets);
                 for (id, row_set) in row_sets.filter(|(id, _)| !watermark.covers(id.epoch)) {
-                    self.keep(id, row_set);
+                    self.keep(id, row_set, tuning);
                 }
             }
         }
@@ -236,11 +243,11 @@ mod tests {
 
     #[test]
     fn a_receiver_that_never_checkpoints_shuts_out_only_itself_until_the_room_is_overrun() {
-        let mut sent_log = SentLog::default();
+        let (mut sent_log, tuning) = (SentLog::default(), crate::context::default_tuning());
         let mut send = |to, epoch, bytes| {
             let id = LoanId { epoch: Epoch(epoch), loan: LoanNumber(0) };
-            sent_log.keep(PartitionId(to), id, &vec![0; bytes]);
-            let full = sent_log.full(4000, Topology { partitions: 4, lanes: 1 });
+            sent_log.keep(PartitionId(to), id, &vec![0; bytes], &tuning);
+            let full = sent_log.full(4000, Topology { partitions: 4, lanes: 1 }, &tuning);
             full.iter().map(|to| to.index()).collect::<Vec<_>>()
         };
         assert!(send(1, 1, 3000).is_empty());

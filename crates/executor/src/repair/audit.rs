@@ -15,13 +15,10 @@ use lockstep_model::{Epoch, Event, NodeId, StateHash, Time, message::Sibling, st
 
 use crate::{context::Context, schedule::NoHash};
 
-const INTERVAL: Duration = Duration::from_millis(500);
-const DISPUTE_INTERVAL: Duration = Duration::from_millis(50);
-/// Long enough for a healthy third to answer, so that one bad replica does not silence all three.
-const GRACE: Duration = Duration::from_millis(200);
-
 pub struct Audit {
     siblings: [Peer; 2],
+    /// How long a dispute may stay open before this replica goes mute.
+    grace: Duration,
     next: Time,
 }
 
@@ -41,16 +38,17 @@ struct Dispute {
 }
 
 impl Audit {
-    pub fn new(siblings: [NodeId; 2], now: Time) -> Audit {
+    pub fn new(siblings: [NodeId; 2], grace: Duration, now: Time) -> Audit {
         Audit {
             siblings: siblings.map(|node| Peer { node, early: None, dispute: None }),
+            grace,
             next: now,
         }
     }
 
     /// Whether this replica must not answer.
     pub fn is_mute(&self, now: Time) -> bool {
-        self.disputes().any(|(_, dispute)| !dispute.won && now - dispute.since >= GRACE)
+        self.disputes().any(|(_, dispute)| !dispute.won && now - dispute.since >= self.grace)
     }
 
     pub fn notes(&self) -> impl Iterator<Item = String> {
@@ -97,7 +95,7 @@ impl Audit {
                 let (since, won) =
                     peer.dispute.take().map_or((context.now, false), |d| (d.since, d.won));
                 peer.dispute = Some(Dispute { epoch, theirs, since, won });
-                self.next = self.next.min(context.now + DISPUTE_INTERVAL / 10);
+                self.next = self.next.min(context.now + context.tuning.executor.dispute_delay);
             }
         }
         Ok(())
@@ -127,7 +125,9 @@ impl Audit {
                     context.send(peer.node, Sibling::WantHash(epoch));
                 }
             }
-            self.next = context.now + if newest.is_some() { DISPUTE_INTERVAL } else { INTERVAL };
+            let tuning = &context.tuning.executor;
+            self.next = context.now
+                + if newest.is_some() { tuning.dispute_interval } else { tuning.hash_interval };
         }
         context.wake_by(self.next);
     }

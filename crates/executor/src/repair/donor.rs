@@ -5,7 +5,7 @@
 //! that checkpoint. A request names its checkpoint with a ticket, so rows of two checkpoints are
 //! never mixed. The donor never resends: the recipient asks again for whatever is lost.
 
-use std::{collections::BTreeMap, ops::Range, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
 use bytes::Bytes;
 use lockstep_model::{Blob, Digest, Event, NodeId, Time, message::Sibling, store::View};
@@ -15,9 +15,6 @@ use super::{
     state_transfer::{STREAMS, ticket_for},
 };
 use crate::{context::Context, job::Work};
-
-/// A snapshot pins disk space, so it is let go when its fetcher has been silent this long.
-const ABANDONED_AFTER: Duration = Duration::from_secs(15);
 
 #[derive(Default)]
 pub struct Donor {
@@ -110,7 +107,8 @@ impl Donor {
         self.scans -= 1;
     }
 
-    pub fn forget_abandoned(&mut self, now: Time) {
-        self.sessions.retain(|_, session| now - session.heard < ABANDONED_AFTER);
+    pub fn forget_abandoned(&mut self, context: &Context) {
+        let (now, timeout) = (context.now, context.tuning.executor.donor_session_timeout);
+        self.sessions.retain(|_, session| now - session.heard < timeout);
     }
 }

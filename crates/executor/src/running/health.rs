@@ -13,7 +13,7 @@ use lockstep_model::{
     message::{HealthIssue, Quota},
 };
 
-use super::{MAX_UNFINISHED, Running};
+use super::Running;
 use crate::{context::Context, schedule::NoHash};
 
 impl Running {
@@ -49,7 +49,7 @@ impl Running {
                 Some(format!("replaying: {lag} epochs behind"))
             }
             Some(_) if self.is_left_behind() => Some("left behind by its siblings".into()),
-            Some(_) if unfinished >= MAX_UNFINISHED / 4 || !self.has_caught_up() => {
+            Some(_) if self.scheduler.is_catching_up() || !self.has_caught_up() => {
                 Some(format!("catching up: {unfinished} tasks are waiting"))
             }
             Some(_) => None,
@@ -64,11 +64,12 @@ impl Running {
             return Some(HealthIssue::Unavailable);
         }
         let (exchange, room) = (self.scheduler.exchange(), context.settings.memory.sent_log_bytes);
-        let full = exchange.sent_log.full(room, context.topology);
+        let tuning = &context.tuning.executor;
+        let full = exchange.sent_log.full(room, context.topology, tuning);
         let records =
             self.scheduler.state().records.quota_use().filter(|&(_, percent)| percent >= 100);
         let over_quota: Vec<_> = (records.map(|(tenant, _)| (Quota::Records, tenant)))
-            .chain(exchange.senders.over_quota(room).map(|tenant| (Quota::Loans, tenant)))
+            .chain(exchange.senders.over_quota(room, tuning).map(|tenant| (Quota::Loans, tenant)))
             .collect();
         let is_troubled = !stuck.is_empty() || !full.is_empty() || !over_quota.is_empty();
         is_troubled.then_some(HealthIssue::Partial { stuck, full, over_quota })

@@ -14,8 +14,6 @@ use lockstep_model::{
 use super::Running;
 use crate::{context::Context, repair::Scrub};
 
-const MAX_RECON_QUERIES: usize = 1024;
-
 impl Running {
     pub fn receive(
         &mut self,
@@ -30,7 +28,7 @@ impl Running {
             }
             Message::Down(Down::Watermarks(watermarks)) => {
                 let exchange = self.scheduler.exchange_mut();
-                exchange.sent_log.trim(&watermarks);
+                exchange.sent_log.trim(&watermarks, &context.tuning.executor);
                 exchange.senders.scale_to(exchange.sent_log.bytes());
                 if let Some(own) = watermarks.get(context.partition.index()) {
                     self.released = self.released.union(own);
@@ -104,9 +102,10 @@ impl Running {
             }
             _ if self.audit.is_mute(context.now) => {}
             (Relayed::WantRowSets { wanted, offset }, NodeId::Replica(partition, _)) => {
+                let tuning = &context.tuning.executor;
                 let sent_log = &self.scheduler.exchange().sent_log;
-                let (row_sets, gone) = sent_log.find(partition, &wanted);
-                let fragment = sent_log.find_fragment(partition, &wanted, offset);
+                let (row_sets, gone) = sent_log.find(partition, &wanted, tuning);
+                let fragment = sent_log.find_fragment(partition, &wanted, offset, tuning);
                 if gone.is_some() || fragment.is_some() || !row_sets.is_empty() {
                     context.counters.count(Event::RowSetsResent);
                     self.relay(
@@ -119,7 +118,7 @@ impl Running {
             }
             (Relayed::ReconQuery(recon_query), _) => {
                 if self.subscription.is_current(self.admitted(), context.now)
-                    && self.recon_queries.len() < MAX_RECON_QUERIES
+                    && self.recon_queries.len() < context.tuning.executor.max_recon_queries
                 {
                     self.recon_queries.push_back((from, context.now, recon_query));
                 }

@@ -11,7 +11,7 @@
 mod health;
 mod messages;
 
-use std::{collections::VecDeque, time::Duration};
+use std::collections::VecDeque;
 
 use lockstep_model::{
     Epoch, Event, NodeId, Pull, Time, Zone,
@@ -30,17 +30,6 @@ use crate::{
     state::Records,
     subscription::Subscription,
 };
-
-/// Tasks admitted, and tasks run, before the results are sent and the sockets read again.
-const ADMITTED_PER_TURN: usize = 128;
-const RUN_PER_TURN: usize = 256;
-/// Loans wait for this many local transactions at most, to leave in one packet with their execution results.
-const FEW_LOCALS: usize = 32;
-/// No more is admitted while this many are unfinished.
-const MAX_UNFINISHED: usize = 100_000;
-const LOADS_PER_JOB: usize = 16;
-/// How often to look for late row sets and stuck tasks, while there may be any.
-const WATCH_INTERVAL: Duration = Duration::from_millis(15);
 
 pub struct Running {
     pub scheduler: Scheduler,
@@ -82,7 +71,7 @@ impl Running {
                 context.random.u64(..),
                 now,
             ),
-            audit: Audit::new(context.siblings(), now),
+            audit: Audit::new(context.siblings(), context.tuning.executor.dispute_grace, now),
             donor: Donor::default(),
             scrub: Scrub::Unneeded,
             watermark,
@@ -175,28 +164,27 @@ impl Running {
         self.scheduler.admitted().epoch
     }
 
-    fn has_room(&self) -> bool {
-        self.scheduler.unfinished() < MAX_UNFINISHED && self.scheduler.can_queue()
-    }
-
     /// New slices come before queued tasks, so that the queue of a hot key delays no other key.
     /// But not if the queues are crowded: most new tasks would only join them, and cost more there.
     fn execute(&mut self, context: &mut Context) {
-        let Context { now, runtime, counters, .. } = context;
+        let Context { now, runtime, counters, tuning, .. } = context;
+        let tuning = &tuning.executor;
         let replaying = !self.subscription.is_current(self.admitted(), *now);
         let turn = &mut Turn { now: *now, replaying, runtime: &mut **runtime, counters };
         let mut admitted = 0;
-        while admitted < ADMITTED_PER_TURN
-            && self.has_room()
+        while admitted < tuning.max_admitted_per_turn
+            && self.scheduler.can_queue()
             && self.scheduler.can_run()
             && !self.scheduler.is_crowded()
         {
             let left = self.scheduler.locals_left();
-            if left > FEW_LOCALS && !self.scheduler.outgoing().row_sets.is_empty() {
+            if left > tuning.max_locals_before_loans
+                && !self.scheduler.outgoing().row_sets.is_empty()
+            {
                 // End the turn, so that the loans leave before the many local transactions run.
                 break;
             } else if left > 0 {
-                admitted += self.scheduler.admit_locals(ADMITTED_PER_TURN, turn);
+                admitted += self.scheduler.admit_locals(tuning.max_admitted_per_turn, turn);
             } else if let Some(feed) = self.subscription.pop() {
                 admitted += self.scheduler.admit(&feed, turn);
             } else {
@@ -206,13 +194,13 @@ impl Running {
         let has_more = self.subscription.has_backlog() || self.scheduler.locals_left() > 0;
         let max = match (replaying, has_more) {
             // A replay must not admit faster than it finishes.
-            (true, _) => RUN_PER_TURN.max(2 * admitted),
+            (true, _) => tuning.max_run_per_turn.max(2 * admitted),
             // Another partition may be idle until this turn's row sets reach it.
-            (false, true) => RUN_PER_TURN / 4,
-            (false, false) => RUN_PER_TURN,
+            (false, true) => tuning.max_run_per_busy_turn,
+            (false, false) => tuning.max_run_per_turn,
         };
         self.scheduler.run_ready(max, turn);
-        if self.scheduler.has_ready() || (has_more && self.has_room()) {
+        if self.scheduler.has_ready() || (has_more && self.scheduler.can_queue()) {
             context.wake_by(context.now);
         }
     }
@@ -295,21 +283,21 @@ impl Running {
     fn watch(&mut self, context: &mut Context) {
         let now = context.now;
         if now >= self.next_watch {
-            self.next_watch = now + WATCH_INTERVAL;
+            self.next_watch = now + context.tuning.executor.watch_interval;
             let health_issue = self.health_issue(context);
             if let Some(cycle) = self
                 .scheduler
                 .exchange_mut()
                 .cycles
-                .take(now)
+                .take(now, &context.tuning.executor)
                 .filter(|_| health_issue != Some(HealthIssue::Unavailable))
             {
                 context.send(self.subscription.dispatcher(), Up::Cycle(cycle));
             }
             self.subscription.set_health_issue(health_issue);
             self.scheduler.expire(&mut context.counters);
-            self.scheduler.exchange_mut().inbox.renewals.forget_old(now);
-            self.donor.forget_abandoned(now);
+            self.scheduler.exchange_mut().inbox.renewals.forget_old(now, &context.tuning.executor);
+            self.donor.forget_abandoned(context);
         }
         if self.scheduler.unfinished() > 0 || self.subscription.is_troubled() {
             context.wake_by(self.next_watch);
@@ -319,7 +307,7 @@ impl Running {
     fn start_loads(&mut self, context: &mut Context) {
         if let Some((loads, started)) = self.scheduler.take_loads() {
             loads
-                .chunks(LOADS_PER_JOB)
+                .chunks(context.tuning.executor.loads_per_job)
                 .for_each(|loads| context.start(Work::Load(loads.to_vec(), started)));
         }
     }
@@ -329,8 +317,12 @@ impl Running {
             return;
         }
         let (settings, cache) = (&context.settings, &self.scheduler.state().cache);
+        let tuning = &context.tuning.executor;
         // Written rows cannot be evicted, so a small cache needs them stored sooner.
-        let max_bytes = settings.memory.checkpoint_bytes.min(settings.memory.cache_bytes / 8);
+        let max_bytes = settings
+            .memory
+            .checkpoint_bytes
+            .min(settings.memory.cache_bytes / tuning.write_buffer_cache_divisor);
         // Lenders, sequencers and this replica each hold a copy of something until it is stored.
         let copied_bytes = [
             self.scheduler.exchange().inbox.used_bytes,
@@ -338,7 +330,8 @@ impl Running {
             self.scheduler.state().records.unstored_bytes(),
         ];
         // Siblings write the same, and would otherwise all get there at the same moment.
-        let staggered = |bytes: usize| bytes / 16 * [16, 13, 10][context.me.zone().index()];
+        let staggered =
+            |bytes: usize| bytes / 16 * tuning.checkpoint_sixteenths[context.me.zone().index()];
         if std::mem::take(&mut self.checkpoint_wanted)
             || context.now >= self.next_checkpoint
             || cache.write_buffer_bytes() > staggered(max_bytes)

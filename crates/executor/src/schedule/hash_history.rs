@@ -11,12 +11,8 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use lockstep_model::{Epoch, LogTime, StateHash};
+use lockstep_model::{Epoch, LogTime, StateHash, tuning::ExecutorTuning};
 use serde::{Deserialize, Serialize};
-
-const HISTORY_EPOCHS: usize = 16_384;
-/// Behind an epoch that stays open, finished ones are merged beyond this many.
-const MAX_UNMERGED: usize = 4096;
 
 /// Why a replica cannot give its hash at some epoch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -107,7 +103,7 @@ impl HashHistory {
     }
 
     /// Completes the epochs that it can, up to `admitted`.
-    pub fn settle(&mut self, admitted: Epoch) {
+    pub fn settle(&mut self, admitted: Epoch, tuning: &ExecutorTuning) {
         let sums = &mut self.sums;
         while let Some(first) = sums.tallies.first_entry().filter(|e| e.get().unfinished == 0) {
             let (epoch, tally) = first.remove_entry();
@@ -118,8 +114,9 @@ impl HashHistory {
             self.history.push_back((epoch, Some(sums.hash)));
         }
         sums.complete = sums.tallies.first_key_value().map_or(admitted, |(open, _)| open.back(1));
-        self.history.drain(..self.history.len().saturating_sub(HISTORY_EPOCHS));
-        if sums.tallies.len() > MAX_UNMERGED && admitted.0.is_multiple_of(64) {
+        self.history.drain(..self.history.len().saturating_sub(tuning.hash_history_epochs));
+        // Merging looks at every tally, so it is not done in every epoch.
+        if sums.tallies.len() > tuning.max_unmerged_epochs && admitted.0.is_multiple_of(64) {
             self.merge_finished();
         }
     }
@@ -147,18 +144,19 @@ mod tests {
 
     #[test]
     fn an_epoch_that_waits_on_a_dead_partition_costs_bounded_memory_and_no_wrong_hash() {
+        let tuning = crate::context::default_tuning();
         let mut hash_history = HashHistory::new(Sums::default());
         hash_history.admit(Epoch(1), LogTime::default(), 1);
         for epoch in (2..=50_000).map(Epoch) {
             hash_history.admit(epoch, LogTime::default(), 1);
             hash_history.finish_tasks(epoch, 1, StateHash(1));
-            hash_history.settle(epoch);
-            assert!(hash_history.sums.tallies.len() <= MAX_UNMERGED + 64);
+            hash_history.settle(epoch, &tuning);
+            assert!(hash_history.sums.tallies.len() <= tuning.max_unmerged_epochs + 64);
         }
         assert_eq!(hash_history.hash_at(Epoch(2)), Err(NoHash::NotYet));
 
         hash_history.finish_tasks(Epoch(1), 1, StateHash(1));
-        hash_history.settle(Epoch(50_000));
+        hash_history.settle(Epoch(50_000), &tuning);
         assert_eq!(hash_history.hash_at(Epoch(1)), Ok(StateHash(1)));
         assert_eq!(hash_history.hash_at(Epoch(100)), Err(NoHash::Forgotten));
         assert_eq!(hash_history.hash_at(Epoch(49_999)), Ok(StateHash(49_999)));

@@ -77,7 +77,12 @@ impl Scheduler {
     pub fn evict(&mut self, counters: &mut Counters) {
         let is_locked = |key: &[u8]| self.locks.is_used((Kind::Key, key));
         let cache = &mut self.performer.state.cache;
-        cache.evict(|tag| self.locks.pin_of(tag), is_locked, counters);
+        cache.evict(
+            |tag| self.locks.pin_of(tag),
+            is_locked,
+            self.tuning.max_eviction_steps,
+            counters,
+        );
     }
 
     /// Gets the processor fetching the memory that these tasks are about to use.

@@ -30,8 +30,10 @@ pub use hash_history::{NoHash, Sums};
 use loads::Loads;
 use locks::{Claims, Kind, Lock, Locks};
 use lockstep_model::{
-    Counters, Event, LogTime, Memory, Runtime, Settings, StateHash, Time, Topology, log::Stamp,
-    message::Slices, tuning::Tuning,
+    Counters, Event, LogTime, Memory, Runtime, Settings, StateHash, Time, Topology,
+    log::Stamp,
+    message::Slices,
+    tuning::{ExecutorTuning, Tuning},
 };
 use perform::Performer;
 pub use perform::{Need, Outgoing};
@@ -47,7 +49,7 @@ use crate::{
     state::{Cache, Records, State},
 };
 
-const CROWDED_LOCKS: usize = 1024;
+/// Tasks whose rows are prefetched into the processor's cache together.
 const WARMED_TOGETHER: usize = 32;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -70,6 +72,7 @@ pub struct Scheduler {
     ready: VecDeque<TaskId>,
     loads: Loads,
     memory: Memory,
+    tuning: ExecutorTuning,
     task_bytes: usize,
     /// Of the slices since the last checkpoint. Sequencers keep them until the next.
     pub slice_bytes: usize,
@@ -129,6 +132,7 @@ impl Scheduler {
             ready: VecDeque::new(),
             loads: Loads::default(),
             memory: settings.memory,
+            tuning: tuning.executor,
             task_bytes: 0,
             slice_bytes: 0,
         };
@@ -202,13 +206,14 @@ impl Scheduler {
     /// Whether there are tasks to run, and more lock queues than the processor's cache holds. A
     /// drop does not count: its tasks are many, but share their locks.
     pub fn is_crowded(&self) -> bool {
-        self.locks.len() > CROWDED_LOCKS.max(2 * self.tasks.len()) && self.has_ready()
+        self.locks.len() > self.tuning.crowded_locks.max(2 * self.tasks.len()) && self.has_ready()
     }
 
     /// Whether tasks may run. They must wait for a checkpoint once too much has been written, since
     /// a small call can write megabytes.
     pub fn has_room(&self) -> bool {
-        self.performer.state.cache.write_buffer_bytes() <= 2 * self.memory.checkpoint_bytes
+        self.performer.state.cache.write_buffer_bytes()
+            <= self.tuning.write_buffer_overrun_factor * self.memory.checkpoint_bytes
     }
 
     /// Whether tasks may run before the results so far have been sent.
@@ -218,7 +223,14 @@ impl Scheduler {
 
     /// Whether more tasks may be admitted. Those that are here never wait for later ones.
     pub fn can_queue(&self) -> bool {
-        self.has_room() && self.task_bytes < self.memory.task_bytes
+        self.has_room()
+            && self.task_bytes < self.memory.task_bytes
+            && self.tasks.len() < self.tuning.max_unfinished_tasks
+    }
+
+    /// Whether so many tasks are queued that a new one would wait long.
+    pub fn is_catching_up(&self) -> bool {
+        self.tasks.len() >= self.tuning.catching_up_tasks
     }
 
     pub fn locals_left(&self) -> usize {
@@ -273,7 +285,7 @@ impl Scheduler {
             // Resets the slab's free list, so that the next tasks lie side by side in memory.
             self.tasks.clear();
         }
-        self.hash_history.settle(self.admitted.epoch);
+        self.hash_history.settle(self.admitted.epoch, &self.tuning);
     }
 
     pub fn receive_row_sets(&mut self, row_sets: &[u8]) {

@@ -8,15 +8,12 @@
 //! A task is counted once as it becomes stuck, and once more as it finishes. Looking through all
 //! the tasks instead would take longest just when there is a backlog to work off.
 
-use std::{cmp::Reverse, collections::VecDeque, time::Duration};
+use std::{cmp::Reverse, collections::VecDeque};
 
 use indexmap::IndexMap;
-use lockstep_model::{Time, message::fingerprint, tag_of};
+use lockstep_model::{Time, message::fingerprint, tag_of, tuning::ExecutorTuning};
 
 use super::{Scheduler, Task, TaskId};
-
-const STUCK_AFTER: Duration = Duration::from_millis(50);
-const MAX_STUCK_TAGS: usize = 256;
 
 #[derive(Default)]
 pub struct Stuck {
@@ -46,9 +43,10 @@ impl Stuck {
 impl Scheduler {
     /// Sorted fingerprints. If there are too many, those with the longest queues.
     pub fn stuck_tags(&mut self, now: Time) -> Vec<u64> {
+        let ExecutorTuning { stuck_after, max_stuck_tags, .. } = self.tuning;
         let Stuck { young, writers } = &mut self.stuck;
         while let Some((_, id, order)) =
-            young.pop_front_if(|(since, ..)| now - *since > STUCK_AFTER)
+            young.pop_front_if(|(since, ..)| now - *since > stuck_after)
         {
             // Task ids are reused, so the order tells whether this is still the same task.
             if let Some(queued) = self.tasks.get_mut(id.0).filter(|queued| queued.order == order) {
@@ -58,10 +56,10 @@ impl Scheduler {
         }
         let mut ranked: Vec<_> =
             writers.iter().map(|(&tag, &count)| (Reverse(count), tag)).collect();
-        if ranked.len() > MAX_STUCK_TAGS {
-            ranked.select_nth_unstable(MAX_STUCK_TAGS);
+        if ranked.len() > max_stuck_tags {
+            ranked.select_nth_unstable(max_stuck_tags);
         }
-        let mut tags: Vec<u64> = ranked.iter().take(MAX_STUCK_TAGS).map(|&(_, tag)| tag).collect();
+        let mut tags: Vec<u64> = ranked.iter().take(max_stuck_tags).map(|&(_, tag)| tag).collect();
         tags.sort_unstable();
         tags
     }

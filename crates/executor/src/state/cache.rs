@@ -257,15 +257,17 @@ impl Cache {
         self.durable = checkpoint_number;
     }
 
-    /// Evicts tags that have not been used lately, a bounded number at a time, down to the limit.
+    /// Evicts tags that have not been used lately, down to the limit. It looks at `max_steps`
+    /// tags at most.
     pub fn evict(
         &mut self,
         pin_of: impl Fn(&Blob) -> Pin,
         is_locked: impl Fn(&[u8]) -> bool,
+        max_steps: usize,
         counters: &mut Counters,
     ) {
         let (settled, shed_above) = (self.settled(), self.shed_above());
-        for _ in 0..self.groups.capacity().min(2048) {
+        for _ in 0..self.groups.capacity().min(max_steps) {
             if self.bytes <= self.limit {
                 return;
             }
@@ -390,7 +392,7 @@ mod tests {
     }
 
     fn evict(cache: &mut Cache) {
-        cache.evict(|_| Pin::Nothing, |_| false, &mut Counters::default());
+        cache.evict(|_| Pin::Nothing, |_| false, usize::MAX, &mut Counters::default());
     }
 
     #[test]

@@ -1,16 +1,210 @@
 //! The timers and limits of a replica.
+//!
+//! These bound the work of one turn, the queues and the messages, and pace the audit. Budgets that
+//! follow the machine's size are in [`Memory`](crate::Memory), and the timers for asking again for
+//! slices, row sets and a sibling's rows are in [`PullTuning`](super::PullTuning).
 
-use super::{Base, Inconsistent, Tuning};
+use std::time::Duration;
+
+use super::{Base, Inconsistent, Tuning, require};
 
 #[derive(Clone, Copy, Debug, PartialEq)]
-pub struct ExecutorTuning {}
+pub struct ExecutorTuning {
+    // One turn of the replica's loop.
+    /// Tasks that a turn admits before it sends its results and the sockets are read again.
+    pub max_admitted_per_turn: usize,
+    /// Queued tasks that a turn runs.
+    pub max_run_per_turn: usize,
+    /// The same while slices are waiting. Their loans may be all that another partition lacks.
+    pub max_run_per_busy_turn: usize,
+    /// Loans wait for this many local transactions at most, to leave in one packet with their
+    /// results.
+    pub max_locals_before_loans: usize,
+    /// How often to look for late row sets and stuck tasks, while there may be any.
+    pub watch_interval: Duration,
+    /// Reconnaissance queries that may wait. Further ones are dropped, and find their keys in the
+    /// order.
+    pub max_recon_queries: usize,
+
+    // The scheduler.
+    /// No slice is admitted while this many tasks are queued.
+    pub max_unfinished_tasks: usize,
+    /// With this many tasks queued, the replica reports that it is not serving.
+    pub catching_up_tasks: usize,
+    /// With more lock queues than this, which is about what the processor's cache holds, queued
+    /// tasks run before new ones are admitted.
+    pub crowded_locks: usize,
+    /// A task that has been queued for this long is stuck, and requests for its tags are throttled.
+    pub stuck_after: Duration,
+    /// The most tags that a replica reports as stuck.
+    pub max_stuck_tags: usize,
+    /// Loads that one job runs, one after another.
+    pub loads_per_job: usize,
+    /// Tags that the cache considers for eviction in one turn.
+    pub max_eviction_steps: usize,
+
+    // Loans.
+    /// A row set up to this size is sent whole and unasked. It is copied to nine sequencers'
+    /// connections, and everything behind it on those waits.
+    pub max_whole_row_set_bytes: usize,
+    /// The same bound, as a multiple of [`fragment_bytes`](crate::Settings::fragment_bytes). The
+    /// smaller of the two applies.
+    pub max_whole_row_set_fragments: usize,
+    /// Each fragment of a large row set is as large as all before it, and at least this large. So a
+    /// request that is repeated while the sender is busy costs little.
+    pub min_fragment_bytes: usize,
+    /// The largest fragment, so that Raft's messages never wait long behind one.
+    pub max_fragment_bytes: usize,
+    /// A reply to a request for row sets takes no more once it is this large.
+    pub max_resent_bytes: usize,
+    /// The sent log is shared with checkpoints, and dropped, in chunks of about this size.
+    pub sent_log_chunk_bytes: usize,
+    /// At this many times its budget for the sent log, a partition takes part in no new cross-
+    /// partition transaction.
+    pub sent_log_overrun_factor: usize,
+    /// A tenant is refused once it fills the sent log's budget divided by this.
+    pub sent_log_tenant_divisor: usize,
+    /// A larger loan goes home before it is lent again.
+    pub max_renewed_bytes: usize,
+    /// How long a host remembers a returned loan's rows, for a renewal that is still on its way.
+    pub returned_loan_retention: Duration,
+    /// How long a host keeps a renewal whose earlier loan is still in use. Under a backlog that
+    /// takes long, just when falling back on the round trip hurts most.
+    pub pending_renewal_retention: Duration,
+    /// The trips of contended loans are averaged over this period.
+    pub cycle_period: Duration,
+    /// Fewer trips than this in a period are chance meetings, and not a queue.
+    pub min_cycle_trips: u32,
+
+    // Checkpoints.
+    /// How often a replica repeats its watermark to the dispatchers, if it has not changed.
+    pub checkpoint_report_interval: Duration,
+    /// By zone: a replica checkpoints at this many sixteenths of each byte limit. Siblings write
+    /// the same rows, and would otherwise all checkpoint at the same moment.
+    pub checkpoint_sixteenths: [usize; 3],
+    /// Written rows cannot be evicted, so a checkpoint starts once they fill the cache's budget
+    /// divided by this.
+    pub write_buffer_cache_divisor: usize,
+    /// Execution waits for the disk once the write buffer holds this many checkpoints' worth.
+    pub write_buffer_overrun_factor: usize,
+    /// A tenant that has used this much of its quota of idempotency records is named in the status.
+    pub record_quota_warning_percent: u64,
+
+    // Audit and repair.
+    /// How often siblings exchange state hashes.
+    pub hash_interval: Duration,
+    /// How soon after a mismatch the third replica is asked.
+    pub dispute_delay: Duration,
+    /// How often the third replica is asked again.
+    pub dispute_interval: Duration,
+    /// A replica goes mute once a dispute has been open for this long.
+    pub dispute_grace: Duration,
+    /// Epochs whose state hashes are remembered.
+    pub hash_history_epochs: usize,
+    /// Behind an epoch that stays open, finished epochs beyond this many are merged, and their
+    /// hashes are given up.
+    pub max_unmerged_epochs: usize,
+    /// A snapshot pins disk space, so a donor lets it go once the recipient has been silent this
+    /// long.
+    pub donor_session_timeout: Duration,
+}
 
 impl ExecutorTuning {
-    pub(super) fn derive(_base: &Base) -> ExecutorTuning {
-        ExecutorTuning {}
+    pub(super) fn derive(base: &Base) -> ExecutorTuning {
+        let Base { round_trip, report_interval, .. } = *base;
+        let (max_run_per_turn, max_unfinished_tasks) =
+            (base.limit(256, 4), base.limit(100_000, 64));
+        ExecutorTuning {
+            max_admitted_per_turn: base.limit(128, 2),
+            max_run_per_turn,
+            max_run_per_busy_turn: max_run_per_turn / 4,
+            max_locals_before_loans: base.limit(32, 1),
+            watch_interval: 3 * round_trip,
+            max_recon_queries: base.limit(1024, 2),
+
+            max_unfinished_tasks,
+            catching_up_tasks: max_unfinished_tasks / 4,
+            crowded_locks: base.limit(1024, 4),
+            stuck_after: 10 * round_trip,
+            max_stuck_tags: base.limit(256, 2),
+            loads_per_job: base.limit(16, 1),
+            max_eviction_steps: base.limit(2048, 16),
+
+            max_whole_row_set_bytes: base.limit(1 << 20, 16 << 10),
+            max_whole_row_set_fragments: 4,
+            min_fragment_bytes: 1 << 10,
+            max_fragment_bytes: base.limit(512 << 10, 64 << 10),
+            max_resent_bytes: base.limit(4 << 20, 16 << 10),
+            sent_log_chunk_bytes: base.limit(16 << 10, 64),
+            sent_log_overrun_factor: 2,
+            sent_log_tenant_divisor: 4,
+            max_renewed_bytes: base.limit(64 << 10, 256),
+            returned_loan_retention: 12 * round_trip,
+            pending_renewal_retention: 200 * round_trip,
+            cycle_period: 8 * round_trip,
+            min_cycle_trips: 3,
+
+            checkpoint_report_interval: 10 * report_interval,
+            checkpoint_sixteenths: [16, 13, 10],
+            write_buffer_cache_divisor: 8,
+            write_buffer_overrun_factor: 2,
+            record_quota_warning_percent: 60,
+
+            hash_interval: 5 * report_interval,
+            dispute_delay: round_trip,
+            dispute_interval: 10 * round_trip,
+            dispute_grace: 40 * round_trip,
+            hash_history_epochs: base.limit(16_384, 2048),
+            max_unmerged_epochs: base.limit(4096, 64),
+            donor_session_timeout: 150 * report_interval,
+        }
     }
 }
 
-pub(super) fn check(_tuning: &Tuning, _base: &Base) -> Result<(), Inconsistent> {
-    Ok(())
+pub(super) fn check(tuning: &Tuning, base: &Base) -> Result<(), Inconsistent> {
+    let executor = &tuning.executor;
+    // A loan goes through two dispatchers to its host, and its return through two more.
+    let loan_trip = 3 * base.round_trip;
+    require(
+        executor.max_admitted_per_turn > 0 && executor.max_run_per_busy_turn > 0,
+        "every turn of a replica must be able to admit a task and to run one",
+    )?;
+    require(
+        (1..executor.max_unfinished_tasks).contains(&executor.catching_up_tasks),
+        "a replica must report that it is catching up before its task queue is full",
+    )?;
+    require(
+        executor.stuck_after >= loan_trip + executor.watch_interval,
+        "a task that waits for one trip of a loan must not count as stuck",
+    )?;
+    require(
+        executor.returned_loan_retention >= loan_trip,
+        "a host must remember a returned loan until its renewal can have arrived",
+    )?;
+    require(
+        executor.pending_renewal_retention > executor.stuck_after,
+        "a renewal must outlast a backlog that is too short to be throttled",
+    )?;
+    require(
+        executor.watch_interval <= executor.cycle_period.min(executor.returned_loan_retention),
+        "a replica must look at its loans at least once in each period that it measures",
+    )?;
+    require(
+        (1..=executor.max_fragment_bytes).contains(&executor.min_fragment_bytes),
+        "the first fragment of a row set must be neither empty nor larger than the largest",
+    )?;
+    require(
+        executor.write_buffer_overrun_factor > 1
+            && executor.checkpoint_sixteenths.iter().all(|share| (1..=16).contains(share)),
+        "a checkpoint must start before execution has to wait for it",
+    )?;
+    require(
+        executor.dispute_grace
+            > executor.dispute_delay + executor.dispute_interval + base.round_trip,
+        "the third replica must be asked twice before a dispute mutes the other two",
+    )?;
+    require(
+        base.epoch_interval * executor.hash_history_epochs as u32 > executor.hash_interval,
+        "a replica must remember its hashes from one exchange with its siblings to the next",
+    )
 }
