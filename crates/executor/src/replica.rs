@@ -110,6 +110,10 @@ impl Replica {
         let context = &mut self.context;
         context.now = now;
         context.running_jobs -= 1;
+        if matches!(product, Product::Restored(_)) {
+            assert!(matches!(self.phase, Phase::Restoring), "a restore replaces no live state");
+            assert_eq!(context.running_jobs, 0, "no job of an earlier phase outlasts a restore");
+        }
         match (&mut self.phase, product) {
             (_, Product::Restored(Some(restored))) => {
                 let (summary, records) = *restored;

@@ -191,7 +191,7 @@ impl Inbox {
         used: &LoanUse,
         max_renewed_bytes: usize,
     ) -> Option<RowSet> {
-        let holding = self.get(id).expect("the loan is here");
+        let holding = self.get(id).expect("a loan is returned once, after its last user");
         holding.finished_users += 1;
         if holding.finished_users < used.users {
             return None;
@@ -212,6 +212,25 @@ impl Inbox {
         row_set.record.take_if(|_| !changed_record);
         row_set.left_out.clear();
         Some(row_set)
+    }
+
+    pub fn awaits_nothing(&self) -> bool {
+        self.awaited.is_empty()
+    }
+
+    /// Checks that every loan of the epochs up to `complete` has been returned, that every return
+    /// has been applied, and that the bytes add up. It looks at every entry, as a checkpoint does.
+    pub fn assert_consistent(&self, complete: Epoch) {
+        for id in self.awaited.keys() {
+            assert!(id.epoch > complete, "{id:?} is awaited though its epoch is complete");
+            assert!(!self.here.contains_key(id), "{id:?} is awaited though it is here");
+        }
+        // A row set that no task has used proves nothing: it is only what some peer sent.
+        for (id, _) in self.here.iter().filter(|(_, holding)| holding.finished_users > 0) {
+            assert!(id.epoch > complete, "{id:?} was used and never returned");
+        }
+        let held_bytes: usize = self.here.values().map(|holding| holding.arrived_bytes).sum();
+        assert_eq!(self.bytes, held_bytes, "the inbox counts the bytes that it holds");
     }
 
     pub fn awaits(&self, id: LoanId) -> bool {

@@ -41,6 +41,9 @@
 //! the host stays the same, [`renewals`] skip that round trip. Otherwise [`cycles`] measures the
 //! trip, so that epochs can be stretched to fit.
 //!
+//! The script [`tests/scripts/loan`](../../tests/scripts/loan) plays this trade between real
+//! replicas and shows every message, and then a lost loan, a renewal and a replay.
+//!
 //! # Invariants
 //!
 //! - There is no deadlock. In each epoch every partition locks for its loans before its hosted

@@ -215,6 +215,7 @@ impl Pile {
         if watermark == self.dropped {
             return;
         }
+        assert!(watermark.includes(&self.dropped), "a dropped row set stays dropped");
         self.dropped = watermark.clone();
         self.large.retain(|id, _| !watermark.covers(id.epoch));
         // A chunk goes whole once the watermark has passed its last epoch. If it also holds row

@@ -106,6 +106,9 @@ impl Running {
                 self.scheduler.loaded(loaded, started, reserved_bytes);
             }
             Product::Checkpointed { checkpoint_number, watermark, offer } => {
+                assert!(self.checkpointing, "only a checkpoint that was started can finish");
+                // Senders may have dropped whatever the old watermark covers.
+                assert!(watermark.includes(&self.watermark), "a watermark never goes back");
                 context.counters.count(Event::Checkpointed);
                 context
                     .counters
@@ -137,7 +140,7 @@ impl Running {
     /// With `winding_down`, starts no new job, so that a state transfer can have the store to
     /// itself.
     pub fn poll(&mut self, winding_down: bool, context: &mut Context) -> Result<(), Fault> {
-        self.execute(context);
+        self.execute(context)?;
         self.run_recon_queries(context);
         self.send_results(context);
         self.ask_for_row_sets(context);
@@ -166,7 +169,7 @@ impl Running {
 
     /// New slices come before queued tasks, so that the queue of a hot key delays no other key.
     /// But not if the queues are crowded: most new tasks would only join them, and cost more there.
-    fn execute(&mut self, context: &mut Context) {
+    fn execute(&mut self, context: &mut Context) -> Result<(), Fault> {
         let Context { now, runtime, counters, tuning, .. } = context;
         let tuning = &tuning.executor;
         let replaying = !self.subscription.is_current(self.admitted(), *now);
@@ -186,6 +189,12 @@ impl Running {
             } else if left > 0 {
                 admitted += self.scheduler.admit_locals(tuning.max_admitted_per_turn, turn);
             } else if let Some(feed) = self.subscription.pop() {
+                if !self.scheduler.can_follow(&feed) {
+                    let after = feed.after;
+                    return Err(Fault::Fork(format!(
+                        "the slices after epoch {after} go backwards"
+                    )));
+                }
                 admitted += self.scheduler.admit(&feed, turn);
             } else {
                 break;
@@ -203,6 +212,7 @@ impl Running {
         if self.scheduler.has_ready() || (has_more && self.scheduler.can_queue()) {
             context.wake_by(context.now);
         }
+        Ok(())
     }
 
     fn run_recon_queries(&mut self, context: &mut Context) {

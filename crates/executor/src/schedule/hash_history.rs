@@ -56,6 +56,11 @@ impl Sums {
         self.tallies.values().fold(self.hash, |sum, tally| sum + tally.change)
     }
 
+    /// How many admitted tasks have not finished.
+    pub fn unfinished(&self) -> usize {
+        self.tallies.values().map(|tally| tally.unfinished as usize).sum()
+    }
+
     /// The epochs with unfinished tasks, ascending.
     pub fn open(&self) -> impl Iterator<Item = (Epoch, LogTime)> {
         let open = self.tallies.iter().filter(|(_, tally)| tally.unfinished > 0);
@@ -91,6 +96,8 @@ impl HashHistory {
     }
 
     pub fn admit(&mut self, epoch: Epoch, time: LogTime, tasks: u32) {
+        let newest = self.sums.tallies.last_key_value().map_or(self.sums.complete, |last| *last.0);
+        assert!(epoch > newest, "epoch {epoch} is admitted after epoch {newest}");
         let (unfinished, change) = (tasks, StateHash::default());
         self.sums.tallies.insert(epoch, Tally { since: epoch, time, unfinished, change });
     }
@@ -98,6 +105,7 @@ impl HashHistory {
     #[inline]
     pub fn finish_tasks(&mut self, epoch: Epoch, count: u32, change: StateHash) {
         let tally = self.sums.tallies.get_mut(&epoch).expect("the epoch was admitted");
+        assert!(count <= tally.unfinished, "each task of epoch {epoch} finishes once");
         tally.change += change;
         tally.unfinished -= count;
     }
@@ -113,7 +121,10 @@ impl HashHistory {
             }
             self.history.push_back((epoch, Some(sums.hash)));
         }
-        sums.complete = sums.tallies.first_key_value().map_or(admitted, |(open, _)| open.back(1));
+        let complete = sums.tallies.first_key_value().map_or(admitted, |(open, _)| open.back(1));
+        assert!(complete >= sums.complete, "a complete epoch stays complete");
+        assert!(complete <= admitted, "an epoch is admitted before it is complete");
+        sums.complete = complete;
         self.history.drain(..self.history.len().saturating_sub(tuning.hash_history_epochs));
         // Merging looks at every tally, so it is not done in every epoch.
         if sums.tallies.len() > tuning.max_unmerged_epochs && admitted.0.is_multiple_of(64) {

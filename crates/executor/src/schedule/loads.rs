@@ -71,6 +71,9 @@ impl Scheduler {
             self.ready.extend(waiters.expect("the load was requested"));
             self.performer.state.cache.fill(loaded, started);
         }
+        if self.loads.waiters.is_empty() {
+            assert_eq!(self.loads.reserved_bytes, 0, "a finished load still reserves bytes");
+        }
     }
 
     /// Makes room in the cache, keeping what queued tasks need.

@@ -64,6 +64,8 @@ struct Queue {
     hash: u64,
     /// How many hold the lock in each mode.
     held: [u32; 4],
+    /// The holders' ids, combined by exclusive or. It is zero again once each has released its own.
+    holders: usize,
     waiting: VecDeque<(TaskId, Mode)>,
     /// The last task to join, if it asked for the lock exclusively.
     last_writer: Option<TaskId>,
@@ -100,6 +102,12 @@ impl Queue {
             Mode::Exclusive => intend_shared + intend_exclusive + shared,
         };
         conflicting + exclusive == 0
+    }
+
+    #[inline]
+    fn grant(&mut self, task: TaskId, mode: Mode) {
+        self.held[mode as usize] += 1;
+        self.holders ^= task.0;
     }
 
     #[inline]
@@ -151,7 +159,7 @@ impl Locks {
         let ahead =
             std::mem::replace(&mut queue.last_writer, (mode == Mode::Exclusive).then_some(task));
         if queue.is_open_to(mode) {
-            queue.held[mode as usize] += 1;
+            queue.grant(task, mode);
             return Ok(());
         }
         queue.waiting.push_back((task, mode));
@@ -160,12 +168,21 @@ impl Locks {
 
     /// Gives up a lock, and tells `grant` of each task that now gets it.
     #[inline]
-    pub fn release(&mut self, lock: Lock, mode: Mode, mut grant: impl FnMut(TaskId)) {
+    pub fn release(
+        &mut self,
+        lock: Lock,
+        mode: Mode,
+        holder: TaskId,
+        mut grant: impl FnMut(TaskId),
+    ) {
         let queue = &mut self.queues[lock.index()];
+        assert!(queue.held[mode as usize] > 0, "a lock is released in the mode that it is held in");
         queue.held[mode as usize] -= 1;
+        queue.holders ^= holder.0;
+        assert!(queue.holders == 0 || queue.held != [0; 4], "only its holder releases a lock");
         while let Some(&(task, mode)) = queue.waiting.front().filter(|next| queue.allows(next.1)) {
             queue.waiting.pop_front();
-            queue.held[mode as usize] += 1;
+            queue.grant(task, mode);
             grant(task);
         }
         if queue.held.iter().all(|&holders| holders == 0) {
@@ -214,6 +231,7 @@ impl Locks {
             name: name.into(),
             hash,
             held: [0; 4],
+            holders: 0,
             waiting: VecDeque::new(),
             last_writer: None,
             claimed_at: usize::MAX,
@@ -244,9 +262,9 @@ mod tests {
         locks.acquire(claims[0].0, mode, TaskId(task)).is_ok()
     }
 
-    fn release(locks: &mut Locks, name: Name, mode: Mode) -> Vec<TaskId> {
+    fn release(locks: &mut Locks, name: Name, mode: Mode, task: usize) -> Vec<TaskId> {
         let (lock, mut granted) = (locks.find(name, locks.hash(name)).unwrap(), Vec::new());
-        locks.release(lock, mode, |task| granted.push(task));
+        locks.release(lock, mode, TaskId(task), |task| granted.push(task));
         granted
     }
 
@@ -258,12 +276,21 @@ mod tests {
             (0..5).map(|task| acquire(&mut locks, SWORD, modes[task], task)).collect();
         assert_eq!(granted, [true, true, false, false, false]);
 
-        assert_eq!(release(&mut locks, SWORD, Mode::Shared), []);
-        assert_eq!(release(&mut locks, SWORD, Mode::Shared), [TaskId(2)]);
-        assert_eq!(release(&mut locks, SWORD, Mode::Exclusive), [TaskId(3), TaskId(4)]);
-        release(&mut locks, SWORD, Mode::Shared);
-        release(&mut locks, SWORD, Mode::Shared);
+        assert_eq!(release(&mut locks, SWORD, Mode::Shared, 0), []);
+        assert_eq!(release(&mut locks, SWORD, Mode::Shared, 1), [TaskId(2)]);
+        assert_eq!(release(&mut locks, SWORD, Mode::Exclusive, 2), [TaskId(3), TaskId(4)]);
+        release(&mut locks, SWORD, Mode::Shared, 3);
+        release(&mut locks, SWORD, Mode::Shared, 4);
         assert!(locks.is_empty());
+    }
+
+    #[test]
+    #[should_panic(expected = "only its holder releases a lock")]
+    fn a_task_that_only_waits_for_a_lock_cannot_release_it() {
+        let mut locks = Locks::default();
+        assert!(acquire(&mut locks, SWORD, Mode::Exclusive, 0));
+        assert!(!acquire(&mut locks, SWORD, Mode::Exclusive, 1));
+        release(&mut locks, SWORD, Mode::Exclusive, 1);
     }
 
     #[test]
@@ -274,8 +301,8 @@ mod tests {
         assert!(!acquire(&mut locks, ALICE, Mode::Shared, 2));
         assert!(!locks.is_free(ALICE, Mode::IntendExclusive));
 
-        assert_eq!(release(&mut locks, ALICE, Mode::IntendExclusive), []);
-        assert_eq!(release(&mut locks, ALICE, Mode::IntendExclusive), [TaskId(2)]);
+        assert_eq!(release(&mut locks, ALICE, Mode::IntendExclusive, 0), []);
+        assert_eq!(release(&mut locks, ALICE, Mode::IntendExclusive, 1), [TaskId(2)]);
     }
 
     #[test]

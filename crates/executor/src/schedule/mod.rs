@@ -150,7 +150,7 @@ impl Scheduler {
         let mut queued: Vec<&Queued> = self.tasks.iter().map(|(_, queued)| queued).collect();
         queued.sort_unstable_by_key(|queued| queued.order);
         let Performer { state, exchange: Exchange { inbox, sent_log, .. }, .. } = &self.performer;
-        Summary {
+        let summary = Summary {
             admitted: self.admitted,
             time: self.time,
             sums: self.hash_history.sums().clone(),
@@ -163,7 +163,12 @@ impl Scheduler {
                 .collect(),
             holdings: inbox.holdings(self.admitted.epoch),
             sent_log: sent_log.clone(),
-        }
+        };
+        let unfinished = summary.sums.unfinished();
+        assert_eq!(summary.tasks.len(), unfinished, "a checkpoint holds every unfinished task");
+        assert!(summary.tasks.is_sorted_by_key(|task| task.epoch), "tasks queue in log order");
+        inbox.assert_consistent(self.hash_history.complete());
+        summary
     }
 
     pub fn state(&self) -> &State {
@@ -237,6 +242,17 @@ impl Scheduler {
         self.locals.left()
     }
 
+    /// Whether these slices come after what has been admitted, in epochs and in log time. They do
+    /// unless the dispatcher has another history than this replica.
+    pub fn can_follow(&self, feed: &Slices) -> bool {
+        let mut last = (self.admitted.epoch, self.time);
+        let ascends = feed.slices.iter().all(|slice| {
+            let (epoch, time) = std::mem::replace(&mut last, (slice.epoch, slice.time));
+            epoch < slice.epoch && time <= slice.time
+        });
+        ascends && last.0 <= feed.through.epoch && last.1 <= feed.time
+    }
+
     /// Admits the next slices, running what it can, and returns the number of tasks. The local
     /// transactions of the last slice are left to [`Scheduler::admit_locals`], so that its loans
     /// need not wait for them before they are sent.
@@ -251,6 +267,8 @@ impl Scheduler {
             self.hash_history.admit(slice.epoch, slice.time, slice.tasks());
             count += self.take_in(Task::cross_partition(slice), turn);
         }
+        assert!(feed.through.epoch > self.admitted.epoch, "the admitted epoch only moves forward");
+        assert!(feed.time >= self.time, "log time never goes back");
         (self.admitted, self.time) = (feed.through, feed.time);
         count
     }
@@ -272,7 +290,8 @@ impl Scheduler {
             }
             let can_run = self.can_run();
             let Some(id) = self.ready.pop_front_if(|_| can_run) else { break };
-            let Queued { task, lent, .. } = &mut self.tasks[id.0];
+            let Queued { task, lent, ungranted, .. } = &mut self.tasks[id.0];
+            assert_eq!(*ungranted, 0, "a task runs only while it holds all its locks");
             match self.performer.attempt(task, lent, turn.runtime, turn.counters) {
                 Ok(change) => self.finish(id, change, turn.now),
                 Err(Need::RowSet(row_set)) => {
@@ -282,6 +301,7 @@ impl Scheduler {
             }
         }
         if self.tasks.is_empty() {
+            self.assert_drained();
             // Resets the slab's free list, so that the next tasks lie side by side in memory.
             self.tasks.clear();
         }
@@ -302,6 +322,16 @@ impl Scheduler {
         let open = self.hash_history.sums().open().map(|(_, time)| time);
         counters.add(Event::RecordsExpired, records.expire(self.time, open));
         catalog.prune(self.hash_history.complete());
+    }
+
+    /// With no task queued, nothing may still be held or counted on a task's behalf. A leak here
+    /// would otherwise show much later, as a key that never unlocks or a budget that never frees.
+    fn assert_drained(&self) {
+        assert!(self.locks.is_empty(), "a lock has outlived its task");
+        assert!(self.ready.is_empty(), "a finished task is still ready to run");
+        assert!(self.stuck.is_empty(), "a finished task still counts as stuck");
+        assert!(self.exchange().inbox.awaits_nothing(), "a finished task still awaits a row set");
+        assert_eq!(self.task_bytes, 0, "finished tasks still count against the budget");
     }
 
     /// Runs the tasks that can run now, and queues the others. The hash history has counted them.
@@ -416,7 +446,9 @@ impl Scheduler {
     }
 
     fn finish(&mut self, id: TaskId, change: StateHash, now: Time) {
-        let Queued { task, bytes, locks, granted, renewed, stuck, .. } = self.tasks.remove(id.0);
+        let Queued { task, bytes, locks, granted, renewed, lent, stuck, .. } =
+            self.tasks.remove(id.0);
+        assert_eq!(lent, matches!(task.duty, Duty::Lend(_)), "a loan is sent before it ends");
         self.task_bytes -= bytes;
         if stuck {
             self.stuck.freed(&task);
@@ -430,7 +462,7 @@ impl Scheduler {
         }
         self.hash_history.finish_tasks(task.epoch, 1, change);
         for &(lock, mode) in &locks {
-            self.locks.release(lock, mode, |next| {
+            self.locks.release(lock, mode, id, |next| {
                 let queued = &mut self.tasks[next.0];
                 queued.ungranted -= 1;
                 if queued.ungranted == 0 {

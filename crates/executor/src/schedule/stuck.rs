@@ -29,6 +29,10 @@ impl Stuck {
         self.young.push_back((now, id, order));
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.writers.is_empty()
+    }
+
     /// A task that was stuck has finished.
     pub fn freed(&mut self, task: &Task) {
         for tag in written_tags(task) {

@@ -249,11 +249,15 @@ impl Cache {
     /// Takes the writes since the last checkpoint, for the next.
     pub fn take_write_buffer(&mut self) -> (WriteBuffer, CheckpointNumber) {
         let taken = self.current;
+        assert_eq!(taken.0, self.durable.0 + 1, "one checkpoint is stored at a time");
         self.current = CheckpointNumber(taken.0 + 1);
         (self.write_buffer.take(), taken)
     }
 
     pub fn checkpointed(&mut self, checkpoint_number: CheckpointNumber) {
+        // Eviction trusts this number to say which writes are on disk.
+        assert_eq!(checkpoint_number.0, self.durable.0 + 1, "checkpoints are stored in order");
+        assert!(checkpoint_number < self.current, "a checkpoint is taken before it is stored");
         self.durable = checkpoint_number;
     }
 
@@ -279,6 +283,7 @@ impl Cache {
                 let group = self.groups.remove(self.hand);
                 self.index.remove(self.hasher.hash_one(&group.tag[..]), self.hand as u32);
                 self.bytes -= group.bytes();
+                assert!(self.bytes == 0 || !self.groups.is_empty(), "an empty cache has no bytes");
                 counters.count(Event::Evicted);
             } else if group.outgrows(shed_above)
                 && group.forgot <= settled

@@ -185,6 +185,10 @@ impl Records {
             self.changes
                 .extend(bucket.chunks.iter().map(|&at| (layout::chunk_key(expiry, at), None)));
         }
+        if self.buckets.is_empty() {
+            assert_eq!(self.bytes, 0, "expired records still count against the budget");
+            assert!(self.tenant_bytes.is_empty(), "expired records still count against a tenant");
+        }
         unneeded.len()
     }
 
