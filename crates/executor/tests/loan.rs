@@ -1,0 +1,351 @@
+//! Plays `scripts/loan` between real replicas, one for each of two partitions.
+//!
+//! The script stands in for the sequencers: it cuts the slices, and carries or loses each message.
+//! After a deliberate change, run this test with `UPDATE_GOLDENFILES=1` and read the script's diff.
+
+use std::{
+    collections::BTreeMap,
+    error::Error,
+    sync::{Arc, Mutex},
+    time::Duration,
+};
+
+use lockstep_executor::{Effects, Replica};
+use lockstep_model::{
+    Blob, Change, Epoch, ExecResult, Halt, LaneId, LogTime, NodeId, Output, PartitionId, Runtime,
+    Settings, Time, Topology, Workspace, Zone,
+    catalog::Module,
+    codec::{self, Raw},
+    log::{BatchId, Section, Stamp},
+    message::{Addressed, Down, Message, Relayed, Slices},
+    slice::{
+        Borrowing, EncodedHosted, EncodedLends, Envelope, Lend, LoanId, LoanNumber, LoanUse,
+        Renewal, RowSet, Slice,
+    },
+    store::{Fault, StateStore, View, Write},
+    txn::{Access, Draft, Mutation, Op, Txn},
+};
+
+const TOPOLOGY: Topology = Topology { partitions: 2, lanes: 1 };
+const SEQUENCER: NodeId = NodeId::Sequencer(LaneId(0), Zone(0));
+const HOST: PartitionId = PartitionId(0);
+const HOME: PartitionId = PartitionId(1);
+const ALICE: &str = "{alice}/coins";
+const BOB: &str = "{bob}/coins";
+
+#[derive(goldenscript::Command)]
+enum Command {
+    /// Orders an epoch that gives Alice and Bob this many coins each.
+    Fund(i64),
+    /// Orders an epoch in which Alice pays Bob.
+    Pay(i64),
+    /// Orders an epoch in which each partition reads its own wallet.
+    Read,
+    /// Delivers the messages that are in flight, but not the replies to them.
+    Deliver,
+    /// Loses the messages that are in flight.
+    Lose,
+    /// Lets time pass until a replica sends a message.
+    Wait,
+    /// Restarts the host from its disk, and feeds it the log again.
+    RestartHost,
+}
+
+struct Cluster {
+    now: Time,
+    /// By partition, as are the disks and the logs.
+    replicas: [Replica; 2],
+    disks: [Arc<dyn StateStore>; 2],
+    logs: [Vec<Slice>; 2],
+    in_flight: Vec<(PartitionId, Message)>,
+    transcript: Vec<String>,
+}
+
+#[test]
+fn the_messages_of_a_loan_are_as_the_script_shows() {
+    assert_eq!([ALICE, BOB].map(|key| TOPOLOGY.partition_of(key.as_bytes())), [HOST, HOME]);
+    goldenscript::run(&mut Cluster::new(), "tests/scripts/loan").unwrap();
+}
+
+#[test]
+fn slices_that_go_back_in_log_time_are_reported_as_a_fork_and_not_run() {
+    let mut cluster = Cluster::new();
+    cluster.order_locals([ALICE, BOB].map(|key| add(&[(key, 1)], 0)));
+    cluster.settle();
+
+    let earlier = Slice { time: LogTime::default(), ..cluster.next_slice() };
+    cluster.order([earlier.clone(), earlier]);
+    let host = &mut cluster.replicas[HOST.index()];
+    assert!(matches!(host.poll(cluster.now, &mut Effects::default()), Err(Fault::Fork(_))));
+    assert_eq!(host.status(cluster.now).complete, Epoch(1));
+}
+
+impl goldenscript::Runner for Cluster {
+    type Command = Command;
+
+    fn run(
+        &mut self,
+        command: &Command,
+        _: &goldenscript::Context,
+    ) -> Result<String, Box<dyn Error>> {
+        let nonce = self.logs[0].len() as u128;
+        match *command {
+            Command::Fund(coins) => {
+                self.order_locals([ALICE, BOB].map(|key| add(&[(key, coins)], nonce)))
+            }
+            Command::Pay(coins) => self.order_trade(add(&[(ALICE, -coins), (BOB, coins)], nonce)),
+            Command::Read => self.order_locals([ALICE, BOB].map(|key| {
+                Draft { id: None, accesses: vec![Access::read(key)], op: Op::Read }.seal(0).unwrap()
+            })),
+            Command::Deliver => {
+                for (to, message) in std::mem::take(&mut self.in_flight) {
+                    self.replicas[to.index()].receive(self.now, SEQUENCER, message);
+                }
+            }
+            Command::Lose => {
+                let lost = self.in_flight.drain(..);
+                self.transcript
+                    .extend(lost.map(|(to, _)| format!("a message to {} is lost", name(to))));
+            }
+            Command::Wait => {
+                let deadline = self.now + Duration::from_secs(1);
+                while self.in_flight.is_empty() && self.now < deadline {
+                    self.now = self.now + Duration::from_millis(1);
+                    self.settle();
+                }
+            }
+            Command::RestartHost => {
+                self.replicas[HOST.index()] = start(HOST, self.now);
+                self.settle();
+                self.feed(HOST, 0);
+            }
+        }
+        self.settle();
+        Ok(std::mem::take(&mut self.transcript).join("\n"))
+    }
+}
+
+impl Cluster {
+    fn new() -> Cluster {
+        let now = Time::default();
+        let mut cluster = Cluster {
+            now,
+            replicas: [HOST, HOME].map(|partition| start(partition, now)),
+            disks: [Arc::new(Disk::default()), Arc::new(Disk::default())],
+            logs: Default::default(),
+            in_flight: Vec::new(),
+            transcript: Vec::new(),
+        };
+        cluster.settle();
+        cluster
+    }
+
+    /// An empty slice of the next epoch.
+    fn next_slice(&self) -> Slice {
+        let (epoch, (lends, hosted, locals)) = (self.logs[0].len() as u64 + 1, Default::default());
+        let time = LogTime { millis: epoch };
+        Slice { epoch: Epoch(epoch), time, lends, hosted, cross_partition: 0, locals }
+    }
+
+    fn order_locals(&mut self, txns: [Txn; 2]) {
+        self.order([0, 1].map(|index| {
+            let txn = codec::encode(&Raw(&codec::encode(&txns[index])));
+            let section = Section { first_ordinal: 0, count: 1, txns: txn };
+            Slice { locals: vec![(envelope(index as u32), section)], ..self.next_slice() }
+        }));
+    }
+
+    /// Plans a trade as the sequencers would: the host runs it, and the home lends Bob's wallet.
+    fn order_trade(&mut self, txn: Txn) {
+        let loan = LoanNumber(0);
+        let lend = Lend {
+            loan,
+            host: HOST,
+            accesses: vec![Access::write(BOB)],
+            request: None,
+            allowance: txn.read_write_set.allowance,
+            tenant: txn.read_write_set.tenant,
+            portions: Vec::new(),
+        };
+        let used = LoanUse { loan, home: HOME, write: true, returns: true, users: 1, portion: 0 };
+        let accesses = txn.read_write_set.accesses.iter();
+        let sources = accesses.map(|access| access.covers(BOB.as_bytes()).then_some(0)).collect();
+        let borrowing = Borrowing { loans: [used].into_iter().collect(), sources };
+
+        let (mut hosted, mut lends) = (Vec::new(), Vec::new());
+        EncodedHosted::append(&mut hosted, envelope(0), &borrowing, &codec::encode(&txn));
+        EncodedLends::append(&mut lends, &lend);
+        let slice = Slice { cross_partition: 1, ..self.next_slice() };
+        self.order([
+            Slice { hosted: hosted.into_boxed_slice().into(), ..slice.clone() },
+            Slice { lends: lends.into_boxed_slice().into(), ..slice },
+        ]);
+    }
+
+    fn order(&mut self, slices: [Slice; 2]) {
+        self.transcript.push(format!("epoch {} is ordered", slices[0].epoch));
+        for (partition, slice) in [HOST, HOME].into_iter().zip(slices) {
+            let after = slice.epoch.back(1).0;
+            self.logs[partition.index()].push(slice);
+            self.feed(partition, after);
+        }
+    }
+
+    /// Sends a replica all its slices after an epoch.
+    fn feed(&mut self, partition: PartitionId, after: u64) {
+        let slices = self.logs[partition.index()][after as usize..].to_vec();
+        let &Slice { epoch, time, .. } = slices.last().unwrap();
+        let through = Stamp { epoch, ..Stamp::default() };
+        let feed = Slices { after: Epoch(after), slices, through, time, head: Some(epoch) };
+        self.replicas[partition.index()].receive(self.now, SEQUENCER, Down::Slices(feed).into());
+    }
+
+    /// Runs both replicas, and their jobs, until each has to wait for a message or a timer.
+    fn settle(&mut self) {
+        for partition in [HOST, HOME] {
+            loop {
+                let (replica, mut effects) =
+                    (&mut self.replicas[partition.index()], Effects::default());
+                let wake = replica.poll(self.now, &mut effects).unwrap();
+                let is_idle = wake > self.now && effects.jobs.is_empty();
+                for job in effects.jobs {
+                    replica.finished(self.now, job.run(&self.disks[partition.index()]).unwrap());
+                }
+                effects.messages.into_iter().for_each(|(_, message)| self.sent(partition, message));
+                if is_idle {
+                    break;
+                }
+            }
+        }
+    }
+
+    /// Shows a message and puts it in flight, unless it has nothing to do with loans.
+    fn sent(&mut self, from: PartitionId, message: Message) {
+        let (to, lines) = match &message {
+            Message::RowSets(runs) => (runs[0].0, show_row_sets(from, &runs[0].1)),
+            Message::Relay { to: NodeId::Replica(to, _), body, .. } => match &**body {
+                Relayed::WantRowSets { wanted, .. } => {
+                    let kind = kind_sent_by(*to);
+                    let ask = |id: &LoanId| format!("please send the {kind} of epoch {}", id.epoch);
+                    (*to, wanted.iter().map(ask).collect())
+                }
+                Relayed::RowSets { row_sets, .. } => (*to, show_row_sets(from, row_sets)),
+                Relayed::ReconQuery(_) => unreachable!("every key is declared"),
+            },
+            Message::ExecResults { exec_results, .. } => {
+                let results = codec::each(exec_results).map(show_result);
+                self.transcript.extend(results.map(|it| format!("{} -> client: {it}", name(from))));
+                return;
+            }
+            _ => return,
+        };
+        let route = format!("{} -> {}", name(from), name(to));
+        self.transcript.extend(lines.iter().map(|line| format!("{route}: {line}")));
+        self.in_flight.push((to, message));
+    }
+}
+
+fn start(partition: PartitionId, now: Time) -> Replica {
+    let me = NodeId::Replica(partition, Zone(0));
+    // No checkpoint falls within the script, so a restart replays the whole log.
+    let settings =
+        Settings { checkpoint_interval: Duration::from_secs(3600), ..Settings::default() };
+    Replica::new(me, TOPOLOGY, settings, Box::new(NoProcedures), 1, now)
+}
+
+/// The nonce makes the request's id, whose record is kept with the first key.
+fn add(amounts: &[(&str, i64)], nonce: u128) -> Txn {
+    let mutations = amounts.iter().map(|&(key, coins)| Mutation::Add(key.into(), coins)).collect();
+    let op = Op::Update { checks: Vec::new(), mutations };
+    Draft { id: None, accesses: Vec::new(), op }.seal(nonce).unwrap()
+}
+
+fn envelope(index: u32) -> Envelope {
+    let batch = BatchId { origin: SEQUENCER, boot: 1, number: 1 };
+    Envelope { index, batch, ordinal: 0, expired: false }
+}
+
+fn name(partition: PartitionId) -> &'static str {
+    if partition == HOST { "host" } else { "home" }
+}
+
+fn kind_sent_by(partition: PartitionId) -> &'static str {
+    if partition == HOST { "return" } else { "loan" }
+}
+
+fn show_row_sets(from: PartitionId, row_sets: &[u8]) -> Vec<String> {
+    let show = |(id, bytes): (LoanId, &[u8])| {
+        if id.renewed().is_some() {
+            let Renewal { inherited, .. } = codec::decode(bytes).unwrap();
+            let [(key, earlier)] = &inherited[..] else { panic!("only Bob's wallet is lent") };
+            return format!(
+                "renewal for epoch {}: {key} is as you leave it in epoch {}",
+                id.epoch, earlier.epoch
+            );
+        }
+        let RowSet { rows, .. } = codec::decode(bytes).unwrap();
+        format!("{} of epoch {}: {}", kind_sent_by(from), id.epoch, show_rows(rows))
+    };
+    codec::each(row_sets).map(show).collect()
+}
+
+fn show_result(addressed: Addressed) -> String {
+    match codec::decode(addressed.exec_result.0).unwrap() {
+        ExecResult::Decided(_, Ok(Output::Rows(rows))) => {
+            show_rows(rows.into_iter().map(|(key, value)| (key, Some(value))).collect())
+        }
+        ExecResult::Decided(position, Ok(_)) => format!("committed in epoch {}", position.epoch),
+        other => format!("{other:?}"),
+    }
+}
+
+fn show_rows(rows: Vec<Change>) -> String {
+    let show = |(key, value): Change| format!("{key} = {}", value.unwrap_or("deleted".into()));
+    rows.into_iter().map(show).collect::<Vec<_>>().join(", ")
+}
+
+struct NoProcedures;
+
+impl Runtime for NoProcedures {
+    fn call(&mut self, _: &Module, _: &Blob, _: &[Blob], _: &mut Workspace) -> Result<Blob, Halt> {
+        unreachable!("the script only reads and updates")
+    }
+}
+
+#[derive(Default)]
+struct Disk(Mutex<BTreeMap<Vec<u8>, Blob>>);
+
+impl View for Disk {
+    fn get(&self, key: &[u8]) -> Result<Option<Blob>, Fault> {
+        Ok(self.0.lock().unwrap().get(key).cloned())
+    }
+
+    fn scan(
+        &self,
+        from: &[u8],
+        to: &[u8],
+        visit: &mut dyn FnMut(&[u8], &[u8]) -> bool,
+    ) -> Result<(), Fault> {
+        let rows = self.0.lock().unwrap();
+        let rows = rows.range(from.to_vec()..).take_while(|(key, _)| key[..] < *to);
+        rows.take_while(|(key, value)| visit(key, value)).for_each(drop);
+        Ok(())
+    }
+}
+
+impl StateStore for Disk {
+    fn commit(&self, writes: &mut dyn Iterator<Item = Write>) -> Result<(), Fault> {
+        let mut rows = self.0.lock().unwrap();
+        for (key, value) in writes {
+            match value {
+                Some(value) => rows.insert(key.into(), value.into()),
+                None => rows.remove(key),
+            };
+        }
+        Ok(())
+    }
+
+    fn snapshot(self: Arc<Self>) -> Arc<dyn View> {
+        Arc::new(Disk(Mutex::new(self.0.lock().unwrap().clone())))
+    }
+}
