@@ -13,6 +13,7 @@ One file for each decision: the problem, the options with their numbers, the cho
 | [first version](first-version.md) | `v0.1.0` and its figures |
 | [recovery](recovery.md) | checkpoints in mid-epoch, dead partitions, fetching state |
 | [catching up](catch-up.md) | one retry schedule for five protocols, and what still differs between them |
+| [what a replica asserts](executor-invariants.md) | what panics, what is a fault, and what is repaired |
 | [dead lanes](dead-lanes.md) | silence is not health; a deputy that keeps the logs trimmed; long epochs |
 | [old disks](old-disks.md) | recovery peers, and the one case that no protocol can tell apart |
 | [lost data and recovery](lost-data.md) | why an empty machine is no recovery peer, and `lockstep recover` |

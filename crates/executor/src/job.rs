@@ -42,7 +42,8 @@ pub(crate) enum Work {
         checkpoint: Box<Checkpoint>,
         offer: bool,
     },
-    /// For a state transfer: commit some rows, and then compute the digests of the next range, if any.
+    /// For a state transfer: commit some rows, and then compute the digests of the next range, if
+    /// any.
     Patch {
         stream: usize,
         writes: Vec<Change>,

@@ -50,7 +50,8 @@ pub fn advance(
             let rows = workspace.rows();
             rows.iter().for_each(|(key, value)| size.add(key, value));
             if size.exceeds(recon_query.allowance) {
-                // The trip ends here, without those rows. The run in the order finds any other keys.
+                // The trip ends here, without those rows. The run in the order finds any other
+                // keys.
                 recon_query.known =
                     recon_query.touched.iter().map(|it| (it.clone(), Vec::new())).collect();
                 return Ok(());

@@ -164,7 +164,8 @@ impl Replica {
         Ok(self.context.wake)
     }
 
-    /// Prepares to stop, with a last checkpoint that leaves little to replay. It executes meanwhile.
+    /// Prepares to stop, with a last checkpoint that leaves little to replay. It executes
+    /// meanwhile.
     pub fn drain(&mut self) {
         self.draining = true;
         if let Phase::Running(running) = &mut self.phase {
@@ -221,7 +222,8 @@ impl Replica {
         status
     }
 
-    /// Looks for a donor while one is needed. A running replica keeps its state until an offer comes.
+    /// Looks for a donor while one is needed. A running replica keeps its state until an offer
+    /// comes.
     fn search_for_donor(&mut self) {
         let context = &mut self.context;
         let needed = match &self.phase {

@@ -1,7 +1,15 @@
 //! A replica's subscription to its slices.
 //!
-//! Its *home* dispatcher is the one in its own zone. When that goes quiet or falls out of touch, it
-//! also pulls from a stand-in, until home is back. Feeds are the same whoever sends them.
+//! A replica must go on executing when a sequencer fails, and all three sequencers of its lane cut
+//! identical slices. So the replica normally subscribes to the dispatcher in its own zone. When
+//! that one goes quiet or falls out of touch, the replica also pulls from a stand-in, until its own
+//! is back.
+//!
+//! Slices come in *feeds*, each of which covers a range of epochs. Feeds may overlap, repeat or go
+//! missing. The subscription cuts off what it already has, and asks the dispatcher to rewind when
+//! it sees a gap.
+//!
+//! Invariant: the feeds that it hands to the scheduler cover every epoch exactly once, in order.
 
 use std::{collections::VecDeque, time::Duration};
 
@@ -12,11 +20,6 @@ use lockstep_model::{
 };
 
 use crate::context::Context;
-
-/// The newest epoch is not known, once no dispatcher has named it for this long.
-const HEAD_LIFETIME: Duration = Duration::from_secs(2);
-/// Further behind than this, a replica is replaying.
-const CURRENT_EPOCHS: u64 = 40;
 
 pub struct Subscription {
     lane: LaneId,
@@ -41,6 +44,8 @@ pub struct Subscription {
     /// Whether there is news for the dispatcher.
     owes_pull: bool,
     health_issue: Option<HealthIssue>,
+    head_lifetime: Duration,
+    max_current_lag_epochs: u64,
 }
 
 impl Subscription {
@@ -60,6 +65,8 @@ impl Subscription {
             keep_alive_at: context.now,
             owes_pull: true,
             health_issue: None,
+            head_lifetime: context.tuning.executor.head_lifetime,
+            max_current_lag_epochs: context.tuning.executor.max_current_lag_epochs,
         }
     }
 
@@ -69,12 +76,12 @@ impl Subscription {
 
     /// How many epochs `admitted` is behind the newest, if any dispatcher is in touch.
     pub fn lag(&self, admitted: Epoch, now: Time) -> Option<u64> {
-        let (head, _) = self.head.filter(|&(_, heard)| now - heard < HEAD_LIFETIME)?;
+        let (head, _) = self.head.filter(|&(_, heard)| now - heard < self.head_lifetime)?;
         Some(head.0.saturating_sub(admitted.0))
     }
 
     pub fn is_current(&self, admitted: Epoch, now: Time) -> bool {
-        self.lag(admitted, now).is_some_and(|lag| lag <= CURRENT_EPOCHS)
+        self.lag(admitted, now).is_some_and(|lag| lag <= self.max_current_lag_epochs)
     }
 
     /// Whether `complete` is past everything that was ordered before this replica started.
@@ -89,7 +96,8 @@ impl Subscription {
                 self.goal.get_or_insert(head);
             }
             self.head = Some((self.head.map_or(head, |(known, _)| known.max(head)), now));
-            let keeps_up = feed.through.epoch >= self.received.epoch.back(CURRENT_EPOCHS);
+            let keeps_up =
+                feed.through.epoch >= self.received.epoch.back(self.max_current_lag_epochs);
             if keeps_up && (from == self.dispatcher || from == self.home) {
                 self.dispatcher = from;
                 self.failover = Pull::after_grace(now, &context.tuning.pull.dispatcher);

@@ -77,7 +77,8 @@ pub struct Lend {
 ///
 /// Rows are lent portion by portion, and a portion that adds more rows than its allowance is left
 /// out. Earlier transactions have not declared those rows and cannot shrink them, so its own
-/// transaction would certainly pass its allowance. No loan is thus larger than its users' allowances.
+/// transaction would certainly pass its allowance. No loan is thus larger than its users'
+/// allowances.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Portion {
     pub allowance: Allowance,

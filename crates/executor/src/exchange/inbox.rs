@@ -1,11 +1,21 @@
-//! Row sets that this partition awaits or is using: loans that it hosts, and returns of its own.
+//! The row sets that this partition awaits or is using: the loans that it hosts, and the returns of
+//! its own loans.
 //!
-//! Row sets usually come unasked, from whichever replica of the sender is first. One that is late is
-//! asked for, from each of the sender's replicas and over each path in turn. A large one comes
-//! only when asked for, and each of its fragments prompts the request for the next.
+//! A row set may arrive before its slice, long after it, several times or never. The inbox hides
+//! that from the scheduler: a task says what it expects, and is woken when the row set is here. A
+//! hosted loan then stays in the inbox, where its users read and write it, until the last of them
+//! has finished.
 //!
-//! Since a row set can always be asked for again, the inbox drops those for which it has no room. It
-//! still takes those of the oldest unfinished epoch, which depends on no later one.
+//! Row sets usually come unasked, from whichever replica of the sender is first. A late one is
+//! asked for, from each of the sender's replicas and over each path in turn. A large one comes only
+//! when asked for, and each of its fragments prompts the request for the next.
+//!
+//! Since a row set can always be asked for again, the inbox drops those for which it has no room.
+//! It still takes those of the oldest unfinished epoch, which depends on no later one.
+//!
+//! Invariant: a row set of an admitted epoch is taken in only while it is awaited, and the first
+//! copy wins. So a repeat can neither undo a write to a loan nor bring back a loan that has been
+//! returned.
 
 use std::collections::BTreeMap;
 
@@ -101,7 +111,8 @@ impl Inbox {
     pub fn receive(&mut self, row_sets: &[u8], oldest_open: Epoch, admitted: Epoch) {
         for (sent_as, bytes) in codec::each::<(LoanId, &[u8])>(row_sets) {
             let id = sent_as.renewed().unwrap_or(sent_as);
-            // Row sets that come before their slice leave room for those that tasks are waiting for.
+            // Row sets that come before their slice leave room for those that tasks are waiting
+            // for.
             let is_early = id.epoch > admitted && self.bytes < self.max_bytes / 2;
             if !is_early {
                 let has_room = id.epoch <= self.last_epoch_with_room(oldest_open);
@@ -122,7 +133,8 @@ impl Inbox {
         }
     }
 
-    /// Takes in a fragment, if it is the next of its row set. Returns the offset to ask for now, if any.
+    /// Takes in a fragment, if it is the next of its row set. Returns the offset to ask for now, if
+    /// any.
     pub fn receive_fragment(&mut self, fragment: Fragment, now: Time) -> Option<u64> {
         let Fragment { id, fingerprint, offset, bytes, last } = fragment;
         let awaited = self.awaited.get_mut(&id)?;
@@ -183,7 +195,8 @@ impl Inbox {
         self.remove(id).row_set
     }
 
-    /// Notes that one user of a loan has finished. After the last, gives what to return, if anything.
+    /// Notes that one user of a loan has finished. After the last, gives what to return, if
+    /// anything.
     #[inline]
     pub fn finish_use(
         &mut self,
@@ -201,7 +214,8 @@ impl Inbox {
             return None;
         }
         for (heir, renewal) in self.renewals.note_return(id, &row_set, max_renewed_bytes) {
-            // One that is not awaited has been overtaken by the loan itself, or is too early to keep.
+            // One that is not awaited has been overtaken by the loan itself, or is too early to
+            // keep.
             if let Some(row_set) =
                 self.renewals.resolve(heir, renewal).filter(|_| self.awaits(heir))
             {

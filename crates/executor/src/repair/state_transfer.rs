@@ -1,9 +1,12 @@
-//! Fetching a sibling's checkpoint, when replay cannot close the gap.
+//! The recipient's side of a state transfer: copying a sibling's checkpoint when replay cannot
+//! close the gap.
 //!
-//! The fetcher turns its own store into the donor's, range by range, receiving only the rows that
-//! differ. So an old disk is cheaper than an empty one, and a fetch whose donor dies goes on from
-//! the other sibling with what it has. The store is marked unusable before the first change, and
-//! gets the donor's summary only once its rows add up to the donor's state hash.
+//! The recipient turns its own store into the donor's, range by range, and receives only the rows
+//! that differ. So an old disk is cheaper to repair than an empty one, and if the donor dies, a
+//! transfer from the other sibling keeps what has been copied.
+//!
+//! Invariant: a mixture of two states is never executed on. The store is marked unusable before the
+//! first change, and gets the donor's summary only once its rows add up to the donor's state hash.
 
 use std::{ops::Range, time::Duration};
 
@@ -22,13 +25,10 @@ use crate::{
     state::layout,
 };
 
-/// Ranges fetched side by side. Each has one request or job at a time.
+/// Ranges that are copied side by side. Each has one request or job at a time.
 pub const STREAMS: usize = 8;
 /// Four of them are of rows, and the others of idempotency records.
 const ROW_BOUNDS: [&[u8]; 5] = [b"", &[0x20], &[0x40], &[0x60], layout::RECORDS];
-
-/// The donor is executing too. At this rate 10 GB take two and a half minutes.
-const BYTES_PER_SECOND: f64 = 64e6;
 
 /// Asks both siblings for a checkpoint, until one makes an offer.
 pub struct DonorSearch {
@@ -59,7 +59,7 @@ pub struct StateTransfer {
     received_bytes: u64,
     /// No range is asked for before this.
     paced_until: Time,
-    /// By stream. Rows are spread evenly over the slots, so this tells how far the fetch is.
+    /// By stream. Rows are spread evenly over the slots, so this tells how far the transfer is.
     steps_done: [u16; STREAMS],
 }
 
@@ -95,7 +95,7 @@ impl DonorSearch {
         context.wake_by(self.pull.due());
     }
 
-    /// Starts fetching, if this is the offer that was asked for. No job may be running.
+    /// Starts the transfer, if this is the offer that was asked for. No job may be running.
     pub fn accept(&self, offer: Offer, context: &mut Context) -> Option<StateTransfer> {
         let Offer { donor, session, summary } = offer;
         let label = Label::decode(&summary).ok().filter(|_| session == self.session)?;
@@ -124,7 +124,7 @@ impl DonorSearch {
 }
 
 impl StateTransfer {
-    /// That of the checkpoint being fetched. What comes after it must be kept meanwhile.
+    /// The watermark of the donor's checkpoint. What comes after it must be kept meanwhile.
     pub fn watermark(&self) -> &Watermark {
         &self.watermark
     }
@@ -200,7 +200,9 @@ impl StateTransfer {
         let bytes: usize = rows.iter().map(|(key, value)| key.len() + value.len()).sum();
         self.received_bytes += bytes as u64;
         self.paced_until = self.paced_until.max(context.now)
-            + Duration::from_secs_f64(bytes as f64 / BYTES_PER_SECOND);
+            + Duration::from_secs_f64(
+                bytes as f64 / context.tuning.executor.transfer_bytes_per_second,
+            );
         for (key, value) in rows {
             self.hash += weight_of(&key, &value);
             writes.push((key, Some(value)));

@@ -266,8 +266,9 @@ impl Running {
         }
     }
 
-    /// A replay that has used up its row sets asks for more at once. If it waited for the next look,
-    /// one with little room for tasks or row sets could be slower than the cluster, and never end.
+    /// A replay that has used up its row sets asks for more at once. If it waited for the next
+    /// look, one with little room for tasks or row sets could be slower than the cluster, and never
+    /// end.
     fn ask_for_row_sets(&mut self, context: &mut Context) {
         let (now, oldest_open) = (context.now, self.scheduler.hash_history.complete().next());
         let is_starved = oldest_open > self.oldest_open_when_asked

@@ -95,8 +95,8 @@ impl Scheduler {
         records.warm(tasks.filter_map(Task::own_request));
     }
 
-    /// Starts loading a task's cold rows while it waits for other things. They stay in the cache for
-    /// as long as it waits, so this is not done once such rows have overfilled the cache.
+    /// Starts loading a task's cold rows while it waits for other things. They stay in the cache
+    /// for as long as it waits, so this is not done once such rows have overfilled the cache.
     pub(super) fn prefetch(&mut self, id: TaskId) {
         let (task, state) = (&self.tasks[id.0].task, &mut self.performer.state);
         if state.cache.excess_bytes() < self.memory.load_bytes

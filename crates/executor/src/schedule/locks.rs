@@ -152,7 +152,8 @@ impl Locks {
         }
     }
 
-    /// Joins the queue. Unless the lock is granted at once, gives the task just ahead, if that writes.
+    /// Joins the queue. Unless the lock is granted at once, gives the task just ahead, if that
+    /// writes.
     #[inline]
     pub fn acquire(&mut self, lock: Lock, mode: Mode, task: TaskId) -> Result<(), Option<TaskId>> {
         let queue = &mut self.queues[lock.index()];

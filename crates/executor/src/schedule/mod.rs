@@ -432,7 +432,8 @@ impl Scheduler {
         }
     }
 
-    /// Renews a loan if all that it waits for are keys that are lent to the same host just before it.
+    /// Renews a loan if all that it waits for are keys that are lent to the same host just before
+    /// it.
     fn renew(&mut self, task: &Task, blocked: &[(Lock, Option<TaskId>)]) -> bool {
         let Some(lend) = task.renewable().filter(|_| !blocked.is_empty()) else { return false };
         let inherited = blocked.iter().map(|&(lock, ahead)| {

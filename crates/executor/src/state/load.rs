@@ -55,8 +55,8 @@ impl Load {
         let mut tag = Vec::new();
         layout::push_tag(&mut tag, self.tag());
         let stored = |key: &[u8]| [&tag, key].concat();
-        // A checkpoint may land between reading a stub and its value. The key has been written then,
-        // so the cache has its row, and will ignore whatever is loaded for it.
+        // A checkpoint may land between reading a stub and its value. The key has been written
+        // then, so the cache has its row, and will ignore whatever is loaded for it.
         let resolve = |key: &[u8], value: &[u8]| match value == layout::STUB {
             true => store.get(&[&[tag[0] | layout::LARGE], &tag[1..], key].concat()),
             false => Ok(Some(value.into())),

@@ -115,8 +115,8 @@ impl State {
             if lent.covers(key) {
                 continue;
             } else if *prefix {
-                // Prefixes that are lent whole are stepped over, so that their rows are visited once
-                // however many portions contain them.
+                // Prefixes that are lent whole are stepped over, so that their rows are visited
+                // once however many portions contain them.
                 let mut start = key.to_vec();
                 for end in lent.prefixes_within(key).map(Some).chain([None]) {
                     self.cache.scan_from(key, &start, |key, value| {

@@ -5,7 +5,8 @@
 
 use super::CheckpointNumber;
 
-/// The key's length in 12 bits, the value's plus one (0 for none) in 20, and the checkpoint number in 32.
+/// The key's length in 12 bits, the value's plus one (0 for none) in 20, and the checkpoint number
+/// in 32.
 const HEADER_BYTES: usize = 8;
 
 #[derive(Clone, Copy)]

@@ -97,7 +97,8 @@ impl Records {
     /// [`Tenant::ANYONE`] stands for all together, whose quota is the whole share of memory.
     ///
     /// The largest tenant may hold as much as is left free, so it can never take over half. A
-    /// smaller one may hold more than is left, so that it is not refused for the largest one's sake.
+    /// smaller one may hold more than is left, so that it is not refused for the largest one's
+    /// sake.
     pub fn quota_use(&self) -> impl Iterator<Item = (Tenant, usize)> {
         let room = self.settings.memory.record_bytes;
         let largest = self.tenant_bytes.values().copied().max().unwrap_or(0);
@@ -292,7 +293,8 @@ mod tests {
 
     use super::*;
 
-    /// Makes `count` records at one time, with a checkpoint half way, and follows them to their end.
+    /// Makes `count` records at one time, with a checkpoint half way, and follows them to their
+    /// end.
     fn flood(settings: &Settings, count: u32, outcome_bytes: usize) {
         let (time, outcome) = (LogTime::default(), Blob::from(vec![7; outcome_bytes]));
         let record = |number: u32| IdempotencyRecord {

@@ -26,6 +26,12 @@ pub struct ExecutorTuning {
     /// order.
     pub max_recon_queries: usize,
 
+    // The subscription.
+    /// A replica is out of touch once no dispatcher has named the newest epoch for this long.
+    pub head_lifetime: Duration,
+    /// A replica that is further behind than this is replaying.
+    pub max_current_lag_epochs: u64,
+
     // The scheduler.
     /// No slice is admitted while this many tasks are queued.
     pub max_unfinished_tasks: usize,
@@ -107,6 +113,9 @@ pub struct ExecutorTuning {
     /// A snapshot pins disk space, so a donor lets it go once the recipient has been silent this
     /// long.
     pub donor_session_timeout: Duration,
+    /// The pace of a state transfer, since the donor is executing too. At the usual rate, 10 GB
+    /// take two and a half minutes.
+    pub transfer_bytes_per_second: f64,
 }
 
 impl ExecutorTuning {
@@ -121,6 +130,9 @@ impl ExecutorTuning {
             max_locals_before_loans: base.limit(32, 1),
             watch_interval: 3 * round_trip,
             max_recon_queries: base.limit(1024, 2),
+
+            head_lifetime: 20 * report_interval,
+            max_current_lag_epochs: 40,
 
             max_unfinished_tasks,
             catching_up_tasks: max_unfinished_tasks / 4,
@@ -157,6 +169,7 @@ impl ExecutorTuning {
             hash_history_epochs: base.limit(16_384, 2048),
             max_unmerged_epochs: base.limit(4096, 64),
             donor_session_timeout: 150 * report_interval,
+            transfer_bytes_per_second: 64e6,
         }
     }
 }
@@ -202,6 +215,14 @@ pub(super) fn check(tuning: &Tuning, base: &Base) -> Result<(), Inconsistent> {
         executor.dispute_grace
             > executor.dispute_delay + executor.dispute_interval + base.round_trip,
         "the third replica must be asked twice before a dispute mutes the other two",
+    )?;
+    require(
+        executor.head_lifetime > 3 * tuning.pull.dispatcher.timeout,
+        "a replica must try all three dispatchers before it counts as out of touch",
+    )?;
+    require(
+        executor.donor_session_timeout > tuning.pull.donor_timeout,
+        "a donor must keep its snapshot for as long as the recipient may still ask",
     )?;
     require(
         base.epoch_interval * executor.hash_history_epochs as u32 > executor.hash_interval,
