@@ -26,6 +26,7 @@ peer could send one, so it is no reason to panic, and nothing reports it. Bytes 
 pass their checksum but do not decode still panic, as `codec::each` explains.
 
 **Limits.** The executor's timers and limits moved to `tuning/executor.rs`, where seeds shrink them.
-Neither the shrunken limits nor the assertions found a bug in 3,000 seeds. Sizes that belong to a
-data structure (pages, shards, a tag's first load) remain constants. The assertions' cost has not
-been measured.
+The assertions found no bug in 3,000 seeds. The shrunken task queue [found one](bugs.md): a replica
+with a full inbox fell ever further behind, but had never queued enough tasks to say so. Sizes that
+belong to a data structure (pages, shards, a tag's first load) remain constants. The assertions'
+cost has not been measured.

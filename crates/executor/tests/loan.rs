@@ -80,6 +80,25 @@ fn slices_that_go_back_in_log_time_are_reported_as_a_fork_and_not_run() {
     assert_eq!(host.status(cluster.now).complete, Epoch(1));
 }
 
+#[test]
+fn row_sets_that_found_the_inbox_full_are_asked_for_without_waiting_for_a_timer() {
+    let (mut cluster, mut cramped) = (Cluster::new(), settings());
+    cramped.memory.inbox_bytes = 1;
+    cluster.replicas[HOME.index()] = start(HOME, &cramped, cluster.now);
+    cluster.settle();
+    for nonce in 0..5 {
+        cluster.order_trade(add(&[(ALICE, -1), (BOB, 1)], nonce));
+        cluster.settle();
+    }
+    // The host runs all five trades through renewals, but the home has room for only one return.
+    // The clock stands still.
+    while !cluster.in_flight.is_empty() {
+        cluster.deliver();
+        cluster.settle();
+    }
+    assert_eq!(cluster.replicas[HOME.index()].status(cluster.now).complete, Epoch(5));
+}
+
 impl goldenscript::Runner for Cluster {
     type Command = Command;
 
@@ -97,11 +116,7 @@ impl goldenscript::Runner for Cluster {
             Command::Read => self.order_locals([ALICE, BOB].map(|key| {
                 Draft { id: None, accesses: vec![Access::read(key)], op: Op::Read }.seal(0).unwrap()
             })),
-            Command::Deliver => {
-                for (to, message) in std::mem::take(&mut self.in_flight) {
-                    self.replicas[to.index()].receive(self.now, SEQUENCER, message);
-                }
-            }
+            Command::Deliver => self.deliver(),
             Command::Lose => {
                 let lost = self.in_flight.drain(..);
                 self.transcript
@@ -115,7 +130,7 @@ impl goldenscript::Runner for Cluster {
                 }
             }
             Command::RestartHost => {
-                self.replicas[HOST.index()] = start(HOST, self.now);
+                self.replicas[HOST.index()] = start(HOST, &settings(), self.now);
                 self.settle();
                 self.feed(HOST, 0);
             }
@@ -130,7 +145,7 @@ impl Cluster {
         let now = Time::default();
         let mut cluster = Cluster {
             now,
-            replicas: [HOST, HOME].map(|partition| start(partition, now)),
+            replicas: [HOST, HOME].map(|partition| start(partition, &settings(), now)),
             disks: [Arc::new(Disk::default()), Arc::new(Disk::default())],
             logs: Default::default(),
             in_flight: Vec::new(),
@@ -191,6 +206,12 @@ impl Cluster {
         }
     }
 
+    fn deliver(&mut self) {
+        for (to, message) in std::mem::take(&mut self.in_flight) {
+            self.replicas[to.index()].receive(self.now, SEQUENCER, message);
+        }
+    }
+
     /// Sends a replica all its slices after an epoch.
     fn feed(&mut self, partition: PartitionId, after: u64) {
         let slices = self.logs[partition.index()][after as usize..].to_vec();
@@ -245,12 +266,14 @@ impl Cluster {
     }
 }
 
-fn start(partition: PartitionId, now: Time) -> Replica {
+/// No checkpoint falls within the script, so a restart replays the whole log.
+fn settings() -> Settings {
+    Settings { checkpoint_interval: Duration::from_secs(3600), ..Settings::default() }
+}
+
+fn start(partition: PartitionId, settings: &Settings, now: Time) -> Replica {
     let me = NodeId::Replica(partition, Zone(0));
-    // No checkpoint falls within the script, so a restart replays the whole log.
-    let settings =
-        Settings { checkpoint_interval: Duration::from_secs(3600), ..Settings::default() };
-    Replica::new(me, TOPOLOGY, settings, Box::new(NoProcedures), 1, now)
+    Replica::new(me, TOPOLOGY, settings.clone(), Box::new(NoProcedures), 1, now)
 }
 
 /// The nonce makes the request's id, whose record is kept with the first key.

@@ -46,6 +46,8 @@ pub struct Inbox {
     timers: PullTimers,
     awaited: Map<Awaited>,
     here: Map<Holding>,
+    /// Whether an awaited row set may have been dropped, or not asked for, for lack of room.
+    has_deferred: bool,
     pub renewals: Renewals,
     /// Tasks whose row set has come.
     pub woken: Vec<TaskId>,
@@ -120,6 +122,7 @@ impl Inbox {
                 if !has_room {
                     // It is asked for again as soon as there is room.
                     awaited.pull.reschedule(Time::default());
+                    self.has_deferred = true;
                     continue;
                 }
             }
@@ -228,6 +231,10 @@ impl Inbox {
         Some(row_set)
     }
 
+    pub fn has_deferred(&self) -> bool {
+        self.has_deferred
+    }
+
     pub fn awaits_nothing(&self) -> bool {
         self.awaited.is_empty()
     }
@@ -254,6 +261,7 @@ impl Inbox {
     /// The row sets that it is time to ask for.
     pub fn take_overdue(&mut self, oldest_open: Epoch, now: Time) -> Wanted {
         let (mut wanted, last) = (Wanted::new(), self.last_epoch_with_room(oldest_open));
+        self.has_deferred = last == oldest_open;
         let mut overdue: Vec<_> = self
             .awaited
             .iter_mut()

@@ -266,14 +266,15 @@ impl Running {
         }
     }
 
-    /// A replay that has used up its row sets asks for more at once. If it waited for the next
-    /// look, one with little room for tasks or row sets could be slower than the cluster, and never
-    /// end.
+    /// Asks for late row sets at each watch interval. But no row set comes unasked in a replay, or
+    /// once the inbox has dropped it for lack of room. The replica then asks whenever it completes
+    /// an epoch, since at one epoch an interval it could be slower than the cluster for ever.
     fn ask_for_row_sets(&mut self, context: &mut Context) {
         let (now, oldest_open) = (context.now, self.scheduler.hash_history.complete().next());
         let is_starved = oldest_open > self.oldest_open_when_asked
             && !self.scheduler.has_ready()
-            && !self.subscription.is_current(self.admitted(), now);
+            && (self.scheduler.exchange().inbox.has_deferred()
+                || !self.subscription.is_current(self.admitted(), now));
         if now < self.next_watch && !is_starved {
             return;
         }
