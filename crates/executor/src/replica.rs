@@ -1,7 +1,16 @@
-//! A replica's life: restore the checkpoint, run, and fetch a sibling's state if replay cannot
-//! catch up. It changes from one phase to another only while no job is running.
-
-use std::time::Duration;
+//! A replica's life: restore the checkpoint, run, and copy a sibling's state if replay cannot catch
+//! up.
+//!
+//! ```text
+//! Restoring ---> Running ---(what it must replay is gone)---> Transferring ---> Restoring
+//!     |                                                         |     ^
+//!     +---(the last transfer was unfinished)---> Stateless <----+     |
+//!                                                    +----------------+
+//! ```
+//!
+//! A state transfer rewrites the store that loads and checkpoints use, so a transfer starts only
+//! while no job is running. Until a donor has made an offer, a running replica keeps its state: its
+//! checkpoint may be one that the partition still depends on.
 
 use lockstep_model::{
     Counters, Epoch, Event, NodeId, Runtime, Settings, StateHash, Time, Topology, Zone,
@@ -19,9 +28,6 @@ use crate::{
     schedule::NoHash,
 };
 
-const REPORT_INTERVAL: Duration = Duration::from_secs(1);
-const RECORD_QUOTA_WARNING_PERCENT: u64 = 60;
-
 pub struct Replica {
     context: Context,
     phase: Phase,
@@ -37,9 +43,9 @@ pub struct Replica {
 enum Phase {
     Restoring,
     Running(Box<Running>),
-    /// A fetch has left the store a mixture of two states.
+    /// An unfinished state transfer has left the store a mixture of two states.
     Stateless,
-    Fetching(Box<StateTransfer>),
+    Transferring(Box<StateTransfer>),
 }
 
 impl Replica {
@@ -87,10 +93,10 @@ impl Replica {
                 self.offer = Some(Offer { donor: from, session, summary });
             }
             (
-                Phase::Fetching(fetch),
+                Phase::Transferring(transfer),
                 Message::Sibling(Sibling::Rows { ticket, from: start, until, rows, kept }),
-            ) if from == fetch.donor => {
-                fetch.receive(ticket, start..until, rows, kept, context);
+            ) if from == transfer.donor => {
+                transfer.receive(ticket, start..until, rows, kept, context);
             }
             (Phase::Running(running), message) => {
                 let result = running.receive(from, message, context);
@@ -104,6 +110,10 @@ impl Replica {
         let context = &mut self.context;
         context.now = now;
         context.running_jobs -= 1;
+        if matches!(product, Product::Restored(_)) {
+            assert!(matches!(self.phase, Phase::Restoring), "a restore replaces no live state");
+            assert_eq!(context.running_jobs, 0, "no job of an earlier phase outlasts a restore");
+        }
         match (&mut self.phase, product) {
             (_, Product::Restored(Some(restored))) => {
                 let (summary, records) = *restored;
@@ -111,8 +121,8 @@ impl Replica {
                 self.phase = Phase::Running(Box::new(Running::new(summary, records, context)));
             }
             (_, Product::Restored(None)) => self.phase = Phase::Stateless,
-            (Phase::Fetching(fetch), Product::Patched { stream, digest_scan }) => {
-                let result = fetch.patched(stream, digest_scan, context);
+            (Phase::Transferring(transfer), Product::Patched { stream, digest_scan }) => {
+                let result = transfer.patched(stream, digest_scan, context);
                 self.note(result);
             }
             (Phase::Running(running), product) => running.finished(product, context),
@@ -129,22 +139,23 @@ impl Replica {
         if let Some(fault) = &self.fault {
             return Err(fault.clone());
         }
-        (self.context.now, self.context.wake) = (now, now + REPORT_INTERVAL);
-        self.seek_donor();
+        self.context.now = now;
+        self.context.wake = now + self.context.tuning.executor.checkpoint_report_interval;
+        self.search_for_donor();
         let context = &mut self.context;
         match &mut self.phase {
             Phase::Running(running) => running.poll(self.offer.is_some(), context)?,
-            Phase::Fetching(fetch) if fetch.is_finished() => {
+            Phase::Transferring(transfer) if transfer.is_finished() => {
                 context.counters.count(Event::TransferFinished);
                 context.start(Work::Restore(context.settings.clone()));
                 self.phase = Phase::Restoring;
             }
-            Phase::Fetching(fetch) if fetch.is_hopeless(now) => {
+            Phase::Transferring(transfer) if transfer.is_hopeless(now) => {
                 context.counters.count(Event::TransferAbandoned);
                 context.wake_by(now);
                 self.phase = Phase::Stateless;
             }
-            Phase::Fetching(fetch) => fetch.poll(context),
+            Phase::Transferring(transfer) => transfer.poll(context),
             Phase::Restoring | Phase::Stateless => {}
         }
         self.report_checkpoint();
@@ -153,7 +164,8 @@ impl Replica {
         Ok(self.context.wake)
     }
 
-    /// Prepares to stop, with a last checkpoint that leaves little to replay. It executes meanwhile.
+    /// Prepares to stop, with a last checkpoint that leaves little to replay. It executes
+    /// meanwhile.
     pub fn drain(&mut self) {
         self.draining = true;
         if let Phase::Running(running) = &mut self.phase {
@@ -179,25 +191,30 @@ impl Replica {
         match &self.phase {
             Phase::Restoring => status.notes.push("reading its checkpoint".into()),
             Phase::Stateless => status.notes.push("has no state: looking for a donor".into()),
-            Phase::Fetching(fetch) => status.notes.push(fetch.progress()),
+            Phase::Transferring(transfer) => status.notes.push(transfer.progress()),
             Phase::Running(running) => {
-                let (impediment, performer) =
-                    (running.impediment(now), &running.scheduler.performer);
+                let (impediment, state) = (running.impediment(now), running.scheduler.state());
                 status.serving = impediment.is_none() && !self.draining;
                 status.complete = running.scheduler.hash_history.complete();
                 status.checkpointed = running.watermark.through;
                 status.received = Some(running.received());
                 status.lag_epochs = running.lag_epochs(now);
                 status.hash_disputes = running.audit.notes().count() as u64;
-                status.cache_bytes = performer.state.cache.bytes() as u64;
-                status.record_bytes = performer.state.records.bytes() as u64;
-                let quota_use = performer.state.records.quota_use();
+                status.cache_bytes = state.cache.bytes() as u64;
+                status.record_bytes = state.records.bytes() as u64;
+                let quota_use = state.records.quota_use();
                 let percent = quota_use.map(|(_, percent)| percent as u64).max().unwrap_or(0);
                 status.record_quota_percent = percent;
-                status.notes.extend((percent >= RECORD_QUOTA_WARNING_PERCENT).then(|| {
-                    format!("a token has used {percent}% of its quota of idempotency records")
-                }));
-                status.sent_log_bytes = performer.sent_log.bytes() as u64;
+                status.notes.extend(
+                    (percent >= self.context.tuning.executor.record_quota_warning_percent).then(
+                        || {
+                            format!(
+                                "a token has used {percent}% of its quota of idempotency records"
+                            )
+                        },
+                    ),
+                );
+                status.sent_log_bytes = running.scheduler.exchange().sent_log.bytes() as u64;
                 status.notes.extend(impediment.into_iter().chain(running.audit.notes()));
             }
         }
@@ -205,13 +222,14 @@ impl Replica {
         status
     }
 
-    /// Looks for a donor while one is needed. A running replica keeps its state until an offer comes.
-    fn seek_donor(&mut self) {
+    /// Looks for a donor while one is needed. A running replica keeps its state until an offer
+    /// comes.
+    fn search_for_donor(&mut self) {
         let context = &mut self.context;
         let needed = match &self.phase {
             Phase::Running(running) => running.is_stranded(),
             Phase::Stateless => true,
-            Phase::Restoring | Phase::Fetching(_) => false,
+            Phase::Restoring | Phase::Transferring(_) => false,
         };
         if !needed {
             (self.donor_search, self.offer) = (None, None);
@@ -219,9 +237,9 @@ impl Replica {
         }
         let donor_search = self.donor_search.get_or_insert_with(|| DonorSearch::new(context));
         if let Some(offer) = self.offer.take_if(|_| context.running_jobs == 0)
-            && let Some(fetch) = donor_search.accept(offer, context)
+            && let Some(transfer) = donor_search.accept(offer, context)
         {
-            (self.phase, self.donor_search) = (Phase::Fetching(Box::new(fetch)), None);
+            (self.phase, self.donor_search) = (Phase::Transferring(Box::new(transfer)), None);
         } else {
             donor_search.poll(context);
         }
@@ -232,14 +250,13 @@ impl Replica {
         let context = &mut self.context;
         let (watermark, durable) = match &self.phase {
             Phase::Running(running) => (&running.watermark, true),
-            Phase::Fetching(fetch) => (fetch.watermark(), false),
+            Phase::Transferring(transfer) => (transfer.watermark(), false),
             Phase::Restoring | Phase::Stateless => return,
         };
-        if self
-            .reported
-            .as_ref()
-            .is_none_or(|(old, at)| old != watermark || context.now - *at >= REPORT_INTERVAL)
-        {
+        if self.reported.as_ref().is_none_or(|(old, at)| {
+            old != watermark
+                || context.now - *at >= context.tuning.executor.checkpoint_report_interval
+        }) {
             for zone in Zone::ALL {
                 let dispatcher = NodeId::Sequencer(context.feeding_lane(), zone);
                 context.send(dispatcher, Up::Checkpoint { watermark: watermark.clone(), durable });

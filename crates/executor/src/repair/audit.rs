@@ -1,7 +1,13 @@
-//! Siblings compare state hashes all the time.
+//! Siblings compare state hashes all the time, so that a replica that has gone wrong is found.
 //!
-//! When two differ, both ask the third. The one that is outvoted discards its state and fetches a
-//! sibling's. Until the third has spoken neither can be trusted, so after a moment both go mute.
+//! Every replica sends its siblings the hash of its newest complete epoch. When two hashes for one
+//! epoch differ, the two replicas are in *dispute*, and both ask the third. The replica that is
+//! outvoted discards its state and copies a sibling's. Until the third has answered, neither can be
+//! trusted. So after a grace period both go *mute*: they go on executing, but send no results and
+//! no row sets.
+//!
+//! Invariant: the audit discards a replica's state only if both siblings agree on a different hash
+//! for the same epoch.
 
 use std::time::Duration;
 
@@ -9,13 +15,10 @@ use lockstep_model::{Epoch, Event, NodeId, StateHash, Time, message::Sibling, st
 
 use crate::{context::Context, schedule::NoHash};
 
-const INTERVAL: Duration = Duration::from_millis(500);
-const DISPUTE_INTERVAL: Duration = Duration::from_millis(50);
-/// Long enough for a healthy third to answer, so that one bad replica does not silence all three.
-const GRACE: Duration = Duration::from_millis(200);
-
 pub struct Audit {
     siblings: [Peer; 2],
+    /// How long a dispute may stay open before this replica goes mute.
+    grace: Duration,
     next: Time,
 }
 
@@ -35,16 +38,17 @@ struct Dispute {
 }
 
 impl Audit {
-    pub fn new(siblings: [NodeId; 2], now: Time) -> Audit {
+    pub fn new(siblings: [NodeId; 2], grace: Duration, now: Time) -> Audit {
         Audit {
             siblings: siblings.map(|node| Peer { node, early: None, dispute: None }),
+            grace,
             next: now,
         }
     }
 
     /// Whether this replica must not answer.
     pub fn is_mute(&self, now: Time) -> bool {
-        self.disputes().any(|(_, dispute)| !dispute.won && now - dispute.since >= GRACE)
+        self.disputes().any(|(_, dispute)| !dispute.won && now - dispute.since >= self.grace)
     }
 
     pub fn notes(&self) -> impl Iterator<Item = String> {
@@ -71,6 +75,7 @@ impl Audit {
             Err(_) => {}
             Ok(mine) if mine == theirs => {
                 context.counters.count(Event::HashesAgreed);
+                // The hash is a running sum, so agreement now also settles every earlier epoch.
                 peer.dispute.take_if(|dispute| dispute.epoch <= epoch);
                 if let Some(dispute) = third.dispute.as_mut().filter(|d| d.epoch <= epoch) {
                     dispute.won = true;
@@ -86,10 +91,11 @@ impl Audit {
                     tracing::error!(%from, %epoch, %mine, %theirs, "state hashes differ");
                     context.counters.count(Event::HashesDiffered);
                 }
+                // Keep the start of the dispute, or each new hash would restart the grace period.
                 let (since, won) =
                     peer.dispute.take().map_or((context.now, false), |d| (d.since, d.won));
                 peer.dispute = Some(Dispute { epoch, theirs, since, won });
-                self.next = self.next.min(context.now + DISPUTE_INTERVAL / 10);
+                self.next = self.next.min(context.now + context.tuning.executor.dispute_delay);
             }
         }
         Ok(())
@@ -119,7 +125,9 @@ impl Audit {
                     context.send(peer.node, Sibling::WantHash(epoch));
                 }
             }
-            self.next = context.now + if newest.is_some() { DISPUTE_INTERVAL } else { INTERVAL };
+            let tuning = &context.tuning.executor;
+            self.next = context.now
+                + if newest.is_some() { tuning.dispute_interval } else { tuning.hash_interval };
         }
         context.wake_by(self.next);
     }

@@ -1,20 +1,28 @@
-//! What a running replica is fit for: to serve, to be given more work, to give its state to a
-//! sibling, or only to fetch another's.
+//! What a running replica is fit for.
+//!
+//! A replica can be running and still be unfit: it may be replaying old epochs, out of touch, or in
+//! dispute with a sibling about its hash. Each question has its own answer here:
+//!
+//! - Can it catch up by replay, or does it need a state transfer? See [`Running::is_stranded`].
+//! - Should an operator count it as serving? See [`Running::impediment`].
+//! - Should sequencers hold back requests for it? See [`Running::health_issue`].
+//! - Could a sibling catch up from a copy of its state? See [`Running::is_fit_to_donate`].
 
 use lockstep_model::{
     Epoch, StateHash, Time,
     message::{HealthIssue, Quota},
 };
 
-use super::{MAX_UNFINISHED, Running};
+use super::Running;
 use crate::{context::Context, schedule::NoHash};
 
 impl Running {
-    /// Whether it still lacks something that is gone. Only then may a fetch overwrite its
-    /// checkpoint, which could otherwise be one of the two that the partition's watermark rests on.
+    /// Whether the replica needs a slice or a row set that its sender has dropped. Only then may a
+    /// state transfer overwrite its checkpoint, which could otherwise be one of the two that the
+    /// partition's watermark rests on.
     pub fn is_stranded(&self) -> bool {
         self.subscription.received() < self.gone_through
-            || self.gone_row_set.is_some_and(|id| self.scheduler.performer.inbox.awaits(id))
+            || self.gone_row_set.is_some_and(|id| self.scheduler.exchange().inbox.awaits(id))
     }
 
     pub fn lag_epochs(&self, now: Time) -> u64 {
@@ -41,7 +49,7 @@ impl Running {
                 Some(format!("replaying: {lag} epochs behind"))
             }
             Some(_) if self.is_left_behind() => Some("left behind by its siblings".into()),
-            Some(_) if unfinished >= MAX_UNFINISHED / 4 || !self.has_caught_up() => {
+            Some(_) if self.scheduler.is_catching_up() || !self.has_caught_up() => {
                 Some(format!("catching up: {unfinished} tasks are waiting"))
             }
             Some(_) => None,
@@ -55,11 +63,13 @@ impl Running {
         if self.audit.is_mute(now) || !self.subscription.is_current(self.admitted(), now) {
             return Some(HealthIssue::Unavailable);
         }
-        let (performer, room) = (&self.scheduler.performer, context.settings.memory.sent_log_bytes);
-        let full = performer.sent_log.full(room, context.topology);
-        let records = performer.state.records.quota_use().filter(|&(_, percent)| percent >= 100);
+        let (exchange, room) = (self.scheduler.exchange(), context.settings.memory.sent_log_bytes);
+        let tuning = &context.tuning.executor;
+        let full = exchange.sent_log.full(room, context.topology, tuning);
+        let records =
+            self.scheduler.state().records.quota_use().filter(|&(_, percent)| percent >= 100);
         let over_quota: Vec<_> = (records.map(|(tenant, _)| (Quota::Records, tenant)))
-            .chain(performer.senders.over_quota(room).map(|tenant| (Quota::Loans, tenant)))
+            .chain(exchange.senders.over_quota(room, tuning).map(|tenant| (Quota::Loans, tenant)))
             .collect();
         let is_troubled = !stuck.is_empty() || !full.is_empty() || !over_quota.is_empty();
         is_troubled.then_some(HealthIssue::Partial { stuck, full, over_quota })

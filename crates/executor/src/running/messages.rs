@@ -1,5 +1,9 @@
-//! What a running replica does with each message: from its dispatchers, from its siblings, and relayed
-//! from further away. No task runs here. That waits for the next turn.
+//! What a running replica does with each message: from its dispatchers, from its siblings, and
+//! relayed from other partitions.
+//!
+//! Any message may be lost, repeated or late, so a handler only records what is news and ignores
+//! the rest. No task runs here. Tasks wait for the next turn, so that all the messages that arrived
+//! together are dealt with in one batch.
 
 use lockstep_model::{
     Event, NodeId, Time, Zone,
@@ -9,8 +13,6 @@ use lockstep_model::{
 
 use super::Running;
 use crate::{context::Context, repair::Scrub};
-
-const MAX_RECON_QUERIES: usize = 1024;
 
 impl Running {
     pub fn receive(
@@ -25,9 +27,9 @@ impl Running {
                 self.subscription.receive(from.zone(), feed, context)
             }
             Message::Down(Down::Watermarks(watermarks)) => {
-                let performer = &mut self.scheduler.performer;
-                performer.sent_log.trim(&watermarks);
-                performer.senders.scale_to(performer.sent_log.bytes());
+                let exchange = self.scheduler.exchange_mut();
+                exchange.sent_log.trim(&watermarks, &context.tuning.executor);
+                exchange.senders.scale_to(exchange.sent_log.bytes());
                 if let Some(own) = watermarks.get(context.partition.index()) {
                     self.released = self.released.union(own);
                 }
@@ -68,8 +70,8 @@ impl Running {
         Ok(())
     }
 
-    /// A sibling wants state. If this replica is mute, or the sibling's last fetch came to nothing,
-    /// the fault may be in this one's disk.
+    /// A sibling wants state. If this replica is mute, or the sibling's last state transfer
+    /// failed, the fault may be in this replica's disk.
     fn suspect_disk(&mut self, from: NodeId, session: u64, now: Time) {
         let suspect = self.audit.is_mute(now) || self.donor.has_served_before(from, session);
         match self.scrub {
@@ -87,21 +89,23 @@ impl Running {
                 self.scheduler.receive_row_sets(&row_sets);
                 if let Some(fragment) = fragment {
                     context.counters.count(Event::RowSetFragments);
-                    let (wanted, inbox) = (vec![fragment.id], &mut self.scheduler.performer.inbox);
+                    let (wanted, inbox) =
+                        (vec![fragment.id], &mut self.scheduler.exchange_mut().inbox);
                     if let Some(offset) = inbox.receive_fragment(fragment, context.now) {
                         self.relay(from, via, Relayed::WantRowSets { wanted, offset }, context);
                     }
                 }
-                if gone.is_some_and(|id| self.scheduler.performer.inbox.awaits(id)) {
+                if gone.is_some_and(|id| self.scheduler.exchange().inbox.awaits(id)) {
                     context.counters.count(Event::RowSetsGone);
                     self.gone_row_set = gone;
                 }
             }
             _ if self.audit.is_mute(context.now) => {}
             (Relayed::WantRowSets { wanted, offset }, NodeId::Replica(partition, _)) => {
-                let sent_log = &self.scheduler.performer.sent_log;
-                let (row_sets, gone) = sent_log.find(partition, &wanted);
-                let fragment = sent_log.find_fragment(partition, &wanted, offset);
+                let tuning = &context.tuning.executor;
+                let sent_log = &self.scheduler.exchange().sent_log;
+                let (row_sets, gone) = sent_log.find(partition, &wanted, tuning);
+                let fragment = sent_log.find_fragment(partition, &wanted, offset, tuning);
                 if gone.is_some() || fragment.is_some() || !row_sets.is_empty() {
                     context.counters.count(Event::RowSetsResent);
                     self.relay(
@@ -114,7 +118,7 @@ impl Running {
             }
             (Relayed::ReconQuery(recon_query), _) => {
                 if self.subscription.is_current(self.admitted(), context.now)
-                    && self.recon_queries.len() < MAX_RECON_QUERIES
+                    && self.recon_queries.len() < context.tuning.executor.max_recon_queries
                 {
                     self.recon_queries.push_back((from, context.now, recon_query));
                 }

@@ -1,12 +1,17 @@
 //! A replica that has state: it takes in slices, executes them, and looks after itself.
 //!
-//! This is its turn, and the jobs that it starts. `messages` takes in what arrives between turns, and
-//! `health` judges what it is fit for.
+//! One thread does all of this, in *turns*. A turn admits and runs a bounded number of tasks, sends
+//! their results, asks for whatever is late, and starts any loads and checkpoint that are due. The
+//! bounds matter because nothing is sent or received during a turn, and another partition may be
+//! idle until a loan from this turn reaches it.
+//!
+//! This file is the turn, and the jobs that the turn starts. `messages` takes in what arrives
+//! between turns, and `health` judges what the replica is fit for.
 
 mod health;
 mod messages;
 
-use std::{collections::VecDeque, time::Duration};
+use std::collections::VecDeque;
 
 use lockstep_model::{
     Epoch, Event, NodeId, Pull, Time, Zone,
@@ -25,17 +30,6 @@ use crate::{
     state::Records,
     subscription::Subscription,
 };
-
-/// Tasks admitted, and tasks run, before the results are sent and the sockets read again.
-const ADMITTED_PER_TURN: usize = 128;
-const RUN_PER_TURN: usize = 256;
-/// Loans wait for this many local transactions at most, to leave in one packet with their execution results.
-const FEW_LOCALS: usize = 32;
-/// No more is admitted while this many are unfinished.
-const MAX_UNFINISHED: usize = 100_000;
-const LOADS_PER_JOB: usize = 16;
-/// How often to look for late row sets and stuck tasks, while there may be any.
-const WATCH_INTERVAL: Duration = Duration::from_millis(15);
 
 pub struct Running {
     pub scheduler: Scheduler,
@@ -77,7 +71,7 @@ impl Running {
                 context.random.u64(..),
                 now,
             ),
-            audit: Audit::new(context.siblings(), now),
+            audit: Audit::new(context.siblings(), context.tuning.executor.dispute_grace, now),
             donor: Donor::default(),
             scrub: Scrub::Unneeded,
             watermark,
@@ -112,11 +106,14 @@ impl Running {
                 self.scheduler.loaded(loaded, started, reserved_bytes);
             }
             Product::Checkpointed { checkpoint_number, watermark, offer } => {
+                assert!(self.checkpointing, "only a checkpoint that was started can finish");
+                // Senders may have dropped whatever the old watermark covers.
+                assert!(watermark.includes(&self.watermark), "a watermark never goes back");
                 context.counters.count(Event::Checkpointed);
                 context
                     .counters
                     .add(Event::CheckpointedMidEpoch, usize::from(!watermark.open.is_empty()));
-                self.scheduler.performer.state.cache.checkpointed(checkpoint_number);
+                self.scheduler.state_mut().cache.checkpointed(checkpoint_number);
                 (self.watermark, self.checkpointing) = (watermark, false);
                 if let Some((summary, view)) = offer {
                     if self.scrub == Scrub::Wanted {
@@ -140,9 +137,10 @@ impl Running {
         }
     }
 
-    /// With `winding_down`, starts no new job, so that a fetch can have the store to itself.
+    /// With `winding_down`, starts no new job, so that a state transfer can have the store to
+    /// itself.
     pub fn poll(&mut self, winding_down: bool, context: &mut Context) -> Result<(), Fault> {
-        self.execute(context);
+        self.execute(context)?;
         self.run_recon_queries(context);
         self.send_results(context);
         self.ask_for_row_sets(context);
@@ -169,28 +167,34 @@ impl Running {
         self.scheduler.admitted().epoch
     }
 
-    fn has_room(&self) -> bool {
-        self.scheduler.unfinished() < MAX_UNFINISHED && self.scheduler.can_queue()
-    }
-
     /// New slices come before queued tasks, so that the queue of a hot key delays no other key.
     /// But not if the queues are crowded: most new tasks would only join them, and cost more there.
-    fn execute(&mut self, context: &mut Context) {
-        let Context { now, runtime, counters, .. } = context;
+    fn execute(&mut self, context: &mut Context) -> Result<(), Fault> {
+        let Context { now, runtime, counters, tuning, .. } = context;
+        let tuning = &tuning.executor;
         let replaying = !self.subscription.is_current(self.admitted(), *now);
         let turn = &mut Turn { now: *now, replaying, runtime: &mut **runtime, counters };
         let mut admitted = 0;
-        while admitted < ADMITTED_PER_TURN
-            && self.has_room()
+        while admitted < tuning.max_admitted_per_turn
+            && self.scheduler.can_queue()
             && self.scheduler.can_run()
             && !self.scheduler.is_crowded()
         {
             let left = self.scheduler.locals_left();
-            if left > FEW_LOCALS && !self.scheduler.performer.outgoing.row_sets.is_empty() {
+            if left > tuning.max_locals_before_loans
+                && !self.scheduler.outgoing().row_sets.is_empty()
+            {
+                // End the turn, so that the loans leave before the many local transactions run.
                 break;
             } else if left > 0 {
-                admitted += self.scheduler.admit_locals(ADMITTED_PER_TURN, turn);
+                admitted += self.scheduler.admit_locals(tuning.max_admitted_per_turn, turn);
             } else if let Some(feed) = self.subscription.pop() {
+                if !self.scheduler.can_follow(&feed) {
+                    let after = feed.after;
+                    return Err(Fault::Fork(format!(
+                        "the slices after epoch {after} go backwards"
+                    )));
+                }
                 admitted += self.scheduler.admit(&feed, turn);
             } else {
                 break;
@@ -199,15 +203,16 @@ impl Running {
         let has_more = self.subscription.has_backlog() || self.scheduler.locals_left() > 0;
         let max = match (replaying, has_more) {
             // A replay must not admit faster than it finishes.
-            (true, _) => RUN_PER_TURN.max(2 * admitted),
+            (true, _) => tuning.max_run_per_turn.max(2 * admitted),
             // Another partition may be idle until this turn's row sets reach it.
-            (false, true) => RUN_PER_TURN / 4,
-            (false, false) => RUN_PER_TURN,
+            (false, true) => tuning.max_run_per_busy_turn,
+            (false, false) => tuning.max_run_per_turn,
         };
         self.scheduler.run_ready(max, turn);
-        if self.scheduler.has_ready() || (has_more && self.has_room()) {
+        if self.scheduler.has_ready() || (has_more && self.scheduler.can_queue()) {
             context.wake_by(context.now);
         }
+        Ok(())
     }
 
     fn run_recon_queries(&mut self, context: &mut Context) {
@@ -216,13 +221,12 @@ impl Running {
                 continue;
             }
             let (topology, partition) = (context.topology, context.partition);
-            let performer = &mut self.scheduler.performer;
-            if performer.outgoing.is_due() {
+            if self.scheduler.outgoing().is_due() {
                 context.wake_by(context.now);
                 self.recon_queries.push_back((to, came, recon_query));
                 continue;
             }
-            let state = &mut performer.state;
+            let state = self.scheduler.state_mut();
             match recon::advance(
                 &mut recon_query,
                 state,
@@ -231,7 +235,7 @@ impl Running {
                 &mut *context.runtime,
             ) {
                 Ok(()) => {
-                    performer.outgoing.charge(recon_query.allowance.raised_by(2));
+                    self.scheduler.outgoing_mut().charge(recon_query.allowance.raised_by(2));
                     self.relay(to, to.zone(), Relayed::ReconQuery(recon_query), context);
                 }
                 Err(loads) => {
@@ -243,7 +247,8 @@ impl Running {
     }
 
     fn send_results(&mut self, context: &mut Context) {
-        let outgoing = std::mem::take(&mut self.scheduler.performer.outgoing);
+        let outgoing = std::mem::take(self.scheduler.outgoing_mut());
+        // A mute replica drops its results. Its siblings send the same ones, if they are right.
         if self.audit.is_mute(context.now) {
             return;
         }
@@ -261,18 +266,20 @@ impl Running {
         }
     }
 
-    /// A replay that has used up its row sets asks for more at once. If it waited for the next look,
-    /// one with little room for tasks or row sets could be slower than the cluster, and never end.
+    /// Asks for late row sets at each watch interval. But no row set comes unasked in a replay, or
+    /// once the inbox has dropped it for lack of room. The replica then asks whenever it completes
+    /// an epoch, since at one epoch an interval it could be slower than the cluster for ever.
     fn ask_for_row_sets(&mut self, context: &mut Context) {
         let (now, oldest_open) = (context.now, self.scheduler.hash_history.complete().next());
         let is_starved = oldest_open > self.oldest_open_when_asked
             && !self.scheduler.has_ready()
-            && !self.subscription.is_current(self.admitted(), now);
+            && (self.scheduler.exchange().inbox.has_deferred()
+                || !self.subscription.is_current(self.admitted(), now));
         if now < self.next_watch && !is_starved {
             return;
         }
         self.oldest_open_when_asked = oldest_open;
-        let overdue = self.scheduler.performer.inbox.take_overdue(oldest_open, now);
+        let overdue = self.scheduler.exchange_mut().inbox.take_overdue(oldest_open, now);
         for ((from, attempt, offset), wanted) in overdue {
             let (zone, via) = (
                 context.me.zone().plus(attempt),
@@ -284,24 +291,25 @@ impl Running {
         }
     }
 
-    /// Reports health issue, and drops what has expired.
+    /// Reports the replica's health and its loans' trips, and drops what has expired.
     fn watch(&mut self, context: &mut Context) {
         let now = context.now;
         if now >= self.next_watch {
-            self.next_watch = now + WATCH_INTERVAL;
+            self.next_watch = now + context.tuning.executor.watch_interval;
             let health_issue = self.health_issue(context);
             if let Some(cycle) = self
                 .scheduler
+                .exchange_mut()
                 .cycles
-                .take(now)
+                .take(now, &context.tuning.executor)
                 .filter(|_| health_issue != Some(HealthIssue::Unavailable))
             {
                 context.send(self.subscription.dispatcher(), Up::Cycle(cycle));
             }
             self.subscription.set_health_issue(health_issue);
             self.scheduler.expire(&mut context.counters);
-            self.scheduler.performer.inbox.renewals.forget_old(now);
-            self.donor.forget_abandoned(now);
+            self.scheduler.exchange_mut().inbox.renewals.forget_old(now, &context.tuning.executor);
+            self.donor.forget_abandoned(context);
         }
         if self.scheduler.unfinished() > 0 || self.subscription.is_troubled() {
             context.wake_by(self.next_watch);
@@ -311,7 +319,7 @@ impl Running {
     fn start_loads(&mut self, context: &mut Context) {
         if let Some((loads, started)) = self.scheduler.take_loads() {
             loads
-                .chunks(LOADS_PER_JOB)
+                .chunks(context.tuning.executor.loads_per_job)
                 .for_each(|loads| context.start(Work::Load(loads.to_vec(), started)));
         }
     }
@@ -320,18 +328,22 @@ impl Running {
         if self.checkpointing {
             return;
         }
-        let (settings, cache) = (&context.settings, &self.scheduler.performer.state.cache);
+        let (settings, cache) = (&context.settings, &self.scheduler.state().cache);
+        let tuning = &context.tuning.executor;
         // Written rows cannot be evicted, so a small cache needs them stored sooner.
-        let max_bytes = settings.memory.checkpoint_bytes.min(settings.memory.cache_bytes / 8);
+        let max_bytes = settings
+            .memory
+            .checkpoint_bytes
+            .min(settings.memory.cache_bytes / tuning.write_buffer_cache_divisor);
         // Lenders, sequencers and this replica each hold a copy of something until it is stored.
-        let performer = &self.scheduler.performer;
         let copied_bytes = [
-            performer.inbox.used_bytes,
+            self.scheduler.exchange().inbox.used_bytes,
             self.scheduler.slice_bytes,
-            performer.state.records.unstored_bytes(),
+            self.scheduler.state().records.unstored_bytes(),
         ];
         // Siblings write the same, and would otherwise all get there at the same moment.
-        let staggered = |bytes: usize| bytes / 16 * [16, 13, 10][context.me.zone().index()];
+        let staggered =
+            |bytes: usize| bytes / 16 * tuning.checkpoint_sixteenths[context.me.zone().index()];
         if std::mem::take(&mut self.checkpoint_wanted)
             || context.now >= self.next_checkpoint
             || cache.write_buffer_bytes() > staggered(max_bytes)

@@ -1,17 +1,18 @@
-//! The state hash at each recent epoch.
+//! The state hash at each recent epoch, by which siblings check each other.
 //!
-//! Tasks finish out of order, so the state is never exactly that of one epoch. But the hash is a
-//! sum: each epoch adds up what its own tasks changed, and the hash at an epoch is the sum of those
-//! up to it, known once they are all complete.
+//! Tasks finish out of order, so the state is never exactly that of one epoch, and no two replicas
+//! pass through the same states. But the hash is a sum over the rows, and a sum can be taken in any
+//! order. Each epoch keeps a *tally* of what its own tasks changed. The hash at an epoch is the sum
+//! of the tallies up to that epoch, and is known once all their tasks have finished. The epoch is
+//! then *complete*.
+//!
+//! Invariants: epochs are admitted in ascending order, the complete epoch never goes back, and a
+//! hash may be forgotten but is never wrong.
 
 use std::collections::{BTreeMap, VecDeque};
 
-use lockstep_model::{Epoch, LogTime, StateHash};
+use lockstep_model::{Epoch, LogTime, StateHash, tuning::ExecutorTuning};
 use serde::{Deserialize, Serialize};
-
-const HISTORY_EPOCHS: usize = 16_384;
-/// Behind an epoch that stays open, finished ones are merged beyond this many.
-const MAX_UNMERGED: usize = 4096;
 
 /// Why a replica cannot give its hash at some epoch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -55,6 +56,11 @@ impl Sums {
         self.tallies.values().fold(self.hash, |sum, tally| sum + tally.change)
     }
 
+    /// How many admitted tasks have not finished.
+    pub fn unfinished(&self) -> usize {
+        self.tallies.values().map(|tally| tally.unfinished as usize).sum()
+    }
+
     /// The epochs with unfinished tasks, ascending.
     pub fn open(&self) -> impl Iterator<Item = (Epoch, LogTime)> {
         let open = self.tallies.iter().filter(|(_, tally)| tally.unfinished > 0);
@@ -90,6 +96,8 @@ impl HashHistory {
     }
 
     pub fn admit(&mut self, epoch: Epoch, time: LogTime, tasks: u32) {
+        let newest = self.sums.tallies.last_key_value().map_or(self.sums.complete, |last| *last.0);
+        assert!(epoch > newest, "epoch {epoch} is admitted after epoch {newest}");
         let (unfinished, change) = (tasks, StateHash::default());
         self.sums.tallies.insert(epoch, Tally { since: epoch, time, unfinished, change });
     }
@@ -97,12 +105,13 @@ impl HashHistory {
     #[inline]
     pub fn finish_tasks(&mut self, epoch: Epoch, count: u32, change: StateHash) {
         let tally = self.sums.tallies.get_mut(&epoch).expect("the epoch was admitted");
+        assert!(count <= tally.unfinished, "each task of epoch {epoch} finishes once");
         tally.change += change;
         tally.unfinished -= count;
     }
 
     /// Completes the epochs that it can, up to `admitted`.
-    pub fn settle(&mut self, admitted: Epoch) {
+    pub fn settle(&mut self, admitted: Epoch, tuning: &ExecutorTuning) {
         let sums = &mut self.sums;
         while let Some(first) = sums.tallies.first_entry().filter(|e| e.get().unfinished == 0) {
             let (epoch, tally) = first.remove_entry();
@@ -112,9 +121,13 @@ impl HashHistory {
             }
             self.history.push_back((epoch, Some(sums.hash)));
         }
-        sums.complete = sums.tallies.first_key_value().map_or(admitted, |(open, _)| open.back(1));
-        self.history.drain(..self.history.len().saturating_sub(HISTORY_EPOCHS));
-        if sums.tallies.len() > MAX_UNMERGED && admitted.0.is_multiple_of(64) {
+        let complete = sums.tallies.first_key_value().map_or(admitted, |(open, _)| open.back(1));
+        assert!(complete >= sums.complete, "a complete epoch stays complete");
+        assert!(complete <= admitted, "an epoch is admitted before it is complete");
+        sums.complete = complete;
+        self.history.drain(..self.history.len().saturating_sub(tuning.hash_history_epochs));
+        // Merging looks at every tally, so it is not done in every epoch.
+        if sums.tallies.len() > tuning.max_unmerged_epochs && admitted.0.is_multiple_of(64) {
             self.merge_finished();
         }
     }
@@ -142,18 +155,19 @@ mod tests {
 
     #[test]
     fn an_epoch_that_waits_on_a_dead_partition_costs_bounded_memory_and_no_wrong_hash() {
+        let tuning = crate::context::default_tuning();
         let mut hash_history = HashHistory::new(Sums::default());
         hash_history.admit(Epoch(1), LogTime::default(), 1);
         for epoch in (2..=50_000).map(Epoch) {
             hash_history.admit(epoch, LogTime::default(), 1);
             hash_history.finish_tasks(epoch, 1, StateHash(1));
-            hash_history.settle(epoch);
-            assert!(hash_history.sums.tallies.len() <= MAX_UNMERGED + 64);
+            hash_history.settle(epoch, &tuning);
+            assert!(hash_history.sums.tallies.len() <= tuning.max_unmerged_epochs + 64);
         }
         assert_eq!(hash_history.hash_at(Epoch(2)), Err(NoHash::NotYet));
 
         hash_history.finish_tasks(Epoch(1), 1, StateHash(1));
-        hash_history.settle(Epoch(50_000));
+        hash_history.settle(Epoch(50_000), &tuning);
         assert_eq!(hash_history.hash_at(Epoch(1)), Ok(StateHash(1)));
         assert_eq!(hash_history.hash_at(Epoch(100)), Err(NoHash::Forgotten));
         assert_eq!(hash_history.hash_at(Epoch(49_999)), Ok(StateHash(49_999)));

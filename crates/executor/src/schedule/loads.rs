@@ -1,8 +1,12 @@
-//! Having the rows in memory when a task's turn comes.
+//! Gets a task's rows into memory by the time its turn comes.
 //!
-//! Nothing here waits for the disk. A cold row is asked for as soon as a task is queued, once however
-//! many want it, and is not evicted while it is locked. Loads reserve the most that they can read,
-//! and wait their turn while the replica's share for loads is taken.
+//! A task that waited for the disk while it held its locks would delay every task behind it. So a
+//! cold row is requested as soon as its task is queued, once however many tasks want it, and the
+//! row is not evicted while it is locked.
+//!
+//! A load cannot know its size beforehand, so it reserves the most that it may read. Further loads
+//! wait while the replica's budget for loads is taken. When no load is outstanding, no bytes are
+//! reserved.
 
 use std::collections::{VecDeque, hash_map::Entry};
 
@@ -67,13 +71,21 @@ impl Scheduler {
             self.ready.extend(waiters.expect("the load was requested"));
             self.performer.state.cache.fill(loaded, started);
         }
+        if self.loads.waiters.is_empty() {
+            assert_eq!(self.loads.reserved_bytes, 0, "a finished load still reserves bytes");
+        }
     }
 
     /// Makes room in the cache, keeping what queued tasks need.
     pub fn evict(&mut self, counters: &mut Counters) {
         let is_locked = |key: &[u8]| self.locks.is_used((Kind::Key, key));
         let cache = &mut self.performer.state.cache;
-        cache.evict(|tag| self.locks.pin_of(tag), is_locked, counters);
+        cache.evict(
+            |tag| self.locks.pin_of(tag),
+            is_locked,
+            self.tuning.max_eviction_steps,
+            counters,
+        );
     }
 
     /// Gets the processor fetching the memory that these tasks are about to use.
@@ -83,8 +95,8 @@ impl Scheduler {
         records.warm(tasks.filter_map(Task::own_request));
     }
 
-    /// Starts loading a task's cold rows while it waits for other things. They stay in the cache for
-    /// as long as it waits, so this is not done once such rows have overfilled the cache.
+    /// Starts loading a task's cold rows while it waits for other things. They stay in the cache
+    /// for as long as it waits, so this is not done once such rows have overfilled the cache.
     pub(super) fn prefetch(&mut self, id: TaskId) {
         let (task, state) = (&self.tasks[id.0].task, &mut self.performer.state);
         if state.cache.excess_bytes() < self.memory.load_bytes

@@ -1,36 +1,42 @@
 //! The deterministic scheduler.
 //!
-//! Tasks are admitted in log order. One whose locks are free and whose rows are here runs on the
-//! spot, and never touches the lock table. Any other joins its lock queues, and runs when it heads
-//! them all. Tasks that conflict therefore run in log order, and the rest in any order, which gives
-//! the same state as the serial run.
+//! Running tasks strictly in log order would leave the whole partition idle whenever one task waits
+//! for a cold row or a loan. But only tasks that conflict need to keep their order. So tasks are
+//! *admitted* in log order, and take their locks in that order. A task whose locks are free and
+//! whose rows are here runs on the spot, and never touches the lock table. Any other task joins its
+//! lock queues, and is attempted when it heads them all. If it then lacks a row, it keeps its locks
+//! and is attempted again when the row arrives.
+//!
+//! Invariants:
+//!
+//! - Tasks that conflict run in log order, so the state is that of the serial run.
+//! - A task changes the state in one step, as it finishes. A failed attempt changes no row.
+//! - A queued task is waiting for exactly one thing: its locks, a load, a row set, or its turn in
+//!   the ready queue.
+//! - When no task is queued, no lock is held, no row set is awaited, and no bytes are charged to
+//!   tasks.
 
-mod cycles;
 mod hash_history;
-mod inbox;
 mod loads;
 mod locks;
 mod perform;
-mod renewals;
-mod sent_log;
 mod stuck;
 mod task;
 
 use std::collections::VecDeque;
 
-use cycles::Cycles;
 use hash_history::HashHistory;
 pub use hash_history::{NoHash, Sums};
-pub use inbox::Holding;
-use inbox::Inbox;
 use loads::Loads;
 use locks::{Claims, Kind, Lock, Locks};
 use lockstep_model::{
-    Counters, Event, LogTime, Memory, Runtime, Settings, StateHash, Time, Topology, log::Stamp,
-    message::Slices, tuning::Tuning,
+    Counters, Event, LogTime, Memory, Runtime, Settings, StateHash, Time, Topology,
+    log::Stamp,
+    message::Slices,
+    tuning::{ExecutorTuning, Tuning},
 };
-use perform::{Need, Performer};
-pub use sent_log::SentLog;
+use perform::Performer;
+pub use perform::{Need, Outgoing};
 use slab::Slab;
 use smallvec::SmallVec;
 use stuck::Stuck;
@@ -39,19 +45,19 @@ use task::{Duty, Locals};
 
 use crate::{
     checkpoint::Summary,
+    exchange::Exchange,
     state::{Cache, Records, State},
 };
 
-const CROWDED_LOCKS: usize = 1024;
+/// Tasks whose rows are prefetched into the processor's cache together.
 const WARMED_TOGETHER: usize = 32;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct TaskId(usize);
 
 pub struct Scheduler {
-    pub performer: Performer,
+    performer: Performer,
     pub hash_history: HashHistory,
-    pub cycles: Cycles,
     admitted: Stamp,
     time: LogTime,
     /// The rest of the last slice. These count as admitted, but have not asked for their locks.
@@ -66,6 +72,7 @@ pub struct Scheduler {
     ready: VecDeque<TaskId>,
     loads: Loads,
     memory: Memory,
+    tuning: ExecutorTuning,
     task_bytes: usize,
     /// Of the slices since the last checkpoint. Sequencers keep them until the next.
     pub slice_bytes: usize,
@@ -110,18 +117,10 @@ impl Scheduler {
             records,
             catalog: summary.catalog,
         };
-        let inbox =
-            Inbox::restore(summary.holdings, settings.memory.inbox_bytes, tuning.pull.row_sets);
+        let exchange = Exchange::restore(summary.holdings, summary.sent_log, settings, tuning);
         let mut scheduler = Scheduler {
-            performer: Performer::new(
-                state,
-                inbox,
-                summary.sent_log,
-                settings.fragment_bytes,
-                topology,
-            ),
+            performer: Performer::new(state, exchange, topology),
             hash_history: HashHistory::new(summary.sums),
-            cycles: Cycles::default(),
             admitted: summary.admitted,
             time: summary.time,
             locals: Locals::default(),
@@ -133,9 +132,12 @@ impl Scheduler {
             ready: VecDeque::new(),
             loads: Loads::default(),
             memory: settings.memory,
+            tuning: tuning.executor,
             task_bytes: 0,
             slice_bytes: 0,
         };
+        // Whether a loan had gone out is not stored. Sending it again is harmless, since its rows
+        // have been locked ever since and the host drops repeats.
         let (lent, replaying) = (false, true);
         for task in summary.tasks {
             scheduler.enqueue(task, lent, now, replaying, &mut Counters::default());
@@ -147,8 +149,8 @@ impl Scheduler {
     pub fn summary(&self) -> Summary {
         let mut queued: Vec<&Queued> = self.tasks.iter().map(|(_, queued)| queued).collect();
         queued.sort_unstable_by_key(|queued| queued.order);
-        let Performer { state, inbox, sent_log, .. } = &self.performer;
-        Summary {
+        let Performer { state, exchange: Exchange { inbox, sent_log, .. }, .. } = &self.performer;
+        let summary = Summary {
             admitted: self.admitted,
             time: self.time,
             sums: self.hash_history.sums().clone(),
@@ -161,7 +163,36 @@ impl Scheduler {
                 .collect(),
             holdings: inbox.holdings(self.admitted.epoch),
             sent_log: sent_log.clone(),
-        }
+        };
+        let unfinished = summary.sums.unfinished();
+        assert_eq!(summary.tasks.len(), unfinished, "a checkpoint holds every unfinished task");
+        assert!(summary.tasks.is_sorted_by_key(|task| task.epoch), "tasks queue in log order");
+        inbox.assert_consistent(self.hash_history.complete());
+        summary
+    }
+
+    pub fn state(&self) -> &State {
+        &self.performer.state
+    }
+
+    pub fn state_mut(&mut self) -> &mut State {
+        &mut self.performer.state
+    }
+
+    pub fn exchange(&self) -> &Exchange {
+        &self.performer.exchange
+    }
+
+    pub fn exchange_mut(&mut self) -> &mut Exchange {
+        &mut self.performer.exchange
+    }
+
+    pub fn outgoing(&self) -> &Outgoing {
+        &self.performer.outgoing
+    }
+
+    pub fn outgoing_mut(&mut self) -> &mut Outgoing {
+        &mut self.performer.outgoing
     }
 
     pub fn admitted(&self) -> Stamp {
@@ -173,19 +204,21 @@ impl Scheduler {
     }
 
     pub fn has_ready(&self) -> bool {
-        self.has_room() && !(self.ready.is_empty() && self.performer.inbox.woken.is_empty())
+        self.has_room()
+            && !(self.ready.is_empty() && self.performer.exchange.inbox.woken.is_empty())
     }
 
     /// Whether there are tasks to run, and more lock queues than the processor's cache holds. A
     /// drop does not count: its tasks are many, but share their locks.
     pub fn is_crowded(&self) -> bool {
-        self.locks.len() > CROWDED_LOCKS.max(2 * self.tasks.len()) && self.has_ready()
+        self.locks.len() > self.tuning.crowded_locks.max(2 * self.tasks.len()) && self.has_ready()
     }
 
     /// Whether tasks may run. They must wait for a checkpoint once too much has been written, since
     /// a small call can write megabytes.
     pub fn has_room(&self) -> bool {
-        self.performer.state.cache.write_buffer_bytes() <= 2 * self.memory.checkpoint_bytes
+        self.performer.state.cache.write_buffer_bytes()
+            <= self.tuning.write_buffer_overrun_factor * self.memory.checkpoint_bytes
     }
 
     /// Whether tasks may run before the results so far have been sent.
@@ -195,11 +228,29 @@ impl Scheduler {
 
     /// Whether more tasks may be admitted. Those that are here never wait for later ones.
     pub fn can_queue(&self) -> bool {
-        self.has_room() && self.task_bytes < self.memory.task_bytes
+        self.has_room()
+            && self.task_bytes < self.memory.task_bytes
+            && self.tasks.len() < self.tuning.max_unfinished_tasks
+    }
+
+    /// Whether so many tasks are queued that a new one would wait long.
+    pub fn is_catching_up(&self) -> bool {
+        self.tasks.len() >= self.tuning.catching_up_tasks
     }
 
     pub fn locals_left(&self) -> usize {
         self.locals.left()
+    }
+
+    /// Whether these slices come after what has been admitted, in epochs and in log time. They do
+    /// unless the dispatcher has another history than this replica.
+    pub fn can_follow(&self, feed: &Slices) -> bool {
+        let mut last = (self.admitted.epoch, self.time);
+        let ascends = feed.slices.iter().all(|slice| {
+            let (epoch, time) = std::mem::replace(&mut last, (slice.epoch, slice.time));
+            epoch < slice.epoch && time <= slice.time
+        });
+        ascends && last.0 <= feed.through.epoch && last.1 <= feed.time
     }
 
     /// Admits the next slices, running what it can, and returns the number of tasks. The local
@@ -209,12 +260,15 @@ impl Scheduler {
         assert_eq!(feed.after, self.admitted.epoch, "feeds are admitted without gap or overlap");
         let mut count = 0;
         for slice in &feed.slices {
+            // Locks are taken in log order, so the rest of the previous slice goes first.
             count += self.admit_locals(usize::MAX, turn);
             self.locals = Locals::of(slice);
             self.slice_bytes += slice.bytes();
             self.hash_history.admit(slice.epoch, slice.time, slice.tasks());
             count += self.take_in(Task::cross_partition(slice), turn);
         }
+        assert!(feed.through.epoch > self.admitted.epoch, "the admitted epoch only moves forward");
+        assert!(feed.time >= self.time, "log time never goes back");
         (self.admitted, self.time) = (feed.through, feed.time);
         count
     }
@@ -229,28 +283,33 @@ impl Scheduler {
     /// Attempts up to `max` of the tasks that hold their locks.
     pub fn run_ready(&mut self, max: usize, turn: &mut Turn) {
         for attempts in 0..max {
-            self.ready.extend(self.performer.inbox.woken.drain(..));
+            self.ready.extend(self.performer.exchange.inbox.woken.drain(..));
             if attempts % WARMED_TOGETHER == 0 {
                 let next = self.ready.iter().take(WARMED_TOGETHER);
                 self.warm(next.map(|id| &self.tasks[id.0].task));
             }
             let can_run = self.can_run();
             let Some(id) = self.ready.pop_front_if(|_| can_run) else { break };
-            let Queued { task, lent, .. } = &mut self.tasks[id.0];
+            let Queued { task, lent, ungranted, .. } = &mut self.tasks[id.0];
+            assert_eq!(*ungranted, 0, "a task runs only while it holds all its locks");
             match self.performer.attempt(task, lent, turn.runtime, turn.counters) {
                 Ok(change) => self.finish(id, change, turn.now),
-                Err(Need::RowSet(row_set)) => self.performer.inbox.wake_when_here(row_set, id),
+                Err(Need::RowSet(row_set)) => {
+                    self.performer.exchange.inbox.wake_when_here(row_set, id)
+                }
                 Err(Need::Load(loads)) => self.request(loads, Some(id)),
             }
         }
         if self.tasks.is_empty() {
+            self.assert_drained();
+            // Resets the slab's free list, so that the next tasks lie side by side in memory.
             self.tasks.clear();
         }
-        self.hash_history.settle(self.admitted.epoch);
+        self.hash_history.settle(self.admitted.epoch, &self.tuning);
     }
 
     pub fn receive_row_sets(&mut self, row_sets: &[u8]) {
-        self.performer.inbox.receive(
+        self.performer.exchange.inbox.receive(
             row_sets,
             self.hash_history.complete().next(),
             self.admitted.epoch,
@@ -263,6 +322,16 @@ impl Scheduler {
         let open = self.hash_history.sums().open().map(|(_, time)| time);
         counters.add(Event::RecordsExpired, records.expire(self.time, open));
         catalog.prune(self.hash_history.complete());
+    }
+
+    /// With no task queued, nothing may still be held or counted on a task's behalf. A leak here
+    /// would otherwise show much later, as a key that never unlocks or a budget that never frees.
+    fn assert_drained(&self) {
+        assert!(self.locks.is_empty(), "a lock has outlived its task");
+        assert!(self.ready.is_empty(), "a finished task is still ready to run");
+        assert!(self.stuck.is_empty(), "a finished task still counts as stuck");
+        assert!(self.exchange().inbox.awaits_nothing(), "a finished task still awaits a row set");
+        assert_eq!(self.task_bytes, 0, "finished tasks still count against the budget");
     }
 
     /// Runs the tasks that can run now, and queues the others. The hash history has counted them.
@@ -318,7 +387,9 @@ impl Scheduler {
         replaying: bool,
         counters: &mut Counters,
     ) {
-        let inbox = &mut self.performer.inbox;
+        // Row sets are expected from now, and not from when the locks are granted, so that a lost
+        // one is asked for again while the task waits anyway.
+        let inbox = &mut self.performer.exchange.inbox;
         let mut expect = |loan, from| inbox.expect(task.row_set(loan), from, now, replaying);
         match &task.duty {
             Duty::Run(run) => {
@@ -361,21 +432,38 @@ impl Scheduler {
         }
     }
 
+    /// Renews a loan if all that it waits for are keys that are lent to the same host just before
+    /// it.
+    fn renew(&mut self, task: &Task, blocked: &[(Lock, Option<TaskId>)]) -> bool {
+        let Some(lend) = task.renewable().filter(|_| !blocked.is_empty()) else { return false };
+        let inherited = blocked.iter().map(|&(lock, ahead)| {
+            let (key, ahead) = (self.locks.key_of(lock)?, &self.tasks[ahead?.0].task);
+            let earlier = ahead.renewable().filter(|earlier| earlier.host == lend.host)?;
+            Some((key.clone(), ahead.row_set(earlier.loan)))
+        });
+        let Some(inherited) = inherited.collect() else { return false };
+        let Performer { state, exchange, outgoing, .. } = &mut self.performer;
+        exchange.send_renewal(task, lend, inherited, state, outgoing)
+    }
+
     fn finish(&mut self, id: TaskId, change: StateHash, now: Time) {
-        let Queued { task, bytes, locks, granted, renewed, stuck, .. } = self.tasks.remove(id.0);
+        let Queued { task, bytes, locks, granted, renewed, lent, stuck, .. } =
+            self.tasks.remove(id.0);
+        assert_eq!(lent, matches!(task.duty, Duty::Lend(_)), "a loan is sent before it ends");
         self.task_bytes -= bytes;
         if stuck {
             self.stuck.freed(&task);
         }
+        // Only a loan that had to queue, and whose host had to wait for it, limits the epoch rate.
         if let (Duty::Lend(lend), Some(granted)) = (&task.duty, granted)
             && lend.returns()
             && !renewed
         {
-            self.cycles.add(now - granted);
+            self.performer.exchange.cycles.add(now - granted);
         }
         self.hash_history.finish_tasks(task.epoch, 1, change);
         for &(lock, mode) in &locks {
-            self.locks.release(lock, mode, |next| {
+            self.locks.release(lock, mode, id, |next| {
                 let queued = &mut self.tasks[next.0];
                 queued.ungranted -= 1;
                 if queued.ungranted == 0 {

@@ -1,27 +1,29 @@
-//! What a task does once it has its locks: run a transaction, or lend rows and take them back.
+//! What a task does once it holds its locks.
+//!
+//! The scheduler decides when a task may run, and knows nothing of rows. The [`Performer`] owns the
+//! rows and knows nothing of locks. For a transaction, it gathers the declared rows from the state
+//! and from loans into a workspace, evaluates the transaction, and writes each change back to where
+//! the row came from. For a loan, it calls on the [`exchange`](crate::exchange).
+//!
+//! An attempt can fail only while it gathers rows, before it has changed any. It then says what it
+//! [`Need`]s.
 
 use std::collections::BTreeMap;
 
 use lockstep_model::{
-    Allowance, Counters, Event, ExecResult, NodeId, PartitionId, Position, Runtime, Size,
-    StateHash, Topology, Workspace,
+    Allowance, Counters, Event, ExecResult, NodeId, PartitionId, Position, Runtime, StateHash,
+    Topology, Workspace,
     codec::{self, Raw},
     evaluate,
     message::Addressed,
-    slice::{Envelope, Lend, LoanId, RowSet},
+    slice::{Envelope, LoanId},
 };
 
-use super::{
-    inbox::Inbox,
-    sent_log::{Senders, SentLog},
-    task::{Duty, Run, Task},
+use super::task::{Duty, Run, Task};
+use crate::{
+    exchange::Exchange,
+    state::{LoadGroup, State},
 };
-use crate::state::{LoadGroup, State};
-
-/// A row set is sent whole, and unasked, up to this many times `fragment_bytes` and up to this size. A
-/// whole one is copied to nine sequencers' connections, and everything behind it on those waits.
-const WHOLE_FRAGMENTS: usize = 4;
-const MAX_WHOLE_BYTES: usize = 1 << 20;
 
 /// What a task needs before it can finish.
 pub enum Need {
@@ -61,41 +63,17 @@ impl Outgoing {
 /// Everything that tasks work on.
 pub struct Performer {
     pub state: State,
-    pub inbox: Inbox,
-    pub sent_log: SentLog,
-    pub senders: Senders,
+    pub exchange: Exchange,
     pub outgoing: Outgoing,
     topology: Topology,
-    fragment_bytes: usize,
     workspace: Workspace,
     encoded: Vec<u8>,
 }
 
 impl Performer {
-    pub fn new(
-        state: State,
-        inbox: Inbox,
-        sent_log: SentLog,
-        fragment_bytes: usize,
-        topology: Topology,
-    ) -> Performer {
-        let (senders, outgoing, workspace, encoded) = Default::default();
-        Performer {
-            state,
-            inbox,
-            sent_log,
-            senders,
-            outgoing,
-            topology,
-            fragment_bytes,
-            workspace,
-            encoded,
-        }
-    }
-
-    #[inline]
-    pub fn goes_whole(&self, row_set: &[u8]) -> bool {
-        row_set.len() <= MAX_WHOLE_BYTES.min(WHOLE_FRAGMENTS * self.fragment_bytes)
+    pub fn new(state: State, exchange: Exchange, topology: Topology) -> Performer {
+        let (outgoing, workspace, encoded) = Default::default();
+        Performer { state, exchange, outgoing, topology, workspace, encoded }
     }
 
     /// Finishes the task and gives its change to the state hash, or changes no state and says what
@@ -116,12 +94,13 @@ impl Performer {
                 Ok(change)
             }
             Duty::Lend(lend) => {
+                let Performer { state, exchange, outgoing, workspace, .. } = self;
                 if !*lent {
-                    self.lend(task, lend, counters)?;
+                    exchange.lend(task, lend, state, workspace, outgoing, counters)?;
                     counters.count(Event::Lent);
                     *lent = true;
                 }
-                self.take_back(task, lend)
+                exchange.take_back(task, lend, state)
             }
         }
     }
@@ -134,16 +113,18 @@ impl Performer {
         runtime: &mut dyn Runtime,
     ) -> Result<StateHash, Need> {
         let Run { envelope, borrowing, txn } = run;
-        let Performer { state, inbox, workspace, .. } = self;
+        let Performer { state, exchange: Exchange { inbox, .. }, workspace, .. } = self;
         let position = Position { epoch: task.epoch, index: envelope.index };
         let loan = |index: usize| task.row_set(borrowing.loans[index].loan);
         let mut change = StateHash::default();
+        // Every partition runs a change to the catalog on its own copy, so no rows are involved.
         if txn.op.changes_catalog() {
             let exec_result = state.catalog.change(&txn.op, position, &mut change);
             self.report(envelope, Allowance::MIN, &exec_result);
             return Ok(change);
         }
 
+        // Gather. Nothing has changed yet, so the attempt can still fail and be repeated.
         if let Some(late) = (0..borrowing.loans.len()).map(loan).find(|&id| inbox.get(id).is_none())
         {
             return Err(Need::RowSet(late));
@@ -155,6 +136,7 @@ impl Performer {
                 let portion = borrowing.loans[source].portion;
                 inbox.get(loan(source)).expect(HERE).gather(access, portion, workspace);
             } else if let Err(load) = state.gather(access, workspace) {
+                // Ask for all the cold rows now, or each would cost another attempt.
                 return Err(state
                     .cold_rows(Some(load), task.own_accesses(), task.allowance())
                     .into());
@@ -168,6 +150,7 @@ impl Performer {
             None => state.records.get(request.id, task.time),
         });
 
+        // From here on the task finishes, whether the transaction commits or aborts.
         let (exec_result, record) =
             evaluate(txn, position, envelope.expired, prior, workspace, &state.catalog, runtime);
 
@@ -191,87 +174,14 @@ impl Performer {
             (None, _) => {}
         }
         if returned_bytes > 0 {
-            self.senders.add(txn.read_write_set.tenant, returned_bytes);
+            self.exchange.senders.add(txn.read_write_set.tenant, returned_bytes);
         }
+        // Even an abort returns its loans: their homes hold locks until then.
         for (index, used) in borrowing.loans.iter().enumerate() {
-            if let Some(row_set) = self.inbox.finish_use(loan(index), used) {
-                self.send(used.home, loan(index), &row_set);
-            }
+            self.exchange.finish_use(loan(index), used, &mut self.outgoing);
         }
         self.report(envelope, self.workspace.cost(), &exec_result);
         Ok(change)
-    }
-
-    fn lend(&mut self, task: &Task, lend: &Lend, counters: &mut Counters) -> Result<(), Need> {
-        let Performer { state, workspace, .. } = self;
-        let mut row_set = RowSet::default();
-        if lend.portions.is_empty() {
-            workspace.reset(lend.allowance);
-            if let Err(load) = lend.accesses.iter().try_for_each(|it| state.gather(it, workspace)) {
-                return Err(state
-                    .cold_rows(Some(load), lend.accesses.iter(), lend.allowance)
-                    .into());
-            }
-            if workspace.overfull() {
-                row_set.left_out.push(0);
-            } else {
-                row_set
-                    .rows
-                    .extend(workspace.rows().into_iter().map(|(key, value)| (key, Some(value))));
-            }
-        } else {
-            let added_bytes;
-            (row_set, added_bytes) = state.gather_portions(&lend.portions)?;
-            for (portion, bytes) in lend.portions.iter().zip(added_bytes) {
-                self.senders.add(portion.tenant, bytes);
-            }
-        }
-        row_set.record = lend.request.and_then(|id| state.records.get(id, task.time));
-        counters.add(Event::PortionLeftOut, row_set.left_out.len());
-        if !row_set.left_out.is_empty() {
-            self.outgoing.charge(lend.allowance);
-        }
-        let sent_bytes = self.send(lend.host, task.row_set(lend.loan), &row_set);
-        if lend.portions.is_empty() {
-            self.senders.add(lend.tenant, sent_bytes);
-        }
-        Ok(())
-    }
-
-    fn take_back(&mut self, task: &Task, lend: &Lend) -> Result<StateHash, Need> {
-        let mut change = StateHash::default();
-        if !lend.returns() {
-            return Ok(change);
-        }
-        let id = task.row_set(lend.loan);
-        // The old values must be here, to take them out of the hash.
-        for (key, _) in self.inbox.get(id).ok_or(Need::RowSet(id))?.rows() {
-            let alone = |load| LoadGroup { loads: vec![load], allowance: Allowance::MIN };
-            self.state.cache.need(key).map_err(alone)?;
-        }
-        let RowSet { rows, record, .. } = self.inbox.discard(id);
-        for (key, value) in &rows {
-            self.state.cache.write(key, value.as_ref(), &mut change);
-        }
-        if let Some(record) = record {
-            change += self.state.records.insert(&record, task.time);
-        }
-        Ok(change)
-    }
-
-    /// Returns the size of the row set.
-    fn send(&mut self, to: PartitionId, id: LoanId, row_set: &RowSet) -> usize {
-        self.encoded.clear();
-        codec::append(&mut self.encoded, row_set);
-        let size = Size { rows: row_set.rows.len(), bytes: self.encoded.len() };
-        self.outgoing.charge(Allowance::covering(size, 0));
-        if self.goes_whole(&self.encoded) {
-            self.sent_log.keep(to, id, &self.encoded);
-            codec::append(self.outgoing.row_sets.entry(to).or_default(), &(id, Raw(&self.encoded)));
-        } else {
-            self.sent_log.keep_large(to, id, std::mem::take(&mut self.encoded).into());
-        }
-        size.bytes
     }
 
     #[inline]

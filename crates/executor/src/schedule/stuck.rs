@@ -1,17 +1,19 @@
-//! The tags that long-waiting tasks write, so that sequencers can throttle what would queue behind them.
+//! Finds the tags whose lock queues are not moving, so that sequencers can throttle requests for
+//! them.
 //!
-//! A task is counted once as it becomes stuck and once as it finishes. Looking through all the tasks
-//! instead would take longest just when there is a backlog to work off.
+//! Once a request is in the log it cannot be refused, and behind a flooded key or a dead partition
+//! it would only lengthen a queue. So a task that has been queued for long counts as *stuck*, and
+//! the replica reports the tags that stuck tasks write.
+//!
+//! A task is counted once as it becomes stuck, and once more as it finishes. Looking through all
+//! the tasks instead would take longest just when there is a backlog to work off.
 
-use std::{cmp::Reverse, collections::VecDeque, time::Duration};
+use std::{cmp::Reverse, collections::VecDeque};
 
 use indexmap::IndexMap;
-use lockstep_model::{Time, message::fingerprint, tag_of};
+use lockstep_model::{Time, message::fingerprint, tag_of, tuning::ExecutorTuning};
 
 use super::{Scheduler, Task, TaskId};
-
-const STUCK_AFTER: Duration = Duration::from_millis(50);
-const MAX_STUCK_TAGS: usize = 256;
 
 #[derive(Default)]
 pub struct Stuck {
@@ -25,6 +27,10 @@ impl Stuck {
     #[inline]
     pub fn watch(&mut self, id: TaskId, order: u64, now: Time) {
         self.young.push_back((now, id, order));
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.writers.is_empty()
     }
 
     /// A task that was stuck has finished.
@@ -41,10 +47,12 @@ impl Stuck {
 impl Scheduler {
     /// Sorted fingerprints. If there are too many, those with the longest queues.
     pub fn stuck_tags(&mut self, now: Time) -> Vec<u64> {
+        let ExecutorTuning { stuck_after, max_stuck_tags, .. } = self.tuning;
         let Stuck { young, writers } = &mut self.stuck;
         while let Some((_, id, order)) =
-            young.pop_front_if(|(since, ..)| now - *since > STUCK_AFTER)
+            young.pop_front_if(|(since, ..)| now - *since > stuck_after)
         {
+            // Task ids are reused, so the order tells whether this is still the same task.
             if let Some(queued) = self.tasks.get_mut(id.0).filter(|queued| queued.order == order) {
                 queued.stuck = true;
                 written_tags(&queued.task).for_each(|tag| *writers.entry(tag).or_default() += 1);
@@ -52,10 +60,10 @@ impl Scheduler {
         }
         let mut ranked: Vec<_> =
             writers.iter().map(|(&tag, &count)| (Reverse(count), tag)).collect();
-        if ranked.len() > MAX_STUCK_TAGS {
-            ranked.select_nth_unstable(MAX_STUCK_TAGS);
+        if ranked.len() > max_stuck_tags {
+            ranked.select_nth_unstable(max_stuck_tags);
         }
-        let mut tags: Vec<u64> = ranked.iter().take(MAX_STUCK_TAGS).map(|&(_, tag)| tag).collect();
+        let mut tags: Vec<u64> = ranked.iter().take(max_stuck_tags).map(|&(_, tag)| tag).collect();
         tags.sort_unstable();
         tags
     }

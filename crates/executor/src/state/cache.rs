@@ -1,10 +1,16 @@
 //! A write-back cache of rows, grouped by tag.
 //!
 //! The executor never waits for a disk: a miss says what to [`Load`], and the transaction steps
-//! aside. Writes change the cache and join a write buffer, which a checkpoint takes whole.
+//! aside. A write changes the cache and joins a write buffer, which the next checkpoint takes
+//! whole. The cache also remembers which ranges of keys it has seen in full, so that it can say
+//! that a key does not exist.
+//!
+//! Loads and checkpoints run side by side, so a slow load may return a value that has since been
+//! overwritten. A load therefore never replaces a cached row, and each written row carries the
+//! number of the checkpoint that will store it.
 //!
 //! Invariant: a cached row is at least as new as the stored one, and a row leaves the cache only
-//! when no load, finished or running, can bring back an older value.
+//! when no load, running or yet to start, can bring back an older value.
 
 use std::{collections::BTreeMap, hash::BuildHasher, hint::black_box, ops::Range};
 
@@ -214,6 +220,7 @@ impl Cache {
         };
         for (key, value) in rows.into_iter().map(|(key, value)| (key, Some(value))).chain(absent) {
             let place = group.rows.locate(&key);
+            // A row that is already cached may have been written since the load began.
             if group.rows.at(&place).is_none() {
                 let row = PackedRow {
                     key: &key,
@@ -242,33 +249,41 @@ impl Cache {
     /// Takes the writes since the last checkpoint, for the next.
     pub fn take_write_buffer(&mut self) -> (WriteBuffer, CheckpointNumber) {
         let taken = self.current;
+        assert_eq!(taken.0, self.durable.0 + 1, "one checkpoint is stored at a time");
         self.current = CheckpointNumber(taken.0 + 1);
         (self.write_buffer.take(), taken)
     }
 
     pub fn checkpointed(&mut self, checkpoint_number: CheckpointNumber) {
+        // Eviction trusts this number to say which writes are on disk.
+        assert_eq!(checkpoint_number.0, self.durable.0 + 1, "checkpoints are stored in order");
+        assert!(checkpoint_number < self.current, "a checkpoint is taken before it is stored");
         self.durable = checkpoint_number;
     }
 
-    /// Evicts tags that have not been used lately, a bounded number at a time, down to the limit.
+    /// Evicts tags that have not been used lately, down to the limit. It looks at `max_steps`
+    /// tags at most.
     pub fn evict(
         &mut self,
         pin_of: impl Fn(&Blob) -> Pin,
         is_locked: impl Fn(&[u8]) -> bool,
+        max_steps: usize,
         counters: &mut Counters,
     ) {
         let (settled, shed_above) = (self.settled(), self.shed_above());
-        for _ in 0..self.groups.capacity().min(2048) {
+        for _ in 0..self.groups.capacity().min(max_steps) {
             if self.bytes <= self.limit {
                 return;
             }
             self.hand = (self.hand + 1) % self.groups.capacity();
             let Some(group) = self.groups.get_mut(self.hand) else { continue };
+            // The clock algorithm: a tag that was used since the hand last passed is spared once.
             let (recent, pin) = (std::mem::take(&mut group.recent), pin_of(&group.tag));
             if !recent && pin == Pin::Nothing && group.checkpoint_number <= settled {
                 let group = self.groups.remove(self.hand);
                 self.index.remove(self.hasher.hash_one(&group.tag[..]), self.hand as u32);
                 self.bytes -= group.bytes();
+                assert!(self.bytes == 0 || !self.groups.is_empty(), "an empty cache has no bytes");
                 counters.count(Event::Evicted);
             } else if group.outgrows(shed_above)
                 && group.forgot <= settled
@@ -382,7 +397,7 @@ mod tests {
     }
 
     fn evict(cache: &mut Cache) {
-        cache.evict(|_| Pin::Nothing, |_| false, &mut Counters::default());
+        cache.evict(|_| Pin::Nothing, |_| false, usize::MAX, &mut Counters::default());
     }
 
     #[test]

@@ -1,7 +1,12 @@
 //! A partition's state: rows behind a cache, idempotency records, and the catalog of modules.
 //!
-//! There is one version of everything. Locks make sure that a transaction sees a row only when all
-//! earlier writers of it have finished and no later one has started.
+//! There is one version of every row. The scheduler's locks make sure that a transaction sees a row
+//! only when all earlier writers have finished and no later writer has started, so nothing here
+//! needs versions or latches.
+//!
+//! Records and the catalog are always in memory, but rows may be on disk only. A read therefore
+//! returns either the rows or the [`Load`] that must run first, and never blocks. Every write also
+//! updates the state hash.
 
 mod cache;
 mod index;
@@ -110,8 +115,8 @@ impl State {
             if lent.covers(key) {
                 continue;
             } else if *prefix {
-                // Prefixes that are lent whole are stepped over, so that their rows are visited once
-                // however many portions contain them.
+                // Prefixes that are lent whole are stepped over, so that their rows are visited
+                // once however many portions contain them.
                 let mut start = key.to_vec();
                 for end in lent.prefixes_within(key).map(Some).chain([None]) {
                     self.cache.scan_from(key, &start, |key, value| {

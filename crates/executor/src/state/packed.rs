@@ -1,8 +1,12 @@
 //! A row as a run of bytes, which is how both the cache and the write buffer hold it.
+//!
+//! An allocation for each key and each value would cost more memory than a typical row, and a cache
+//! miss for each. So rows lie end to end, each as a fixed header, its key and its value.
 
 use super::CheckpointNumber;
 
-/// The key's length in 12 bits, the value's plus one (0 for none) in 20, and the checkpoint number in 32.
+/// The key's length in 12 bits, the value's plus one (0 for none) in 20, and the checkpoint number
+/// in 32.
 const HEADER_BYTES: usize = 8;
 
 #[derive(Clone, Copy)]

@@ -65,7 +65,7 @@ struct Page {
     expiry: LogTime,
     /// The bytes before it in its bucket.
     start: usize,
-    /// A run of raw records. It takes no more once it is as large as a piece.
+    /// A run of raw records. It takes no more once it has reached `fragment_bytes`.
     data: Vec<u8>,
 }
 
@@ -97,7 +97,8 @@ impl Records {
     /// [`Tenant::ANYONE`] stands for all together, whose quota is the whole share of memory.
     ///
     /// The largest tenant may hold as much as is left free, so it can never take over half. A
-    /// smaller one may hold more than is left, so that it is not refused for the largest one's sake.
+    /// smaller one may hold more than is left, so that it is not refused for the largest one's
+    /// sake.
     pub fn quota_use(&self) -> impl Iterator<Item = (Tenant, usize)> {
         let room = self.settings.memory.record_bytes;
         let largest = self.tenant_bytes.values().copied().max().unwrap_or(0);
@@ -184,6 +185,10 @@ impl Records {
             self.retired += bucket.hash;
             self.changes
                 .extend(bucket.chunks.iter().map(|&at| (layout::chunk_key(expiry, at), None)));
+        }
+        if self.buckets.is_empty() {
+            assert_eq!(self.bytes, 0, "expired records still count against the budget");
+            assert!(self.tenant_bytes.is_empty(), "expired records still count against a tenant");
         }
         unneeded.len()
     }
@@ -288,7 +293,8 @@ mod tests {
 
     use super::*;
 
-    /// Makes `count` records at one time, with a checkpoint half way, and follows them to their end.
+    /// Makes `count` records at one time, with a checkpoint half way, and follows them to their
+    /// end.
     fn flood(settings: &Settings, count: u32, outcome_bytes: usize) {
         let (time, outcome) = (LogTime::default(), Blob::from(vec![7; outcome_bytes]));
         let record = |number: u32| IdempotencyRecord {

@@ -1,11 +1,21 @@
-//! Row sets that this partition awaits or is using: loans that it hosts, and returns of its own.
+//! The row sets that this partition awaits or is using: the loans that it hosts, and the returns of
+//! its own loans.
 //!
-//! Row sets usually come unasked, from whichever replica of the sender is first. One that is late is
-//! asked for, from each of the sender's replicas and over each path in turn. A large one comes
-//! only when asked for, and each of its fragments prompts the request for the next.
+//! A row set may arrive before its slice, long after it, several times or never. The inbox hides
+//! that from the scheduler: a task says what it expects, and is woken when the row set is here. A
+//! hosted loan then stays in the inbox, where its users read and write it, until the last of them
+//! has finished.
 //!
-//! Since a row set can always be asked for again, the inbox drops those for which it has no room. It
-//! still takes those of the oldest unfinished epoch, which depends on no later one.
+//! Row sets usually come unasked, from whichever replica of the sender is first. A late one is
+//! asked for, from each of the sender's replicas and over each path in turn. A large one comes only
+//! when asked for, and each of its fragments prompts the request for the next.
+//!
+//! Since a row set can always be asked for again, the inbox drops those for which it has no room.
+//! It still takes those of the oldest unfinished epoch, which depends on no later one.
+//!
+//! Invariant: a row set of an admitted epoch is taken in only while it is awaited, and the first
+//! copy wins. So a repeat can neither undo a write to a loan nor bring back a loan that has been
+//! returned.
 
 use std::collections::BTreeMap;
 
@@ -19,7 +29,8 @@ use lockstep_model::{
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use super::{TaskId, renewals::Renewals};
+use super::renewals::Renewals;
+use crate::schedule::TaskId;
 
 const MAX_WANTED_AT_ONCE: usize = 8192;
 const ENCODED: &str = "a replica encoded this";
@@ -35,6 +46,8 @@ pub struct Inbox {
     timers: PullTimers,
     awaited: Map<Awaited>,
     here: Map<Holding>,
+    /// Whether an awaited row set may have been dropped, or not asked for, for lack of room.
+    has_deferred: bool,
     pub renewals: Renewals,
     /// Tasks whose row set has come.
     pub woken: Vec<TaskId>,
@@ -100,7 +113,8 @@ impl Inbox {
     pub fn receive(&mut self, row_sets: &[u8], oldest_open: Epoch, admitted: Epoch) {
         for (sent_as, bytes) in codec::each::<(LoanId, &[u8])>(row_sets) {
             let id = sent_as.renewed().unwrap_or(sent_as);
-            // Row sets that come before their slice leave room for those that tasks are waiting for.
+            // Row sets that come before their slice leave room for those that tasks are waiting
+            // for.
             let is_early = id.epoch > admitted && self.bytes < self.max_bytes / 2;
             if !is_early {
                 let has_room = id.epoch <= self.last_epoch_with_room(oldest_open);
@@ -108,6 +122,7 @@ impl Inbox {
                 if !has_room {
                     // It is asked for again as soon as there is room.
                     awaited.pull.reschedule(Time::default());
+                    self.has_deferred = true;
                     continue;
                 }
             }
@@ -121,7 +136,8 @@ impl Inbox {
         }
     }
 
-    /// Takes in a fragment, if it is the next of its row set. Returns the offset to ask for now, if any.
+    /// Takes in a fragment, if it is the next of its row set. Returns the offset to ask for now, if
+    /// any.
     pub fn receive_fragment(&mut self, fragment: Fragment, now: Time) -> Option<u64> {
         let Fragment { id, fingerprint, offset, bytes, last } = fragment;
         let awaited = self.awaited.get_mut(&id)?;
@@ -182,10 +198,16 @@ impl Inbox {
         self.remove(id).row_set
     }
 
-    /// Notes that one user of a loan has finished. After the last, gives what to return, if anything.
+    /// Notes that one user of a loan has finished. After the last, gives what to return, if
+    /// anything.
     #[inline]
-    pub fn finish_use(&mut self, id: LoanId, used: &LoanUse) -> Option<RowSet> {
-        let holding = self.get(id).expect("the loan is here");
+    pub fn finish_use(
+        &mut self,
+        id: LoanId,
+        used: &LoanUse,
+        max_renewed_bytes: usize,
+    ) -> Option<RowSet> {
+        let holding = self.get(id).expect("a loan is returned once, after its last user");
         holding.finished_users += 1;
         if holding.finished_users < used.users {
             return None;
@@ -194,8 +216,9 @@ impl Inbox {
         if !used.returns {
             return None;
         }
-        for (heir, renewal) in self.renewals.spend(id, &row_set) {
-            // One that is not awaited has been overtaken by the loan itself, or is too early to keep.
+        for (heir, renewal) in self.renewals.note_return(id, &row_set, max_renewed_bytes) {
+            // One that is not awaited has been overtaken by the loan itself, or is too early to
+            // keep.
             if let Some(row_set) =
                 self.renewals.resolve(heir, renewal).filter(|_| self.awaits(heir))
             {
@@ -208,6 +231,29 @@ impl Inbox {
         Some(row_set)
     }
 
+    pub fn has_deferred(&self) -> bool {
+        self.has_deferred
+    }
+
+    pub fn awaits_nothing(&self) -> bool {
+        self.awaited.is_empty()
+    }
+
+    /// Checks that every loan of the epochs up to `complete` has been returned, that every return
+    /// has been applied, and that the bytes add up. It looks at every entry, as a checkpoint does.
+    pub fn assert_consistent(&self, complete: Epoch) {
+        for id in self.awaited.keys() {
+            assert!(id.epoch > complete, "{id:?} is awaited though its epoch is complete");
+            assert!(!self.here.contains_key(id), "{id:?} is awaited though it is here");
+        }
+        // A row set that no task has used proves nothing: it is only what some peer sent.
+        for (id, _) in self.here.iter().filter(|(_, holding)| holding.finished_users > 0) {
+            assert!(id.epoch > complete, "{id:?} was used and never returned");
+        }
+        let held_bytes: usize = self.here.values().map(|holding| holding.arrived_bytes).sum();
+        assert_eq!(self.bytes, held_bytes, "the inbox counts the bytes that it holds");
+    }
+
     pub fn awaits(&self, id: LoanId) -> bool {
         self.awaited.contains_key(&id)
     }
@@ -215,6 +261,7 @@ impl Inbox {
     /// The row sets that it is time to ask for.
     pub fn take_overdue(&mut self, oldest_open: Epoch, now: Time) -> Wanted {
         let (mut wanted, last) = (Wanted::new(), self.last_epoch_with_room(oldest_open));
+        self.has_deferred = last == oldest_open;
         let mut overdue: Vec<_> = self
             .awaited
             .iter_mut()
@@ -297,7 +344,7 @@ mod tests {
     use lockstep_model::slice::LoanNumber;
 
     use super::*;
-    use crate::schedule::SentLog;
+    use crate::exchange::SentLog;
 
     #[test]
     fn fragments_are_joined_once_each_in_order_and_never_from_replicas_that_disagree() {
@@ -315,7 +362,8 @@ mod tests {
         let mut inbox = Inbox::default();
         inbox.expect(id, PartitionId(1), Time::default(), false);
         let mut hear = |kept: &SentLog, offset| {
-            inbox.receive_fragment(kept.find_fragment(to, &[id], offset).unwrap(), Time::default())
+            let fragment = kept.find_fragment(to, &[id], offset, &crate::context::default_tuning());
+            inbox.receive_fragment(fragment.unwrap(), Time::default())
         };
 
         assert_eq!([hear(&wrong, 0), hear(&right, 1024)], [Some(1024), None]);
