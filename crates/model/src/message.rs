@@ -370,8 +370,6 @@ impl ReconQuery {
     pub const MAX_ALLOWANCE: Allowance = Allowance::at_level(5);
     /// How often one hop may run the procedure. Admission charges for them all.
     pub const RUNS_PER_HOP: u32 = 4;
-    /// A hop that takes longer is given up on, and the run in the order finds the keys instead.
-    pub const TIMEOUT: Duration = Duration::from_millis(100);
 
     /// What the latest run touched that has not been read yet.
     pub fn missing(&self) -> impl Iterator<Item = &Access> {

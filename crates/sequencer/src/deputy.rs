@@ -25,15 +25,8 @@ use std::{collections::BTreeMap, time::Duration};
 use lockstep_model::{Digest, Epoch, Event, LaneId, NodeId, log::Part};
 
 use crate::{
-    assemble::{Assembler, EPOCHS_PER_TURN},
-    context::Context,
-    dispatch::Dispatcher,
-    epochs::Chain,
-    lane::Lane,
+    assemble::Assembler, context::Context, dispatch::Dispatcher, epochs::Chain, lane::Lane,
 };
-
-/// Standing in replays the log from the truncation point, which is not worth starting for a few lost status broadcasts.
-const STAND_IN_AFTER: Duration = Duration::from_millis(500);
 
 pub struct Deputy {
     pub ward: LaneId,
@@ -114,7 +107,7 @@ impl Deputy {
             self.copy_bytes -= old.remove().bytes();
         }
 
-        if silence < STAND_IN_AFTER || !lane.group.is_leader() {
+        if silence < context.tuning.sequencer.status.stand_in_after || !lane.group.is_leader() {
             self.stand_in = None;
             return;
         }
@@ -136,11 +129,11 @@ impl StandIn {
         if assembler.skip_trimmed(chain, context) {
             dispatcher.restart_after(assembler.done());
         }
-        for turn in 1..=EPOCHS_PER_TURN {
+        for turn in 1..=context.tuning.sequencer.ordering.epochs_per_turn {
             let Some(assembled) = assembler.next(chain, context) else { break };
             dispatcher.buffer(assembled.slices, assembled.copy_forwards, context);
             dispatcher.apply_watermarks(assembled.epoch, assembled.watermarks, context);
-            if turn == EPOCHS_PER_TURN {
+            if turn == context.tuning.sequencer.ordering.epochs_per_turn {
                 context.wake_by(context.now);
             }
         }

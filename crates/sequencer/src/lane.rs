@@ -4,7 +4,7 @@
 //! Each member passes every entry to the sequencers in its own zone as soon as it has it. That
 //! spreads the work, gives each zone its own path, and gets the parts there before their epoch.
 
-use std::{ops::RangeInclusive, time::Duration};
+use std::ops::RangeInclusive;
 
 use lockstep_model::{
     Event, HashMap, LaneId, NodeId, Time, Topology, Zone, codec,
@@ -19,14 +19,6 @@ use crate::{
     deputy::Deputy,
     epochs::Chain,
 };
-
-/// A cut whose epoch is this much overdue is sent to every member of the epoch log.
-const RESEND_CUT_AFTER: Duration = Duration::from_millis(20);
-const RESEND_FENCE_AFTER: Duration = Duration::from_millis(500);
-const REPLY_BYTES: usize = 1 << 20;
-/// An asker soon asks again, so a large reply is given this long to arrive before it is repeated.
-const REPEAT_REPLY_AFTER: Duration = Duration::from_millis(100);
-const LARGE_REPLY_BYTES: usize = 64 << 10;
 
 pub struct Lane {
     pub group: Group,
@@ -94,8 +86,9 @@ impl Lane {
         deputy: Option<&Deputy>,
         context: &mut Context,
     ) {
+        let tuning = context.tuning.sequencer.ordering;
         let replied = self.replied.get(&(to, lane, reader));
-        let recent = replied.filter(|(_, at)| context.now - *at < REPEAT_REPLY_AFTER);
+        let recent = replied.filter(|(_, at)| context.now - *at < tuning.repeat_reply_after);
         if recent.is_some_and(|(sent, _)| sent.contains(&first)) {
             return;
         }
@@ -104,14 +97,14 @@ impl Lane {
         let copied = deputy.filter(|deputy| deputy.ward == lane).map(|it| it.entries_from(first));
         let mut bytes = 0;
         let wanted = own.chain(copied.into_iter().flatten()).take_while(|whole| {
-            let fits = whole.id.index <= last && bytes < REPLY_BYTES;
+            let fits = whole.id.index <= last && bytes < tuning.parts_reply_bytes;
             bytes += whole.bytes();
             fits
         });
         let parts: Vec<Part> =
             wanted.map(|whole| part_for(reader, lane, &whole, context.topology)).collect();
         if let Some(newest) = parts.last() {
-            if bytes >= LARGE_REPLY_BYTES {
+            if bytes >= tuning.large_reply_bytes {
                 self.replied.insert((to, lane, reader), (first..=newest.id.index, context.now));
             }
             context.counters.add(Event::WardPartsSupplied, usize::from(lane != context.lane));
@@ -146,7 +139,7 @@ impl Lane {
             && let Some(leader) = chain.leader().filter(|_| chain.is_in_touch(context.now))
             && context.is_due(*next)
         {
-            *next = context.now + RESEND_FENCE_AFTER;
+            *next = context.now + context.tuning.sequencer.ordering.resend_fence_after;
             context.send(leader, Order::Fence { nonce: *nonce });
         }
     }
@@ -165,7 +158,7 @@ impl Lane {
     }
 
     fn report_cut(&mut self, covered: EntryId, chain: &Chain, context: &mut Context) {
-        let (now, max_wait) = (context.now, context.settings.epoch_interval + RESEND_CUT_AFTER);
+        let (now, max_wait) = (context.now, context.tuning.sequencer.ordering.resend_cut_after);
         let Some(entry) =
             self.group.committed_as_leader().filter(|entry| entry.index > covered.index)
         else {

@@ -10,7 +10,7 @@ use lockstep_model::{
 
 use crate::{
     Boot, Effects, Status,
-    assemble::{Assembler, EPOCHS_PER_TURN},
+    assemble::Assembler,
     context::Context,
     deputy::Deputy,
     dispatch::{Dispatcher, Router},
@@ -19,12 +19,6 @@ use crate::{
     lane::Lane,
     recovery::{EpochLogEvidence, SequencerEvidence, Voucher},
 };
-
-pub const BROADCAST_INTERVAL: Duration = Duration::from_millis(100);
-/// How often to look for a change in the replicas' health issues, while they have work.
-const HEALTH_ISSUE_INTERVAL: Duration = Duration::from_millis(10);
-/// With more than this to assemble, it is not serving.
-const CURRENT_EPOCHS: u64 = 100;
 
 pub struct Sequencer {
     context: Context,
@@ -174,7 +168,8 @@ impl Sequencer {
 
     /// Adds to `effects` what is to be done, and returns when to poll again at the latest.
     pub fn poll(&mut self, now: Time, effects: &mut Effects) -> Result<Time, Fault> {
-        (self.context.now, self.context.wake) = (now, now + BROADCAST_INTERVAL);
+        (self.context.now, self.context.wake) =
+            (now, now + self.context.tuning.sequencer.status.heartbeat_interval);
         loop {
             while let Some(message) = self.context.loopback.pop_front() {
                 self.receive(now, self.context.me, message);
@@ -232,13 +227,14 @@ impl Sequencer {
 
     pub fn status(&self, now: Time) -> Status {
         let epoch_group = self.epoch_member.as_ref().map(|epoch_member| &epoch_member.group);
+        let max_lag_epochs = self.context.tuning.sequencer.status.max_lag_epochs;
         let impediments = [
             self.gateway.draining.then(|| "draining: it was told to stop".into()),
             self.lane.group.impediment().map(|why| format!("lane: {why}")),
             epoch_group.and_then(|group| group.impediment()).map(|why| format!("epoch log: {why}")),
             self.lane.group.leader().is_none().then(|| "its lane has no leader".into()),
             (!self.chain.is_in_touch(now)).then(|| "no epochs are arriving".into()),
-            (self.assembler.done() < self.chain.head().epoch.back(CURRENT_EPOCHS))
+            (self.assembler.done() < self.chain.head().epoch.back(max_lag_epochs))
                 .then(|| format!("assembling: at epoch {}", self.assembler.done())),
         ];
         Status {
@@ -321,12 +317,12 @@ impl Sequencer {
         if assembler.skip_trimmed(chain, context) {
             dispatcher.restart_after(assembler.done());
         }
-        for turn in 1..=EPOCHS_PER_TURN {
+        for turn in 1..=context.tuning.sequencer.ordering.epochs_per_turn {
             let Some(assembled) = assembler.next(chain, context) else { break };
             dispatcher.buffer(assembled.slices, assembled.copy_forwards, context);
             dispatcher.apply_watermarks(assembled.epoch, assembled.watermarks, context);
             self.gateway.hear_epoch(assembled.epoch, assembled.own_batches, context);
-            if turn == EPOCHS_PER_TURN {
+            if turn == context.tuning.sequencer.ordering.epochs_per_turn {
                 context.wake_by(context.now);
             }
         }
@@ -385,7 +381,8 @@ impl Sequencer {
         if !(regular || (watching && context.is_due(self.next_health_issue_check))) {
             return;
         }
-        self.next_health_issue_check = context.now + HEALTH_ISSUE_INTERVAL;
+        self.next_health_issue_check =
+            context.now + context.tuning.sequencer.status.health_check_interval;
         if let Some((cycle, leader)) = self.dispatcher.max_cycle.take().zip(self.chain.leader()) {
             context.send(leader, Order::Cycle(cycle));
         }
@@ -397,7 +394,7 @@ impl Sequencer {
                 .map(|fed| (fed, HealthIssue::Unavailable))
                 .collect()
         } else {
-            self.dispatcher.health_issues(context.now)
+            self.dispatcher.health_issues(context)
         };
         // The others must hear of a new flow at once, or each would grant it a whole floor.
         let flows = self.gateway.flows(self.chain.oldest().epoch, context.now);
@@ -408,7 +405,7 @@ impl Sequencer {
         self.health_issues = health_issues;
         self.flows = flows.iter().map(|&(flow, _)| flow).collect();
         if regular {
-            self.next_broadcast = context.now + BROADCAST_INTERVAL;
+            self.next_broadcast = context.now + context.tuning.sequencer.status.heartbeat_interval;
         }
         let broadcast = StatusBroadcast {
             head: self.chain.head().epoch,

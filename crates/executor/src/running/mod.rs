@@ -212,7 +212,7 @@ impl Running {
 
     fn run_recon_queries(&mut self, context: &mut Context) {
         for (to, came, mut recon_query) in std::mem::take(&mut self.recon_queries) {
-            if context.now - came > ReconQuery::TIMEOUT {
+            if context.now - came > context.tuning.sequencer.gateway.recon_timeout {
                 continue;
             }
             let (topology, partition) = (context.topology, context.partition);

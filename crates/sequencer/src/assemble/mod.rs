@@ -22,11 +22,6 @@ use plan::CrossPartition;
 
 use crate::{context::Context, epochs::Chain};
 
-/// Longer than this on one epoch, and replicas are better off with another dispatcher.
-const STALLED_AFTER: Duration = Duration::from_millis(150);
-/// Epochs assembled in one turn, so that a replay does not starve heartbeats.
-pub const EPOCHS_PER_TURN: usize = 16;
-
 pub struct Assembler {
     /// The lane whose slices are cut: this sequencer's own, or the ward that it stands in for.
     reader: LaneId,
@@ -38,6 +33,7 @@ pub struct Assembler {
     parts: Vec<Parts>,
     /// When it last finished an epoch or had none to do.
     unblocked_at: Time,
+    stalled_after: Duration,
 }
 
 /// An epoch's contents, as far as one lane is concerned.
@@ -74,7 +70,14 @@ impl Draft {
 impl Assembler {
     pub fn new(reader: LaneId, context: &Context) -> Assembler {
         let parts = context.topology.all_lanes().map(|lane| Parts::new(lane, reader)).collect();
-        Assembler { reader, done: Epoch(0), skipped_to: Epoch(0), parts, unblocked_at: context.now }
+        Assembler {
+            reader,
+            done: Epoch(0),
+            skipped_to: Epoch(0),
+            parts,
+            unblocked_at: context.now,
+            stalled_after: context.tuning.sequencer.ordering.stalled_after,
+        }
     }
 
     pub fn done(&self) -> Epoch {
@@ -88,7 +91,7 @@ impl Assembler {
     }
 
     pub fn is_stalled(&self, now: Time) -> bool {
-        now - self.unblocked_at > STALLED_AFTER
+        now - self.unblocked_at > self.stalled_after
     }
 
     pub fn receive(&mut self, from: NodeId, lane: LaneId, parts: Vec<Part>) {

@@ -22,10 +22,6 @@ use watermarks::Reports;
 
 use crate::{context::Context, epochs::Chain, lane::Lane};
 
-const WATERMARKS_INTERVAL: Duration = Duration::from_secs(1);
-/// A partition that holds back the truncation point by this many replay windows has its slices copied forward.
-const COPY_FORWARD_AFTER_WINDOWS: u64 = 3;
-
 pub struct Dispatcher {
     partitions: BTreeMap<PartitionId, FedPartition>,
     /// For every partition of the cluster.
@@ -173,10 +169,10 @@ impl Dispatcher {
     }
 
     /// Each partition whose best subscriber is in ill health.
-    pub fn health_issues(&self, now: Time) -> Vec<(PartitionId, HealthIssue)> {
+    pub fn health_issues(&self, context: &Context) -> Vec<(PartitionId, HealthIssue)> {
         let troubled = self.partitions.iter().filter_map(|(&partition, fed)| {
             let health_issues =
-                fed.subscribers.iter().flatten().map(|subscriber| subscriber.health_issue(now));
+                fed.subscribers.iter().flatten().map(|subscriber| subscriber.health_issue(context));
             let best = HealthIssue::mildest(health_issues.collect::<Option<Vec<_>>>()?.into_iter());
             Some((partition, best.clone()))
         });
@@ -206,7 +202,7 @@ impl Dispatcher {
         }
         for fed in self.partitions.values_mut() {
             for envelope in &mut fed.subscribers {
-                envelope.take_if(|subscriber| subscriber.has_lapsed(context.now));
+                envelope.take_if(|subscriber| subscriber.has_lapsed(context));
                 let Some(subscriber) = envelope else { continue };
                 subscriber.feed(&fed.slice_buffer, chain, assembled, head, context);
                 if send_watermarks {
@@ -226,8 +222,8 @@ impl Dispatcher {
             return;
         }
         if self.pass.is_none() {
-            let overdue =
-                assembled.back(COPY_FORWARD_AFTER_WINDOWS * context.settings.replay_epochs);
+            let windows = context.tuning.sequencer.dispatch.copy_forward_after_windows;
+            let overdue = assembled.back(windows * context.settings.replay_epochs);
             let laggard =
                 self.partitions.iter().min_by_key(|&(&partition, _)| self.released_by(partition));
             let laggard = laggard.filter(|&(&partition, _)| self.released_by(partition) < overdue);
@@ -252,7 +248,7 @@ impl Dispatcher {
 }
 
 fn watermarks_interval(context: &Context) -> Duration {
-    WATERMARKS_INTERVAL.min(context.settings.checkpoint_interval)
+    context.tuning.sequencer.dispatch.watermarks_interval.min(context.settings.checkpoint_interval)
 }
 
 #[cfg(test)]

@@ -8,7 +8,7 @@
 //! Messages cost more than bytes, so while there is traffic, what arrives is gathered and passed on
 //! at a pace that falls with the number of peers. Execution results go the same way.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use lockstep_model::{
@@ -20,14 +20,6 @@ use lockstep_model::{
 
 use super::Dispatcher;
 use crate::context::Context;
-
-/// A copy that comes later than this may be passed on again, which is harmless.
-const REMEMBER_FOR: Duration = Duration::from_millis(100);
-
-/// Allows 40,000 messages a second to all peers together.
-const PAUSE_PER_PEER: Duration = Duration::from_micros(25);
-/// In a fleet that is still too many, since all the sequencers' messages together grow with the square.
-const PAUSE_PER_PAIR: Duration = Duration::from_micros(2);
 
 #[derive(Default)]
 pub struct Router {
@@ -76,10 +68,11 @@ impl Router {
         if is_empty || !context.is_due(self.next_flush) {
             return;
         }
+        let tuning = context.tuning.sequencer.dispatch;
         let Topology { lanes, partitions } = context.topology;
         let peers = 3 * u32::from(lanes) + u32::from(partitions / lanes);
-        let crowded = (PAUSE_PER_PAIR * peers * peers).min(context.settings.epoch_interval);
-        self.next_flush = context.now + crowded.max(PAUSE_PER_PEER * peers);
+        let crowded = (tuning.pause_per_pair * peers * peers).min(context.settings.epoch_interval);
+        self.next_flush = context.now + crowded.max(tuning.pause_per_peer * peers);
 
         for (origin, exec_results) in std::mem::take(&mut self.exec_results) {
             context
@@ -100,7 +93,7 @@ impl Router {
                 context.send(replica, Message::RowSets(vec![(partition, run.clone())]));
             }
         }
-        self.seen.age(REMEMBER_FOR, context.now);
+        self.seen.age(tuning.deduplicate_for, context.now);
     }
 
     fn accept(&mut self, to: PartitionId, run: &[u8], context: &mut Context) {

@@ -5,18 +5,11 @@
 //! for it while it is down, so its lane *copy-forwards* its slices: writes them at the head of the log,
 //! again and again, letting the rest be trimmed. If the lane itself is down, its deputy does that.
 
-use std::{
-    collections::{BTreeMap, VecDeque},
-    time::Duration,
-};
+use std::collections::{BTreeMap, VecDeque};
 
 use lockstep_model::{Epoch, Event, LaneId, PartitionId, Time, log::CopyForward, slice::Slice};
 
 use crate::context::Context;
-
-/// Paces a copy-forward at about 25 MB/s, so that it does not delay the lane's batches.
-const ENTRY_BYTES: usize = 256 << 10;
-const ENTRY_INTERVAL: Duration = Duration::from_millis(10);
 
 #[derive(Default)]
 pub struct SliceBuffer {
@@ -119,17 +112,19 @@ impl SliceBuffer {
 impl Pass {
     pub fn next_entry(&mut self, context: &mut Context) -> Option<CopyForward> {
         let left = self.slices.as_mut()?;
-        if self.written_at.is_some_and(|at| !context.is_due(at + ENTRY_INTERVAL)) {
+        let entry_bytes = context.tuning.sequencer.dispatch.copy_forward_entry_bytes;
+        let interval = context.tuning.sequencer.dispatch.copy_forward_interval;
+        if self.written_at.is_some_and(|at| !context.is_due(at + interval)) {
             return None;
         }
         let (mut slices, mut bytes) = (Vec::new(), 0);
-        while let Some(slice) = left.pop_front_if(|_| bytes < ENTRY_BYTES) {
+        while let Some(slice) = left.pop_front_if(|_| bytes < entry_bytes) {
             bytes += slice.bytes();
             slices.push(slice);
         }
         let first = self.written_at.replace(context.now).is_none();
         let last = self.slices.take_if(|left| left.is_empty()).is_some();
-        context.wake_by(context.now + ENTRY_INTERVAL);
+        context.wake_by(context.now + interval);
         Some(CopyForward {
             partition: self.partition,
             after: self.after,

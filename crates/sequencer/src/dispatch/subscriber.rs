@@ -1,24 +1,17 @@
 //! One replica's subscription: where it has got to, and how much it may have outstanding. A slow
 //! replica fills its own window and holds up nobody else.
 
-use std::{collections::VecDeque, time::Duration};
+use std::collections::VecDeque;
 
 use lockstep_model::{
     Digest, Epoch, LogTime, NodeId, Time,
     log::Stamp,
     message::{Down, HealthIssue, Slices},
+    tuning::DispatchTuning,
 };
 
 use super::SliceBuffer;
 use crate::{context::Context, epochs::Chain};
-
-const FEED_BYTES: usize = 128 << 10;
-const WINDOW_BYTES: usize = 4 << 20;
-/// Epochs with nothing for the partition are only mentioned this often.
-const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
-const LAPSES_AFTER: Duration = Duration::from_secs(1);
-/// A replica that has not admitted a slice after this long is paused, dead or swamped.
-const UNAVAILABLE_AFTER: Duration = Duration::from_millis(50);
 
 pub struct Subscriber {
     pub node: NodeId,
@@ -68,16 +61,17 @@ impl Subscriber {
         }
     }
 
-    pub fn has_lapsed(&self, now: Time) -> bool {
-        now - self.heard > LAPSES_AFTER
+    pub fn has_lapsed(&self, context: &Context) -> bool {
+        context.now - self.heard > context.tuning.sequencer.dispatch.subscription_timeout
     }
 
     pub fn owes_ack(&self) -> bool {
         !self.outstanding.is_empty()
     }
 
-    pub fn health_issue(&self, now: Time) -> Option<&HealthIssue> {
-        let late = self.outstanding.front().is_some_and(|feed| now - feed.sent > UNAVAILABLE_AFTER);
+    pub fn health_issue(&self, context: &Context) -> Option<&HealthIssue> {
+        let (now, timeout) = (context.now, context.tuning.sequencer.dispatch.unavailable_after);
+        let late = self.outstanding.front().is_some_and(|feed| now - feed.sent > timeout);
         if late { Some(&HealthIssue::Unavailable) } else { self.health_issue.as_ref() }
     }
 
@@ -89,10 +83,12 @@ impl Subscriber {
         head: Option<Epoch>,
         context: &mut Context,
     ) {
+        let DispatchTuning { feed_bytes, window_bytes, .. } = context.tuning.sequencer.dispatch;
+        let heartbeat_interval = context.tuning.sequencer.status.heartbeat_interval;
         if self.cursor < slice_buffer.base() {
             // Until every epoch is assembled, a copy-forward may yet bring the slices back.
             if head == Some(assembled) && context.is_due(self.next_heartbeat) {
-                self.next_heartbeat = context.now + HEARTBEAT_INTERVAL;
+                self.next_heartbeat = context.now + heartbeat_interval;
                 context.send(self.node, Down::Gone(slice_buffer.base()));
             }
             return;
@@ -100,8 +96,8 @@ impl Subscriber {
         loop {
             let (mut slices, mut bytes) = (Vec::new(), 0);
             let mut unsent = slice_buffer.since(self.cursor).peekable();
-            let has_room = self.outstanding_bytes < WINDOW_BYTES;
-            while let Some(slice) = unsent.next_if(|_| has_room && bytes < FEED_BYTES) {
+            let has_room = self.outstanding_bytes < window_bytes;
+            while let Some(slice) = unsent.next_if(|_| has_room && bytes < feed_bytes) {
                 bytes += slice.bytes();
                 slices.push(slice.clone());
             }
@@ -113,7 +109,7 @@ impl Subscriber {
                 .stamp_of(self.received.epoch)
                 .filter(|_| self.received.hash != Digest::default());
             if known.is_some_and(|stamp| stamp != self.received) {
-                self.next_heartbeat = context.now + HEARTBEAT_INTERVAL;
+                self.next_heartbeat = context.now + heartbeat_interval;
                 return context.send(self.node, Down::Forked);
             }
 
@@ -140,7 +136,7 @@ impl Subscriber {
                 Down::Slices(Slices { after: self.cursor, slices, through, time, head }),
             );
             (self.cursor, self.next_heartbeat) =
-                (self.cursor.max(epoch), context.now + HEARTBEAT_INTERVAL);
+                (self.cursor.max(epoch), context.now + heartbeat_interval);
         }
     }
 }

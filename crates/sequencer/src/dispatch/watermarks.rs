@@ -6,16 +6,9 @@
 //! That holds only if each watermark is judged against the one before, so watermarks go through the lane's log
 //! and take effect with their epoch. Dispatchers that judged apart could each rely on a different pair.
 
-use std::time::Duration;
-
-use lockstep_model::{Epoch, Time, Zone, message::Watermark};
+use lockstep_model::{Epoch, Time, Zone, message::Watermark, tuning::DispatchTuning};
 
 use crate::context::Context;
-
-/// A fetch takes minutes, and all that happens meanwhile must stay until it has been replayed.
-const FETCH_TIMEOUT: Duration = Duration::from_secs(15 * 60);
-/// Reports come every second. A sequencer that has just started waits for them all.
-const FRESH_FOR: Duration = Duration::from_secs(3);
 
 pub struct Reports {
     started: Time,
@@ -48,7 +41,7 @@ impl Reports {
     /// The watermark that the reports allow, if any. A checkpoint counts towards the majority only if it
     /// includes the `current` watermark: one that lacks a dropped row set can never be replayed.
     pub fn watermark(&self, current: &Watermark, context: &Context) -> Option<Watermark> {
-        let now = context.now;
+        let (now, tuning) = (context.now, &context.tuning.sequencer.dispatch);
         let counts = |report: &Report| report.durable && report.watermark.includes(current);
         let mut reports: Vec<&Report> = self.latest.iter().flatten().collect();
         reports.sort_by_key(|report| std::cmp::Reverse((counts(report), report.watermark.through)));
@@ -56,9 +49,11 @@ impl Reports {
 
         let min = majority.back(context.settings.replay_epochs);
         let through = match reports.get(2) {
-            Some(third) if third.is_recovering(now) => third.watermark.through.min(majority),
+            Some(third) if third.is_recovering(now, tuning) => {
+                third.watermark.through.min(majority)
+            }
             Some(third) => third.watermark.through.clamp(min, majority),
-            None if now - self.started < FRESH_FOR => return None,
+            None if now - self.started < tuning.checkpoint_report_lifetime => return None,
             None => min,
         };
         let reaching = reports.iter().filter(|report| report.watermark.through >= through);
@@ -72,8 +67,8 @@ impl Reports {
 }
 
 impl Report {
-    fn is_recovering(&self, now: Time) -> bool {
-        now - self.at < FRESH_FOR
-            && self.fetch_began.is_some_and(|began| now - began < FETCH_TIMEOUT)
+    fn is_recovering(&self, now: Time, tuning: &DispatchTuning) -> bool {
+        now - self.at < tuning.checkpoint_report_lifetime
+            && self.fetch_began.is_some_and(|began| now - began < tuning.state_transfer_timeout)
     }
 }

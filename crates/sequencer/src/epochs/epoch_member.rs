@@ -18,16 +18,6 @@ use crate::{
     context::Context,
 };
 
-/// The most that log time moves in one epoch, whatever the leader's clock does. With epochs
-/// as long as this, log time runs slightly slow, which only makes request ids last longer.
-const MAX_STEP: Duration = Duration::from_secs(1);
-/// The most that an epoch is stretched for a contended loan's sake, and how long that takes to fade.
-const MAX_STRETCH: Duration = Duration::from_millis(10);
-const STRETCH_FADES_IN: Duration = Duration::from_secs(1);
-const MAX_UNCOMMITTED: u64 = 16;
-/// After a takeover only the newest epochs are announced. Whoever lacks more asks.
-const MAX_ANNOUNCED: usize = 32;
-
 pub struct EpochMember {
     pub group: Group,
     /// By lane: the best cut reported, and how much of the log its partitions have released.
@@ -93,8 +83,10 @@ impl EpochMember {
 
     /// Stretches epochs to the time that a contended loan takes to come back.
     pub fn hear_cycle(&mut self, cycle: Duration, context: &Context) {
-        let stretch = cycle.saturating_sub(context.settings.epoch_interval).min(MAX_STRETCH);
-        let fades_in = STRETCH_FADES_IN.mul_f64(stretch.div_duration_f64(MAX_STRETCH));
+        let tuning = &context.tuning.sequencer.ordering;
+        let stretch = cycle.saturating_sub(context.settings.epoch_interval).min(tuning.max_stretch);
+        let fades_in =
+            tuning.stretch_fades_in.mul_f64(stretch.div_duration_f64(tuning.max_stretch));
         self.stretched_until = self.stretched_until.max(context.now + fades_in);
     }
 
@@ -138,14 +130,16 @@ impl EpochMember {
     }
 
     fn cut(&mut self, leader_state: &mut LeaderState, context: &mut Context) {
-        let (now, last) = (context.now, &leader_state.last);
+        let (now, last, tuning) =
+            (context.now, &leader_state.last, context.tuning.sequencer.ordering);
         let moves = |lane: usize| {
             let (cut, old) = (self.cuts[lane].entry, last.cuts[lane].entry);
             generation_of(cut.term) == last.generations[lane] && cut.index > old.index
         };
         let has_news = (0..self.cuts.len()).any(moves) || !self.fences.is_empty();
-        let stretch =
-            MAX_STRETCH.mul_f64((self.stretched_until - now).div_duration_f64(STRETCH_FADES_IN));
+        let stretch = tuning
+            .max_stretch
+            .mul_f64((self.stretched_until - now).div_duration_f64(tuning.stretch_fades_in));
         let interval = if has_news {
             context.settings.epoch_interval + stretch
         } else {
@@ -153,7 +147,8 @@ impl EpochMember {
         };
         let uncommitted = self.group.log().last().index - leader_state.announced;
         if !context.is_due(leader_state.cut_at + interval)
-            || (uncommitted >= MAX_UNCOMMITTED && leader_state.cut_at != Time::default())
+            || (uncommitted >= tuning.max_uncommitted_epochs
+                && leader_state.cut_at != Time::default())
         {
             return;
         }
@@ -162,7 +157,7 @@ impl EpochMember {
         let releasable = self.releasable.iter().copied().min().expect("there is a lane");
         let mut record = EpochRecord {
             epoch: last.epoch.next(),
-            time: last.time + elapsed.min(MAX_STEP),
+            time: last.time + elapsed.min(tuning.max_time_step),
             previous: last.stamp().hash,
             cuts: (0..self.cuts.len())
                 .map(|l| if moves(l) { self.cuts[l] } else { last.cuts[l] })
@@ -196,7 +191,8 @@ impl EpochMember {
         let oldest = leader_state.announced <= log.base().index;
         leader_state.announced = committed.index;
 
-        let newest = &records[records.len().saturating_sub(MAX_ANNOUNCED)..];
+        let max_announced = context.tuning.sequencer.ordering.max_announced_epochs;
+        let newest = &records[records.len().saturating_sub(max_announced)..];
         for node in
             context.topology.sequencers().filter(|&node| node != context.me).collect::<Vec<_>>()
         {

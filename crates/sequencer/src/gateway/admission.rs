@@ -23,50 +23,26 @@ use lockstep_model::{
     Allowance, Counters, Epoch, Event, HashMap, Memory, NodeId, PartitionId, Tenant, Time,
     Topology,
     message::{Flow, HealthIssue, Quota, StatusBroadcast},
+    tuning::{AdmissionTuning, SequencerTuning},
 };
 
 use super::{
     Outlook, Refusal, Submission, Wait,
     health::Health,
-    limiter::{Limiter, MAX_REST, kept_after},
+    limiter::{Limiter, kept_after},
     proposals::OrderingDelay,
     tenants::{Account, Class, Tenants, Turns},
 };
 use crate::context::Context;
 
-/// For the whole cluster: about 25 ms of what one partition can run.
-const KEY_WINDOW: u32 = 4096;
-/// With many lanes a request's way is longer, and a drop needs more of them under way.
-const MIN_KEY_WINDOW: u32 = 1024;
-/// A hot key leaves room in its partition's window for other keys.
-const KEY_WINDOWS_PER_PARTITION: u32 = 3;
-/// The shared window's target delay must outlast a request's whole way, or work is refused while
-/// replicas are idle. That way takes a few times as long as getting a batch ordered, which no
-/// backlog in a replica slows.
-const WAIT_PER_ORDERING_DELAY: u32 = 4;
-const MIN_SHARED_WAIT: Duration = Duration::from_millis(60);
-/// Well short of the timeouts that would take a queue for a failure.
-const MAX_SHARED_WAIT: Duration = Duration::from_millis(200);
-/// The least target delay of a contended tenant, which is the queue that it can make others wait in.
-const MIN_TENANT_WAIT: Duration = Duration::from_millis(10);
-const MIN_SHARED_WINDOW: u32 = 2048;
-/// A client may hold this many times the room that is left, so there is always some for another.
-const CLIENT_SHARE: u32 = 4;
-/// Room for a few of the largest modules.
-const CATALOG_WINDOW: u32 = 4096;
-/// Once the log is half full, a tenant may fill only this fraction of it through one sequencer.
-const LOG_QUOTA_DIVISOR: usize = 8;
-/// The deploys that one sequencer admits while a partition is down may take this fraction of the
-/// log. Roll-backs and changes to tokens may take as much again, so that deploys cannot shut them out.
-const UNDELIVERED_DIVISOR: usize = 64;
 /// About what a copied forward slice takes besides its transactions.
 const SLICE_OVERHEAD_BYTES: usize = 64;
 const SKETCH_WIDTH: usize = 4096;
-pub const TIMEOUT: Duration = Duration::from_millis(400);
-const LONG_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub struct Admission {
     topology: Topology,
+    tuning: AdmissionTuning,
+    /// This lane's part of each key's window.
     key_window: u32,
     /// A count-min sketch of the weight in flight on each written key.
     keys: Vec<[u32; 2]>,
@@ -128,27 +104,33 @@ impl Charge {
 }
 
 impl Admission {
-    pub fn new(me: NodeId, topology: Topology, memory: &Memory) -> Admission {
+    pub fn new(
+        me: NodeId,
+        topology: Topology,
+        memory: &Memory,
+        &SequencerTuning { admission: tuning, status, .. }: &SequencerTuning,
+    ) -> Admission {
         Admission {
             topology,
-            key_window: (KEY_WINDOW / u32::from(topology.lanes)).max(MIN_KEY_WINDOW),
+            tuning,
+            key_window: (tuning.key_window / u32::from(topology.lanes)).max(tuning.min_key_window),
             keys: vec![[0; 2]; SKETCH_WIDTH],
             partitions: vec![0; topology.partitions.into()],
             clients: HashMap::default(),
-            shared: Limiter::default(),
-            catalog: Limiter::default(),
+            shared: Limiter::new(&tuning),
+            catalog: Limiter::new(&tuning),
             undelivered_bytes: [0; 2],
-            max_undelivered_bytes: memory.log_bytes / UNDELIVERED_DIVISOR,
-            tenants: Tenants::new(topology),
-            health: Health::new(topology),
-            turns: Turns::new(topology, me),
+            max_undelivered_bytes: memory.log_bytes / tuning.undelivered_divisor,
+            tenants: Tenants::new(topology, tuning),
+            health: Health::new(topology, status.report_lifetime),
+            turns: Turns::new(topology, me, &tuning),
             faded: Time::default(),
         }
     }
 
     /// How many requests may wait behind one throttle reason.
     pub fn throttle_queue_room(&self) -> usize {
-        (4 * self.key_window).max(self.shared_window()) as usize
+        (self.tuning.key_windows_per_queue * self.key_window).max(self.shared_window()) as usize
     }
 
     /// What the request's next copy would be charged, given that it needs at least `min`.
@@ -192,7 +174,7 @@ impl Admission {
             if submission.partitions.is_empty() && undelivered_bytes > self.max_undelivered_bytes {
                 return self.first_down().map(ThrottleReason::Unavailable);
             }
-            let busy = self.catalog.in_flight() >= CATALOG_WINDOW;
+            let busy = self.catalog.in_flight() >= self.tuning.catalog_window;
             return self.health_issue(submission).or(busy.then_some(ThrottleReason::BusyCatalog));
         }
         let account = self.tenants.open(flow);
@@ -227,15 +209,18 @@ impl Admission {
         }
         let connection = submission.caller.connection;
         let held = self.clients.get(&connection).copied().unwrap_or(0);
-        (held >= CLIENT_SHARE * self.shared_window().saturating_sub(self.shared.in_flight()))
-            .then_some(ThrottleReason::BusyClient(connection))
+        (held
+            >= self.tuning.client_share
+                * self.shared_window().saturating_sub(self.shared.in_flight()))
+        .then_some(ThrottleReason::BusyClient(connection))
     }
 
     /// Whether the lane's log has no room for this request. A tenant that fills it is stopped first.
     #[inline]
     pub fn log_is_full(&self, submission: &Submission, outlook: &Outlook, room: usize) -> bool {
-        let is_greedy =
-            |it: &Account| it.has_neighbours() && it.logged_bytes() > room / LOG_QUOTA_DIVISOR;
+        let is_greedy = |it: &Account| {
+            it.has_neighbours() && it.logged_bytes() > room / self.tuning.log_quota_divisor
+        };
         outlook.log_bytes > room / 2
             && !submission.is_urgent
             && (outlook.log_bytes > room
@@ -350,25 +335,27 @@ impl Admission {
 
     /// Call it every few milliseconds while there are requests, and before each status broadcast.
     pub fn fade(&mut self, delay: OrderingDelay, truncation_point: Epoch, now: Time) {
-        let wait = (WAIT_PER_ORDERING_DELAY * delay.usual).clamp(MIN_SHARED_WAIT, MAX_SHARED_WAIT);
+        let tuning = &self.tuning;
+        let wait = (tuning.target_ordering_delays * delay.usual)
+            .clamp(tuning.min_shared_delay, tuning.max_shared_delay);
         let elapsed = now - std::mem::replace(&mut self.faded, now);
         self.shared.fade(kept_after(elapsed, wait));
         // A flood also slows the ordering, so by the usual delay it would widen its own window.
-        let target_delay =
-            (WAIT_PER_ORDERING_DELAY * delay.min).clamp(MIN_TENANT_WAIT, MAX_SHARED_WAIT / 2);
+        let target_delay = (tuning.target_ordering_delays * delay.min)
+            .clamp(tuning.min_tenant_delay, tuning.max_tenant_delay);
         self.tenants.fade(elapsed, target_delay, truncation_point, now);
     }
 
     /// Even at its least, a stuck hot key leaves room for others.
     #[inline]
     fn shared_window(&self) -> u32 {
-        self.shared.window(MIN_SHARED_WINDOW.max(2 * self.key_window))
+        self.shared.window(self.tuning.min_shared_window.max(2 * self.key_window))
     }
 
     /// Less than one client's share of the shared window, if there are other partitions to spare.
     #[inline]
     fn partition_window(&self) -> u32 {
-        let own = KEY_WINDOWS_PER_PARTITION * self.key_window;
+        let own = self.tuning.key_windows_per_partition * self.key_window;
         if self.topology.partitions > 1 { own.min(self.shared_window() / 4 * 3) } else { own }
     }
 
@@ -418,12 +405,12 @@ impl ThrottleReason {
     }
 
     /// How long a request waits for it to clear: long enough to sit out a failover, or a rest.
-    pub fn max_wait(self) -> Duration {
+    pub fn max_wait(self, tuning: &AdmissionTuning) -> Duration {
         match self {
-            ThrottleReason::NoLeader => LONG_TIMEOUT,
+            ThrottleReason::NoLeader => tuning.max_leader_wait,
             // One who sends huge requests one after another is slowed down, and never refused.
-            ThrottleReason::Share(Class::Huge) => MAX_REST + TIMEOUT,
-            _ => TIMEOUT,
+            ThrottleReason::Share(Class::Huge) => tuning.max_rest + tuning.max_throttle_wait,
+            _ => tuning.max_throttle_wait,
         }
     }
 
@@ -489,13 +476,17 @@ fn cell(key: u64, row: usize) -> usize {
 mod tests {
     use lockstep_model::txn::{Access, Draft, Op};
 
-    use super::{super::Wait, *};
+    use super::{
+        super::{Wait, default_tuning},
+        *,
+    };
 
     fn admission(topology: Topology) -> Admission {
         Admission::new(
             topology.sequencers().next().unwrap(),
             topology,
             &Memory::of(Memory::MIN_BUDGET_BYTES),
+            &default_tuning(),
         )
     }
 
@@ -534,7 +525,7 @@ mod tests {
                 admission.shared.enter(100);
                 admission.shared.leave(100, 100);
             }
-            (admission.shared_window() - MIN_SHARED_WINDOW).div_ceil(1000) * 10
+            (admission.shared_window() - admission.tuning.min_shared_window).div_ceil(1000) * 10
         };
         assert_eq!([0, 15, 30, 50, 500].map(stretch_ms), [60, 60, 120, 200, 200]);
     }

@@ -8,11 +8,7 @@ use lockstep_model::{
     message::{Addressed, fingerprint},
 };
 
-use super::{
-    Answer, Gateway, Handle, Refusal, Stage, Wait,
-    proposals::{FORGET_AFTER, Member},
-    reply,
-};
+use super::{Answer, Gateway, Handle, Refusal, Stage, Wait, proposals::Member, reply};
 use crate::context::Context;
 
 /// A copy that passes its allowance gets eight times as much. So a request runs five times at most,
@@ -47,7 +43,7 @@ impl Gateway {
                 if let Some(submission_id) =
                     request.submission_id.take_if(|_| request.submission.wait == Wait::Saved)
                 {
-                    request.expires = context.now + FORGET_AFTER;
+                    request.expires = context.now + context.tuning.sequencer.gateway.forget_after;
                     reply(submission_id, Answer::Saved(position), context);
                 }
             }
@@ -141,7 +137,7 @@ impl Gateway {
                 context.counters.count(Event::StaleRun);
                 request.live_copies -= 1;
                 let recon = request.recon.as_mut().expect("only reconnaissance goes stale");
-                if !recon.went_stale(wanted) && request.live_copies == 0 {
+                if !recon.went_stale(wanted, context) && request.live_copies == 0 {
                     return self.finish(slot, Answer::Refused(Refusal::Stale), context);
                 }
                 self.end_recon(slot, context);

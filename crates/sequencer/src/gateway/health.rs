@@ -12,15 +12,9 @@ use std::time::Duration;
 
 use lockstep_model::{LaneId, NodeId, PartitionId, Time, Topology, message::HealthIssue};
 
-use crate::sequencer::BROADCAST_INTERVAL;
-
-/// Requests that enter the log before a lane's death is noticed hold their keys until the lane is
-/// back, so this is short. A false alarm needs the status broadcasts of all three members to be late, and only
-/// throttles requests until the next status broadcast.
-const REPORT_LIFETIME: Duration = BROADCAST_INTERVAL.saturating_mul(3).checked_div(2).unwrap();
-
 pub struct Health {
     topology: Topology,
+    report_lifetime: Duration,
     /// The latest report of each sequencer, by lane and then by zone.
     reports: Vec<[Option<Report>; 3]>,
     /// How long this sequencer has been listening, not counting its own pauses.
@@ -40,9 +34,10 @@ struct Report {
 
 impl Health {
     /// Nothing is judged until the first status broadcast, which is the sequencer's own, in its first turn.
-    pub fn new(topology: Topology) -> Health {
+    pub fn new(topology: Topology, report_lifetime: Duration) -> Health {
         Health {
             topology,
+            report_lifetime,
             reports: topology.all_lanes().map(|_| Default::default()).collect(),
             listened: Duration::ZERO,
             aged_at: Time::default(),
@@ -72,7 +67,7 @@ impl Health {
     pub fn age(&mut self, now: Time) {
         // A running sequencer hears its own status broadcast in every interval, so a long gap was a pause.
         let gap = now - std::mem::replace(&mut self.aged_at, now);
-        if gap < REPORT_LIFETIME {
+        if gap < self.report_lifetime {
             self.listened += gap;
         }
         if self.listened >= self.next_expiry {
@@ -94,21 +89,23 @@ impl Health {
 
     /// Whether the lane has no report that still counts.
     pub fn is_silent(&self, lane: LaneId) -> bool {
-        self.silence(lane) >= REPORT_LIFETIME
+        self.silence(lane) >= self.report_lifetime
     }
 
     fn judge_all(&mut self) {
         for partition in self.topology.all_partitions() {
             self.health_issues[partition.index()] = self.judge(partition).cloned();
         }
-        let expiries = self.reports.iter().flatten().flatten().map(|it| it.heard + REPORT_LIFETIME);
+        let expiries =
+            self.reports.iter().flatten().flatten().map(|it| it.heard + self.report_lifetime);
         self.next_expiry = expiries.filter(|&at| at > self.listened).min().unwrap_or(Duration::MAX);
     }
 
     fn judge(&self, partition: PartitionId) -> Option<&HealthIssue> {
         let reports = self.reports[self.topology.dispatcher_of(partition).index()].iter().flatten();
-        let views =
-            reports.filter(|report| self.listened - report.heard < REPORT_LIFETIME).map(|report| {
+        let views = reports
+            .filter(|report| self.listened - report.heard < self.report_lifetime)
+            .map(|report| {
                 report.health_issues.iter().find(|(named, _)| *named == partition).map(|(_, it)| it)
             });
         // With no recent report at all, the mildest health issue is `Unavailable`.
@@ -139,7 +136,7 @@ mod tests {
 
     #[test]
     fn the_partitions_of_a_silent_lane_are_unavailable_until_it_is_heard_again() {
-        let mut health = Health::new(TOPOLOGY);
+        let mut health = Health::new(TOPOLOGY, Duration::from_millis(150));
         hear_lanes(&mut health, &[0, 1], 1000);
         assert_eq!(unavailable(&health), []);
         hear_lanes(&mut health, &[0], 1100);
@@ -152,7 +149,7 @@ mod tests {
 
     #[test]
     fn a_sequencer_that_wakes_from_a_pause_does_not_blame_the_other_lanes() {
-        let mut health = Health::new(TOPOLOGY);
+        let mut health = Health::new(TOPOLOGY, Duration::from_millis(150));
         hear_lanes(&mut health, &[0, 1], 1000);
         hear_lanes(&mut health, &[0], 9000);
         assert_eq!(unavailable(&health), []);

@@ -14,22 +14,23 @@
 
 use std::time::Duration;
 
-use lockstep_model::Time;
+use lockstep_model::{Time, tuning::AdmissionTuning};
 
-/// However much is answered, a window stays small enough to be worked off before a timeout.
-pub const MAX_WINDOW: u32 = 32_768;
-/// A request that was slow for another reason, such as a failover, must not cost minutes of rest.
-pub const MAX_REST: Duration = Duration::from_secs(4);
-
-#[derive(Clone, Default)]
+#[derive(Clone)]
 pub struct Limiter {
     in_flight: u32,
     /// The weight that has been answered, fading over the target delay.
     answered: u32,
     rests_until: Time,
+    max_window: u32,
+    max_rest: Duration,
 }
 
 impl Limiter {
+    pub fn new(&AdmissionTuning { max_window, max_rest, .. }: &AdmissionTuning) -> Limiter {
+        Limiter { in_flight: 0, answered: 0, rests_until: Time::default(), max_window, max_rest }
+    }
+
     #[inline]
     pub fn in_flight(&self) -> u32 {
         self.in_flight
@@ -37,7 +38,7 @@ impl Limiter {
 
     #[inline]
     pub fn window(&self, floor: u32) -> u32 {
-        floor.saturating_add(self.answered).min(MAX_WINDOW)
+        floor.saturating_add(self.answered).min(self.max_window)
     }
 
     /// Whether one more request may enter, whatever its weight.
@@ -68,7 +69,7 @@ impl Limiter {
     pub fn rest_after(&mut self, weight: u32, took: Duration, floor: u32, now: Time) -> bool {
         let window = self.window(floor);
         let rest = took.mul_f32(weight.saturating_sub(window) as f32 / window as f32);
-        self.rests_until = self.rests_until.max(now + rest.min(MAX_REST));
+        self.rests_until = self.rests_until.max(now + rest.min(self.max_rest));
         weight > window
     }
 
@@ -87,14 +88,14 @@ pub fn kept_after(elapsed: Duration, fades_over: Duration) -> f32 {
 mod tests {
     use std::collections::VecDeque;
 
-    use super::*;
+    use super::{super::default_tuning, *};
 
     const MS: Duration = Duration::from_millis(1);
 
     /// Senders that always have more to send, each with one weight of request, share a server that
     /// does 100 units a millisecond. Gives the work done for each in 20 s, and the last wait.
     fn share(weights: &[u32]) -> (Vec<u32>, Duration) {
-        let mut limiters = vec![Limiter::default(); weights.len()];
+        let mut limiters = vec![Limiter::new(&default_tuning().admission); weights.len()];
         let (mut done, mut queue, mut wait) = (vec![0; weights.len()], VecDeque::new(), MS);
         let mut busy_until = Time::default();
         for now in (0..20_000).map(|millis| Time::default() + MS * millis) {

@@ -29,18 +29,15 @@ use health::Health;
 use lockstep_model::{
     Epoch, Event, LaneId, LogTime, NodeId, Time,
     message::{Flow, ReconQuery, StatusBroadcast},
+    tuning::GatewayTuning,
 };
 pub use proposals::Leader;
-use proposals::{Builder, FORGET_AFTER, Proposals};
+use proposals::{Builder, Proposals};
 use request::{Handle, Request, Requests, Stage};
 pub use submission::{Answer, Caller, Refusal, Submission, SubmissionId, Wait};
 use throttle_queue::{Queue, ThrottleQueue};
 
 use crate::context::Context;
-
-const SWEEP_INTERVAL: Duration = Duration::from_millis(5);
-/// Looking at every request is slow, so timeouts within one sweep of each other end together.
-const EXPIRY_INTERVAL: Duration = Duration::from_millis(25);
 
 pub struct Gateway {
     requests: Requests,
@@ -75,11 +72,19 @@ pub struct Outlook {
 impl Gateway {
     pub fn new(context: &Context) -> Gateway {
         Gateway {
-            requests: Requests::new(context.settings.memory.pending_bytes),
+            requests: Requests::new(
+                context.settings.memory.pending_bytes,
+                context.tuning.sequencer.gateway.max_requests,
+            ),
             arrival: ArrivalClock::new(&context.settings, context.now),
             arrivals: Vec::new(),
-            throttle_queue: ThrottleQueue::default(),
-            admission: Admission::new(context.me, context.topology, &context.settings.memory),
+            throttle_queue: ThrottleQueue::new(context.tuning.sequencer.admission),
+            admission: Admission::new(
+                context.me,
+                context.topology,
+                &context.settings.memory,
+                &context.tuning.sequencer,
+            ),
             proposals: Proposals::new(context),
             next_batch: context.now,
             next_sweep: context.now,
@@ -179,7 +184,7 @@ impl Gateway {
         let now = context.now;
         self.admission.health.age(now);
         if now >= self.next_sweep {
-            self.next_sweep = now + SWEEP_INTERVAL;
+            self.next_sweep = now + context.tuning.sequencer.gateway.sweep_interval;
             self.admission.fade(self.proposals.delay, outlook.truncation_point, now);
             self.throttle_queue.forget_old_floods(now);
             for (handle, number) in self.proposals.write_off(outlook, now) {
@@ -190,7 +195,7 @@ impl Gateway {
             self.expire(context);
         }
         if self.has_waiting() && now >= self.next_batch {
-            self.next_batch = now + context.settings.epoch_interval / 2;
+            self.next_batch = now + context.tuning.sequencer.gateway.batch_interval;
             self.send_batches(outlook, context);
         }
         // This also asks to be woken when it next is.
@@ -261,7 +266,10 @@ impl Gateway {
         if let Some(throttle_reason) = throttle_reason {
             let since = blocked.map_or(context.now, |(_, since)| since);
             request.stage = Stage::Waiting(Some((throttle_reason, since)));
-            if request.live_copies == 0 && context.now - since > throttle_reason.max_wait() {
+            if request.live_copies == 0
+                && context.now - since
+                    > throttle_reason.max_wait(&context.tuning.sequencer.admission)
+            {
                 self.throttle_queue.outwaited(self.throttle_queue.queue_for(
                     throttle_reason,
                     &request.submission,
@@ -287,7 +295,7 @@ impl Gateway {
             request.charge = Some(charge);
             request.stage = Stage::Sent(self.proposals.next_number());
             (request.copies, request.live_copies) = (request.copies + 1, request.live_copies + 1);
-            if builder.is_full() {
+            if builder.is_full(context) {
                 self.proposals.propose(std::mem::take(builder), lane, &outlook.leaders, context);
             }
         }
@@ -328,22 +336,24 @@ impl Gateway {
     /// Answers the requests whose time is up, and gives up on slow reconnaissance queries.
     fn expire(&mut self, context: &mut Context) {
         let now = context.now;
+        let GatewayTuning { sweep_interval, expiry_interval, forget_after, recon_timeout, .. } =
+            context.tuning.sequencer.gateway;
         let slow_recon_query = |request: &Request| {
             let hop = request.recon.as_ref().and_then(|recon| recon.hop);
-            hop.is_some_and(|hop| now - hop.started > ReconQuery::TIMEOUT)
+            hop.is_some_and(|hop| now - hop.started > recon_timeout)
         };
         let needs_a_look = |request: &Request| match request.stage {
             Stage::InRecon => now,
             _ => request.expires,
         };
         let earliest = self.requests.iter().map(|(_, request)| needs_a_look(request)).min();
-        self.next_expiry = earliest.unwrap_or(now).max(now + EXPIRY_INTERVAL);
+        self.next_expiry = earliest.unwrap_or(now).max(now + expiry_interval);
         let late = self.requests.iter().filter(|(_, request)| {
-            now + EXPIRY_INTERVAL >= request.expires || slow_recon_query(request)
+            now + expiry_interval >= request.expires || slow_recon_query(request)
         });
         for slot in late.map(|(slot, _)| slot).collect::<Vec<_>>() {
             let request = &mut self.requests[slot];
-            if now + SWEEP_INTERVAL <= request.expires {
+            if now + sweep_interval <= request.expires {
                 self.next_expiry = self.next_expiry.min(request.expires);
                 if slow_recon_query(request) {
                     self.end_recon(slot, context);
@@ -355,7 +365,7 @@ impl Gateway {
                 // Its copy or its reconnaissance query runs all the same. If its charge ended now, a caller could fill the
                 // log with work by giving each request a millisecond.
                 Some(submission_id) => {
-                    request.expires = now + FORGET_AFTER;
+                    request.expires = now + forget_after;
                     reply(submission_id, answer, context);
                 }
                 None => self.finish(slot, answer, context),
@@ -378,7 +388,8 @@ impl Gateway {
         }
         self.admission.enter(submission, &quote);
         (*stage, *charge) = (Stage::InRecon, Some(quote));
-        self.next_expiry = self.next_expiry.min(context.now + EXPIRY_INTERVAL);
+        self.next_expiry =
+            self.next_expiry.min(context.now + context.tuning.sequencer.gateway.expiry_interval);
         recon.start(slot as u32, submission, quote.allowance, context);
     }
 
@@ -436,4 +447,9 @@ fn reply(submission_id: SubmissionId, answer: Answer, context: &mut Context) {
         Answer::Unknown => Event::Unknown,
     });
     context.effects.answers.push((submission_id, answer));
+}
+
+#[cfg(test)]
+fn default_tuning() -> lockstep_model::tuning::SequencerTuning {
+    lockstep_model::tuning::Tuning::derive(&Default::default()).unwrap().sequencer
 }

@@ -7,21 +7,12 @@ use lockstep_model::{
     codec::{self, Raw},
     log::{Batch, BatchId, Section},
     message::Order,
+    tuning::GatewayTuning,
     txn::Txn,
 };
 
 use super::{Handle, Outlook, Submission};
 use crate::context::Context;
-
-const BATCH_BYTES: usize = 512 << 10;
-const MIN_TIMEOUT: Duration = Duration::from_millis(40);
-/// Execution results come from three replicas, so all three are rarely lost.
-const RESULT_TIMEOUT: Duration = Duration::from_millis(500);
-/// How long a lane that has let a batch down is passed over.
-const SUSPECT_FOR: Duration = Duration::from_millis(250);
-/// An answered batch stays this long, to compare the later copies of its execution results.
-const COMPARE_FOR: Duration = Duration::from_millis(200);
-pub const FORGET_AFTER: Duration = Duration::from_secs(10);
 
 /// A lane's leader.
 #[derive(Clone, Copy)]
@@ -40,6 +31,7 @@ pub struct Proposals {
     progress_at: Time,
     /// A batch may wait this long for its epoch with nothing wrong, so every timeout allows for it.
     epoch_interval: Duration,
+    tuning: GatewayTuning,
 }
 
 /// The time from a batch's proposal to its epoch.
@@ -115,8 +107,8 @@ impl Builder {
         self.sections.is_empty()
     }
 
-    pub fn is_full(&self) -> bool {
-        self.bytes >= BATCH_BYTES
+    pub fn is_full(&self, context: &Context) -> bool {
+        self.bytes >= context.tuning.sequencer.gateway.batch_bytes
     }
 }
 
@@ -129,6 +121,7 @@ impl Proposals {
             delay: OrderingDelay::default(),
             progress_at: context.now,
             epoch_interval: context.settings.epoch_interval,
+            tuning: context.tuning.sequencer.gateway,
         }
     }
 
@@ -202,7 +195,7 @@ impl Proposals {
     pub fn cover(&mut self, number: u64, now: Time) -> Option<&Proposal> {
         let proposal = self.by_number.get_mut(&number)?;
         proposal.covered = true;
-        self.delay.observe((now - proposal.sent).min(RESULT_TIMEOUT));
+        self.delay.observe((now - proposal.sent).min(self.tuning.result_timeout));
         Some(proposal)
     }
 
@@ -214,30 +207,31 @@ impl Proposals {
     /// The unanswered requests of batches that seem to be lost, each with its batch's number. Such a
     /// batch may still turn up, which the request's record makes harmless.
     pub fn write_off(&mut self, outlook: &Outlook, now: Time) -> Vec<(Handle, u64)> {
+        let tuning = &self.tuning;
         self.by_number.retain(|_, proposal| match proposal.unanswered {
-            0 => now - proposal.sent < COMPARE_FOR + self.epoch_interval,
-            _ => !proposal.written_off || now - proposal.sent < FORGET_AFTER,
+            0 => now - proposal.sent < tuning.compare_for,
+            _ => !proposal.written_off || now - proposal.sent < tuning.forget_after,
         });
-        let min_max_wait = MIN_TIMEOUT.max(2 * self.epoch_interval);
+        let ordering_timeout =
+            tuning.min_ordering_timeout.max(tuning.ordering_timeout_delays * self.delay.usual);
         let mut unanswered = Vec::new();
         for (&number, proposal) in
             self.by_number.iter_mut().filter(|(_, f)| f.unanswered > 0 && !f.written_off)
         {
-            let backoff = 1 << proposal.retries.min(3);
+            let backoff = 1 << proposal.retries.min(tuning.max_backoff_doublings);
             let deposed = outlook.leaders[proposal.lane.index()]
                 .is_none_or(|leader| leader.term != proposal.term);
             // A new leader usually has the batch. One more copy is worth the time that it may save,
             // but a copy for every election would swamp a lane that is overloaded already.
             let lost = outlook.assembled_terms[proposal.lane.index()] > proposal.term;
-            let overdue =
-                self.progress_at - proposal.sent > min_max_wait.max(4 * self.delay.usual) * backoff;
+            let overdue = self.progress_at - proposal.sent > ordering_timeout * backoff;
             proposal.written_off = match proposal.covered {
-                true => now - proposal.sent > RESULT_TIMEOUT * backoff + self.epoch_interval,
+                true => now - proposal.sent > tuning.result_timeout * backoff + self.epoch_interval,
                 false => lost || overdue || (deposed && proposal.retries == 0),
             };
             if proposal.written_off {
                 if !proposal.covered && !deposed {
-                    self.suspect_until[proposal.lane.index()] = now + SUSPECT_FOR;
+                    self.suspect_until[proposal.lane.index()] = now + tuning.suspect_lane_for;
                 }
                 let members =
                     proposal.members.iter().filter(|member| member.first_exec_result.is_none());

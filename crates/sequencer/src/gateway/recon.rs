@@ -17,9 +17,6 @@ use lockstep_model::{
 use super::Submission;
 use crate::context::Context;
 
-const MAX_STALE_RUNS: u32 = 24;
-const MAX_HOPS: u32 = 256;
-
 #[derive(Default)]
 pub struct Recon {
     /// The accesses that have been found, and that the submission does not declare yet.
@@ -64,7 +61,7 @@ impl Recon {
     ) -> bool {
         let next =
             recon_query.missing().next().map(|access| context.topology.partition_of(&access.key));
-        match next.filter(|_| self.hops < MAX_HOPS) {
+        match next.filter(|_| self.hops < context.tuning.sequencer.gateway.max_recon_hops) {
             Some(partition) => self.send(request, recon_query, partition, context),
             None => self.declare(recon_query.touched),
         }
@@ -72,10 +69,10 @@ impl Recon {
     }
 
     /// Notes a stale run, and returns whether to try again.
-    pub fn went_stale(&mut self, wanted: Vec<Access>) -> bool {
+    pub fn went_stale(&mut self, wanted: Vec<Access>, context: &Context) -> bool {
         self.declare(wanted);
         self.stale_runs += 1;
-        self.stale_runs < MAX_STALE_RUNS
+        self.stale_runs < context.tuning.sequencer.gateway.max_stale_runs
     }
 
     /// Ends the trip, with these added to what is declared.

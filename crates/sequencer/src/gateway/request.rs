@@ -13,8 +13,6 @@ use slab::Slab;
 
 use super::{Answer, Charge, Refusal, Submission, SubmissionId, ThrottleReason, recon::Recon};
 
-/// Room is reserved for this many, and a sole flow can have no more.
-const MAX_REQUESTS: usize = 100_000;
 /// What a request takes beside its encoded transaction, here and in the driver.
 const OVERHEAD_BYTES: usize = 1024;
 
@@ -25,6 +23,8 @@ pub struct Requests {
     bytes: usize,
     flow_bytes: BTreeMap<Flow, usize>,
     max_bytes: usize,
+    /// No request counts as less, which is what holds a flow to `max_requests`.
+    min_request_bytes: usize,
     last_serial: u32,
 }
 
@@ -68,9 +68,10 @@ pub enum Stage {
 
 impl Requests {
     /// Memory that is never touched costs nothing, and growing in a burst would stall a turn.
-    pub fn new(max_bytes: usize) -> Requests {
-        let (slots, flow_bytes) = (Slab::with_capacity(MAX_REQUESTS), BTreeMap::new());
-        Requests { slots, bytes: 0, flow_bytes, max_bytes, last_serial: 0 }
+    pub fn new(max_bytes: usize, max_requests: usize) -> Requests {
+        let (slots, flow_bytes) = (Slab::with_capacity(max_requests), BTreeMap::new());
+        let min_request_bytes = max_bytes / 2 / max_requests;
+        Requests { slots, bytes: 0, flow_bytes, max_bytes, min_request_bytes, last_serial: 0 }
     }
 
     pub fn len(&self) -> usize {
@@ -90,7 +91,7 @@ impl Requests {
 
     #[inline]
     fn bytes_of(&self, submission: &Submission) -> usize {
-        (submission.encoded.len() + OVERHEAD_BYTES).max(self.max_bytes / 2 / MAX_REQUESTS)
+        (submission.encoded.len() + OVERHEAD_BYTES).max(self.min_request_bytes)
     }
 
     #[inline]

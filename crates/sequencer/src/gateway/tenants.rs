@@ -16,26 +16,22 @@ use std::{
     time::Duration,
 };
 
-use lockstep_model::{Epoch, LogTime, NodeId, PartitionId, Tenant, Time, Topology, message::Flow};
+use lockstep_model::{
+    Epoch, LogTime, NodeId, PartitionId, Tenant, Time, Topology, message::Flow,
+    tuning::AdmissionTuning,
+};
 
 use super::{
     estimates::Estimates,
     limiter::{Limiter, kept_after},
 };
 
-/// What a contended flow may keep queued at a partition, through all sequencers together: a few
-/// milliseconds of work.
-const CONTENDED_FLOOR: u32 = 512;
-/// Enough for a sequencer that has had little of a flow to take on more.
-const MIN_FLOOR: u32 = CONTENDED_FLOOR / 16;
-/// A heavy flow that is alone, such as a bulk load, may have a few of the largest requests in flight.
-const UNCONTENDED_FLOOR: u32 = 16_384;
-/// How long a flow's traffic is remembered, here and in other sequencers' status broadcasts.
-const USAGE_FADES_OVER: Duration = Duration::from_secs(2);
 /// A tenant's bytes in the log are counted in steps of this many epochs.
 const LOGGED_STEP_EPOCHS: u64 = 16;
 
+/// The bounds of the classes. A heavier request than the second stalls a replica for milliseconds.
 const MAX_LIGHT_WEIGHT: u32 = 32;
+const MAX_HEAVY_WEIGHT: u32 = 512;
 
 /// Which of a tenant's limiters a request must pass.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -50,7 +46,7 @@ impl Class {
     pub fn of(weight: u32) -> Class {
         match weight {
             ..=MAX_LIGHT_WEIGHT => Class::Light,
-            weight if weight <= CONTENDED_FLOOR => Class::Heavy,
+            weight if weight <= MAX_HEAVY_WEIGHT => Class::Heavy,
             _ => Class::Huge,
         }
     }
@@ -65,21 +61,25 @@ pub struct Turns {
     pub log_time: LogTime,
     member_index: u64,
     group_size: u64,
+    weight_per_ms: u32,
+    min_turn_ms: u32,
 }
 
 impl Turns {
-    /// A turn lasts about as long as its request takes, and spans at least two epochs under load.
-    const WEIGHT_PER_MS: u32 = 128;
-    const MIN_MS: u32 = 16;
-
-    pub fn new(topology: Topology, me: NodeId) -> Turns {
+    pub fn new(topology: Topology, me: NodeId, tuning: &AdmissionTuning) -> Turns {
         let member_index = topology.sequencers().position(|node| node == me).expect("a sequencer");
         let group_size = topology.sequencers().count() as u64;
-        Turns { log_time: LogTime::default(), member_index: member_index as u64, group_size }
+        Turns {
+            log_time: LogTime::default(),
+            member_index: member_index as u64,
+            group_size,
+            weight_per_ms: tuning.turn_weight_per_ms,
+            min_turn_ms: tuning.min_turn_ms,
+        }
     }
 
     fn is_ours(&self, tenant: Tenant, weight: u32) -> bool {
-        let turn_ms = (weight / Turns::WEIGHT_PER_MS).max(Turns::MIN_MS);
+        let turn_ms = (weight / self.weight_per_ms).max(self.min_turn_ms);
         (self.log_time.millis / u64::from(turn_ms) + u64::from(tenant.0)) % self.group_size
             == self.member_index
     }
@@ -87,6 +87,7 @@ impl Turns {
 
 pub struct Tenants {
     topology: Topology,
+    tuning: AdmissionTuning,
     /// Of the tenants that have sent something here lately.
     accounts: BTreeMap<Tenant, Account>,
     /// Each other sequencer's flows, and when it listed them.
@@ -106,15 +107,16 @@ pub struct Account {
     /// The weight admitted lately, and the floor if the flow is contended: light first, then heavy.
     usage: [f32; 2],
     floors: [Option<u32>; 2],
+    uncontended_floor: u32,
     /// The bytes sent to the log and not trimmed yet, by the epoch at which they were sent.
     logged: VecDeque<(Epoch, usize)>,
     logged_bytes: usize,
 }
 
 impl Tenants {
-    pub fn new(topology: Topology) -> Tenants {
+    pub fn new(topology: Topology, tuning: AdmissionTuning) -> Tenants {
         let (accounts, reports) = Default::default();
-        Tenants { topology, accounts, reports }
+        Tenants { topology, tuning, accounts, reports }
     }
 
     /// Opens the account of the flow's tenant if need be, and counts the flow as active.
@@ -122,7 +124,7 @@ impl Tenants {
     pub fn open(&mut self, flow: Flow) -> &mut Account {
         let is_active = |account: &Account| account.usage[usize::from(flow.heavy)] >= 1.0;
         if !self.accounts.get(&flow.tenant).is_some_and(is_active) {
-            let new = || Account::new(flow.tenant, self.topology);
+            let new = || Account::new(flow.tenant, self.topology, &self.tuning);
             // Enough to last a few sweeps, and too little to matter for the flow's floor.
             self.accounts.entry(flow.tenant).or_insert_with(new).usage[usize::from(flow.heavy)] =
                 2.0;
@@ -171,8 +173,8 @@ impl Tenants {
         now: Time,
     ) {
         let (kept, usage_kept) =
-            (kept_after(elapsed, target_delay), kept_after(elapsed, USAGE_FADES_OVER));
-        self.reports.retain(|_, (at, _)| now - *at < USAGE_FADES_OVER);
+            (kept_after(elapsed, target_delay), kept_after(elapsed, self.tuning.traffic_memory));
+        self.reports.retain(|_, (at, _)| now - *at < self.tuning.traffic_memory);
         self.accounts.retain(|_, account| {
             account.light.iter_mut().chain([&mut account.heavy]).for_each(|it| it.fade(kept));
             account.usage =
@@ -191,7 +193,7 @@ impl Tenants {
 
     /// Works out which flows are contended, and this sequencer's part of their floors.
     fn divide_floors(&mut self) {
-        let own: Vec<_> = self.flows().collect();
+        let (own, tuning): (Vec<_>, _) = (self.flows().collect(), &self.tuning);
         let elsewhere = || self.reports.values().flat_map(|(_, flows)| flows);
         for (&tenant, account) in &mut self.accounts {
             for heavy in [false, true] {
@@ -200,11 +202,12 @@ impl Tenants {
                 // A sequencer with as much of the flow as this one takes an equal part, and one with
                 // a trickle takes next to none. Parts in proportion to usage would starve a sequencer
                 // whose flow is resting, since that lowers its usage and so lengthens its next rest.
-                let here = account.usage[usize::from(heavy)].max(CONTENDED_FLOOR as f32);
+                let here = account.usage[usize::from(heavy)].max(tuning.contended_floor as f32);
                 let same = elsewhere().filter(|(flow, _)| *flow == Flow { tenant, heavy });
                 let parts =
                     1.0 + same.map(|&(_, usage)| (usage as f32 / here).min(1.0)).sum::<f32>();
-                let floor = ((CONTENDED_FLOOR as f32 / parts) as u32).max(MIN_FLOOR);
+                let floor = ((tuning.contended_floor as f32 / parts) as u32)
+                    .max(tuning.min_contended_floor);
                 account.floors[usize::from(heavy)] =
                     own.iter().chain(elsewhere()).any(could_hurt).then_some(floor);
             }
@@ -213,17 +216,18 @@ impl Tenants {
 }
 
 impl Account {
-    fn new(tenant: Tenant, topology: Topology) -> Account {
+    fn new(tenant: Tenant, topology: Topology, tuning: &AdmissionTuning) -> Account {
         Account {
             tenant,
             estimates: Estimates::default(),
-            light: vec![Limiter::default(); topology.partitions.into()],
+            light: vec![Limiter::new(tuning); topology.partitions.into()],
             light_in_flight: 0,
-            heavy: Limiter::default(),
-            huge: Limiter::default(),
+            heavy: Limiter::new(tuning),
+            huge: Limiter::new(tuning),
             has_credit_out: false,
             usage: [0.0; 2],
             floors: [None; 2],
+            uncontended_floor: tuning.uncontended_floor,
             logged: VecDeque::new(),
             logged_bytes: 0,
         }
@@ -236,7 +240,7 @@ impl Account {
     }
 
     fn heavy_floor(&self) -> u32 {
-        self.floors[1].unwrap_or(UNCONTENDED_FLOOR)
+        self.floors[1].unwrap_or(self.uncontended_floor)
     }
 
     /// Whether one more heavy or huge request may enter.
@@ -325,7 +329,7 @@ impl Account {
 mod tests {
     use lockstep_model::{LaneId, Zone};
 
-    use super::*;
+    use super::{super::default_tuning, *};
 
     const GAME: Flow = Flow { tenant: Tenant(2), heavy: false };
     const BULK: Flow = Flow { heavy: true, ..GAME };
@@ -341,14 +345,15 @@ mod tests {
     #[test]
     fn a_flow_is_limited_only_while_it_could_hurt_another_and_shares_its_floor_between_sequencers()
     {
-        let mut tenants = Tenants::new(Topology { partitions: 1, lanes: 1 });
+        let tuning = default_tuning().admission;
+        let mut tenants = Tenants::new(Topology { partitions: 1, lanes: 1 }, tuning);
         tenants.open(BULK).enter(&[], 998);
         assert_eq!(tenants.open(BULK).floors, [None, None]);
 
         hear(&mut tenants, 1, GAME, 100);
-        assert_eq!(tenants.open(BULK).floors, [None, Some(CONTENDED_FLOOR)]);
+        assert_eq!(tenants.open(BULK).floors, [None, Some(tuning.contended_floor)]);
         hear(&mut tenants, 2, BULK, 3000);
-        assert_eq!(tenants.open(BULK).floors, [None, Some(CONTENDED_FLOOR / 2)]);
+        assert_eq!(tenants.open(BULK).floors, [None, Some(tuning.contended_floor / 2)]);
         assert!(tenants.open(Flow { tenant: Tenant(3), ..GAME }).has_neighbours());
         assert!(tenants.open(GAME).has_neighbours());
     }

@@ -3,22 +3,12 @@
 //! Each throttle reason has a queue of its own, and only its head is looked at. So a flood on one key costs
 //! the other requests nothing, however many are throttled behind it.
 
-use std::{
-    collections::{BTreeMap, VecDeque},
-    time::Duration,
-};
+use std::collections::{BTreeMap, VecDeque};
 
-use lockstep_model::{Time, message::Flow};
+use lockstep_model::{Time, message::Flow, tuning::AdmissionTuning};
 
-use super::{Handle, Submission, ThrottleReason, admission::TIMEOUT};
+use super::{Handle, Submission, ThrottleReason};
 
-/// How long a key counts as flooded after a request was last throttled for it.
-const FLOOD_LASTS: Duration = Duration::from_secs(2);
-const NOTE_LIFETIME: Duration = Duration::from_secs(2);
-/// A queue that has not emptied in this long, and has turned callers away, is not working off a
-/// failover. It only adds delay, so it shrinks, and callers are refused at once.
-const STANDING_AFTER: Duration = TIMEOUT;
-const STANDING_SHRINKS_BY: usize = 16;
 const MAX_NOTES: usize = 8;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -39,8 +29,8 @@ impl Queue {
     }
 }
 
-#[derive(Default)]
 pub struct ThrottleQueue {
+    tuning: AdmissionTuning,
     queues: BTreeMap<Queue, Throttled>,
     /// When each hot key was last a throttle reason.
     floods: BTreeMap<u64, Time>,
@@ -64,6 +54,15 @@ struct Note {
 }
 
 impl ThrottleQueue {
+    pub fn new(tuning: AdmissionTuning) -> ThrottleQueue {
+        ThrottleQueue {
+            tuning,
+            queues: BTreeMap::new(),
+            floods: BTreeMap::new(),
+            notes: Vec::new(),
+        }
+    }
+
     pub fn is_empty(&self) -> bool {
         self.queues.is_empty()
     }
@@ -89,8 +88,9 @@ impl ThrottleQueue {
     pub fn turns_away(&mut self, queue: Queue, room: usize, now: Time) -> bool {
         let is_bounded = queue.refusable && queue.throttle_reason != ThrottleReason::NoLeader;
         self.queues.get_mut(&queue).filter(|_| is_bounded).is_some_and(|throttled| {
-            let standing = throttled.overflowed && now - throttled.since > STANDING_AFTER;
-            let room = if standing { room / STANDING_SHRINKS_BY } else { room };
+            let standing =
+                throttled.overflowed && now - throttled.since > self.tuning.max_throttle_wait;
+            let room = if standing { room / self.tuning.standing_queue_divisor } else { room };
             throttled.overflowed |= throttled.handles.len() >= room;
             throttled.handles.len() >= room
         })
@@ -120,11 +120,11 @@ impl ThrottleQueue {
 
     /// Call it every few milliseconds while there are requests.
     pub fn forget_old_floods(&mut self, now: Time) {
-        self.floods.retain(|_, met| now - *met < FLOOD_LASTS);
+        self.floods.retain(|_, met| now - *met < self.tuning.traffic_memory);
     }
 
     fn note(&mut self, throttle_reason: ThrottleReason, submission: &Submission, now: Time) {
-        self.notes.retain(|note| now - note.last_met < NOTE_LIFETIME);
+        self.notes.retain(|note| now - note.last_met < self.tuning.traffic_memory);
         if let Some(known) =
             self.notes.iter_mut().find(|note| note.throttle_reason == throttle_reason)
         {
@@ -145,7 +145,8 @@ impl ThrottleQueue {
     }
 
     pub fn notes(&self, now: Time) -> impl Iterator<Item = String> {
-        let recent = self.notes.iter().filter(move |note| now - note.last_met < NOTE_LIFETIME);
+        let recent =
+            self.notes.iter().filter(move |note| now - note.last_met < self.tuning.traffic_memory);
         recent.map(|note| format!("throttling requests: {}", note.description))
     }
 }
@@ -158,7 +159,10 @@ mod tests {
         txn::{Draft, Mutation, Op},
     };
 
-    use super::{super::Wait, *};
+    use super::{
+        super::{Wait, default_tuning},
+        *,
+    };
 
     const ROOM: usize = 160;
     const DOWN: ThrottleReason = ThrottleReason::Unavailable(PartitionId(0));
@@ -174,7 +178,8 @@ mod tests {
         let op = Op::Update { checks: Vec::new(), mutations: vec![Mutation::Add(key.into(), 1)] };
         let txn = Draft { id: None, accesses: Vec::new(), op }.seal(0).unwrap();
         let topology = Topology { partitions: 1, lanes: 1 };
-        let write = Submission::new(&txn, topology, Wait::Outcome, TIMEOUT, Default::default());
+        let write =
+            Submission::new(&txn, topology, Wait::Outcome, Default::default(), Default::default());
         let before = throttle_queue.total();
         for _ in 0..count {
             let queue = throttle_queue.queue_for(
@@ -192,8 +197,9 @@ mod tests {
 
     #[test]
     fn an_old_queue_shrinks_only_once_it_has_cost_a_refusal() {
-        let (mut throttle_queue, start) = (ThrottleQueue::default(), Time::default());
-        let later = start + 2 * STANDING_AFTER;
+        let (mut throttle_queue, start) =
+            (ThrottleQueue::new(default_tuning().admission), Time::default());
+        let later = start + 2 * default_tuning().admission.max_throttle_wait;
         assert_eq!(offer(&mut throttle_queue, 50, "coins", DOWN, start), 50);
         assert_eq!(offer(&mut throttle_queue, 50, "coins", DOWN, later), 50);
         throttle_queue.outwaited(throttle_queue.queues()[0]);
@@ -202,7 +208,8 @@ mod tests {
 
     #[test]
     fn a_flood_leaves_others_room_to_wait_for_its_partition() {
-        let (mut throttle_queue, now) = (ThrottleQueue::default(), Time::default());
+        let (mut throttle_queue, now) =
+            (ThrottleQueue::new(default_tuning().admission), Time::default());
         for client in 0..MAX_NOTES as u64 {
             offer(&mut throttle_queue, 1, "other", ThrottleReason::BusyClient(client), now);
         }
