@@ -26,6 +26,28 @@ pub enum Event {
     /// Two replicas gave different execution results or row sets. Never expected.
     CopiesDiffered,
 
+    // Why a request joined a throttle queue. A request counts again when its reason changes.
+    ThrottledNoLeader,
+    ThrottledLogFull,
+    ThrottledUnavailable,
+    ThrottledStuck,
+    ThrottledSentLogFull,
+    ThrottledRecordQuota,
+    ThrottledLoanQuota,
+    ThrottledHotKey,
+    ThrottledPartitionShare,
+    ThrottledHeavyShare,
+    ThrottledHugeShare,
+    ThrottledBusyPartition,
+    ThrottledBusyClient,
+    ThrottledBusyCatalog,
+    /// A request was refused because its throttle queue was full.
+    ThrottleQueueFull,
+    /// A request was refused because its throttle reason did not clear in time.
+    ThrottledTooLong,
+    /// A request was refused because its flow had its share of the memory for pending requests.
+    PendingFull,
+
     // The logs.
     Campaigned,
     Elected,

@@ -228,9 +228,9 @@ impl StatusTuning {
 impl GatewayTuning {
     fn derive(base: &Base) -> GatewayTuning {
         GatewayTuning {
-            max_requests: 100_000,
+            max_requests: base.limit(100_000, 64),
             batch_interval: base.epoch_interval / 2,
-            batch_bytes: 512 << 10,
+            batch_bytes: base.limit(512 << 10, 256),
             sweep_interval: base.report_interval / 20,
             expiry_interval: base.report_interval / 4,
             min_ordering_timeout: (base.round_trip * 8).max(base.epoch_interval * 2),
@@ -241,8 +241,8 @@ impl GatewayTuning {
             compare_for: base.round_trip * 40 + base.epoch_interval,
             forget_after: base.report_interval * 100,
             recon_timeout: base.round_trip * 20,
-            max_recon_hops: 256,
-            max_stale_runs: 24,
+            max_recon_hops: base.limit(256, 2) as u32,
+            max_stale_runs: base.limit(24, 3) as u32,
         }
     }
 }
@@ -251,16 +251,16 @@ impl AdmissionTuning {
     fn derive(base: &Base) -> AdmissionTuning {
         let max_shared_delay = base.report_interval * 2;
         AdmissionTuning {
-            key_window: 4096,
-            min_key_window: 1024,
+            key_window: base.limit(4096, 2) as u32,
+            min_key_window: base.limit(1024, 2) as u32,
             key_windows_per_partition: 3,
-            min_shared_window: 2048,
-            max_window: 32_768,
+            min_shared_window: base.limit(2048, 4) as u32,
+            max_window: base.limit(32_768, 16) as u32,
             client_share: 4,
-            catalog_window: 4096,
-            contended_floor: 512,
-            min_contended_floor: 32,
-            uncontended_floor: 16_384,
+            catalog_window: base.limit(4096, 1) as u32,
+            contended_floor: base.limit(512, 2) as u32,
+            min_contended_floor: base.limit(32, 1) as u32,
+            uncontended_floor: base.limit(16_384, 16) as u32,
             turn_weight_per_ms: 128,
             min_turn_ms: 16,
             max_rest: base.report_interval * 40,
@@ -285,15 +285,15 @@ impl OrderingTuning {
         OrderingTuning {
             resend_cut_after: base.epoch_interval + base.round_trip * 4,
             resend_fence_after: base.round_trip * 100,
-            parts_reply_bytes: 1 << 20,
-            large_reply_bytes: 64 << 10,
+            parts_reply_bytes: base.limit(1 << 20, 4096),
+            large_reply_bytes: base.limit(64 << 10, 1024),
             repeat_reply_after: base.round_trip * 20,
             max_time_step: Duration::from_secs(1),
             max_stretch: base.round_trip * 2,
             stretch_fades_in: base.report_interval * 10,
-            max_uncommitted_epochs: 16,
-            max_announced_epochs: 32,
-            epochs_per_turn: 16,
+            max_uncommitted_epochs: base.limit(16, 4) as u64,
+            max_announced_epochs: base.limit(32, 4),
+            epochs_per_turn: base.limit(16, 2),
             stalled_after: base.report_interval * 3 / 2,
         }
     }
@@ -302,15 +302,15 @@ impl OrderingTuning {
 impl DispatchTuning {
     fn derive(base: &Base) -> DispatchTuning {
         DispatchTuning {
-            feed_bytes: 128 << 10,
-            window_bytes: 4 << 20,
+            feed_bytes: base.limit(128 << 10, 256),
+            window_bytes: base.limit(4 << 20, 2048),
             unavailable_after: base.round_trip * 10,
             subscription_timeout: base.report_interval * 10,
             watermarks_interval: base.report_interval * 10,
             checkpoint_report_lifetime: base.report_interval * 30,
             state_transfer_timeout: Duration::from_secs(15 * 60),
             copy_forward_after_windows: 3,
-            copy_forward_entry_bytes: 256 << 10,
+            copy_forward_entry_bytes: base.limit(256 << 10, 1024),
             copy_forward_interval: base.round_trip * 2,
             deduplicate_for: base.round_trip * 20,
             pause_per_peer: Duration::from_micros(25),

@@ -386,6 +386,26 @@ impl Admission {
 }
 
 impl ThrottleReason {
+    /// The counter for this reason. The simulator's seeds must reach every one.
+    pub fn event(self) -> Event {
+        match self {
+            ThrottleReason::NoLeader => Event::ThrottledNoLeader,
+            ThrottleReason::LogFull => Event::ThrottledLogFull,
+            ThrottleReason::Unavailable(_) => Event::ThrottledUnavailable,
+            ThrottleReason::Stuck(..) => Event::ThrottledStuck,
+            ThrottleReason::SentLogFull(..) => Event::ThrottledSentLogFull,
+            ThrottleReason::OverQuota(_, Quota::Records) => Event::ThrottledRecordQuota,
+            ThrottleReason::OverQuota(_, Quota::Loans) => Event::ThrottledLoanQuota,
+            ThrottleReason::HotKey(_) => Event::ThrottledHotKey,
+            ThrottleReason::PartitionShare(_) => Event::ThrottledPartitionShare,
+            ThrottleReason::Share(Class::Huge) => Event::ThrottledHugeShare,
+            ThrottleReason::Share(_) => Event::ThrottledHeavyShare,
+            ThrottleReason::BusyPartition(_) => Event::ThrottledBusyPartition,
+            ThrottleReason::BusyClient(_) => Event::ThrottledBusyClient,
+            ThrottleReason::BusyCatalog => Event::ThrottledBusyCatalog,
+        }
+    }
+
     pub fn refusal(self) -> Refusal {
         match self {
             ThrottleReason::Unavailable(partition) | ThrottleReason::Stuck(partition, _) => {

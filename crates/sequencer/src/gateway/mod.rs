@@ -127,6 +127,7 @@ impl Gateway {
         let charge = self.admission.quote(&submission, submission.min_allowance, context.now);
         let flow = charge.flow(&submission);
         if !self.requests.has_room_for(&submission, flow) {
+            context.counters.count(Event::PendingFull);
             return reply(submission_id, Answer::Refused(Refusal::Overloaded), context);
         }
         let life_left = context.settings.copy_lifetime.saturating_sub(waited);
@@ -146,6 +147,7 @@ impl Gateway {
             )
         {
             self.busiest.see(&submission, context.now);
+            context.counters.count(Event::ThrottleQueueFull);
             return reply(submission_id, Answer::Refused(throttle_reason.refusal()), context);
         }
         self.next_expiry = self.next_expiry.min(context.now + submission.timeout);
@@ -276,6 +278,7 @@ impl Gateway {
                     flow,
                     true,
                 ));
+                context.counters.count(Event::ThrottledTooLong);
                 gives_up = true;
             }
         }
@@ -309,12 +312,14 @@ impl Gateway {
         let request = &self.requests[handle.slot as usize];
         if self.throttle_queue.turns_away(queue, self.admission.throttle_queue_room(), context.now)
         {
+            context.counters.count(Event::ThrottleQueueFull);
             self.finish(
                 handle.slot as usize,
                 Answer::Refused(queue.throttle_reason.refusal()),
                 context,
             );
         } else {
+            context.counters.count(queue.throttle_reason.event());
             self.throttle_queue.enter(queue, handle, &request.submission, context.now);
         }
     }
