@@ -111,7 +111,7 @@ impl Deputy {
             self.stand_in = None;
             return;
         }
-        let stand_in = self.stand_in.get_or_insert_with(|| {
+        let StandIn { assembler, dispatcher } = self.stand_in.get_or_insert_with(|| {
             tracing::warn!(ward = %self.ward, "standing in for a silent lane");
             context.counters.count(Event::StoodIn);
             StandIn {
@@ -119,34 +119,10 @@ impl Deputy {
                 dispatcher: Dispatcher::new(self.ward, context),
             }
         });
-        stand_in.poll(lane, chain, context);
-    }
-}
-
-impl StandIn {
-    fn poll(&mut self, lane: &mut Lane, chain: &Chain, context: &mut Context) {
-        let StandIn { assembler, dispatcher } = self;
-        if assembler.skip_trimmed(chain, context) {
-            dispatcher.restart_after(assembler.done());
-        }
-        for turn in 1..=context.tuning.sequencer.ordering.epochs_per_turn {
-            let Some(assembled) = assembler.next(chain, context) else { break };
-            dispatcher.buffer(assembled.slices, assembled.copy_forwards, context);
-            dispatcher.apply_watermarks(assembled.epoch, assembled.watermarks, context);
-            if turn == context.tuning.sequencer.ordering.epochs_per_turn {
-                context.wake_by(context.now);
-            }
-        }
-        // A copy-forward replaces the ones before it, so it must not be written from slice buffers that still
-        // lack their slices. Waiting for the head would not do: a stand-in has to ask for every
-        // part, so under load it never quite gets there.
-        if assembler.has_recovered_skipped(chain) {
-            dispatcher.propose_watermarks(
-                lane,
-                chain.head().cuts[context.lane.index()].entry,
-                context,
-            );
-            dispatcher.copy_forward(lane, assembler.done(), context);
-        }
+        // The sequencer's own assembler has already told the gateway of these epochs.
+        dispatcher.assemble(assembler, chain, context, |_, _, _| {});
+        // Unlike the ward's own leader, a stand-in does not wait until it has assembled the newest
+        // epoch. It has to ask for every part, so under load it never quite gets there.
+        dispatcher.release_log(lane, assembler, chain, context);
     }
 }

@@ -314,29 +314,15 @@ impl Sequencer {
             epoch_member.poll(chain, context);
         }
 
-        if assembler.skip_trimmed(chain, context) {
-            dispatcher.restart_after(assembler.done());
-        }
-        for turn in 1..=context.tuning.sequencer.ordering.epochs_per_turn {
-            let Some(assembled) = assembler.next(chain, context) else { break };
-            dispatcher.buffer(assembled.slices, assembled.copy_forwards, context);
-            dispatcher.apply_watermarks(assembled.epoch, assembled.watermarks, context);
-            self.gateway.hear_epoch(assembled.epoch, assembled.own_batches, context);
-            if turn == context.tuning.sequencer.ordering.epochs_per_turn {
-                context.wake_by(context.now);
-            }
-        }
+        dispatcher.assemble(assembler, chain, context, |epoch, own_batches, context| {
+            self.gateway.hear_epoch(epoch, own_batches, context)
+        });
         let in_touch = chain.is_in_touch(context.now) && !assembler.is_stalled(context.now);
         let head = in_touch.then(|| chain.head().epoch);
         dispatcher.feed(chain, assembler.done(), head, context);
         self.router.flush(dispatcher, context);
-        if head == Some(assembler.done()) && assembler.has_recovered_skipped(chain) {
-            dispatcher.propose_watermarks(
-                lane,
-                chain.head().cuts[context.lane.index()].entry,
-                context,
-            );
-            dispatcher.copy_forward(lane, assembler.done(), context);
+        if head == Some(assembler.done()) {
+            dispatcher.release_log(lane, assembler, chain, context);
         }
         if let Some(deputy) = &mut self.deputy {
             deputy.poll(self.gateway.health().silence(deputy.ward), lane, chain, context);

@@ -10,7 +10,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use lockstep_model::{
     Epoch, Event, LaneId, NodeId, PartitionId, Time, Zone,
-    log::{CopyForward, LaneEntry},
+    log::{BatchId, CopyForward, LaneEntry, Offsets},
     message::{Down, HealthIssue, Up, Watermark},
     slice::Slice,
     store::EntryId,
@@ -20,7 +20,7 @@ use slice_buffer::{Pass, SliceBuffer};
 use subscriber::Subscriber;
 use watermarks::Reports;
 
-use crate::{context::Context, epochs::Chain, lane::Lane};
+use crate::{assemble::Assembler, context::Context, epochs::Chain, lane::Lane};
 
 pub struct Dispatcher {
     partitions: BTreeMap<PartitionId, FedPartition>,
@@ -63,12 +63,50 @@ impl Dispatcher {
         }
     }
 
+    /// Takes in the epochs that `assembler` has ready, up to a turn's worth. `on_epoch` is told of
+    /// each epoch, and of the batches in it that this sequencer's gateway proposed.
+    pub fn assemble(
+        &mut self,
+        assembler: &mut Assembler,
+        chain: &Chain,
+        context: &mut Context,
+        mut on_epoch: impl FnMut(Epoch, Vec<(BatchId, Offsets)>, &mut Context),
+    ) {
+        if assembler.skip_trimmed(chain, context) {
+            self.restart_after(assembler.done());
+        }
+        for _ in 0..context.tuning.sequencer.ordering.epochs_per_turn {
+            let Some(assembled) = assembler.next(chain, context) else { return };
+            self.buffer(assembled.slices, assembled.copy_forwards, context);
+            self.apply_watermarks(assembled.epoch, assembled.watermarks, context);
+            on_epoch(assembled.epoch, assembled.own_batches, context);
+        }
+        // More epochs may be ready. They wait until the sequencer has read its messages.
+        context.wake_by(context.now);
+    }
+
+    /// Writes the watermarks and copy-forwards that let the log be trimmed, if this sequencer leads.
+    pub fn release_log(
+        &mut self,
+        lane: &mut Lane,
+        assembler: &Assembler,
+        chain: &Chain,
+        context: &mut Context,
+    ) {
+        // A copy-forward replaces the ones before it, so it must not be written from slice buffers
+        // that still lack the slices of an earlier one.
+        if assembler.has_recovered_skipped(chain) {
+            self.propose_watermarks(lane, chain.head().cuts[context.lane.index()].entry, context);
+            self.copy_forward(lane, assembler.done(), context);
+        }
+    }
+
     /// Starts again after `epoch`, the ones before having been trimmed.
-    pub fn restart_after(&mut self, epoch: Epoch) {
+    fn restart_after(&mut self, epoch: Epoch) {
         self.partitions.values_mut().for_each(|fed| fed.slice_buffer = SliceBuffer::after(epoch));
     }
 
-    pub fn buffer(
+    fn buffer(
         &mut self,
         slices: Vec<(PartitionId, Slice)>,
         copy_forwards: Vec<(LaneId, CopyForward)>,
@@ -107,7 +145,7 @@ impl Dispatcher {
 
     /// Writes new watermarks to the log, if this sequencer leads. It must have assembled every epoch, up
     /// to the lane's entry `covered`: each watermark rests on the one before, so none may be unknown.
-    pub fn propose_watermarks(&mut self, lane: &mut Lane, covered: EntryId, context: &mut Context) {
+    fn propose_watermarks(&mut self, lane: &mut Lane, covered: EntryId, context: &mut Context) {
         let (term, (last, next)) = (lane.group.term(), self.proposed_watermarks);
         let knows_all = covered.term == term && (last.term != term || last.index <= covered.index);
         if !lane.group.is_leader()
@@ -132,7 +170,7 @@ impl Dispatcher {
     }
 
     /// Takes in the watermarks, of any lanes, that an epoch holds.
-    pub fn apply_watermarks(
+    fn apply_watermarks(
         &mut self,
         epoch: Epoch,
         watermarks: Vec<(PartitionId, Watermark)>,
@@ -214,7 +252,7 @@ impl Dispatcher {
 
     /// Writes the next entry of a copy-forward, if this sequencer leads and a partition needs one. No
     /// earlier copy-forward may be missing from the slice buffer: see `Assembler::has_recovered_skipped`.
-    pub fn copy_forward(&mut self, lane: &mut Lane, assembled: Epoch, context: &mut Context) {
+    fn copy_forward(&mut self, lane: &mut Lane, assembled: Epoch, context: &mut Context) {
         let term = lane.group.term();
         let released = self.pass.as_ref().map(|pass| self.released_by(pass.partition));
         self.pass.take_if(|pass| pass.term != term || released >= Some(pass.through));
