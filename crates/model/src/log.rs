@@ -158,6 +158,17 @@ impl EntryId {
 }
 
 impl EpochRecord {
+    /// Whether this record can be the next after `before`. Log time, the cuts, the generations and
+    /// the truncation point never move back, and the truncation point never reaches its own epoch.
+    pub fn follows(&self, before: &EpochRecord) -> bool {
+        let mut cuts = self.cuts.iter().zip(&before.cuts);
+        self.epoch == before.epoch.next()
+            && self.time >= before.time
+            && (before.truncation_point..self.epoch).contains(&self.truncation_point)
+            && cuts.all(|(new, old)| new.entry.index >= old.entry.index)
+            && self.generations.iter().zip(&before.generations).all(|(new, old)| new >= old)
+    }
+
     /// Epoch 0, which is in no log.
     pub fn genesis(topology: Topology) -> EpochRecord {
         EpochRecord {

@@ -170,7 +170,13 @@ impl Lane {
         }
         let (lane, cut) = (context.lane, Cut { entry, leader: context.me.zone() });
         let idle = self.group.is_idle();
-        let is_new = std::mem::replace(&mut self.reported, entry) != entry;
+        let before = std::mem::replace(&mut self.reported, entry);
+        // A later term may report less: a fence discards the entries that no epoch covers.
+        assert!(
+            entry.term != before.term || entry.index >= before.index,
+            "the lane's cut moved back, from {before:?} to {entry:?}"
+        );
+        let is_new = entry != before;
         if context.is_due(self.resend_cut_at) {
             self.resend_cut_at = now + max_wait / 2;
             context.wake_by(self.resend_cut_at);

@@ -30,6 +30,8 @@ pub struct Sequencer {
     dispatcher: Dispatcher,
     deputy: Option<Deputy>,
     router: Router,
+    /// Submissions whose answer has not been handed to the driver yet.
+    unanswered: usize,
     next_broadcast: Time,
     next_health_issue_check: Time,
     /// What the last status broadcast said.
@@ -55,6 +57,7 @@ impl Sequencer {
             dispatcher: Dispatcher::new(context.lane, &context),
             deputy: Deputy::new(&context),
             router: Router::default(),
+            unanswered: 0,
             next_broadcast: now,
             next_health_issue_check: now,
             health_issues: Vec::new(),
@@ -73,6 +76,7 @@ impl Sequencer {
         waited: Duration,
     ) {
         self.context.now = now;
+        self.unanswered += 1;
         self.gateway.submit(
             submission_id,
             submission,
@@ -183,6 +187,9 @@ impl Sequencer {
             }
         }
         self.gateway.arrival.end_turn(self.chain.head().time, now);
+        let unanswered = self.unanswered.checked_sub(self.context.effects.answers.len());
+        self.unanswered = unanswered.expect("a submission is answered only once");
+        assert!(self.unanswered <= self.gateway.pending(), "a submission is dropped unanswered");
         effects.messages.append(&mut self.context.effects.messages);
         effects.writes.append(&mut self.context.effects.writes);
         effects.answers.append(&mut self.context.effects.answers);
@@ -391,6 +398,7 @@ impl Sequencer {
         self.health_issues = health_issues;
         self.flows = flows.iter().map(|&(flow, _)| flow).collect();
         if regular {
+            self.gateway.assert_no_leaks();
             self.next_broadcast = context.now + context.tuning.sequencer.status.heartbeat_interval;
         }
         let broadcast = StatusBroadcast {

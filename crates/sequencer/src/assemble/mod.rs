@@ -120,6 +120,13 @@ impl Assembler {
             self.unblocked_at = context.now;
             return None;
         };
+        // The epoch leader asserts this as it writes. Here the record is a peer's word, so a breach
+        // stops the node with a fault that an operator can read, and not with a panic.
+        if !record.follows(before) {
+            context.forked(format!("epoch {} moves the log back", record.epoch));
+            return None;
+        }
+        // Every lane is examined, so that all the missing parts are asked for at once.
         let mut complete = true;
         for lane in context.topology.all_lanes() {
             let (from, to) = (before.cuts[lane.index()].entry, record.cuts[lane.index()]);

@@ -24,6 +24,8 @@ use crate::{assemble::Assembler, context::Context, epochs::Chain, lane::Lane};
 
 pub struct Dispatcher {
     partitions: BTreeMap<PartitionId, FedPartition>,
+    /// The last epoch taken in or skipped.
+    assembled: Epoch,
     /// For every partition of the cluster.
     watermarks: Vec<Watermark>,
     next_watermarks: Time,
@@ -55,6 +57,7 @@ impl Dispatcher {
         };
         Dispatcher {
             partitions: context.topology.fed_by(lane).map(|partition| (partition, fed())).collect(),
+            assembled: Epoch(0),
             watermarks: vec![Watermark::default(); context.topology.partitions.into()],
             next_watermarks: context.now,
             proposed_watermarks: (EntryId::default(), context.now),
@@ -77,6 +80,8 @@ impl Dispatcher {
         }
         for _ in 0..context.tuning.sequencer.ordering.epochs_per_turn {
             let Some(assembled) = assembler.next(chain, context) else { return };
+            assert_eq!(assembled.epoch, self.assembled.next(), "epochs are dispatched in order");
+            self.assembled = assembled.epoch;
             self.buffer(assembled.slices, assembled.copy_forwards, context);
             self.apply_watermarks(assembled.epoch, assembled.watermarks, context);
             on_epoch(assembled.epoch, assembled.own_batches, context);
@@ -103,6 +108,8 @@ impl Dispatcher {
 
     /// Starts again after `epoch`, the ones before having been trimmed.
     fn restart_after(&mut self, epoch: Epoch) {
+        assert!(epoch > self.assembled, "the truncation point moved back to epoch {epoch}");
+        self.assembled = epoch;
         self.partitions.values_mut().for_each(|fed| fed.slice_buffer = SliceBuffer::after(epoch));
     }
 
@@ -157,12 +164,13 @@ impl Dispatcher {
         }
         let watermarks = self.partitions.iter().map(|(&partition, fed)| {
             let current = &self.watermarks[partition.index()];
-            (
-                partition,
-                fed.reports
-                    .watermark(current, context)
-                    .map_or(current.clone(), |new| new.union(current)),
-            )
+            let allowed = fed.reports.watermark(current, context);
+            let watermark = allowed.map_or(current.clone(), |new| new.union(current));
+            assert!(
+                watermark.includes(current),
+                "{watermark:?} would take back some of {current:?}"
+            );
+            (partition, watermark)
         });
         lane.append(&LaneEntry::Watermarks(watermarks.collect()), context);
         self.proposed_watermarks =

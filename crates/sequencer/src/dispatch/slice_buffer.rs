@@ -48,6 +48,8 @@ impl SliceBuffer {
     }
 
     pub fn push(&mut self, slice: Slice) {
+        let newest = self.slices.back().map(|last| last.epoch);
+        assert!(newest < Some(slice.epoch), "the slice of epoch {} is out of order", slice.epoch);
         if slice.epoch > self.base {
             self.slices.push_back(slice);
         }

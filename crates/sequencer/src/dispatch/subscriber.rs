@@ -59,6 +59,7 @@ impl Subscriber {
         while let Some(feed) = self.outstanding.pop_front_if(|feed| feed.through <= admitted) {
             self.outstanding_bytes -= feed.bytes;
         }
+        assert!(self.owes_ack() || self.outstanding_bytes == 0, "a replica's window has leaked");
     }
 
     pub fn has_lapsed(&self, context: &Context) -> bool {
@@ -123,7 +124,15 @@ impl Subscriber {
                 (Some(_), None) => (self.cursor, LogTime::default()),
             };
             let through = chain.stamp_of(epoch).unwrap_or(Stamp { epoch, hash: Digest::default() });
-            if !slices.is_empty() {
+            if let (Some(first), Some(last)) = (slices.first(), slices.last()) {
+                // The replica takes this message to hold every slice in `cursor + 1..=epoch`.
+                assert!(
+                    self.cursor < first.epoch && last.epoch <= epoch,
+                    "slices {} to {} do not fit between epochs {} and {epoch}",
+                    first.epoch,
+                    last.epoch,
+                    self.cursor
+                );
                 self.outstanding.push_back(Outstanding {
                     through: epoch,
                     bytes,

@@ -170,6 +170,7 @@ impl EpochMember {
             record.generations[lane.index()] = last.generations[lane.index()] + 1;
             record.fences.push(nonce);
         }
+        assert!(record.follows(last), "the epoch log would move back, from {last:?} to {record:?}");
         context.counters.count(Event::EpochCut);
         self.group.propose(codec::encode(&record).into(), context);
         (leader_state.last, leader_state.cut_at, leader_state.clock) =

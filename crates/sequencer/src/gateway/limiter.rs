@@ -61,7 +61,7 @@ impl Limiter {
     /// requests that were charged too much, and then fill it with expensive ones.
     #[inline]
     pub fn leave(&mut self, weight: u32, done: u32) {
-        self.in_flight -= weight;
+        self.in_flight = self.in_flight.checked_sub(weight).expect("only what has entered leaves");
         self.answered = self.answered.saturating_add(done.min(weight));
     }
 

@@ -106,6 +106,14 @@ impl Gateway {
         self.requests.iter().any(|(_, request)| request.submission_id.is_some())
     }
 
+    /// Checks that the windows are empty if no request is pending. It reads every window, so it is
+    /// called with each regular status broadcast and not for each request.
+    pub fn assert_no_leaks(&self) {
+        if self.requests.is_empty() {
+            self.admission.assert_drained();
+        }
+    }
+
     /// The flows that have been active here lately, for this sequencer's status broadcast.
     pub fn flows(&mut self, truncation_point: Epoch, now: Time) -> Vec<(Flow, u32)> {
         self.admission.fade(self.proposals.delay, truncation_point, now);
@@ -295,8 +303,7 @@ impl Gateway {
                 account.note_logged(submission.encoded.len(), outlook.head);
             }
             builder.add(handle, submission, charge.allowance, *deadline, *live_copies);
-            request.charge = Some(charge);
-            request.stage = Stage::Sent(self.proposals.next_number());
+            request.hold(charge, Stage::Sent(self.proposals.next_number()));
             (request.copies, request.live_copies) = (request.copies + 1, request.live_copies + 1);
             if builder.is_full(context) {
                 self.proposals.propose(std::mem::take(builder), lane, &outlook.leaders, context);
@@ -381,8 +388,8 @@ impl Gateway {
     /// Sends out a reconnaissance query if the request discovers its keys, and if that can be admitted at once.
     #[inline]
     fn start_recon_or_enqueue(&mut self, slot: usize, context: &mut Context) {
-        let Request { submission, recon, min_allowance, stage, charge, .. } =
-            &mut self.requests[slot];
+        let request = &mut self.requests[slot];
+        let Request { submission, recon, min_allowance, .. } = request;
         let Some(recon) = recon else { return self.enqueue(slot) };
         let quote = self.admission.quote(submission, *min_allowance, context.now);
         let quote = quote.times(ReconQuery::RUNS_PER_HOP);
@@ -392,10 +399,10 @@ impl Gateway {
             return self.enqueue(slot);
         }
         self.admission.enter(submission, &quote);
-        (*stage, *charge) = (Stage::InRecon, Some(quote));
         self.next_expiry =
             self.next_expiry.min(context.now + context.tuning.sequencer.gateway.expiry_interval);
         recon.start(slot as u32, submission, quote.allowance, context);
+        request.hold(quote, Stage::InRecon);
     }
 
     /// Gives back the request's charge, if it holds one, without knowing what its copy cost.
@@ -436,7 +443,13 @@ impl Gateway {
     #[inline]
     fn finish(&mut self, slot: usize, answer: Answer, context: &mut Context) {
         self.end_charge(slot, context);
-        if let Some(submission_id) = self.requests.remove(slot).submission_id {
+        let Request { submission_id, live_copies, .. } = self.requests.remove(slot);
+        if let Some(submission_id) = submission_id {
+            if let Answer::Refused(refusal) = answer {
+                // A reused id is learned from the one live copy, which has thereby done nothing.
+                let harmless = u32::from(refusal == Refusal::IdReused);
+                assert!(live_copies <= harmless, "refused as {refusal:?} while a copy may yet run");
+            }
             reply(submission_id, answer, context);
         }
     }

@@ -166,9 +166,11 @@ impl Requests {
     #[inline]
     pub fn remove(&mut self, slot: usize) -> Request {
         let request = self.slots.remove(slot);
+        assert!(request.charge.is_none(), "a request is forgotten with its charge");
         self.release(&request.submission, request.flow);
-        // Iterating visits vacant slots too, and a burst leaves many.
         if self.slots.is_empty() {
+            assert_eq!(self.bytes, 0, "the memory for pending requests has leaked");
+            // Iterating visits vacant slots too, and a burst leaves many.
             self.slots.clear();
             self.flow_bytes.clear();
         }
@@ -191,6 +193,12 @@ impl IndexMut<usize> for Requests {
 }
 
 impl Request {
+    #[inline]
+    pub fn hold(&mut self, charge: Charge, stage: Stage) {
+        assert!(self.charge.is_none(), "a request is charged twice");
+        (self.charge, self.stage) = (Some(charge), stage);
+    }
+
     /// What can be said of it when its time is up.
     pub fn last_answer(&self) -> Answer {
         match (self.saved, self.live_copies, self.stage) {

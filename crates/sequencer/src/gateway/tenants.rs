@@ -191,6 +191,16 @@ impl Tenants {
         });
     }
 
+    /// Whether no tenant has anything in flight.
+    pub fn are_drained(&self) -> bool {
+        self.accounts.values().all(|account| {
+            let mut limiters = account.light.iter().chain([&account.heavy, &account.huge]);
+            limiters.all(|limiter| limiter.in_flight() == 0)
+                && account.light_in_flight == 0
+                && !account.has_credit_out
+        })
+    }
+
     /// Works out which flows are contended, and this sequencer's part of their floors.
     fn divide_floors(&mut self) {
         let (own, tuning): (Vec<_>, _) = (self.flows().collect(), &self.tuning);
