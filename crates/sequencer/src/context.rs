@@ -1,4 +1,11 @@
-//! What every part of a sequencer needs: who it is, the time, and a way to ask for effects.
+//! What every part of a sequencer needs: its identity, the time, and a way to ask for effects.
+//!
+//! No part reads a clock, a socket or a disk. Each is handed the [`Context`], reads the time from
+//! it, and leaves in it the messages to send, the writes to make and the time at which to be woken.
+//! The same code therefore runs under the real driver and, reproducibly, under the simulator.
+//!
+//! Wake-ups are not remembered from one poll to the next. A part that waits for a deadline must ask
+//! again in every turn, which [`Context::is_due`] does.
 
 use std::collections::VecDeque;
 

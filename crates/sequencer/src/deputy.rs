@@ -1,24 +1,25 @@
 //! Keeps the logs trimmed while all three sequencers of another lane are down.
 //!
-//! The truncation point waits for every lane to say that its partitions no longer need the log. A dead lane
-//! says nothing, so every other lane's log would grow until it was full. Each lane therefore has a
-//! *deputy*, the next lane, and is that lane's *ward*. A deputy has two duties.
+//! The truncation point waits for every lane to say that its partitions no longer need the log. A
+//! dead lane says nothing, so every other lane's log would grow until it was full. Each lane
+//! therefore has a *deputy*, the next lane, and is that lane's *ward*. A deputy has two duties.
 //!
-//! - Each of its members keeps a copy of the ward's entries from the truncation point on. The ward sends its
-//!   deputy whole entries in place of parts, so the copy can supply any sequencer that needs the
-//!   ward's parts while the ward is down.
-//! - While the ward is silent, the deputy's leader *stands in* for it. It cuts the ward's slices from
-//!   the truncation point on, and writes them as copy-forwards into its own log, along with the ward's watermarks. That
-//!   releases the rest of the log. When the ward returns, it skips to the truncation point and finds its
-//!   slices in the copy-forward, just as it would find a copy-forward of its own.
+//! - Each of its members keeps a copy of the ward's entries from the truncation point on. The ward
+//!   sends its deputy whole entries in place of parts, so the copy can supply any sequencer that
+//!   needs the ward's parts while the ward is down.
+//! - While the ward is silent, the deputy's leader *stands in* for it. The leader assembles the
+//!   ward's slices from the truncation point on, and copies them forward into its own log, along
+//!   with the ward's watermarks. That releases the rest of the log. When the ward returns, it skips
+//!   to the truncation point and finds its slices there, as it would in a copy-forward of its own.
 //!
 //! Safety never depends on the ward being dead, so the two lanes do not coordinate. The ward may be
 //! merely cut off, or return at any moment, and an old leader may stand in beside a new one:
 //!
-//! - Slices are a pure function of the log, so every copy-forward of the same epochs has the same content.
+//! - Slices are a pure function of the log, so all copy-forwards of the same epochs are alike.
 //! - A stand-in releases only what it has seen a *committed* copy-forward or watermark cover.
 //! - A stand-in hears from no replica, so it only repeats watermarks that are in the log already. A
-//!   repeated watermark that lands after a newer one is ignored (see `Dispatcher::apply_watermarks`).
+//!   repeated watermark that lands after a newer one is ignored (see
+//!   `Dispatcher::apply_watermarks`).
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -30,8 +31,9 @@ use crate::{
 
 pub struct Deputy {
     pub ward: LaneId,
-    /// The ward's entries after the truncation point, by index and hash. Some may never have been committed.
-    /// The copy is only in memory: a restarted member pulls it again in order to assemble.
+    /// The ward's entries after the truncation point, by index and hash. Some may never have been
+    /// committed. The copy is only in memory: a restarted member pulls it again in order to
+    /// assemble.
     copy: BTreeMap<(u64, Digest), Part>,
     copy_bytes: usize,
     stand_in: Option<StandIn>,

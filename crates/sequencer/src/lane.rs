@@ -1,8 +1,23 @@
 //! A sequencer's share of its lane: making batches durable, passing their parts to the other lanes,
-//! and telling the epoch log how far it has committed.
+//! and telling the epoch log how far the lane has committed.
 //!
-//! Each member passes every entry to the sequencers in its own zone as soon as it has it. That
-//! spreads the work, gives each zone its own path, and gets the parts there before their epoch.
+//! A lane is a Raft group of three sequencers, one in each zone. Its log holds batches in no global
+//! order. They get their place when the leader reports its *cut*, the last committed entry, and an
+//! epoch covers that cut.
+//!
+//! Every other lane needs a *part* of each entry: the cross-partition transactions, and the local
+//! ones of the partitions that it feeds. Each member passes those parts to the sequencers in its
+//! own zone as soon as it has the entry, committed or not. That spreads the work, gives each zone
+//! its own path, and gets the parts there before their epoch. Entries are chained by hashes, so a
+//! receiver can tell whether the parts that it holds are the ones that the cut names.
+//!
+//! A member that cannot trust its disk may ask the epoch log for a *fence*: an epoch that starts a
+//! new generation of the lane's terms, after which no cut of an older leader counts. That epoch's
+//! cut tells the member exactly what the lane must hold.
+//!
+//! Invariants: a batch is appended at most once. Only committed entries are reported, and within a
+//! term the reported cut never moves back. The log is trimmed only up to the truncation point's
+//! cut.
 
 use std::ops::RangeInclusive;
 
@@ -131,6 +146,7 @@ impl Lane {
         self.report_cut(covered, chain, context);
 
         let trimmable = chain.oldest().cuts[context.lane.index()].entry;
+        // A member that lags may hold a different, uncommitted entry at that index.
         if self.group.log().id_at(trimmable.index) == Some(trimmable) {
             self.group.trim(trimmable.index, context);
         }
@@ -177,6 +193,8 @@ impl Lane {
             "the lane's cut moved back, from {before:?} to {entry:?}"
         );
         let is_new = entry != before;
+        // A cut that is overdue may have gone to a deposed leader, so every member is asked to
+        // forward it.
         if context.is_due(self.resend_cut_at) {
             self.resend_cut_at = now + max_wait / 2;
             context.wake_by(self.resend_cut_at);

@@ -1,9 +1,23 @@
-//! Puts transactions in one durable order and feeds it to the replicas.
+//! Puts transactions in one durable order and feeds that order to the replicas.
 //!
-//! A request enters at the `gateway` and is made durable in a `lane`. The `epochs` log says where
-//! it falls in the order; `assemble` cuts each epoch into slices, and `dispatch` gets them to the
-//! replicas. Lanes and the epoch log are both built on `consensus`. While a whole lane is down,
-//! its `deputy` keeps the logs trimmed.
+//! Replicas execute deterministically, so all that they must agree on is their input. One Raft
+//! group could not carry the input of a large cluster, so the work is split in two. Several
+//! *lanes*, each a Raft group of three sequencers, make batches of requests durable independently
+//! of each other. One small Raft group, the *epoch log*, then records every few milliseconds how
+//! far each lane has got. The order is: epoch by epoch, and within an epoch, what each lane added
+//! since the epoch before.
+//!
+//! A request passes through the modules in this order:
+//!
+//! 1. `gateway` admits it, puts it in a batch, and later gives the caller the answer.
+//! 2. `lane` makes the batch durable and reports the lane's *cut*, its last committed entry.
+//! 3. `epochs` commits an epoch that covers that cut, which fixes the request's position.
+//! 4. `assemble` turns the epoch into *slices*, one for each partition that has work in it.
+//! 5. `dispatch` sends the slices to the replicas, and decides when the logs can be trimmed.
+//!
+//! While a whole lane is down, its `deputy` keeps the logs trimmed. [`recovery`] serves an operator
+//! who must restart a cluster without some of its disks. The timers and limits of all these are in
+//! [`lockstep_model::tuning`].
 //!
 //! Nothing here does I/O. A driver calls any of [`Sequencer::submit`], [`Sequencer::receive`] and
 //! [`Sequencer::synced`], then [`Sequencer::poll`] once, and carries out the [`Effects`].
@@ -34,7 +48,8 @@ pub struct Boot {
     pub epoch_log: StoredLog,
     /// The last [`Sequencer::promised`] of the process before, if the machine still knows.
     pub promised: Promises,
-    /// The operator's word that this disk is not an old copy, so it may vote without recovery peers.
+    /// The operator's word that this disk is not an old copy, so it may vote without recovery
+    /// peers.
     pub trust_disk: bool,
     /// Random, and different at every start.
     pub seed: u64,

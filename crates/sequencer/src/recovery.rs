@@ -1,14 +1,14 @@
 //! The judgement behind `lockstep recover`.
 //!
 //! After a power cut, the members of the epoch log cannot vote until they have heard from enough
-//! recovery peers (see `consensus::recovery_peer`). If a member is gone for good, they wait for ever: a good
-//! disk beside a dead peer looks exactly like an old disk beside the only peer that knew better.
-//! Only an operator can know which it is.
+//! recovery peers (see `consensus::recovery_peer`). If a member is gone for good, they wait for
+//! ever: a good disk beside a dead peer looks exactly like an old disk beside the only peer that
+//! knew better. Only an operator can know which it is.
 //!
 //! [`judge`] checks the operator's word as far as that is possible. Whatever was committed was once
 //! on a majority of its group. So if some node knows of something that was committed, and too few
-//! members could still hold it to make a majority, one of the others has an old disk. The absence of
-//! such a proof proves nothing, and the [`Plan`] says what remains to be assumed.
+//! members could still hold it to make a majority, one of the others has an old disk. The absence
+//! of such a proof proves nothing, and the [`Plan`] says what remains to be assumed.
 //!
 //! Only the epoch log is ever vouched for. Once it works, it tells each lane exactly what that lane
 //! must hold, which is safer than any assumption. The lanes' logs serve here as evidence, because a
@@ -255,8 +255,9 @@ impl Members {
         attendance
     }
 
-    /// Tests a `fact` that a majority once had on disk. A member that is unreachable or has lost its
-    /// data may have been part of that majority. An intact member was, only if it still `holds` it.
+    /// Tests a `fact` that a majority once had on disk. A member that is unreachable or has lost
+    /// its data may have been part of that majority. An intact member was, only if it still `holds`
+    /// it.
     fn check(&self, fact: String, holds: impl Fn(NodeId, LogEvidence) -> bool) -> Option<Proof> {
         let lacking = self.intact().filter(|&(node, log)| !holds(node, log));
         let suspects: Vec<NodeId> = lacking.map(|(node, _)| node).collect();
@@ -327,7 +328,8 @@ mod tests {
         SequencerEvidence { boot: index, lane: log, epoch_log, committed: genesis }
     }
 
-    /// Judges a cluster in which A is at 50, B lags at 40 and C is gone, after a change to the evidence.
+    /// Judges a cluster in which A is at 50, B lags at 40 and C is gone, after a change to the
+    /// evidence.
     fn judge_with(change: impl FnOnce(&mut SequencerEvidence, &mut Evidence)) -> Judgement {
         let (mut a, mut evidence) = (rebooted_at(50), Evidence::default());
         evidence.sequencers.insert(B, rebooted_at(40));

@@ -1,4 +1,15 @@
-//! A sequencer: its parts, and the routing of messages among them.
+//! One sequencer: its parts, and the routing of messages among them.
+//!
+//! The parts are written as if each ran on its own machine. The gateway sends a batch to the lane's
+//! leader by message even when that leader is this sequencer, and the message comes back through a
+//! loopback queue. So there is one code path, and [`Sequencer::poll`] takes *turns* until the queue
+//! is empty. In a turn each part acts once, in the order in which a request passes through them.
+//!
+//! Sequencers also send each other a *status broadcast*, regularly and whenever the news is urgent.
+//! It tells the epoch leader how much of the log may be trimmed, and tells every gateway which
+//! partitions are unhealthy and which tenants are active.
+//!
+//! Invariant: every submission gets exactly one answer, and is pending in the gateway until then.
 
 use std::time::Duration;
 
@@ -328,6 +339,7 @@ impl Sequencer {
         let head = in_touch.then(|| chain.head().epoch);
         dispatcher.feed(chain, assembler.done(), head, context);
         self.router.flush(dispatcher, context);
+        // A new watermark builds on the last one, which may be in any epoch up to the head.
         if head == Some(assembler.done()) {
             dispatcher.release_log(lane, assembler, chain, context);
         }
@@ -379,7 +391,8 @@ impl Sequencer {
         if let Some((cycle, leader)) = self.dispatcher.max_cycle.take().zip(self.chain.leader()) {
             context.send(leader, Order::Cycle(cycle));
         }
-        // Its replicas would take seconds to notice, and what names them would fill the windows.
+        // While assembly is stalled the replicas get no slices, so they look idle and healthy. They
+        // would take seconds to notice, and meanwhile requests for them would fill the windows.
         let health_issues = if self.assembler.is_stalled(context.now) {
             context
                 .topology

@@ -109,7 +109,8 @@ pub struct AdmissionTuning {
 
     /// A window holds what was answered within its *target delay*, which is this many times the
     /// ordering delay. The target must outlast a request's whole way, or work is refused while
-    /// replicas are idle. The ordering delay is the yardstick because no replica's backlog slows it.
+    /// replicas are idle. The ordering delay is the yardstick because no replica's backlog slows
+    /// it.
     pub target_ordering_delays: u32,
     /// The bounds of the shared window's target delay.
     pub min_shared_delay: Duration,
@@ -188,7 +189,8 @@ pub struct DispatchTuning {
     /// A partition that holds back the truncation point by this many replay windows has its slices
     /// copied forward.
     pub copy_forward_after_windows: u64,
-    /// These two pace a copy-forward at about 25 MB/s, so that it does not delay the lane's batches.
+    /// These two pace a copy-forward at about 25 MB/s, so that it does not delay the lane's
+    /// batches.
     pub copy_forward_entry_bytes: usize,
     pub copy_forward_interval: Duration,
 

@@ -1,7 +1,14 @@
 //! Turns each committed epoch into slices for the partitions that this lane feeds.
 //!
-//! The result is a pure function of the log, so the three sequencers of a lane make the same slices
-//! without talking, and a restarted one makes them again.
+//! An epoch names only a cut of each lane. The assembler gathers the entries up to those cuts
+//! (`parts`), puts their batches in order, and gives each partition its *slice*: its own
+//! transactions and its share of the cross-partition ones. For those it finds the ones that concern
+//! this lane (`relevance`), and decides which partition runs each and which partitions lend it rows
+//! (`plan`).
+//!
+//! Invariants: epochs are assembled one after another, except for a skip forward to the truncation
+//! point. The slices are a pure function of the log, so the three sequencers of a lane make the
+//! same slices without talking to each other, and a restarted sequencer makes them again.
 
 mod components;
 mod parts;
@@ -84,8 +91,8 @@ impl Assembler {
         self.done
     }
 
-    /// Whether the copy-forwards and watermarks that replace the skipped epochs have all been assembled. They
-    /// were ordered before the epoch that moved the truncation point past those epochs.
+    /// Whether the copy-forwards and watermarks that replace the skipped epochs have all been
+    /// assembled. They were ordered before the epoch that moved the truncation point past those.
     pub fn has_recovered_skipped(&self, chain: &Chain) -> bool {
         chain.get(self.done).is_some_and(|record| record.truncation_point >= self.skipped_to)
     }
@@ -98,7 +105,7 @@ impl Assembler {
         self.parts[lane.index()].receive(from, parts);
     }
 
-    /// Skips to the truncation point if that has passed the last epoch assembled, and says whether it did.
+    /// Skips to the truncation point if that is past the last epoch assembled. Says whether it was.
     pub fn skip_trimmed(&mut self, chain: &Chain, context: &mut Context) -> bool {
         let oldest = chain.oldest();
         let skips = self.done < oldest.epoch;

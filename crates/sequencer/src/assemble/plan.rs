@@ -147,8 +147,8 @@ fn choose_hosts(txns: &[CrossPartition], units: &[Unit], uses: &[Uses]) -> Vec<P
     hosts.collect()
 }
 
-/// A unit with several users is a loan of its own to each host, unless one of them is wide. The rest
-/// of what a transaction needs from one partition travels together.
+/// A unit with several users is a loan of its own to each host, unless one of them is wide. The
+/// rest of what a transaction needs from one partition travels together.
 fn arrange_loans(
     txns: &[CrossPartition],
     units: &[Unit],

@@ -1,9 +1,9 @@
 //! Which of an epoch's cross-partition transactions a lane has to plan.
 //!
 //! If every lane planned them all, that work would grow with the square of the cluster. But a
-//! transaction's plan depends only on its *component*, those that a chain of shared tags or request ids
-//! links it to, and concerns only the partitions that they name. Finding the components takes a hash of
-//! each tag, and no key is copied. Two hashes that collide only make a component larger.
+//! transaction's plan depends only on its *component*, those that a chain of shared tags or request
+//! ids links it to, and concerns only the partitions that they name. Finding the components takes a
+//! hash of each tag, and no key is copied. Two hashes that collide only make a component larger.
 
 use lockstep_model::{
     HashMap, LaneId, Slot, Topology, codec, message::fingerprint, tag_of, txn::Outline,
@@ -11,8 +11,8 @@ use lockstep_model::{
 
 use super::{components::Components, plan::CrossPartition};
 
-/// Of the encoded `txns`, those that run everywhere, and those whose component names a partition that
-/// `lane` feeds.
+/// Of the encoded `txns`, those that run everywhere, and those whose component names a partition
+/// that `lane` feeds.
 pub fn sift(txns: &[&[u8]], lane: LaneId, topology: Topology) -> Vec<CrossPartition> {
     let mut first_users = HashMap::with_capacity_and_hasher(3 * txns.len(), Default::default());
     let mut components = Components::new(txns.len());

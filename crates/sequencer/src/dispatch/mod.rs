@@ -1,5 +1,18 @@
-//! The partitions that this lane feeds: their slices, their replicas' subscriptions, the row sets
-//! between them, and how much of the log they still need.
+//! The partitions that this lane feeds: getting their slices to their replicas, and working out how
+//! much of the log they still need.
+//!
+//! Assembled slices wait in a buffer for each partition (`slice_buffer`). Each replica subscribes
+//! to one of the lane's sequencers and reads that buffer at its own pace (`subscriber`). The rows
+//! that partitions lend each other travel through the same sequencers (`router`).
+//!
+//! The logs can be trimmed only behind what every partition has *released*. A partition releases an
+//! epoch in one of two ways. Usually its replicas have checkpointed past the epoch, and the lane's
+//! leader writes a *watermark* that says so (`watermarks`). If the partition is down, the leader
+//! instead writes its slices again at the head of the log, which is called a *copy-forward*.
+//!
+//! Invariants: epochs are taken in without gaps, except for a skip to the truncation point. A
+//! watermark never moves back. A watermark or copy-forward releases nothing until an epoch covers
+//! it.
 
 mod router;
 mod slice_buffer;
@@ -90,7 +103,8 @@ impl Dispatcher {
         context.wake_by(context.now);
     }
 
-    /// Writes the watermarks and copy-forwards that let the log be trimmed, if this sequencer leads.
+    /// Writes the watermarks and copy-forwards that let the log be trimmed, if this sequencer
+    /// leads.
     pub fn release_log(
         &mut self,
         lane: &mut Lane,
@@ -150,10 +164,12 @@ impl Dispatcher {
         }
     }
 
-    /// Writes new watermarks to the log, if this sequencer leads. It must have assembled every epoch, up
-    /// to the lane's entry `covered`: each watermark rests on the one before, so none may be unknown.
+    /// Writes new watermarks to the log, if this sequencer leads. It must have assembled every
+    /// epoch up to the lane's entry `covered`, because each watermark rests on the one before.
     fn propose_watermarks(&mut self, lane: &mut Lane, covered: EntryId, context: &mut Context) {
         let (term, (last, next)) = (lane.group.term(), self.proposed_watermarks);
+        // Once epochs cover an entry of this term, they cover all that earlier leaders wrote. They
+        // must also cover this leader's own last watermarks.
         let knows_all = covered.term == term && (last.term != term || last.index <= covered.index);
         if !lane.group.is_leader()
             || !knows_all
@@ -185,8 +201,8 @@ impl Dispatcher {
         context: &mut Context,
     ) {
         for (partition, watermark) in watermarks {
-            // A deputy repeats the watermarks that it knows, and its ward may have written newer ones
-            // meanwhile. The newer ones must stay in force, and must stay in the log.
+            // A deputy repeats the watermarks that it knows, and its ward may have written newer
+            // ones meanwhile. The newer ones must stay in force, and must stay in the log.
             if !watermark.includes(&self.watermarks[partition.index()]) {
                 context.counters.count(Event::StaleWatermarkIgnored);
                 continue;
@@ -199,8 +215,8 @@ impl Dispatcher {
         }
     }
 
-    /// The epoch up to which this lane's partitions can do without the log. The newest watermarks stay in
-    /// it, for a sequencer that restarts.
+    /// The epoch up to which this lane's partitions can do without the log. The newest watermarks
+    /// stay in the log, for a sequencer that restarts.
     pub fn releasable(&self, assembled: Epoch) -> Epoch {
         let partitions = self.partitions.iter();
         let released = partitions.map(|(&id, fed)| self.released_by(id).min(fed.marked_in.back(1)));
@@ -258,8 +274,9 @@ impl Dispatcher {
         }
     }
 
-    /// Writes the next entry of a copy-forward, if this sequencer leads and a partition needs one. No
-    /// earlier copy-forward may be missing from the slice buffer: see `Assembler::has_recovered_skipped`.
+    /// Writes the next entry of a copy-forward, if this sequencer leads and a partition needs one.
+    /// No earlier copy-forward may be missing from the slice buffer: see
+    /// `Assembler::has_recovered_skipped`.
     fn copy_forward(&mut self, lane: &mut Lane, assembled: Epoch, context: &mut Context) {
         let term = lane.group.term();
         let released = self.pass.as_ref().map(|pass| self.released_by(pass.partition));
@@ -337,7 +354,8 @@ mod tests {
         dispatcher.apply_watermarks(Epoch(30), watermark(5), &mut context);
         assert_eq!(dispatcher.releasable(Epoch(60)), Epoch(10));
 
-        // A copy-forward frees the log up to epoch 50, but a restart still needs the watermark in epoch 20.
+        // A copy-forward frees the log up to epoch 50, but a restart still needs the watermark in
+        // epoch 20.
         let copy_forward = [1, 2].map(|epoch| (DEPUTY, copy_forward_entry(epoch)));
         dispatcher.buffer(Vec::new(), copy_forward.into(), &mut context);
         assert_eq!(dispatcher.releasable(Epoch(60)), Epoch(19));

@@ -1,9 +1,9 @@
 //! Carries loans and returns between partitions, so that a replica talks to one sequencer and not
 //! to 200 peers.
 //!
-//! Each row set goes to all three sequencers that feed its receiver, and each of those passes on the
-//! first copy that it gets. So the fastest replica of the sender serves all of the receiver's, and
-//! the later copies are only compared with it.
+//! Each row set goes to all three sequencers that feed its receiver, and each of those passes on
+//! the first copy that it gets. So the fastest replica of the sender serves all of the receiver's,
+//! and the later copies are only compared with it.
 //!
 //! Messages cost more than bytes, so while there is traffic, what arrives is gathered and passed on
 //! at a pace that falls with the number of peers. Execution results go the same way.
@@ -34,7 +34,8 @@ pub struct Router {
 /// What has been passed on for one loan.
 #[derive(Default)]
 struct Seen {
-    /// The receiver and the fingerprint of the loan and of its return, in the order in which they came.
+    /// The receiver and the fingerprint of the loan and of its return, in the order in which they
+    /// came.
     row_sets: [Option<(PartitionId, u32)>; 2],
     renewal: bool,
 }

@@ -1,9 +1,14 @@
 //! The slices that one partition may still ask for.
 //!
-//! After a restart they are assembled again from the log, so the log must be kept for as long as
-//! they are. A partition that is down would therefore fill every lane's disk. But little is ordered
-//! for it while it is down, so its lane *copy-forwards* its slices: writes them at the head of the log,
-//! again and again, letting the rest be trimmed. If the lane itself is down, its deputy does that.
+//! The buffer is only in memory. After a restart the slices are assembled again from the log, so
+//! the log must be kept for as long as they are. A partition that is down would therefore fill
+//! every lane's disk. But little is ordered for a partition while it is down, so its lane *copies
+//! forward* its slices: it writes them again at the head of the log, which lets the rest be
+//! trimmed. One such copy is a *pass*, and may take several entries. If the lane itself is down,
+//! its deputy writes it.
+//!
+//! Invariants: the buffer holds every assembled slice after its `base`, in the order of their
+//! epochs. A pass counts only once all its entries have been assembled.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -83,7 +88,8 @@ impl SliceBuffer {
         }
     }
 
-    /// Takes in an assembled entry of a copy-forward. The last one fills in what a restart has lost.
+    /// Takes in an assembled entry of a copy-forward. The last one fills in what a restart has
+    /// lost.
     pub fn unstash(&mut self, writer: LaneId, entry: CopyForward, context: &mut Context) {
         let is_last = entry.last;
         if entry.first {

@@ -1,5 +1,14 @@
-//! One replica's subscription: where it has got to, and how much it may have outstanding. A slow
-//! replica fills its own window and holds up nobody else.
+//! One replica's subscription: where the replica has got to, and how much it may have outstanding.
+//!
+//! Slices are pushed as soon as they are assembled, up to a window of bytes that the replica has
+//! not admitted yet. A slow replica fills its own window and holds up nobody else. Nothing is
+//! resent from here: a replica that finds a gap asks to rewind, which starts a new subscription.
+//!
+//! A partition has no slice for an epoch in which it has no work. So each message states the range
+//! of epochs that it accounts for, and an idle partition still gets a message at each heartbeat.
+//!
+//! Invariant: within a subscription, slices go out in the order of their epochs, and each only
+//! once.
 
 use std::collections::VecDeque;
 
@@ -105,7 +114,8 @@ impl Subscriber {
             if slices.is_empty() && !context.is_due(self.next_heartbeat) {
                 return;
             }
-            // Epochs behind the truncation point, which only a copy-forward holds, have no hash to check.
+            // A replica that has followed another history must not be fed. Epochs behind the
+            // truncation point, which only a copy-forward holds, have no hash to check.
             let known = chain
                 .stamp_of(self.received.epoch)
                 .filter(|_| self.received.hash != Digest::default());

@@ -1,10 +1,13 @@
 //! How much history a partition can do without, judged from its replicas' checkpoints.
 //!
-//! The watermark never passes what a majority has stored, so losing one replica leaves a sibling that
-//! can replay. It also waits for the third replica, but only so far: a dead one pins nothing.
+//! A *watermark* names the epochs that a partition will never replay. It never passes what a
+//! majority of the replicas has stored, so losing one replica leaves a sibling that can replay. It
+//! also waits for the third replica, but only for one replay window, so a dead replica does not pin
+//! the log.
 //!
-//! That holds only if each watermark is judged against the one before, so watermarks go through the lane's log
-//! and take effect with their epoch. Dispatchers that judged apart could each rely on a different pair.
+//! That holds only if each watermark is judged against the one before. Sequencers that judged apart
+//! could each rely on a different pair of replicas. So watermarks go through the lane's log, and
+//! take effect with their epoch.
 
 use lockstep_model::{Epoch, Time, Zone, message::Watermark, tuning::DispatchTuning};
 
@@ -38,8 +41,8 @@ impl Reports {
         self.latest[zone.index()] = Some(Report { watermark, durable, at: now, fetch_began });
     }
 
-    /// The watermark that the reports allow, if any. A checkpoint counts towards the majority only if it
-    /// includes the `current` watermark: one that lacks a dropped row set can never be replayed.
+    /// The watermark that the reports allow, if any. A checkpoint counts towards the majority only
+    /// if it includes the `current` watermark: one that lacks a dropped row set cannot be replayed.
     pub fn watermark(&self, current: &Watermark, context: &Context) -> Option<Watermark> {
         let (now, tuning) = (context.now, &context.tuning.sequencer.dispatch);
         let counts = |report: &Report| report.durable && report.watermark.includes(current);
@@ -47,6 +50,8 @@ impl Reports {
         reports.sort_by_key(|report| std::cmp::Reverse((counts(report), report.watermark.through)));
         let majority = reports.get(1).filter(|second| counts(second))?.watermark.through;
 
+        // The third replica is waited for within the replay window. While it fetches state it is
+        // waited for beyond that, or it would be stranded again as soon as it had finished.
         let min = majority.back(context.settings.replay_epochs);
         let through = match reports.get(2) {
             Some(third) if third.is_recovering(now, tuning) => {

@@ -1,7 +1,13 @@
 //! A member of the epoch log. As its leader, it decides what each epoch holds.
 //!
-//! An epoch takes from each lane what that lane has already committed, so a silent lane adds nothing
-//! and delays nobody. The leader keeps no other state, which is what makes its takeover quick.
+//! If an epoch had to hear from every lane, the slowest lane would set everyone's latency. Instead
+//! an epoch takes from each lane what that lane has already committed, so a silent lane adds
+//! nothing and delays nobody. The leader needs no state but the last record, which makes a takeover
+//! quick.
+//!
+//! Invariants: an epoch is announced only once it is committed. From one epoch to the next, log
+//! time, the cuts and the truncation point never move back (see [`EpochRecord::follows`]). The
+//! truncation point never passes what some lane still needs.
 
 use std::time::Duration;
 
@@ -132,6 +138,7 @@ impl EpochMember {
     fn cut(&mut self, leader_state: &mut LeaderState, context: &mut Context) {
         let (now, last, tuning) =
             (context.now, &leader_state.last, context.tuning.sequencer.ordering);
+        // A cut from before a lane's fence may name entries that the lane has since discarded.
         let moves = |lane: usize| {
             let (cut, old) = (self.cuts[lane].entry, last.cuts[lane].entry);
             generation_of(cut.term) == last.generations[lane] && cut.index > old.index
@@ -145,6 +152,7 @@ impl EpochMember {
         } else {
             context.settings.idle_epoch_interval()
         };
+        // A new leader cuts its first epoch whatever the backlog, most of which it has inherited.
         let uncommitted = self.group.log().last().index - leader_state.announced;
         if !context.is_due(leader_state.cut_at + interval)
             || (uncommitted >= tuning.max_uncommitted_epochs
@@ -153,6 +161,8 @@ impl EpochMember {
             return;
         }
 
+        // Log time advances by what has elapsed here, so leaders' clocks need not agree. It counts
+        // whole milliseconds, and the remainder stays in `clock` for the next epoch.
         let elapsed = Duration::from_millis((now - leader_state.clock).as_millis() as u64);
         let releasable = self.releasable.iter().copied().min().expect("there is a lane");
         let mut record = EpochRecord {

@@ -1,21 +1,50 @@
 //! Which requests may enter the log now.
 //!
-//! Once ordered, a transaction must run, so this is the only place that can protect the cluster.
-//! Each copy of a request is given an [`Allowance`], which bounds its work, and is charged for it in
-//! units of weight. It then needs room in each of these:
+//! Once ordered, a transaction must run, so admission is the only place that can protect the
+//! cluster. Overload has to wait here, where it can be refused. Further on it would be taken for a
+//! failure and be sent again.
 //!
-//! - its tenant's share (see `tenants`), so that one caller cannot make another wait;
-//! - for a light request, the windows of its keys, its partitions and its connection, so that a flood
-//!   fills only its own, and the window that all share, so that overload waits here, where it can be
-//!   refused, and not further on, where it would be taken for a failure and sent again;
-//! - its tenant's quotas of the memory that stays filled after it has run.
+//! Each copy of a request is given an [`Allowance`], which bounds its work, and is *charged* for
+//! that in units of *weight*: one unit is about what a small transaction costs. A *window* bounds
+//! the weight in flight. A request needs only that the window is not full yet, so no request is too
+//! large ever to be admitted. By weight, a request is light, heavy or huge (see [`Class`]).
 //!
-//! What names a partition that is down, or a key that is stuck behind one, stays out too, because
-//! once in it would hold its other keys. An administrator's requests on the catalog need none of
-//! this, and have a window of their own: they are how an operator ends an overload.
+//! # When a request is throttled
 //!
-//! Invariant: a charge is held until its copy's execution result has come or the copy is given up for lost,
-//! whether or not the caller is still waiting.
+//! The first of these that holds is the request's [`ThrottleReason`]. Heavy and huge requests skip
+//! 3, 6 and 7.
+//!
+//! 1. `NoLeader`: no lane has a known leader, or no epochs are arriving.
+//! 2. `LogFull`: this lane's log is full. Or it is half full, other tenants are active, and the
+//!    request's tenant has used its quota of the log.
+//! 3. `HotKey`: the window of a key that the request writes is full.
+//! 4. One of the request's partitions has a health issue (see `health`) that concerns the request.
+//!    Once in the log, the request would hold its other keys while it waited.
+//!    - `Unavailable`: the partition is down or far behind.
+//!    - `Stuck`: one of the request's tags is waiting for another partition.
+//!    - `SentLogFull`: it has buffered too many rows for another of the request's partitions.
+//!    - `OverQuota`: the tenant has used its quota of the records or loans that the request adds
+//!      to.
+//! 5. `PartitionShare` if light, or else `Share`: the tenant has its share in flight, is resting
+//!    after a very large request, or must wait for this sequencer's turn (see `tenants`).
+//! 6. `BusyPartition`: the window of one of the request's partitions is full.
+//! 7. `BusyClient`: the request's connection holds too much of the window that all share, compared
+//!    with the room that is left. When that window is full, this holds for every connection.
+//!
+//! A tenant that competes with others and has less than its floor in flight also skips 6 and 7,
+//! because the others may have filled those windows.
+//!
+//! An administrator's requests on the catalog are how an operator ends an overload, so only 1, 4
+//! and a window of their own (`BusyCatalog`) apply. A change to the catalog goes to every
+//! partition, and is throttled as `Unavailable` only once too many have piled up for a partition
+//! that is down.
+//!
+//! Throttling only delays a request. [The gateway](super) says when a delay becomes a refusal.
+//!
+//! # Invariant
+//!
+//! A charge is held until its copy's execution result has come or the copy is presumed lost,
+//! whether or not the caller is still waiting. It is then given back exactly once.
 
 use std::time::Duration;
 
@@ -35,7 +64,7 @@ use super::{
 };
 use crate::context::Context;
 
-/// About what a copied forward slice takes besides its transactions.
+/// About what a slice in a copy-forward takes besides its transactions.
 const SLICE_OVERHEAD_BYTES: usize = 64;
 const SKETCH_WIDTH: usize = 4096;
 
@@ -50,9 +79,10 @@ pub struct Admission {
     clients: HashMap<u64, u32>,
     shared: Limiter,
     catalog: Limiter,
-    /// Of the deploys admitted since every partition was last available. Each stays in the log until
-    /// the partitions that are down have come back for it.
-    /// Remedies are counted apart, second.
+    /// The size of the catalog changes admitted since every partition was last available. Each
+    /// stays in the log until the partitions that are down have come back for it. The first count
+    /// is of deploys and the second of remedies, such as roll-backs, so that deploys cannot shut
+    /// those out.
     undelivered_bytes: [usize; 2],
     max_undelivered_bytes: usize,
     pub tenants: Tenants,
@@ -71,7 +101,7 @@ pub struct Charge {
     since: Time,
 }
 
-/// What stands in a request's way. Requests with the same throttle reason share a bounded place to wait.
+/// What keeps a request out of the log. The module's introduction defines each reason.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum ThrottleReason {
     Unavailable(PartitionId),
@@ -186,7 +216,8 @@ impl Admission {
         let over_share = account.busy_partition(&submission.partitions, now);
         let is_within_floor = account.is_within_floor(&submission.partitions);
 
-        // First, or a flood would also fill the queue of whatever else holds it up for a moment.
+        // Hot keys are tested first. Otherwise a flood on one key would also fill the queue of any
+        // other reason that held for a moment, and get innocent requests refused.
         let load_of = |key| (0..2).map(|row| self.keys[cell(key, row)][row]).min();
         if let Some(&key) =
             submission.written.iter().find(|&&key| load_of(key) >= Some(self.key_window))
@@ -215,7 +246,8 @@ impl Admission {
         .then_some(ThrottleReason::BusyClient(connection))
     }
 
-    /// Whether the lane's log has no room for this request. A tenant that fills it is stopped first.
+    /// Whether the lane's log has no room for this request. A tenant that fills it is stopped
+    /// first.
     #[inline]
     pub fn log_is_full(&self, submission: &Submission, outlook: &Outlook, room: usize) -> bool {
         let is_greedy = |it: &Account| {
@@ -258,10 +290,10 @@ impl Admission {
     /// Raises an admissible copy's allowance to the full one, if its tenant has room for that.
     ///
     /// Only a copy that cannot pass its allowance can be reported as *saved*, and never has to run
-    /// again. So each tenant may have one such copy in flight *on credit*, without being charged for
-    /// it unless it proves heavy. That covers every request of a caller who sends one at a time.
-    /// Beyond that, a caller who asks to hear *saved* is charged for a huge request while it can be,
-    /// and is otherwise given the outcome instead.
+    /// again. So each tenant may have one such copy in flight *on credit*, without being charged
+    /// for it unless it proves heavy. That covers every request of a caller who sends one at a
+    /// time. Beyond that, a caller who asks to hear *saved* is charged for a huge request while it
+    /// can be, and is otherwise given the outcome instead.
     #[inline]
     pub fn raise_if_free(&mut self, submission: &Submission, charge: &mut Charge) {
         if charge.allowance == Allowance::FULL {
@@ -284,7 +316,7 @@ impl Admission {
     pub fn enter(&mut self, submission: &Submission, charge: &Charge) {
         if submission.is_urgent {
             if submission.partitions.is_empty() {
-                // Each partition that is down has its own copy-forward, and a dead lane has many of them.
+                // The change is copied forward once for each partition that is down.
                 let down = self.topology.all_partitions().filter(|&it| self.is_down(it)).count();
                 self.undelivered_bytes[usize::from(submission.is_remedy)] +=
                     down * (submission.encoded.len() + SLICE_OVERHEAD_BYTES);
@@ -326,7 +358,8 @@ impl Admission {
     }
 
     /// To be called when no request holds a charge. A charge that had leaked would narrow a window
-    /// until the process restarts, and would show only as requests that are throttled for no reason.
+    /// until the process restarts, and would show only as requests that are throttled for no
+    /// reason.
     pub fn assert_drained(&self) {
         assert_eq!(self.shared.in_flight(), 0, "the shared window has leaked");
         assert_eq!(self.catalog.in_flight(), 0, "the catalog's window has leaked");
@@ -351,7 +384,8 @@ impl Admission {
             .clamp(tuning.min_shared_delay, tuning.max_shared_delay);
         let elapsed = now - std::mem::replace(&mut self.faded, now);
         self.shared.fade(kept_after(elapsed, wait));
-        // A flood also slows the ordering, so by the usual delay it would widen its own window.
+        // A flood also slows the ordering, so if a tenant's target followed the usual delay, the
+        // flood would widen its own window. The least delay is not affected.
         let target_delay = (tuning.target_ordering_delays * delay.min)
             .clamp(tuning.min_tenant_delay, tuning.max_tenant_delay);
         self.tenants.fade(elapsed, target_delay, truncation_point, now);
@@ -435,11 +469,11 @@ impl ThrottleReason {
         }
     }
 
-    /// How long a request waits for it to clear: long enough to sit out a failover, or a rest.
+    /// How long a request waits for this reason to clear: enough to sit out a failover or a rest.
     pub fn max_wait(self, tuning: &AdmissionTuning) -> Duration {
         match self {
             ThrottleReason::NoLeader => tuning.max_leader_wait,
-            // One who sends huge requests one after another is slowed down, and never refused.
+            // A caller who sends huge requests one at a time is slowed down, and never refused.
             ThrottleReason::Share(Class::Huge) => tuning.max_rest + tuning.max_throttle_wait,
             _ => tuning.max_throttle_wait,
         }

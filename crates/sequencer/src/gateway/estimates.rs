@@ -1,8 +1,8 @@
 //! What a tenant's requests are likely to cost, by procedure, from what replicas have reported.
 //!
 //! An estimate decides a request's first [`Allowance`]. One that is too low costs that request
-//! another trip through the log, and one that is too high takes room in its sender's window. Neither
-//! can hurt another tenant, so a small table without collision handling will do.
+//! another trip through the log, and one that is too high takes room in its sender's window.
+//! Neither can hurt another tenant, so a small table without collision handling will do.
 
 use lockstep_model::Allowance;
 

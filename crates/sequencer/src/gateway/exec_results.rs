@@ -1,5 +1,16 @@
-//! What comes back for a batch: first the epoch that covers it, which makes its requests *saved*,
-//! and then three copies of each execution result. The first is acted on, and the others are compared with it.
+//! What comes back for a batch, and what the gateway makes of it.
+//!
+//! First comes the epoch that covers the batch. A request in it is then durable and ordered, and is
+//! *saved* if its copy is sure to run to an outcome. Then each of three replicas sends an execution
+//! result. The gateway acts on the first, so the fastest replica sets the latency, and compares the
+//! others with it to detect replicas that have diverged.
+//!
+//! A result is either an outcome or word that the copy did nothing: it ran too late, needed a
+//! larger allowance, or needed other keys. Such a copy is no longer live, and the request is sent
+//! again.
+//!
+//! Invariant: results may come for several copies of a request, in any order. An outcome from any
+//! copy answers the request, but only the latest copy's result can cause another copy to be sent.
 
 use lockstep_model::{
     Allowance, Epoch, Event, ExecResult, Position,
@@ -98,6 +109,7 @@ impl Gateway {
             ExecResult::OverAllowance => self.admission.learn(&request.submission, raised),
             _ => {}
         }
+        // An earlier copy's charge ended when its batch was written off.
         if let Some(charge) = request.charge.take_if(|_| is_latest_copy) {
             self.admission.leave(
                 &request.submission,

@@ -1,10 +1,10 @@
 //! What a gateway knows about the health of each partition.
 //!
-//! Only the three sequencers that feed a partition can see its replicas. They list its health issues in
-//! their status broadcasts, and the partition is as healthy as the best of their recent reports says. If none
-//! of the three has reported recently, nobody is known to be feeding the partition, so it counts as
-//! unavailable. Otherwise a dead lane would look like a healthy one, and requests for its
-//! partitions would enter the log and hold keys on other partitions.
+//! Only the three sequencers that feed a partition can see its replicas. They list its health
+//! issues in their status broadcasts, and the partition is as healthy as the best recent report
+//! says. If none of the three has reported recently, nobody is known to be feeding the partition,
+//! so it counts as unavailable. Otherwise a dead lane would look like a healthy one, and requests
+//! for its partitions would enter the log and hold keys on other partitions.
 //!
 //! A report ages only while this sequencer is running. After a pause, the silence was its own.
 
@@ -33,7 +33,8 @@ struct Report {
 }
 
 impl Health {
-    /// Nothing is judged until the first status broadcast, which is the sequencer's own, in its first turn.
+    /// Nothing is judged until the first status broadcast, which is the sequencer's own, in its
+    /// first turn.
     pub fn new(topology: Topology, report_lifetime: Duration) -> Health {
         Health {
             topology,
@@ -62,10 +63,12 @@ impl Health {
         self.judge_all();
     }
 
-    /// Lets time pass, so that a report stops counting when it expires and not at the next status broadcast.
+    /// Lets time pass, so that a report stops counting when it expires and not at the next status
+    /// broadcast.
     #[inline]
     pub fn age(&mut self, now: Time) {
-        // A running sequencer hears its own status broadcast in every interval, so a long gap was a pause.
+        // A running sequencer hears its own status broadcast in every interval, so a long gap was a
+        // pause.
         let gap = now - std::mem::replace(&mut self.aged_at, now);
         if gap < self.report_lifetime {
             self.listened += gap;

@@ -3,12 +3,12 @@
 //! No fixed limit is right, since capacity differs a hundredfold between clusters and is not known.
 //! So a limiter's window is a floor plus what was answered in a recent stretch of time, its *target
 //! delay*. By Little's law, a sender whose requests take less than the target delay sees its window
-//! grow without bound, and one whose requests take longer is held to about the floor's worth of work
-//! in the queue. Senders with equal floors therefore get equal shares of a busy partition, without
-//! knowing of each other. FAST TCP shares a link in the same way.
+//! grow without bound, and one whose requests take longer is held to about the floor's worth of
+//! work in the queue. Senders with equal floors therefore get equal shares of a busy partition,
+//! without knowing of each other. FAST TCP shares a link in the same way.
 //!
-//! A single request can be larger than the whole window. Its sender then *rests* once it is answered,
-//! for so long that its work in flight is the window on average.
+//! A single request can be larger than the whole window. Its sender then *rests* once it is
+//! answered, for so long that its work in flight is the window on average.
 //!
 //! Work is counted in units of *weight*, one of which is about what a trade costs.
 
@@ -57,8 +57,8 @@ impl Limiter {
         self.in_flight += weight;
     }
 
-    /// Only the work that was `done` widens the window. Otherwise a sender could widen it with cheap
-    /// requests that were charged too much, and then fill it with expensive ones.
+    /// Only the work that was `done` widens the window. Otherwise a sender could widen it with
+    /// cheap requests that were charged too much, and then fill it with expensive ones.
     #[inline]
     pub fn leave(&mut self, weight: u32, done: u32) {
         self.in_flight = self.in_flight.checked_sub(weight).expect("only what has entered leaves");

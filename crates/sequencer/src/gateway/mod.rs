@@ -1,10 +1,43 @@
-//! The callers' side of a sequencer: a request's way from submission to its one answer.
+//! The callers' side of a sequencer: a request's way from its submission to its one answer.
 //!
-//! A request waits for admission, goes to a lane in a batch, and is answered by the first execution result
-//! from any replica. If the batch seems lost, the request goes round again, perhaps to another lane.
+//! A request that is in the log must run, however overloaded the cluster is, and a batch that seems
+//! lost may still turn up. So the gateway decides what enters the log, and tracks every *copy* of a
+//! request that it has sent there, in order to know what it can truthfully tell the caller.
 //!
-//! Invariant: a request is refused only while no copy of it is unaccounted for. Once one might be in
-//! the log, the worst that it can be told is "unknown".
+//! A request that does not declare its keys first looks for them (`recon`). It then waits for the
+//! next round of admission (`admission`), goes to a lane in a batch (`proposals`), and is answered
+//! by the first execution result from any replica (`exec_results`). If the batch seems lost, the
+//! request goes through admission again and another copy is sent, perhaps to another lane.
+//!
+//! # When a request is throttled
+//!
+//! A request is *throttled* when admission finds a [`ThrottleReason`] for it; `admission` lists
+//! them. The request then waits in that reason's queue, holding no lock, and the caller sees only a
+//! delay.
+//!
+//! # When a request is refused
+//!
+//! *Refused* promises that the request has had no effect and never will. A request is refused:
+//!
+//! - On arrival, if the sequencer is draining (`Draining`), if the request's flow has its share of
+//!   the memory for pending requests (`Overloaded`), or if the request may already have waited for
+//!   longer than a copy may live (`Late`).
+//! - When it would be throttled and that queue is full. The queue for a missing leader has no bound
+//!   but the memory for pending requests.
+//! - When it is still throttled after [`ThrottleReason::max_wait`], by default 400 ms for most
+//!   reasons. In this case and the one before, [`ThrottleReason::refusal`] says what it is told.
+//! - When its own timeout or its copies' deadline passes before it is admitted. It is told its
+//!   throttle reason if it has one, and otherwise `Late` or `Stale`.
+//! - When a run has changed nothing and shown that another is pointless: the id belongs to another
+//!   request (`IdReused`), or the keys have changed under it too often (`Stale`).
+//!
+//! # Invariants
+//!
+//! - A request is refused only while it has no *live* copy, that is, none that has run or may yet
+//!   run. A request with a live copy waits until its timeout, and is then told `Saved` if that is
+//!   known and `Unknown` if not.
+//! - A request is answered exactly once, at the latest when its timeout has passed.
+//! - When no request is pending, every window is empty.
 
 mod admission;
 mod arrival;
@@ -143,7 +176,8 @@ impl Gateway {
         if life_left.is_zero() || deadline < log_time {
             return reply(submission_id, Answer::Refused(Refusal::Late), context);
         }
-        // A flood is mostly refused, so that is made cheap.
+        // Most of a flood is refused, so a request whose queue is full is turned away here, before
+        // it costs a slot and a round of admission.
         if !self.throttle_queue.is_empty()
             && !submission.runs_anywhere
             && let Some(throttle_reason) = self.admission.throttle_reason(&submission, &charge)
@@ -225,7 +259,7 @@ impl Gateway {
         self.admission.turns.log_time = outlook.log_time.unwrap_or_default();
         let mut builder = Builder::default();
         for queue in self.throttle_queue.queues() {
-            // While the first in a queue is held up by the same thing, so are those behind it.
+            // While the head of a queue is still held up by that queue's reason, so is the rest.
             while let Some(handle) = self.throttle_queue.first(queue) {
                 let held_by = self.consider(handle, lane, outlook, &mut builder, context);
                 if held_by.is_some_and(|it| it.is_like(queue)) {
@@ -272,8 +306,10 @@ impl Gateway {
             }
             Some(_) => self.admission.throttle_reason(submission, &charge),
         };
+        // A copy sent after the deadline would only expire in the log.
         let mut gives_up = outlook.log_time > Some(request.deadline);
         if let Some(throttle_reason) = throttle_reason {
+            // The wait counts from the first reason, so that alternating reasons cannot prolong it.
             let since = blocked.map_or(context.now, |(_, since)| since);
             request.stage = Stage::Waiting(Some((throttle_reason, since)));
             if request.live_copies == 0
@@ -365,6 +401,7 @@ impl Gateway {
         });
         for slot in late.map(|(slot, _)| slot).collect::<Vec<_>>() {
             let request = &mut self.requests[slot];
+            // Examining every request is slow, so timeouts within one sweep end together.
             if now + sweep_interval <= request.expires {
                 self.next_expiry = self.next_expiry.min(request.expires);
                 if slow_recon_query(request) {
@@ -374,8 +411,8 @@ impl Gateway {
             }
             let answer = request.last_answer();
             match request.submission_id.take_if(|_| request.charge.is_some()) {
-                // Its copy or its reconnaissance query runs all the same. If its charge ended now, a caller could fill the
-                // log with work by giving each request a millisecond.
+                // The request's copy or reconnaissance query runs all the same. If the charge ended
+                // now, a caller could flood the log by giving each request a timeout of 1 ms.
                 Some(submission_id) => {
                     request.expires = now + forget_after;
                     reply(submission_id, answer, context);
@@ -385,7 +422,8 @@ impl Gateway {
         }
     }
 
-    /// Sends out a reconnaissance query if the request discovers its keys, and if that can be admitted at once.
+    /// Sends out a reconnaissance query, if the request discovers its keys and the query can be
+    /// admitted at once. Otherwise the request waits for admission with the keys that it has.
     #[inline]
     fn start_recon_or_enqueue(&mut self, slot: usize, context: &mut Context) {
         let request = &mut self.requests[slot];

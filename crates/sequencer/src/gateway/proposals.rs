@@ -1,4 +1,17 @@
 //! Batches that this sequencer has proposed, until their execution results are in.
+//!
+//! A lane's leader does not acknowledge a batch. The gateway learns of success when an epoch covers
+//! the batch, and has to infer failure: the lane has moved on to a later term, or epochs keep
+//! coming without the batch, or the execution results do not come. The batch is then *written off*,
+//! and its unanswered requests go through admission again. The timeouts double with each retry, so
+//! that an overloaded lane is not sent ever more copies.
+//!
+//! Writing off is only a guess, and is safe when wrong: a second copy of a write finds the
+//! idempotency record of the first. A batch that is written off is remembered for a while, because
+//! its results are as good as any other copy's.
+//!
+//! Invariant: batch numbers only rise within one life of the process. A lane relies on that to drop
+//! a batch that the network has repeated.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -204,8 +217,8 @@ impl Proposals {
         self.by_number.get_mut(&number)
     }
 
-    /// The unanswered requests of batches that seem to be lost, each with its batch's number. Such a
-    /// batch may still turn up, which the request's record makes harmless.
+    /// The unanswered requests of batches that seem to be lost, each with its batch's number. Such
+    /// a batch may still turn up, which the request's record makes harmless.
     pub fn write_off(&mut self, outlook: &Outlook, now: Time) -> Vec<(Handle, u64)> {
         let tuning = &self.tuning;
         self.by_number.retain(|_, proposal| match proposal.unanswered {
@@ -224,6 +237,7 @@ impl Proposals {
             // A new leader usually has the batch. One more copy is worth the time that it may save,
             // but a copy for every election would swamp a lane that is overloaded already.
             let lost = outlook.assembled_terms[proposal.lane.index()] > proposal.term;
+            // Measured up to the last epoch and not up to now: without epochs, no lane is to blame.
             let overdue = self.progress_at - proposal.sent > ordering_timeout * backoff;
             proposal.written_off = match proposal.covered {
                 true => now - proposal.sent > tuning.result_timeout * backoff + self.epoch_interval,

@@ -1,12 +1,18 @@
-//! Reconnaissance, then validate: for a call whose keys are known only from data.
+//! Reconnaissance: finding the keys of a call that learns them only from the data.
 //!
-//! A reconnaissance query runs the procedure on replicas, outside the order, and the call is then submitted with
-//! the keys that it touched. Only the *set of keys* is validated: if the real run wants another, it
-//! is stale and changes nothing. It is also the freshest of reconnaissance queries, so the call goes straight round
-//! again with all the keys seen so far.
+//! A transaction must declare its keys before it is ordered. So a *reconnaissance query* first runs
+//! the procedure on replicas, outside the order, hopping to each partition whose rows it needs. The
+//! call is then submitted with the keys that the query touched.
 //!
-//! A reconnaissance query is admitted like other work, and carries an allowance. A call that is too expensive to
-//! reconnaissance query for, or that cannot be admitted at once, is submitted without, and stale runs find its keys.
+//! The data may change in between, but only the set of keys has to hold. If the real run wants
+//! another key, it is *stale* and changes nothing. A stale run is also the freshest possible
+//! reconnaissance, so the call is submitted again at once with all the keys seen so far.
+//!
+//! A query is admitted like other work, and carries an allowance. If it would be too expensive,
+//! cannot be admitted at once or takes too long, the call is submitted without it and stale runs
+//! find the keys.
+//!
+//! Invariant: a query affects only how soon a call succeeds, and never its outcome.
 
 use lockstep_model::{
     Allowance, Event, NodeId, PartitionId, Time, Zone, limits,
@@ -52,7 +58,8 @@ impl Recon {
         self.send(request, recon_query, submission.partitions[0], context);
     }
 
-    /// Sends a reconnaissance query that has come back on its way, or ends the trip and returns true.
+    /// Sends a reconnaissance query that has come back on its way, or ends the trip and returns
+    /// true.
     pub fn arrived(
         &mut self,
         request: u32,

@@ -1,7 +1,14 @@
-//! What the gateway knows of each request, from its submission until nothing more is expected of it.
+//! What the gateway knows of each request, from its submission until nothing more is expected of
+//! it.
+//!
+//! Requests live in a slab whose memory is bounded. A flow may hold only as much as it leaves free,
+//! so one flood cannot shut out another caller.
 //!
 //! Batches and queues may outlive a request, and its slot is used again. So they hold a [`Handle`],
 //! which never finds a later request in the same slot.
+//!
+//! Invariants: a request holds at most one charge, and is not removed while it holds one, even if
+//! it has been answered. Its `submission_id` is taken by the answer, so there cannot be a second.
 
 use std::{
     collections::BTreeMap,

@@ -1,4 +1,11 @@
-//! What a caller hands in, and what it gets back.
+//! What a caller hands in, and what the caller gets back.
+//!
+//! A sequencer has one thread, so whatever can be worked out from the request alone is worked out
+//! beforehand, on any thread. A [`Submission`] holds the encoded transaction beside all that
+//! admission needs (partitions, key fingerprints and weight), so the gateway rarely decodes it.
+//!
+//! An [`Answer`] says exactly what is known. In particular [`Answer::Refused`] is a promise that
+//! the request had no effect, and is never a guess.
 
 use std::time::Duration;
 

@@ -1,15 +1,18 @@
 //! Shares the cluster between tenants, so that no caller's requests can make another's wait long.
 //!
-//! Each tenant has two [`Flow`]s: its *light* requests, such as trades, and its *heavy* ones. A light
-//! flow has a [`Limiter`] for each partition, so that one slow partition leaves it room on the
-//! others. A heavy flow's limiters cover all partitions, since large requests and answers also load
-//! the sequencers. Its *huge* requests, each of which stalls a replica for milliseconds, have a
-//! limiter of their own, whose window never grows.
+//! A *tenant* is the holder of one token. Each tenant has two [`Flow`]s: its *light* requests, such
+//! as trades, and its *heavy* ones. A light flow has a [`Limiter`] for each partition, so that one
+//! slow partition leaves the flow room on the others. A heavy flow's limiters cover all partitions,
+//! since large requests and answers also load the sequencers. Its *huge* requests, each of which
+//! stalls a replica for milliseconds, have a limiter of their own, whose window never grows.
 //!
 //! The limiters are tight only while a flow is *contended*, that is, while someone else could be
-//! hurt: another tenant or, for a heavy flow, its own tenant's light one. Sequencers list their
-//! recent flows in their status broadcasts, so each knows of traffic that enters elsewhere. Those that carry a
-//! flow divide its floor between them, so a tenant gains nothing by sending through all at once.
+//! hurt: another tenant or, for a heavy flow, its own tenant's light flow. Sequencers list their
+//! recent flows in their status broadcasts, so each knows of traffic that enters elsewhere. The
+//! sequencers that carry a flow divide its *floor*, the least size of its window, between them. A
+//! tenant therefore gains nothing by sending through all of them at once.
+//!
+//! Invariant: a tenant's account is kept for as long as the tenant has anything in flight.
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -55,8 +58,8 @@ impl Class {
 /// Sequencers take turns to admit a contended tenant's huge requests.
 ///
 /// They hear of each other's traffic too late to stop a burst that comes through all of them at the
-/// same moment, and its requests would then run one behind the other. The log's time is a clock that
-/// they share, so it can spread them out with no message.
+/// same moment, and its requests would then run one behind the other. The log's time is a clock
+/// that they share, so it can spread them out with no message.
 pub struct Turns {
     pub log_time: LogTime,
     member_index: u64,
@@ -149,7 +152,8 @@ impl Tenants {
         self.accounts.get_mut(&tenant)
     }
 
-    /// The flows that have been active here, with their usage, for this sequencer's status broadcast.
+    /// The flows that have been active here, with their usage, for this sequencer's status
+    /// broadcast.
     pub fn flows(&self) -> impl Iterator<Item = (Flow, u32)> {
         let flows = self.accounts.iter().flat_map(|(&tenant, account)| {
             [false, true]
@@ -209,9 +213,10 @@ impl Tenants {
             for heavy in [false, true] {
                 let could_hurt =
                     |(other, _): &(Flow, u32)| other.tenant != tenant || (heavy && !other.heavy);
-                // A sequencer with as much of the flow as this one takes an equal part, and one with
-                // a trickle takes next to none. Parts in proportion to usage would starve a sequencer
-                // whose flow is resting, since that lowers its usage and so lengthens its next rest.
+                // A sequencer with as much of the flow as this one takes an equal part, and one
+                // with a trickle takes next to none. Parts in proportion to usage would starve a
+                // sequencer whose flow is resting, since that lowers its usage and so lengthens its
+                // next rest.
                 let here = account.usage[usize::from(heavy)].max(tuning.contended_floor as f32);
                 let same = elsewhere().filter(|(flow, _)| *flow == Flow { tenant, heavy });
                 let parts =
@@ -268,7 +273,8 @@ impl Account {
         !self.has_credit_out && self.huge.is_idle(now)
     }
 
-    /// Whether the light flow is contended, and has less than its floor in flight on these partitions.
+    /// Whether the light flow is contended, and has less than its floor in flight on these
+    /// partitions.
     #[inline]
     pub fn is_within_floor(&self, partitions: &[PartitionId]) -> bool {
         let in_flight = |partition: &PartitionId| self.light[partition.index()].in_flight();
@@ -310,7 +316,8 @@ impl Account {
         }
     }
 
-    /// Rests if that much work, which `took` this long, is more than its window. Says whether it is.
+    /// Rests if that much work, which `took` this long, is more than its window. Says whether it
+    /// is.
     #[inline]
     pub fn rest_after(&mut self, done: u32, took: Duration, now: Time) -> bool {
         let floor = self.heavy_floor();

@@ -1,7 +1,13 @@
 //! Requests that wait for a throttle reason to clear. They hold no locks and are in no log.
 //!
-//! Each throttle reason has a queue of its own, and only its head is looked at. So a flood on one key costs
-//! the other requests nothing, however many are throttled behind it.
+//! With one queue for all, a flood on one key would delay every request behind it. So each throttle
+//! reason has a queue of its own, and a round of admission looks only at each queue's head. A flood
+//! then costs the other requests nothing, however many are throttled behind it.
+//!
+//! A queue is meant to bridge a burst or a failover. One that stays full only adds delay before the
+//! same refusals, so a queue that has long been standing and has cost a refusal shrinks.
+//!
+//! Invariants: no queue is empty, and a request that has a live copy is never turned away.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -96,7 +102,7 @@ impl ThrottleQueue {
         })
     }
 
-    /// Notes that a request has run out of timeout there.
+    /// Notes that a request has waited in this queue for so long that it was refused.
     pub fn outwaited(&mut self, queue: Queue) {
         self.queues.entry(queue).and_modify(|throttled| throttled.overflowed = true);
     }
