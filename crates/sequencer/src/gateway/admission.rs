@@ -360,12 +360,13 @@ impl Admission {
     /// To be called when no request holds a charge. A charge that had leaked would narrow a window
     /// until the process restarts, and would show only as requests that are throttled for no
     /// reason.
-    pub fn assert_drained(&self) {
+    pub fn assert_drained(&mut self) {
         assert_eq!(self.shared.in_flight(), 0, "the shared window has leaked");
         assert_eq!(self.catalog.in_flight(), 0, "the catalog's window has leaked");
         assert!(self.keys.iter().all(|&loads| loads == [0; 2]), "a key's window has leaked");
         assert!(self.partitions.iter().all(|&load| load == 0), "a partition's window has leaked");
-        assert!(self.clients.values().all(|&held| held == 0), "a client's window has leaked");
+        self.clients.retain(|_, held| *held > 0);
+        assert!(self.clients.is_empty(), "a client's window has leaked");
         assert!(self.tenants.are_drained(), "a tenant's share has leaked");
     }
 

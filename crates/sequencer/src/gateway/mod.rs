@@ -141,7 +141,7 @@ impl Gateway {
 
     /// Checks that the windows are empty if no request is pending. It reads every window, so it is
     /// called with each regular status broadcast and not for each request.
-    pub fn assert_no_leaks(&self) {
+    pub fn assert_no_leaks(&mut self) {
         if self.requests.is_empty() {
             self.admission.assert_drained();
         }
