@@ -1,44 +1,39 @@
 //! Keeps the logs trimmed while all three sequencers of another lane are down.
 //!
-//! The truncation point waits for every lane to say that its partitions no longer need the log. A dead lane
-//! says nothing, so every other lane's log would grow until it was full. Each lane therefore has a
-//! *deputy*, the next lane, and is that lane's *ward*. A deputy has two duties.
+//! The truncation point waits for every lane to say that its partitions no longer need the log. A
+//! dead lane says nothing, so every other lane's log would grow until it was full. Each lane
+//! therefore has a *deputy*, the next lane, and is that lane's *ward*. A deputy has two duties.
 //!
-//! - Each of its members keeps a copy of the ward's entries from the truncation point on. The ward sends its
-//!   deputy whole entries in place of parts, so the copy can supply any sequencer that needs the
-//!   ward's parts while the ward is down.
-//! - While the ward is silent, the deputy's leader *stands in* for it. It cuts the ward's slices from
-//!   the truncation point on, and writes them as copy-forwards into its own log, along with the ward's watermarks. That
-//!   releases the rest of the log. When the ward returns, it skips to the truncation point and finds its
-//!   slices in the copy-forward, just as it would find a copy-forward of its own.
+//! - Each of its members keeps a copy of the ward's entries from the truncation point on. The ward
+//!   sends its deputy whole entries in place of parts, so the copy can supply any sequencer that
+//!   needs the ward's parts while the ward is down.
+//! - While the ward is silent, the deputy's leader *stands in* for it. The leader assembles the
+//!   ward's slices from the truncation point on, and copies them forward into its own log, along
+//!   with the ward's watermarks. That releases the rest of the log. When the ward returns, it skips
+//!   to the truncation point and finds its slices there, as it would in a copy-forward of its own.
 //!
 //! Safety never depends on the ward being dead, so the two lanes do not coordinate. The ward may be
 //! merely cut off, or return at any moment, and an old leader may stand in beside a new one:
 //!
-//! - Slices are a pure function of the log, so every copy-forward of the same epochs has the same content.
+//! - Slices are a pure function of the log, so all copy-forwards of the same epochs are alike.
 //! - A stand-in releases only what it has seen a *committed* copy-forward or watermark cover.
 //! - A stand-in hears from no replica, so it only repeats watermarks that are in the log already. A
-//!   repeated watermark that lands after a newer one is ignored (see `Dispatcher::apply_watermarks`).
+//!   repeated watermark that lands after a newer one is ignored (see
+//!   `Dispatcher::apply_watermarks`).
 
 use std::{collections::BTreeMap, time::Duration};
 
 use lockstep_model::{Digest, Epoch, Event, LaneId, NodeId, log::Part};
 
 use crate::{
-    assemble::{Assembler, EPOCHS_PER_TURN},
-    context::Context,
-    dispatch::Dispatcher,
-    epochs::Chain,
-    lane::Lane,
+    assemble::Assembler, context::Context, dispatch::Dispatcher, epochs::Chain, lane::Lane,
 };
-
-/// Standing in replays the log from the truncation point, which is not worth starting for a few lost status broadcasts.
-const STAND_IN_AFTER: Duration = Duration::from_millis(500);
 
 pub struct Deputy {
     pub ward: LaneId,
-    /// The ward's entries after the truncation point, by index and hash. Some may never have been committed.
-    /// The copy is only in memory: a restarted member pulls it again in order to assemble.
+    /// The ward's entries after the truncation point, by index and hash. Some may never have been
+    /// committed. The copy is only in memory: a restarted member pulls it again in order to
+    /// assemble.
     copy: BTreeMap<(u64, Digest), Part>,
     copy_bytes: usize,
     stand_in: Option<StandIn>,
@@ -114,11 +109,11 @@ impl Deputy {
             self.copy_bytes -= old.remove().bytes();
         }
 
-        if silence < STAND_IN_AFTER || !lane.group.is_leader() {
+        if silence < context.tuning.sequencer.status.stand_in_after || !lane.group.is_leader() {
             self.stand_in = None;
             return;
         }
-        let stand_in = self.stand_in.get_or_insert_with(|| {
+        let StandIn { assembler, dispatcher } = self.stand_in.get_or_insert_with(|| {
             tracing::warn!(ward = %self.ward, "standing in for a silent lane");
             context.counters.count(Event::StoodIn);
             StandIn {
@@ -126,34 +121,10 @@ impl Deputy {
                 dispatcher: Dispatcher::new(self.ward, context),
             }
         });
-        stand_in.poll(lane, chain, context);
-    }
-}
-
-impl StandIn {
-    fn poll(&mut self, lane: &mut Lane, chain: &Chain, context: &mut Context) {
-        let StandIn { assembler, dispatcher } = self;
-        if assembler.skip_trimmed(chain, context) {
-            dispatcher.restart_after(assembler.done());
-        }
-        for turn in 1..=EPOCHS_PER_TURN {
-            let Some(assembled) = assembler.next(chain, context) else { break };
-            dispatcher.buffer(assembled.slices, assembled.copy_forwards, context);
-            dispatcher.apply_watermarks(assembled.epoch, assembled.watermarks, context);
-            if turn == EPOCHS_PER_TURN {
-                context.wake_by(context.now);
-            }
-        }
-        // A copy-forward replaces the ones before it, so it must not be written from slice buffers that still
-        // lack their slices. Waiting for the head would not do: a stand-in has to ask for every
-        // part, so under load it never quite gets there.
-        if assembler.has_recovered_skipped(chain) {
-            dispatcher.propose_watermarks(
-                lane,
-                chain.head().cuts[context.lane.index()].entry,
-                context,
-            );
-            dispatcher.copy_forward(lane, assembler.done(), context);
-        }
+        // The sequencer's own assembler has already told the gateway of these epochs.
+        dispatcher.assemble(assembler, chain, context, |_, _, _| {});
+        // Unlike the ward's own leader, a stand-in does not wait until it has assembled the newest
+        // epoch. It has to ask for every part, so under load it never quite gets there.
+        dispatcher.release_log(lane, assembler, chain, context);
     }
 }

@@ -1,10 +1,25 @@
 //! A sequencer's share of its lane: making batches durable, passing their parts to the other lanes,
-//! and telling the epoch log how far it has committed.
+//! and telling the epoch log how far the lane has committed.
 //!
-//! Each member passes every entry to the sequencers in its own zone as soon as it has it. That
-//! spreads the work, gives each zone its own path, and gets the parts there before their epoch.
+//! A lane is a Raft group of three sequencers, one in each zone. Its log holds batches in no global
+//! order. They get their place when the leader reports its *cut*, the last committed entry, and an
+//! epoch covers that cut.
+//!
+//! Every other lane needs a *part* of each entry: the cross-partition transactions, and the local
+//! ones of the partitions that it feeds. Each member passes those parts to the sequencers in its
+//! own zone as soon as it has the entry, committed or not. That spreads the work, gives each zone
+//! its own path, and gets the parts there before their epoch. Entries are chained by hashes, so a
+//! receiver can tell whether the parts that it holds are the ones that the cut names.
+//!
+//! A member that cannot trust its disk may ask the epoch log for a *fence*: an epoch that starts a
+//! new generation of the lane's terms, after which no cut of an older leader counts. That epoch's
+//! cut tells the member exactly what the lane must hold.
+//!
+//! Invariants: a batch is appended at most once. Only committed entries are reported, and within a
+//! term the reported cut never moves back. The log is trimmed only up to the truncation point's
+//! cut.
 
-use std::{ops::RangeInclusive, time::Duration};
+use std::ops::RangeInclusive;
 
 use lockstep_consensus::{Group, first_term_of};
 use lockstep_model::{
@@ -15,14 +30,6 @@ use lockstep_model::{
 };
 
 use crate::{context::Context, deputy::Deputy, epochs::Chain};
-
-/// A cut whose epoch is this much overdue is sent to every member of the epoch log.
-const RESEND_CUT_AFTER: Duration = Duration::from_millis(20);
-const RESEND_FENCE_AFTER: Duration = Duration::from_millis(500);
-const REPLY_BYTES: usize = 1 << 20;
-/// An asker soon asks again, so a large reply is given this long to arrive before it is repeated.
-const REPEAT_REPLY_AFTER: Duration = Duration::from_millis(100);
-const LARGE_REPLY_BYTES: usize = 64 << 10;
 
 pub struct Lane {
     pub group: Group,
@@ -90,8 +97,9 @@ impl Lane {
         deputy: Option<&Deputy>,
         context: &mut Context,
     ) {
+        let tuning = context.tuning.sequencer.ordering;
         let replied = self.replied.get(&(to, lane, reader));
-        let recent = replied.filter(|(_, at)| context.now - *at < REPEAT_REPLY_AFTER);
+        let recent = replied.filter(|(_, at)| context.now - *at < tuning.repeat_reply_after);
         if recent.is_some_and(|(sent, _)| sent.contains(&first)) {
             return;
         }
@@ -100,14 +108,14 @@ impl Lane {
         let copied = deputy.filter(|deputy| deputy.ward == lane).map(|it| it.entries_from(first));
         let mut bytes = 0;
         let wanted = own.chain(copied.into_iter().flatten()).take_while(|whole| {
-            let fits = whole.id.index <= last && bytes < REPLY_BYTES;
+            let fits = whole.id.index <= last && bytes < tuning.parts_reply_bytes;
             bytes += whole.bytes();
             fits
         });
         let parts: Vec<Part> =
             wanted.map(|whole| part_for(reader, lane, &whole, context.topology)).collect();
         if let Some(newest) = parts.last() {
-            if bytes >= LARGE_REPLY_BYTES {
+            if bytes >= tuning.large_reply_bytes {
                 self.replied.insert((to, lane, reader), (first..=newest.id.index, context.now));
             }
             context.counters.add(Event::WardPartsSupplied, usize::from(lane != context.lane));
@@ -134,6 +142,7 @@ impl Lane {
         self.report_cut(covered, chain, context);
 
         let trimmable = chain.oldest().cuts[context.lane.index()].entry;
+        // A member that lags may hold a different, uncommitted entry at that index.
         if self.group.log().id_at(trimmable.index) == Some(trimmable) {
             self.group.trim(trimmable.index, context);
         }
@@ -142,7 +151,7 @@ impl Lane {
             && let Some(leader) = chain.leader().filter(|_| chain.is_in_touch(context.now))
             && context.is_due(*next)
         {
-            *next = context.now + RESEND_FENCE_AFTER;
+            *next = context.now + context.tuning.sequencer.ordering.resend_fence_after;
             context.send(leader, Order::Fence { nonce: *nonce });
         }
     }
@@ -161,7 +170,7 @@ impl Lane {
     }
 
     fn report_cut(&mut self, covered: EntryId, chain: &Chain, context: &mut Context) {
-        let (now, max_wait) = (context.now, context.settings.epoch_interval + RESEND_CUT_AFTER);
+        let (now, max_wait) = (context.now, context.tuning.sequencer.ordering.resend_cut_after);
         let Some(entry) =
             self.group.committed_as_leader().filter(|entry| entry.index > covered.index)
         else {
@@ -173,7 +182,15 @@ impl Lane {
         }
         let (lane, cut) = (context.lane, Cut { entry, leader: context.me.zone() });
         let idle = self.group.is_idle();
-        let is_new = std::mem::replace(&mut self.reported, entry) != entry;
+        let before = std::mem::replace(&mut self.reported, entry);
+        // A later term may report less: a fence discards the entries that no epoch covers.
+        assert!(
+            entry.term != before.term || entry.index >= before.index,
+            "the lane's cut moved back, from {before:?} to {entry:?}"
+        );
+        let is_new = entry != before;
+        // A cut that is overdue may have gone to a deposed leader, so every member is asked to
+        // forward it.
         if context.is_due(self.resend_cut_at) {
             self.resend_cut_at = now + max_wait / 2;
             context.wake_by(self.resend_cut_at);

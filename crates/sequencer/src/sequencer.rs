@@ -1,4 +1,15 @@
-//! A sequencer: its parts, and the routing of messages among them.
+//! One sequencer: its parts, and the routing of messages among them.
+//!
+//! The parts are written as if each ran on its own machine. The gateway sends a batch to the lane's
+//! leader by message even when that leader is this sequencer, and the message comes back through a
+//! loopback queue. So there is one code path, and [`Sequencer::poll`] takes *turns* until the queue
+//! is empty. In a turn each part acts once, in the order in which a request passes through them.
+//!
+//! Sequencers also send each other a *status broadcast*, regularly and whenever the news is urgent.
+//! It tells the epoch leader how much of the log may be trimmed, and tells every gateway which
+//! partitions are unhealthy and which tenants are active.
+//!
+//! Invariant: every submission gets exactly one answer, and is pending in the gateway until then.
 
 use std::time::Duration;
 
@@ -10,7 +21,7 @@ use lockstep_model::{
 
 use crate::{
     Boot, Effects, Status,
-    assemble::{Assembler, EPOCHS_PER_TURN},
+    assemble::Assembler,
     context::Context,
     deputy::Deputy,
     dispatch::{Dispatcher, Router},
@@ -19,12 +30,6 @@ use crate::{
     lane::Lane,
     recovery::{EpochLogEvidence, SequencerEvidence, Voucher},
 };
-
-pub const BROADCAST_INTERVAL: Duration = Duration::from_millis(100);
-/// How often to look for a change in the replicas' health issues, while they have work.
-const HEALTH_ISSUE_INTERVAL: Duration = Duration::from_millis(10);
-/// With more than this to assemble, it is not serving.
-const CURRENT_EPOCHS: u64 = 100;
 
 pub struct Sequencer {
     context: Context,
@@ -36,6 +41,8 @@ pub struct Sequencer {
     dispatcher: Dispatcher,
     deputy: Option<Deputy>,
     router: Router,
+    /// Submissions whose answer has not been handed to the driver yet.
+    unanswered: usize,
     next_broadcast: Time,
     next_health_issue_check: Time,
     /// What the last status broadcast said.
@@ -61,6 +68,7 @@ impl Sequencer {
             dispatcher: Dispatcher::new(context.lane, &context),
             deputy: Deputy::new(&context),
             router: Router::default(),
+            unanswered: 0,
             next_broadcast: now,
             next_health_issue_check: now,
             health_issues: Vec::new(),
@@ -79,6 +87,7 @@ impl Sequencer {
         waited: Duration,
     ) {
         self.context.now = now;
+        self.unanswered += 1;
         self.gateway.submit(
             submission_id,
             submission,
@@ -174,7 +183,8 @@ impl Sequencer {
 
     /// Adds to `effects` what is to be done, and returns when to poll again at the latest.
     pub fn poll(&mut self, now: Time, effects: &mut Effects) -> Result<Time, Fault> {
-        (self.context.now, self.context.wake) = (now, now + BROADCAST_INTERVAL);
+        (self.context.now, self.context.wake) =
+            (now, now + self.context.tuning.sequencer.status.heartbeat_interval);
         loop {
             while let Some(message) = self.context.loopback.pop_front() {
                 self.receive(now, self.context.me, message);
@@ -188,6 +198,9 @@ impl Sequencer {
             }
         }
         self.gateway.arrival.end_turn(self.chain.head().time, now);
+        let unanswered = self.unanswered.checked_sub(self.context.effects.answers.len());
+        self.unanswered = unanswered.expect("a submission is answered only once");
+        assert!(self.unanswered <= self.gateway.pending(), "a submission is dropped unanswered");
         effects.messages.append(&mut self.context.effects.messages);
         effects.writes.append(&mut self.context.effects.writes);
         effects.answers.append(&mut self.context.effects.answers);
@@ -232,13 +245,14 @@ impl Sequencer {
 
     pub fn status(&self, now: Time) -> Status {
         let epoch_group = self.epoch_member.as_ref().map(|epoch_member| &epoch_member.group);
+        let max_lag_epochs = self.context.tuning.sequencer.status.max_lag_epochs;
         let impediments = [
             self.gateway.draining.then(|| "draining: it was told to stop".into()),
             self.lane.group.impediment().map(|why| format!("lane: {why}")),
             epoch_group.and_then(|group| group.impediment()).map(|why| format!("epoch log: {why}")),
             self.lane.group.leader().is_none().then(|| "its lane has no leader".into()),
             (!self.chain.is_in_touch(now)).then(|| "no epochs are arriving".into()),
-            (self.assembler.done() < self.chain.head().epoch.back(CURRENT_EPOCHS))
+            (self.assembler.done() < self.chain.head().epoch.back(max_lag_epochs))
                 .then(|| format!("assembling: at epoch {}", self.assembler.done())),
         ];
         Status {
@@ -318,29 +332,16 @@ impl Sequencer {
             epoch_member.poll(chain, context);
         }
 
-        if assembler.skip_trimmed(chain, context) {
-            dispatcher.restart_after(assembler.done());
-        }
-        for turn in 1..=EPOCHS_PER_TURN {
-            let Some(assembled) = assembler.next(chain, context) else { break };
-            dispatcher.buffer(assembled.slices, assembled.copy_forwards, context);
-            dispatcher.apply_watermarks(assembled.epoch, assembled.watermarks, context);
-            self.gateway.hear_epoch(assembled.epoch, assembled.own_batches, context);
-            if turn == EPOCHS_PER_TURN {
-                context.wake_by(context.now);
-            }
-        }
+        dispatcher.assemble(assembler, chain, context, |epoch, own_batches, context| {
+            self.gateway.hear_epoch(epoch, own_batches, context)
+        });
         let in_touch = chain.is_in_touch(context.now) && !assembler.is_stalled(context.now);
         let head = in_touch.then(|| chain.head().epoch);
         dispatcher.feed(chain, assembler.done(), head, context);
         self.router.flush(dispatcher, context);
-        if head == Some(assembler.done()) && assembler.has_recovered_skipped(chain) {
-            dispatcher.propose_watermarks(
-                lane,
-                chain.head().cuts[context.lane.index()].entry,
-                context,
-            );
-            dispatcher.copy_forward(lane, assembler.done(), context);
+        // A new watermark builds on the last one, which may be in any epoch up to the head.
+        if head == Some(assembler.done()) {
+            dispatcher.release_log(lane, assembler, chain, context);
         }
         if let Some(deputy) = &mut self.deputy {
             deputy.poll(self.gateway.health().silence(deputy.ward), lane, chain, context);
@@ -385,11 +386,13 @@ impl Sequencer {
         if !(regular || (watching && context.is_due(self.next_health_issue_check))) {
             return;
         }
-        self.next_health_issue_check = context.now + HEALTH_ISSUE_INTERVAL;
+        self.next_health_issue_check =
+            context.now + context.tuning.sequencer.status.health_check_interval;
         if let Some((cycle, leader)) = self.dispatcher.max_cycle.take().zip(self.chain.leader()) {
             context.send(leader, Order::Cycle(cycle));
         }
-        // Its replicas would take seconds to notice, and what names them would fill the windows.
+        // While assembly is stalled the replicas get no slices, so they look idle and healthy. They
+        // would take seconds to notice, and meanwhile requests for them would fill the windows.
         let health_issues = if self.assembler.is_stalled(context.now) {
             context
                 .topology
@@ -397,7 +400,7 @@ impl Sequencer {
                 .map(|fed| (fed, HealthIssue::Unavailable))
                 .collect()
         } else {
-            self.dispatcher.health_issues(context.now)
+            self.dispatcher.health_issues(context)
         };
         // The others must hear of a new flow at once, or each would grant it a whole floor.
         let flows = self.gateway.flows(self.chain.oldest().epoch, context.now);
@@ -408,7 +411,8 @@ impl Sequencer {
         self.health_issues = health_issues;
         self.flows = flows.iter().map(|&(flow, _)| flow).collect();
         if regular {
-            self.next_broadcast = context.now + BROADCAST_INTERVAL;
+            self.gateway.assert_no_leaks();
+            self.next_broadcast = context.now + context.tuning.sequencer.status.heartbeat_interval;
         }
         let broadcast = StatusBroadcast {
             head: self.chain.head().epoch,

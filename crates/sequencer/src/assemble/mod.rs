@@ -1,7 +1,14 @@
 //! Turns each committed epoch into slices for the partitions that this lane feeds.
 //!
-//! The result is a pure function of the log, so the three sequencers of a lane make the same slices
-//! without talking, and a restarted one makes them again.
+//! An epoch names only a cut of each lane. The assembler gathers the entries up to those cuts
+//! (`parts`), puts their batches in order, and gives each partition its *slice*: its own
+//! transactions and its share of the cross-partition ones. For those it finds the ones that concern
+//! this lane (`relevance`), and decides which partition runs each and which partitions lend it rows
+//! (`plan`).
+//!
+//! Invariants: epochs are assembled one after another, except for a skip forward to the truncation
+//! point. The slices are a pure function of the log, so the three sequencers of a lane make the
+//! same slices without talking to each other, and a restarted sequencer makes them again.
 
 mod components;
 mod parts;
@@ -21,11 +28,6 @@ use plan::CrossPartition;
 
 use crate::{context::Context, epochs::Chain};
 
-/// Longer than this on one epoch, and replicas are better off with another dispatcher.
-const STALLED_AFTER: Duration = Duration::from_millis(150);
-/// Epochs assembled in one turn, so that a replay does not starve heartbeats.
-pub const EPOCHS_PER_TURN: usize = 16;
-
 pub struct Assembler {
     /// The lane whose slices are cut: this sequencer's own, or the ward that it stands in for.
     reader: LaneId,
@@ -37,6 +39,7 @@ pub struct Assembler {
     parts: Vec<Parts>,
     /// When it last finished an epoch or had none to do.
     unblocked_at: Time,
+    stalled_after: Duration,
 }
 
 /// An epoch's contents, as far as one lane is concerned.
@@ -73,28 +76,35 @@ impl Draft {
 impl Assembler {
     pub fn new(reader: LaneId, context: &Context) -> Assembler {
         let parts = context.topology.all_lanes().map(|lane| Parts::new(lane, reader)).collect();
-        Assembler { reader, done: Epoch(0), skipped_to: Epoch(0), parts, unblocked_at: context.now }
+        Assembler {
+            reader,
+            done: Epoch(0),
+            skipped_to: Epoch(0),
+            parts,
+            unblocked_at: context.now,
+            stalled_after: context.tuning.sequencer.ordering.stalled_after,
+        }
     }
 
     pub fn done(&self) -> Epoch {
         self.done
     }
 
-    /// Whether the copy-forwards and watermarks that replace the skipped epochs have all been assembled. They
-    /// were ordered before the epoch that moved the truncation point past those epochs.
+    /// Whether the copy-forwards and watermarks that replace the skipped epochs have all been
+    /// assembled. They were ordered before the epoch that moved the truncation point past those.
     pub fn has_recovered_skipped(&self, chain: &Chain) -> bool {
         chain.get(self.done).is_some_and(|record| record.truncation_point >= self.skipped_to)
     }
 
     pub fn is_stalled(&self, now: Time) -> bool {
-        now - self.unblocked_at > STALLED_AFTER
+        now - self.unblocked_at > self.stalled_after
     }
 
     pub fn receive(&mut self, from: NodeId, lane: LaneId, parts: Vec<Part>) {
         self.parts[lane.index()].receive(from, parts);
     }
 
-    /// Skips to the truncation point if that has passed the last epoch assembled, and says whether it did.
+    /// Skips to the truncation point if that is past the last epoch assembled. Says whether it was.
     pub fn skip_trimmed(&mut self, chain: &Chain, context: &mut Context) -> bool {
         let oldest = chain.oldest();
         let skips = self.done < oldest.epoch;
@@ -116,6 +126,13 @@ impl Assembler {
             self.unblocked_at = context.now;
             return None;
         };
+        // The epoch leader asserts this as it writes. Here the record is a peer's word, so a breach
+        // stops the node with a fault that an operator can read, and not with a panic.
+        if !record.follows(before) {
+            context.forked(format!("epoch {} moves the log back", record.epoch));
+            return None;
+        }
+        // Every lane is examined, so that all the missing parts are asked for at once.
         let mut complete = true;
         for lane in context.topology.all_lanes() {
             let (from, to) = (before.cuts[lane.index()].entry, record.cuts[lane.index()]);

@@ -1,5 +1,18 @@
-//! The partitions that this lane feeds: their slices, their replicas' subscriptions, the row sets
-//! between them, and how much of the log they still need.
+//! The partitions that this lane feeds: getting their slices to their replicas, and working out how
+//! much of the log they still need.
+//!
+//! Assembled slices wait in a buffer for each partition (`slice_buffer`). Each replica subscribes
+//! to one of the lane's sequencers and reads that buffer at its own pace (`subscriber`). The rows
+//! that partitions lend each other travel through the same sequencers (`router`).
+//!
+//! The logs can be trimmed only behind what every partition has *released*. A partition releases an
+//! epoch in one of two ways. Usually its replicas have checkpointed past the epoch, and the lane's
+//! leader writes a *watermark* that says so (`watermarks`). If the partition is down, the leader
+//! instead writes its slices again at the head of the log, which is called a *copy-forward*.
+//!
+//! Invariants: epochs are taken in without gaps, except for a skip to the truncation point. A
+//! watermark never moves back. A watermark or copy-forward releases nothing until an epoch covers
+//! it.
 
 mod router;
 mod slice_buffer;
@@ -10,7 +23,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use lockstep_model::{
     Epoch, Event, LaneId, NodeId, PartitionId, Time, Zone,
-    log::{CopyForward, LaneEntry},
+    log::{BatchId, CopyForward, LaneEntry, Offsets},
     message::{Down, HealthIssue, Up, Watermark},
     slice::Slice,
     store::EntryId,
@@ -20,14 +33,12 @@ use slice_buffer::{Pass, SliceBuffer};
 use subscriber::Subscriber;
 use watermarks::Reports;
 
-use crate::{context::Context, epochs::Chain, lane::Lane};
-
-const WATERMARKS_INTERVAL: Duration = Duration::from_secs(1);
-/// A partition that holds back the truncation point by this many replay windows has its slices copied forward.
-const COPY_FORWARD_AFTER_WINDOWS: u64 = 3;
+use crate::{assemble::Assembler, context::Context, epochs::Chain, lane::Lane};
 
 pub struct Dispatcher {
     partitions: BTreeMap<PartitionId, FedPartition>,
+    /// The last epoch taken in or skipped.
+    assembled: Epoch,
     /// For every partition of the cluster.
     watermarks: Vec<Watermark>,
     next_watermarks: Time,
@@ -59,6 +70,7 @@ impl Dispatcher {
         };
         Dispatcher {
             partitions: context.topology.fed_by(lane).map(|partition| (partition, fed())).collect(),
+            assembled: Epoch(0),
             watermarks: vec![Watermark::default(); context.topology.partitions.into()],
             next_watermarks: context.now,
             proposed_watermarks: (EntryId::default(), context.now),
@@ -67,12 +79,55 @@ impl Dispatcher {
         }
     }
 
+    /// Takes in the epochs that `assembler` has ready, up to a turn's worth. `on_epoch` is told of
+    /// each epoch, and of the batches in it that this sequencer's gateway proposed.
+    pub fn assemble(
+        &mut self,
+        assembler: &mut Assembler,
+        chain: &Chain,
+        context: &mut Context,
+        mut on_epoch: impl FnMut(Epoch, Vec<(BatchId, Offsets)>, &mut Context),
+    ) {
+        if assembler.skip_trimmed(chain, context) {
+            self.restart_after(assembler.done());
+        }
+        for _ in 0..context.tuning.sequencer.ordering.epochs_per_turn {
+            let Some(assembled) = assembler.next(chain, context) else { return };
+            assert_eq!(assembled.epoch, self.assembled.next(), "epochs are dispatched in order");
+            self.assembled = assembled.epoch;
+            self.buffer(assembled.slices, assembled.copy_forwards, context);
+            self.apply_watermarks(assembled.epoch, assembled.watermarks, context);
+            on_epoch(assembled.epoch, assembled.own_batches, context);
+        }
+        // More epochs may be ready. They wait until the sequencer has read its messages.
+        context.wake_by(context.now);
+    }
+
+    /// Writes the watermarks and copy-forwards that let the log be trimmed, if this sequencer
+    /// leads.
+    pub fn release_log(
+        &mut self,
+        lane: &mut Lane,
+        assembler: &Assembler,
+        chain: &Chain,
+        context: &mut Context,
+    ) {
+        // A copy-forward replaces the ones before it, so it must not be written from slice buffers
+        // that still lack the slices of an earlier one.
+        if assembler.has_recovered_skipped(chain) {
+            self.propose_watermarks(lane, chain.head().cuts[context.lane.index()].entry, context);
+            self.copy_forward(lane, assembler.done(), context);
+        }
+    }
+
     /// Starts again after `epoch`, the ones before having been trimmed.
-    pub fn restart_after(&mut self, epoch: Epoch) {
+    fn restart_after(&mut self, epoch: Epoch) {
+        assert!(epoch > self.assembled, "the truncation point moved back to epoch {epoch}");
+        self.assembled = epoch;
         self.partitions.values_mut().for_each(|fed| fed.slice_buffer = SliceBuffer::after(epoch));
     }
 
-    pub fn buffer(
+    fn buffer(
         &mut self,
         slices: Vec<(PartitionId, Slice)>,
         copy_forwards: Vec<(LaneId, CopyForward)>,
@@ -109,10 +164,12 @@ impl Dispatcher {
         }
     }
 
-    /// Writes new watermarks to the log, if this sequencer leads. It must have assembled every epoch, up
-    /// to the lane's entry `covered`: each watermark rests on the one before, so none may be unknown.
-    pub fn propose_watermarks(&mut self, lane: &mut Lane, covered: EntryId, context: &mut Context) {
+    /// Writes new watermarks to the log, if this sequencer leads. It must have assembled every
+    /// epoch up to the lane's entry `covered`, because each watermark rests on the one before.
+    fn propose_watermarks(&mut self, lane: &mut Lane, covered: EntryId, context: &mut Context) {
         let (term, (last, next)) = (lane.group.term(), self.proposed_watermarks);
+        // Once epochs cover an entry of this term, they cover all that earlier leaders wrote. They
+        // must also cover this leader's own last watermarks.
         let knows_all = covered.term == term && (last.term != term || last.index <= covered.index);
         if !lane.group.is_leader()
             || !knows_all
@@ -123,12 +180,13 @@ impl Dispatcher {
         }
         let watermarks = self.partitions.iter().map(|(&partition, fed)| {
             let current = &self.watermarks[partition.index()];
-            (
-                partition,
-                fed.reports
-                    .watermark(current, context)
-                    .map_or(current.clone(), |new| new.union(current)),
-            )
+            let allowed = fed.reports.watermark(current, context);
+            let watermark = allowed.map_or(current.clone(), |new| new.union(current));
+            assert!(
+                watermark.includes(current),
+                "{watermark:?} would take back some of {current:?}"
+            );
+            (partition, watermark)
         });
         lane.append(&LaneEntry::Watermarks(watermarks.collect()), context);
         self.proposed_watermarks =
@@ -136,15 +194,15 @@ impl Dispatcher {
     }
 
     /// Takes in the watermarks, of any lanes, that an epoch holds.
-    pub fn apply_watermarks(
+    fn apply_watermarks(
         &mut self,
         epoch: Epoch,
         watermarks: Vec<(PartitionId, Watermark)>,
         context: &mut Context,
     ) {
         for (partition, watermark) in watermarks {
-            // A deputy repeats the watermarks that it knows, and its ward may have written newer ones
-            // meanwhile. The newer ones must stay in force, and must stay in the log.
+            // A deputy repeats the watermarks that it knows, and its ward may have written newer
+            // ones meanwhile. The newer ones must stay in force, and must stay in the log.
             if !watermark.includes(&self.watermarks[partition.index()]) {
                 context.counters.count(Event::StaleWatermarkIgnored);
                 continue;
@@ -157,8 +215,8 @@ impl Dispatcher {
         }
     }
 
-    /// The epoch up to which this lane's partitions can do without the log. The newest watermarks stay in
-    /// it, for a sequencer that restarts.
+    /// The epoch up to which this lane's partitions can do without the log. The newest watermarks
+    /// stay in the log, for a sequencer that restarts.
     pub fn releasable(&self, assembled: Epoch) -> Epoch {
         let partitions = self.partitions.iter();
         let released = partitions.map(|(&id, fed)| self.released_by(id).min(fed.marked_in.back(1)));
@@ -173,10 +231,10 @@ impl Dispatcher {
     }
 
     /// Each partition whose best subscriber is in ill health.
-    pub fn health_issues(&self, now: Time) -> Vec<(PartitionId, HealthIssue)> {
+    pub fn health_issues(&self, context: &Context) -> Vec<(PartitionId, HealthIssue)> {
         let troubled = self.partitions.iter().filter_map(|(&partition, fed)| {
             let health_issues =
-                fed.subscribers.iter().flatten().map(|subscriber| subscriber.health_issue(now));
+                fed.subscribers.iter().flatten().map(|subscriber| subscriber.health_issue(context));
             let best = HealthIssue::mildest(health_issues.collect::<Option<Vec<_>>>()?.into_iter());
             Some((partition, best.clone()))
         });
@@ -206,7 +264,7 @@ impl Dispatcher {
         }
         for fed in self.partitions.values_mut() {
             for envelope in &mut fed.subscribers {
-                envelope.take_if(|subscriber| subscriber.has_lapsed(context.now));
+                envelope.take_if(|subscriber| subscriber.has_lapsed(context));
                 let Some(subscriber) = envelope else { continue };
                 subscriber.feed(&fed.slice_buffer, chain, assembled, head, context);
                 if send_watermarks {
@@ -216,9 +274,10 @@ impl Dispatcher {
         }
     }
 
-    /// Writes the next entry of a copy-forward, if this sequencer leads and a partition needs one. No
-    /// earlier copy-forward may be missing from the slice buffer: see `Assembler::has_recovered_skipped`.
-    pub fn copy_forward(&mut self, lane: &mut Lane, assembled: Epoch, context: &mut Context) {
+    /// Writes the next entry of a copy-forward, if this sequencer leads and a partition needs one.
+    /// No earlier copy-forward may be missing from the slice buffer: see
+    /// `Assembler::has_recovered_skipped`.
+    fn copy_forward(&mut self, lane: &mut Lane, assembled: Epoch, context: &mut Context) {
         let term = lane.group.term();
         let released = self.pass.as_ref().map(|pass| self.released_by(pass.partition));
         self.pass.take_if(|pass| pass.term != term || released >= Some(pass.through));
@@ -226,8 +285,8 @@ impl Dispatcher {
             return;
         }
         if self.pass.is_none() {
-            let overdue =
-                assembled.back(COPY_FORWARD_AFTER_WINDOWS * context.settings.replay_epochs);
+            let windows = context.tuning.sequencer.dispatch.copy_forward_after_windows;
+            let overdue = assembled.back(windows * context.settings.replay_epochs);
             let laggard =
                 self.partitions.iter().min_by_key(|&(&partition, _)| self.released_by(partition));
             let laggard = laggard.filter(|&(&partition, _)| self.released_by(partition) < overdue);
@@ -252,7 +311,7 @@ impl Dispatcher {
 }
 
 fn watermarks_interval(context: &Context) -> Duration {
-    WATERMARKS_INTERVAL.min(context.settings.checkpoint_interval)
+    context.tuning.sequencer.dispatch.watermarks_interval.min(context.settings.checkpoint_interval)
 }
 
 #[cfg(test)]
@@ -295,7 +354,8 @@ mod tests {
         dispatcher.apply_watermarks(Epoch(30), watermark(5), &mut context);
         assert_eq!(dispatcher.releasable(Epoch(60)), Epoch(10));
 
-        // A copy-forward frees the log up to epoch 50, but a restart still needs the watermark in epoch 20.
+        // A copy-forward frees the log up to epoch 50, but a restart still needs the watermark in
+        // epoch 20.
         let copy_forward = [1, 2].map(|epoch| (DEPUTY, copy_forward_entry(epoch)));
         dispatcher.buffer(Vec::new(), copy_forward.into(), &mut context);
         assert_eq!(dispatcher.releasable(Epoch(60)), Epoch(19));

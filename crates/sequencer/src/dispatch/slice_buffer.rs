@@ -1,22 +1,20 @@
 //! The slices that one partition may still ask for.
 //!
-//! After a restart they are assembled again from the log, so the log must be kept for as long as
-//! they are. A partition that is down would therefore fill every lane's disk. But little is ordered
-//! for it while it is down, so its lane *copy-forwards* its slices: writes them at the head of the log,
-//! again and again, letting the rest be trimmed. If the lane itself is down, its deputy does that.
+//! The buffer is only in memory. After a restart the slices are assembled again from the log, so
+//! the log must be kept for as long as they are. A partition that is down would therefore fill
+//! every lane's disk. But little is ordered for a partition while it is down, so its lane *copies
+//! forward* its slices: it writes them again at the head of the log, which lets the rest be
+//! trimmed. One such copy is a *pass*, and may take several entries. If the lane itself is down,
+//! its deputy writes it.
+//!
+//! Invariants: the buffer holds every assembled slice after its `base`, in the order of their
+//! epochs. A pass counts only once all its entries have been assembled.
 
-use std::{
-    collections::{BTreeMap, VecDeque},
-    time::Duration,
-};
+use std::collections::{BTreeMap, VecDeque};
 
 use lockstep_model::{Epoch, Event, LaneId, PartitionId, Time, log::CopyForward, slice::Slice};
 
 use crate::context::Context;
-
-/// Paces a copy-forward at about 25 MB/s, so that it does not delay the lane's batches.
-const ENTRY_BYTES: usize = 256 << 10;
-const ENTRY_INTERVAL: Duration = Duration::from_millis(10);
 
 #[derive(Default)]
 pub struct SliceBuffer {
@@ -55,6 +53,8 @@ impl SliceBuffer {
     }
 
     pub fn push(&mut self, slice: Slice) {
+        let newest = self.slices.back().map(|last| last.epoch);
+        assert!(newest < Some(slice.epoch), "the slice of epoch {} is out of order", slice.epoch);
         if slice.epoch > self.base {
             self.slices.push_back(slice);
         }
@@ -88,7 +88,8 @@ impl SliceBuffer {
         }
     }
 
-    /// Takes in an assembled entry of a copy-forward. The last one fills in what a restart has lost.
+    /// Takes in an assembled entry of a copy-forward. The last one fills in what a restart has
+    /// lost.
     pub fn unstash(&mut self, writer: LaneId, entry: CopyForward, context: &mut Context) {
         let is_last = entry.last;
         if entry.first {
@@ -119,17 +120,19 @@ impl SliceBuffer {
 impl Pass {
     pub fn next_entry(&mut self, context: &mut Context) -> Option<CopyForward> {
         let left = self.slices.as_mut()?;
-        if self.written_at.is_some_and(|at| !context.is_due(at + ENTRY_INTERVAL)) {
+        let entry_bytes = context.tuning.sequencer.dispatch.copy_forward_entry_bytes;
+        let interval = context.tuning.sequencer.dispatch.copy_forward_interval;
+        if self.written_at.is_some_and(|at| !context.is_due(at + interval)) {
             return None;
         }
         let (mut slices, mut bytes) = (Vec::new(), 0);
-        while let Some(slice) = left.pop_front_if(|_| bytes < ENTRY_BYTES) {
+        while let Some(slice) = left.pop_front_if(|_| bytes < entry_bytes) {
             bytes += slice.bytes();
             slices.push(slice);
         }
         let first = self.written_at.replace(context.now).is_none();
         let last = self.slices.take_if(|left| left.is_empty()).is_some();
-        context.wake_by(context.now + ENTRY_INTERVAL);
+        context.wake_by(context.now + interval);
         Some(CopyForward {
             partition: self.partition,
             after: self.after,

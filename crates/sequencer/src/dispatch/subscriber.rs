@@ -1,24 +1,26 @@
-//! One replica's subscription: where it has got to, and how much it may have outstanding. A slow
-//! replica fills its own window and holds up nobody else.
+//! One replica's subscription: where the replica has got to, and how much it may have outstanding.
+//!
+//! Slices are pushed as soon as they are assembled, up to a window of bytes that the replica has
+//! not admitted yet. A slow replica fills its own window and holds up nobody else. Nothing is
+//! resent from here: a replica that finds a gap asks to rewind, which starts a new subscription.
+//!
+//! A partition has no slice for an epoch in which it has no work. So each message states the range
+//! of epochs that it accounts for, and an idle partition still gets a message at each heartbeat.
+//!
+//! Invariant: within a subscription, slices go out in the order of their epochs, and each only
+//! once.
 
-use std::{collections::VecDeque, time::Duration};
+use std::collections::VecDeque;
 
 use lockstep_model::{
     Digest, Epoch, LogTime, NodeId, Time,
     log::Stamp,
     message::{Down, HealthIssue, Slices},
+    tuning::DispatchTuning,
 };
 
 use super::SliceBuffer;
 use crate::{context::Context, epochs::Chain};
-
-const FEED_BYTES: usize = 128 << 10;
-const WINDOW_BYTES: usize = 4 << 20;
-/// Epochs with nothing for the partition are only mentioned this often.
-const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
-const LAPSES_AFTER: Duration = Duration::from_secs(1);
-/// A replica that has not admitted a slice after this long is paused, dead or swamped.
-const UNAVAILABLE_AFTER: Duration = Duration::from_millis(50);
 
 pub struct Subscriber {
     pub node: NodeId,
@@ -66,18 +68,20 @@ impl Subscriber {
         while let Some(feed) = self.outstanding.pop_front_if(|feed| feed.through <= admitted) {
             self.outstanding_bytes -= feed.bytes;
         }
+        assert!(self.owes_ack() || self.outstanding_bytes == 0, "a replica's window has leaked");
     }
 
-    pub fn has_lapsed(&self, now: Time) -> bool {
-        now - self.heard > LAPSES_AFTER
+    pub fn has_lapsed(&self, context: &Context) -> bool {
+        context.now - self.heard > context.tuning.sequencer.dispatch.subscription_timeout
     }
 
     pub fn owes_ack(&self) -> bool {
         !self.outstanding.is_empty()
     }
 
-    pub fn health_issue(&self, now: Time) -> Option<&HealthIssue> {
-        let late = self.outstanding.front().is_some_and(|feed| now - feed.sent > UNAVAILABLE_AFTER);
+    pub fn health_issue(&self, context: &Context) -> Option<&HealthIssue> {
+        let (now, timeout) = (context.now, context.tuning.sequencer.dispatch.unavailable_after);
+        let late = self.outstanding.front().is_some_and(|feed| now - feed.sent > timeout);
         if late { Some(&HealthIssue::Unavailable) } else { self.health_issue.as_ref() }
     }
 
@@ -89,10 +93,12 @@ impl Subscriber {
         head: Option<Epoch>,
         context: &mut Context,
     ) {
+        let DispatchTuning { feed_bytes, window_bytes, .. } = context.tuning.sequencer.dispatch;
+        let heartbeat_interval = context.tuning.sequencer.status.heartbeat_interval;
         if self.cursor < slice_buffer.base() {
             // Until every epoch is assembled, a copy-forward may yet bring the slices back.
             if head == Some(assembled) && context.is_due(self.next_heartbeat) {
-                self.next_heartbeat = context.now + HEARTBEAT_INTERVAL;
+                self.next_heartbeat = context.now + heartbeat_interval;
                 context.send(self.node, Down::Gone(slice_buffer.base()));
             }
             return;
@@ -100,20 +106,21 @@ impl Subscriber {
         loop {
             let (mut slices, mut bytes) = (Vec::new(), 0);
             let mut unsent = slice_buffer.since(self.cursor).peekable();
-            let has_room = self.outstanding_bytes < WINDOW_BYTES;
-            while let Some(slice) = unsent.next_if(|_| has_room && bytes < FEED_BYTES) {
+            let has_room = self.outstanding_bytes < window_bytes;
+            while let Some(slice) = unsent.next_if(|_| has_room && bytes < feed_bytes) {
                 bytes += slice.bytes();
                 slices.push(slice.clone());
             }
             if slices.is_empty() && !context.is_due(self.next_heartbeat) {
                 return;
             }
-            // Epochs behind the truncation point, which only a copy-forward holds, have no hash to check.
+            // A replica that has followed another history must not be fed. Epochs behind the
+            // truncation point, which only a copy-forward holds, have no hash to check.
             let known = chain
                 .stamp_of(self.received.epoch)
                 .filter(|_| self.received.hash != Digest::default());
             if known.is_some_and(|stamp| stamp != self.received) {
-                self.next_heartbeat = context.now + HEARTBEAT_INTERVAL;
+                self.next_heartbeat = context.now + heartbeat_interval;
                 return context.send(self.node, Down::Forked);
             }
 
@@ -127,7 +134,15 @@ impl Subscriber {
                 (Some(_), None) => (self.cursor, LogTime::default()),
             };
             let through = chain.stamp_of(epoch).unwrap_or(Stamp { epoch, hash: Digest::default() });
-            if !slices.is_empty() {
+            if let (Some(first), Some(last)) = (slices.first(), slices.last()) {
+                // The replica takes this message to hold every slice in `cursor + 1..=epoch`.
+                assert!(
+                    self.cursor < first.epoch && last.epoch <= epoch,
+                    "slices {} to {} do not fit between epochs {} and {epoch}",
+                    first.epoch,
+                    last.epoch,
+                    self.cursor
+                );
                 self.outstanding.push_back(Outstanding {
                     through: epoch,
                     bytes,
@@ -140,7 +155,7 @@ impl Subscriber {
                 Down::Slices(Slices { after: self.cursor, slices, through, time, head }),
             );
             (self.cursor, self.next_heartbeat) =
-                (self.cursor.max(epoch), context.now + HEARTBEAT_INTERVAL);
+                (self.cursor.max(epoch), context.now + heartbeat_interval);
         }
     }
 }

@@ -1,7 +1,13 @@
 //! A member of the epoch log. As its leader, it decides what each epoch holds.
 //!
-//! An epoch takes from each lane what that lane has already committed, so a silent lane adds nothing
-//! and delays nobody. The leader keeps no other state, which is what makes its takeover quick.
+//! If an epoch had to hear from every lane, the slowest lane would set everyone's latency. Instead
+//! an epoch takes from each lane what that lane has already committed, so a silent lane adds
+//! nothing and delays nobody. The leader needs no state but the last record, which makes a takeover
+//! quick.
+//!
+//! Invariants: an epoch is announced only once it is committed. From one epoch to the next, log
+//! time, the cuts and the truncation point never move back (see [`EpochRecord::follows`]). The
+//! truncation point never passes what some lane still needs.
 
 use std::time::Duration;
 
@@ -15,16 +21,6 @@ use lockstep_model::{
 
 use super::Chain;
 use crate::context::Context;
-
-/// The most that log time moves in one epoch, whatever the leader's clock does. With epochs
-/// as long as this, log time runs slightly slow, which only makes request ids last longer.
-const MAX_STEP: Duration = Duration::from_secs(1);
-/// The most that an epoch is stretched for a contended loan's sake, and how long that takes to fade.
-const MAX_STRETCH: Duration = Duration::from_millis(10);
-const STRETCH_FADES_IN: Duration = Duration::from_secs(1);
-const MAX_UNCOMMITTED: u64 = 16;
-/// After a takeover only the newest epochs are announced. Whoever lacks more asks.
-const MAX_ANNOUNCED: usize = 32;
 
 pub struct EpochMember {
     pub group: Group,
@@ -91,8 +87,10 @@ impl EpochMember {
 
     /// Stretches epochs to the time that a contended loan takes to come back.
     pub fn hear_cycle(&mut self, cycle: Duration, context: &Context) {
-        let stretch = cycle.saturating_sub(context.settings.epoch_interval).min(MAX_STRETCH);
-        let fades_in = STRETCH_FADES_IN.mul_f64(stretch.div_duration_f64(MAX_STRETCH));
+        let tuning = &context.tuning.sequencer.ordering;
+        let stretch = cycle.saturating_sub(context.settings.epoch_interval).min(tuning.max_stretch);
+        let fades_in =
+            tuning.stretch_fades_in.mul_f64(stretch.div_duration_f64(tuning.max_stretch));
         self.stretched_until = self.stretched_until.max(context.now + fades_in);
     }
 
@@ -136,31 +134,38 @@ impl EpochMember {
     }
 
     fn cut(&mut self, leader_state: &mut LeaderState, context: &mut Context) {
-        let (now, last) = (context.now, &leader_state.last);
+        let (now, last, tuning) =
+            (context.now, &leader_state.last, context.tuning.sequencer.ordering);
+        // A cut from before a lane's fence may name entries that the lane has since discarded.
         let moves = |lane: usize| {
             let (cut, old) = (self.cuts[lane].entry, last.cuts[lane].entry);
             generation_of(cut.term) == last.generations[lane] && cut.index > old.index
         };
         let has_news = (0..self.cuts.len()).any(moves) || !self.fences.is_empty();
-        let stretch =
-            MAX_STRETCH.mul_f64((self.stretched_until - now).div_duration_f64(STRETCH_FADES_IN));
+        let stretch = tuning
+            .max_stretch
+            .mul_f64((self.stretched_until - now).div_duration_f64(tuning.stretch_fades_in));
         let interval = if has_news {
             context.settings.epoch_interval + stretch
         } else {
             context.settings.idle_epoch_interval()
         };
+        // A new leader cuts its first epoch whatever the backlog, most of which it has inherited.
         let uncommitted = self.group.log().last().index - leader_state.announced;
         if !context.is_due(leader_state.cut_at + interval)
-            || (uncommitted >= MAX_UNCOMMITTED && leader_state.cut_at != Time::default())
+            || (uncommitted >= tuning.max_uncommitted_epochs
+                && leader_state.cut_at != Time::default())
         {
             return;
         }
 
+        // Log time advances by what has elapsed here, so leaders' clocks need not agree. It counts
+        // whole milliseconds, and the remainder stays in `clock` for the next epoch.
         let elapsed = Duration::from_millis((now - leader_state.clock).as_millis() as u64);
         let releasable = self.releasable.iter().copied().min().expect("there is a lane");
         let mut record = EpochRecord {
             epoch: last.epoch.next(),
-            time: last.time + elapsed.min(MAX_STEP),
+            time: last.time + elapsed.min(tuning.max_time_step),
             previous: last.stamp().hash,
             cuts: (0..self.cuts.len())
                 .map(|l| if moves(l) { self.cuts[l] } else { last.cuts[l] })
@@ -173,6 +178,7 @@ impl EpochMember {
             record.generations[lane.index()] = last.generations[lane.index()] + 1;
             record.fences.push(nonce);
         }
+        assert!(record.follows(last), "the epoch log would move back, from {last:?} to {record:?}");
         context.counters.count(Event::EpochCut);
         self.group.propose(codec::encode(&record).into(), context);
         (leader_state.last, leader_state.cut_at, leader_state.clock) =
@@ -194,7 +200,8 @@ impl EpochMember {
         let oldest = leader_state.announced <= log.base().index;
         leader_state.announced = committed.index;
 
-        let newest = &records[records.len().saturating_sub(MAX_ANNOUNCED)..];
+        let max_announced = context.tuning.sequencer.ordering.max_announced_epochs;
+        let newest = &records[records.len().saturating_sub(max_announced)..];
         for node in
             context.topology.sequencers().filter(|&node| node != context.me).collect::<Vec<_>>()
         {

@@ -1,21 +1,50 @@
 //! Which requests may enter the log now.
 //!
-//! Once ordered, a transaction must run, so this is the only place that can protect the cluster.
-//! Each copy of a request is given an [`Allowance`], which bounds its work, and is charged for it in
-//! units of weight. It then needs room in each of these:
+//! Once ordered, a transaction must run, so admission is the only place that can protect the
+//! cluster. Overload has to wait here, where it can be refused. Further on it would be taken for a
+//! failure and be sent again.
 //!
-//! - its tenant's share (see `tenants`), so that one caller cannot make another wait;
-//! - for a light request, the windows of its keys, its partitions and its connection, so that a flood
-//!   fills only its own, and the window that all share, so that overload waits here, where it can be
-//!   refused, and not further on, where it would be taken for a failure and sent again;
-//! - its tenant's quotas of the memory that stays filled after it has run.
+//! Each copy of a request is given an [`Allowance`], which bounds its work, and is *charged* for
+//! that in units of *weight*: one unit is about what a small transaction costs. A *window* bounds
+//! the weight in flight. A request needs only that the window is not full yet, so no request is too
+//! large ever to be admitted. By weight, a request is light, heavy or huge (see [`Class`]).
 //!
-//! What names a partition that is down, or a key that is stuck behind one, stays out too, because
-//! once in it would hold its other keys. An administrator's requests on the catalog need none of
-//! this, and have a window of their own: they are how an operator ends an overload.
+//! # When a request is throttled
 //!
-//! Invariant: a charge is held until its copy's execution result has come or the copy is given up for lost,
-//! whether or not the caller is still waiting.
+//! The first of these that holds is the request's [`ThrottleReason`]. Heavy and huge requests skip
+//! 3, 6 and 7.
+//!
+//! 1. `NoLeader`: no lane has a known leader, or no epochs are arriving.
+//! 2. `LogFull`: this lane's log is full. Or it is half full, other tenants are active, and the
+//!    request's tenant has used its quota of the log.
+//! 3. `HotKey`: the window of a key that the request writes is full.
+//! 4. One of the request's partitions has a health issue (see `health`) that concerns the request.
+//!    Once in the log, the request would hold its other keys while it waited.
+//!    - `Unavailable`: the partition is down or far behind.
+//!    - `Stuck`: one of the request's tags is waiting for another partition.
+//!    - `SentLogFull`: it has buffered too many rows for another of the request's partitions.
+//!    - `OverQuota`: the tenant has used its quota of the records or loans that the request adds
+//!      to.
+//! 5. `PartitionShare` if light, or else `Share`: the tenant has its share in flight, is resting
+//!    after a very large request, or must wait for this sequencer's turn (see `tenants`).
+//! 6. `BusyPartition`: the window of one of the request's partitions is full.
+//! 7. `BusyClient`: the request's connection holds too much of the window that all share, compared
+//!    with the room that is left. When that window is full, this holds for every connection.
+//!
+//! A tenant that competes with others and has less than its floor in flight also skips 6 and 7,
+//! because the others may have filled those windows.
+//!
+//! An administrator's requests on the catalog are how an operator ends an overload, so only 1, 4
+//! and a window of their own (`BusyCatalog`) apply. A change to the catalog goes to every
+//! partition, and is throttled as `Unavailable` only once too many have piled up for a partition
+//! that is down.
+//!
+//! Throttling only delays a request. [The gateway](super) says when a delay becomes a refusal.
+//!
+//! # Invariant
+//!
+//! A charge is held until its copy's execution result has come or the copy is presumed lost,
+//! whether or not the caller is still waiting. It is then given back exactly once.
 
 use std::time::Duration;
 
@@ -23,50 +52,26 @@ use lockstep_model::{
     Allowance, Counters, Epoch, Event, HashMap, Memory, NodeId, PartitionId, Tenant, Time,
     Topology,
     message::{Flow, HealthIssue, Quota, StatusBroadcast},
+    tuning::{AdmissionTuning, SequencerTuning},
 };
 
 use super::{
     Outlook, Refusal, Submission, Wait,
     health::Health,
-    limiter::{Limiter, MAX_REST, kept_after},
+    limiter::{Limiter, kept_after},
     proposals::OrderingDelay,
     tenants::{Account, Class, Tenants, Turns},
 };
 use crate::context::Context;
 
-/// For the whole cluster: about 25 ms of what one partition can run.
-const KEY_WINDOW: u32 = 4096;
-/// With many lanes a request's way is longer, and a drop needs more of them under way.
-const MIN_KEY_WINDOW: u32 = 1024;
-/// A hot key leaves room in its partition's window for other keys.
-const KEY_WINDOWS_PER_PARTITION: u32 = 3;
-/// The shared window's target delay must outlast a request's whole way, or work is refused while
-/// replicas are idle. That way takes a few times as long as getting a batch ordered, which no
-/// backlog in a replica slows.
-const WAIT_PER_ORDERING_DELAY: u32 = 4;
-const MIN_SHARED_WAIT: Duration = Duration::from_millis(60);
-/// Well short of the timeouts that would take a queue for a failure.
-const MAX_SHARED_WAIT: Duration = Duration::from_millis(200);
-/// The least target delay of a contended tenant, which is the queue that it can make others wait in.
-const MIN_TENANT_WAIT: Duration = Duration::from_millis(10);
-const MIN_SHARED_WINDOW: u32 = 2048;
-/// A client may hold this many times the room that is left, so there is always some for another.
-const CLIENT_SHARE: u32 = 4;
-/// Room for a few of the largest modules.
-const CATALOG_WINDOW: u32 = 4096;
-/// Once the log is half full, a tenant may fill only this fraction of it through one sequencer.
-const LOG_QUOTA_DIVISOR: usize = 8;
-/// The deploys that one sequencer admits while a partition is down may take this fraction of the
-/// log. Roll-backs and changes to tokens may take as much again, so that deploys cannot shut them out.
-const UNDELIVERED_DIVISOR: usize = 64;
-/// About what a copied forward slice takes besides its transactions.
+/// About what a slice in a copy-forward takes besides its transactions.
 const SLICE_OVERHEAD_BYTES: usize = 64;
 const SKETCH_WIDTH: usize = 4096;
-pub const TIMEOUT: Duration = Duration::from_millis(400);
-const LONG_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub struct Admission {
     topology: Topology,
+    tuning: AdmissionTuning,
+    /// This lane's part of each key's window.
     key_window: u32,
     /// A count-min sketch of the weight in flight on each written key.
     keys: Vec<[u32; 2]>,
@@ -74,9 +79,10 @@ pub struct Admission {
     clients: HashMap<u64, u32>,
     shared: Limiter,
     catalog: Limiter,
-    /// Of the deploys admitted since every partition was last available. Each stays in the log until
-    /// the partitions that are down have come back for it.
-    /// Remedies are counted apart, second.
+    /// The size of the catalog changes admitted since every partition was last available. Each
+    /// stays in the log until the partitions that are down have come back for it. The first count
+    /// is of deploys and the second of remedies, such as roll-backs, so that deploys cannot shut
+    /// those out.
     undelivered_bytes: [usize; 2],
     max_undelivered_bytes: usize,
     pub tenants: Tenants,
@@ -95,7 +101,7 @@ pub struct Charge {
     since: Time,
 }
 
-/// What stands in a request's way. Requests with the same throttle reason share a bounded place to wait.
+/// What keeps a request out of the log. The module's introduction defines each reason.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum ThrottleReason {
     Unavailable(PartitionId),
@@ -128,27 +134,33 @@ impl Charge {
 }
 
 impl Admission {
-    pub fn new(me: NodeId, topology: Topology, memory: &Memory) -> Admission {
+    pub fn new(
+        me: NodeId,
+        topology: Topology,
+        memory: &Memory,
+        &SequencerTuning { admission: tuning, status, .. }: &SequencerTuning,
+    ) -> Admission {
         Admission {
             topology,
-            key_window: (KEY_WINDOW / u32::from(topology.lanes)).max(MIN_KEY_WINDOW),
+            tuning,
+            key_window: (tuning.key_window / u32::from(topology.lanes)).max(tuning.min_key_window),
             keys: vec![[0; 2]; SKETCH_WIDTH],
             partitions: vec![0; topology.partitions.into()],
             clients: HashMap::default(),
-            shared: Limiter::default(),
-            catalog: Limiter::default(),
+            shared: Limiter::new(&tuning),
+            catalog: Limiter::new(&tuning),
             undelivered_bytes: [0; 2],
-            max_undelivered_bytes: memory.log_bytes / UNDELIVERED_DIVISOR,
-            tenants: Tenants::new(topology),
-            health: Health::new(topology),
-            turns: Turns::new(topology, me),
+            max_undelivered_bytes: memory.log_bytes / tuning.undelivered_divisor,
+            tenants: Tenants::new(topology, tuning),
+            health: Health::new(topology, status.report_lifetime),
+            turns: Turns::new(topology, me, &tuning),
             faded: Time::default(),
         }
     }
 
     /// How many requests may wait behind one throttle reason.
     pub fn throttle_queue_room(&self) -> usize {
-        (4 * self.key_window).max(self.shared_window()) as usize
+        (self.tuning.key_windows_per_queue * self.key_window).max(self.shared_window()) as usize
     }
 
     /// What the request's next copy would be charged, given that it needs at least `min`.
@@ -192,7 +204,7 @@ impl Admission {
             if submission.partitions.is_empty() && undelivered_bytes > self.max_undelivered_bytes {
                 return self.first_down().map(ThrottleReason::Unavailable);
             }
-            let busy = self.catalog.in_flight() >= CATALOG_WINDOW;
+            let busy = self.catalog.in_flight() >= self.tuning.catalog_window;
             return self.health_issue(submission).or(busy.then_some(ThrottleReason::BusyCatalog));
         }
         let account = self.tenants.open(flow);
@@ -204,7 +216,8 @@ impl Admission {
         let over_share = account.busy_partition(&submission.partitions, now);
         let is_within_floor = account.is_within_floor(&submission.partitions);
 
-        // First, or a flood would also fill the queue of whatever else holds it up for a moment.
+        // Hot keys are tested first. Otherwise a flood on one key would also fill the queue of any
+        // other reason that held for a moment, and get innocent requests refused.
         let load_of = |key| (0..2).map(|row| self.keys[cell(key, row)][row]).min();
         if let Some(&key) =
             submission.written.iter().find(|&&key| load_of(key) >= Some(self.key_window))
@@ -227,15 +240,19 @@ impl Admission {
         }
         let connection = submission.caller.connection;
         let held = self.clients.get(&connection).copied().unwrap_or(0);
-        (held >= CLIENT_SHARE * self.shared_window().saturating_sub(self.shared.in_flight()))
-            .then_some(ThrottleReason::BusyClient(connection))
+        (held
+            >= self.tuning.client_share
+                * self.shared_window().saturating_sub(self.shared.in_flight()))
+        .then_some(ThrottleReason::BusyClient(connection))
     }
 
-    /// Whether the lane's log has no room for this request. A tenant that fills it is stopped first.
+    /// Whether the lane's log has no room for this request. A tenant that fills it is stopped
+    /// first.
     #[inline]
     pub fn log_is_full(&self, submission: &Submission, outlook: &Outlook, room: usize) -> bool {
-        let is_greedy =
-            |it: &Account| it.has_neighbours() && it.logged_bytes() > room / LOG_QUOTA_DIVISOR;
+        let is_greedy = |it: &Account| {
+            it.has_neighbours() && it.logged_bytes() > room / self.tuning.log_quota_divisor
+        };
         outlook.log_bytes > room / 2
             && !submission.is_urgent
             && (outlook.log_bytes > room
@@ -273,10 +290,10 @@ impl Admission {
     /// Raises an admissible copy's allowance to the full one, if its tenant has room for that.
     ///
     /// Only a copy that cannot pass its allowance can be reported as *saved*, and never has to run
-    /// again. So each tenant may have one such copy in flight *on credit*, without being charged for
-    /// it unless it proves heavy. That covers every request of a caller who sends one at a time.
-    /// Beyond that, a caller who asks to hear *saved* is charged for a huge request while it can be,
-    /// and is otherwise given the outcome instead.
+    /// again. So each tenant may have one such copy in flight *on credit*, without being charged
+    /// for it unless it proves heavy. That covers every request of a caller who sends one at a
+    /// time. Beyond that, a caller who asks to hear *saved* is charged for a huge request while it
+    /// can be, and is otherwise given the outcome instead.
     #[inline]
     pub fn raise_if_free(&mut self, submission: &Submission, charge: &mut Charge) {
         if charge.allowance == Allowance::FULL {
@@ -299,7 +316,7 @@ impl Admission {
     pub fn enter(&mut self, submission: &Submission, charge: &Charge) {
         if submission.is_urgent {
             if submission.partitions.is_empty() {
-                // Each partition that is down has its own copy-forward, and a dead lane has many of them.
+                // The change is copied forward once for each partition that is down.
                 let down = self.topology.all_partitions().filter(|&it| self.is_down(it)).count();
                 self.undelivered_bytes[usize::from(submission.is_remedy)] +=
                     down * (submission.encoded.len() + SLICE_OVERHEAD_BYTES);
@@ -340,6 +357,19 @@ impl Admission {
         }
     }
 
+    /// To be called when no request holds a charge. A charge that had leaked would narrow a window
+    /// until the process restarts, and would show only as requests that are throttled for no
+    /// reason.
+    pub fn assert_drained(&mut self) {
+        assert_eq!(self.shared.in_flight(), 0, "the shared window has leaked");
+        assert_eq!(self.catalog.in_flight(), 0, "the catalog's window has leaked");
+        assert!(self.keys.iter().all(|&loads| loads == [0; 2]), "a key's window has leaked");
+        assert!(self.partitions.iter().all(|&load| load == 0), "a partition's window has leaked");
+        self.clients.retain(|_, held| *held > 0);
+        assert!(self.clients.is_empty(), "a client's window has leaked");
+        assert!(self.tenants.are_drained(), "a tenant's share has leaked");
+    }
+
     /// Notes what a run of this request needed, for the estimates of later ones.
     #[inline]
     pub fn learn(&mut self, submission: &Submission, needed: Allowance) {
@@ -350,25 +380,28 @@ impl Admission {
 
     /// Call it every few milliseconds while there are requests, and before each status broadcast.
     pub fn fade(&mut self, delay: OrderingDelay, truncation_point: Epoch, now: Time) {
-        let wait = (WAIT_PER_ORDERING_DELAY * delay.usual).clamp(MIN_SHARED_WAIT, MAX_SHARED_WAIT);
+        let tuning = &self.tuning;
+        let wait = (tuning.target_ordering_delays * delay.usual)
+            .clamp(tuning.min_shared_delay, tuning.max_shared_delay);
         let elapsed = now - std::mem::replace(&mut self.faded, now);
         self.shared.fade(kept_after(elapsed, wait));
-        // A flood also slows the ordering, so by the usual delay it would widen its own window.
-        let target_delay =
-            (WAIT_PER_ORDERING_DELAY * delay.min).clamp(MIN_TENANT_WAIT, MAX_SHARED_WAIT / 2);
+        // A flood also slows the ordering, so if a tenant's target followed the usual delay, the
+        // flood would widen its own window. The least delay is not affected.
+        let target_delay = (tuning.target_ordering_delays * delay.min)
+            .clamp(tuning.min_tenant_delay, tuning.max_tenant_delay);
         self.tenants.fade(elapsed, target_delay, truncation_point, now);
     }
 
     /// Even at its least, a stuck hot key leaves room for others.
     #[inline]
     fn shared_window(&self) -> u32 {
-        self.shared.window(MIN_SHARED_WINDOW.max(2 * self.key_window))
+        self.shared.window(self.tuning.min_shared_window.max(2 * self.key_window))
     }
 
     /// Less than one client's share of the shared window, if there are other partitions to spare.
     #[inline]
     fn partition_window(&self) -> u32 {
-        let own = KEY_WINDOWS_PER_PARTITION * self.key_window;
+        let own = self.tuning.key_windows_per_partition * self.key_window;
         if self.topology.partitions > 1 { own.min(self.shared_window() / 4 * 3) } else { own }
     }
 
@@ -399,6 +432,26 @@ impl Admission {
 }
 
 impl ThrottleReason {
+    /// The counter for this reason. The simulator's seeds must reach every one.
+    pub fn event(self) -> Event {
+        match self {
+            ThrottleReason::NoLeader => Event::ThrottledNoLeader,
+            ThrottleReason::LogFull => Event::ThrottledLogFull,
+            ThrottleReason::Unavailable(_) => Event::ThrottledUnavailable,
+            ThrottleReason::Stuck(..) => Event::ThrottledStuck,
+            ThrottleReason::SentLogFull(..) => Event::ThrottledSentLogFull,
+            ThrottleReason::OverQuota(_, Quota::Records) => Event::ThrottledRecordQuota,
+            ThrottleReason::OverQuota(_, Quota::Loans) => Event::ThrottledLoanQuota,
+            ThrottleReason::HotKey(_) => Event::ThrottledHotKey,
+            ThrottleReason::PartitionShare(_) => Event::ThrottledPartitionShare,
+            ThrottleReason::Share(Class::Huge) => Event::ThrottledHugeShare,
+            ThrottleReason::Share(_) => Event::ThrottledHeavyShare,
+            ThrottleReason::BusyPartition(_) => Event::ThrottledBusyPartition,
+            ThrottleReason::BusyClient(_) => Event::ThrottledBusyClient,
+            ThrottleReason::BusyCatalog => Event::ThrottledBusyCatalog,
+        }
+    }
+
     pub fn refusal(self) -> Refusal {
         match self {
             ThrottleReason::Unavailable(partition) | ThrottleReason::Stuck(partition, _) => {
@@ -417,13 +470,13 @@ impl ThrottleReason {
         }
     }
 
-    /// How long a request waits for it to clear: long enough to sit out a failover, or a rest.
-    pub fn max_wait(self) -> Duration {
+    /// How long a request waits for this reason to clear: enough to sit out a failover or a rest.
+    pub fn max_wait(self, tuning: &AdmissionTuning) -> Duration {
         match self {
-            ThrottleReason::NoLeader => LONG_TIMEOUT,
-            // One who sends huge requests one after another is slowed down, and never refused.
-            ThrottleReason::Share(Class::Huge) => MAX_REST + TIMEOUT,
-            _ => TIMEOUT,
+            ThrottleReason::NoLeader => tuning.max_leader_wait,
+            // A caller who sends huge requests one at a time is slowed down, and never refused.
+            ThrottleReason::Share(Class::Huge) => tuning.max_rest + tuning.max_throttle_wait,
+            _ => tuning.max_throttle_wait,
         }
     }
 
@@ -489,13 +542,17 @@ fn cell(key: u64, row: usize) -> usize {
 mod tests {
     use lockstep_model::txn::{Access, Draft, Op};
 
-    use super::{super::Wait, *};
+    use super::{
+        super::{Wait, default_tuning},
+        *,
+    };
 
     fn admission(topology: Topology) -> Admission {
         Admission::new(
             topology.sequencers().next().unwrap(),
             topology,
             &Memory::of(Memory::MIN_BUDGET_BYTES),
+            &default_tuning(),
         )
     }
 
@@ -534,7 +591,7 @@ mod tests {
                 admission.shared.enter(100);
                 admission.shared.leave(100, 100);
             }
-            (admission.shared_window() - MIN_SHARED_WINDOW).div_ceil(1000) * 10
+            (admission.shared_window() - admission.tuning.min_shared_window).div_ceil(1000) * 10
         };
         assert_eq!([0, 15, 30, 50, 500].map(stretch_ms), [60, 60, 120, 200, 200]);
     }

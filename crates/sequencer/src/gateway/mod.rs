@@ -1,10 +1,43 @@
-//! The callers' side of a sequencer: a request's way from submission to its one answer.
+//! The callers' side of a sequencer: a request's way from its submission to its one answer.
 //!
-//! A request waits for admission, goes to a lane in a batch, and is answered by the first execution result
-//! from any replica. If the batch seems lost, the request goes round again, perhaps to another lane.
+//! A request that is in the log must run, however overloaded the cluster is, and a batch that seems
+//! lost may still turn up. So the gateway decides what enters the log, and tracks every *copy* of a
+//! request that it has sent there, in order to know what it can truthfully tell the caller.
 //!
-//! Invariant: a request is refused only while no copy of it is unaccounted for. Once one might be in
-//! the log, the worst that it can be told is "unknown".
+//! A request that does not declare its keys first looks for them (`recon`). It then waits for the
+//! next round of admission (`admission`), goes to a lane in a batch (`proposals`), and is answered
+//! by the first execution result from any replica (`exec_results`). If the batch seems lost, the
+//! request goes through admission again and another copy is sent, perhaps to another lane.
+//!
+//! # When a request is throttled
+//!
+//! A request is *throttled* when admission finds a [`ThrottleReason`] for it; `admission` lists
+//! them. The request then waits in that reason's queue, holding no lock, and the caller sees only a
+//! delay.
+//!
+//! # When a request is refused
+//!
+//! *Refused* promises that the request has had no effect and never will. A request is refused:
+//!
+//! - On arrival, if the sequencer is draining (`Draining`), if the request's flow has its share of
+//!   the memory for pending requests (`Overloaded`), or if the request may already have waited for
+//!   longer than a copy may live (`Late`).
+//! - When it would be throttled and that queue is full. The queue for a missing leader has no bound
+//!   but the memory for pending requests.
+//! - When it is still throttled after [`ThrottleReason::max_wait`], by default 400 ms for most
+//!   reasons. In this case and the one before, [`ThrottleReason::refusal`] says what it is told.
+//! - When its own timeout or its copies' deadline passes before it is admitted. It is told its
+//!   throttle reason if it has one, and otherwise `Late` or `Stale`.
+//! - When a run has changed nothing and shown that another is pointless: the id belongs to another
+//!   request (`IdReused`), or the keys have changed under it too often (`Stale`).
+//!
+//! # Invariants
+//!
+//! - A request is refused only while it has no *live* copy, that is, none that has run or may yet
+//!   run. A request with a live copy waits until its timeout, and is then told `Saved` if that is
+//!   known and `Unknown` if not.
+//! - A request is answered exactly once, at the latest when its timeout has passed.
+//! - When no request is pending, every window is empty.
 
 mod admission;
 mod arrival;
@@ -29,18 +62,15 @@ use health::Health;
 use lockstep_model::{
     Epoch, Event, LaneId, LogTime, NodeId, Time,
     message::{Flow, ReconQuery, StatusBroadcast},
+    tuning::GatewayTuning,
 };
 pub use proposals::Leader;
-use proposals::{Builder, FORGET_AFTER, Proposals};
+use proposals::{Builder, Proposals};
 use request::{Handle, Request, Requests, Stage};
 pub use submission::{Answer, Caller, Refusal, Submission, SubmissionId, Wait};
 use throttle_queue::{Queue, ThrottleQueue};
 
 use crate::context::Context;
-
-const SWEEP_INTERVAL: Duration = Duration::from_millis(5);
-/// Looking at every request is slow, so timeouts within one sweep of each other end together.
-const EXPIRY_INTERVAL: Duration = Duration::from_millis(25);
 
 pub struct Gateway {
     requests: Requests,
@@ -75,11 +105,19 @@ pub struct Outlook {
 impl Gateway {
     pub fn new(context: &Context) -> Gateway {
         Gateway {
-            requests: Requests::new(context.settings.memory.pending_bytes),
+            requests: Requests::new(
+                context.settings.memory.pending_bytes,
+                context.tuning.sequencer.gateway.max_requests,
+            ),
             arrival: ArrivalClock::new(&context.settings, context.now),
             arrivals: Vec::new(),
-            throttle_queue: ThrottleQueue::default(),
-            admission: Admission::new(context.me, context.topology, &context.settings.memory),
+            throttle_queue: ThrottleQueue::new(context.tuning.sequencer.admission),
+            admission: Admission::new(
+                context.me,
+                context.topology,
+                &context.settings.memory,
+                &context.tuning.sequencer,
+            ),
             proposals: Proposals::new(context),
             next_batch: context.now,
             next_sweep: context.now,
@@ -99,6 +137,14 @@ impl Gateway {
 
     pub fn owes_answers(&self) -> bool {
         self.requests.iter().any(|(_, request)| request.submission_id.is_some())
+    }
+
+    /// Checks that the windows are empty if no request is pending. It reads every window, so it is
+    /// called with each regular status broadcast and not for each request.
+    pub fn assert_no_leaks(&mut self) {
+        if self.requests.is_empty() {
+            self.admission.assert_drained();
+        }
     }
 
     /// The flows that have been active here lately, for this sequencer's status broadcast.
@@ -122,6 +168,7 @@ impl Gateway {
         let charge = self.admission.quote(&submission, submission.min_allowance, context.now);
         let flow = charge.flow(&submission);
         if !self.requests.has_room_for(&submission, flow) {
+            context.counters.count(Event::PendingFull);
             return reply(submission_id, Answer::Refused(Refusal::Overloaded), context);
         }
         let life_left = context.settings.copy_lifetime.saturating_sub(waited);
@@ -129,7 +176,8 @@ impl Gateway {
         if life_left.is_zero() || deadline < log_time {
             return reply(submission_id, Answer::Refused(Refusal::Late), context);
         }
-        // A flood is mostly refused, so that is made cheap.
+        // Most of a flood is refused, so a request whose queue is full is turned away here, before
+        // it costs a slot and a round of admission.
         if !self.throttle_queue.is_empty()
             && !submission.runs_anywhere
             && let Some(throttle_reason) = self.admission.throttle_reason(&submission, &charge)
@@ -141,6 +189,7 @@ impl Gateway {
             )
         {
             self.busiest.see(&submission, context.now);
+            context.counters.count(Event::ThrottleQueueFull);
             return reply(submission_id, Answer::Refused(throttle_reason.refusal()), context);
         }
         self.next_expiry = self.next_expiry.min(context.now + submission.timeout);
@@ -179,7 +228,7 @@ impl Gateway {
         let now = context.now;
         self.admission.health.age(now);
         if now >= self.next_sweep {
-            self.next_sweep = now + SWEEP_INTERVAL;
+            self.next_sweep = now + context.tuning.sequencer.gateway.sweep_interval;
             self.admission.fade(self.proposals.delay, outlook.truncation_point, now);
             self.throttle_queue.forget_old_floods(now);
             for (handle, number) in self.proposals.write_off(outlook, now) {
@@ -190,7 +239,7 @@ impl Gateway {
             self.expire(context);
         }
         if self.has_waiting() && now >= self.next_batch {
-            self.next_batch = now + context.settings.epoch_interval / 2;
+            self.next_batch = now + context.tuning.sequencer.gateway.batch_interval;
             self.send_batches(outlook, context);
         }
         // This also asks to be woken when it next is.
@@ -210,7 +259,7 @@ impl Gateway {
         self.admission.turns.log_time = outlook.log_time.unwrap_or_default();
         let mut builder = Builder::default();
         for queue in self.throttle_queue.queues() {
-            // While the first in a queue is held up by the same thing, so are those behind it.
+            // While the head of a queue is still held up by that queue's reason, so is the rest.
             while let Some(handle) = self.throttle_queue.first(queue) {
                 let held_by = self.consider(handle, lane, outlook, &mut builder, context);
                 if held_by.is_some_and(|it| it.is_like(queue)) {
@@ -257,17 +306,23 @@ impl Gateway {
             }
             Some(_) => self.admission.throttle_reason(submission, &charge),
         };
+        // A copy sent after the deadline would only expire in the log.
         let mut gives_up = outlook.log_time > Some(request.deadline);
         if let Some(throttle_reason) = throttle_reason {
+            // The wait counts from the first reason, so that alternating reasons cannot prolong it.
             let since = blocked.map_or(context.now, |(_, since)| since);
             request.stage = Stage::Waiting(Some((throttle_reason, since)));
-            if request.live_copies == 0 && context.now - since > throttle_reason.max_wait() {
+            if request.live_copies == 0
+                && context.now - since
+                    > throttle_reason.max_wait(&context.tuning.sequencer.admission)
+            {
                 self.throttle_queue.outwaited(self.throttle_queue.queue_for(
                     throttle_reason,
                     &request.submission,
                     flow,
                     true,
                 ));
+                context.counters.count(Event::ThrottledTooLong);
                 gives_up = true;
             }
         }
@@ -284,10 +339,9 @@ impl Gateway {
                 account.note_logged(submission.encoded.len(), outlook.head);
             }
             builder.add(handle, submission, charge.allowance, *deadline, *live_copies);
-            request.charge = Some(charge);
-            request.stage = Stage::Sent(self.proposals.next_number());
+            request.hold(charge, Stage::Sent(self.proposals.next_number()));
             (request.copies, request.live_copies) = (request.copies + 1, request.live_copies + 1);
-            if builder.is_full() {
+            if builder.is_full(context) {
                 self.proposals.propose(std::mem::take(builder), lane, &outlook.leaders, context);
             }
         }
@@ -301,12 +355,14 @@ impl Gateway {
         let request = &self.requests[handle.slot as usize];
         if self.throttle_queue.turns_away(queue, self.admission.throttle_queue_room(), context.now)
         {
+            context.counters.count(Event::ThrottleQueueFull);
             self.finish(
                 handle.slot as usize,
                 Answer::Refused(queue.throttle_reason.refusal()),
                 context,
             );
         } else {
+            context.counters.count(queue.throttle_reason.event());
             self.throttle_queue.enter(queue, handle, &request.submission, context.now);
         }
     }
@@ -328,22 +384,25 @@ impl Gateway {
     /// Answers the requests whose time is up, and gives up on slow reconnaissance queries.
     fn expire(&mut self, context: &mut Context) {
         let now = context.now;
+        let GatewayTuning { sweep_interval, expiry_interval, forget_after, recon_timeout, .. } =
+            context.tuning.sequencer.gateway;
         let slow_recon_query = |request: &Request| {
             let hop = request.recon.as_ref().and_then(|recon| recon.hop);
-            hop.is_some_and(|hop| now - hop.started > ReconQuery::TIMEOUT)
+            hop.is_some_and(|hop| now - hop.started > recon_timeout)
         };
         let needs_a_look = |request: &Request| match request.stage {
             Stage::InRecon => now,
             _ => request.expires,
         };
         let earliest = self.requests.iter().map(|(_, request)| needs_a_look(request)).min();
-        self.next_expiry = earliest.unwrap_or(now).max(now + EXPIRY_INTERVAL);
+        self.next_expiry = earliest.unwrap_or(now).max(now + expiry_interval);
         let late = self.requests.iter().filter(|(_, request)| {
-            now + EXPIRY_INTERVAL >= request.expires || slow_recon_query(request)
+            now + expiry_interval >= request.expires || slow_recon_query(request)
         });
         for slot in late.map(|(slot, _)| slot).collect::<Vec<_>>() {
             let request = &mut self.requests[slot];
-            if now + SWEEP_INTERVAL <= request.expires {
+            // Examining every request is slow, so timeouts within one sweep end together.
+            if now + sweep_interval <= request.expires {
                 self.next_expiry = self.next_expiry.min(request.expires);
                 if slow_recon_query(request) {
                     self.end_recon(slot, context);
@@ -352,10 +411,10 @@ impl Gateway {
             }
             let answer = request.last_answer();
             match request.submission_id.take_if(|_| request.charge.is_some()) {
-                // Its copy or its reconnaissance query runs all the same. If its charge ended now, a caller could fill the
-                // log with work by giving each request a millisecond.
+                // The request's copy or reconnaissance query runs all the same. If the charge ended
+                // now, a caller could flood the log by giving each request a timeout of 1 ms.
                 Some(submission_id) => {
-                    request.expires = now + FORGET_AFTER;
+                    request.expires = now + forget_after;
                     reply(submission_id, answer, context);
                 }
                 None => self.finish(slot, answer, context),
@@ -363,11 +422,12 @@ impl Gateway {
         }
     }
 
-    /// Sends out a reconnaissance query if the request discovers its keys, and if that can be admitted at once.
+    /// Sends out a reconnaissance query, if the request discovers its keys and the query can be
+    /// admitted at once. Otherwise the request waits for admission with the keys that it has.
     #[inline]
     fn start_recon_or_enqueue(&mut self, slot: usize, context: &mut Context) {
-        let Request { submission, recon, min_allowance, stage, charge, .. } =
-            &mut self.requests[slot];
+        let request = &mut self.requests[slot];
+        let Request { submission, recon, min_allowance, .. } = request;
         let Some(recon) = recon else { return self.enqueue(slot) };
         let quote = self.admission.quote(submission, *min_allowance, context.now);
         let quote = quote.times(ReconQuery::RUNS_PER_HOP);
@@ -377,9 +437,10 @@ impl Gateway {
             return self.enqueue(slot);
         }
         self.admission.enter(submission, &quote);
-        (*stage, *charge) = (Stage::InRecon, Some(quote));
-        self.next_expiry = self.next_expiry.min(context.now + EXPIRY_INTERVAL);
+        self.next_expiry =
+            self.next_expiry.min(context.now + context.tuning.sequencer.gateway.expiry_interval);
         recon.start(slot as u32, submission, quote.allowance, context);
+        request.hold(quote, Stage::InRecon);
     }
 
     /// Gives back the request's charge, if it holds one, without knowing what its copy cost.
@@ -420,7 +481,13 @@ impl Gateway {
     #[inline]
     fn finish(&mut self, slot: usize, answer: Answer, context: &mut Context) {
         self.end_charge(slot, context);
-        if let Some(submission_id) = self.requests.remove(slot).submission_id {
+        let Request { submission_id, live_copies, .. } = self.requests.remove(slot);
+        if let Some(submission_id) = submission_id {
+            if let Answer::Refused(refusal) = answer {
+                // A reused id is learned from the one live copy, which has thereby done nothing.
+                let harmless = u32::from(refusal == Refusal::IdReused);
+                assert!(live_copies <= harmless, "refused as {refusal:?} while a copy may yet run");
+            }
             reply(submission_id, answer, context);
         }
     }
@@ -436,4 +503,9 @@ fn reply(submission_id: SubmissionId, answer: Answer, context: &mut Context) {
         Answer::Unknown => Event::Unknown,
     });
     context.effects.answers.push((submission_id, answer));
+}
+
+#[cfg(test)]
+fn default_tuning() -> lockstep_model::tuning::SequencerTuning {
+    lockstep_model::tuning::Tuning::derive(&Default::default()).unwrap().sequencer
 }

@@ -1,12 +1,18 @@
-//! Reconnaissance, then validate: for a call whose keys are known only from data.
+//! Reconnaissance: finding the keys of a call that learns them only from the data.
 //!
-//! A reconnaissance query runs the procedure on replicas, outside the order, and the call is then submitted with
-//! the keys that it touched. Only the *set of keys* is validated: if the real run wants another, it
-//! is stale and changes nothing. It is also the freshest of reconnaissance queries, so the call goes straight round
-//! again with all the keys seen so far.
+//! A transaction must declare its keys before it is ordered. So a *reconnaissance query* first runs
+//! the procedure on replicas, outside the order, hopping to each partition whose rows it needs. The
+//! call is then submitted with the keys that the query touched.
 //!
-//! A reconnaissance query is admitted like other work, and carries an allowance. A call that is too expensive to
-//! reconnaissance query for, or that cannot be admitted at once, is submitted without, and stale runs find its keys.
+//! The data may change in between, but only the set of keys has to hold. If the real run wants
+//! another key, it is *stale* and changes nothing. A stale run is also the freshest possible
+//! reconnaissance, so the call is submitted again at once with all the keys seen so far.
+//!
+//! A query is admitted like other work, and carries an allowance. If it would be too expensive,
+//! cannot be admitted at once or takes too long, the call is submitted without it and stale runs
+//! find the keys.
+//!
+//! Invariant: a query affects only how soon a call succeeds, and never its outcome.
 
 use lockstep_model::{
     Allowance, Event, NodeId, PartitionId, Time, Zone, limits,
@@ -16,9 +22,6 @@ use lockstep_model::{
 
 use super::Submission;
 use crate::context::Context;
-
-const MAX_STALE_RUNS: u32 = 24;
-const MAX_HOPS: u32 = 256;
 
 #[derive(Default)]
 pub struct Recon {
@@ -55,7 +58,8 @@ impl Recon {
         self.send(request, recon_query, submission.partitions[0], context);
     }
 
-    /// Sends a reconnaissance query that has come back on its way, or ends the trip and returns true.
+    /// Sends a reconnaissance query that has come back on its way, or ends the trip and returns
+    /// true.
     pub fn arrived(
         &mut self,
         request: u32,
@@ -64,7 +68,7 @@ impl Recon {
     ) -> bool {
         let next =
             recon_query.missing().next().map(|access| context.topology.partition_of(&access.key));
-        match next.filter(|_| self.hops < MAX_HOPS) {
+        match next.filter(|_| self.hops < context.tuning.sequencer.gateway.max_recon_hops) {
             Some(partition) => self.send(request, recon_query, partition, context),
             None => self.declare(recon_query.touched),
         }
@@ -72,10 +76,10 @@ impl Recon {
     }
 
     /// Notes a stale run, and returns whether to try again.
-    pub fn went_stale(&mut self, wanted: Vec<Access>) -> bool {
+    pub fn went_stale(&mut self, wanted: Vec<Access>, context: &Context) -> bool {
         self.declare(wanted);
         self.stale_runs += 1;
-        self.stale_runs < MAX_STALE_RUNS
+        self.stale_runs < context.tuning.sequencer.gateway.max_stale_runs
     }
 
     /// Ends the trip, with these added to what is declared.

@@ -1,7 +1,14 @@
-//! What the gateway knows of each request, from its submission until nothing more is expected of it.
+//! What the gateway knows of each request, from its submission until nothing more is expected of
+//! it.
+//!
+//! Requests live in a slab whose memory is bounded. A flow may hold only as much as it leaves free,
+//! so one flood cannot shut out another caller.
 //!
 //! Batches and queues may outlive a request, and its slot is used again. So they hold a [`Handle`],
 //! which never finds a later request in the same slot.
+//!
+//! Invariants: a request holds at most one charge, and is not removed while it holds one, even if
+//! it has been answered. Its `submission_id` is taken by the answer, so there cannot be a second.
 
 use std::{
     collections::BTreeMap,
@@ -13,8 +20,6 @@ use slab::Slab;
 
 use super::{Answer, Charge, Refusal, Submission, SubmissionId, ThrottleReason, recon::Recon};
 
-/// Room is reserved for this many, and a sole flow can have no more.
-const MAX_REQUESTS: usize = 100_000;
 /// What a request takes beside its encoded transaction, here and in the driver.
 const OVERHEAD_BYTES: usize = 1024;
 
@@ -25,6 +30,8 @@ pub struct Requests {
     bytes: usize,
     flow_bytes: BTreeMap<Flow, usize>,
     max_bytes: usize,
+    /// No request counts as less, which is what holds a flow to `max_requests`.
+    min_request_bytes: usize,
     last_serial: u32,
 }
 
@@ -68,9 +75,10 @@ pub enum Stage {
 
 impl Requests {
     /// Memory that is never touched costs nothing, and growing in a burst would stall a turn.
-    pub fn new(max_bytes: usize) -> Requests {
-        let (slots, flow_bytes) = (Slab::with_capacity(MAX_REQUESTS), BTreeMap::new());
-        Requests { slots, bytes: 0, flow_bytes, max_bytes, last_serial: 0 }
+    pub fn new(max_bytes: usize, max_requests: usize) -> Requests {
+        let (slots, flow_bytes) = (Slab::with_capacity(max_requests), BTreeMap::new());
+        let min_request_bytes = max_bytes / 2 / max_requests;
+        Requests { slots, bytes: 0, flow_bytes, max_bytes, min_request_bytes, last_serial: 0 }
     }
 
     pub fn len(&self) -> usize {
@@ -90,7 +98,7 @@ impl Requests {
 
     #[inline]
     fn bytes_of(&self, submission: &Submission) -> usize {
-        (submission.encoded.len() + OVERHEAD_BYTES).max(self.max_bytes / 2 / MAX_REQUESTS)
+        (submission.encoded.len() + OVERHEAD_BYTES).max(self.min_request_bytes)
     }
 
     #[inline]
@@ -165,9 +173,11 @@ impl Requests {
     #[inline]
     pub fn remove(&mut self, slot: usize) -> Request {
         let request = self.slots.remove(slot);
+        assert!(request.charge.is_none(), "a request is forgotten with its charge");
         self.release(&request.submission, request.flow);
-        // Iterating visits vacant slots too, and a burst leaves many.
         if self.slots.is_empty() {
+            assert_eq!(self.bytes, 0, "the memory for pending requests has leaked");
+            // Iterating visits vacant slots too, and a burst leaves many.
             self.slots.clear();
             self.flow_bytes.clear();
         }
@@ -190,6 +200,12 @@ impl IndexMut<usize> for Requests {
 }
 
 impl Request {
+    #[inline]
+    pub fn hold(&mut self, charge: Charge, stage: Stage) {
+        assert!(self.charge.is_none(), "a request is charged twice");
+        (self.charge, self.stage) = (Some(charge), stage);
+    }
+
     /// What can be said of it when its time is up.
     pub fn last_answer(&self) -> Answer {
         match (self.saved, self.live_copies, self.stage) {
