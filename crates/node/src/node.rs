@@ -176,7 +176,9 @@ pub fn claim_name(
 pub fn claimed_address(options: &NodeOptions) -> Result<Option<NodeEntry>, NodeError> {
     let membership = Membership::load(&options.folder, options.name)?;
     let latest = membership.known.of(options.name);
-    Ok(latest.filter(|latest| latest.incarnation == membership.mine).map(|latest| latest.node))
+    Ok(latest
+        .filter(|latest| latest.incarnation == membership.fence.mine())
+        .map(|latest| latest.node))
 }
 
 /// Looks at the folder first: if the node is running already, that gives the clearer error.

@@ -1,13 +1,9 @@
 //! Which machine holds each name, when that is no longer the one in the cluster file.
 //!
-//! A machine that was given up for dead may come back, and two live processes under one name could
-//! vote twice. So each replacement is a higher *incarnation* of its name, and the news travels
-//! ahead of everything that follows from it: a node stores it before it acts again, and sends it on
-//! every connection before any later message. Whoever has the news ignores the old process, and the
-//! old process stops when it hears it.
-//!
-//! So nothing that the old process did can follow from anything that the new one did. To the
-//! protocol that is a crash and then a start from an empty disk, which it survives anyway.
+//! An operator can give a node's name to a new machine while the old machine is still alive.
+//! [`lockstep_membership::fencing`] has the rules that make that safe. This module gives the rules a
+//! disk: [`Membership`] keeps their record in the node's folder, and makes news durable before the
+//! node may act on it. It also publishes the addresses, as [`Replacements`], to the other threads.
 
 use std::{
     collections::BTreeMap,
@@ -16,9 +12,10 @@ use std::{
     sync::{Arc, RwLock},
 };
 
+pub use lockstep_membership::fencing::Incarnation;
+use lockstep_membership::fencing::{self, Duty, Fence, Named, Record, Then};
 use lockstep_model::{NodeId, store::Fault};
 use lockstep_storage::{files::disk_fault, sealed};
-use serde::{Deserialize, Serialize};
 
 use crate::NodeEntry;
 
@@ -37,19 +34,12 @@ pub enum MembershipError {
 
 const FILE: &str = "membership record";
 
-/// The machine in the cluster file has the default, which is the lowest.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Incarnation {
-    /// How often the name has changed hands.
-    pub number: u32,
-    /// Random. It decides between two machines that claim a name at once.
-    pub lot: u32,
-}
+pub type Replacement = fencing::Replacement<NodeEntry>;
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Replacement {
-    pub incarnation: Incarnation,
-    pub node: NodeEntry,
+impl Named for NodeEntry {
+    fn name(&self) -> NodeId {
+        self.name
+    }
 }
 
 /// The latest known replacement of each name. Clones see each other's changes.
@@ -70,76 +60,65 @@ impl Replacements {
         self.of(listed.name).map_or_else(|| listed.clone(), |latest| latest.node)
     }
 
-    pub fn incarnation(&self, name: NodeId) -> Incarnation {
-        self.0.read().unwrap().get(&name).map(|latest| latest.incarnation).unwrap_or_default()
+    fn publish(&self, fence: &Fence<NodeEntry>) {
+        let by_name = fence.replacements().into_iter().map(|latest| (latest.node.name, latest));
+        *self.0.write().unwrap() = by_name.collect();
     }
-}
-
-#[derive(Default, Serialize, Deserialize)]
-struct Stored {
-    mine: Incarnation,
-    replacements: Vec<Replacement>,
 }
 
 /// What one node knows of replacements, and keeps in its folder.
 pub struct Membership {
-    me: NodeId,
-    /// This folder's incarnation of `me`.
-    pub mine: Incarnation,
+    /// After [`Fence::learn`], call [`Membership::store_news`] before sending or writing anything.
+    pub fence: Fence<NodeEntry>,
     pub known: Replacements,
-    /// The names whose replacement has been learnt and not yet stored.
-    news: Vec<NodeId>,
     path: PathBuf,
+}
+
+/// News that is now durable.
+pub struct Announcement {
+    /// To be sent on every open connection, ahead of any later message.
+    pub news: Vec<Replacement>,
+    /// The nodes that have new addresses.
+    pub moved: Vec<NodeEntry>,
 }
 
 impl Membership {
     pub fn load(folder: &Path, me: NodeId) -> Result<Membership, MembershipError> {
         let path = folder.join(FILE);
         let parse = |text: String| toml::from_str(&text).map_err(io::Error::other);
-        let Stored { mine, replacements } = sealed::read(&path)
-            .and_then(|text| text.map_or(Ok(Stored::default()), parse))
+        let record = sealed::read(&path)
+            .and_then(|text| text.map_or(Ok(Record::default()), parse))
             .map_err(|cause| MembershipError::Unreadable { path: path.clone(), cause })?;
-        let known = replacements.into_iter().map(|latest| (latest.node.name, latest)).collect();
-        let known = Replacements(Arc::new(RwLock::new(known)));
-        Ok(Membership { me, mine, known, news: Vec::new(), path })
+        let (fence, known) = (Fence::restore(me, record), Replacements::default());
+        known.publish(&fence);
+        Ok(Membership { fence, known, path })
     }
 
     /// Makes this folder the holder of its name at new addresses, after `earlier` replacements.
     pub fn claim(&mut self, node: NodeEntry, earlier: u32) -> Result<(), MembershipError> {
-        let number = earlier.max(self.known.incarnation(self.me).number).saturating_add(1);
-        self.mine = Incarnation { number, lot: crate::entropy() as u32 };
-        self.learn(vec![Replacement { incarnation: self.mine, node }]);
+        self.fence.claim(node, earlier, crate::entropy() as u32);
         self.store_news().map(drop)
     }
 
-    /// [`Membership::store_news`] must follow before the node sends or writes anything.
-    pub fn learn(&mut self, heard: Vec<Replacement>) {
-        for replacement in heard {
-            let name = replacement.node.name;
-            if replacement.incarnation > self.known.incarnation(name) {
-                self.known.0.write().unwrap().insert(name, replacement);
-                self.news.push(name);
-            }
+    /// Makes what was learnt durable, and fails if this node must stop. It waits for the disk, but
+    /// only once for each machine replaced.
+    pub fn store_news(&mut self) -> Result<Option<Announcement>, MembershipError> {
+        let Some(Duty { store, then }) = self.fence.take_duty() else { return Ok(None) };
+        self.known.publish(&self.fence);
+        sealed::write(&self.path, &toml::to_string(&store).expect("it is plain TOML"))
+            .map_err(disk_fault(&self.path))?;
+        match then {
+            Then::Stop { successor } => Err(replaced_by(&successor)),
+            Then::Announce { news, moved } => Ok(Some(Announcement { news, moved })),
         }
-    }
-
-    /// Makes what was learnt durable, and returns the names that it concerns. It waits for the
-    /// disk, but only once for each machine replaced.
-    pub fn store_news(&mut self) -> Result<Vec<NodeId>, MembershipError> {
-        if !self.news.is_empty() {
-            let stored = Stored { mine: self.mine, replacements: self.known.all() };
-            sealed::write(&self.path, &toml::to_string(&stored).expect("it is plain TOML"))
-                .map_err(disk_fault(&self.path))?;
-            self.check_mine()?;
-        }
-        Ok(std::mem::take(&mut self.news))
     }
 
     /// Fails if another machine has taken this one's name.
     pub fn check_mine(&self) -> Result<(), MembershipError> {
-        match self.known.of(self.me).filter(|latest| latest.incarnation > self.mine) {
-            Some(latest) => Err(MembershipError::Replaced { name: self.me, by: latest.node.api }),
-            None => Ok(()),
-        }
+        self.fence.successor().map_or(Ok(()), |successor| Err(replaced_by(successor)))
     }
+}
+
+fn replaced_by(successor: &NodeEntry) -> MembershipError {
+    MembershipError::Replaced { name: successor.name, by: successor.api.clone() }
 }

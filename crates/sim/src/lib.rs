@@ -10,6 +10,7 @@ mod clients;
 mod dice;
 mod driver;
 mod faults;
+mod fencing;
 mod log_disk;
 mod log_history;
 mod machine;

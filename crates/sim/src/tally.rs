@@ -22,6 +22,8 @@ pub enum Seen {
     RotRepaired,
     DamageRepaired,
     MachineReplaced,
+    ReplacedIgnored,
+    ReplacedStopped,
 
     AnswerChecked,
     ExecResultChecked,

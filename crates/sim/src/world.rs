@@ -124,6 +124,8 @@ impl World {
         let mut world = World::new(scenario);
         world.run_for(world.scenario.storm_us);
         world.settle();
+        let Scenario { seed, topology, .. } = world.scenario;
+        crate::fencing::play(seed, topology, &mut world.tally);
         (world.tally(), world.digest.digest())
     }
 

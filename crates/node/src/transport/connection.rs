@@ -129,14 +129,14 @@ impl Connection {
     fn say_hello(&mut self, to: NodeId, me: &Hello, membership: &Membership) {
         self.outbox.push(&me.addressed_to(to));
         self.outbox.close_frame();
-        self.outbox.push(&Item::Replacements(membership.known.all()));
+        self.outbox.push(&Item::Replacements(membership.fence.replacements()));
     }
 
     /// Whether the other side has lost its name to another machine. It is told so and not heard.
     pub fn is_superseded(&self, membership: &Membership) -> bool {
         self.peer
             .zip(self.incarnation)
-            .is_some_and(|(peer, its)| its < membership.known.incarnation(peer))
+            .is_some_and(|(peer, its)| membership.fence.ignores(peer, its))
     }
 
     /// Whether messages may be queued: this side has said hello.
@@ -255,7 +255,7 @@ impl Connection {
                     Item::Message(_) if superseded => {}
                     Item::Message(message) => deliver(from, message),
                     Item::Replacements(heard) => {
-                        membership.learn(heard);
+                        membership.fence.learn(heard);
                         superseded = self.is_superseded(membership);
                     }
                 }

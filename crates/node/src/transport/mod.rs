@@ -96,7 +96,7 @@ impl Transport {
         reactor.registry().register(&mut listener, LISTENER, Interest::READABLE)?;
         Ok(Transport {
             me,
-            hello: Hello::new(&cluster, me, membership.mine),
+            hello: Hello::new(&cluster, me, membership.fence.mine()),
             max_backlog_bytes: cluster.settings_of(me).memory.peer_bytes,
             delay: cluster.settings.link_delay().map(|one_way| Delay::new(one_way, reactor)),
             release_at: NEVER,

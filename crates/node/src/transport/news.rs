@@ -1,9 +1,17 @@
-//! Passing on the news that a machine has been replaced. [`lockstep_platform::membership`] says why it must travel
-//! ahead of every later message.
+//! Passes on the news that a machine has been replaced.
+//!
+//! `lockstep_membership::fencing` explains why that news must travel ahead of every later message.
+//! The transport owes it two things. After each read, and so before the core is polled, news is
+//! stored and queued on every open connection. And a connection that has no room for the news is
+//! closed, because a later message must never arrive without it.
+//!
+//! Safety does not need the news to reach everyone, but progress does. So a node that cannot reach
+//! a peer also calls on other nodes, whose greetings tell it who has moved.
 
 use std::{collections::HashSet, io, time::Duration};
 
 use lockstep_model::Time;
+use lockstep_platform::membership::Announcement;
 
 use super::{Item, Transport, peer_entry};
 use crate::NodeError;
@@ -38,16 +46,15 @@ impl Transport {
 
     /// Stores what the membership record has just learnt, and tells everyone who is connected.
     pub(super) fn spread_news(&mut self, now: Time) -> Result<(), NodeError> {
-        let names = self.membership.store_news()?;
-        if names.is_empty() {
+        let Some(Announcement { news, moved }) = self.membership.store_news()? else {
             return Ok(());
-        }
-        for latest in names.into_iter().filter_map(|name| self.membership.known.of(name)) {
-            tracing::info!("{} is now the machine at {}", latest.node.name, latest.node.peer);
+        };
+        for node in moved {
+            tracing::info!("{} is now the machine at {}", node.name, node.peer);
             // Its connections stay open, so that the old machine hears too, but carry nothing more.
-            self.peers.remove(&latest.node.name);
+            self.peers.remove(&node.name);
         }
-        let (news, mut clogged) = (Item::Replacements(self.membership.known.all()), Vec::new());
+        let (news, mut clogged) = (Item::Replacements(news), Vec::new());
         for (key, connection) in self.connections.iter_mut().filter(|(_, it)| it.is_open()) {
             match connection.outbox.push(&news) {
                 true => self.to_write.push(key),

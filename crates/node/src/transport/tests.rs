@@ -306,7 +306,7 @@ fn of_two_machines_that_claim_a_name_at_once_the_lesser_stops() {
     let (cluster, [_, second]) = cluster();
     let mut peer = End::new(&cluster, 1, second);
     let mut rivals = [(); 2].map(|()| End::replacing(&cluster, 0));
-    rivals.sort_by_key(|rival| rival.transport.membership.mine);
+    rivals.sort_by_key(|rival| rival.transport.membership.fence.mine());
     let [lesser, greater] = &mut rivals;
     greater.say(peer.transport.me, note(1, 10));
     turn_until(greater, &mut peer, |_, peer| peer.heard.len() == 1);

@@ -1,0 +1,8 @@
+//! The protocols that run beside the ordered log, because they must work while the log cannot
+//! commit.
+//!
+//! - [`fencing`] decides which machine holds each node's name.
+//!
+//! Nothing here does I/O or reads a clock, so the real driver and the simulator run the same code.
+
+pub mod fencing;
