@@ -24,7 +24,7 @@ use tokio::time::{Instant, sleep_until};
 use tonic::{Code, Status};
 
 use crate::{Client, Frontend, grpc, guard::Denial, json, wire};
-use lockstep_platform::security::{self, Keyring, Rights, Table};
+use lockstep_platform::security::{self, Keyring, Rights, Table, Versioned};
 
 const TIMEOUT: Duration = Duration::from_secs(10);
 const REFRESH_INTERVAL: Duration = Duration::from_secs(2);

@@ -2,7 +2,9 @@
 //! commit.
 //!
 //! - [`fencing`] decides which machine holds each node's name.
+//! - [`gossip`] spreads the table of callers' tokens.
 //!
 //! Nothing here does I/O or reads a clock, so the real driver and the simulator run the same code.
 
 pub mod fencing;
+pub mod gossip;

@@ -105,7 +105,7 @@ pub fn run_node(cluster: &ClusterFile, options: &NodeOptions) -> Result<(), Node
     if let Some(tls) = tls {
         let keyring = Keyring::open(&options.folder, &tls, reactor.inbox());
         frontend.secure(&tls, keyring.clone());
-        transport.secure(tls, Some(Gossip::new(keyring, name, cluster.topology())));
+        transport.secure(tls, Some(Gossip::new(keyring, name, &cluster)));
     }
     if let Protection::Secure(certs) = &options.protection {
         frontend.ca = Some(certs.ca());

@@ -192,6 +192,11 @@ impl ClusterFile {
         Settings { memory, ..self.settings() }
     }
 
+    /// The protocol's timers and limits on one node.
+    pub fn protocol_tuning(&self, name: NodeId) -> Tuning {
+        Tuning::derive(&self.settings_of(name)).expect("the settings have been validated")
+    }
+
     /// The protocol's settings, with this file's changes. The memory is that of a replica.
     pub fn settings(&self) -> Settings {
         let (overrides, default) = (&self.settings, Settings::default());

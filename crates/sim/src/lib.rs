@@ -11,6 +11,7 @@ mod dice;
 mod driver;
 mod faults;
 mod fencing;
+mod gossip;
 mod log_disk;
 mod log_history;
 mod machine;

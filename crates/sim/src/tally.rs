@@ -24,6 +24,7 @@ pub enum Seen {
     MachineReplaced,
     ReplacedIgnored,
     ReplacedStopped,
+    TokensAdopted,
 
     AnswerChecked,
     ExecResultChecked,

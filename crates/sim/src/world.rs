@@ -126,6 +126,7 @@ impl World {
         world.settle();
         let Scenario { seed, topology, .. } = world.scenario;
         crate::fencing::play(seed, topology, &mut world.tally);
+        crate::gossip::play(&world.scenario, &mut world.tally);
         (world.tally(), world.digest.digest())
     }
 

@@ -12,6 +12,7 @@
 
 mod consensus;
 mod executor;
+mod gossip;
 mod pull;
 mod sequencer;
 
@@ -19,6 +20,7 @@ use std::time::Duration;
 
 pub use consensus::*;
 pub use executor::*;
+pub use gossip::*;
 pub use pull::*;
 pub use sequencer::*;
 
@@ -30,6 +32,7 @@ pub struct Tuning {
     pub sequencer: SequencerTuning,
     pub executor: ExecutorTuning,
     pub pull: PullTuning,
+    pub gossip: GossipTuning,
 }
 
 /// The values from which the rest are derived.
@@ -67,11 +70,13 @@ impl Tuning {
             sequencer: SequencerTuning::derive(&base),
             executor: ExecutorTuning::derive(&base),
             pull: PullTuning::derive(&base),
+            gossip: GossipTuning::derive(&base),
         };
         consensus::check(&tuning, &base)?;
         sequencer::check(&tuning, &base)?;
         executor::check(&tuning, &base)?;
         pull::check(&tuning, &base)?;
+        gossip::check(&tuning, &base)?;
         Ok(tuning)
     }
 }

@@ -1,95 +1,57 @@
-//! Spreads the newest table of tokens to every node, over the connections that they have anyway.
+//! Connects a node's [`Keyring`] to the gossip that keeps its table of tokens current.
 //!
-//! A node says which version it has: to all its neighbours when that changes, and to one sequencer
-//! a second in case something was lost. Whoever has a newer one sends it. This needs no majority and
-//! no partition, only a path, and any node is two hops from any sequencer.
+//! [`lockstep_membership::gossip`] decides what to send and which table to adopt. The keyring is
+//! shared with the API's threads, which check callers against it, and which put a table in force
+//! themselves when they have committed one. So this module reads the keyring afresh for each step.
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
+use lockstep_membership::gossip;
 use lockstep_model::{
-    NodeId, Time, Topology, Zone,
+    NodeId, Time,
     message::{Message, Tokens},
 };
 
-use super::{Keyring, Table};
-
-const INTERVAL: Duration = Duration::from_secs(1);
-const UNCONFIRMED_INTERVAL: Duration = Duration::from_millis(50);
+use super::Keyring;
+use crate::ClusterFile;
 
 pub struct Gossip {
     keyring: Arc<Keyring>,
-    sequencers: Vec<NodeId>,
-    replicas: Vec<NodeId>,
-    /// The version that every neighbour has been told of.
-    announced: Option<u64>,
-    ask_at: Time,
-    /// At most two for each message of this turn.
-    replies: Vec<(NodeId, Tokens)>,
+    rules: gossip::Gossip,
+    /// The keyring's version in the last turn.
+    version: Option<u64>,
 }
 
 impl Gossip {
-    pub fn new(keyring: Arc<Keyring>, me: NodeId, topology: Topology) -> Gossip {
-        let (mut sequencers, replicas): (Vec<_>, _) = match me {
-            NodeId::Sequencer(lane, _) => {
-                let group = |partition| Zone::ALL.map(|zone| NodeId::Replica(partition, zone));
-                let others = topology.sequencers().filter(|&other| other != me);
-                (others.collect(), topology.fed_by(lane).flat_map(group).collect())
-            }
-            NodeId::Replica(partition, _) => {
-                let lane = topology.dispatcher_of(partition);
-                (Zone::ALL.map(|zone| NodeId::Sequencer(lane, zone)).into(), Vec::new())
-            }
-        };
-        fastrand::shuffle(&mut sequencers);
-        let (ask_at, replies) = Default::default();
-        Gossip { keyring, sequencers, replicas, announced: None, ask_at, replies }
+    pub fn new(keyring: Arc<Keyring>, me: NodeId, cluster: &ClusterFile) -> Gossip {
+        let tuning = cluster.protocol_tuning(me).gossip;
+        let rules = gossip::Gossip::new(me, cluster.topology(), tuning, crate::entropy());
+        Gossip { keyring, rules, version: None }
     }
 
     pub fn deadline(&self) -> Time {
-        self.ask_at
+        self.rules.deadline()
     }
 
     pub fn hear(&mut self, from: NodeId, message: Tokens) {
-        match message {
-            Tokens::Have(theirs) => {
-                let ours = self.keyring.table();
-                let newer = (ours.version > theirs).then(|| ours.encode());
-                self.replies.push((from, Tokens::Newer(newer)));
-                if theirs > ours.version {
-                    self.replies.push((from, Tokens::Have(ours.version)));
-                }
-            }
-            Tokens::Newer(table) => {
-                match table.map(|table| Table::decode(&table)) {
-                    Some(Ok(table)) => self.keyring.adopt(table),
-                    Some(Err(error)) => {
-                        return tracing::warn!("cannot read the tokens from {from}: {error}");
-                    }
-                    None => {}
-                }
-                if matches!(from, NodeId::Sequencer(..)) {
-                    self.keyring.confirm();
-                }
-            }
+        match self.rules.hear(from, message, &*self.keyring.table()) {
+            Ok(Some(table)) => self.keyring.adopt(table),
+            Ok(None) => {}
+            Err(error) => tracing::warn!("cannot read the tokens from {from}: {error}"),
+        }
+        // Only now, so that no caller is served from the table that the reply has replaced.
+        if self.rules.is_confirmed() {
+            self.keyring.confirm();
         }
     }
 
     /// What to send in this turn.
     pub fn speak(&mut self, now: Time) -> impl Iterator<Item = (NodeId, Message)> + use<> {
-        if self.announced != Some(self.keyring.version()) {
+        if self.version != Some(self.keyring.version()) {
+            // Emptied before the version is read, so that any later change wakes this thread again.
             self.keyring.changed.take();
-            let version = self.keyring.version();
-            let neighbours = self.sequencers.iter().chain(&self.replicas);
-            self.replies.extend(neighbours.map(|&to| (to, Tokens::Have(version))));
-            self.announced = Some(version);
         }
-        if now >= self.ask_at {
-            self.sequencers.rotate_left(1);
-            self.replies.push((self.sequencers[0], Tokens::Have(self.keyring.version())));
-            let confirmed = self.keyring.is_confirmed();
-            self.ask_at = now + if confirmed { INTERVAL } else { UNCONFIRMED_INTERVAL };
-        }
-        let replies = std::mem::take(&mut self.replies);
-        replies.into_iter().map(|(to, message)| (to, Message::Tokens(message)))
+        let version = *self.version.insert(self.keyring.version());
+        self.rules.speak(now, version).into_iter().map(|(to, it)| (to, Message::Tokens(it)))
     }
 }

@@ -19,7 +19,7 @@ use std::{
 
 use crossbeam_channel::{Receiver, Sender};
 
-use super::{Grant, Identity, SECRET, Table, table, write};
+use super::{Grant, Identity, SECRET, Table, Versioned, table, write};
 use crate::{reactor::Inbox, threads};
 
 const FILE: &str = "tokens.json";
@@ -103,7 +103,7 @@ impl Keyring {
     /// Puts a committed table in force, unless one as new already is.
     pub fn adopt(&self, table: Table) {
         let (mut held, version) = (self.held.write().unwrap(), table.version);
-        if version <= held.table.version {
+        if !table.supersedes(&held.table) {
             return;
         }
         held.replace(table, &self.root_hash);

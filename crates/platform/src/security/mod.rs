@@ -21,6 +21,7 @@ pub use gossip::Gossip;
 pub use grant::{Grant, Rights, Role};
 pub use identity::Identity;
 pub use keyring::Keyring;
+pub use lockstep_membership::gossip::Versioned;
 use lockstep_storage::files;
 pub use table::{Table, new_token};
 

@@ -9,6 +9,7 @@ use std::collections::BTreeMap;
 
 use base64::{Engine, prelude::BASE64_URL_SAFE_NO_PAD as BASE64};
 use bytes::Bytes;
+use lockstep_membership::gossip::Versioned;
 use lockstep_model::{Tenant, limits, txn::validate_name};
 use ring::{digest, rand};
 use serde::{Deserialize, Serialize};
@@ -47,15 +48,23 @@ pub(super) fn hash(token: &[u8]) -> String {
     BASE64.encode(digest::digest(&digest::SHA256, token))
 }
 
-impl Table {
-    pub fn decode(bytes: &[u8]) -> serde_json::Result<Table> {
-        serde_json::from_slice(bytes)
+impl Versioned for Table {
+    type Error = serde_json::Error;
+
+    fn version(&self) -> u64 {
+        self.version
     }
 
-    pub fn encode(&self) -> Bytes {
+    fn encode(&self) -> Bytes {
         serde_json::to_vec(self).expect("every field is plain JSON").into()
     }
 
+    fn decode(bytes: &[u8]) -> serde_json::Result<Table> {
+        serde_json::from_slice(bytes)
+    }
+}
+
+impl Table {
     /// Each token in force, as its name, hash and rights.
     pub fn in_force<'a>(
         &'a self,

@@ -1,0 +1,128 @@
+//! Gossip: how the newest table of tokens reaches every node.
+//!
+//! # The problem
+//!
+//! Every node checks its callers' tokens, so every node needs the table of tokens. The table is
+//! changed through the ordered log, but a revocation must still spread while a partition or a
+//! majority is down, and sequencers hold no rows at all.
+//!
+//! # The idea
+//!
+//! The log gives each table a version, so of two copies the newer is always known, and copies can
+//! travel by any path. A node states its version with [`Tokens::Have`]: to all its neighbours when
+//! the version changes, and at intervals to one sequencer after another, in case a message was lost.
+//! The receiver replies with [`Tokens::Newer`], which holds its table if that is newer. If the
+//! receiver is the one that is behind, it also states its own version, and so is sent the table.
+//!
+//! A node that starts may have slept through a revocation. So its copy is *unconfirmed*, and it
+//! runs no transaction, until some other sequencer has replied to it.
+//!
+//! # The invariants
+//!
+//! - The version that a process holds never goes down, whatever is delayed or repeated.
+//! - Nodes that are joined by a path of neighbours end up with the newest version among them.
+
+use std::fmt::Display;
+
+use bytes::Bytes;
+use lockstep_model::{NodeId, Time, Topology, Zone, message::Tokens, tuning::GossipTuning};
+
+/// What gossip needs to know of a table of tokens.
+pub trait Versioned: Sized {
+    type Error: Display;
+
+    fn version(&self) -> u64;
+    fn encode(&self) -> Bytes;
+    fn decode(bytes: &[u8]) -> Result<Self, Self::Error>;
+
+    /// Whether this table should replace `held`.
+    fn supersedes(&self, held: &Self) -> bool {
+        self.version() > held.version()
+    }
+}
+
+/// One node's side of the gossip. The driver holds the table, and lends it to each call.
+pub struct Gossip {
+    tuning: GossipTuning,
+    /// The neighbours. The sequencers are asked in rotation.
+    sequencers: Vec<NodeId>,
+    replicas: Vec<NodeId>,
+    /// The version that every neighbour has been told of.
+    announced: Option<u64>,
+    is_confirmed: bool,
+    ask_at: Time,
+    /// At most two for each message of this turn.
+    replies: Vec<(NodeId, Tokens)>,
+}
+
+impl Gossip {
+    /// `seed` decides the order in which sequencers are asked, so that nodes do not ask in step.
+    pub fn new(me: NodeId, topology: Topology, tuning: GossipTuning, seed: u64) -> Gossip {
+        let (mut sequencers, replicas): (Vec<_>, _) = match me {
+            NodeId::Sequencer(lane, _) => {
+                let group = |partition| Zone::ALL.map(|zone| NodeId::Replica(partition, zone));
+                let others = topology.sequencers().filter(|&other| other != me);
+                (others.collect(), topology.fed_by(lane).flat_map(group).collect())
+            }
+            NodeId::Replica(partition, _) => {
+                let lane = topology.dispatcher_of(partition);
+                (Zone::ALL.map(|zone| NodeId::Sequencer(lane, zone)).into(), Vec::new())
+            }
+        };
+        fastrand::Rng::with_seed(seed).shuffle(&mut sequencers);
+        let (announced, is_confirmed, ask_at, replies) = Default::default();
+        Gossip { tuning, sequencers, replicas, announced, is_confirmed, ask_at, replies }
+    }
+
+    /// When [`Gossip::speak`] must be called at the latest.
+    pub fn deadline(&self) -> Time {
+        self.ask_at
+    }
+
+    /// Whether the node may serve callers, once it has adopted what [`Gossip::hear`] returned.
+    pub fn is_confirmed(&self) -> bool {
+        self.is_confirmed
+    }
+
+    /// Returns the table that must replace `held`, if the message brought one. A table that cannot
+    /// be read is an error, and confirms nothing.
+    pub fn hear<Table: Versioned>(
+        &mut self,
+        from: NodeId,
+        message: Tokens,
+        held: &Table,
+    ) -> Result<Option<Table>, Table::Error> {
+        match message {
+            Tokens::Have(theirs) => {
+                let newer = (held.version() > theirs).then(|| held.encode());
+                self.replies.push((from, Tokens::Newer(newer)));
+                if theirs > held.version() {
+                    self.replies.push((from, Tokens::Have(held.version())));
+                }
+                Ok(None)
+            }
+            Tokens::Newer(table) => {
+                let table = table.map(|table| Table::decode(&table)).transpose()?;
+                self.is_confirmed |= matches!(from, NodeId::Sequencer(..));
+                // The reply may be to a question that this node asked when it held less.
+                Ok(table.filter(|table| table.supersedes(held)))
+            }
+        }
+    }
+
+    /// What to send in this turn, for a node that holds `version`.
+    pub fn speak(&mut self, now: Time, version: u64) -> Vec<(NodeId, Tokens)> {
+        assert!(self.announced <= Some(version), "the table of tokens went back to {version}");
+        if self.announced.replace(version) != Some(version) {
+            let neighbours = self.sequencers.iter().chain(&self.replicas);
+            self.replies.extend(neighbours.map(|&to| (to, Tokens::Have(version))));
+        }
+        if now >= self.ask_at {
+            self.sequencers.rotate_left(1);
+            self.replies.push((self.sequencers[0], Tokens::Have(version)));
+            let GossipTuning { interval, unconfirmed_interval } = self.tuning;
+            self.ask_at = now + if self.is_confirmed { interval } else { unconfirmed_interval };
+        }
+        std::mem::take(&mut self.replies)
+    }
+}
