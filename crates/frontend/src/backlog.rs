@@ -1,8 +1,13 @@
-//! How long a request may have lain unread in this node.
+//! Notes when each source of requests was last empty, so that the core can tell a request's age.
 //!
-//! The node stops reading when it must: the listener while all places are taken, HTTP/1 during a
-//! request, a pipeline that is full or not listened to. A repeat that waited there until its id was
-//! forgotten would run again. So a request is as old as the last time that its source was empty.
+//! A node stops reading when it must: the listener while all places are taken, HTTP/1 during a
+//! request, and a pipeline that is full or whose answers are not being read. A repeat that waited
+//! there until its id was forgotten would run a second time. So each request goes to the core with
+//! the last time at which its source was empty, and the sequencer's gateway decides whether the
+//! request is still young enough to run.
+//!
+//! Sources are nested: a stream's bytes come through a connection, which came through the listener.
+//! An inner source counts as empty only as of the time when the source around it was.
 
 use std::{
     io,
@@ -13,28 +18,29 @@ use std::{
 };
 
 use futures::{Stream, StreamExt};
+use lockstep_model::clock::LastEmpty;
 use tokio::{
     io::{AsyncRead, ReadBuf},
     net::{TcpListener, TcpStream},
     time::{Interval, MissedTickBehavior, interval},
 };
 
-/// An idle source is looked at this often. Each source on its way ages a request by up to two looks.
-const LOOK_EVERY: Duration = Duration::from_secs(1);
-
 pub struct Backlog {
     since: Mutex<Instant>,
+    /// How often the source is looked at while it is idle.
+    look_interval: Duration,
     /// That of a stream's connection. An empty stream says nothing of what still waits there.
     outer: Option<Arc<Backlog>>,
 }
 
 impl Backlog {
-    pub fn new(since: Instant) -> Arc<Backlog> {
-        Arc::new(Backlog { since: since.into(), outer: None })
+    pub fn new(since: Instant, look_interval: Duration) -> Arc<Backlog> {
+        Arc::new(Backlog { since: since.into(), look_interval, outer: None })
     }
 
     pub fn within(outer: Arc<Backlog>) -> Arc<Backlog> {
-        Arc::new(Backlog { since: outer.since().into(), outer: Some(outer) })
+        let (since, look_interval) = (outer.since().into(), outer.look_interval);
+        Arc::new(Backlog { since, look_interval, outer: Some(outer) })
     }
 
     /// Nothing that has just been read came before this.
@@ -47,16 +53,15 @@ impl Backlog {
 pub struct Watched<Source> {
     source: Source,
     backlog: Arc<Backlog>,
-    /// Published one look later, when what was read just before it has been dated.
-    found_empty: Instant,
+    last_empty: LastEmpty<Instant>,
     looks: Interval,
 }
 
 impl<Source> Watched<Source> {
     pub fn new(source: Source, backlog: Arc<Backlog>) -> Watched<Source> {
-        let mut looks = interval(LOOK_EVERY);
+        let mut looks = interval(backlog.look_interval);
         looks.set_missed_tick_behavior(MissedTickBehavior::Delay);
-        Watched { source, found_empty: backlog.since(), backlog, looks }
+        Watched { source, last_empty: LastEmpty::new(backlog.since()), backlog, looks }
     }
 
     pub fn source_mut(&mut self) -> &mut Source {
@@ -67,8 +72,8 @@ impl<Source> Watched<Source> {
     fn observe<T>(&mut self, poll: Poll<T>, context: &mut Context) -> Poll<T> {
         while poll.is_pending() && self.looks.poll_tick(context).is_ready() {
             let as_of = self.backlog.outer.as_deref().map_or_else(Instant::now, Backlog::since);
-            let before = std::mem::replace(&mut self.found_empty, as_of);
-            *self.backlog.since.lock().unwrap() = before;
+            self.last_empty.found_empty(as_of);
+            *self.backlog.since.lock().unwrap() = self.last_empty.since();
         }
         poll
     }
@@ -80,7 +85,7 @@ impl Watched<TcpListener> {
         let accept =
             |context: &mut Context| self.observe(self.source.poll_accept(context), context);
         let (stream, _) = std::future::poll_fn(accept).await?;
-        Ok((stream, Backlog::new(self.backlog.since())))
+        Ok((stream, Backlog::new(self.backlog.since(), self.backlog.look_interval)))
     }
 }
 
@@ -110,10 +115,12 @@ mod tests {
 
     use super::*;
 
+    const LOOK_EVERY: Duration = Duration::from_secs(1);
+
     #[tokio::test]
     async fn a_stream_is_no_fresher_than_its_connection_was_when_the_stream_was_empty() {
         let start = Instant::now();
-        let connection = Backlog::new(start);
+        let connection = Backlog::new(start, LOOK_EVERY);
         let backlog = Backlog::within(connection.clone());
         let mut idle = Watched::new(stream::pending::<()>(), backlog.clone());
         let mut look = async || {

@@ -26,6 +26,7 @@ use hyper_util::{
     rt::{TokioIo, TokioTimer},
     server::conn::auto,
 };
+use lockstep_model::{Time, clock::RunningClock};
 use socket2::{SockRef, TcpKeepalive};
 use tokio::{
     io::{AsyncRead, AsyncWrite},
@@ -318,14 +319,13 @@ impl<Task: Future<Output = ()> + Send + 'static> hyper::rt::Executor<Task> for S
     }
 }
 
-/// A step that overslept does not count, since a pause of this process is not the caller's fault.
-async fn sleep_while_running(mut left: Duration) {
+/// Sleeps for a span of running time, since a pause of this process is not the caller's fault.
+async fn sleep_while_running(span: Duration) {
     const STEP: Duration = Duration::from_millis(50);
-    while !left.is_zero() {
-        let started = Instant::now();
-        sleep(STEP.min(left)).await;
-        if started.elapsed() < 4 * STEP {
-            left = left.saturating_sub(started.elapsed());
-        }
+    let started = Instant::now();
+    let mut clock = RunningClock::new(Time::default(), 4 * STEP);
+    while clock.running() < span {
+        sleep(STEP.min(span - clock.running())).await;
+        clock.advance(Time::default() + started.elapsed());
     }
 }

@@ -10,7 +10,9 @@ use std::{
 use bytes::Bytes;
 use lockstep_api::{self as api, node::Group};
 use lockstep_executor::NoHash;
-use lockstep_model::{Blob, Epoch, Memory, NodeId, Tenant, Zone, limits, txn::Txn};
+use lockstep_model::{
+    Blob, Epoch, Memory, NodeId, Tenant, Zone, limits, tuning::IntakeTuning, txn::Txn,
+};
 use lockstep_sequencer::{Answer, Caller, Submission, Wait};
 use prost::Message;
 use tokio::{sync::oneshot, time};
@@ -77,6 +79,7 @@ pub struct Frontend {
     pub(crate) replacements: Replacements,
     pub(crate) commands: Arc<Commands>,
     pub(crate) tenants: Tenants,
+    pub(crate) tuning: IntakeTuning,
     memory: Memory,
 }
 
@@ -90,6 +93,7 @@ impl Frontend {
         let anyone = Arc::new(Grant::new("anyone", Rights::ADMIN, Tenant::ANYONE));
         let memory = cluster.settings_of(me).memory;
         Frontend {
+            tuning: cluster.protocol_tuning(me).intake,
             me,
             cluster,
             replacements,

@@ -76,7 +76,8 @@ impl Client {
 #[cfg(any(test, fuzzing))]
 impl Client {
     fn anyone(frontend: &Frontend) -> Client {
-        let backlog = backlog::Backlog::new(std::time::Instant::now());
+        let backlog =
+            backlog::Backlog::new(std::time::Instant::now(), frontend.tuning.look_interval);
         let tenancy = frontend.tenants.of(frontend.anyone.tenant);
         Client { number: 0, grant: frontend.anyone.clone(), tenancy, backlog }
     }

@@ -63,7 +63,8 @@ impl Server {
 
         let server = Server { site: site.clone(), first_worker: first_worker.clone() };
         let _context = first_worker.enter();
-        let listener = Watched::new(TcpListener::from_std(listener)?, Backlog::new(since));
+        let backlog = Backlog::new(since, frontend.tuning.look_interval);
+        let listener = Watched::new(TcpListener::from_std(listener)?, backlog);
         tokio::spawn(accept(listener, site));
         tokio::spawn(tokens::refresh(frontend));
         Ok(server)

@@ -8,6 +8,7 @@ mod allowance;
 pub mod blob;
 mod by_loan;
 pub mod catalog;
+pub mod clock;
 pub mod codec;
 mod counters;
 mod evaluate;

@@ -13,8 +13,8 @@ use tracing::debug;
 
 use crate::{
     MS, Micros, SECOND, Scenario, Seen,
+    connections::{CONNECTIONS, Request},
     dice::Dice,
-    machine::Input,
     workload::{self, Kind, MODULE, Workload},
     world::{Event, World},
 };
@@ -76,14 +76,11 @@ impl World {
             self.audit.submitted(txn.clone(), tenant, via, self.log_history.head().time);
         let _tracing = self.tracing_as(via);
         debug!("is given {submission_id:?} for {wait:?} within {} ms: {txn:?}", timeout_us / MS);
-        let (timeout, connection) = (Duration::from_micros(timeout_us), self.dice.between(0, 3));
+        let (timeout, connection) =
+            (Duration::from_micros(timeout_us), self.dice.between(0, CONNECTIONS - 1));
         let caller = Caller { tenant, connection, is_admin: tenant <= Tenant::ROOT };
         let submission = Submission::new(txn, self.scenario.topology, wait, timeout, caller);
-        match &mut self.machine_mut(via).process {
-            Some(process) => _ = process.callers.insert(submission_id, None),
-            None => self.audit.answered(submission_id, Answer::Unknown),
-        }
-        self.give(via, Input::Submit(submission_id, submission, timeout));
+        self.arrive((via, connection), Request { submission_id, submission, timeout });
         submission_id
     }
 

@@ -128,9 +128,9 @@ impl World {
         for input in inbox.drain(..) {
             match input {
                 Input::Message(from, message) => sequencer.receive(time, from, *message),
-                Input::Submit(submission_id, submission, timeout) => {
+                Input::Submit(submission_id, submission, timeout, waited) => {
                     callers.insert(submission_id, Some(time + timeout));
-                    sequencer.submit(time, submission_id, submission, std::time::Duration::ZERO);
+                    sequencer.submit(time, submission_id, submission, waited);
                 }
                 Input::Synced(writes) => sequencer.synced(writes),
                 Input::Drain => sequencer.drain(),

@@ -51,6 +51,7 @@ impl World {
         machine.down_until = machine.down_until.max(now + down_us);
         let callers = machine.process.take().map(|process| process.callers).unwrap_or_default();
         callers.into_keys().for_each(|submission_id| self.answered(submission_id, Answer::Unknown));
+        self.close_connections(node);
         self.check_durable();
         self.after(down_us, Event::Start(node));
     }
@@ -170,6 +171,7 @@ impl World {
         info!("the world heals at {} ms", self.now / MS);
         self.healed = true;
         self.network.heal();
+        self.resume_reading();
         for node in self.scenario.topology.nodes() {
             self.bring_back(node);
             if self.machine(node).process.as_ref().is_some_and(|p| p.down_once_drained.is_some()) {

@@ -7,6 +7,7 @@
 
 mod audit;
 mod clients;
+mod connections;
 mod dice;
 mod driver;
 mod faults;

@@ -85,7 +85,8 @@ pub enum Core {
 
 pub enum Input {
     Message(NodeId, Box<Message>),
-    Submit(SubmissionId, Submission, std::time::Duration),
+    /// With its timeout, and how long it may have lain unread.
+    Submit(SubmissionId, Submission, std::time::Duration, std::time::Duration),
     Synced(usize),
     Finished(Done),
     Drain,

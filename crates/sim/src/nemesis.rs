@@ -1,11 +1,12 @@
 //! Draws faults from the seed, with a taste for leaders and for the worst moment.
 
 use enum_map::Enum;
-use lockstep_model::{LaneId, NodeId, PartitionId, Zone};
+use lockstep_model::{LaneId, LogTime, NodeId, PartitionId, Zone};
 use tracing::info;
 
 use crate::{
     MS, Micros, SECOND,
+    connections::CONNECTIONS,
     machine::{Backup, Damage, Rot},
     state_disk::Defect,
     workload::blind_key,
@@ -34,6 +35,8 @@ pub enum Incident {
     Pause,
     GroupPaused,
     ClockJump,
+    /// A running sequencer does not read one client connection, perhaps until ids are forgotten.
+    Unread,
 
     Isolation,
     /// A node that cannot hear, or cannot be heard.
@@ -74,9 +77,10 @@ impl World {
             | Incident::DiskFailure
             | Incident::Corruption
             | Incident::SilentRot => self.any_replica(),
-            Incident::Amnesia | Incident::HastyReplacement | Incident::LaneDown => {
-                self.any_sequencer()
-            }
+            Incident::Amnesia
+            | Incident::HastyReplacement
+            | Incident::LaneDown
+            | Incident::Unread => self.any_sequencer(),
             _ => self.any_victim(),
         };
         let destroys = matches!(
@@ -142,6 +146,12 @@ impl World {
                 let process = &mut self.machine_mut(node).process;
                 process.iter_mut().for_each(|process| process.clock.jumped_us += jump_us);
                 self.wake_by(node, self.now);
+            }
+            Incident::Unread => {
+                let remembered_ms = self.scenario.settings.record_expiry(LogTime::default()).millis;
+                let span_us = self.dice.between(0, 2 * remembered_ms * MS);
+                let number = self.dice.between(0, CONNECTIONS - 1);
+                self.leave_one_unread((node, number), span_us);
             }
 
             Incident::Isolation => self.isolate(node, span_us),

@@ -25,6 +25,7 @@ pub enum Seen {
     ReplacedIgnored,
     ReplacedStopped,
     TokensAdopted,
+    RequestLayUnread,
 
     AnswerChecked,
     ExecResultChecked,

@@ -13,6 +13,7 @@ use crate::{
     Micros, Scenario, Tally,
     audit::Audit,
     clients::{Attempt, Clients},
+    connections::Connections,
     dice::Dice,
     log_history::LogHistory,
     machine::{Backup, Input, Machine},
@@ -35,6 +36,7 @@ pub struct World {
     pub(crate) epoch_members: Vec<NodeId>,
     pub(crate) network: Network,
     pub(crate) clients: Clients,
+    pub(crate) connections: Connections,
 
     pub(crate) log_history: LogHistory,
     pub(crate) oracle: Oracle,
@@ -65,6 +67,8 @@ pub(crate) enum Event {
     },
     /// The end of [`Incident::HastyReplacement`](crate::Incident::HastyReplacement).
     BringBack(NodeId),
+    /// The end of [`Incident::Unread`](crate::Incident::Unread).
+    ResumeReading,
     Incident,
     Inspect,
     NewRequest,
@@ -100,6 +104,7 @@ impl World {
             network: Network::new(machines.len(), link_us, weather, &mut dice),
             machines,
             clients: Clients::new(&scenario, Dice::new(dice.any())),
+            connections: Connections::new(&scenario),
             log_history: LogHistory::new(topology),
             oracle: Oracle::new(topology, scenario.settings.clone()),
             audit: Audit::new(scenario.settings.request_ttl),
@@ -175,6 +180,7 @@ impl World {
                 self.forget(victim, *backup, &knowing, replace)
             }
             Event::BringBack(node) => self.bring_back(node),
+            Event::ResumeReading => self.resume_reading(),
             Event::Incident => self.incident(),
             Event::Inspect => self.inspect(),
             Event::NewRequest => self.new_request(),

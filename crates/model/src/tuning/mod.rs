@@ -13,6 +13,7 @@
 mod consensus;
 mod executor;
 mod gossip;
+mod intake;
 mod pull;
 mod sequencer;
 
@@ -21,6 +22,7 @@ use std::time::Duration;
 pub use consensus::*;
 pub use executor::*;
 pub use gossip::*;
+pub use intake::*;
 pub use pull::*;
 pub use sequencer::*;
 
@@ -33,6 +35,7 @@ pub struct Tuning {
     pub executor: ExecutorTuning,
     pub pull: PullTuning,
     pub gossip: GossipTuning,
+    pub intake: IntakeTuning,
 }
 
 /// The values from which the rest are derived.
@@ -46,6 +49,8 @@ pub struct Base {
     /// See [`Settings::idle_epoch_interval`]. Whatever waits for an epoch is a multiple of it.
     pub idle_epoch_interval: Duration,
     pub election_timeout: Duration,
+    /// See [`Settings::copy_lifetime`]. What may age a request before it is read is a fraction of it.
+    pub copy_lifetime: Duration,
     limit_divisor: u32,
 }
 
@@ -62,6 +67,7 @@ impl Tuning {
             epoch_interval: settings.epoch_interval,
             idle_epoch_interval: settings.idle_epoch_interval(),
             election_timeout: settings.election_timeout,
+            copy_lifetime: settings.copy_lifetime,
             limit_divisor: settings.limit_divisor,
         };
         require(base.limit_divisor > 0, "limits cannot be divided by zero")?;
@@ -71,12 +77,14 @@ impl Tuning {
             executor: ExecutorTuning::derive(&base),
             pull: PullTuning::derive(&base),
             gossip: GossipTuning::derive(&base),
+            intake: IntakeTuning::derive(&base),
         };
         consensus::check(&tuning, &base)?;
         sequencer::check(&tuning, &base)?;
         executor::check(&tuning, &base)?;
         pull::check(&tuning, &base)?;
         gossip::check(&tuning, &base)?;
+        intake::check(&tuning, &base)?;
         Ok(tuning)
     }
 }

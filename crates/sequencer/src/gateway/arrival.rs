@@ -1,24 +1,42 @@
-//! How early, in the log's time, a request that is read now may have reached this machine.
+//! Request ageing: decides until when, in the log's time, a request that is read now may run.
 //!
-//! Its deadline counts from then. Counted from when it is read, a copy that waited out a pause in a
-//! socket could run after its id is forgotten, though it was answered elsewhere long ago.
+//! # The problem
+//!
+//! A client may send one request to several sequencers, and the request must take effect at most
+//! once (promise 6). The first copy to run leaves an idempotency record, which later copies find.
+//! Records expire, so every copy has a deadline, and a record outlives the deadline of any copy that
+//! arrived in time. But a copy can wait on this machine for any length of time before it is read.
+//! If its deadline counted from the reading, it could run after its record has expired.
+//!
+//! # The idea
+//!
+//! The deadline counts from the earliest moment at which the copy may have reached this machine.
+//! Two waits are taken off its lifetime:
+//!
+//! - The time that it may have lain unread in a running process. The driver reports how long ago
+//!   the copy's socket was [last empty](lockstep_model::clock::LastEmpty).
+//! - A pause of the whole process. After a pause the sequencer hears of the newest epochs before it
+//!   reads the oldest requests. So until it has run for long enough to read its backlog, it dates
+//!   every request by the newest epoch that it knew before the pause.
+//!
+//! A pause is often counted in both. That only causes a refusal, after which the client sends again.
+//!
+//! # The invariant
+//!
+//! A copy's deadline is at most `copy_lifetime` after the log's time at which the copy arrived.
 
 use std::{collections::VecDeque, time::Duration};
 
-use lockstep_model::{LogTime, Settings, Time};
-
-/// An idle sequencer has a turn every 100 ms.
-const MAX_GAP: Duration = Duration::from_millis(250);
+use lockstep_model::{LogTime, Settings, Time, clock::RunningClock, tuning::IntakeTuning};
 
 pub struct ArrivalClock {
+    copy_lifetime: Duration,
     /// Running time in which all that clients sent during a pause is read.
     backlog_lasts: Duration,
-    last_turn: Time,
-    /// Since the start, with little counted for pauses.
-    running: Duration,
+    clock: RunningClock,
     /// The newest epoch's time at the end of the last two turns, the earlier first.
     known: [LogTime; 2],
-    /// Those whose backlog may be unread, oldest first.
+    /// The pauses whose backlog may be unread, oldest first.
     pauses: VecDeque<Pause>,
 }
 
@@ -29,22 +47,32 @@ struct Pause {
 }
 
 impl ArrivalClock {
-    pub fn new(settings: &Settings, now: Time) -> ArrivalClock {
+    pub fn new(settings: &Settings, tuning: &IntakeTuning, now: Time) -> ArrivalClock {
         ArrivalClock {
-            backlog_lasts: settings.copy_lifetime / 10,
-            last_turn: now,
-            running: Duration::ZERO,
+            copy_lifetime: settings.copy_lifetime,
+            backlog_lasts: tuning.pause_backlog_lasts,
+            clock: RunningClock::new(now, tuning.max_turn_gap),
             known: Default::default(),
             pauses: VecDeque::new(),
         }
     }
 
-    /// `head` is the time of the newest epoch known, however old.
+    /// The deadline of a request whose socket was last empty `waited` ago, or `None` if the request
+    /// may be too old to run. `head` is the time of the newest epoch known, however old.
     #[inline]
-    pub fn earliest(&mut self, head: LogTime, now: Time) -> LogTime {
+    pub fn deadline(&mut self, waited: Duration, head: LogTime, now: Time) -> Option<LogTime> {
+        let life_left = self.copy_lifetime.saturating_sub(waited);
+        let deadline = self.earliest(head, now) + life_left;
+        (!life_left.is_zero() && deadline >= head).then_some(deadline)
+    }
+
+    /// The log's time now, or before the oldest pause whose backlog may still be unread.
+    #[inline]
+    fn earliest(&mut self, head: LogTime, now: Time) -> LogTime {
         self.advance(now);
         let Some(pause) = self.pauses.front() else { return self.known[1] };
-        // What it knew may have been ancient, as at a start. Twice the time allows for a slow clock.
+        // What the sequencer knew may have been ancient, as at a start, so the pause is also dated
+        // by its length. Twice the length allows for a slow clock.
         let since = 2 * (now - pause.began).as_millis() as u64;
         let before_pause = pause.known.max(LogTime { millis: head.millis.saturating_sub(since) });
         // Another pause may have come since `now` was read, and shows only in the next turn.
@@ -58,20 +86,28 @@ impl ArrivalClock {
 
     #[inline]
     fn advance(&mut self, now: Time) {
-        let began = std::mem::replace(&mut self.last_turn, now);
-        self.running += (now - began).min(MAX_GAP);
-        if now - began > MAX_GAP {
-            // It may have come in the last turn, after the clock was read and before the epochs were.
-            let (known, read_by) = (self.known[0], self.running + self.backlog_lasts);
+        let paused_at = self.clock.advance(now);
+        let running = self.clock.running();
+        if let Some(began) = paused_at {
+            // The pause may have begun within the last turn, after the clock was read and before the
+            // epochs were. So only what was known a turn earlier is surely from before it.
+            let (known, read_by) = (self.known[0], running + self.backlog_lasts);
             self.pauses.push_back(Pause { began, known, read_by });
         }
-        while self.pauses.pop_front_if(|pause| pause.read_by < self.running).is_some() {}
+        while self.pauses.pop_front_if(|pause| pause.read_by < running).is_some() {}
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use lockstep_model::tuning::Tuning;
+
     use super::*;
+
+    fn started() -> ArrivalClock {
+        let settings = Settings::default();
+        ArrivalClock::new(&settings, &Tuning::derive(&settings).unwrap().intake, Time::default())
+    }
 
     /// Turns every 100 ms in a range, with the log's time equal to the clock's plus `ahead_ms`.
     fn run(clock: &mut ArrivalClock, millis: std::ops::RangeInclusive<u64>, ahead_ms: u64) -> u64 {
@@ -87,7 +123,7 @@ mod tests {
 
     #[test]
     fn what_is_read_after_pauses_dates_from_before_them_until_the_backlog_is_gone() {
-        let mut clock = ArrivalClock::new(&Settings::default(), Time::default());
+        let mut clock = started();
         assert_eq!(run(&mut clock, 0..=1000, 0), 900);
         assert_eq!(run(&mut clock, 16_000..=16_100, 0), 900);
         assert_eq!(run(&mut clock, 31_000..=32_000, 0), 900);
@@ -96,7 +132,7 @@ mod tests {
 
     #[test]
     fn a_second_pause_counts_though_it_comes_after_the_clock_is_read() {
-        let mut clock = ArrivalClock::new(&Settings::default(), Time::default());
+        let mut clock = started();
         run(&mut clock, 0..=1000, 0);
         run(&mut clock, 2000..=2000, 0);
         assert_eq!(run(&mut clock, 2100..=2100, 600_000), 2000);
@@ -105,7 +141,7 @@ mod tests {
 
     #[test]
     fn a_slow_start_does_not_make_requests_as_old_as_the_cluster() {
-        let mut clock = ArrivalClock::new(&Settings::default(), Time::default());
+        let mut clock = started();
         assert_eq!(run(&mut clock, 500..=1000, 3_600_000), 3_599_000);
     }
 }

@@ -76,7 +76,7 @@ impl Gateway {
     pub fn new(context: &Context) -> Gateway {
         Gateway {
             requests: Requests::new(context.settings.memory.pending_bytes),
-            arrival: ArrivalClock::new(&context.settings, context.now),
+            arrival: ArrivalClock::new(&context.settings, &context.tuning.intake, context.now),
             arrivals: Vec::new(),
             throttle_queue: ThrottleQueue::default(),
             admission: Admission::new(context.me, context.topology, &context.settings.memory),
@@ -124,11 +124,9 @@ impl Gateway {
         if !self.requests.has_room_for(&submission, flow) {
             return reply(submission_id, Answer::Refused(Refusal::Overloaded), context);
         }
-        let life_left = context.settings.copy_lifetime.saturating_sub(waited);
-        let deadline = self.arrival.earliest(log_time, context.now) + life_left;
-        if life_left.is_zero() || deadline < log_time {
+        let Some(deadline) = self.arrival.deadline(waited, log_time, context.now) else {
             return reply(submission_id, Answer::Refused(Refusal::Late), context);
-        }
+        };
         // A flood is mostly refused, so that is made cheap.
         if !self.throttle_queue.is_empty()
             && !submission.runs_anywhere

@@ -1,0 +1,59 @@
+//! What happens to a request between its socket and admission.
+
+use std::time::Duration;
+
+use lockstep_model::{
+    LaneId, NodeId, Topology, Zone,
+    txn::{Draft, Mutation, Op, Txn},
+};
+use lockstep_sequencer::{Answer, Refusal, SubmissionId, Wait};
+use lockstep_sim::{Micros, SECOND, Scenario, World};
+
+const TOPOLOGY: Topology = Topology { lanes: 1, partitions: 2 };
+const HERE: NodeId = NodeId::Sequencer(LaneId(0), Zone(1));
+const ELSEWHERE: NodeId = NodeId::Sequencer(LaneId(0), Zone(2));
+
+fn running(scenario: Scenario) -> World {
+    let mut world = World::new(scenario);
+    world.demand_serving();
+    world.run_for(SECOND);
+    world
+}
+
+fn payment(world: &mut World, id: &str) -> Txn {
+    let mutations = vec![Mutation::Put("wallet".into(), id.into())];
+    let op = Op::Update { checks: Vec::new(), mutations };
+    world.seal(Draft { id: Some(id.into()), accesses: Vec::new(), op })
+}
+
+fn answer_to(world: &mut World, submission_id: SubmissionId) -> Answer {
+    world.demand("it is answered", |world| world.answer(submission_id).is_some());
+    world.answer(submission_id).unwrap().clone()
+}
+
+/// Sends a payment to two sequencers, of which one leaves it unread. Returns the other's answer first.
+/// A copy may run for 2 s, and an id is forgotten 3 s after it took effect.
+fn hedge_past_a_sequencer_that_does_not_read(unread_us: Micros) -> [Answer; 2] {
+    let mut scenario = Scenario::calm(1, TOPOLOGY);
+    scenario.settings.request_ttl = Duration::from_secs(1);
+    scenario.settings.copy_lifetime = Duration::from_secs(2);
+    let mut world = running(scenario);
+    let txn = payment(&mut world, "rent");
+    world.leave_unread(HERE, unread_us);
+    let copies = [ELSEWHERE, HERE].map(|via| world.submit(via, &txn, Wait::Outcome, 5 * SECOND));
+    copies.map(|copy| answer_to(&mut world, copy))
+}
+
+#[test]
+fn a_copy_that_lies_unread_briefly_gets_the_first_answer() {
+    let [first, second] = hedge_past_a_sequencer_that_does_not_read(SECOND);
+    assert!(matches!(first, Answer::Decided(_, Ok(_))), "{first:?}");
+    assert_eq!(second, first);
+}
+
+#[test]
+fn a_copy_that_lies_unread_until_its_id_is_forgotten_is_refused() {
+    let [first, second] = hedge_past_a_sequencer_that_does_not_read(6 * SECOND);
+    assert!(matches!(first, Answer::Decided(_, Ok(_))), "{first:?}");
+    assert_eq!(second, Answer::Refused(Refusal::Late));
+}
