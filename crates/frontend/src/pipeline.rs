@@ -1,25 +1,27 @@
 //! A stream of requests in, a stream of answers out, in any order.
 //!
-//! It has no task and no channel of its own: it runs when the connection has room for answers. So a
-//! client that does not read stops being read, and holds up nobody else. Requests are also left
-//! unread while a window of them is in flight.
+//! A pipeline has no task and no channel of its own: it runs when its connection has room for
+//! answers. So a client that does not read its answers stops being read, and holds up nobody else.
+//! Requests are also left unread while a window of them is in flight. However long they wait, the
+//! [backlog](crate::backlog) tells the core their age.
 //!
-//! Once the core has said that this client has too many, the excess is refused here without being
-//! decoded, so that refusing a burst does not take the processor from the requests that were admitted.
-//! So is a request for which the client's tenant has no room in memory.
+//! Two kinds of request are refused here without being decoded, so that refusing a burst costs
+//! little: those that the gateway's [`LoadShedder`] sheds, and those for which the client's tenant
+//! has no room in memory.
 
 use std::{
     pin::Pin,
     sync::{Arc, atomic::Ordering::Relaxed},
     task::{Context, Poll},
-    time::{Duration, Instant},
+    time::Instant,
     vec,
 };
 
 use bytes::Bytes;
 use futures::{Stream, StreamExt, future::BoxFuture, stream::FuturesUnordered};
 use lockstep_api as api;
-use lockstep_sequencer::{Answer, Refusal, Submission};
+use lockstep_model::Time;
+use lockstep_sequencer::{Answer, LoadShedder, Submission};
 use prost::Message;
 use tonic::Status;
 
@@ -40,12 +42,6 @@ const WINDOW_DEPLOYS: usize = 16;
 const WINDOW_LARGE_REQUESTS: usize = 16;
 /// What a request in flight reserves: room for its ticket and a small answer.
 const IN_FLIGHT_BYTES: usize = SMALL_BYTES + 2 * size_of::<Letter>();
-/// The allowance grows by one for this many other answers, to find out whether there is room again.
-const ANSWERS_PER_RAISE: usize = 16;
-/// An allowance lapses. Requests that wait for a dead partition can fill it, and then no answer comes
-/// to raise it, though the core would admit what names other partitions.
-const ALLOWANCE_LASTS: Duration = Duration::from_millis(500);
-const MIN_ALLOWANCE: usize = 256;
 /// Requests handed over at once, after which other connections get their turn.
 const BATCH_REQUESTS: usize = 512;
 /// A message of answers is closed at this size, well under what gRPC clients accept by default.
@@ -70,15 +66,9 @@ pub struct Pipeline<Input> {
     reservation: Reservation,
     in_flight: usize,
     in_flight_bytes: usize,
-    allowance: Option<Allowance>,
-}
-
-/// Set when the core says "too many".
-struct Allowance {
-    since: Instant,
-    /// How many were in flight then, and the answers since.
-    requests: usize,
-    answered: usize,
+    shedder: LoadShedder,
+    /// The zero of the times that `shedder` is given.
+    opened: Instant,
 }
 
 impl<Input: Stream<Item = Result<Bytes, Status>> + Unpin> Pipeline<Input> {
@@ -87,6 +77,7 @@ impl<Input: Stream<Item = Result<Bytes, Status>> + Unpin> Pipeline<Input> {
         Pipeline {
             mailbox: Mailbox::new(&client.tenancy.memory),
             reservation: client.tenancy.memory.charge(0),
+            shedder: LoadShedder::new(frontend.tuning),
             frontend,
             client,
             revocation: Box::pin(async move { grant.revoked().await }),
@@ -98,8 +89,12 @@ impl<Input: Stream<Item = Result<Bytes, Status>> + Unpin> Pipeline<Input> {
             decoding: FuturesUnordered::new(),
             in_flight: 0,
             in_flight_bytes: 0,
-            allowance: None,
+            opened: Instant::now(),
         }
+    }
+
+    fn time_of(&self, instant: Instant) -> Time {
+        Time::default() + (instant - self.opened)
     }
 
     fn has_room(&self) -> bool {
@@ -128,15 +123,16 @@ impl<Input: Stream<Item = Result<Bytes, Status>> + Unpin> Pipeline<Input> {
     }
 
     /// Hands one batch to the core, and adds the requests that go no further to `answers`.
-    fn take_requests(&mut self, context: &mut Context, answers: &mut Vec<api::Answer>) {
+    fn take_requests(
+        &mut self,
+        received: Instant,
+        context: &mut Context,
+        answers: &mut Vec<api::Answer>,
+    ) {
         if self.input.is_some() && self.revocation.as_mut().poll(context).is_ready() {
             (self.input, self.failure) = (None, Some(Status::unauthenticated(api::BAD_TOKEN)));
         }
-        let (arrived, received) = (self.client.backlog.since(), Instant::now());
-        self.allowance.take_if(|allowance| received - allowance.since > ALLOWANCE_LASTS);
-        let allowed = self.allowance.as_ref().map_or(WINDOW_REQUESTS, |allowance| {
-            allowance.requests + allowance.answered / ANSWERS_PER_RAISE
-        });
+        let (arrived, now) = (self.client.backlog.since(), self.time_of(received));
         let mut submissions = Vec::new();
         let (mut taken, mut shed) = (0, 0);
         let mut room = self.client.tenancy.memory.room(Class::Medium).unwrap_or(0);
@@ -145,8 +141,8 @@ impl<Input: Stream<Item = Result<Bytes, Status>> + Unpin> Pipeline<Input> {
             && let Some(encoded) = self.next_request(context)
         {
             taken += 1;
-            if self.in_flight >= allowed {
-                let refusal = convert::answer(Answer::Refused(Refusal::TooMany));
+            if let Some(refusal) = self.shedder.refusal(now, self.in_flight) {
+                let refusal = convert::answer(Answer::Refused(refusal));
                 answers.push(api::Answer { sequence: wire::sequence_of(encoded), ..refusal });
                 shed += 1;
                 continue;
@@ -225,7 +221,7 @@ impl<Input: Stream<Item = Result<Bytes, Status>> + Unpin> Pipeline<Input> {
         self.frontend.submit(tenancy, Batch { mailbox, submissions, arrived, shed, reservation });
     }
 
-    fn take_answers(&mut self, context: &mut Context, answers: &mut Vec<api::Answer>) {
+    fn take_answers(&mut self, now: Time, context: &mut Context, answers: &mut Vec<api::Answer>) {
         while let Poll::Ready(Some(answer)) = self.deploys.poll_next_unpin(context) {
             answers.push(answer);
         }
@@ -241,12 +237,7 @@ impl<Input: Stream<Item = Result<Bytes, Status>> + Unpin> Pipeline<Input> {
         {
             self.in_flight -= 1;
             self.in_flight_bytes -= ticket.request_bytes;
-            if matches!(answer, Answer::Refused(Refusal::TooMany | Refusal::OverShare)) {
-                let (since, requests) = (Instant::now(), self.in_flight.max(MIN_ALLOWANCE));
-                self.allowance = Some(Allowance { since, requests, answered: 0 });
-            } else if let Some(allowance) = &mut self.allowance {
-                allowance.answered += 1;
-            }
+            self.shedder.answered(now, &answer, self.in_flight);
             let answer = api::Answer { sequence: ticket.sequence, ..convert::answer(answer) };
             bytes += answer.encoded_len();
             answers.push(answer);
@@ -259,10 +250,11 @@ impl<Input: Stream<Item = Result<Bytes, Status>> + Unpin> Stream for Pipeline<In
     type Item = Result<api::Answers, Status>;
 
     fn poll_next(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<Option<Self::Item>> {
-        let mut answers = Vec::new();
-        self.take_requests(context, &mut answers);
+        let (mut answers, received) = (Vec::new(), Instant::now());
+        let now = self.time_of(received);
+        self.take_requests(received, context, &mut answers);
         self.take_decoded(context, &mut answers);
-        self.take_answers(context, &mut answers);
+        self.take_answers(now, context, &mut answers);
         if !answers.is_empty() {
             Poll::Ready(Some(Ok(api::Answers { answers })))
         } else if self.input.is_none()

@@ -19,7 +19,7 @@ mod lane;
 pub mod recovery;
 mod sequencer;
 
-pub use gateway::{Answer, Caller, Refusal, Submission, SubmissionId, Wait};
+pub use gateway::{Answer, Caller, LoadShedder, Refusal, Submission, SubmissionId, Wait};
 use lockstep_model::{
     Blob, Counters, Epoch, NodeId,
     message::Message,

@@ -80,7 +80,7 @@ impl World {
             (Duration::from_micros(timeout_us), self.dice.between(0, CONNECTIONS - 1));
         let caller = Caller { tenant, connection, is_admin: tenant <= Tenant::ROOT };
         let submission = Submission::new(txn, self.scenario.topology, wait, timeout, caller);
-        self.arrive((via, connection), Request { submission_id, submission, timeout });
+        self.arrive((via, connection), Request { submission_id, submission, tenant, timeout });
         submission_id
     }
 
@@ -131,6 +131,7 @@ impl World {
         debug!("answers {submission_id:?}: {answer:?}");
         self.digest.update(&codec::encode(&(self.now, submission_id.0, format!("{answer:?}"))));
         self.tally.saw(Seen::AnswerChecked);
+        self.answer_on_stream(submission_id, &answer);
         self.audit.answered(submission_id, answer.clone());
 
         let Some(mut attempt) = self.clients.waiting.remove(&submission_id) else { return };

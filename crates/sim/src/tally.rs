@@ -26,6 +26,7 @@ pub enum Seen {
     ReplacedStopped,
     TokensAdopted,
     RequestLayUnread,
+    RequestShed,
 
     AnswerChecked,
     ExecResultChecked,

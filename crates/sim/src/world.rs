@@ -7,6 +7,7 @@ use std::{cmp::Ordering, collections::BinaryHeap};
 
 use lockstep_executor::{Done, Job};
 use lockstep_model::{Epoch, NodeId, Zone, message::Message, store::Fault};
+use lockstep_sequencer::{Answer, Refusal, SubmissionId};
 use xxhash_rust::xxh3::Xxh3Default;
 
 use crate::{
@@ -73,6 +74,7 @@ pub(crate) enum Event {
     Inspect,
     NewRequest,
     Attempt(Box<Attempt>),
+    Shed(SubmissionId, Refusal),
 }
 
 pub(crate) enum Local {
@@ -185,6 +187,7 @@ impl World {
             Event::Inspect => self.inspect(),
             Event::NewRequest => self.new_request(),
             Event::Attempt(attempt) => self.attempt(*attempt),
+            Event::Shed(id, refusal) => self.answered(id, Answer::Refused(refusal)),
         }
     }
 

@@ -16,6 +16,7 @@ mod limiter;
 mod proposals;
 mod recon;
 mod request;
+mod shedding;
 mod submission;
 mod tenants;
 mod throttle_queue;
@@ -33,6 +34,7 @@ use lockstep_model::{
 pub use proposals::Leader;
 use proposals::{Builder, FORGET_AFTER, Proposals};
 use request::{Handle, Request, Requests, Stage};
+pub use shedding::LoadShedder;
 pub use submission::{Answer, Caller, Refusal, Submission, SubmissionId, Wait};
 use throttle_queue::{Queue, ThrottleQueue};
 
