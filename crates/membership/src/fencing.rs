@@ -153,7 +153,8 @@ impl<Node: Named> Fence<Node> {
         Some(Duty { store: Record { mine: self.mine, replacements: self.replacements() }, then })
     }
 
-    fn incarnation_of(&self, name: NodeId) -> Incarnation {
+    /// The latest known incarnation of a name, to whose address messages must go.
+    pub fn incarnation_of(&self, name: NodeId) -> Incarnation {
         self.latest.get(&name).map(|latest| latest.incarnation).unwrap_or_default()
     }
 }

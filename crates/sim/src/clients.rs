@@ -122,7 +122,11 @@ impl World {
             let via = self.dice.pick(&up);
             let wait = if self.dice.percent(20) { Wait::Saved } else { Wait::Outcome };
             let timeout_us = self.dice.pick(&[3 * MS, 50 * MS, 500 * MS, 2 * SECOND, 6 * SECOND]);
-            let submission_id = self.submit(via, &attempt.txn, wait, timeout_us);
+            let submit = |world: &mut World| world.submit(via, &attempt.txn, wait, timeout_us);
+            // Some clients still have the address of a machine that has been replaced.
+            let is_stale = self.replaced_running() > 0 && self.dice.percent(50);
+            let stale = if is_stale { self.on_replaced(via, submit) } else { None };
+            let submission_id = stale.unwrap_or_else(|| submit(self));
             self.clients.waiting.insert(submission_id, attempt);
         }
     }

@@ -140,8 +140,9 @@ impl World {
         stream.shedder.answered(time, answer, stream.in_flight);
     }
 
-    /// The node's process has ended.
+    /// The node's process has ended, or been replaced.
     pub(crate) fn close_connections(&mut self, node: NodeId) {
+        self.connections.in_flight.retain(|_, ((via, _), _)| *via != node);
         for number in 0..CONNECTIONS {
             let Some(connection) = self.connections.open.remove(&(node, number)) else { continue };
             for (request, ..) in connection.unread {

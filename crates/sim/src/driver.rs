@@ -209,7 +209,8 @@ impl World {
             self.network.arrivals(self.now, link, bytes.len(), &mut self.dice, &mut self.tally);
         let copies = [second.map(|at| (at, message.clone())), first.map(|at| (at, message))];
         for (at, message) in copies.into_iter().flatten() {
-            self.after(at - self.now, Event::Deliver { from, to, message: message.into() });
+            let (envelope, message) = (self.envelope(from, to), message.into());
+            self.after(at - self.now, Event::Deliver { from, to, envelope, message });
         }
     }
 

@@ -119,6 +119,7 @@ impl World {
         self.kill(node, down_us);
         let _tracing = self.tracing_as(node);
         info!("gets an older disk, or an empty one");
+        self.forget_replacements(node);
         let machine = self.machine_mut(node);
         machine.log_disk.replace(backup.logs);
         machine.state_disk = StateDisk::holding(backup.rows);

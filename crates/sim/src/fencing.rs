@@ -1,9 +1,8 @@
-//! Simulates [fencing](lockstep_membership::fencing) alone, with several live processes under one
-//! name.
+//! Simulates [fencing](lockstep_membership::fencing) apart from the cores, on ordered connections.
 //!
-//! The [`World`](crate::World) has one process for each name, and treats a replacement as a crash
-//! followed by a start on an empty disk. This simulation checks that fencing justifies that. Machines
-//! claim names whose holders are still running, and exchange messages with no content. Each message
+//! [`replaced`](crate::replaced) shows that the promises hold while a replaced process lives on, but
+//! it has no connections and no rival claims. Here machines claim names whose holders are still
+//! running, crash before they have stored news, and exchange messages with no content. Each message
 //! carries its causal past, which the rules cannot see, and two properties are checked against it:
 //!
 //! - No process acts after anything that a later incarnation of its own name did.
@@ -25,7 +24,7 @@ const STEPS: usize = 1500;
 type Past = BTreeMap<NodeId, Incarnation>;
 
 #[derive(Clone)]
-struct Holder(NodeId);
+pub struct Holder(pub NodeId);
 
 impl Named for Holder {
     fn name(&self) -> NodeId {
@@ -166,7 +165,7 @@ impl Cluster<'_> {
             match item {
                 Item::News(news) => fence.learn(news),
                 Item::Message(_) if fence.ignores(sender, incarnation) => {
-                    self.tally.saw(Seen::ReplacedIgnored);
+                    self.tally.saw(Seen::FencingIgnored);
                 }
                 Item::Message(past) => {
                     let is_current = heard.get(&sender).is_none_or(|&later| later <= incarnation);
@@ -181,7 +180,7 @@ impl Cluster<'_> {
         if let Some(duty) = fence.take_duty() {
             *record = duty.store;
             let Then::Announce { news, .. } = duty.then else {
-                self.tally.saw(Seen::ReplacedStopped);
+                self.tally.saw(Seen::FencingStopped);
                 return self.crash(to);
             };
             for stream in self.streams.iter_mut().filter(|it| it.from == to && it.is_open) {

@@ -21,6 +21,7 @@ mod network;
 mod operator;
 mod oracle;
 mod procedures;
+mod replaced;
 mod scenario;
 mod settle;
 mod state_disk;

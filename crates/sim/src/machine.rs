@@ -9,11 +9,13 @@ use lockstep_sequencer::{Sequencer, Submission, SubmissionId, recovery::Voucher}
 use crate::{
     Micros,
     log_disk::{Image, LogDisk},
+    replaced::Identity,
     state_disk::{Rows, StateDisk},
 };
 
 pub struct Machine {
     pub id: NodeId,
+    pub identity: Identity,
     pub process: Option<Process>,
     /// How many processes have ended here. Events meant for one never reach the next.
     pub life: u32,
@@ -104,6 +106,7 @@ impl Machine {
     pub fn new(id: NodeId) -> Machine {
         Machine {
             id,
+            identity: Identity::new(id, Default::default()),
             process: None,
             life: 0,
             promised: Promises::default(),

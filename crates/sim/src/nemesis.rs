@@ -55,6 +55,8 @@ pub enum Incident {
     /// The same, and an empty machine then replaces one of those that are paused. The data may now
     /// be gone, and the cluster must then stay down until the old machine's disk is brought back.
     HastyReplacement,
+    /// An empty machine replaces one that is only paused, or cut off from some nodes or from all.
+    LiveReplacement,
     /// A replica's store fails its checksums. A log that does is discarded, like an empty disk.
     Corruption,
     SilentRot,
@@ -85,9 +87,14 @@ impl World {
         };
         let destroys = matches!(
             incident,
-            Incident::EmptyDisk | Incident::OldDisk | Incident::Corruption | Incident::SilentRot
+            Incident::EmptyDisk
+                | Incident::OldDisk
+                | Incident::Corruption
+                | Incident::SilentRot
+                | Incident::LiveReplacement
         );
-        if !destroys || self.can_damage(node) {
+        let applies = incident != Incident::LiveReplacement || self.can_replace_alive(node);
+        if applies && (!destroys || self.can_damage(node)) {
             let span_us = self.any_span();
             let tracing = self.tracing_as(node);
             info!("meets {incident:?} for {} ms", span_us / MS);
@@ -195,6 +202,14 @@ impl World {
                 ignorant.into_iter().for_each(|other| self.isolate(other, span_us));
                 let replace = incident == Incident::HastyReplacement;
                 self.after(span_us, Event::Forget { victim: node, backup, knowing, replace });
+            }
+            Incident::LiveReplacement => {
+                if self.dice.percent(30) {
+                    self.pause(node, span_us);
+                }
+                let share = self.dice.pick(&[0, 30, 60]);
+                let loyal = everyone.filter(|_| self.dice.percent(share)).collect();
+                self.replace_alive(node, loyal, span_us);
             }
             Incident::Corruption => {
                 self.machine(node).state_disk.state().defect = Some(Defect::Corrupt);

@@ -22,8 +22,13 @@ pub enum Seen {
     RotRepaired,
     DamageRepaired,
     MachineReplaced,
-    ReplacedIgnored,
-    ReplacedStopped,
+    /// A replaced process that runs on in the world: its messages, and its end.
+    ReplacedNodeHeard,
+    ReplacedNodeIgnored,
+    ReplacedNodeStopped,
+    /// The same, in the simulation of fencing alone.
+    FencingIgnored,
+    FencingStopped,
     TokensAdopted,
     RequestLayUnread,
     RequestShed,

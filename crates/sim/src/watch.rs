@@ -109,7 +109,10 @@ impl World {
     pub(crate) fn check_durable(&self) {
         let EpochRecord { epoch, cuts, .. } = self.log_history.head();
         let on_majority = |members: &[NodeId], log, id: EntryId| {
-            let holds = |node: &&NodeId| self.machine(**node).log_disk.vouches_for(log, id);
+            let holds = |node: &&NodeId| {
+                self.machine(**node).log_disk.vouches_for(log, id)
+                    || self.namesake_vouches_for(**node, log, id)
+            };
             members.iter().filter(holds).count() > members.len() / 2
         };
         let mut homes = self.log_history.homes(*epoch).iter();

@@ -20,6 +20,7 @@ use crate::{
     machine::{Backup, Input, Machine},
     network::Network,
     oracle::Oracle,
+    replaced::{Envelope, Replaced},
 };
 
 /// A run that takes more events than this is going round in components.
@@ -34,6 +35,7 @@ pub struct World {
     pub(crate) healed: bool,
 
     pub(crate) machines: Vec<Machine>,
+    pub(crate) replaced: Vec<Replaced>,
     pub(crate) epoch_members: Vec<NodeId>,
     pub(crate) network: Network,
     pub(crate) clients: Clients,
@@ -50,7 +52,13 @@ pub(crate) enum Event {
     Deliver {
         from: NodeId,
         to: NodeId,
+        envelope: Envelope,
         message: Box<Message>,
+    },
+    Greeting {
+        from: NodeId,
+        to: NodeId,
+        envelope: Envelope,
     },
     /// For one process, and void once that has ended.
     Local {
@@ -105,6 +113,7 @@ impl World {
             epoch_members: topology.epoch_members(),
             network: Network::new(machines.len(), link_us, weather, &mut dice),
             machines,
+            replaced: Vec::new(),
             clients: Clients::new(&scenario, Dice::new(dice.any())),
             connections: Connections::new(&scenario),
             log_history: LogHistory::new(topology),
@@ -163,9 +172,12 @@ impl World {
         self.now = end;
     }
 
-    fn happen(&mut self, event: Event) {
+    pub(crate) fn happen(&mut self, event: Event) {
         match event {
-            Event::Deliver { from, to, message } => self.give(to, Input::Message(from, message)),
+            Event::Deliver { from, to, envelope, message } => {
+                self.deliver((from, to), envelope, Some(message))
+            }
+            Event::Greeting { from, to, envelope } => self.deliver((from, to), envelope, None),
             Event::Local { node, life, event } if life == self.machine(node).life => match event {
                 Local::Wake => self.wake(node),
                 Local::Synced { writes } => self.synced(node, writes),
@@ -176,7 +188,7 @@ impl World {
                 },
                 Local::Crash { down_us } => self.crash(node, down_us),
             },
-            Event::Local { .. } => {}
+            Event::Local { node, life, event } => self.happen_to_replaced(node, life, event),
             Event::Start(node) => self.start(node),
             Event::Forget { victim, backup, knowing, replace } => {
                 self.forget(victim, *backup, &knowing, replace)

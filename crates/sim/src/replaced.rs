@@ -1,0 +1,218 @@
+//! A machine that is replaced while its process is still alive.
+//!
+//! The old process runs on beside the new one, under the same name, until the real
+//! [`Fence`] stops it. Peers that have not heard of the replacement still send to it, and so do some
+//! clients. All that it writes, sends and answers is checked like any other node's.
+//!
+//! The rest of the simulator knows one machine for each name. So for each event of a replaced
+//! machine, that machine is swapped into its name's place, and swapped out again afterwards.
+//!
+//! This network has no connections, and reorders messages. To keep news ahead of later messages,
+//! each message travels in an [`Envelope`] with all the news that its sender has. The protocol on
+//! connections is checked apart, in [`fencing`](crate::fencing).
+
+use lockstep_membership::fencing::{Fence, Incarnation, Record, Replacement, Then};
+use lockstep_model::{
+    NodeId,
+    message::Message,
+    store::{EntryId, LogId},
+};
+use tracing::info;
+
+use crate::{
+    MS, Micros, Seen,
+    connections::Connections,
+    fencing::Holder,
+    machine::{Damage, Input, Machine},
+    world::{Event, Local, World},
+};
+
+/// A machine that has lost its name, and whose process may not know it yet.
+pub struct Replaced {
+    machine: Machine,
+    connections: Connections,
+    /// Until `divided_until`, these nodes reach only this machine, and the others only its successor.
+    loyal: Vec<NodeId>,
+    divided_until: Micros,
+}
+
+/// What a machine knows of replacements.
+pub struct Identity {
+    fence: Fence<Holder>,
+    /// Its record when it took its name.
+    claim: Record<Holder>,
+}
+
+pub struct Envelope {
+    sender: Incarnation,
+    /// The machine at the address that the sender has for the receiver's name.
+    receiver: Incarnation,
+    news: Vec<Replacement<Holder>>,
+}
+
+impl Identity {
+    pub fn new(name: NodeId, claim: Record<Holder>) -> Identity {
+        Identity { fence: Fence::restore(name, claim.clone()), claim }
+    }
+}
+
+impl World {
+    /// Whether [`World::replace_alive`] is within the promises, and has a process to leave alive.
+    pub(crate) fn can_replace_alive(&self, node: NodeId) -> bool {
+        let machine = self.machine(node);
+        machine.process.is_some() && machine.rot.is_none() && self.is_whole(node)
+    }
+
+    /// Gives a node's name to an empty machine, and leaves the old process running. For `span_us`,
+    /// the nodes in `loyal` reach only the old machine, and the others only the new one.
+    pub fn replace_alive(&mut self, node: NodeId, loyal: Vec<NodeId>, span_us: Micros) {
+        assert!(self.can_damage(node), "destroying {node}'s disk is outside the promises");
+        let tracing = self.tracing_as(node);
+        info!("is replaced, and runs on with {loyal:?} for {} ms", span_us / MS);
+        drop(tracing);
+        let mut fence = Fence::restore(node, Record::default());
+        let earlier = self.machine(node).identity.fence.mine().number;
+        fence.claim(Holder(node), earlier, self.dice.any() as u32);
+        let successor = Machine {
+            identity: Identity::new(node, fence.take_duty().expect("a claim is news").store),
+            // The old machine is not restarted, so its count goes up once more at most.
+            life: self.machine(node).life + 2,
+            damage: Some(Damage::Open),
+            ..Machine::new(node)
+        };
+        self.close_connections(node);
+        let machine = std::mem::replace(self.machine_mut(node), successor);
+        let (connections, divided_until) = (Connections::new(&self.scenario), self.now + span_us);
+        self.replaced.push(Replaced { machine, connections, loyal, divided_until });
+        self.start(node);
+    }
+
+    /// How many replaced machines still have a process.
+    pub fn replaced_running(&self) -> usize {
+        self.replaced.iter().filter(|old| old.machine.process.is_some()).count()
+    }
+
+    /// Runs `action` as if a replaced machine of this name, which is still running, held the name.
+    pub fn on_replaced<T>(
+        &mut self,
+        node: NodeId,
+        action: impl FnOnce(&mut World) -> T,
+    ) -> Option<T> {
+        self.on_replaced_where(node, |_| true, action)
+    }
+
+    fn on_replaced_where<T>(
+        &mut self,
+        node: NodeId,
+        is_meant: impl Fn(&Machine) -> bool,
+        action: impl FnOnce(&mut World) -> T,
+    ) -> Option<T> {
+        let place = self.replaced.iter().position(|Replaced { machine, .. }| {
+            machine.id == node && machine.process.is_some() && is_meant(machine)
+        })?;
+        let index = self.index(node);
+        let swap = |world: &mut World| {
+            std::mem::swap(&mut world.machines[index], &mut world.replaced[place].machine);
+            std::mem::swap(&mut world.connections, &mut world.replaced[place].connections);
+        };
+        swap(self);
+        let result = action(self);
+        swap(self);
+        Some(result)
+    }
+
+    /// An event for a process that does not hold its name: it has ended, or been replaced.
+    pub(crate) fn happen_to_replaced(&mut self, node: NodeId, life: u32, event: Local) {
+        let happen = |world: &mut World| world.happen(Event::Local { node, life, event });
+        self.on_replaced_where(node, |old| old.life == life, happen);
+    }
+
+    /// Whether an entry is durable on another machine that has held this name.
+    pub(crate) fn namesake_vouches_for(&self, node: NodeId, log: LogId, id: EntryId) -> bool {
+        let mut namesakes = self.replaced.iter().filter(|old| old.machine.id == node);
+        namesakes.any(|old| old.machine.log_disk.vouches_for(log, id))
+    }
+
+    /// A machine that loses its disk loses the news. It keeps its name, as the operator claims it again.
+    pub(crate) fn forget_replacements(&mut self, node: NodeId) {
+        let identity = &mut self.machine_mut(node).identity;
+        let before = std::mem::replace(identity, Identity::new(node, identity.claim.clone()));
+        // The real note of promises is void if the folder knows of other replacements than it does.
+        if before.fence.replacements().len() > identity.fence.replacements().len() {
+            self.reboot(node);
+        }
+    }
+
+    pub(crate) fn envelope(&self, from: NodeId, to: NodeId) -> Envelope {
+        let fence = &self.machine(from).identity.fence;
+        let (sender, receiver) = (fence.mine(), fence.incarnation_of(to));
+        Envelope { sender, receiver, news: fence.replacements() }
+    }
+
+    /// Without a message, the envelope is the greeting on a new connection.
+    pub(crate) fn deliver(
+        &mut self,
+        (from, to): (NodeId, NodeId),
+        envelope: Envelope,
+        message: Option<Box<Message>>,
+    ) {
+        let Envelope { sender, receiver, .. } = envelope;
+        if self.is_divided((from, sender), to) || self.is_divided((to, receiver), from) {
+            return;
+        }
+        let is_receiver = |machine: &Machine| machine.identity.fence.mine() == receiver;
+        if is_receiver(self.machine(to)) {
+            return self.receive((from, to), envelope, message);
+        }
+        let receive = |world: &mut World| world.receive((from, to), envelope, message);
+        if self.on_replaced_where(to, is_receiver, receive).is_none() {
+            // Nobody is at that address any more, so the real transport would call on a random node.
+            let other = self.dice.pick(&Vec::from_iter(self.scenario.topology.nodes()));
+            self.greet(other, (from, sender));
+        }
+    }
+
+    fn receive(
+        &mut self,
+        (from, to): (NodeId, NodeId),
+        Envelope { sender, news, .. }: Envelope,
+        message: Option<Box<Message>>,
+    ) {
+        let now = self.now;
+        let Machine { process, paused_until, identity, .. } = self.machine_mut(to);
+        if process.is_none() || (message.is_none() && now < *paused_until) {
+            return;
+        }
+        identity.fence.learn(news);
+        if let Some(Then::Stop { .. }) = identity.fence.take_duty().map(|duty| duty.then) {
+            self.tally.saw(Seen::ReplacedNodeStopped);
+            return self.kill(to, 0);
+        }
+        if identity.fence.ignores(from, sender) {
+            self.tally.saw(Seen::ReplacedNodeIgnored);
+            self.greet(to, (from, sender));
+        } else if let Some(message) = message {
+            let is_replaced = sender != self.machine(from).identity.fence.mine();
+            self.tally.seen[Seen::ReplacedNodeHeard] += u64::from(is_replaced);
+            self.give(to, Input::Message(from, message));
+        }
+    }
+
+    /// Only now and then, so that a replaced process has time to do harm.
+    fn greet(&mut self, from: NodeId, (to, receiver): (NodeId, Incarnation)) {
+        let is_cut = self.now < self.network.link(self.index(from), self.index(to)).cut_until;
+        if from != to && !is_cut && self.machine(from).process.is_some() && self.dice.percent(5) {
+            let envelope = Envelope { receiver, ..self.envelope(from, to) };
+            self.after(self.scenario.link_us, Event::Greeting { from, to, envelope });
+        }
+    }
+
+    /// Whether `peer` is on the other side from this incarnation of `node`.
+    fn is_divided(&self, (node, incarnation): (NodeId, Incarnation), peer: NodeId) -> bool {
+        self.replaced.iter().any(|Replaced { machine, loyal, divided_until, .. }| {
+            let is_old = incarnation <= machine.identity.fence.mine();
+            let is_in_force = machine.id == node && self.now < *divided_until && !self.healed;
+            is_in_force && is_old != loyal.contains(&peer)
+        })
+    }
+}

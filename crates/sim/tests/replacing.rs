@@ -1,0 +1,89 @@
+//! A machine is replaced while its process is alive, and that process later returns.
+
+use lockstep_model::{
+    LaneId, NodeId, Output, Topology,
+    txn::{Access, Draft, Mutation, Op},
+};
+use lockstep_sequencer::{Answer, SubmissionId, Wait};
+use lockstep_sim::{Backup, MS, SECOND, Scenario, World};
+
+const TOPOLOGY: Topology = Topology { lanes: 1, partitions: 2 };
+
+/// Returns the lane's leader first.
+fn running() -> (World, [NodeId; 3]) {
+    let mut world = World::new(Scenario::calm(1, TOPOLOGY));
+    world.demand_serving();
+    world.run_for(SECOND);
+    let leader = world.lane_leader(LaneId(0)).unwrap();
+    (world, [0, 1, 2].map(|steps| NodeId::Sequencer(LaneId(0), leader.zone().plus(steps))))
+}
+
+fn send(world: &mut World, via: NodeId, accesses: Vec<Access>, op: Op) -> SubmissionId {
+    let txn = world.seal(Draft { id: None, accesses, op });
+    world.submit(via, &txn, Wait::Outcome, 2 * SECOND)
+}
+
+fn answer_to(world: &mut World, submission_id: SubmissionId) -> Answer {
+    world.demand("it is answered", |world| world.answer(submission_id).is_some());
+    world.answer(submission_id).unwrap().clone()
+}
+
+fn give_sword(world: &mut World, via: NodeId, owner: &str) {
+    let mutations = vec![Mutation::Put("sword".into(), owner.into())];
+    let submission_id = send(world, via, Vec::new(), Op::Update { checks: Vec::new(), mutations });
+    let answer = answer_to(world, submission_id);
+    assert!(matches!(answer, Answer::Decided(_, Ok(_))), "{answer:?}");
+}
+
+fn ask_for_owner(world: &mut World, via: NodeId) -> SubmissionId {
+    send(world, via, vec![Access::read("sword")], Op::Read)
+}
+
+fn owner(world: &mut World, submission_id: SubmissionId) -> Option<String> {
+    let Answer::Decided(_, Ok(Output::Rows(rows))) = answer_to(world, submission_id) else {
+        return None;
+    };
+    Some(rows[0].1.to_string())
+}
+
+#[test]
+fn a_paused_leader_that_wakes_after_its_replacement_answers_nothing_and_stops() {
+    let (mut world, [leader, other, _]) = running();
+    give_sword(&mut world, leader, "alice");
+    world.pause(leader, 5 * SECOND);
+    world.replace_alive(leader, Vec::new(), 0);
+    world.demand("the new machine has caught up", |world| world.is_whole(leader));
+    give_sword(&mut world, other, "bob");
+
+    let question = world.on_replaced(leader, |world| ask_for_owner(world, leader)).unwrap();
+    assert_eq!(owner(&mut world, question), None);
+    world.demand("the old process stops", |world| world.replaced_running() == 0);
+    world.settle();
+}
+
+/// A peer that loses its disk forgets the replacement too, and calls the old machine again.
+#[test]
+fn a_peer_that_has_forgotten_a_replacement_does_not_recover_from_the_old_machine() {
+    let (mut world, [replaced, forgetful, ignorant]) = running();
+    give_sword(&mut world, replaced, "alice");
+    world.pause(replaced, 8 * SECOND);
+    let wakes_at = world.now() + 8 * SECOND;
+    world.replace_alive(replaced, Vec::new(), 0);
+    world.demand("the new machine has caught up", |world| world.is_whole(replaced));
+    world.isolate(ignorant, wakes_at - world.now());
+    world.run_for(SECOND);
+    give_sword(&mut world, forgetful, "bob");
+
+    // Only the new machine now knows of Bob. The old one wakes, and can reach only the empty disk.
+    world.pause(replaced, 20 * SECOND);
+    world.restore(forgetful, Backup::default(), MS);
+    world.cut(replaced, ignorant, wakes_at + 5 * SECOND - world.now());
+    world.run_for(wakes_at + 3 * SECOND - world.now());
+    let status = world.sequencer_status(forgetful).unwrap();
+    assert!(!status.lane_voter && !status.epoch_voter, "{:?}", status.notes);
+
+    world.demand_serving();
+    let question = ask_for_owner(&mut world, forgetful);
+    assert_eq!(owner(&mut world, question).as_deref(), Some("bob"));
+    world.settle();
+}
