@@ -17,6 +17,7 @@ One file for each decision: the problem, the options with their numbers, the cho
 | [old disks](old-disks.md) | recovery peers, and the one case that no protocol can tell apart |
 | [lost data and recovery](lost-data.md) | why an empty machine is no recovery peer, and `lockstep recover` |
 | [replacing machines](replacing-machines.md) | one name, one live process |
+| [protocol in the driver](protocol-in-the-driver.md) | making fencing, gossip, request ageing and shedding pure, and simulating them |
 | [bugs](bugs.md), [fuzzing](fuzzing.md), [the latest check](final-check.md) | what was wrong, and what found it |
 | [hot keys](hot-keys.md) | bundles, renewals, direct loans, floods |
 | [stragglers](stragglers.md) | the epoch log against waiting for every lane; throttling; timeouts; coming back |

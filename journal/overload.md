@@ -40,8 +40,8 @@ to a second later.
 
 Reading, checking and hashing a request costs a sequencer about 5 µs, so refusing 350,000 a second would take nearly half of
 those 4 cores. Once the core has told a connection "too many", the connection remembers how many it had in flight, refuses
-any more after reading only their sequence numbers, and raises that allowance by one for every 16 answers. Only that refusal
-sets it. One for a hot key or a dead partition does not, so those still shed only themselves. The allowance lapses after 500 ms, or
+any more after reading only their sequence numbers, and raises that limit by one for every 16 answers. Only that refusal
+sets it. One for a hot key or a dead partition does not, so those still shed only themselves. The limit lapses after 500 ms, or
 requests that wait for a dead partition could keep it full.
 
 | Also tried | |

@@ -34,8 +34,8 @@ testified to it, and so have the news. From then on there is no majority for the
 Two machines that claim a name at once get the same number, so a random lot orders them, and the
 argument holds between those two as well. The check that the old node is silent is only a courtesy.
 
-This is an argument and three transport tests. The simulator does not model the transport, and has
-never run two live processes under one name. A node whose disk is wiped or rolled back forgets the
+This was at first only an argument and three transport tests. The simulator
+[now runs](protocol-in-the-driver.md) two live processes under one name. A node whose disk is wiped or rolled back forgets the
 news, and relies on hearing it again from its recovery peers, in their hellos.
 
 ## What failed

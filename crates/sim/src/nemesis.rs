@@ -35,7 +35,7 @@ pub enum Incident {
     Pause,
     GroupPaused,
     ClockJump,
-    /// A running sequencer does not read one client connection, perhaps until ids are forgotten.
+    /// A sequencer leaves one client connection unread, or is paused, perhaps until ids are forgotten.
     Unread,
 
     Isolation,
@@ -158,7 +158,10 @@ impl World {
                 let remembered_ms = self.scenario.settings.record_expiry(LogTime::default()).millis;
                 let span_us = self.dice.between(0, 2 * remembered_ms * MS);
                 let number = self.dice.between(0, CONNECTIONS - 1);
-                self.leave_one_unread((node, number), span_us);
+                match self.dice.percent(30) {
+                    true => self.pause(node, span_us),
+                    false => self.leave_one_unread((node, number), span_us),
+                }
             }
 
             Incident::Isolation => self.isolate(node, span_us),

@@ -31,29 +31,36 @@ fn answer_to(world: &mut World, submission_id: SubmissionId) -> Answer {
     world.answer(submission_id).unwrap().clone()
 }
 
-/// Sends a payment to two sequencers, of which one leaves it unread. Returns the other's answer first.
+/// Sends a payment to two sequencers, of which one is stalled. Returns the other's answer first.
 /// A copy may run for 2 s, and an id is forgotten 3 s after it took effect.
-fn hedge_past_a_sequencer_that_does_not_read(unread_us: Micros) -> [Answer; 2] {
+fn hedge_past(stall: fn(&mut World, NodeId, Micros), span_us: Micros) -> [Answer; 2] {
     let mut scenario = Scenario::calm(1, TOPOLOGY);
     scenario.settings.request_ttl = Duration::from_secs(1);
     scenario.settings.copy_lifetime = Duration::from_secs(2);
     let mut world = running(scenario);
     let txn = payment(&mut world, "rent");
-    world.leave_unread(HERE, unread_us);
+    stall(&mut world, HERE, span_us);
     let copies = [ELSEWHERE, HERE].map(|via| world.submit(via, &txn, Wait::Outcome, 5 * SECOND));
     copies.map(|copy| answer_to(&mut world, copy))
 }
 
 #[test]
 fn a_copy_that_lies_unread_briefly_gets_the_first_answer() {
-    let [first, second] = hedge_past_a_sequencer_that_does_not_read(SECOND);
+    let [first, second] = hedge_past(World::leave_unread, SECOND);
     assert!(matches!(first, Answer::Decided(_, Ok(_))), "{first:?}");
     assert_eq!(second, first);
 }
 
 #[test]
 fn a_copy_that_lies_unread_until_its_id_is_forgotten_is_refused() {
-    let [first, second] = hedge_past_a_sequencer_that_does_not_read(6 * SECOND);
+    let [first, second] = hedge_past(World::leave_unread, 6 * SECOND);
     assert!(matches!(first, Answer::Decided(_, Ok(_))), "{first:?}");
     assert_eq!(second, Answer::Refused(Refusal::Late));
+}
+
+#[test]
+fn a_copy_that_waits_out_a_pause_until_its_id_is_forgotten_does_not_run_again() {
+    let [first, second] = hedge_past(World::pause, 6 * SECOND);
+    assert!(matches!(first, Answer::Decided(_, Ok(_))), "{first:?}");
+    assert!(matches!(second, Answer::Refused(_) | Answer::Unknown), "{second:?}");
 }

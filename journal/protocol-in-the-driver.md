@@ -1,0 +1,52 @@
+# Protocol that lived in the driver
+
+## The problem
+
+An outside reading found four mechanisms that decide answers and that the simulator never ran: the fencing of replaced
+machines, the gossip of tokens, the ageing of unread requests, and load shedding. It was not an idle worry.
+[An id has run twice](bugs.md) three times for want of ageing, and the simulator found none of those, because it told the core that
+no request had ever waited.
+
+## What was done
+
+| Mechanism | The rules are now in | The driver keeps | The simulator |
+|---|---|---|---|
+| Fencing | `membership/fencing.rs` | the file, the connections, and asking around for addresses | leaves a replaced process running; also plays the rules alone, against each message's causal past |
+| Gossip | `membership/gossip.rs` | the keyring and its file | plays the rules alone |
+| Ageing | `gateway/arrival.rs`, `model/clock.rs` | looking at sockets | leaves connections unread |
+| Shedding | `gateway/shedding.rs` | asking before it decodes | sends every client through it |
+
+## Choices
+
+**Fencing and gossip are beside the cores, not in them.** Inside, the cores would have to know addresses and connections, and both
+cores would need the same code. Beside them, a core still sees a replacement as a restart.
+
+**Fencing is simulated twice.** The world's network reorders messages and has no connections, so there each message carries all its
+sender's news. That checks the promises with two real processes under one name, but not that news is sent in the right order. The small
+simulation checks the order, on first-in first-out streams.
+
+**There are two measures of time, not one.** The aim was one clock for three ways of noticing a pause. Two of those did notice pauses,
+and now share `RunningClock`. The third, in the frontend's backlog, never did: it bounds an age, which must include pauses. Disbelieving
+any look that follows a long gap was considered and dropped. A busy HTTP/1 connection has long gaps between its looks with no pause, and
+would have been refused for ever. So that rule is unchanged, as `LastEmpty`.
+
+One behaviour changed with this. A pause now costs a caller who has shown no token 200 ms of its 10 s, where it cost nothing.
+
+**The driver reports an age, not a time.** The core's `now` is read at the start of a turn, and a pause may come after it. An age that is
+measured when the request is handed over includes that pause. The arithmetic of the deadline is as it was.
+
+## What it showed
+
+No bug in the rules. One guess was wrong: a peer that loses its disk forgets a replacement, and seemed able to recover from the old
+machine's stale answers. It cannot, because recovery needs two rounds of answers, and another peer's first answer brings the news.
+`replacing.rs` in the simulator's tests keeps the story.
+
+An unread time is measured on the sequencer's clock and taken off a lifetime in the log's time. By reading, the margin for a difference in
+their rates is one look, or 5%. That is ample for real clocks, and is within what promise 6 assumes. Simulated clocks differ by up to half, so
+the audit allows for the difference, for requests on a stalled connection only.
+
+## Not done
+
+- The transport is still not simulated, so its own part (store and announce after every read) rests on its tests.
+- Simulated requests are not checked against the gossiped table, and nothing checks that a confirmed table is recent.
+- The simulator checks that a shed request never runs and that an idle stream sheds nothing, not that shedding saves any time.
