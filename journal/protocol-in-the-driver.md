@@ -4,7 +4,7 @@
 
 An outside reading found four mechanisms that decide answers and that the simulator never ran: the fencing of replaced
 machines, the gossip of tokens, the ageing of unread requests, and load shedding. It was not an idle worry.
-[An id has run twice](bugs.md) three times for want of ageing, and the simulator found none of those, because it told the core that
+[An id has run twice](bugs.md) more than once because a request lay unread. The simulator could not find that, because it told the core that
 no request had ever waited.
 
 ## What was done
@@ -40,6 +40,13 @@ measured when the request is handed over includes that pause. The arithmetic of 
 No bug in the rules. One guess was wrong: a peer that loses its disk forgets a replacement, and seemed able to recover from the old
 machine's stale answers. It cannot, because recovery needs two rounds of answers, and another peer's first answer brings the news.
 `replacing.rs` in the simulator's tests keeps the story.
+
+The world alone is a weak test of fencing. With the rules for ignoring and stopping both taken out, 1,500 seeds passed there,
+probably because peers that have the news still send only to the new machine. The small simulation catches the first of those at
+seed 0, and a story catches the pair. The world does fail, within 100 seeds, if news is not passed on.
+
+The planted bug in which a pause does not age a request survived 600 seeds, since pauses seldom outlasted an id's record. With
+longer pauses it is caught within about 200.
 
 An unread time is measured on the sequencer's clock and taken off a lifetime in the log's time. By reading, the margin for a difference in
 their rates is one look, or 5%. That is ample for real clocks, and is within what promise 6 assumes. Simulated clocks differ by up to half, so
