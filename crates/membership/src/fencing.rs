@@ -15,7 +15,8 @@
 //!    ([`Fence::replacements`]).
 //! 2. A node that learns news stores it, and sends it on every open connection, before the node
 //!    sends or writes anything else ([`Fence::take_duty`]).
-//! 3. A node ignores messages from an incarnation that it knows to be replaced ([`Fence::ignores`]).
+//! 3. A node ignores messages from an incarnation that it knows to be replaced
+//!    ([`Fence::ignores`]).
 //! 4. A process that learns of its own replacement stops for good ([`Fence::successor`]).
 //!
 //! The driver must deliver each connection's items in order and without gaps, as TCP does. If it

@@ -10,9 +10,10 @@
 //!
 //! The log gives each table a version, so of two copies the newer is always known, and copies can
 //! travel by any path. A node states its version with [`Tokens::Have`]: to all its neighbours when
-//! the version changes, and at intervals to one sequencer after another, in case a message was lost.
-//! The receiver replies with [`Tokens::Newer`], which holds its table if that is newer. If the
-//! receiver is the one that is behind, it also states its own version, and so is sent the table.
+//! the version changes, and at intervals to one sequencer after another, in case a message was
+//! lost. The receiver replies with [`Tokens::Newer`], which holds its table if that is newer. If
+//! the receiver is the one that is behind, it also states its own version, and so is sent the
+//! table.
 //!
 //! A node that starts may have slept through a revocation. So its copy is *unconfirmed*, and it
 //! runs no transaction, until some other sequencer has replied to it.

@@ -4,11 +4,11 @@
 //! and its monotonic clock runs on meanwhile. Code that measures time must choose which mistake it
 //! can afford:
 //!
-//! - Time that the process *gives*, to a caller or to itself, must leave pauses out, or it is used up
-//!   before anyone could act. [`RunningClock`] measures such time. It is the one place where a pause
-//!   is recognised.
-//! - The *age* of a request must include pauses, and every other wait. [`LastEmpty`] bounds that age
-//!   without needing to know why the request waited.
+//! - Time that the process *gives*, to a caller or to itself, must leave pauses out, or it is used
+//!   up before anyone could act. [`RunningClock`] measures such time. It is the one place where a
+//!   pause is recognised.
+//! - The *age* of a request must include pauses, and every other wait. [`LastEmpty`] bounds that
+//!   age without needing to know why the request waited.
 
 use std::time::Duration;
 
@@ -16,9 +16,9 @@ use crate::Time;
 
 /// Counts the time for which a process has been running.
 ///
-/// The owner promises to call [`RunningClock::advance`] well within every `max_gap`, so a longer gap
-/// is a pause. A pause counts as `max_gap` and not as nothing, so that the clock still moves in a
-/// process that is always late.
+/// The owner promises to call [`RunningClock::advance`] well within every `max_gap`, so a longer
+/// gap is a pause. A pause counts as `max_gap` and not as nothing, so that the clock still moves in
+/// a process that is always late.
 pub struct RunningClock {
     max_gap: Duration,
     last_reading: Time,
@@ -43,12 +43,12 @@ impl RunningClock {
     }
 }
 
-/// When a source of requests, such as a socket, was last known to be empty. Whatever is read from the
-/// source arrived after that.
+/// When a source of requests, such as a socket, was last known to be empty. Whatever is read from
+/// the source arrived after that.
 ///
-/// The owner looks at the source at intervals, and a look is believed only at the next one. Requests
-/// that were read just before a look may not have been dated yet. And just after a pause, a socket
-/// seems empty until the process has asked the kernel about it again.
+/// The owner looks at the source at intervals, and a look is believed only at the next one.
+/// Requests that were read just before a look may not have been dated yet. And just after a pause,
+/// a socket seems empty until the process has asked the kernel about it again.
 pub struct LastEmpty<Moment> {
     believed: Moment,
     latest: Moment,

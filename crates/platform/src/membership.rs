@@ -1,9 +1,10 @@
 //! Which machine holds each name, when that is no longer the one in the cluster file.
 //!
 //! An operator can give a node's name to a new machine while the old machine is still alive.
-//! [`lockstep_membership::fencing`] has the rules that make that safe. This module gives the rules a
-//! disk: [`Membership`] keeps their record in the node's folder, and makes news durable before the
-//! node may act on it. It also publishes the addresses, as [`Replacements`], to the other threads.
+//! [`lockstep_membership::fencing`] has the rules that make that safe. This module gives the rules
+//! a disk: [`Membership`] keeps their record in the node's folder, and makes news durable before
+//! the node may act on it. It also publishes the addresses, as [`Replacements`], to the other
+//! threads.
 
 use std::{
     collections::BTreeMap,

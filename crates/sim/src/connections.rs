@@ -120,8 +120,9 @@ impl World {
             }
             connection.next_look = connection.next_look.max(time);
             for (request, arrived, log_arrived) in std::mem::take(&mut connection.unread) {
-                // Promise 6 assumes that the log's time does not outrun real time. Here clocks differ
-                // by up to half, so the promise is held to the wait as this sequencer could measure it.
+                // Promise 6 assumes that the log's time does not outrun real time. Here clocks
+                // differ by up to half, so the promise is held to the wait as this sequencer could
+                // measure it.
                 let log_waited_ms = self.log_history.head().time.millis - log_arrived.millis;
                 let unseen = Duration::from_millis(log_waited_ms).saturating_sub(time - arrived);
                 self.audit.postdate(request.submission_id, unseen);

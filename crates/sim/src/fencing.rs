@@ -1,15 +1,15 @@
 //! Simulates [fencing](lockstep_membership::fencing) apart from the cores, on ordered connections.
 //!
-//! [`replaced`](crate::replaced) shows that the promises hold while a replaced process lives on, but
-//! it has no connections and no rival claims. Here machines claim names whose holders are still
+//! [`replaced`](crate::replaced) shows that the promises hold while a replaced process lives on,
+//! but it has no connections and no rival claims. Here machines claim names whose holders are still
 //! running, crash before they have stored news, and exchange messages with no content. Each message
 //! carries its causal past, which the rules cannot see, and two properties are checked against it:
 //!
 //! - No process acts after anything that a later incarnation of its own name did.
 //! - No process accepts a message from an incarnation after anything that a later one did.
 //!
-//! There is no clock. A connection that the seed does not pick for a while is cut off, and a process
-//! that it does not pick is paused.
+//! There is no clock. A connection that the seed does not pick for a while is cut off, and a
+//! process that it does not pick is paused.
 
 use std::collections::{BTreeMap, VecDeque};
 

@@ -1,4 +1,5 @@
-//! Simulates the [gossip](lockstep_membership::gossip) of the table of tokens, apart from the cores.
+//! Simulates the [gossip](lockstep_membership::gossip) of the table of tokens, apart from the
+//! cores.
 //!
 //! Sequencers commit new tables while messages are lost, repeated and delayed, the network splits,
 //! and nodes restart from a stored table that may be old. No process may ever go back to an older

@@ -35,7 +35,8 @@ pub enum Incident {
     Pause,
     GroupPaused,
     ClockJump,
-    /// A sequencer leaves one client connection unread, or is paused, perhaps until ids are forgotten.
+    /// A sequencer leaves one client connection unread, or is paused, perhaps until ids are
+    /// forgotten.
     Unread,
 
     Isolation,

@@ -1,8 +1,8 @@
 //! A machine that is replaced while its process is still alive.
 //!
 //! The old process runs on beside the new one, under the same name, until the real
-//! [`Fence`] stops it. Peers that have not heard of the replacement still send to it, and so do some
-//! clients. All that it writes, sends and answers is checked like any other node's.
+//! [`Fence`] stops it. Peers that have not heard of the replacement still send to it, and so do
+//! some clients. All that it writes, sends and answers is checked like any other node's.
 //!
 //! The rest of the simulator knows one machine for each name. So for each event of a replaced
 //! machine, that machine is swapped into its name's place, and swapped out again afterwards.
@@ -31,7 +31,8 @@ use crate::{
 pub struct Replaced {
     machine: Machine,
     connections: Connections,
-    /// Until `divided_until`, these nodes reach only this machine, and the others only its successor.
+    /// Until `divided_until`, these nodes reach only this machine, and the others only its
+    /// successor.
     loyal: Vec<NodeId>,
     divided_until: Micros,
 }
@@ -133,7 +134,8 @@ impl World {
         namesakes.any(|old| old.machine.log_disk.vouches_for(log, id))
     }
 
-    /// A machine that loses its disk loses the news. It keeps its name, as the operator claims it again.
+    /// A machine that loses its disk loses the news. It keeps its name, as the operator claims it
+    /// again.
     pub(crate) fn forget_replacements(&mut self, node: NodeId) {
         let identity = &mut self.machine_mut(node).identity;
         let before = std::mem::replace(identity, Identity::new(node, identity.claim.clone()));
@@ -166,7 +168,8 @@ impl World {
         }
         let receive = |world: &mut World| world.receive((from, to), envelope, message);
         if self.on_replaced_where(to, is_receiver, receive).is_none() {
-            // Nobody is at that address any more, so the real transport would call on a random node.
+            // Nobody is at that address any more, so the real transport would call on a random
+            // node.
             let other = self.dice.pick(&Vec::from_iter(self.scenario.topology.nodes()));
             self.greet(other, (from, sender));
         }

@@ -6,8 +6,8 @@ use super::{Base, Inconsistent, Tuning, require};
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct IntakeTuning {
-    /// A longer gap between two of a sequencer's turns is a pause. Even an idle sequencer has a turn
-    /// for each report.
+    /// A longer gap between two of a sequencer's turns is a pause. Even an idle sequencer has a
+    /// turn for each report.
     pub max_turn_gap: Duration,
     /// The running time in which a sequencer reads all that clients sent during a pause.
     pub pause_backlog_lasts: Duration,

@@ -49,7 +49,8 @@ pub struct Base {
     /// See [`Settings::idle_epoch_interval`]. Whatever waits for an epoch is a multiple of it.
     pub idle_epoch_interval: Duration,
     pub election_timeout: Duration,
-    /// See [`Settings::copy_lifetime`]. What may age a request before it is read is a fraction of it.
+    /// See [`Settings::copy_lifetime`]. What may age a request before it is read is a fraction of
+    /// it.
     pub copy_lifetime: Duration,
     limit_divisor: u32,
 }

@@ -4,9 +4,9 @@
 //!
 //! A client may send one request to several sequencers, and the request must take effect at most
 //! once (promise 6). The first copy to run leaves an idempotency record, which later copies find.
-//! Records expire, so every copy has a deadline, and a record outlives the deadline of any copy that
-//! arrived in time. But a copy can wait on this machine for any length of time before it is read.
-//! If its deadline counted from the reading, it could run after its record has expired.
+//! Records expire, so every copy has a deadline, and a record outlives the deadline of any copy
+//! that arrived in time. But a copy can wait on this machine for any length of time before it is
+//! read. If its deadline counted from the reading, it could run after its record has expired.
 //!
 //! # The idea
 //!
@@ -19,7 +19,8 @@
 //!   reads the oldest requests. So until it has run for long enough to read its backlog, it dates
 //!   every request by the newest epoch that it knew before the pause.
 //!
-//! A pause is often counted in both. That only causes a refusal, after which the client sends again.
+//! A pause is often counted in both. That only causes a refusal, after which the client sends
+//! again.
 //!
 //! # The invariant
 //!
@@ -89,8 +90,8 @@ impl ArrivalClock {
         let paused_at = self.clock.advance(now);
         let running = self.clock.running();
         if let Some(began) = paused_at {
-            // The pause may have begun within the last turn, after the clock was read and before the
-            // epochs were. So only what was known a turn earlier is surely from before it.
+            // The pause may have begun within the last turn, after the clock was read and before
+            // the epochs were. So only what was known a turn earlier is surely from before it.
             let (known, read_by) = (self.known[0], running + self.backlog_lasts);
             self.pauses.push_back(Pause { began, known, read_by });
         }

@@ -7,17 +7,18 @@
 //!
 //! # The idea
 //!
-//! Each stream of requests has a [`LoadShedder`], which runs on that stream's thread and learns from
-//! the answers alone. When the gateway says that the client has too many requests in flight, the
-//! number in flight at that moment becomes the stream's limit, and requests beyond it are refused
-//! undecoded. The limit rises slowly with every other answer, to find out whether there is room again.
+//! Each stream of requests has a [`LoadShedder`], which runs on that stream's thread and learns
+//! from the answers alone. When the gateway says that the client has too many requests in flight,
+//! the number in flight at that moment becomes the stream's limit, and requests beyond it are
+//! refused undecoded. The limit rises slowly with every other answer, to find out whether there is
+//! room again.
 //!
 //! # The invariants
 //!
 //! - Only a refusal for the client's own volume sets a limit. A refusal for a hot key or an
 //!   unavailable partition does not, so those shed only the requests that name them.
-//! - A limit lapses by itself. Requests that wait for a dead partition can fill it, and then no answer
-//!   comes to raise it, though the gateway would admit requests for other partitions.
+//! - A limit lapses by itself. Requests that wait for a dead partition can fill it, and then no
+//!   answer comes to raise it, though the gateway would admit requests for other partitions.
 //! - A shed request never reaches the gateway, so its refusal is final.
 
 use lockstep_model::{Time, tuning::IntakeTuning};
