@@ -105,7 +105,7 @@ pub fn run_node(cluster: &ClusterFile, options: &NodeOptions) -> Result<(), Node
     if let Some(tls) = tls {
         let keyring = Keyring::open(&options.folder, &tls, reactor.inbox());
         frontend.secure(&tls, keyring.clone());
-        transport.secure(tls, Some(Gossip::new(keyring, name, cluster.topology())));
+        transport.secure(tls, Some(Gossip::new(keyring, name, &cluster)));
     }
     if let Protection::Secure(certs) = &options.protection {
         frontend.ca = Some(certs.ca());
@@ -176,7 +176,9 @@ pub fn claim_name(
 pub fn claimed_address(options: &NodeOptions) -> Result<Option<NodeEntry>, NodeError> {
     let membership = Membership::load(&options.folder, options.name)?;
     let latest = membership.known.of(options.name);
-    Ok(latest.filter(|latest| latest.incarnation == membership.mine).map(|latest| latest.node))
+    Ok(latest
+        .filter(|latest| latest.incarnation == membership.fence.mine())
+        .map(|latest| latest.node))
 }
 
 /// Looks at the folder first: if the node is running already, that gives the clearer error.

@@ -13,8 +13,8 @@ use tracing::debug;
 
 use crate::{
     MS, Micros, SECOND, Scenario, Seen,
+    connections::{CONNECTIONS, Request},
     dice::Dice,
-    machine::Input,
     workload::{self, Kind, MODULE, Workload},
     world::{Event, World},
 };
@@ -76,14 +76,11 @@ impl World {
             self.audit.submitted(txn.clone(), tenant, via, self.log_history.head().time);
         let _tracing = self.tracing_as(via);
         debug!("is given {submission_id:?} for {wait:?} within {} ms: {txn:?}", timeout_us / MS);
-        let (timeout, connection) = (Duration::from_micros(timeout_us), self.dice.between(0, 3));
+        let (timeout, connection) =
+            (Duration::from_micros(timeout_us), self.dice.between(0, CONNECTIONS - 1));
         let caller = Caller { tenant, connection, is_admin: tenant <= Tenant::ROOT };
         let submission = Submission::new(txn, self.scenario.topology, wait, timeout, caller);
-        match &mut self.machine_mut(via).process {
-            Some(process) => _ = process.callers.insert(submission_id, None),
-            None => self.audit.answered(submission_id, Answer::Unknown),
-        }
-        self.give(via, Input::Submit(submission_id, submission, timeout));
+        self.arrive((via, connection), Request { submission_id, submission, tenant, timeout });
         submission_id
     }
 
@@ -125,7 +122,11 @@ impl World {
             let via = self.dice.pick(&up);
             let wait = if self.dice.percent(20) { Wait::Saved } else { Wait::Outcome };
             let timeout_us = self.dice.pick(&[3 * MS, 50 * MS, 500 * MS, 2 * SECOND, 6 * SECOND]);
-            let submission_id = self.submit(via, &attempt.txn, wait, timeout_us);
+            let submit = |world: &mut World| world.submit(via, &attempt.txn, wait, timeout_us);
+            // Some clients still have the address of a machine that has been replaced.
+            let is_stale = self.replaced_running() > 0 && self.dice.percent(50);
+            let stale = if is_stale { self.on_replaced(via, submit) } else { None };
+            let submission_id = stale.unwrap_or_else(|| submit(self));
             self.clients.waiting.insert(submission_id, attempt);
         }
     }
@@ -134,6 +135,7 @@ impl World {
         debug!("answers {submission_id:?}: {answer:?}");
         self.digest.update(&codec::encode(&(self.now, submission_id.0, format!("{answer:?}"))));
         self.tally.saw(Seen::AnswerChecked);
+        self.answer_on_stream(submission_id, &answer);
         self.audit.answered(submission_id, answer.clone());
 
         let Some(mut attempt) = self.clients.waiting.remove(&submission_id) else { return };

@@ -128,9 +128,9 @@ impl World {
         for input in inbox.drain(..) {
             match input {
                 Input::Message(from, message) => sequencer.receive(time, from, *message),
-                Input::Submit(submission_id, submission, timeout) => {
+                Input::Submit(submission_id, submission, timeout, waited) => {
                     callers.insert(submission_id, Some(time + timeout));
-                    sequencer.submit(time, submission_id, submission, std::time::Duration::ZERO);
+                    sequencer.submit(time, submission_id, submission, waited);
                 }
                 Input::Synced(writes) => sequencer.synced(writes),
                 Input::Drain => sequencer.drain(),
@@ -209,7 +209,8 @@ impl World {
             self.network.arrivals(self.now, link, bytes.len(), &mut self.dice, &mut self.tally);
         let copies = [second.map(|at| (at, message.clone())), first.map(|at| (at, message))];
         for (at, message) in copies.into_iter().flatten() {
-            self.after(at - self.now, Event::Deliver { from, to, message: message.into() });
+            let (envelope, message) = (self.envelope(from, to), message.into());
+            self.after(at - self.now, Event::Deliver { from, to, envelope, message });
         }
     }
 

@@ -7,9 +7,12 @@
 
 mod audit;
 mod clients;
+mod connections;
 mod dice;
 mod driver;
 mod faults;
+mod fencing;
+mod gossip;
 mod log_disk;
 mod log_history;
 mod machine;
@@ -18,6 +21,7 @@ mod network;
 mod operator;
 mod oracle;
 mod procedures;
+mod replaced;
 mod scenario;
 mod settle;
 mod state_disk;

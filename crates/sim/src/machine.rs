@@ -9,11 +9,13 @@ use lockstep_sequencer::{Sequencer, Submission, SubmissionId, recovery::Voucher}
 use crate::{
     Micros,
     log_disk::{Image, LogDisk},
+    replaced::Identity,
     state_disk::{Rows, StateDisk},
 };
 
 pub struct Machine {
     pub id: NodeId,
+    pub identity: Identity,
     pub process: Option<Process>,
     /// How many processes have ended here. Events meant for one never reach the next.
     pub life: u32,
@@ -85,7 +87,8 @@ pub enum Core {
 
 pub enum Input {
     Message(NodeId, Box<Message>),
-    Submit(SubmissionId, Submission, std::time::Duration),
+    /// With its timeout, and how long it may have lain unread.
+    Submit(SubmissionId, Submission, std::time::Duration, std::time::Duration),
     Synced(usize),
     Finished(Done),
     Drain,
@@ -103,6 +106,7 @@ impl Machine {
     pub fn new(id: NodeId) -> Machine {
         Machine {
             id,
+            identity: Identity::new(id, Default::default()),
             process: None,
             life: 0,
             promised: Promises::default(),

@@ -1,11 +1,12 @@
 //! Draws faults from the seed, with a taste for leaders and for the worst moment.
 
 use enum_map::Enum;
-use lockstep_model::{LaneId, NodeId, PartitionId, Zone};
+use lockstep_model::{LaneId, LogTime, NodeId, PartitionId, Zone};
 use tracing::info;
 
 use crate::{
     MS, Micros, SECOND,
+    connections::CONNECTIONS,
     machine::{Backup, Damage, Rot},
     state_disk::Defect,
     workload::blind_key,
@@ -34,6 +35,9 @@ pub enum Incident {
     Pause,
     GroupPaused,
     ClockJump,
+    /// A sequencer leaves one client connection unread, or is paused, perhaps until ids are
+    /// forgotten.
+    Unread,
 
     Isolation,
     /// A node that cannot hear, or cannot be heard.
@@ -52,6 +56,8 @@ pub enum Incident {
     /// The same, and an empty machine then replaces one of those that are paused. The data may now
     /// be gone, and the cluster must then stay down until the old machine's disk is brought back.
     HastyReplacement,
+    /// An empty machine replaces one that is only paused, or cut off from some nodes or from all.
+    LiveReplacement,
     /// A replica's store fails its checksums. A log that does is discarded, like an empty disk.
     Corruption,
     SilentRot,
@@ -74,16 +80,22 @@ impl World {
             | Incident::DiskFailure
             | Incident::Corruption
             | Incident::SilentRot => self.any_replica(),
-            Incident::Amnesia | Incident::HastyReplacement | Incident::LaneDown => {
-                self.any_sequencer()
-            }
+            Incident::Amnesia
+            | Incident::HastyReplacement
+            | Incident::LaneDown
+            | Incident::Unread => self.any_sequencer(),
             _ => self.any_victim(),
         };
         let destroys = matches!(
             incident,
-            Incident::EmptyDisk | Incident::OldDisk | Incident::Corruption | Incident::SilentRot
+            Incident::EmptyDisk
+                | Incident::OldDisk
+                | Incident::Corruption
+                | Incident::SilentRot
+                | Incident::LiveReplacement
         );
-        if !destroys || self.can_damage(node) {
+        let applies = incident != Incident::LiveReplacement || self.can_replace_alive(node);
+        if applies && (!destroys || self.can_damage(node)) {
             let span_us = self.any_span();
             let tracing = self.tracing_as(node);
             info!("meets {incident:?} for {} ms", span_us / MS);
@@ -143,6 +155,15 @@ impl World {
                 process.iter_mut().for_each(|process| process.clock.jumped_us += jump_us);
                 self.wake_by(node, self.now);
             }
+            Incident::Unread => {
+                let remembered_ms = self.scenario.settings.record_expiry(LogTime::default()).millis;
+                let span_us = self.dice.between(0, 2 * remembered_ms * MS);
+                let number = self.dice.between(0, CONNECTIONS - 1);
+                match self.dice.percent(30) {
+                    true => self.pause(node, span_us),
+                    false => self.leave_one_unread((node, number), span_us),
+                }
+            }
 
             Incident::Isolation => self.isolate(node, span_us),
             Incident::OneWay => {
@@ -185,6 +206,14 @@ impl World {
                 ignorant.into_iter().for_each(|other| self.isolate(other, span_us));
                 let replace = incident == Incident::HastyReplacement;
                 self.after(span_us, Event::Forget { victim: node, backup, knowing, replace });
+            }
+            Incident::LiveReplacement => {
+                if self.dice.percent(30) {
+                    self.pause(node, span_us);
+                }
+                let share = self.dice.pick(&[0, 30, 60]);
+                let loyal = everyone.filter(|_| self.dice.percent(share)).collect();
+                self.replace_alive(node, loyal, span_us);
             }
             Incident::Corruption => {
                 self.machine(node).state_disk.state().defect = Some(Defect::Corrupt);

@@ -22,6 +22,16 @@ pub enum Seen {
     RotRepaired,
     DamageRepaired,
     MachineReplaced,
+    /// A replaced process that runs on in the world: its messages, and its end.
+    ReplacedNodeHeard,
+    ReplacedNodeIgnored,
+    ReplacedNodeStopped,
+    /// The same, in the simulation of fencing alone.
+    FencingIgnored,
+    FencingStopped,
+    TokensAdopted,
+    RequestLayUnread,
+    RequestShed,
 
     AnswerChecked,
     ExecResultChecked,

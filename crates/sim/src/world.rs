@@ -7,17 +7,20 @@ use std::{cmp::Ordering, collections::BinaryHeap};
 
 use lockstep_executor::{Done, Job};
 use lockstep_model::{Epoch, NodeId, Zone, message::Message, store::Fault};
+use lockstep_sequencer::{Answer, Refusal, SubmissionId};
 use xxhash_rust::xxh3::Xxh3Default;
 
 use crate::{
     Micros, Scenario, Tally,
     audit::Audit,
     clients::{Attempt, Clients},
+    connections::Connections,
     dice::Dice,
     log_history::LogHistory,
     machine::{Backup, Input, Machine},
     network::Network,
     oracle::Oracle,
+    replaced::{Envelope, Replaced},
 };
 
 /// A run that takes more events than this is going round in components.
@@ -32,9 +35,11 @@ pub struct World {
     pub(crate) healed: bool,
 
     pub(crate) machines: Vec<Machine>,
+    pub(crate) replaced: Vec<Replaced>,
     pub(crate) epoch_members: Vec<NodeId>,
     pub(crate) network: Network,
     pub(crate) clients: Clients,
+    pub(crate) connections: Connections,
 
     pub(crate) log_history: LogHistory,
     pub(crate) oracle: Oracle,
@@ -47,7 +52,13 @@ pub(crate) enum Event {
     Deliver {
         from: NodeId,
         to: NodeId,
+        envelope: Envelope,
         message: Box<Message>,
+    },
+    Greeting {
+        from: NodeId,
+        to: NodeId,
+        envelope: Envelope,
     },
     /// For one process, and void once that has ended.
     Local {
@@ -65,10 +76,13 @@ pub(crate) enum Event {
     },
     /// The end of [`Incident::HastyReplacement`](crate::Incident::HastyReplacement).
     BringBack(NodeId),
+    /// The end of [`Incident::Unread`](crate::Incident::Unread).
+    ResumeReading,
     Incident,
     Inspect,
     NewRequest,
     Attempt(Box<Attempt>),
+    Shed(SubmissionId, Refusal),
 }
 
 pub(crate) enum Local {
@@ -99,7 +113,9 @@ impl World {
             epoch_members: topology.epoch_members(),
             network: Network::new(machines.len(), link_us, weather, &mut dice),
             machines,
+            replaced: Vec::new(),
             clients: Clients::new(&scenario, Dice::new(dice.any())),
+            connections: Connections::new(&scenario),
             log_history: LogHistory::new(topology),
             oracle: Oracle::new(topology, scenario.settings.clone()),
             audit: Audit::new(scenario.settings.request_ttl),
@@ -124,6 +140,9 @@ impl World {
         let mut world = World::new(scenario);
         world.run_for(world.scenario.storm_us);
         world.settle();
+        let Scenario { seed, topology, .. } = world.scenario;
+        crate::fencing::play(seed, topology, &mut world.tally);
+        crate::gossip::play(&world.scenario, &mut world.tally);
         (world.tally(), world.digest.digest())
     }
 
@@ -153,9 +172,12 @@ impl World {
         self.now = end;
     }
 
-    fn happen(&mut self, event: Event) {
+    pub(crate) fn happen(&mut self, event: Event) {
         match event {
-            Event::Deliver { from, to, message } => self.give(to, Input::Message(from, message)),
+            Event::Deliver { from, to, envelope, message } => {
+                self.deliver((from, to), envelope, Some(message))
+            }
+            Event::Greeting { from, to, envelope } => self.deliver((from, to), envelope, None),
             Event::Local { node, life, event } if life == self.machine(node).life => match event {
                 Local::Wake => self.wake(node),
                 Local::Synced { writes } => self.synced(node, writes),
@@ -166,16 +188,18 @@ impl World {
                 },
                 Local::Crash { down_us } => self.crash(node, down_us),
             },
-            Event::Local { .. } => {}
+            Event::Local { node, life, event } => self.happen_to_replaced(node, life, event),
             Event::Start(node) => self.start(node),
             Event::Forget { victim, backup, knowing, replace } => {
                 self.forget(victim, *backup, &knowing, replace)
             }
             Event::BringBack(node) => self.bring_back(node),
+            Event::ResumeReading => self.resume_reading(),
             Event::Incident => self.incident(),
             Event::Inspect => self.inspect(),
             Event::NewRequest => self.new_request(),
             Event::Attempt(attempt) => self.attempt(*attempt),
+            Event::Shed(id, refusal) => self.answered(id, Answer::Refused(refusal)),
         }
     }
 

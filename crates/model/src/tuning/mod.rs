@@ -12,6 +12,8 @@
 
 mod consensus;
 mod executor;
+mod gossip;
+mod intake;
 mod pull;
 mod sequencer;
 
@@ -19,6 +21,8 @@ use std::time::Duration;
 
 pub use consensus::*;
 pub use executor::*;
+pub use gossip::*;
+pub use intake::*;
 pub use pull::*;
 pub use sequencer::*;
 
@@ -30,6 +34,8 @@ pub struct Tuning {
     pub sequencer: SequencerTuning,
     pub executor: ExecutorTuning,
     pub pull: PullTuning,
+    pub gossip: GossipTuning,
+    pub intake: IntakeTuning,
 }
 
 /// The values from which the rest are derived.
@@ -43,6 +49,9 @@ pub struct Base {
     /// See [`Settings::idle_epoch_interval`]. Whatever waits for an epoch is a multiple of it.
     pub idle_epoch_interval: Duration,
     pub election_timeout: Duration,
+    /// See [`Settings::copy_lifetime`]. What may age a request before it is read is a fraction of
+    /// it.
+    pub copy_lifetime: Duration,
     limit_divisor: u32,
 }
 
@@ -59,6 +68,7 @@ impl Tuning {
             epoch_interval: settings.epoch_interval,
             idle_epoch_interval: settings.idle_epoch_interval(),
             election_timeout: settings.election_timeout,
+            copy_lifetime: settings.copy_lifetime,
             limit_divisor: settings.limit_divisor,
         };
         require(base.limit_divisor > 0, "limits cannot be divided by zero")?;
@@ -67,11 +77,15 @@ impl Tuning {
             sequencer: SequencerTuning::derive(&base),
             executor: ExecutorTuning::derive(&base),
             pull: PullTuning::derive(&base),
+            gossip: GossipTuning::derive(&base),
+            intake: IntakeTuning::derive(&base),
         };
         consensus::check(&tuning, &base)?;
         sequencer::check(&tuning, &base)?;
         executor::check(&tuning, &base)?;
         pull::check(&tuning, &base)?;
+        gossip::check(&tuning, &base)?;
+        intake::check(&tuning, &base)?;
         Ok(tuning)
     }
 }

@@ -49,6 +49,7 @@ mod limiter;
 mod proposals;
 mod recon;
 mod request;
+mod shedding;
 mod submission;
 mod tenants;
 mod throttle_queue;
@@ -67,6 +68,7 @@ use lockstep_model::{
 pub use proposals::Leader;
 use proposals::{Builder, Proposals};
 use request::{Handle, Request, Requests, Stage};
+pub use shedding::LoadShedder;
 pub use submission::{Answer, Caller, Refusal, Submission, SubmissionId, Wait};
 use throttle_queue::{Queue, ThrottleQueue};
 
@@ -109,7 +111,7 @@ impl Gateway {
                 context.settings.memory.pending_bytes,
                 context.tuning.sequencer.gateway.max_requests,
             ),
-            arrival: ArrivalClock::new(&context.settings, context.now),
+            arrival: ArrivalClock::new(&context.settings, &context.tuning.intake, context.now),
             arrivals: Vec::new(),
             throttle_queue: ThrottleQueue::new(context.tuning.sequencer.admission),
             admission: Admission::new(
@@ -171,11 +173,9 @@ impl Gateway {
             context.counters.count(Event::PendingFull);
             return reply(submission_id, Answer::Refused(Refusal::Overloaded), context);
         }
-        let life_left = context.settings.copy_lifetime.saturating_sub(waited);
-        let deadline = self.arrival.earliest(log_time, context.now) + life_left;
-        if life_left.is_zero() || deadline < log_time {
+        let Some(deadline) = self.arrival.deadline(waited, log_time, context.now) else {
             return reply(submission_id, Answer::Refused(Refusal::Late), context);
-        }
+        };
         // Most of a flood is refused, so a request whose queue is full is turned away here, before
         // it costs a slot and a round of admission.
         if !self.throttle_queue.is_empty()
