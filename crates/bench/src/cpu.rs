@@ -37,13 +37,19 @@ impl Meter {
     }
 }
 
-pub async fn measure(client: &Client, start: Instant, seconds: u32) -> ServerCpu {
+/// `observe` is shown every reading too, so that the nodes are asked only once.
+pub async fn measure(
+    client: &Client,
+    start: Instant,
+    seconds: u32,
+    mut observe: impl FnMut(&[NodeReport]),
+) -> ServerCpu {
     let nodes = &client.cluster().nodes;
     let mut meters = vec![Meter::default(); nodes.len()];
     let mut read = async |at_edge: bool| {
-        for (meter, NodeReport { status, .. }) in
-            meters.iter_mut().zip(client.statuses(STATUS_TIMEOUT).await)
-        {
+        let reports = client.statuses(STATUS_TIMEOUT).await;
+        observe(&reports);
+        for (meter, NodeReport { status, .. }) in meters.iter_mut().zip(reports) {
             match status {
                 Ok(status) => meter.read(status.pid, status.cpu_seconds),
                 Err(_) => meter.missed |= at_edge,

@@ -4,6 +4,7 @@
 //! checks the database against the acknowledgements. `docs/benchmark.md` says how it counts.
 
 mod args;
+mod breakdown;
 mod census;
 mod check;
 mod cpu;
@@ -26,6 +27,7 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 pub use args::Args;
+use breakdown::Breakdown;
 use check::Evidence;
 use cpu_time::ProcessTime;
 use generator::Stage;
@@ -124,8 +126,9 @@ struct Run {
 struct Results {
     tally: Tally,
     evidence: Evidence,
-    /// Only share 0 measures it.
+    /// Only share 0 measures these two.
     server_cpu: Option<cpu::ServerCpu>,
+    breakdown: Breakdown,
     generator_cpu_s: f64,
     threads: u32,
 }
@@ -195,10 +198,12 @@ impl Run {
         let generators: Vec<_> = (0..self.threads).map(spawn).collect();
 
         let measured = start + Duration::from_secs(self.args.warmup.into());
+        let mut breakdown = Breakdown::default();
         let server_cpu = async {
             let mine = self.args.my_share().index == 0;
             if mine {
-                Some(cpu::measure(&self.client, measured, self.args.seconds).await)
+                let observe = |reports: &[_]| breakdown.read(reports);
+                Some(cpu::measure(&self.client, measured, self.args.seconds, observe).await)
             } else {
                 None
             }
@@ -211,6 +216,7 @@ impl Run {
             tally: std::mem::take(&mut *lock(&self.tally)),
             evidence: Evidence::default(),
             server_cpu,
+            breakdown,
             generator_cpu_s: generator_cpu.as_secs_f64(),
             threads: self.threads,
         })
@@ -243,7 +249,9 @@ impl Run {
             Ok(others) => others.into_iter().for_each(|other: Results| {
                 results.tally.merge(other.tally);
                 results.evidence.merge(other.evidence);
-                results.server_cpu = results.server_cpu.or(other.server_cpu);
+                if other.server_cpu.is_some() {
+                    (results.server_cpu, results.breakdown) = (other.server_cpu, other.breakdown);
+                }
                 results.generator_cpu_s += other.generator_cpu_s;
                 results.threads += other.threads;
             }),
@@ -283,7 +291,7 @@ impl Run {
     }
 
     async fn conclude(&self, results: Results) -> Report {
-        let Results { tally, evidence, server_cpu, generator_cpu_s, threads } = results;
+        let Results { tally, evidence, server_cpu, breakdown, generator_cpu_s, threads } = results;
         let (check, topology) = (self.check(evidence).await, self.client.topology());
         let generator =
             GeneratorReport::new(threads, generator_cpu_s, &tally.pace, self.args.seconds);
@@ -297,6 +305,7 @@ impl Run {
             server_cpu_s,
             server_cpu_s_per_million: server_cpu_s * 1e6 / commits.max(1) as f64,
             server_cpu,
+            breakdown: breakdown.report(self.args.seconds, commits),
             generator,
             check,
             partitions: topology.partitions,

@@ -19,6 +19,8 @@ pub struct Report {
     pub(crate) server_cpu_s: f64,
     pub(crate) server_cpu_s_per_million: f64,
     pub(crate) server_cpu: crate::cpu::ServerCpu,
+    #[serde(flatten)]
+    pub(crate) breakdown: crate::breakdown::BreakdownReport,
     pub(crate) generator: GeneratorReport,
     pub(crate) check: CheckReport,
     pub(crate) partitions: u16,
@@ -234,6 +236,7 @@ impl fmt::Display for Report {
             writeln!(f, " {:>9}", Ms(report.worst_partition_p99_ms))?;
         }
         writeln!(f)?;
+        write!(f, "{}", self.breakdown)?;
         for (class, report) in &self.classes {
             for (reason, count) in &report.reasons {
                 writeln!(f, "{class:<10} {count} {reason}")?;

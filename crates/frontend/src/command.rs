@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Instant};
 
 use lockstep_api as api;
 use lockstep_executor::NoHash;
-use lockstep_model::{Blob, Epoch, StateHash};
+use lockstep_model::{Blob, Epoch, StateHash, message_kind::SentByKind};
 use lockstep_sequencer::{Submission, recovery::Voucher};
 use tokio::sync::oneshot;
 
@@ -60,6 +60,7 @@ impl Command {
 pub struct Traffic {
     pub messages_received: u64,
     pub messages_sent: u64,
+    pub sent_by_kind: SentByKind,
     pub messages_dropped: u64,
     pub connections_refused: u64,
     /// What waits to be sent now, to all peers together.
@@ -101,6 +102,7 @@ pub struct Report {
     pub counts: Vec<(&'static str, u64)>,
     pub sizes: Vec<(&'static str, u64)>,
     pub busiest_keys: Vec<(Blob, u32)>,
+    pub sent_by_kind: SentByKind,
     pub load: Option<api::Load>,
     /// `None` if the core did not answer.
     pub totals: Option<Totals>,
@@ -114,6 +116,7 @@ impl Report {
             ("peer_messages_dropped", traffic.messages_dropped),
             ("peer_connections_refused", traffic.connections_refused),
         ]);
+        self.sent_by_kind = traffic.sent_by_kind;
         self.sizes.push(("peer_backlog_bytes", traffic.backlog_bytes));
         self
     }

@@ -310,6 +310,8 @@ impl Frontend {
     pub(crate) async fn status(&self, tenancy: &Tenancy) -> api::NodeStatus {
         let report = self.report(tenancy).await;
         let counters = report.counts.iter().chain(&report.sizes);
+        let counters = counters.map(|&(name, value)| (name.into(), value));
+        let totals = report.totals.filter(|_| matches!(self.me, NodeId::Sequencer(..)));
         api::NodeStatus {
             node: Some(self.node(self.me)),
             replacements: self
@@ -326,7 +328,8 @@ impl Frontend {
             durable_epoch: report.durable_epoch.0,
             cpu_seconds: vitals::cpu_seconds(),
             resident_bytes: vitals::resident_bytes(),
-            counters: counters.map(|&(name, value)| (name.into(), value)).collect(),
+            counters: counters.chain(report.sent_by_kind.counters()).collect(),
+            stage_times: totals.map(|totals| totals.stages.to_api()),
             notes: report.notes,
             lane_voter: report.lane_voter,
             epoch_voter: report.epoch_voter,

@@ -313,6 +313,13 @@ fn busy_key(busy: &api::BusyKey) -> Value {
     json!({"key": data(&busy.key), "writes_per_second": busy.writes_per_second})
 }
 
+fn stage_times(times: &api::StageTimes) -> Value {
+    fn group(api::StageGroup { up_to_us, count, stage_us }: &api::StageGroup) -> Value {
+        json!({"up_to_us": up_to_us, "count": count, "stage_us": stage_us})
+    }
+    json!({"stages": times.stages, "groups": times.groups.iter().map(group).collect::<Value>()})
+}
+
 pub fn status(status: &api::NodeStatus) -> Value {
     json!({
         "node": status.node.as_ref().map(node),
@@ -332,6 +339,7 @@ pub fn status(status: &api::NodeStatus) -> Value {
         "load": status.load.as_ref().map(load),
         "busiest_keys": status.busiest_keys.iter().map(busy_key).collect::<Value>(),
         "replacements": status.replacements,
+        "stage_times": status.stage_times.as_ref().map(stage_times),
     })
 }
 

@@ -35,6 +35,7 @@ mod queue;
 mod recovery;
 mod serve;
 mod socket;
+mod stage_totals;
 mod standard;
 mod tenants;
 #[cfg(test)]

@@ -105,6 +105,11 @@ impl Waiters {
         }
     }
 
+    /// How long a submission that is still unanswered has been waited for.
+    pub fn waited(&self, submission_id: SubmissionId) -> Duration {
+        self.waiting[submission_id.0 as usize].1.received.elapsed()
+    }
+
     /// `observe` is shown each answer, with how long it was waited for.
     pub fn answer(
         &mut self,

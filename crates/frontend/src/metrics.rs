@@ -5,6 +5,7 @@
 
 use std::fmt;
 
+use lockstep_model::stages::Stage;
 use prometheus_client::{
     collector::Collector,
     encoding::{DescriptorEncoder, EncodeMetric, NoLabelSet, text},
@@ -118,6 +119,10 @@ impl Collector for Scrape {
         for (name, count, help) in own.iter().chain(&COUNTS) {
             page.counter(name, help, self.count(count) as f64)?;
         }
+        let help = "Messages to other nodes, by kind";
+        page.family("sent_messages", help, "kind", report.sent_by_kind.messages())?;
+        let help = "Frames to other nodes, by the kind of the first message in each";
+        page.family("sent_frames", help, "kind", report.sent_by_kind.frames())?;
         if self.is_sequencer {
             self.encode_sequencer(totals, page)?;
         }
@@ -148,6 +153,21 @@ impl Scrape {
         let mut refusals = totals.refusals.clone();
         REFUSALS.into_iter().for_each(|code| _ = refusals.entry(code).or_default());
         page.family("refusals", "Valid requests that were turned away", "reason", refusals)?;
+
+        let help = "Where one request in 32 waited. One request's stages add up to its wait";
+        let mut stages = page.0.encode_descriptor(
+            "lockstep_stage_seconds",
+            help,
+            None,
+            MetricType::Histogram,
+        )?;
+        for stage in Stage::all() {
+            let (sum, buckets) = totals.stages.histogram(stage);
+            let count = buckets.iter().map(|&(_, count)| count).sum();
+            stages
+                .encode_family(&[("stage", stage.name())])?
+                .encode_histogram::<NoLabelSet>(sum, count, &buckets, None)?;
+        }
 
         // The last range also holds whatever took longer still.
         let mut bounds = WAIT_BOUNDS_MS.map(|millis| f64::from(millis) / 1000.0);

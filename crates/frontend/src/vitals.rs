@@ -6,11 +6,11 @@
 use std::{collections::BTreeMap, fs, path::PathBuf, time::Duration};
 
 use lockstep_api as api;
-use lockstep_model::{Counters, Time};
+use lockstep_model::{Counters, Time, stages::StageTimes};
 use lockstep_sequencer::{Answer, Refusal};
 use rustix::time::{ClockId, clock_gettime};
 
-use crate::Report;
+use crate::{Report, stage_totals::StageTotals};
 use lockstep_platform::reactor::Reactor;
 
 const WINDOW: Duration = Duration::from_secs(1);
@@ -29,6 +29,7 @@ pub struct Totals {
     pub waited: Duration,
     /// By code.
     pub refusals: BTreeMap<&'static str, u64>,
+    pub stages: StageTotals,
 }
 
 pub struct Vitals {
@@ -79,6 +80,11 @@ impl Vitals {
             self.totals.waits[range.min(WAIT_BOUNDS_MS.len() - 1)] += 1;
             self.totals.waited += wait;
         }
+    }
+
+    /// A sampled request has waited for `wait`, and the core has timed its own part of that.
+    pub fn sampled(&mut self, times: StageTimes, wait: Duration) {
+        self.totals.stages.add(times, wait);
     }
 
     pub fn refused(&mut self, refusal: Refusal, count: usize) {

@@ -9,8 +9,9 @@ use crate::{
     Allowance, Blob, Digest, Epoch, LaneId, LogTime, NodeId, PartitionId, Row, StateHash, Tenant,
     Zone,
     codec::Raw,
-    log::{Batch, Cut, EpochRecord, Part, Stamp},
+    log::{Batch, BatchId, Cut, EpochRecord, Part, Stamp},
     slice::{LoanId, Slice},
+    stages::ReplicaTimes,
     store::{Entry, EntryId, LogId},
     txn::Access,
 };
@@ -47,6 +48,8 @@ pub struct Addressed<'a> {
     pub ordinal: u32,
     /// The least allowance that covers what the run did. Replicas need not agree on it.
     pub cost: Allowance,
+    /// Set if the request is sampled. Replicas do not agree on these either.
+    pub times: Option<ReplicaTimes>,
     #[serde(borrow)]
     pub exec_result: Raw<'a>,
 }
@@ -163,6 +166,12 @@ pub enum Order {
     StatusBroadcast(StatusBroadcast),
     /// To the epoch leader: the longest [`Up::Cycle`] that the sender has heard lately.
     Cycle(Duration),
+    /// From a lane's leader to the origin of a batch that holds a sampled request: the batch has
+    /// committed, `took` after it arrived. It serves only to [time the stages](crate::stages).
+    Committed {
+        batch: BatchId,
+        took: Duration,
+    },
 }
 
 /// Asks for what `reader` needs of the entries `first..=last` of `lane`.

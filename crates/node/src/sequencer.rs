@@ -70,6 +70,9 @@ pub fn run(node: &mut Node, trust_disk: bool) -> Result<(), NodeError> {
         if let Some(rollback_guard) = &mut rollback_guard {
             rollback_guard.keep(core.promised())?;
         }
+        for (submission_id, times) in effects.stage_times.drain(..) {
+            vitals.sampled(times, waiters.waited(submission_id));
+        }
         waiters.answer(effects.answers.drain(..), |wait, answer| vitals.answered(wait, answer));
         transport.send(now, effects.messages.drain(..));
         vitals.tick(now, reactor, || core.status(now).counters);

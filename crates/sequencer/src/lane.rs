@@ -14,6 +14,7 @@ use lockstep_model::{
 };
 
 use crate::{
+    commit_timer::CommitTimer,
     consensus::{Group, first_term_of},
     context::Context,
     deputy::Deputy,
@@ -33,6 +34,7 @@ pub struct Lane {
     /// For a leader: the last batch taken from each life of each sequencer, in `taken_term`.
     taken: HashMap<(NodeId, u64), u64>,
     taken_term: u64,
+    commit_timer: CommitTimer,
     reported: EntryId,
     /// By asker, lane and reader: the parts of the last large reply, and when it was sent.
     replied: HashMap<(NodeId, LaneId, LaneId), (RangeInclusive<u64>, Time)>,
@@ -51,6 +53,7 @@ impl Lane {
             group: Group::new(LogId::Lane, members, preferred, stored, trusted, context),
             taken: HashMap::default(),
             taken_term: 0,
+            commit_timer: CommitTimer::default(),
             reported: EntryId::default(),
             replied: HashMap::default(),
             covered_index: 0,
@@ -76,6 +79,7 @@ impl Lane {
         if batch.id.number > *taken {
             *taken = batch.id.number;
             self.group.set_busy(context.now);
+            self.commit_timer.start(&batch);
             self.append(&LaneEntry::Batch(batch), context);
         }
     }
@@ -133,6 +137,8 @@ impl Lane {
 
     pub fn poll(&mut self, chain: &Chain, context: &mut Context) {
         self.group.poll(context);
+        let group = &self.group;
+        self.commit_timer.poll(group.log().last(), group.committed_as_leader(), context);
         let covered = chain.head().cuts[context.lane.index()].entry;
         self.pass_on_parts(covered.index, context);
         self.report_cut(covered, chain, context);

@@ -9,6 +9,7 @@
 //! [`Sequencer::synced`], then [`Sequencer::poll`] once, and carries out the [`Effects`].
 
 mod assemble;
+mod commit_timer;
 mod consensus;
 mod context;
 mod deputy;
@@ -23,6 +24,7 @@ pub use gateway::{Answer, Caller, Refusal, Submission, SubmissionId, Wait};
 use lockstep_model::{
     Blob, Counters, Epoch, NodeId,
     message::Message,
+    stages::StageTimes,
     store::{LogWrite, Promises, StoredLog},
 };
 pub use sequencer::Sequencer;
@@ -46,6 +48,8 @@ pub struct Effects {
     /// To be made durable in this order, and reported through [`Sequencer::synced`].
     pub writes: Vec<LogWrite>,
     pub answers: Vec<(SubmissionId, Answer)>,
+    /// Where the sampled requests among `answers` waited.
+    pub stage_times: Vec<(SubmissionId, StageTimes)>,
 }
 
 #[derive(Clone, Debug, Default)]

@@ -191,6 +191,7 @@ impl Sequencer {
         effects.messages.append(&mut self.context.effects.messages);
         effects.writes.append(&mut self.context.effects.writes);
         effects.answers.append(&mut self.context.effects.answers);
+        effects.stage_times.append(&mut self.context.effects.stage_times);
         Ok(self.context.wake)
     }
 
@@ -294,6 +295,9 @@ impl Sequencer {
             (Order::Epochs { records, oldest, from_leader }, _) => {
                 let observe = |record: &_, context: &mut _| self.lane.observe(record, context);
                 self.chain.receive(from, records, oldest, from_leader, context, observe);
+            }
+            (Order::Committed { batch, took }, _) => {
+                self.gateway.hear_committed(batch, took, context)
             }
             (Order::WantEpochs { after }, _) => self.chain.send_after(from, after, context),
             (Order::StatusBroadcast(broadcast), epoch_member) => {

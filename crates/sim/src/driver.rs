@@ -120,6 +120,7 @@ impl World {
     }
 
     fn sequencer_turn(&mut self, node: NodeId) -> Result<Time, Fault> {
+        self.note_submissions(node);
         let now = self.now;
         let Process { core, clock, inbox, callers, .. } = self.process(node);
         let (Core::Sequencer(sequencer), time) = (core, clock.read(now)) else { unreachable!() };
@@ -142,6 +143,7 @@ impl World {
         let next = sequencer.poll(time, &mut effects)?;
         let promised = sequencer.promised();
         self.machine_mut(node).promised = promised;
+        self.check_stages(node, time, &effects);
 
         if !effects.writes.is_empty() {
             self.spring_ambush(node);

@@ -20,6 +20,7 @@ mod oracle;
 mod procedures;
 mod scenario;
 mod settle;
+mod stages;
 mod state_disk;
 mod sweep;
 mod tally;

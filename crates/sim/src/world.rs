@@ -39,6 +39,7 @@ pub struct World {
     pub(crate) log_history: LogHistory,
     pub(crate) oracle: Oracle,
     pub(crate) audit: Audit,
+    pub(crate) stage_log: crate::stages::StageLog,
     pub(crate) tally: Tally,
     pub(crate) digest: Xxh3Default,
 }
@@ -103,6 +104,7 @@ impl World {
             log_history: LogHistory::new(topology),
             oracle: Oracle::new(topology, scenario.settings.clone()),
             audit: Audit::new(scenario.settings.request_ttl),
+            stage_log: Default::default(),
             tally: Tally::default(),
             digest: Xxh3Default::new(),
             scenario,

@@ -2,6 +2,7 @@
 
 mod budgets;
 mod control;
+mod delay;
 mod disks;
 mod harness;
 mod leftovers;

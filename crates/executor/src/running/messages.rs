@@ -22,7 +22,8 @@ impl Running {
         let now = context.now;
         match message {
             Message::Down(Down::Slices(feed)) => {
-                self.subscription.receive(from.zone(), feed, context)
+                self.subscription.receive(from.zone(), feed, context);
+                self.scheduler.stopwatch().slices_arrived(self.subscription.received(), now);
             }
             Message::Down(Down::Watermarks(watermarks)) => {
                 let performer = &mut self.scheduler.performer;

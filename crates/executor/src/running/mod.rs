@@ -179,6 +179,7 @@ impl Running {
         let Context { now, runtime, counters, .. } = context;
         let replaying = !self.subscription.is_current(self.admitted(), *now);
         let turn = &mut Turn { now: *now, replaying, runtime: &mut **runtime, counters };
+        self.scheduler.stopwatch().now = *now;
         let mut admitted = 0;
         while admitted < ADMITTED_PER_TURN
             && self.has_room()

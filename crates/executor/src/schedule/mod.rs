@@ -13,6 +13,7 @@ mod locks;
 mod perform;
 mod renewals;
 mod sent_log;
+mod stopwatch;
 mod stuck;
 mod task;
 
@@ -33,6 +34,7 @@ use perform::{Need, Performer};
 pub use sent_log::SentLog;
 use slab::Slab;
 use smallvec::SmallVec;
+use stopwatch::Stopwatch;
 use stuck::Stuck;
 pub use task::Task;
 use task::{Duty, Locals};
@@ -168,6 +170,10 @@ impl Scheduler {
         self.admitted
     }
 
+    pub fn stopwatch(&mut self) -> &mut Stopwatch {
+        &mut self.performer.stopwatch
+    }
+
     pub fn unfinished(&self) -> usize {
         self.tasks.len()
     }
@@ -236,10 +242,14 @@ impl Scheduler {
             }
             let can_run = self.can_run();
             let Some(id) = self.ready.pop_front_if(|_| can_run) else { break };
-            let Queued { task, lent, .. } = &mut self.tasks[id.0];
+            let Queued { task, lent, granted, .. } = &mut self.tasks[id.0];
+            self.performer.stopwatch.attempting(task, *granted);
             match self.performer.attempt(task, lent, turn.runtime, turn.counters) {
                 Ok(change) => self.finish(id, change, turn.now),
-                Err(Need::RowSet(row_set)) => self.performer.inbox.wake_when_here(row_set, id),
+                Err(Need::RowSet(row_set)) => {
+                    self.performer.stopwatch.awaits_loan(task);
+                    self.performer.inbox.wake_when_here(row_set, id)
+                }
                 Err(Need::Load(loads)) => self.request(loads, Some(id)),
             }
         }
@@ -340,6 +350,7 @@ impl Scheduler {
         counters.add(Event::Renewed, usize::from(renewed));
         self.queued_so_far += 1;
         self.stuck.watch(id, self.queued_so_far, now);
+        self.performer.stopwatch.queued(&task, now);
         let bytes = task.bytes();
         self.task_bytes += bytes;
         self.tasks.insert(Queued {

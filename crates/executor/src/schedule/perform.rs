@@ -14,6 +14,7 @@ use lockstep_model::{
 use super::{
     inbox::Inbox,
     sent_log::{Senders, SentLog},
+    stopwatch::Stopwatch,
     task::{Duty, Run, Task},
 };
 use crate::state::{LoadGroup, State};
@@ -65,6 +66,7 @@ pub struct Performer {
     pub sent_log: SentLog,
     pub senders: Senders,
     pub outgoing: Outgoing,
+    pub stopwatch: Stopwatch,
     topology: Topology,
     fragment_bytes: usize,
     workspace: Workspace,
@@ -79,13 +81,14 @@ impl Performer {
         fragment_bytes: usize,
         topology: Topology,
     ) -> Performer {
-        let (senders, outgoing, workspace, encoded) = Default::default();
+        let (senders, outgoing, stopwatch, workspace, encoded) = Default::default();
         Performer {
             state,
             inbox,
             sent_log,
             senders,
             outgoing,
+            stopwatch,
             topology,
             fragment_bytes,
             workspace,
@@ -140,7 +143,7 @@ impl Performer {
         let mut change = StateHash::default();
         if txn.op.changes_catalog() {
             let exec_result = state.catalog.change(&txn.op, position, &mut change);
-            self.report(envelope, Allowance::MIN, &exec_result);
+            self.report(task, envelope, Allowance::MIN, &exec_result);
             return Ok(change);
         }
 
@@ -198,7 +201,7 @@ impl Performer {
                 self.send(used.home, loan(index), &row_set);
             }
         }
-        self.report(envelope, self.workspace.cost(), &exec_result);
+        self.report(task, envelope, self.workspace.cost(), &exec_result);
         Ok(change)
     }
 
@@ -275,7 +278,13 @@ impl Performer {
     }
 
     #[inline]
-    fn report(&mut self, envelope: &Envelope, cost: Allowance, exec_result: &ExecResult) {
+    fn report(
+        &mut self,
+        task: &Task,
+        envelope: &Envelope,
+        cost: Allowance,
+        exec_result: &ExecResult,
+    ) {
         self.encoded.clear();
         codec::append(&mut self.encoded, exec_result);
         self.outgoing.charge(cost);
@@ -285,6 +294,7 @@ impl Performer {
             batch,
             ordinal: envelope.ordinal,
             cost,
+            times: self.stopwatch.finished(task.epoch, envelope),
             exec_result: Raw(&self.encoded),
         };
         codec::append(self.outgoing.exec_results.entry(envelope.batch.origin).or_default(), &item);

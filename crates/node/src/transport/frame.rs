@@ -98,6 +98,11 @@ impl Outbox {
         self.bytes.len() - self.written
     }
 
+    /// Whether the next value will join a frame that has already begun.
+    pub fn has_open_frame(&self) -> bool {
+        self.open.is_some()
+    }
+
     /// All the bytes that were ever queued, written or not.
     pub fn queued_bytes(&self) -> u64 {
         self.discarded + self.bytes.len() as u64

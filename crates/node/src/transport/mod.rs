@@ -188,12 +188,16 @@ impl Transport {
                 }
                 outbox = self.outbox_to(to);
             }
+            let (kind, opens_frame) = (message.kind(), !outbox.has_open_frame());
             let queued = outbox.push(&Item::Message(message));
             if let Some(total_bytes) = &mut total_bytes {
                 *total_bytes += outbox.unsent_bytes() - unsent_bytes;
             }
             match queued {
-                true => self.traffic.messages_sent += 1,
+                true => {
+                    self.traffic.messages_sent += 1;
+                    self.traffic.sent_by_kind.count(kind, opens_frame);
+                }
                 false => self.traffic.messages_dropped += 1,
             }
         }

@@ -55,8 +55,14 @@ impl Gateway {
     }
 
     pub fn hear_exec_results(&mut self, exec_results: &[u8], context: &mut Context) {
-        for Addressed { boot, batch: number, ordinal, cost, exec_result: Raw(exec_result) } in
-            codec::each(exec_results)
+        for Addressed {
+            boot,
+            batch: number,
+            ordinal,
+            cost,
+            times,
+            exec_result: Raw(exec_result),
+        } in codec::each(exec_results)
         {
             let Some(proposal) = self.proposals.get(number).filter(|_| boot == context.boot) else {
                 continue;
@@ -79,6 +85,10 @@ impl Gateway {
                     proposal.unanswered -= 1;
                     let (handle, raised) = (*handle, allowance.raised_by(LEVELS_PER_RAISE));
                     let exec_result = codec::decode(exec_result).expect("a replica encoded this");
+                    if let (Some(times), ExecResult::Decided(..)) = (times, &exec_result) {
+                        let timeline = proposal.timeline;
+                        self.report_stages(handle, timeline, times, context);
+                    }
                     self.decide(handle, number, exec_result, cost, raised, context);
                 }
             }

@@ -19,6 +19,7 @@ mod request;
 mod submission;
 mod tenants;
 mod throttle_queue;
+mod timeline;
 
 use std::time::Duration;
 

@@ -10,7 +10,7 @@ use lockstep_model::{
     txn::Txn,
 };
 
-use super::{Handle, Outlook, Submission};
+use super::{Handle, Outlook, Submission, timeline::Timeline};
 use crate::context::Context;
 
 const BATCH_BYTES: usize = 512 << 10;
@@ -70,6 +70,7 @@ pub struct Proposal {
     /// By ordinal.
     pub members: Vec<Member>,
     pub unanswered: usize,
+    pub timeline: Timeline,
 }
 
 pub struct Member {
@@ -190,6 +191,7 @@ impl Proposals {
             retries,
             members,
             unanswered,
+            timeline: Timeline::new(sent),
         };
         self.by_number.insert(self.last_number, proposal);
     }
@@ -202,6 +204,7 @@ impl Proposals {
     pub fn cover(&mut self, number: u64, now: Time) -> Option<&Proposal> {
         let proposal = self.by_number.get_mut(&number)?;
         proposal.covered = true;
+        proposal.timeline.ordered = Some(now);
         self.delay.observe((now - proposal.sent).min(RESULT_TIMEOUT));
         Some(proposal)
     }

@@ -41,6 +41,7 @@ pub struct Request {
     /// Taken by the answer. A request stays for as long as it holds a charge, answered or not.
     pub submission_id: Option<SubmissionId>,
     pub submission: Submission,
+    pub arrived: Time,
     pub expires: Time,
     /// No copy may run later, however often it is sent, or it could outlive the record of its id.
     pub deadline: LogTime,
@@ -126,6 +127,7 @@ impl Requests {
         self.slots.insert(Request {
             serial: self.last_serial,
             submission_id: Some(submission_id),
+            arrived: now,
             expires: now + submission.timeout,
             deadline,
             stage: Stage::Waiting(None),

@@ -273,7 +273,7 @@ class StatusRequest(_message.Message):
     def __init__(self) -> None: ...
 
 class NodeStatus(_message.Message):
-    __slots__ = ("node", "pid", "serving", "lane_leader", "epoch_leader", "epoch", "durable_epoch", "cpu_seconds", "resident_bytes", "notes", "counters", "lane_voter", "epoch_voter", "lag_epochs", "load", "busiest_keys", "replacements")
+    __slots__ = ("node", "pid", "serving", "lane_leader", "epoch_leader", "epoch", "durable_epoch", "cpu_seconds", "resident_bytes", "notes", "counters", "lane_voter", "epoch_voter", "lag_epochs", "load", "busiest_keys", "replacements", "stage_times")
     class CountersEntry(_message.Message):
         __slots__ = ("key", "value")
         KEY_FIELD_NUMBER: _ClassVar[int]
@@ -298,6 +298,7 @@ class NodeStatus(_message.Message):
     LOAD_FIELD_NUMBER: _ClassVar[int]
     BUSIEST_KEYS_FIELD_NUMBER: _ClassVar[int]
     REPLACEMENTS_FIELD_NUMBER: _ClassVar[int]
+    STAGE_TIMES_FIELD_NUMBER: _ClassVar[int]
     node: Node
     pid: int
     serving: bool
@@ -315,7 +316,26 @@ class NodeStatus(_message.Message):
     load: Load
     busiest_keys: _containers.RepeatedCompositeFieldContainer[BusyKey]
     replacements: int
-    def __init__(self, node: _Optional[_Union[Node, _Mapping]] = ..., pid: _Optional[int] = ..., serving: _Optional[bool] = ..., lane_leader: _Optional[bool] = ..., epoch_leader: _Optional[bool] = ..., epoch: _Optional[int] = ..., durable_epoch: _Optional[int] = ..., cpu_seconds: _Optional[float] = ..., resident_bytes: _Optional[int] = ..., notes: _Optional[_Iterable[str]] = ..., counters: _Optional[_Mapping[str, int]] = ..., lane_voter: _Optional[bool] = ..., epoch_voter: _Optional[bool] = ..., lag_epochs: _Optional[int] = ..., load: _Optional[_Union[Load, _Mapping]] = ..., busiest_keys: _Optional[_Iterable[_Union[BusyKey, _Mapping]]] = ..., replacements: _Optional[int] = ...) -> None: ...
+    stage_times: StageTimes
+    def __init__(self, node: _Optional[_Union[Node, _Mapping]] = ..., pid: _Optional[int] = ..., serving: _Optional[bool] = ..., lane_leader: _Optional[bool] = ..., epoch_leader: _Optional[bool] = ..., epoch: _Optional[int] = ..., durable_epoch: _Optional[int] = ..., cpu_seconds: _Optional[float] = ..., resident_bytes: _Optional[int] = ..., notes: _Optional[_Iterable[str]] = ..., counters: _Optional[_Mapping[str, int]] = ..., lane_voter: _Optional[bool] = ..., epoch_voter: _Optional[bool] = ..., lag_epochs: _Optional[int] = ..., load: _Optional[_Union[Load, _Mapping]] = ..., busiest_keys: _Optional[_Iterable[_Union[BusyKey, _Mapping]]] = ..., replacements: _Optional[int] = ..., stage_times: _Optional[_Union[StageTimes, _Mapping]] = ...) -> None: ...
+
+class StageTimes(_message.Message):
+    __slots__ = ("stages", "groups")
+    STAGES_FIELD_NUMBER: _ClassVar[int]
+    GROUPS_FIELD_NUMBER: _ClassVar[int]
+    stages: _containers.RepeatedScalarFieldContainer[str]
+    groups: _containers.RepeatedCompositeFieldContainer[StageGroup]
+    def __init__(self, stages: _Optional[_Iterable[str]] = ..., groups: _Optional[_Iterable[_Union[StageGroup, _Mapping]]] = ...) -> None: ...
+
+class StageGroup(_message.Message):
+    __slots__ = ("up_to_us", "count", "stage_us")
+    UP_TO_US_FIELD_NUMBER: _ClassVar[int]
+    COUNT_FIELD_NUMBER: _ClassVar[int]
+    STAGE_US_FIELD_NUMBER: _ClassVar[int]
+    up_to_us: int
+    count: int
+    stage_us: _containers.RepeatedScalarFieldContainer[int]
+    def __init__(self, up_to_us: _Optional[int] = ..., count: _Optional[int] = ..., stage_us: _Optional[_Iterable[int]] = ...) -> None: ...
 
 class Load(_message.Message):
     __slots__ = ("busy_share", "cpu_cores", "log_sync_ms", "per_second", "waits")

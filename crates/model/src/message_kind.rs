@@ -1,0 +1,104 @@
+//! The kinds by which messages between nodes are counted. Each is a step of the protocol whose cost
+//! is worth knowing by itself, and `docs/monitoring.md` describes them.
+
+use enum_map::{Enum, EnumMap};
+
+use crate::{
+    message::{Consensus, Down, Message, Order, RaftKind, Up},
+    store::LogId,
+};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Enum, strum::IntoStaticStr)]
+#[strum(serialize_all = "snake_case")]
+pub enum MessageKind {
+    Propose,
+    LaneAppend,
+    LaneAck,
+    Parts,
+    Cut,
+    EpochAppend,
+    EpochAck,
+    Epochs,
+    Slices,
+    Pull,
+    RowSets,
+    ExecResults,
+    Relay,
+    Heartbeat,
+    Election,
+    CatchUp,
+    Status,
+    Sibling,
+    Timing,
+}
+
+impl Message {
+    pub fn kind(&self) -> MessageKind {
+        use MessageKind as Kind;
+        match self {
+            Message::Consensus(log, Consensus::Raft(raft)) => match (raft.kind, log) {
+                (RaftKind::Append, LogId::Lane) => Kind::LaneAppend,
+                (RaftKind::Append, LogId::Epochs) => Kind::EpochAppend,
+                (RaftKind::AppendResponse, LogId::Lane) => Kind::LaneAck,
+                (RaftKind::AppendResponse, LogId::Epochs) => Kind::EpochAck,
+                (RaftKind::Heartbeat | RaftKind::HeartbeatResponse, _) => Kind::Heartbeat,
+                (RaftKind::Snapshot(_), _) => Kind::CatchUp,
+                _ => Kind::Election,
+            },
+            Message::Consensus(..) | Message::Order(Order::Fence { .. }) => Kind::Election,
+            Message::Order(Order::Propose { .. }) => Kind::Propose,
+            Message::Order(Order::Parts { .. }) => Kind::Parts,
+            Message::Order(Order::Cut { .. }) => Kind::Cut,
+            Message::Order(Order::Epochs { .. }) => Kind::Epochs,
+            Message::Order(Order::Committed { .. }) => Kind::Timing,
+            Message::Order(Order::WantParts(_) | Order::WantEpochs { .. })
+            | Message::Down(Down::Gone(_) | Down::Forked) => Kind::CatchUp,
+            Message::Order(Order::StatusBroadcast(_) | Order::Cycle(_))
+            | Message::Down(Down::Watermarks(_))
+            | Message::Up(Up::Cycle(_) | Up::Checkpoint { .. })
+            | Message::Tokens(_) => Kind::Status,
+            Message::Down(Down::Slices(_)) => Kind::Slices,
+            Message::Up(Up::Pull { .. }) => Kind::Pull,
+            Message::Sibling(_) => Kind::Sibling,
+            Message::RowSets(_) => Kind::RowSets,
+            Message::ExecResults { .. } => Kind::ExecResults,
+            Message::Relay { .. } => Kind::Relay,
+        }
+    }
+}
+
+/// What a node has sent, by kind. One turn's messages to one peer share a frame, and the frame
+/// counts under the kind of its first message, so the frames of all kinds add up to all frames.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct SentByKind {
+    messages: EnumMap<MessageKind, u64>,
+    frames: EnumMap<MessageKind, u64>,
+}
+
+impl SentByKind {
+    /// Among a node's counters, a kind's name follows these.
+    pub const MESSAGES_PREFIX: &str = "messages_sent_";
+    pub const FRAMES_PREFIX: &str = "frames_sent_";
+
+    #[inline]
+    pub fn count(&mut self, kind: MessageKind, opens_frame: bool) {
+        self.messages[kind] += 1;
+        self.frames[kind] += u64::from(opens_frame);
+    }
+
+    pub fn messages(&self) -> impl Iterator<Item = (&'static str, u64)> {
+        self.messages.iter().map(|(kind, &count)| (kind.into(), count))
+    }
+
+    pub fn frames(&self) -> impl Iterator<Item = (&'static str, u64)> {
+        self.frames.iter().map(|(kind, &count)| (kind.into(), count))
+    }
+
+    /// The counts that are not zero, named as in a node's status.
+    pub fn counters(&self) -> impl Iterator<Item = (String, u64)> {
+        let messages = self.messages().map(|counted| (Self::MESSAGES_PREFIX, counted));
+        let frames = self.frames().map(|counted| (Self::FRAMES_PREFIX, counted));
+        let all = messages.chain(frames).filter(|(_, (_, count))| *count > 0);
+        all.map(|(prefix, (kind, count))| (format!("{prefix}{kind}"), count))
+    }
+}
