@@ -15,6 +15,10 @@ machine they could not be reproduced, and on any cluster the only measure was a 
 The price is that a sender that is killed or paused takes its delayed bytes with it, and that a busy sender
 releases them late by up to one turn. TCP's own handshake and acknowledgements are not delayed.
 
+At first every node reported the delay as one of its notes. `lockstep status` has room for six, and shows first
+those that most nodes share, so the delay pushed out the note that names the member for which the epoch log
+waits. The checker found this in its first run with a delay. The delay is now a part of the `cluster` line.
+
 ## The stages
 
 - **Which requests.** A flag in each transaction would have put timing in the log. Instead a request is sampled by

@@ -31,6 +31,8 @@ pub struct Overview {
     pub nodes: usize,
     pub nodes_serving: usize,
     pub epoch: u64,
+    /// The longest artificial delay that any node puts on its peer links. Normally 0.
+    pub link_delay_us: u64,
     pub traffic: Traffic,
     pub limit: String,
     pub hot_keys: Vec<HotKey>,
@@ -98,6 +100,11 @@ impl Overview {
             nodes: reports.len(),
             nodes_serving: statuses.iter().filter(|status| status.serving).count(),
             epoch: statuses.iter().map(|status| status.epoch).max().unwrap_or(0),
+            link_delay_us: statuses
+                .iter()
+                .map(|it| counter(it, "link_delay_us"))
+                .max()
+                .unwrap_or(0),
             traffic: Traffic::of(&statuses),
             limit: limit(reports, &hot_keys),
             hot_keys,

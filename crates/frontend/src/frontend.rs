@@ -272,7 +272,7 @@ impl Frontend {
         let mut report =
             time::timeout(QUERY_TIMEOUT, ask).await.ok().flatten().unwrap_or_else(silent);
         report.sizes.extend(self.memory_sizes());
-        report.notes.extend(self.cluster.settings.link_delay_note());
+        report.sizes.extend(self.cluster.settings.link_delay_us.map(|us| ("link_delay_us", us)));
         report.counts.push(("api_refusals", self.tenants.refusals.load(Relaxed)));
         if let Some(keyring) = &self.keyring {
             report.sizes.push(("tokens_version", keyring.stored_version()));

@@ -54,12 +54,6 @@ impl Overrides {
         self.link_delay_us.filter(|&micros| micros > 0).map(Duration::from_micros)
     }
 
-    /// What to tell an operator while the links are delayed, so that the delay is not forgotten.
-    pub fn link_delay_note(&self) -> Option<String> {
-        let millis = self.link_delay()?.as_micros() as f64 / 1000.0;
-        Some(format!("every peer link is delayed by {millis} ms each way (--delay-ms)"))
-    }
-
     fn sequencer_memory(&self) -> Memory {
         Memory::of(self.memory_mb.map_or(Memory::SEQUENCER_DEFAULT_BYTES, mb_to_bytes))
     }

@@ -52,6 +52,11 @@ pub async fn run(args: Args) -> anyhow::Result<Exit> {
     Ok(Exit::Done)
 }
 
+/// Said by `up` and `status` while the links are delayed, so that the delay is not forgotten.
+pub fn delay_warning(link_delay_us: u64) -> String {
+    format!("every peer link is delayed by {} ms each way", link_delay_us as f64 / 1000.0)
+}
+
 fn to_json(NodeReport { node, status }: &NodeReport) -> Value {
     let known = status.as_ref().ok();
     let load = known.and_then(|status| status.load.as_ref());

@@ -20,10 +20,15 @@ pub fn screen(overview: &Overview) -> Vec<String> {
         Health::Unavailable => "UNAVAILABLE",
     };
     let leader = overview.epoch_log.leader().map_or("nobody", |leader| &leader.name);
+    // The delay is not a note, because it would push one that needs action off the screen.
+    let delay = match overview.link_delay_us {
+        0 => String::new(),
+        micros => format!("; {}", super::delay_warning(micros)),
+    };
     let mut lines = vec![
         format!("{verdict}: {headline}"),
         String::new(),
-        format!("cluster\t{cluster}: {nodes_serving} of {nodes} nodes serving"),
+        format!("cluster\t{cluster}: {nodes_serving} of {nodes} nodes serving{delay}"),
         format!("epoch\t{epoch}, led by {leader}"),
         format!("survives\t{}", margins(overview)),
         format!("traffic\t{}", traffic(overview)),

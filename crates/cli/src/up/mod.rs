@@ -102,8 +102,8 @@ pub async fn run(args: Args) -> anyhow::Result<Exit> {
             replicas.len(),
             processes.logs().display()
         ));
-        if let Some(delay) = file.settings.link_delay_note() {
-            note(delay);
+        if let Some(delay) = file.settings.link_delay() {
+            note(crate::status::delay_warning(delay.as_micros() as u64));
         }
         if let Some(certs) = &certs {
             note(format_args!(

@@ -16,7 +16,7 @@ fn a_delay_shows_in_the_stages_outlasts_a_restarted_node_and_ends_with_its_flag(
     eventually(|| site.has_ended("rep-0-1"));
     let node = site.spawn("node --dir shop --name rep-0-1");
     site.await_serving("rep-0-1");
-    assert!(site.node("rep-0-1")["notes"].to_string().contains(NOTE));
+    assert_eq!(site.node("rep-0-1")["counters"]["link_delay_us"], 2500);
 
     // A commit takes a round trip, however fast the machine is.
     let report = site.json(0, "bench --players 2000 --rate 500 --warmup 0 --seconds 3");
