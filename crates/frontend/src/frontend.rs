@@ -276,7 +276,7 @@ impl Frontend {
         let mut report =
             time::timeout(QUERY_TIMEOUT, ask).await.ok().flatten().unwrap_or_else(silent);
         report.sizes.extend(self.memory_sizes());
-        report.notes.extend(self.cluster.settings.link_delay_note());
+        report.sizes.extend(self.cluster.settings.link_delay_us.map(|us| ("link_delay_us", us)));
         report.counts.push(("api_refusals", self.tenants.refusals.load(Relaxed)));
         if let Some(keyring) = &self.keyring {
             report.sizes.push(("tokens_version", keyring.stored_version()));
@@ -314,6 +314,8 @@ impl Frontend {
     pub(crate) async fn status(&self, tenancy: &Tenancy) -> api::NodeStatus {
         let report = self.report(tenancy).await;
         let counters = report.counts.iter().chain(&report.sizes);
+        let counters = counters.map(|&(name, value)| (name.into(), value));
+        let totals = report.totals.filter(|_| matches!(self.me, NodeId::Sequencer(..)));
         api::NodeStatus {
             node: Some(self.node(self.me)),
             replacements: self
@@ -330,7 +332,8 @@ impl Frontend {
             durable_epoch: report.durable_epoch.0,
             cpu_seconds: vitals::cpu_seconds(),
             resident_bytes: vitals::resident_bytes(),
-            counters: counters.map(|&(name, value)| (name.into(), value)).collect(),
+            counters: counters.chain(report.sent_by_kind.counters()).collect(),
+            stage_times: totals.map(|totals| totals.stages.to_api()),
             notes: report.notes,
             lane_voter: report.lane_voter,
             epoch_voter: report.epoch_voter,

@@ -24,6 +24,7 @@ mod procedures;
 mod replaced;
 mod scenario;
 mod settle;
+mod stages;
 mod state_disk;
 mod sweep;
 mod tally;

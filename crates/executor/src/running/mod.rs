@@ -174,6 +174,7 @@ impl Running {
         let tuning = &tuning.executor;
         let replaying = !self.subscription.is_current(self.admitted(), *now);
         let turn = &mut Turn { now: *now, replaying, runtime: &mut **runtime, counters };
+        self.scheduler.stopwatch().now = *now;
         let mut admitted = 0;
         while admitted < tuning.max_admitted_per_turn
             && self.scheduler.can_queue()

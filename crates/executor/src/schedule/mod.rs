@@ -20,6 +20,7 @@ mod hash_history;
 mod loads;
 mod locks;
 mod perform;
+mod stopwatch;
 mod stuck;
 mod task;
 
@@ -39,6 +40,7 @@ use perform::Performer;
 pub use perform::{Need, Outgoing};
 use slab::Slab;
 use smallvec::SmallVec;
+use stopwatch::Stopwatch;
 use stuck::Stuck;
 pub use task::Task;
 use task::{Duty, Locals};
@@ -199,6 +201,10 @@ impl Scheduler {
         self.admitted
     }
 
+    pub fn stopwatch(&mut self) -> &mut Stopwatch {
+        &mut self.performer.stopwatch
+    }
+
     pub fn unfinished(&self) -> usize {
         self.tasks.len()
     }
@@ -290,11 +296,13 @@ impl Scheduler {
             }
             let can_run = self.can_run();
             let Some(id) = self.ready.pop_front_if(|_| can_run) else { break };
-            let Queued { task, lent, ungranted, .. } = &mut self.tasks[id.0];
+            let Queued { task, lent, ungranted, granted, .. } = &mut self.tasks[id.0];
             assert_eq!(*ungranted, 0, "a task runs only while it holds all its locks");
+            self.performer.stopwatch.attempting(task, *granted);
             match self.performer.attempt(task, lent, turn.runtime, turn.counters) {
                 Ok(change) => self.finish(id, change, turn.now),
                 Err(Need::RowSet(row_set)) => {
+                    self.performer.stopwatch.awaits_loan(task);
                     self.performer.exchange.inbox.wake_when_here(row_set, id)
                 }
                 Err(Need::Load(loads)) => self.request(loads, Some(id)),
@@ -411,6 +419,7 @@ impl Scheduler {
         counters.add(Event::Renewed, usize::from(renewed));
         self.queued_so_far += 1;
         self.stuck.watch(id, self.queued_so_far, now);
+        self.performer.stopwatch.queued(&task, now);
         let bytes = task.bytes();
         self.task_bytes += bytes;
         self.tasks.insert(Queued {

@@ -19,7 +19,10 @@ use lockstep_model::{
     slice::{Envelope, LoanId},
 };
 
-use super::task::{Duty, Run, Task};
+use super::{
+    stopwatch::Stopwatch,
+    task::{Duty, Run, Task},
+};
 use crate::{
     exchange::Exchange,
     state::{LoadGroup, State},
@@ -65,6 +68,7 @@ pub struct Performer {
     pub state: State,
     pub exchange: Exchange,
     pub outgoing: Outgoing,
+    pub stopwatch: Stopwatch,
     topology: Topology,
     workspace: Workspace,
     encoded: Vec<u8>,
@@ -72,8 +76,8 @@ pub struct Performer {
 
 impl Performer {
     pub fn new(state: State, exchange: Exchange, topology: Topology) -> Performer {
-        let (outgoing, workspace, encoded) = Default::default();
-        Performer { state, exchange, outgoing, topology, workspace, encoded }
+        let (outgoing, stopwatch, workspace, encoded) = Default::default();
+        Performer { state, exchange, outgoing, stopwatch, topology, workspace, encoded }
     }
 
     /// Finishes the task and gives its change to the state hash, or changes no state and says what
@@ -120,7 +124,7 @@ impl Performer {
         // Every partition runs a change to the catalog on its own copy, so no rows are involved.
         if txn.op.changes_catalog() {
             let exec_result = state.catalog.change(&txn.op, position, &mut change);
-            self.report(envelope, Allowance::MIN, &exec_result);
+            self.report(task, envelope, Allowance::MIN, &exec_result);
             return Ok(change);
         }
 
@@ -180,12 +184,18 @@ impl Performer {
         for (index, used) in borrowing.loans.iter().enumerate() {
             self.exchange.finish_use(loan(index), used, &mut self.outgoing);
         }
-        self.report(envelope, self.workspace.cost(), &exec_result);
+        self.report(task, envelope, self.workspace.cost(), &exec_result);
         Ok(change)
     }
 
     #[inline]
-    fn report(&mut self, envelope: &Envelope, cost: Allowance, exec_result: &ExecResult) {
+    fn report(
+        &mut self,
+        task: &Task,
+        envelope: &Envelope,
+        cost: Allowance,
+        exec_result: &ExecResult,
+    ) {
         self.encoded.clear();
         codec::append(&mut self.encoded, exec_result);
         self.outgoing.charge(cost);
@@ -195,6 +205,7 @@ impl Performer {
             batch,
             ordinal: envelope.ordinal,
             cost,
+            times: self.stopwatch.finished(task.epoch, envelope),
             exec_result: Raw(&self.encoded),
         };
         codec::append(self.outgoing.exec_results.entry(envelope.batch.origin).or_default(), &item);

@@ -53,6 +53,7 @@ mod shedding;
 mod submission;
 mod tenants;
 mod throttle_queue;
+mod timeline;
 
 use std::time::Duration;
 

@@ -24,7 +24,7 @@ use lockstep_model::{
     txn::Txn,
 };
 
-use super::{Handle, Outlook, Submission};
+use super::{Handle, Outlook, Submission, timeline::Timeline};
 use crate::context::Context;
 
 /// A lane's leader.
@@ -75,6 +75,7 @@ pub struct Proposal {
     /// By ordinal.
     pub members: Vec<Member>,
     pub unanswered: usize,
+    pub timeline: Timeline,
 }
 
 pub struct Member {
@@ -196,6 +197,7 @@ impl Proposals {
             retries,
             members,
             unanswered,
+            timeline: Timeline::new(sent),
         };
         self.by_number.insert(self.last_number, proposal);
     }
@@ -208,6 +210,7 @@ impl Proposals {
     pub fn cover(&mut self, number: u64, now: Time) -> Option<&Proposal> {
         let proposal = self.by_number.get_mut(&number)?;
         proposal.covered = true;
+        proposal.timeline.ordered = Some(now);
         self.delay.observe((now - proposal.sent).min(self.tuning.result_timeout));
         Some(proposal)
     }
