@@ -39,6 +39,7 @@ var checks = []struct {
 	{"hashes", hashes},
 	{"caught-up", caughtUp},
 	{"majority", majority},
+	{"service", service},
 	{"answers", answers},
 	{"incidents", incidents},
 	{"enough", enough},

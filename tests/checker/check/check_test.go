@@ -231,6 +231,39 @@ func TestDoctoredHistoriesAreRejected(t *testing.T) {
 	}
 }
 
+func TestServiceIsDemandedOfEveryHealthySequencer(t *testing.T) {
+	for _, test := range []struct {
+		story    string
+		spoiled  int
+		spoil    func(*Attempt)
+		rejected bool
+	}{
+		{"all are served", 0, nil, false},
+		{"an election costs two", 2, func(a *Attempt) { a.Answer = failed(Refused, "no_leader") }, false},
+		{"three are refused", 3, func(a *Attempt) { a.Answer = failed(Refused, "no_leader") }, true},
+		{"three are only saved", 3, func(a *Attempt) { a.Answer.Status = Saved }, true},
+		{"three commit after their timeout", 3, func(a *Attempt) { a.AnsweredNs += int64(time.Second) }, true},
+		{"one is never sent", 1, func(a *Attempt) { a.Node = "seq-0-0" }, true},
+	} {
+		var s story
+		minority := &Minority{Faulty: []string{"seq-0-0"}, Healthy: []string{"seq-0-1", "seq-0-2"}}
+		for _, node := range minority.Healthy {
+			for n := 0; n < OwedRequests; n++ {
+				attempt := s.send("", Owed, count1("", "owed"), done)
+				attempt.Node, attempt.Request.TimeoutMs = node, 1000
+				if node == "seq-0-2" && n < test.spoiled {
+					test.spoil(attempt)
+				}
+			}
+		}
+		minority.ToNs = s.tick()
+		s.add(Event{Minority: minority})
+		if found := failures(s.events)["service"]; (found != "") != test.rejected {
+			t.Errorf("%s: service says %q", test.story, found)
+		}
+	}
+}
+
 func TestADeployMayBeAheadOfAVersionNotYetAcknowledged(t *testing.T) {
 	h := newHonest()
 	h.skip.Request.Version, h.skip.SentNs = 2, h.outage.ToNs+1

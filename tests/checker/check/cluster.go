@@ -5,6 +5,7 @@ package check
 import (
 	"fmt"
 	"strings"
+	"time"
 
 	. "lockstep/checker/history"
 )
@@ -109,6 +110,48 @@ func majority(r *record, v *Verdict) {
 		}
 	}
 	v.cover("%d attempts in %d recorded outages", tried, outages)
+}
+
+// minServedPercent would be 100 on idle machines, since the others have already taken over when the
+// requests are sent. A busy machine can stall a healthy leader into one more election, which costs
+// each sequencer the request that it has open and at most the next: two of OwedRequests.
+const minServedPercent = 90
+
+// service: while only a minority is faulty, every healthy sequencer answers nearly all of the
+// requests that it is owed with an outcome, within each request's own timeout.
+func service(r *record, v *Verdict) {
+	faults, allSent, allServed := 0, 0, 0
+	for _, event := range r.events {
+		minority := event.Minority
+		if minority == nil {
+			continue
+		}
+		faults++
+		for _, node := range minority.Healthy {
+			sent, served := 0, 0
+			var missed *Attempt
+			for _, attempt := range r.attempts {
+				if attempt.Purpose != Owed || attempt.Node != node || attempt.SentNs < minority.FromNs || attempt.SentNs > minority.ToNs {
+					continue
+				}
+				sent++
+				timeout := time.Duration(attempt.Request.TimeoutMs) * time.Millisecond
+				if attempt.Answer.Status.IsOutcome() && time.Duration(attempt.AnsweredNs-attempt.SentNs) <= timeout {
+					served++
+				} else {
+					missed = attempt
+				}
+			}
+			allSent, allServed = allSent+sent, allServed+served
+			if sent < OwedRequests {
+				v.fail("%s was sent only %d requests during the fault at %s", node, sent, Seconds(minority.FromNs))
+			} else if 100*served < minServedPercent*sent {
+				v.fail("with only %v faulty at %s, %s gave %d of %d requests an outcome in time. One got %s",
+					minority.Faulty, Seconds(minority.FromNs), node, served, sent, brief(missed.Answer))
+			}
+		}
+	}
+	v.cover("%d of %d requests served during %d faults of a minority", allServed, allSent, faults)
 }
 
 func incidents(r *record, v *Verdict) {

@@ -12,9 +12,9 @@ import (
 )
 
 var deck = map[string]func(*run){
-	"kill-leader":      func(r *run) { r.kill(r.leader()); r.holdServing() },
-	"pause-leader":     func(r *run) { r.pause(r.leader()); r.holdServing() },
-	"stop-replica":     func(r *run) { r.killOrPause(pick(r, r.Replicas())); r.holdServing() },
+	"kill-leader":      func(r *run) { node := r.leader(); r.kill(node); r.holdMinority(node) },
+	"pause-leader":     func(r *run) { node := r.leader(); r.pause(node); r.holdMinority(node) },
+	"stop-replica":     func(r *run) { node := pick(r, r.Replicas()); r.killOrPause(node); r.holdMinority(node) },
 	"cut-leader":       cutLeader,
 	"cut-one-way":      cutOneWay,
 	"cut-some":         cutSome,
@@ -72,7 +72,7 @@ func cutLeader(r *run) {
 	leader := r.leader()
 	r.isolate(leader)
 	r.holdOutage(leader.Name)
-	r.demandService("while only " + leader.Name + " was cut off")
+	r.recordMinority(leader)
 }
 
 func cutOneWay(r *run) {
@@ -82,7 +82,7 @@ func cutOneWay(r *run) {
 	} else {
 		r.hinder(node.Name+" hears nothing", func() { r.cut(r.others(node), []*Node{node}) })
 	}
-	r.holdServing()
+	r.holdMinority(node)
 }
 
 func cutSome(r *run) {
@@ -112,8 +112,9 @@ func splitZones(r *run) {
 
 func loseZone(r *run) {
 	zone := r.Intn(cluster.Zones)
-	r.killOrPause(filter(r.Nodes, func(node *Node) bool { return node.Zone == zone })...)
-	r.holdServing()
+	lost := filter(r.Nodes, func(node *Node) bool { return node.Zone == zone })
+	r.killOrPause(lost...)
+	r.holdMinority(lost...)
 }
 
 // loseMajority spares a leader, which is the node most tempted to answer.

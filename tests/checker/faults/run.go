@@ -202,6 +202,28 @@ func (r *run) holdServing() {
 	r.demandService("while a majority of each group was healthy")
 }
 
+// holdMinority holds a fault of these nodes, which are a minority of every group. Once the others
+// have had time to take over, it sends the requests that the check `service` judges.
+func (r *run) holdMinority(faulty ...*Node) {
+	r.hold()
+	r.recordMinority(faulty...)
+}
+
+func (r *run) recordMinority(faulty ...*Node) {
+	minority, isFaulty := history.Minority{FromNs: r.recorder.NowNs()}, map[*Node]bool{}
+	for _, node := range faulty {
+		minority.Faulty, isFaulty[node] = append(minority.Faulty, node.Name), true
+	}
+	for _, node := range r.Sequencers() {
+		if !isFaulty[node] {
+			minority.Healthy = append(minority.Healthy, node.Name)
+		}
+	}
+	r.load.SendOwed(minority.Healthy)
+	minority.ToNs = r.recorder.NowNs()
+	r.recorder.Record(history.Event{Minority: &minority})
+}
+
 func pick[T any](r *run, choices []T) T { return choices[r.Intn(len(choices))] }
 
 func filter(nodes []*Node, keep func(*Node) bool) (kept []*Node) {

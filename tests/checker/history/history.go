@@ -46,6 +46,7 @@ const (
 	Final Purpose = "final"  // an audit after the load has ended, or a look-up after those audits
 	Reuse Purpose = "reuse"  // takes the id of a different request that already has an outcome
 	Rival Purpose = "rival"  // races a different request for one id
+	Owed  Purpose = "owed"   // is sent to a healthy sequencer during a Minority, so it is owed an outcome
 )
 
 // An Attempt is one sending of a request. Repeats and hedges share their Op.
@@ -88,6 +89,18 @@ type Outage struct {
 	Node   string `json:"node,omitempty"`
 }
 
+// A Minority is a time throughout which only the Faulty nodes were stopped or cut off, and every
+// group had a healthy, connected majority. Healthy names all the other sequencers.
+type Minority struct {
+	FromNs  int64    `json:"from_ns"`
+	ToNs    int64    `json:"to_ns"`
+	Faulty  []string `json:"faulty"`
+	Healthy []string `json:"healthy"`
+}
+
+// OwedRequests is how many requests each healthy sequencer is sent during a Minority.
+const OwedRequests = 20
+
 // An Incident is a failure seen while the run went on: a crash, no service, a fault that missed.
 type Incident struct {
 	AtNs int64  `json:"at_ns"`
@@ -106,6 +119,7 @@ type Event struct {
 	Hash     *Hash     `json:"hash,omitempty"`
 	Fault    *Fault    `json:"fault,omitempty"`
 	Outage   *Outage   `json:"outage,omitempty"`
+	Minority *Minority `json:"minority,omitempty"`
 	Incident *Incident `json:"incident,omitempty"`
 	End      *End      `json:"end,omitempty"`
 }

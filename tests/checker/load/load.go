@@ -147,12 +147,17 @@ func (l *Load) ProbeThrough(name string) error {
 	return fmt.Errorf("there is no sequencer %s", name)
 }
 
-func (l *Load) probe(c *client) error {
+// writeEverywhere is a write to keys of so many tags that it needs every partition.
+func (l *Load) writeEverywhere(keys string) Request {
 	update := Request{Kind: Update}
 	for tag := 0; tag < 16*l.partitions && tag < 4096; tag++ {
-		update.Mutations = append(update.Mutations, Mutation{Key: fmt.Sprintf("{%s.probe%d}", l.name, tag), Add: Ptr[int64](1)})
+		update.Mutations = append(update.Mutations, Mutation{Key: fmt.Sprintf("{%s.%s%d}", l.name, keys, tag), Add: Ptr[int64](1)})
 	}
-	op := l.newOperation("", "", update)
+	return update
+}
+
+func (l *Load) probe(c *client) error {
+	op := l.newOperation("", "", l.writeEverywhere("probe"))
 	op.request.TimeoutMs = pick(c, firstTimeoutMs, firstTimeoutMs, firstTimeoutMs, lastTimeoutMs)
 	if answer := c.once(op); answer.Status != Committed {
 		return errors.New(JSON(answer))
