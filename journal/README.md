@@ -18,6 +18,7 @@ One file for each decision: the problem, the options with their numbers, the cho
 | [lost data and recovery](lost-data.md) | why an empty machine is no recovery peer, and `lockstep recover` |
 | [replacing machines](replacing-machines.md) | one name, one live process |
 | [bugs](bugs.md), [fuzzing](fuzzing.md), [the latest check](final-check.md) | what was wrong, and what found it |
+| [simulated costs](simulated-costs.md) | work takes time in the simulator; bounds on memory; service during a fault; the crowd's collapse |
 | [hot keys](hot-keys.md) | bundles, renewals, direct loans, floods |
 | [stragglers](stragglers.md) | the epoch log against waiting for every lane; throttling; timeouts; coming back |
 | [overload](overload.md) | a window that follows the answers, and cheap refusals |

@@ -174,6 +174,11 @@ impl Replica {
         }
     }
 
+    /// The counters of [`Replica::status`], without the cost of the rest.
+    pub fn counters(&self) -> &Counters {
+        &self.context.counters
+    }
+
     pub fn status(&self, now: Time) -> Status {
         let mut status = Status { counters: self.context.counters.clone(), ..Status::default() };
         match &self.phase {

@@ -14,7 +14,7 @@ use tracing::debug;
 use crate::{
     MS, Micros, SECOND, Scenario, Seen,
     dice::Dice,
-    machine::Input,
+    machine::{Input, Machine},
     workload::{self, Kind, MODULE, Workload},
     world::{Event, World},
 };
@@ -91,6 +91,12 @@ impl World {
         self.audit.answer(submission_id)
     }
 
+    /// Keeps the scenario's load away from a sequencer for a while. A story that needs a request
+    /// admitted at once uses this, since an earlier request of the load may fill the window.
+    pub fn reserve(&mut self, sequencer: NodeId, span_us: Micros) {
+        self.machine_mut(sequencer).reserved_until = self.now + span_us;
+    }
+
     pub(crate) fn new_request(&mut self) {
         let Clients { workload, kinds, pace, .. } = &mut self.clients;
         let (dice, usual_us) = (&mut workload.dice, self.scenario.request_gap_us);
@@ -120,7 +126,8 @@ impl World {
 
     pub(crate) fn attempt(&mut self, attempt: Attempt) {
         let sequencers = self.scenario.topology.sequencers();
-        let up: Vec<_> = sequencers.filter(|&node| self.machine(node).process.is_some()).collect();
+        let is_open = |it: &Machine| it.process.is_some() && self.now >= it.reserved_until;
+        let up: Vec<_> = sequencers.filter(|&node| is_open(self.machine(node))).collect();
         if !up.is_empty() {
             let via = self.dice.pick(&up);
             let wait = if self.dice.percent(20) { Wait::Saved } else { Wait::Outcome };

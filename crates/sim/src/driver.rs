@@ -1,27 +1,53 @@
 //! Drives the cores as the server does: hand over what has arrived, poll once, carry out the effects.
 //!
 //! A core is polled only after an input or at the time that it asked for, so a forgotten timer
-//! shows up as a stall.
+//! shows up as a stall. A turn takes [time](crate::cost): the core computes it all when it begins,
+//! and the driver holds its effects back until it ends.
 
-use lockstep_executor::{Job, Replica, Urgency};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use lockstep_executor::{Done, Job, Replica, Urgency};
 use lockstep_model::{
-    NodeId, Time, codec,
+    Event as Counted, NodeId, Time, codec,
     message::Message,
-    store::{Fault, LogId, StateStore},
+    store::{Fault, LogId, LogWrite, Promises, StateStore},
 };
-use lockstep_sequencer::{Boot, Sequencer};
+use lockstep_sequencer::{Answer, Boot, Sequencer, SubmissionId};
 use tracing::{info, trace};
 
 use crate::{
     MS, Micros, SECOND, Seen,
+    cost::Work,
     machine::{Clock, Core, Damage, Input, Process},
-    procedures::Procedures,
+    procedures::{Metered, Usage},
     state_disk::Defect,
     world::{Event, Local, World},
 };
 
-/// What a turn costs, so that a core that always has more to do still lets time pass.
-const TURN_US: Micros = 5;
+/// A turn that has been computed, and whose effects leave when it ends.
+#[derive(Default)]
+pub struct Turn {
+    pub ends: Micros,
+    /// When it began and when the core wants its next turn, both by the node's clock.
+    began: Time,
+    next: Time,
+    work: Work,
+    promised: Promises,
+    writes: Vec<LogWrite>,
+    jobs: Vec<Job>,
+    /// Each with its encoding.
+    messages: Vec<(NodeId, Message, Bytes)>,
+    answers: Vec<(SubmissionId, Answer)>,
+}
+
+fn encode_all(messages: Vec<(NodeId, Message)>) -> Vec<(NodeId, Message, Bytes)> {
+    let encode = |(to, message)| {
+        let bytes = codec::encode(&message);
+        (to, message, bytes)
+    };
+    messages.into_iter().map(encode).collect()
+}
 
 impl World {
     pub(crate) fn start(&mut self, node: NodeId) {
@@ -33,6 +59,7 @@ impl World {
         info!("starts");
         let (topology, settings) = (self.scenario.topology, self.scenario.settings.clone());
         let (seed, zero) = (self.dice.any(), Time::default());
+        let usage = Arc::<Usage>::default();
         let core = match node {
             NodeId::Sequencer(..) => {
                 let read = |log| self.machine(node).log_disk.durable.log(log).clone();
@@ -42,14 +69,14 @@ impl World {
                 Core::Sequencer(Sequencer::new(node, topology, settings, boot, zero).into())
             }
             NodeId::Replica(..) => {
-                let runtime = Box::new(Procedures);
+                let runtime = Box::new(Metered(usage.clone()));
                 Core::Replica(Replica::new(node, topology, settings, runtime, seed, zero).into())
             }
         };
         let drift = self.dice.pick(&[0, 1, 1, 20, 200]);
         let rate_per_mille = self.dice.between(1000 - drift, 1000 + drift);
         let clock = Clock { started: self.now, rate_per_mille, jumped_us: 0 };
-        self.machine_mut(node).process = Some(Process::new(core, clock));
+        self.machine_mut(node).process = Some(Process::new(core, clock, usage));
         self.wake_by(node, self.now);
     }
 
@@ -63,13 +90,18 @@ impl World {
         }
     }
 
-    /// Makes sure that the node has a turn at `due` or sooner, or as soon as its pause ends.
+    pub(crate) fn deliver(&mut self, from: NodeId, to: NodeId, message: Box<Message>, bytes: u64) {
+        self.machine_mut(to).process.iter_mut().for_each(|process| process.unread_bytes += bytes);
+        self.give(to, Input::Message(from, message));
+    }
+
+    /// Makes sure that the node has a turn by `due`, or as soon as it is neither busy nor paused.
     pub(crate) fn wake_by(&mut self, node: NodeId, due: Micros) {
         let now = self.now;
         let machine = self.machine_mut(node);
         let Some(process) = &mut machine.process else { return };
         process.due = process.due.min(due);
-        let alarm = process.due.max(machine.paused_until).max(now);
+        let alarm = process.next_step().max(machine.paused_until).max(now);
         if process.alarms.last().is_none_or(|&earliest| alarm < earliest) {
             process.alarms.push(alarm);
             self.after_on(alarm - now, node, Local::Wake);
@@ -81,30 +113,78 @@ impl World {
         let paused = now < self.machine(node).paused_until;
         let process = self.process(node);
         process.alarms.pop();
-        if paused || now < process.due {
-            return self.wake_by(node, Micros::MAX);
+        if !paused && now >= process.next_step() {
+            let turn = process.turn.take();
+            let _tracing = self.tracing_as(node);
+            match turn {
+                Some(turn) => self.end_turn(node, turn),
+                None => self.begin_turn(node),
+            }
         }
-        process.due = Micros::MAX;
-        let _tracing = self.tracing_as(node);
+        self.wake_by(node, Micros::MAX);
+    }
+
+    fn begin_turn(&mut self, node: NodeId) {
         if self.dice.percent(self.scenario.by_sender_percent) {
             self.group_by_sender(node);
         }
+        let process = self.process(node);
+        process.due = Micros::MAX;
+        let (inputs, bytes_in) = (process.inbox.len(), std::mem::take(&mut process.unread_bytes));
         let turn = match node {
             NodeId::Sequencer(..) => self.sequencer_turn(node),
             NodeId::Replica(..) => self.replica_turn(node),
         };
-        match turn {
-            Ok(_) if self.process(node).core.is_drained() => {
-                let Process { callers, down_once_drained, .. } = self.process(node);
-                assert!(callers.is_empty(), "{node} has drained, yet owes answers");
-                let down_us = down_once_drained.expect("it was told to drain");
-                self.crash(node, down_us);
+        let mut turn = match turn {
+            Ok(turn) => turn,
+            Err(fault) => return self.failed(node, fault),
+        };
+        let bytes_out: usize = turn.messages.iter().map(|(.., bytes)| bytes.len()).sum();
+        turn.work.messages = (inputs + turn.messages.len() + turn.answers.len()) as u64;
+        turn.work.bytes = bytes_in + bytes_out as u64;
+        let busy_us = self.scenario.costs.turn_us(turn.work);
+        self.tally.seen[Seen::BusyMicros] += busy_us;
+        turn.ends = self.now + busy_us;
+        self.process(node).turn = Some(turn);
+    }
+
+    fn end_turn(&mut self, node: NodeId, turn: Turn) {
+        self.machine_mut(node).promised = turn.promised;
+        if !turn.writes.is_empty() {
+            self.spring_ambush(node);
+        }
+        turn.writes.into_iter().for_each(|write| self.write(node, write));
+        self.begin_sync(node);
+        for job in turn.jobs {
+            if job.urgency() == Urgency::Background {
+                self.spring_ambush(node);
             }
-            Ok(next) => {
-                let due = self.process(node).clock.when(next);
-                self.wake_by(node, due.max(now + TURN_US));
-            }
-            Err(fault) => self.failed(node, fault),
+            let delay_us = self.job_delay(node, job.urgency());
+            self.after_on(delay_us, node, Local::RunJob(job.into()));
+        }
+        for (to, message, bytes) in turn.messages {
+            self.send(node, to, message, &bytes);
+        }
+        for (submission_id, answer) in turn.answers {
+            self.check_position(node, &answer);
+            let waited = self.process(node).callers.remove(&submission_id).is_some();
+            assert!(waited, "{node} answered {submission_id:?}, which is not waiting there");
+            self.answered(submission_id, answer);
+        }
+
+        // A submission that came during the turn has no limit yet, since the core has not seen it.
+        let Process { core, clock, callers, due, down_once_drained, .. } = self.process(node);
+        for (submission_id, limit) in callers.iter() {
+            assert!(
+                limit.is_none_or(|limit| limit > turn.began),
+                "{node} leaves {submission_id:?} unanswered past its timeout"
+            );
+        }
+        *due = clock.when(turn.next).min(*due);
+        if core.is_drained() {
+            assert!(callers.values().all(Option::is_none), "{node} has drained, yet owes answers");
+            let down_us = down_once_drained.expect("it was told to drain");
+            self.crash(node, down_us);
         }
     }
 
@@ -119,7 +199,7 @@ impl World {
         self.process(node).inbox = inbox;
     }
 
-    fn sequencer_turn(&mut self, node: NodeId) -> Result<Time, Fault> {
+    fn sequencer_turn(&mut self, node: NodeId) -> Result<Turn, Fault> {
         let now = self.now;
         let Process { core, clock, inbox, callers, .. } = self.process(node);
         let (Core::Sequencer(sequencer), time) = (core, clock.read(now)) else { unreachable!() };
@@ -140,34 +220,22 @@ impl World {
         }
         let mut effects = lockstep_sequencer::Effects::default();
         let next = sequencer.poll(time, &mut effects)?;
-        let promised = sequencer.promised();
-        self.machine_mut(node).promised = promised;
-
-        if !effects.writes.is_empty() {
-            self.spring_ambush(node);
-        }
-        effects.writes.into_iter().for_each(|write| self.write(node, write));
-        self.begin_sync(node);
-        effects.messages.into_iter().for_each(|(to, message)| self.send(node, to, message));
-        for (submission_id, answer) in effects.answers {
-            self.check_position(node, &answer);
-            let waited = self.process(node).callers.remove(&submission_id).is_some();
-            assert!(waited, "{node} answered {submission_id:?}, which is not waiting there");
-            self.answered(submission_id, answer);
-        }
-        for (submission_id, limit) in &self.process(node).callers {
-            assert!(
-                *limit > Some(time),
-                "{node} leaves {submission_id:?} unanswered past its timeout"
-            );
-        }
-        Ok(next)
+        Ok(Turn {
+            began: time,
+            next,
+            promised: sequencer.promised(),
+            writes: effects.writes,
+            messages: encode_all(effects.messages),
+            answers: effects.answers,
+            ..Turn::default()
+        })
     }
 
-    fn replica_turn(&mut self, node: NodeId) -> Result<Time, Fault> {
+    fn replica_turn(&mut self, node: NodeId) -> Result<Turn, Fault> {
         let now = self.now;
-        let Process { core, clock, inbox, .. } = self.process(node);
+        let Process { core, clock, inbox, usage, .. } = self.process(node);
         let (Core::Replica(replica), time) = (core, clock.read(now)) else { unreachable!() };
+        let before = replica.counters().clone();
         for input in inbox.drain(..) {
             match input {
                 Input::Message(from, message) => replica.receive(time, from, *message),
@@ -181,35 +249,36 @@ impl World {
         let mut effects = lockstep_executor::Effects::default();
         let next = replica.poll(time, &mut effects)?;
 
-        for job in effects.jobs {
-            if job.urgency() == Urgency::Background {
-                self.spring_ambush(node);
-            }
-            let delay_us = self.job_delay(node, job.urgency());
-            self.after_on(delay_us, node, Local::RunJob(job.into()));
-        }
-        effects.messages.into_iter().for_each(|(to, message)| self.send(node, to, message));
-        Ok(next)
+        let done = |event| replica.counters().get(event) - before.get(event);
+        let work = Work {
+            transactions: done(Counted::Executed) + done(Counted::Lent),
+            rows: usage.rows.take() + done(Counted::Loaded),
+            fuel: usage.fuel.take(),
+            ..Work::default()
+        };
+        let (jobs, messages) = (effects.jobs, encode_all(effects.messages));
+        Ok(Turn { began: time, next, work, jobs, messages, ..Turn::default() })
     }
 
-    fn send(&mut self, from: NodeId, to: NodeId, mut message: Message) {
+    fn send(&mut self, from: NodeId, to: NodeId, mut message: Message, bytes: &[u8]) {
         trace!("to {to}: {message:?}");
         self.check_message(from, to, &message);
-        let (bytes, link) = (codec::encode(&message), (self.index(from), self.index(to)));
+        let link = (self.index(from), self.index(to));
         self.digest
             .update(&[self.now, link.0 as u64, link.1 as u64].map(u64::to_le_bytes).concat());
-        self.digest.update(&bytes);
+        self.digest.update(bytes);
         if bytes.len() > self.scenario.frame_bytes {
             return;
         }
         if self.dice.percent(10) {
-            message = codec::decode(&bytes).expect("what was encoded decodes");
+            message = codec::decode(bytes).expect("what was encoded decodes");
         }
         let [first, second] =
             self.network.arrivals(self.now, link, bytes.len(), &mut self.dice, &mut self.tally);
         let copies = [second.map(|at| (at, message.clone())), first.map(|at| (at, message))];
         for (at, message) in copies.into_iter().flatten() {
-            self.after(at - self.now, Event::Deliver { from, to, message: message.into() });
+            let (message, bytes) = (message.into(), bytes.len() as u64);
+            self.after(at - self.now, Event::Deliver { from, to, message, bytes });
         }
     }
 
@@ -233,10 +302,27 @@ impl World {
     /// A job touches the store at one moment, some time after it is issued and before it is done.
     pub(crate) fn run_job(&mut self, node: NodeId, job: Job) {
         let _tracing = self.tracing_as(node);
-        let delay_us = self.job_delay(node, job.urgency());
-        let result =
-            job.run(&(self.machine(node).state_disk.clone() as std::sync::Arc<dyn StateStore>));
-        self.after_on(delay_us, node, Local::JobDone(result.into()));
+        let (disk, urgency) = (self.machine(node).state_disk.clone(), job.urgency());
+        let result = job.run(&(disk.clone() as Arc<dyn StateStore>));
+        let bytes = disk.moved_bytes.take();
+        let delay_us =
+            self.job_delay(node, urgency) + bytes / self.scenario.costs.disk_bytes_per_us;
+        let loaded_bytes = if urgency == Urgency::Load { bytes } else { 0 };
+        self.process(node).loading_bytes += loaded_bytes;
+        self.after_on(delay_us, node, Local::JobDone(result.into(), loaded_bytes));
+    }
+
+    pub(crate) fn job_done(
+        &mut self,
+        node: NodeId,
+        result: Result<Done, Fault>,
+        loaded_bytes: u64,
+    ) {
+        self.process(node).loading_bytes -= loaded_bytes;
+        match result {
+            Ok(done) => self.give(node, Input::Finished(done)),
+            Err(fault) => self.failed(node, fault),
+        }
     }
 
     fn job_delay(&mut self, node: NodeId, urgency: Urgency) -> Micros {

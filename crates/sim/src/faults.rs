@@ -40,6 +40,9 @@ impl World {
         info!("crashes for {} ms", down_us / MS);
         self.tally.counters.merge(&self.machine(node).counters(now));
 
+        let process = self.machine(node).process.as_ref();
+        self.tally.seen[Seen::TurnLost] += u64::from(process.is_some_and(|it| it.turn.is_some()));
+
         let unsynced = self.machine(node).log_disk.unsynced();
         let kept = self.dice.between(0, unsynced as u64) as usize;
         self.tally.seen[Seen::TornTail] += u64::from(kept < unsynced);

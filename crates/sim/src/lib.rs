@@ -2,14 +2,17 @@
 //!
 //! A seed draws a [`Scenario`]: a cluster, its load and its faults. The [`World`] plays it and
 //! checks everything that the nodes say and store against a serial run of the log. Then it heals
-//! every fault and demands progress. A broken promise is a panic, which [`sweep`] catches and
-//! reports with its seed. `docs/simulation.md` has the whole picture.
+//! every fault and demands progress. Work has [`Costs`] in time, and memory is held to its shares.
+//! A broken promise is a panic, which [`sweep`] catches and reports with its seed.
+//! `docs/simulation.md` has the whole picture.
 
 mod audit;
 mod clients;
+mod cost;
 mod dice;
 mod driver;
 mod faults;
+mod footprint;
 mod log_disk;
 mod log_history;
 mod machine;
@@ -19,6 +22,7 @@ mod operator;
 mod oracle;
 mod procedures;
 mod scenario;
+mod service;
 mod settle;
 mod state_disk;
 mod sweep;
@@ -27,6 +31,7 @@ mod watch;
 mod workload;
 mod world;
 
+pub use cost::Costs;
 pub use machine::Backup;
 pub use nemesis::Incident;
 pub use scenario::Scenario;

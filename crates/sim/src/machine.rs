@@ -8,7 +8,9 @@ use lockstep_sequencer::{Sequencer, Submission, SubmissionId, recovery::Voucher}
 
 use crate::{
     Micros,
+    driver::Turn,
     log_disk::{Image, LogDisk},
+    procedures::Usage,
     state_disk::{Rows, StateDisk},
 };
 
@@ -29,6 +31,8 @@ pub struct Machine {
     pub down_until: Micros,
     pub paused_until: Micros,
     pub disk_slow_until: Micros,
+    /// Until then, only a story sends it requests.
+    pub reserved_until: Micros,
     pub damage: Option<Damage>,
     pub rot: Option<Rot>,
 }
@@ -63,6 +67,14 @@ pub struct Process {
     pub core: Core,
     pub clock: Clock,
     pub inbox: Vec<Input>,
+    /// The size of the messages in the inbox.
+    pub unread_bytes: u64,
+    /// The size of the rows that jobs have read, and have not yet handed over.
+    pub loading_bytes: u64,
+    /// What its procedures have used in this turn.
+    pub usage: Arc<Usage>,
+    /// The turn that it is busy with.
+    pub turn: Option<Turn>,
     /// When its next turn is due.
     pub due: Micros,
     /// The wake-ups on the agenda, latest first.
@@ -113,6 +125,7 @@ impl Machine {
             down_until: 0,
             paused_until: 0,
             disk_slow_until: 0,
+            reserved_until: 0,
             damage: None,
             rot: None,
         }
@@ -164,11 +177,15 @@ impl Machine {
 }
 
 impl Process {
-    pub fn new(core: Core, clock: Clock) -> Process {
+    pub fn new(core: Core, clock: Clock, usage: Arc<Usage>) -> Process {
         Process {
             core,
             clock,
             inbox: Vec::new(),
+            unread_bytes: 0,
+            loading_bytes: 0,
+            usage,
+            turn: None,
             due: Micros::MAX,
             alarms: Vec::new(),
             syncing: false,
@@ -177,6 +194,11 @@ impl Process {
             down_once_drained: None,
             hashed: Epoch(0),
         }
+    }
+
+    /// When it next needs the driver: to end the turn that it is busy with, or else to begin one.
+    pub fn next_step(&self) -> Micros {
+        self.turn.as_ref().map_or(self.due, |turn| turn.ends)
     }
 }
 

@@ -280,7 +280,7 @@ impl World {
         self.dice.spread(min, 2500 * MS)
     }
 
-    fn any_victim(&mut self) -> NodeId {
+    pub(crate) fn any_victim(&mut self) -> NodeId {
         if self.dice.percent(50) { self.any_replica() } else { self.any_sequencer() }
     }
 

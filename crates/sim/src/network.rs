@@ -1,28 +1,39 @@
 //! Links that delay, lose, repeat and reorder. Each direction is its own link, so a cut can be
-//! one-way.
+//! one-way. A link sends one message at a time, at its bandwidth, so a large message holds up
+//! those behind it.
 
-use crate::{MS, Micros, SECOND, Seen, Tally, dice::Dice, scenario::Weather};
-
-const BYTES_PER_US: u64 = 1000;
+use crate::{MS, Micros, SECOND, Scenario, Seen, Tally, dice::Dice, scenario::Weather};
 
 pub struct Network {
     nodes: usize,
     links: Vec<Link>,
     weather: Weather,
+    bytes_per_us: u64,
+    distance_us: Micros,
 }
 
 #[derive(Default)]
 pub struct Link {
     delay_us: Micros,
+    /// When all that it has been given will have been sent.
+    busy_until: Micros,
     last_arrival: Micros,
     pub cut_until: Micros,
     pub slow_until: Micros,
 }
 
 impl Network {
-    pub fn new(nodes: usize, link_us: Micros, weather: Weather, dice: &mut Dice) -> Network {
+    pub fn new(nodes: usize, scenario: &Scenario, dice: &mut Dice) -> Network {
+        let Scenario { link_us, distance_us, weather, costs, .. } = *scenario;
         let link = |_| Link { delay_us: dice.between(link_us / 8, link_us / 2), ..Link::default() };
-        Network { nodes, links: (0..nodes * nodes).map(link).collect(), weather }
+        let links = (0..nodes * nodes).map(link).collect();
+        Network { nodes, links, weather, bytes_per_us: costs.link_bytes_per_us, distance_us }
+    }
+
+    /// What a node has given to its links that they have not yet sent.
+    pub fn unsent_bytes(&self, from: usize, now: Micros) -> u64 {
+        let links = self.links[from * self.nodes..][..self.nodes].iter();
+        links.map(|link| link.busy_until.saturating_sub(now) * self.bytes_per_us).sum()
     }
 
     pub fn link(&mut self, from: usize, to: usize) -> &mut Link {
@@ -38,7 +49,7 @@ impl Network {
         dice: &mut Dice,
         tally: &mut Tally,
     ) -> [Option<Micros>; 2] {
-        let weather = self.weather;
+        let Network { weather, bytes_per_us, distance_us, .. } = *self;
         let link = self.link(from, to);
         tally.saw(Seen::MessageSent);
         tally.seen[Seen::ByteSent] += bytes as u64;
@@ -46,8 +57,9 @@ impl Network {
             tally.saw(Seen::MessageLost);
             return [None, None];
         }
-        let mut arrival = now + dice.between(link.delay_us, 2 * link.delay_us);
-        arrival += bytes as u64 / BYTES_PER_US;
+        link.busy_until = link.busy_until.max(now) + bytes as u64 / bytes_per_us;
+        let mut arrival =
+            link.busy_until + distance_us + dice.between(link.delay_us, 2 * link.delay_us);
         if now < link.slow_until {
             arrival += dice.spread(5 * MS, 150 * MS);
         }

@@ -1,11 +1,46 @@
 //! Native procedures that stand in for WebAssembly. Every result depends on the module's code and
 //! on all that the call read, so a wrong version or a wrong order cannot go unnoticed.
 
+use std::sync::Arc;
+
 use lockstep_model::{
     AbortCode, Blob, Halt, Runtime, Workspace, catalog::Module, message::fingerprint,
 };
 
+use crate::cost::Meter;
+
+/// What a trade of the marketplace uses in the real sandbox. Every call is charged this much.
+const CALL_FUEL: u64 = 3600;
+
 pub struct Procedures;
+
+/// A replica's procedures, which also count what they use so that the driver can charge for it.
+pub struct Metered(pub Arc<Usage>);
+
+#[derive(Default)]
+pub struct Usage {
+    pub fuel: Meter,
+    pub rows: Meter,
+}
+
+impl Runtime for Metered {
+    fn call(
+        &mut self,
+        module: &Module,
+        procedure: &Blob,
+        args: &[Blob],
+        rows: &mut Workspace,
+    ) -> Result<Blob, Halt> {
+        let result = Procedures.call(module, procedure, args, rows);
+        let spun = match (&procedure[..], args) {
+            (b"spin", [_, fuel]) => number(fuel).min(rows.allowance().fuel()),
+            _ => 0,
+        };
+        self.0.fuel.add(CALL_FUEL + spun);
+        self.0.rows.add(rows.key_count() as u64);
+        result
+    }
+}
 
 impl Runtime for Procedures {
     fn call(

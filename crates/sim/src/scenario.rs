@@ -6,7 +6,7 @@ use std::time::Duration;
 use enum_map::EnumMap;
 use lockstep_model::{Memory, Settings, Topology};
 
-use crate::{Incident, MS, Micros, SECOND, dice::Dice, workload::Kind};
+use crate::{Costs, Incident, MS, Micros, SECOND, dice::Dice, workload::Kind};
 
 #[derive(Clone, Debug)]
 pub struct Scenario {
@@ -14,8 +14,11 @@ pub struct Scenario {
     pub topology: Topology,
     pub settings: Settings,
 
+    pub costs: Costs,
     /// The longest one-way delay of a healthy link.
     pub link_us: Micros,
+    /// Added to the delay of every link, as distance would.
+    pub distance_us: Micros,
     /// A larger message is lost, as is one that fits in no frame of the transport.
     pub frame_bytes: usize,
     /// The longest that a healthy disk takes to sync or read.
@@ -33,6 +36,8 @@ pub struct Scenario {
     pub storm_us: Micros,
     pub incidents: EnumMap<Incident, u64>,
     pub incident_gap_us: Micros,
+    /// Whether the run ends with a fault of a minority, during which service is demanded.
+    pub owes_service: bool,
 
     pub tags: u64,
     /// How many tokens the requests come with. With none, the cluster is open.
@@ -72,10 +77,21 @@ impl Scenario {
         let disks_never_restored =
             old_disks.iter().all(|&kind| incidents[kind] == 0) && dice.percent(70);
 
+        let mut settings =
+            Settings { disks_never_restored, ..settings(dice, kinds[Kind::Bulk] > 0) };
+        // Small limits cause refusals that are no fault, so the seeds that owe service have none.
+        let owes_service = dice.percent(15);
+        if owes_service {
+            (settings.limit_divisor, settings.memory) = (1, Settings::default().memory);
+        }
+
         Scenario {
             seed,
             topology,
-            settings: Settings { disks_never_restored, ..settings(dice, kinds[Kind::Bulk] > 0) },
+            settings,
+            owes_service,
+            costs: Costs::draw(dice),
+            distance_us: 0,
             link_us: dice.spread(100, 4 * MS),
             frame_bytes: 1 << 30,
             disk_us: dice.spread(100, 6 * MS),
@@ -108,7 +124,10 @@ impl Scenario {
                 replay_epochs: 100,
                 ..Settings::default()
             },
+            owes_service: false,
+            costs: Costs::REALISTIC,
             link_us: MS,
+            distance_us: 0,
             frame_bytes: 1 << 30,
             disk_us: MS,
             stalled_jobs_percent: 0,

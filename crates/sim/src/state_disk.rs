@@ -11,11 +11,17 @@ use lockstep_model::{
     store::{Fault, StateStore, View, Write},
 };
 
+use crate::cost::Meter;
+
 /// Shared between the disk, its snapshots and its backups until one of them changes.
 pub type Rows = Arc<BTreeMap<Blob, Blob>>;
 
 #[derive(Default)]
-pub struct StateDisk(Mutex<State>);
+pub struct StateDisk {
+    state: Mutex<State>,
+    /// The bytes read and written, through the disk or any of its snapshots.
+    pub moved_bytes: Arc<Meter>,
+}
 
 #[derive(Default)]
 pub struct State {
@@ -33,11 +39,12 @@ pub enum Defect {
 
 impl StateDisk {
     pub fn holding(rows: Rows) -> Arc<StateDisk> {
-        Arc::new(StateDisk(Mutex::new(State { rows, defect: None })))
+        let state = Mutex::new(State { rows, defect: None });
+        Arc::new(StateDisk { state, moved_bytes: Arc::default() })
     }
 
     pub fn state(&self) -> MutexGuard<'_, State> {
-        self.0.lock().expect("one thread")
+        self.state.lock().expect("one thread")
     }
 
     /// Changes the stored value of a user's key behind the replica's back, if it is stored.
@@ -47,6 +54,10 @@ impl StateDisk {
         let Some((_, value)) = rows.find(|(stored, _)| stored.ends_with(key)) else { return false };
         *value = value.iter().map(|byte| byte ^ 0x10).collect::<Vec<u8>>().into();
         true
+    }
+
+    fn count(&self, key: &[u8], value: Option<&[u8]>) {
+        self.moved_bytes.add((key.len() + value.map_or(0, <[u8]>::len)) as u64);
     }
 
     fn readable(&self) -> Result<Rows, Fault> {
@@ -60,7 +71,9 @@ impl StateDisk {
 
 impl View for StateDisk {
     fn get(&self, key: &[u8]) -> Result<Option<Blob>, Fault> {
-        Ok(self.readable()?.get(key).cloned())
+        let value = self.readable()?.get(key).cloned();
+        self.count(key, value.as_deref());
+        Ok(value)
     }
 
     fn scan(
@@ -71,7 +84,9 @@ impl View for StateDisk {
     ) -> Result<(), Fault> {
         let rows = self.readable()?;
         let rows = rows.range::<[u8], _>((Bound::Included(from), Bound::Unbounded));
-        rows.take_while(|(key, _)| key[..] < *to).all(|(key, value)| visit(key, value));
+        rows.take_while(|(key, _)| key[..] < *to)
+            .inspect(|(key, value)| self.count(key, Some(value)))
+            .all(|(key, value)| visit(key, value));
         Ok(())
     }
 }
@@ -88,6 +103,7 @@ impl StateStore for StateDisk {
         if failure != Some(Defect::CommitFails { applied: false }) {
             let rows = Arc::make_mut(&mut state.rows);
             for (key, value) in writes {
+                self.count(key, value);
                 match value {
                     Some(value) => rows.insert(key.into(), value.into()),
                     None => rows.remove(key),
@@ -99,6 +115,7 @@ impl StateStore for StateDisk {
 
     fn snapshot(self: Arc<Self>) -> Arc<dyn View> {
         let state = self.state();
-        Arc::new(StateDisk(Mutex::new(State { rows: state.rows.clone(), defect: state.defect })))
+        let state = Mutex::new(State { rows: state.rows.clone(), defect: state.defect });
+        Arc::new(StateDisk { state, moved_bytes: self.moved_bytes.clone() })
     }
 }

@@ -13,6 +13,10 @@ use crate::{Incident, Micros};
 pub enum Seen {
     MessageSent,
     ByteSent,
+    /// The time that all nodes together spent in turns.
+    BusyMicros,
+    /// A node crashed before the effects of its last turn had left.
+    TurnLost,
     MessageLost,
     MessageRepeated,
     MessageHeld,
@@ -26,6 +30,7 @@ pub enum Seen {
     AnswerChecked,
     ExecResultChecked,
     HashChecked,
+    ServedDespiteMinority,
 
     Epoch,
     RepeatAnswered,

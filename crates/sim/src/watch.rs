@@ -139,6 +139,7 @@ impl World {
     pub(crate) fn inspect(&mut self) {
         for node in self.scenario.topology.nodes() {
             self.inspect_node(node);
+            self.check_memory(node);
             self.hoard_backup(node);
         }
         self.after(INSPECTION_US, Event::Inspect);

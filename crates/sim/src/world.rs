@@ -15,12 +15,12 @@ use crate::{
     clients::{Attempt, Clients},
     dice::Dice,
     log_history::LogHistory,
-    machine::{Backup, Input, Machine},
+    machine::{Backup, Machine},
     network::Network,
     oracle::Oracle,
 };
 
-/// A run that takes more events than this is going round in components.
+/// A run that takes more events than this is going round in circles.
 const MAX_EVENTS: u64 = 50_000_000;
 
 pub struct World {
@@ -48,6 +48,7 @@ pub(crate) enum Event {
         from: NodeId,
         to: NodeId,
         message: Box<Message>,
+        bytes: u64,
     },
     /// For one process, and void once that has ended.
     Local {
@@ -73,10 +74,15 @@ pub(crate) enum Event {
 
 pub(crate) enum Local {
     Wake,
-    Synced { writes: usize },
+    Synced {
+        writes: usize,
+    },
     RunJob(Box<Job>),
-    JobDone(Box<Result<Done, Fault>>),
-    Crash { down_us: Micros },
+    /// With the bytes of rows that the job has loaded.
+    JobDone(Box<Result<Done, Fault>>, u64),
+    Crash {
+        down_us: Micros,
+    },
 }
 
 struct Scheduled {
@@ -89,7 +95,7 @@ impl World {
     /// Starts every node, and the scenario's load and faults.
     pub fn new(scenario: Scenario) -> World {
         let mut dice = Dice::new(!scenario.seed);
-        let Scenario { topology, link_us, weather, .. } = scenario;
+        let topology = scenario.topology;
         let machines: Vec<_> = topology.nodes().map(Machine::new).collect();
         let mut world = World {
             now: 0,
@@ -97,7 +103,7 @@ impl World {
             scheduled: 0,
             healed: false,
             epoch_members: topology.epoch_members(),
-            network: Network::new(machines.len(), link_us, weather, &mut dice),
+            network: Network::new(machines.len(), &scenario, &mut dice),
             machines,
             clients: Clients::new(&scenario, Dice::new(dice.any())),
             log_history: LogHistory::new(topology),
@@ -124,6 +130,9 @@ impl World {
         let mut world = World::new(scenario);
         world.run_for(world.scenario.storm_us);
         world.settle();
+        if world.scenario.owes_service {
+            world.demand_service();
+        }
         (world.tally(), world.digest.digest())
     }
 
@@ -155,15 +164,12 @@ impl World {
 
     fn happen(&mut self, event: Event) {
         match event {
-            Event::Deliver { from, to, message } => self.give(to, Input::Message(from, message)),
+            Event::Deliver { from, to, message, bytes } => self.deliver(from, to, message, bytes),
             Event::Local { node, life, event } if life == self.machine(node).life => match event {
                 Local::Wake => self.wake(node),
                 Local::Synced { writes } => self.synced(node, writes),
                 Local::RunJob(job) => self.run_job(node, *job),
-                Local::JobDone(result) => match *result {
-                    Ok(done) => self.give(node, Input::Finished(done)),
-                    Err(fault) => self.failed(node, fault),
-                },
+                Local::JobDone(result, loaded_bytes) => self.job_done(node, *result, loaded_bytes),
                 Local::Crash { down_us } => self.crash(node, down_us),
             },
             Event::Local { .. } => {}

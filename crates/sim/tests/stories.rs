@@ -354,6 +354,8 @@ fn demand_service_on(world: &mut World, topology: Topology, partitions: &[u16]) 
 
 /// Kills lanes, and saves a deploy and a write to `key` before the others have noticed.
 fn kill_lanes_and_strand_work(world: &mut World, lanes: &[u16], via: NodeId, key: &str) {
+    world.reserve(via, SECOND + 10 * MS);
+    world.run_for(SECOND);
     for node in lanes.iter().flat_map(|&lane| sequencers_of(lane)) {
         world.crash(node, 3600 * SECOND);
     }
@@ -544,6 +546,7 @@ fn a_shared_loan_that_fits_in_no_frame_arrives_though_its_senders_die_in_turn() 
     let id = |half| Some(format!("{}half-{half}", tag_on(1)).into());
     let halves = [0, 1].map(|half| Draft { id: id(half), ..borrow_half(half) });
     let txns = halves.clone().map(|half| world.seal(half));
+    SMALL.sequencers().skip(1).for_each(|via| world.reserve(via, SECOND + 10 * MS));
     world.run_for(SECOND);
     let submit = |(txn, via)| world.submit(via, txn, Wait::Saved, 20 * SECOND);
     let submission_ids: Vec<_> = txns.iter().zip(SMALL.sequencers().skip(1)).map(submit).collect();

@@ -1,0 +1,78 @@
+//! Each node's modelled memory, and the bounds that follow from its [`Memory`] shares.
+//!
+//! The model adds up what the cores report, the rows that have been read from disk and not yet
+//! handed to the replica, and the bytes of messages that are unsent or unread. Each part is held to
+//! its own share. A bound on the sum would be no test, since seeds shrink some shares to a few
+//! hundred bytes and leave others at a gigabyte.
+//!
+//! A share is a point at which growth stops, and what was already admitted by then still has to
+//! run. So each part may pass its share by an *overshoot*, which depends on the workload's largest
+//! request and not on how long the run lasts.
+
+use lockstep_model::{Memory, NodeId, limits};
+
+use crate::{Kind, World};
+
+/// Eight of the largest ordinary requests, each of which puts 12 KB.
+const ORDINARY_OVERSHOOT_BYTES: usize = 96 << 10;
+/// Bulk requests are as large as the limits allow, and a workload has few of them.
+const BULK_OVERSHOOT_BYTES: usize = 4 * limits::TXN_BYTES;
+
+/// One part of a node's memory.
+struct Part {
+    name: &'static str,
+    bytes: u64,
+    share_bytes: usize,
+}
+
+impl World {
+    /// A node's modelled memory, which is zero while it is down.
+    pub fn memory_bytes(&self, node: NodeId) -> u64 {
+        self.parts(node).iter().map(|part| part.bytes).sum()
+    }
+
+    pub(crate) fn check_memory(&self, node: NodeId) {
+        let is_bulky = self.scenario.kinds[Kind::Bulk] > 0;
+        let overshoot = if is_bulky { BULK_OVERSHOOT_BYTES } else { ORDINARY_OVERSHOOT_BYTES };
+        for Part { name, bytes, share_bytes } in self.parts(node) {
+            assert!(
+                bytes <= (share_bytes + overshoot) as u64,
+                "{node} holds {bytes} bytes of {name}, and its share is {share_bytes}"
+            );
+        }
+    }
+
+    fn parts(&self, node: NodeId) -> Vec<Part> {
+        let Some(process) = &self.machine(node).process else { return Vec::new() };
+        let memory: &Memory = &self.scenario.settings.memory;
+        let part = |name, bytes, share_bytes| Part { name, bytes, share_bytes };
+        let unsent_bytes = self.network.unsent_bytes(self.index(node), self.now);
+        // What a node has not read stays with its peers, once the sockets' buffers are full.
+        let mut parts = vec![
+            part("unsent messages", unsent_bytes, memory.peer_bytes),
+            part("unread messages", process.unread_bytes, memory.peer_bytes),
+        ];
+        if let Some(status) = self.sequencer_status(node) {
+            // A leader appends an eighth beyond the share, for an administrator's requests.
+            let batch_bytes = memory.log_bytes / 8 * 9;
+            // A copy-forward is appended even to a full log, since trimming waits for it. It holds
+            // up to a share of slices, and the one before it stays until the trim.
+            let log_bytes = batch_bytes + 2 * memory.log_bytes;
+            parts.push(part("log", status.log_bytes, log_bytes));
+            parts.push(part("its ward's log", status.ward_log_bytes, log_bytes));
+        }
+        // Until a replica has been restored, its one load is its checkpoint, with all the records.
+        if let Some(status) = self.replica_status(node).filter(|status| status.received.is_some()) {
+            // Rows cannot be evicted while they wait for a checkpoint or are being stored by one,
+            // and each of those takes two shares. Nor can rows that were loaded for waiting tasks.
+            let cache_bytes = memory.cache_bytes + 4 * memory.checkpoint_bytes + memory.load_bytes;
+            parts.extend([
+                part("cached rows", status.cache_bytes, cache_bytes),
+                part("rows being loaded", process.loading_bytes, memory.load_bytes),
+                part("idempotency records", status.record_bytes, memory.record_bytes),
+                part("row sets kept for replay", status.sent_log_bytes, memory.sent_log_bytes),
+            ]);
+        }
+        parts
+    }
+}
