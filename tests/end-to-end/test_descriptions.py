@@ -19,7 +19,7 @@ from grpc_reflection.v1alpha.proto_reflection_descriptor_database import (
     ProtoReflectionDescriptorDatabase,
 )
 
-from cluster import TIMEOUT_S, ROOT, Cluster, Json, running
+from cluster import ROOT, TIMEOUT_S, Cluster, Json, running
 
 SPEC: Json = json.loads((ROOT / "docs/openapi.json").read_text())
 OPERATIONS = {

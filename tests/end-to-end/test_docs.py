@@ -13,7 +13,7 @@ from pathlib import Path
 
 import pytest
 
-from cluster import LOCKSTEP, TIMEOUT_S, ROOT, Cluster, running
+from cluster import LOCKSTEP, ROOT, TIMEOUT_S, Cluster, running
 from wildcard import matches
 
 DOCUMENTS = ["README.md", "docs/modelling.md", "docs/procedures.md", "clients/README.md"]

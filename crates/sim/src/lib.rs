@@ -2,16 +2,19 @@
 //!
 //! A seed draws a [`Scenario`]: a cluster, its load and its faults. The [`World`] plays it and
 //! checks everything that the nodes say and store against a serial run of the log. Then it heals
-//! every fault and demands progress. A broken promise is a panic, which [`sweep`] catches and
-//! reports with its seed. `docs/simulation.md` has the whole picture.
+//! every fault and demands progress. Work has [`Costs`] in time, and memory is held to its shares.
+//! A broken promise is a panic, which [`sweep`] catches and reports with its seed.
+//! `docs/simulation.md` has the whole picture.
 
 mod audit;
 mod clients;
 mod connections;
+mod cost;
 mod dice;
 mod driver;
 mod faults;
 mod fencing;
+mod footprint;
 mod gossip;
 mod log_disk;
 mod log_history;
@@ -23,6 +26,7 @@ mod oracle;
 mod procedures;
 mod replaced;
 mod scenario;
+mod service;
 mod settle;
 mod stages;
 mod state_disk;
@@ -32,6 +36,7 @@ mod watch;
 mod workload;
 mod world;
 
+pub use cost::Costs;
 pub use machine::Backup;
 pub use nemesis::Incident;
 pub use scenario::Scenario;

@@ -23,7 +23,7 @@ use crate::{
     MS, Micros, Seen,
     connections::Connections,
     fencing::Holder,
-    machine::{Damage, Input, Machine},
+    machine::{Damage, Machine},
     world::{Event, Local, World},
 };
 
@@ -151,12 +151,12 @@ impl World {
         Envelope { sender, receiver, news: fence.replacements() }
     }
 
-    /// Without a message, the envelope is the greeting on a new connection.
+    /// A message comes with its size. Without one, the envelope is the greeting on a new connection.
     pub(crate) fn deliver(
         &mut self,
         (from, to): (NodeId, NodeId),
         envelope: Envelope,
-        message: Option<Box<Message>>,
+        message: Option<(Box<Message>, u64)>,
     ) {
         let Envelope { sender, receiver, .. } = envelope;
         if self.is_divided((from, sender), to) || self.is_divided((to, receiver), from) {
@@ -179,7 +179,7 @@ impl World {
         &mut self,
         (from, to): (NodeId, NodeId),
         Envelope { sender, news, .. }: Envelope,
-        message: Option<Box<Message>>,
+        message: Option<(Box<Message>, u64)>,
     ) {
         let now = self.now;
         let Machine { process, paused_until, identity, .. } = self.machine_mut(to);
@@ -194,10 +194,10 @@ impl World {
         if identity.fence.ignores(from, sender) {
             self.tally.saw(Seen::ReplacedNodeIgnored);
             self.greet(to, (from, sender));
-        } else if let Some(message) = message {
+        } else if let Some((message, bytes)) = message {
             let is_replaced = sender != self.machine(from).identity.fence.mine();
             self.tally.seen[Seen::ReplacedNodeHeard] += u64::from(is_replaced);
-            self.give(to, Input::Message(from, message));
+            self.give_message(from, to, message, bytes);
         }
     }
 
