@@ -47,7 +47,7 @@ all for lack of service. Without it, 3,000 seeds passed, with 65,700 requests ju
 The checker cannot use a speed, since it must pass on two busy cores. It sends each healthy sequencer 20 writes, one after another, and demands 18
 outcomes within the requests' own 5 s. One more election on a busy machine then costs a request or two, however long it takes.
 
-**The checker found one stall, which is not fixed.** On two cores, 5,557 of 5,560 such requests were served, in 56 faults. The three misses were
+**The checker found one stall.** On two cores, 5,557 of 5,560 such requests were served, in 56 faults. The three misses were
 consecutive and failed the run (`--seed 3 --lanes 3 --partitions 4 --rounds 3`, with the minority faults only):
 
 | Time, s | |
@@ -57,8 +57,8 @@ consecutive and failed the run (`--seed 3 --lanes 3 --partitions 4 --rounds 3`, 
 | 78.9 to 80.2 | `seq-0-2` holds three writes of 64 keys for 400 ms each, and refuses them as over the token's share. It commits small requests all the while |
 
 Such a write is in the *heavy* class. The likely cause is `Limiter::rest_after`: a flow rests in proportion to how long its last large request took, for up to 4 s, and
-that time includes the outage. The dates fit, but two attempts to reproduce it in the simulator failed, so the cause is not proved. If it is right, the time
-for which a sequencer was out of touch should not count towards a rest. Until then, the check `service` can fail just after a fault that cut a sequencer off.
+that time includes the outage. The times fit, but two attempts to reproduce it in the simulator failed, so the cause is not proved. The defect in the rest is real all the same,
+and a unit test shows it. A rest now counts no more of a request's time than 50 ms of queueing, plus four times what its work should take.
 
 ## The crowd
 
@@ -72,6 +72,9 @@ The story has the real run's 1,200 players, 40,000 trades a second, 12 partition
 The first guess was that more contention would collapse sooner. It does not: with 60 players at 4,000 trades a second, one lane and links of 0.1 ms plus 3, nothing queued.
 Presumably nearly all trades then join one bundle, whose host seldom changes. The number of lanes matters more. With 300 players at 15,000 trades a second, one lane
 kept up, with a median of 42 ms, and two and three lanes fell behind, with 76 and 134 ms.
+
+Those figures are from before the simulator's clients went through load shedding. With it, 22% are refused, the median is 155 ms, and the open trades level off
+near 5,000. The story had demanded that they double during the run, and now demands five times as many as on fast links.
 
 A story of half the size had 22% refused, and nearly became the test, but five other seeds gave it 0 to 8%. At full size, eleven seeds of twelve give 18 to 29%.
 The twelfth had a median of 168 ms and refused under 1%, so a change that replays seeds differently has a small chance of failing the story without having fixed

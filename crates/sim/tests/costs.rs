@@ -187,6 +187,7 @@ fn a_crowd_that_trades_among_itself_collapses_once_the_links_are_slow() {
     assert!(near.open.1 < 2 * near.open.0, "{near:?}");
 
     let far = crowd_trades(3 * MS, 3000);
-    assert!(far.open.1 > 2 * far.open.0, "{far:?}");
+    // The queue stops growing only because the connection sheds load.
+    assert!(far.open.1 > 5 * near.open.1, "{far:?}");
     assert!(far.refused_percent >= 15 && far.median_us > 100 * MS, "{far:?}");
 }

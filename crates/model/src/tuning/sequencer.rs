@@ -103,9 +103,12 @@ pub struct AdmissionTuning {
     /// takes at this rate, and at least `min_turn_ms`, which spans two epochs under load.
     pub turn_weight_per_ms: u32,
     pub min_turn_ms: u32,
-    /// The longest pause after a request that was larger than its window. A request that was slow
-    /// for another reason, such as a failover, must not cost its sender minutes.
+    /// The longest pause after a request that was larger than its window.
     pub max_rest: Duration,
+    /// That pause is in proportion to the time that the request took. No more of that time counts
+    /// than this delay, plus what the request's work would take at the rate below.
+    pub max_queue_delay: Duration,
+    pub slowest_weight_per_ms: u32,
 
     /// A window holds what was answered within its *target delay*, which is this many times the
     /// ordering delay. The target must outlast a request's whole way, or work is refused while
@@ -266,6 +269,8 @@ impl AdmissionTuning {
             turn_weight_per_ms: 128,
             min_turn_ms: 16,
             max_rest: base.report_interval * 40,
+            max_queue_delay: base.round_trip * 10,
+            slowest_weight_per_ms: 32,
             target_ordering_delays: 4,
             min_shared_delay: (base.round_trip * 12).min(max_shared_delay),
             max_shared_delay,

@@ -264,22 +264,21 @@ fn assert_turned_away(old: &mut End, peer: &mut End) {
 fn whoever_hears_from_someone_who_met_the_replacement_is_deaf_to_the_old_machine() {
     let (cluster, [first, second, third]) = cluster();
     let mut old = End::new(&cluster, 0, first);
-    let (mut recovery_peer, mut distant) =
-        (End::new(&cluster, 1, second), End::new(&cluster, 2, third));
+    let (mut witness, mut distant) = (End::new(&cluster, 1, second), End::new(&cluster, 2, third));
     old.say(distant.transport.me, note(1, 10));
     turn_until(&mut old, &mut distant, |_, distant| distant.heard.len() == 1);
-    recovery_peer.say(distant.transport.me, note(2, 10));
-    turn_until(&mut recovery_peer, &mut distant, |_, distant| distant.heard.len() == 2);
+    witness.say(distant.transport.me, note(2, 10));
+    turn_until(&mut witness, &mut distant, |_, distant| distant.heard.len() == 2);
 
     let mut out_of_reach = cluster.clone();
     for index in [0, 2] {
         out_of_reach.nodes[index].peer = "127.0.0.1:1".into();
     }
     let mut new = End::replacing(&out_of_reach, 0);
-    new.say(recovery_peer.transport.me, note(3, 10));
-    turn_until(&mut new, &mut recovery_peer, |_, recovery_peer| recovery_peer.heard.len() == 1);
-    recovery_peer.say(distant.transport.me, note(4, 10));
-    turn_until(&mut recovery_peer, &mut distant, |_, distant| distant.heard.len() == 3);
+    new.say(witness.transport.me, note(3, 10));
+    turn_until(&mut new, &mut witness, |_, witness| witness.heard.len() == 1);
+    witness.say(distant.transport.me, note(4, 10));
+    turn_until(&mut witness, &mut distant, |_, distant| distant.heard.len() == 3);
 
     assert_turned_away(&mut old, &mut distant);
     distant.say(new.transport.me, note(5, 10));

@@ -111,6 +111,8 @@ pub struct Account {
     usage: [f32; 2],
     floors: [Option<u32>; 2],
     uncontended_floor: u32,
+    max_queue_delay: Duration,
+    slowest_weight_per_ms: u32,
     /// The bytes sent to the log and not trimmed yet, by the epoch at which they were sent.
     logged: VecDeque<(Epoch, usize)>,
     logged_bytes: usize,
@@ -243,6 +245,8 @@ impl Account {
             usage: [0.0; 2],
             floors: [None; 2],
             uncontended_floor: tuning.uncontended_floor,
+            max_queue_delay: tuning.max_queue_delay,
+            slowest_weight_per_ms: tuning.slowest_weight_per_ms,
             logged: VecDeque::new(),
             logged_bytes: 0,
         }
@@ -320,7 +324,10 @@ impl Account {
     /// is.
     #[inline]
     pub fn rest_after(&mut self, done: u32, took: Duration, now: Time) -> bool {
-        let floor = self.heavy_floor();
+        // The windows keep queues short, so a much longer wait was caused by a fault. The flow did
+        // not use the cluster in that time, and must not be refused for it once the fault is over.
+        let nominal = Duration::from_millis((done / self.slowest_weight_per_ms).into());
+        let (took, floor) = (took.min(self.max_queue_delay + nominal), self.heavy_floor());
         match Class::of(done) {
             Class::Light => false,
             Class::Heavy => self.heavy.rest_after(done, took, floor, now),
@@ -373,5 +380,21 @@ mod tests {
         assert_eq!(tenants.open(BULK).floors, [None, Some(tuning.contended_floor / 2)]);
         assert!(tenants.open(Flow { tenant: Tenant(3), ..GAME }).has_neighbours());
         assert!(tenants.open(GAME).has_neighbours());
+    }
+
+    #[test]
+    fn a_request_that_waited_out_a_fault_does_not_keep_its_flow_resting_afterwards() {
+        let (topology, tuning) = (Topology { partitions: 1, lanes: 1 }, default_tuning().admission);
+        let turns = Turns::new(topology, NodeId::Sequencer(LaneId(0), Zone(0)), &tuning);
+        let mut tenants = Tenants::new(topology, tuning);
+        tenants.open(GAME);
+        tenants.open(BULK);
+        (1..3).for_each(|zone| hear(&mut tenants, zone, BULK, 3000));
+
+        // The request is about twice this sequencer's part of the floor.
+        let (account, now) = (tenants.open(BULK), Time::default());
+        assert!(account.rest_after(350, Duration::from_secs(3), now));
+        assert!(!account.has_room_for(350, &turns, now));
+        assert!(account.has_room_for(350, &turns, now + tuning.max_throttle_wait));
     }
 }
