@@ -57,3 +57,9 @@ the audit allows for the difference, for requests on a stalled connection only.
 - The transport is still not simulated, so its own part (store and announce after every read) rests on its tests.
 - Simulated requests are not checked against the gossiped table, and nothing checks that a confirmed table is recent.
 - The simulator checks that a shed request never runs and that an idle stream sheds nothing, not that shedding saves any time.
+
+## A fix that the review led to
+
+The simulator's audit at first excused the time by which the log's clock outran a sequencer's while a request lay unread. A second reader pointed out that promise 6
+makes no such exception for a slow gateway. The wait now counts one and a half times, which covers the most by which simulated clocks differ, and the excuse is gone.
+A backlogged connection is therefore refused after 9 to 13 s, and not after 16 to 20.

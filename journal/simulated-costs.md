@@ -33,8 +33,10 @@ largest request, would be the next step.
 
 **The first bound on the log was 9/8 of its share, and 4 seeds of 2,000 passed it,** the worst with 179 KB against a share of 55 KB. In each,
 the excess was copy-forwards. They are appended even to a full log, because trimming waits for them, and the previous one stays until the trim.
-The bound now allows two shares of them. That describes the code, but it is not what `memory.rs` budgets for: while a partition is down, a
-sequencer's log and its copy of its ward's can each take about three times their share. **This is not fixed.**
+The first response was to widen the bound to three shares. A second reader rejected that: the shares would then have added up to 88/64 of the budget, so the test had
+found a real breach of promise 8. The log now has a hard limit of one and a half shares, which the test asserts, and a copy-forward goes on only while the rest of it fits.
+That has a price. If a dead partition has more than about a quarter of a share of slices waiting, the logs are not trimmed, and the cluster refuses requests once they are full.
+The limits now add up to 62/64 of a sequencer's budget, which leaves little for copies in passing if all are reached at once. Keeping copy-forwards on disk only would remove both costs.
 
 ## Service
 

@@ -44,7 +44,8 @@ An assertion caught each within 30 seeds.
 
 A harsher sweep did fail. It used divisors from 64 to 4,096 and about eight times the load (`request_gap_us` from 0.5 to
 4 ms), which goes on at a quarter of its rate after the faults end. Of 2,000 seeds, none gave a wrong answer, and six did not
-settle within 30 s. **Neither cause is fixed**, and the ordinary seeds do not draw such a load.
+settle within 30 s. The ordinary seeds do not draw such a load. The first cause below also failed an ordinary seed, and [a fix for it](bugs.md) has
+since been made, but the harsher sweep was not repeated. **The second is not fixed.**
 
 - **A lagging replica with a full inbox may never catch up** (four seeds, all with an inbox under 4 KiB; one was traced).
   A full inbox takes only the row sets of the oldest unfinished epoch, so the replica advances by one epoch in each round

@@ -33,8 +33,8 @@ pub struct Memory {
     /// All that callers make a replica's API hold. Replicas only answer questions about themselves.
     pub replica_api_bytes: usize,
 
-    /// The untrimmed log of a sequencer's lane. Slices cut from other lanes' logs may take as much,
-    /// and so may a deputy's copy of its ward's log.
+    /// The size at which a sequencer's lane takes no more requests. Slices cut from other lanes'
+    /// logs may take as much. See also [`Memory::max_log_bytes`].
     pub log_bytes: usize,
     /// Requests that a sequencer has accepted and not answered.
     pub pending_bytes: usize,
@@ -72,6 +72,13 @@ impl Memory {
             sequencer_api_bytes: 23 * part,
             peer_bytes: 3 * part,
         }
+    }
+
+    /// The size that a lane's log never passes, and so neither does its deputy's copy. The room
+    /// beyond `log_bytes` is for copy-forwards, without which a full log could not be trimmed while
+    /// a partition is down.
+    pub fn max_log_bytes(&self) -> usize {
+        self.log_bytes / 2 * 3
     }
 
     /// The smallest budget that holds a cache of this size beside the other shares of `self`.

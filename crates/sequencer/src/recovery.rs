@@ -141,8 +141,8 @@ fn check_epochs(
     let fed = evidence.replicas.iter().map(|(&node, &epoch)| (epoch, node));
     let heard = evidence.sequencers.iter().map(|(&node, said)| (said.committed.epoch, node));
     let released = newest.map(|(node, record)| (record.truncation_point, node));
-    let (epoch, recovery_peer) = fed.chain(heard).chain(released).max()?;
-    let fact = format!("{recovery_peer} knows that epoch {epoch} was committed");
+    let (epoch, source) = fed.chain(heard).chain(released).max()?;
+    let fact = format!("{source} knows that epoch {epoch} was committed");
     epoch_log.check_records(fact, evidence, |record| record.epoch >= epoch).filter(|_| epoch.0 > 0)
 }
 
@@ -161,21 +161,18 @@ fn check_lane(
 
     // A cut was committed in its lane, whether or not the epoch that holds it was.
     let committed = evidence.sequencers.iter().map(|(&node, said)| (node, &said.committed));
-    if let Some((recovery_peer, record)) =
-        committed.chain(newest).max_by_key(|(_, record)| record.epoch)
-    {
+    if let Some((source, record)) = committed.chain(newest).max_by_key(|(_, record)| record.epoch) {
         let (cut, epoch) = (record.cuts[lane.index()], record.epoch);
         let (term, index) = (cut.entry.term, cut.entry.index);
-        let fact = format!(
-            "epoch {epoch}, which {recovery_peer} has, covers entry {index} of lane {lane}"
-        );
+        let fact =
+            format!("epoch {epoch}, which {source} has, covers entry {index} of lane {lane}");
         proofs.extend(members.check(fact, |_, log| log.last >= (term, index)));
 
         // A leader may commit an entry before its own disk has it, but never before its own vote.
         let leader = NodeId::Sequencer(lane, cut.leader);
         if members.intact().any(|(node, log)| node == leader && log.term < term) {
             let reason = format!(
-                "epoch {epoch}, which {recovery_peer} has, says that it led lane {lane} in term {term}, \
+                "epoch {epoch}, which {source} has, says that it led lane {lane} in term {term}, \
                  and its disk has not reached that term"
             );
             proofs.push(Proof { suspects: vec![leader], reason });
@@ -184,17 +181,15 @@ fn check_lane(
 
     // A lane trims its log, and starts a new generation, only when a committed epoch tells it to.
     let trimmed = members.answered().map(|(node, log)| (log.trimmed.1, node)).max();
-    if let Some((index, recovery_peer)) = trimmed.filter(|&(index, _)| index > 0) {
-        let fact =
-            format!("{recovery_peer} knows that an epoch covered entry {index} of lane {lane}");
+    if let Some((index, source)) = trimmed.filter(|&(index, _)| index > 0) {
+        let fact = format!("{source} knows that an epoch covered entry {index} of lane {lane}");
         let covers = |record: &EpochRecord| record.cuts[lane.index()].entry.index >= index;
         proofs.extend(epoch_log.check_records(fact, evidence, covers));
     }
     let fenced = members.answered().map(|(node, log)| (generation_of(log.term), node)).max();
-    if let Some((generation, recovery_peer)) = fenced.filter(|&(generation, _)| generation > 0) {
-        let fact = format!(
-            "{recovery_peer} knows that an epoch began generation {generation} of lane {lane}"
-        );
+    if let Some((generation, source)) = fenced.filter(|&(generation, _)| generation > 0) {
+        let fact =
+            format!("{source} knows that an epoch began generation {generation} of lane {lane}");
         let grants = |record: &EpochRecord| record.generations[lane.index()] >= generation;
         proofs.extend(epoch_log.check_records(fact, evidence, grants));
     }
@@ -271,13 +266,13 @@ impl Members {
             reason: format!("its machine remembers more of {group} than its disk holds"),
         });
         let trimmed = self.answered().map(|(node, log)| (log.trimmed, node)).max();
-        let trimmed = trimmed.and_then(|(entry, recovery_peer)| {
-            let fact = format!("{recovery_peer} knows that entry {} was committed", entry.1);
+        let trimmed = trimmed.and_then(|(entry, source)| {
+            let fact = format!("{source} knows that entry {} was committed", entry.1);
             self.check(fact, |_, log| log.last >= entry)
         });
         let led = self.answered().map(|(node, log)| (log.last.0, node)).max();
-        let led = led.and_then(|(term, recovery_peer)| {
-            let fact = format!("{recovery_peer} knows that a leader was elected in term {term}");
+        let led = led.and_then(|(term, source)| {
+            let fact = format!("{source} knows that a leader was elected in term {term}");
             self.check(fact, |_, log| log.term >= term)
         });
         noted.chain(trimmed).chain(led).collect()

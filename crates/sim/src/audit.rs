@@ -81,12 +81,6 @@ impl Audit {
         submission_id
     }
 
-    /// Treats a submission as if it had been made this much later in the log's time.
-    pub fn postdate(&mut self, submission_id: SubmissionId, by: Duration) {
-        let sent = &mut self.submissions[submission_id.0 as usize];
-        sent.time = sent.time + by;
-    }
-
     fn txn(&self, submission_id: SubmissionId) -> &Txn {
         &self.submissions[submission_id.0 as usize].txn
     }

@@ -17,7 +17,7 @@ use std::{
 };
 
 use lockstep_model::{
-    LogTime, NodeId, Tenant, Time,
+    NodeId, Tenant, Time,
     clock::LastEmpty,
     tuning::{IntakeTuning, Tuning},
 };
@@ -44,8 +44,7 @@ struct Connection {
     next_look: Time,
     /// Set while nothing is read.
     unread_until: Option<Micros>,
-    /// Each with the process's time and the log's, at its arrival.
-    unread: VecDeque<(Request, Time, LogTime)>,
+    unread: VecDeque<Request>,
     streams: BTreeMap<Tenant, Stream>,
 }
 
@@ -104,7 +103,7 @@ impl World {
         };
         let connection = self.connections.at(key, time);
         match connection.unread_until {
-            Some(_) => connection.unread.push_back((request, time, self.log_history.head().time)),
+            Some(_) => connection.unread.push_back(request),
             None => self.read(key, time, request),
         }
     }
@@ -119,13 +118,7 @@ impl World {
                 continue;
             }
             connection.next_look = connection.next_look.max(time);
-            for (request, arrived, log_arrived) in std::mem::take(&mut connection.unread) {
-                // Promise 6 assumes that the log's time does not outrun real time. Here clocks
-                // differ by up to half, so the promise is held to the wait as this sequencer could
-                // measure it.
-                let log_waited_ms = self.log_history.head().time.millis - log_arrived.millis;
-                let unseen = Duration::from_millis(log_waited_ms).saturating_sub(time - arrived);
-                self.audit.postdate(request.submission_id, unseen);
+            for request in std::mem::take(&mut connection.unread) {
                 self.tally.saw(Seen::RequestLayUnread);
                 self.read(key, time, request);
             }
@@ -146,7 +139,7 @@ impl World {
         self.connections.in_flight.retain(|_, ((via, _), _)| *via != node);
         for number in 0..CONNECTIONS {
             let Some(connection) = self.connections.open.remove(&(node, number)) else { continue };
-            for (request, ..) in connection.unread {
+            for request in connection.unread {
                 self.answered(request.submission_id, Answer::Unknown);
             }
         }

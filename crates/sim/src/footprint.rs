@@ -53,11 +53,7 @@ impl World {
             part("unread messages", process.unread_bytes, memory.peer_bytes),
         ];
         if let Some(status) = self.sequencer_status(node) {
-            // A leader appends an eighth beyond the share, for an administrator's requests.
-            let batch_bytes = memory.log_bytes / 8 * 9;
-            // A copy-forward is appended even to a full log, since trimming waits for it. It holds
-            // up to a share of slices, and the one before it stays until the trim.
-            let log_bytes = batch_bytes + 2 * memory.log_bytes;
+            let log_bytes = memory.max_log_bytes();
             parts.push(part("log", status.log_bytes, log_bytes));
             parts.push(part("its ward's log", status.ward_log_bytes, log_bytes));
         }

@@ -241,6 +241,7 @@ func TestServiceIsDemandedOfEveryHealthySequencer(t *testing.T) {
 		{"all are served", 0, nil, false},
 		{"an election costs two", 2, func(a *Attempt) { a.Answer = failed(Refused, "no_leader") }, false},
 		{"three are refused", 3, func(a *Attempt) { a.Answer = failed(Refused, "no_leader") }, true},
+		{"three abort", 3, func(a *Attempt) { a.Answer.Status = Aborted }, true},
 		{"three are only saved", 3, func(a *Attempt) { a.Answer.Status = Saved }, true},
 		{"three commit after their timeout", 3, func(a *Attempt) { a.AnsweredNs += int64(time.Second) }, true},
 		{"one is never sent", 1, func(a *Attempt) { a.Node = "seq-0-0" }, true},

@@ -136,7 +136,7 @@ func service(r *record, v *Verdict) {
 				}
 				sent++
 				timeout := time.Duration(attempt.Request.TimeoutMs) * time.Millisecond
-				if attempt.Answer.Status.IsOutcome() && time.Duration(attempt.AnsweredNs-attempt.SentNs) <= timeout {
+				if attempt.Answer.Status == Committed && time.Duration(attempt.AnsweredNs-attempt.SentNs) <= timeout {
 					served++
 				} else {
 					missed = attempt

@@ -45,9 +45,10 @@ pub(super) fn check(Tuning { intake, .. }: &Tuning, base: &Base) -> Result<(), I
         intake.shed_limit_lasts > base.round_trip,
         "a limit on a stream would lapse before any of its requests can have been answered",
     )?;
-    // A request passes a listener, a connection and a stream, and each adds up to two looks.
+    // A request passes a listener, a connection and a stream, and each adds up to two looks. The
+    // wait then counts one and a half times.
     require(
-        !intake.look_interval.is_zero() && 6 * intake.look_interval <= base.copy_lifetime / 2,
+        !intake.look_interval.is_zero() && 9 * intake.look_interval <= base.copy_lifetime / 2,
         "a request that has not waited at all would have lost most of its lifetime",
     )
 }

@@ -137,7 +137,7 @@ impl Dispatcher {
             self.fed(partition).slice_buffer.push(slice);
         }
         for (writer, copy_forward) in copy_forwards {
-            self.fed(copy_forward.partition).slice_buffer.unstash(writer, copy_forward, context);
+            self.fed(copy_forward.partition).slice_buffer.take_in(writer, copy_forward, context);
         }
     }
 
@@ -293,7 +293,11 @@ impl Dispatcher {
             self.pass = laggard
                 .map(|(&partition, fed)| fed.slice_buffer.start_pass(partition, assembled, term));
         }
-        if let Some(copy_forward) = self.pass.as_mut().and_then(|pass| pass.next_entry(context)) {
+        // A pass frees nothing until it is complete, so it goes on only while the rest of it fits.
+        // Otherwise the log stays untrimmed, and requests are refused, until the partition is back.
+        let room = context.settings.memory.max_log_bytes().saturating_sub(lane.group.log().bytes());
+        let pass = self.pass.as_mut().filter(|pass| pass.bytes_left() <= room);
+        if let Some(copy_forward) = pass.and_then(|pass| pass.next_entry(context)) {
             context.counters.count(Event::CopiedForward);
             lane.append(&LaneEntry::CopyForward(copy_forward), context);
         }

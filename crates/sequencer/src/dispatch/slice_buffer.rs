@@ -25,7 +25,7 @@ pub struct SliceBuffer {
     copied_forward: Epoch,
     /// The entries so far of each pass that was seen from its first, by the lane that writes it.
     /// A lane and its deputy may both be writing one.
-    unstashing: BTreeMap<LaneId, CopyForward>,
+    incoming: BTreeMap<LaneId, CopyForward>,
 }
 
 /// A copy-forward that is being written.
@@ -36,6 +36,7 @@ pub struct Pass {
     after: Epoch,
     /// What is left to write, until the last entry has been.
     slices: Option<VecDeque<Slice>>,
+    bytes_left: usize,
     written_at: Option<Time>,
 }
 
@@ -74,7 +75,7 @@ impl SliceBuffer {
         self.base = self.base.max(through);
         while self.slices.pop_front_if(|slice| slice.epoch <= through).is_some() {}
         // A deputy abandons its pass when the ward returns.
-        self.unstashing.retain(|_, pass| pass.through >= through);
+        self.incoming.retain(|_, pass| pass.through >= through);
     }
 
     pub fn start_pass(&self, partition: PartitionId, through: Epoch, term: u64) -> Pass {
@@ -84,21 +85,22 @@ impl SliceBuffer {
             through,
             after: self.base,
             slices: Some(self.slices.clone()),
+            bytes_left: self.slices.iter().map(Slice::bytes).sum(),
             written_at: None,
         }
     }
 
     /// Takes in an assembled entry of a copy-forward. The last one fills in what a restart has
     /// lost.
-    pub fn unstash(&mut self, writer: LaneId, entry: CopyForward, context: &mut Context) {
+    pub fn take_in(&mut self, writer: LaneId, entry: CopyForward, context: &mut Context) {
         let is_last = entry.last;
         if entry.first {
-            self.unstashing.insert(writer, entry);
-        } else if let Some(pass) = self.unstashing.get_mut(&writer) {
+            self.incoming.insert(writer, entry);
+        } else if let Some(pass) = self.incoming.get_mut(&writer) {
             assert_eq!((pass.after, pass.through), (entry.after, entry.through), "two passes mix");
             pass.slices.extend(entry.slices);
         }
-        let Some(copy_forward) = is_last.then(|| self.unstashing.remove(&writer)).flatten() else {
+        let Some(copy_forward) = is_last.then(|| self.incoming.remove(&writer)).flatten() else {
             return;
         };
         self.copied_forward = self.copied_forward.max(copy_forward.through);
@@ -118,6 +120,10 @@ impl SliceBuffer {
 }
 
 impl Pass {
+    pub fn bytes_left(&self) -> usize {
+        self.bytes_left
+    }
+
     pub fn next_entry(&mut self, context: &mut Context) -> Option<CopyForward> {
         let left = self.slices.as_mut()?;
         let entry_bytes = context.tuning.sequencer.dispatch.copy_forward_entry_bytes;
@@ -130,6 +136,7 @@ impl Pass {
             bytes += slice.bytes();
             slices.push(slice);
         }
+        self.bytes_left -= bytes;
         let first = self.written_at.replace(context.now).is_none();
         let last = self.slices.take_if(|left| left.is_empty()).is_some();
         context.wake_by(context.now + interval);

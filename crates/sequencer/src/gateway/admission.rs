@@ -474,7 +474,7 @@ impl ThrottleReason {
     pub fn max_wait(self, tuning: &AdmissionTuning) -> Duration {
         match self {
             ThrottleReason::NoLeader => tuning.max_leader_wait,
-            // A caller who sends huge requests one at a time is slowed down, and never refused.
+            // A caller who sends huge requests one at a time is not refused for its own rest.
             ThrottleReason::Share(Class::Huge) => tuning.max_rest + tuning.max_throttle_wait,
             _ => tuning.max_throttle_wait,
         }

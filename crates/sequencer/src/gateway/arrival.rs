@@ -62,7 +62,8 @@ impl ArrivalClock {
     /// may be too old to run. `head` is the time of the newest epoch known, however old.
     #[inline]
     pub fn deadline(&mut self, waited: Duration, head: LogTime, now: Time) -> Option<LogTime> {
-        let life_left = self.copy_lifetime.saturating_sub(waited);
+        // The wait was timed here, and records expire by the epoch leader's clock, which may be faster.
+        let life_left = self.copy_lifetime.saturating_sub(waited + waited / 2);
         let deadline = self.earliest(head, now) + life_left;
         (!life_left.is_zero() && deadline >= head).then_some(deadline)
     }

@@ -27,7 +27,8 @@ use crate::context::Context;
 const LEVELS_PER_RAISE: u8 = 3;
 
 impl Gateway {
-    /// Takes note of an epoch. The requests in the batches that it covers are now saved.
+    /// Takes note of an epoch. The requests in the batches that it covers are now ordered, and
+    /// those that cannot need another run are saved.
     pub fn hear_epoch(
         &mut self,
         epoch: Epoch,

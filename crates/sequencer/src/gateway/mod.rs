@@ -31,11 +31,14 @@
 //! - When a run has changed nothing and shown that another is pointless: the id belongs to another
 //!   request (`IdReused`), or the keys have changed under it too often (`Stale`).
 //!
+//! Some requests are refused before they get here: by the frontend, for a bad token, a malformed
+//! request or a lack of memory, and by their connection's [`LoadShedder`].
+//!
 //! # Invariants
 //!
 //! - A request is refused only while it has no *live* copy, that is, none that has run or may yet
 //!   run. A request with a live copy waits until its timeout, and is then told `Saved` if that is
-//!   known and `Unknown` if not.
+//!   known and `Unknown` if not. `IdReused` is the exception, since no copy can then take effect.
 //! - A request is answered exactly once, at the latest when its timeout has passed.
 //! - When no request is pending, every window is empty.
 
