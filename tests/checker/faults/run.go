@@ -171,7 +171,7 @@ func (r *run) observe(node *Node, status cluster.Status) {
 // reportCounters shows whether the rare paths were reached, as far as the nodes tell.
 func (r *run) reportCounters() {
 	var parts []string
-	for _, name := range []string{"elected", "log_trimmed", "log_reset", "transfer_finished", "evicted", "stale_run", "throttled", "copied forward"} {
+	for _, name := range []string{"elected", "log_trimmed", "log_reset", "transfer_finished", "evicted", "stale_run", "throttled", "copied_forward"} {
 		var sum uint64
 		for _, count := range r.counters[name] {
 			sum += count
