@@ -29,7 +29,8 @@ A rename in Rust can change behaviour without an error, because a new name may s
 each move or rename was compared by it. The rename did change the digest, and the first guess was shadowing. The cause was harmless: the digest hashed each answer's debug
 text, in which two variants had new names. With those two spelled as before, the digest was the same.
 
-The script also renamed a few things that it should not have, such as a flag of the benchmark and, in one document, the header `Sec-Fetch-Site`. Reading its word diff found them.
+The script also renamed a few things that it should not have, such as a flag of the benchmark and, in one document, the header `Sec-Fetch-Site`. It took strings for prose, and so put a space
+in a file's name and in a counter's. No test noticed the file, because the script had changed the tests alike. Reading the diff and the output found these.
 
 ## Layout
 

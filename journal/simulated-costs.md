@@ -35,7 +35,8 @@ largest request, would be the next step.
 the excess was copy-forwards. They are appended even to a full log, because trimming waits for them, and the previous one stays until the trim.
 The first response was to widen the bound to three shares. A second reader rejected that: the shares would then have added up to 88/64 of the budget, so the test had
 found a real breach of promise 8. The log now has a hard limit of one and a half shares, which the test asserts, and a copy-forward goes on only while the rest of it fits.
-That has a price. If a dead partition has more than about a quarter of a share of slices waiting, the logs are not trimmed, and the cluster refuses requests once they are full.
+A longer sweep then failed seeds 5043 and 5722 on the deputy's copy, which had no bound of its own and was trimmed only when its sequencer heard of the truncation point. It now has the same limit.
+The limit has a price. If a dead partition has more than about a quarter of a share of slices waiting, the logs are not trimmed, and the cluster refuses requests once they are full.
 The limits now add up to 62/64 of a sequencer's budget, which leaves little for copies in passing if all are reached at once. Keeping copy-forwards on disk only would remove both costs.
 
 ## Service

@@ -33,7 +33,7 @@ pub enum MembershipError {
     Fault(#[from] Fault),
 }
 
-const FILE: &str = "membership record";
+const FILE: &str = "membership";
 
 pub type Replacement = fencing::Replacement<NodeEntry>;
 

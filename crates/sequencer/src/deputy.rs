@@ -105,7 +105,12 @@ impl Deputy {
         context: &mut Context,
     ) {
         let trimmed = chain.oldest().cuts[self.ward.index()].entry.index;
-        while let Some(old) = self.copy.first_entry().filter(|entry| entry.key().0 <= trimmed) {
+        // This sequencer may hear of the truncation point late. The ward's own log is bounded, so
+        // whatever does not fit in as much memory has been trimmed there already.
+        let max_bytes = context.settings.memory.max_log_bytes();
+        while let Some(old) = self.copy.first_entry()
+            && (old.key().0 <= trimmed || self.copy_bytes > max_bytes)
+        {
             self.copy_bytes -= old.remove().bytes();
         }
 

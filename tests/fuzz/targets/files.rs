@@ -22,7 +22,7 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
         assert_eq!(ClusterFile::load(&path).unwrap(), file);
     }
 
-    for name in ["identity", "membership record"] {
+    for name in ["identity", "membership"] {
         match str::from_utf8(bytes) {
             Ok(text) if !text.contains("checksum") => sealed::write(&folder.join(name), text),
             _ => fs::write(folder.join(name), bytes),

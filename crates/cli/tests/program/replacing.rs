@@ -60,7 +60,7 @@ fn replace_the_first_that(is_wanted: impl Fn(&Value) -> bool) {
         // This one slept through it all, and has only the old cluster file.
         let sleeper = site.spawn("node --dir shop --name rep-1-2");
         eventually(|| {
-            fs::read_to_string(site.path("shop/rep-1-2/membership record"))
+            fs::read_to_string(site.path("shop/rep-1-2/membership"))
                 .is_ok_and(|it| it.contains(&name))
         });
 
