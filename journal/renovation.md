@@ -43,7 +43,8 @@ The top level now has ten folders. All tests that are not Rust's own are under `
 
 ## The edit loop
 
-`make quick` builds only the pure crates and the simulator, with little optimisation, and runs their test programs side by side.
+`make quick` builds only the pure crates and the simulator, with little optimisation, and runs their test programs side by side. With all of the
+simulator's tests it took 27 s, so it leaves the three longest stories to `make test`, and plays 100 seeds in place of 400.
 
 The recorded profile is still used by `make build`, because that program is the one that is measured and shipped. The compiler could report each function that no longer
 matches the profile, but it cannot tell a renamed function from one that the recording never ran. So `tools/pgo/check` compares checksums of the sources and of `Cargo.lock` instead.
