@@ -39,6 +39,10 @@ A longer sweep then failed seeds 5043 and 5722 on the deputy's copy, which had n
 The limit has a price. If a dead partition has more than about a quarter of a share of slices waiting, the logs are not trimmed, and the cluster refuses requests once they are full.
 The limits now add up to 62/64 of a sequencer's budget, which leaves little for copies in passing if all are reached at once. Keeping copy-forwards on disk only would remove both costs.
 
+**Two seeds of 10,000 still fail a memory bound** (5680 and 6474, on commit `4b02f3f`). A replica's sent log passes its share by 103 and 106 KB, where the check allows 98 KB. That limit acts
+through health reports, so requests that were admitted before the report arrives still add to the log. The check's allowance is a guess of eight large requests, and the system has no
+matching bound. Neither has been changed, so `make sim` fails on those seeds.
+
 ## Service
 
 The simulator's thresholds were written down from the design before the first run, and have not been changed: after a takeover, every request

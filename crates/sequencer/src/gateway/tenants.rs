@@ -109,6 +109,8 @@ pub struct Account {
     pub has_credit_out: bool,
     /// The weight admitted lately, and the floor if the flow is contended: light first, then heavy.
     usage: [f32; 2],
+    /// How long ago the light flow last had a request here.
+    light_idle: Duration,
     floors: [Option<u32>; 2],
     uncontended_floor: u32,
     max_queue_delay: Duration,
@@ -135,7 +137,11 @@ impl Tenants {
                 2.0;
             self.divide_floors();
         }
-        self.account(flow.tenant)
+        let account = self.account(flow.tenant);
+        if !flow.heavy {
+            account.light_idle = Duration::ZERO;
+        }
+        account
     }
 
     /// For a tenant that has been opened, or has a request in flight.
@@ -185,6 +191,12 @@ impl Tenants {
             account.light.iter_mut().chain([&mut account.heavy]).for_each(|it| it.fade(kept));
             account.usage =
                 account.usage.map(|usage| if usage < 1.0 { 0.0 } else { usage * usage_kept });
+            // A large usage takes many times as long to fade away, and bulk work would be held back
+            // all that time for the sake of traffic that has stopped.
+            account.light_idle += elapsed;
+            if account.light_idle > self.tuning.traffic_memory {
+                account.usage[0] = 0.0;
+            }
             while let Some((_, bytes)) =
                 account.logged.pop_front_if(|(sent, _)| *sent < truncation_point)
             {
@@ -243,6 +255,7 @@ impl Account {
             huge: Limiter::new(tuning),
             has_credit_out: false,
             usage: [0.0; 2],
+            light_idle: Duration::ZERO,
             floors: [None; 2],
             uncontended_floor: tuning.uncontended_floor,
             max_queue_delay: tuning.max_queue_delay,
@@ -396,5 +409,24 @@ mod tests {
         assert!(account.rest_after(350, Duration::from_secs(3), now));
         assert!(!account.has_room_for(350, &turns, now));
         assert!(account.has_room_for(350, &turns, now + tuning.max_throttle_wait));
+    }
+
+    #[test]
+    fn a_busy_flow_that_stops_is_soon_forgotten_and_one_that_goes_on_is_not() {
+        let tuning = default_tuning().admission;
+        let mut tenants = Tenants::new(Topology { partitions: 1, lanes: 1 }, tuning);
+        (0..100_000).for_each(|_| tenants.open(GAME).enter(&[], 1));
+        let step = tuning.traffic_memory / 10;
+        let mut is_remembered_after = |steps, goes_on| {
+            for _ in 0..steps {
+                if goes_on {
+                    tenants.open(GAME);
+                }
+                tenants.fade(step, step, Epoch(0), Time::default());
+            }
+            tenants.flows().any(|(flow, _)| flow == GAME)
+        };
+        assert!(is_remembered_after(20, true));
+        assert!(!is_remembered_after(11, false));
     }
 }
