@@ -5,7 +5,7 @@ export PATH := $(PATH):$(HOME)/.cargo/bin
 SELECT := --release --workspace --locked
 PYTHON := target/python/bin/python -m
 
-.PHONY: build quick checker test test-clients chaos hostile fuzz demo compare sim planted
+.PHONY: build quick checker test test-clients chaos hostile fuzz demo compare sim model-check planted
 
 build:
 	@tools/setup.sh
@@ -42,7 +42,7 @@ test-clients: build
 	$(PYTHON) ruff format --check && $(PYTHON) ruff check && $(PYTHON) mypy
 	$(PYTHON) pytest
 
-chaos: build checker
+chaos: build checker model-check
 	bin/checker run --seed 2 --lanes 2 --partitions 3 --rounds 2
 	bin/checker run --seed 3 --lanes 3 --partitions 4 --rounds 2
 	bin/checker run --seed 4 --lanes 1 --partitions 4 --rounds 2
@@ -74,6 +74,11 @@ SEEDS ?= 0..10000
 sim:
 	@tools/setup.sh
 	cargo run --release --locked -p lockstep-sim -- --seeds $(SEEDS)
+
+# The searches of millions of states, which `make test` leaves out. The group of five is among them.
+model-check:
+	@tools/setup.sh
+	cargo test --release --locked -p lockstep-consensus --lib -- --ignored --nocapture --test-threads 2
 
 planted:
 	@tools/setup.sh

@@ -60,6 +60,31 @@ started first and left to finish once `recover` has run.
 - *With the setting, the flag alone may let a member vote.* Two founders could then restart and go on before the third had set
   its flag, and that third would look as if it had lost its disk. So the log must also hold an entry.
 
+## The second hole: a name returns to its former machine
+
+A second review moved a sequencer's name to a spare and back, as the first machine's error message advises. The first machine's log still said
+`intact`, and `disks_never_restored` made it a voter. Of 21 acknowledged payments, a read found one. No disk had been restored, so the
+operator's word was true.
+
+The flag described a *disk*, but Raft's promises belong to a *name*. Both holes came from that. The rule is now one sentence, in
+`consensus/src/trust.rs`: a log is trusted only if it has seen everything that its name has done, on any machine. The flag became the incarnation for which the log is
+intact, so a claim supersedes every log that the name has left anywhere, without writing to any of them. One pure function applies the guard, the
+setting and both flags, and the model check calls that function.
+
+| Option | Why not, or why |
+|---|---|
+| `replace` empties the folder | destroys what may be the last copy, and a crash between that and the claim needs an argument of its own |
+| `replace` clears the flag | two writes that must be atomic, and it misses a `data` folder that is moved by hand |
+| `--accept-data-loss` keeps the mark, for an old disk that turns up | the same flag skips the wait, so an operator would vouch without knowing it |
+| keep the mark if the machine in between never became a voter | that machine is dead when the question arises, and it acknowledges entries before it is a voter |
+| **the mark names its incarnation, and `--adopt-log` is a separate word** | needs no write at a claim, and each override answers one question |
+
+We expected only the setting to be affected. With incarnations taken out, the model check finds the same loss through `recover` and through `--trust-disk`, each in
+11 or 12 steps, and also with no override at all when another member has an old disk. All three had passed review.
+
+One case remains that no node can see: a node runs on an empty folder for a while, without `replace`, and its own folder then comes back after a reboot. That is an old
+copy although nobody copied it, so the documents and `recover`'s question now name it.
+
 ## What was run, and what is not done
 
 The simulator's new incident, `hasty_replacement`, plays the three steps in any group, and brings the old disk back later. With the old

@@ -32,12 +32,16 @@ counterexample. Every search allows one proposal and one election, unless the ro
 | 3, an old and an empty disk (narrow) | 56,513 | the `intact` flag | an entry is lost |
 | 3, an old disk and a crash (narrow) | 52,659 | the second round | an entry is lost |
 | 5, an old disk and a silent peer (narrow) | 3,757,166 | the fence | an entry is lost |
+| 3, two replacements, and the setting, `recover` or `--trust-disk` (narrow) | 100,440 to 200,880 | incarnations | an entry is lost |
+| 3, two replacements, the setting and `--adopt-log` (narrow) | 200,900 | the truth of the operator's word | an entry is lost |
+| 3, two replacements and an old disk (narrow) | 974,052 | incarnations | an entry is lost |
+| 3, two replacements, a crash and every override, without and with the setting (narrow) | 11,825,526 and 4,338,034 | | |
 | 3, an old disk and a crash | 6,230,881 | | |
 | 3, an old and an empty disk | 6,312,223 | | |
 | 3, an old disk, two elections | 14,238,635 | | |
 
-A narrow search leaves out some kinds of step, which its `Budget` names. The first five rows take
-under 2 s together. The last four are ignored tests, and took 131 s together on a busy machine.
+A narrow search leaves out some kinds of step, which its `Budget` names. Searches of under a million states
+are ordinary tests, and `make model-check` runs the others, in about three minutes on a busy machine.
 
 The four bugs that `tools/planted-bugs` plants in `recovery.rs` each fail the model check too.
 
@@ -54,8 +58,7 @@ states, mostly because elections interleave with two members' recovery rounds. H
 
 - The model rewrites Raft and the few lines that apply a bound to it. A mistake in `group/rejoin.rs`
   is left to the golden scripts and the simulator.
-- The epoch log's fence of a lane, the founding of a group, snapshots and an operator's overrides are
-  not modelled.
+- The epoch log's fence of a lane, the founding of a group and snapshots are not modelled.
 - The group of five has been searched with one old disk, though it should survive two.
 - The assertions cover what a member stores and sends. That a leader counts its own write only after
   the sync is checked by the simulator alone.

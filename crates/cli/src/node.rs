@@ -33,7 +33,8 @@ pub struct Args {
     /// Let a sequencer vote without first checking its disk against its peers
     ///
     /// The last resort when a majority has lost its disks. Try `lockstep recover` first. If this disk
-    /// is old or empty, acknowledged writes can be lost, so this needs --accept-data-loss.
+    /// is old or empty, acknowledged writes can be lost, so this needs --accept-data-loss. It does
+    /// not apply to a log from before the node was last replaced: see `lockstep replace --adopt-log`.
     #[arg(long)]
     trust_disk: bool,
     /// Accept that --trust-disk can lose acknowledged writes
@@ -95,7 +96,7 @@ impl Home {
             None if self.insecure => Protection::Insecure,
             None => Protection::Loopback,
         };
-        NodeOptions { name, folder: self.dir.join(name.to_string()), trust_disk: false, protection }
+        NodeOptions::new(name, self.dir.join(name.to_string()), protection)
     }
 
     pub fn serve(&self, file: &ClusterFile, options: &NodeOptions) -> anyhow::Result<Exit> {

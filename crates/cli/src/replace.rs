@@ -8,7 +8,7 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use lockstep_client::{Client, NodeReport, api::NodeStatus};
 use lockstep_model::{NodeId, Topology, Zone};
-use lockstep_node::{NodeError, claim_name, claimed_address};
+use lockstep_node::{NodeError, NodeOptions, claim_name, claimed_address};
 use lockstep_platform::{ClusterFile, NodeEntry};
 
 use crate::{exit::Exit, node::Home, output::note};
@@ -23,7 +23,8 @@ const POLL_INTERVAL: Duration = Duration::from_millis(500);
 Run it on the new machine, with the cluster running. The node catches up from its peers before it
 serves or votes. Every node and client learns the new address, so no cluster file needs editing, and
 if the old machine comes back, its node stops. To restart the new one, use the same command or
-`lockstep node`.
+`lockstep node`. The folder need not be empty, but a log that it holds from an earlier time is not
+trusted until it has caught up.
 
 While the old machine could hold the only copy of an acknowledged write, the command says so and
 waits. Start the node's peers, or after a power cut run `lockstep recover`, and it goes on by itself.
@@ -45,13 +46,20 @@ pub struct Args {
     /// Do not wait for the node's peers. Acknowledged writes that only the old machine has are lost
     #[arg(long)]
     accept_data_loss: bool,
+    /// Keep trusting the logs that a sequencer's former machine left in the folder
+    ///
+    /// For when an old disk turns up, and its replacement is still waiting to catch up. If any
+    /// replacement has ever caught up or begun to, acknowledged writes can be lost.
+    #[arg(long, requires = "accept_data_loss")]
+    adopt_log: bool,
     #[command(flatten)]
     home: Home,
 }
 
-pub fn run(Args { name, host, port, accept_data_loss, home }: Args) -> anyhow::Result<Exit> {
+pub fn run(args: Args) -> anyhow::Result<Exit> {
+    let Args { name, host, port, accept_data_loss, adopt_log, home } = args;
     let file = home.cluster_file()?;
-    let options = home.options(name);
+    let options = NodeOptions { adopt_log, ..home.options(name) };
     let listed = file.node(name).ok_or(NodeError::UnknownNode(name))?;
     let port = u32::from(port.unwrap_or(listed.api_port()));
     let node =

@@ -17,7 +17,7 @@
 use std::{collections::VecDeque, time::Duration};
 
 use lockstep_model::{
-    Event, NodeId, Time,
+    Event, Incarnation, NodeId, Time,
     message::{Consensus, RaftKind},
     store::{LogId, LogWrite, StoredLog, Vote},
     tuning::ConsensusTuning,
@@ -88,11 +88,11 @@ impl DurableRaft {
         self.write(write, env);
     }
 
-    /// Records whether the log is [intact](Vote::intact).
-    pub fn set_intact(&mut self, intact: bool, env: &mut impl Environment) {
+    /// Records for whom the log is [intact](Vote::intact_for).
+    pub fn mark(&mut self, intact_for: Option<Incarnation>, env: &mut impl Environment) {
         let vote = &mut self.node.mut_store().vote;
-        if vote.intact != intact {
-            vote.intact = intact;
+        if vote.intact_for != intact_for {
+            vote.intact_for = intact_for;
             let vote = Some(*vote);
             self.write(LogWrite { vote, ..self.empty_write() }, env);
         }

@@ -11,6 +11,8 @@ use lockstep_model::{
     tuning::ConsensusTuning,
 };
 
+use crate::Provenance;
+
 pub trait Environment {
     fn me(&self) -> NodeId;
 
@@ -19,8 +21,7 @@ pub trait Environment {
 
     fn tuning(&self) -> ConsensusTuning;
 
-    /// An operator's word that a disk is never an old copy, though it may be empty.
-    fn disks_never_restored(&self) -> bool;
+    fn provenance(&self) -> Provenance;
 
     fn now(&self) -> Time;
 

@@ -24,7 +24,7 @@ use raft::{INVALID_ID, StateRole};
 pub use rejoin::LogEvidence;
 
 use crate::{
-    Environment, Log,
+    Environment, Log, Provenance,
     durable::DurableRaft,
     recovery::{Rank, RecoveryRound, Status, generation_of},
     timer::ElectionTimer,
@@ -35,6 +35,7 @@ pub struct Group {
     tuning: ConsensusTuning,
     raft: DurableRaft,
     member_index: usize,
+    provenance: Provenance,
     status: Status,
     recovery_round: RecoveryRound,
     /// When the current recovery round began, and when its probe is next sent.
@@ -62,14 +63,12 @@ pub struct Group {
 
 impl Group {
     /// Starts a member on what its disk holds. At a cold start, the member with the index
-    /// `preferred` campaigns first. `trusted` is an operator's word that the disk is up to date,
-    /// and skips recovery. Call [`Group::recall`] next.
+    /// `preferred` campaigns first. Call [`Group::recall`] next.
     pub fn new(
         id: LogId,
         members: Vec<NodeId>,
         preferred: usize,
         stored: StoredLog,
-        trusted: bool,
         env: &impl Environment,
     ) -> Group {
         let (now, group_size) = (env.now(), members.len());
@@ -82,7 +81,8 @@ impl Group {
             raft: DurableRaft::new(id, members, member_index, stored, &tuning),
             tuning,
             member_index,
-            status: if trusted { Status::Voter } else { Status::Recovering },
+            provenance: env.provenance(),
+            status: Status::Recovering,
             recovery_round: RecoveryRound::new(env.boot(), group_size - 1),
             round_started_at: now,
             next_probe: now,
@@ -327,7 +327,7 @@ impl Group {
         self.status = self.status.with_synced_log(self.raft.synced_last);
         if self.status == Status::Voter {
             self.proved_old = false;
-            self.raft.set_intact(true, env);
+            self.raft.mark(Some(self.provenance.incarnation), env);
         }
     }
 

@@ -43,7 +43,7 @@
 //!   has died, [`Group::recall`] takes that record as the bound, and no peer is needed. A reboot
 //!   loses the record, which is safe, because the member then asks its peers.
 //! - **An operator,** who knows that a disk was not restored: `lockstep recover`, `--trust-disk`
-//!   or the setting `disks_never_restored`.
+//!   or the setting `disks_never_restored`. `trust.rs` has the one rule that all three obey.
 //!
 //! Without any of these the member waits. In the story above, A and B wait for C: the group gives
 //! up availability rather than lose the trade.
@@ -54,8 +54,8 @@
 //! - Writes are asynchronous, and a promise is held back until its write has synced (`durable.rs`).
 //! - A leader resigns when it loses its majority or its disk stalls (`group.rs`).
 //!
-//! Membership never changes: a new machine takes its predecessor's place, as a member with an empty
-//! disk. There is no state machine here either, so a snapshot only says where the log now starts.
+//! Membership never changes: a new machine takes its predecessor's place, as a member that has
+//! lost its log. There is no state machine here either, so a snapshot only says where the log now starts.
 //!
 //! # Where to start reading
 //!
@@ -64,11 +64,12 @@
 //! - [`election`](../tests/scripts/election): a leader dies, and a follower takes over.
 //! - [`old_disk`](../tests/scripts/old_disk): the story above, and how it ends.
 //! - [`empty_disk`](../tests/scripts/empty_disk): a machine is replaced, and catches up.
+//! - [`former_machine`](../tests/scripts/former_machine): a name returns to a machine that had it.
 //! - [`rollback_guard`](../tests/scripts/rollback_guard): a restart that needs no peer.
 //! - [`fence`](../tests/scripts/fence): a group of five recovers a member without its leader.
 //!
-//! `recovery/model_check.rs` searches all orders of crashes, restores and messages within a bound,
-//! and shows that each safeguard is needed.
+//! `recovery/model_check.rs` searches all orders of crashes, restores, messages and operators'
+//! commands within a bound, and shows that each safeguard is needed.
 
 mod durable;
 mod environment;
@@ -76,9 +77,11 @@ mod group;
 mod log;
 mod recovery;
 mod timer;
+mod trust;
 mod wire;
 
 pub use environment::Environment;
 pub use group::{Group, LogEvidence};
 pub use log::Log;
 pub use recovery::{first_term_of, generation_of};
+pub use trust::Provenance;

@@ -45,7 +45,7 @@
 //! # A member that has lost its data counts as a silent one
 //!
 //! The lost disk may have been the only evidence that another member's disk is old. So while a
-//! member's log is not [intact](lockstep_model::store::Vote::intact), its response bounds nothing,
+//! member's log is not [intact](crate::trust), its response bounds nothing,
 //! and it takes its own floor only from a quorum of voters. Emptying or replacing a machine
 //! therefore never lets a group decide what it could not have decided with that machine turned off.
 //!
@@ -58,13 +58,13 @@ mod model_check;
 
 use lockstep_model::{
     message::{Consensus, RecoveryResponse},
-    store::{Promise, RecoveryBound},
+    store::RecoveryBound,
 };
 
 /// The term and index of a log's last entry. Raft calls a log with a higher rank more up to date.
 pub type Rank = (u64, u64);
 
-const EMPTY: Rank = (0, 0);
+pub const EMPTY: Rank = (0, 0);
 
 /// A term's generation is its high half. A fence starts a new generation, so it outranks every term
 /// that an unreachable member can have reached by ordinary elections.
@@ -127,11 +127,6 @@ impl Status {
             Status::Voter => Some(synced),
         }
     }
-}
-
-/// Whether the rollback guard's record shows that a log which claims to be intact is an old copy.
-pub fn is_old_copy(last: Rank, guard: Promise) -> bool {
-    guard.durable.is_none_or(|durable| last < durable)
 }
 
 /// What the recovering member knows of its own log.

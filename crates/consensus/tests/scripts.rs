@@ -10,6 +10,8 @@
 //! | `stop A`, `start A` | kills a process, and starts it on its disk and rollback guard |
 //! | `reboot A` | loses a stopped member's rollback guard |
 //! | `copy_disk A`, `restore_disk A`, `empty_disk A` | changes a stopped member's disk |
+//! | `claim A` | gives a stopped member a new incarnation, as `lockstep replace` does |
+//! | `never_restored A` | sets `disks_never_restored` for a member's later starts |
 //! | `isolate A`, `heal` | loses all messages to and from a member, and ends that |
 //! | `status` | prints each member's state and log |
 //!
@@ -22,9 +24,9 @@
 use std::{collections::VecDeque, error::Error, time::Duration};
 
 use goldenscript::{Command, Context, Runner};
-use lockstep_consensus::{Environment, Group, generation_of};
+use lockstep_consensus::{Environment, Group, Provenance, generation_of};
 use lockstep_model::{
-    Counters, LaneId, NodeId, Settings, Time, Zone,
+    Counters, Incarnation, LaneId, NodeId, Settings, Time, Zone,
     message::{Consensus, RaftKind, RaftMessage},
     store::{Entry, LogId, LogWrite, Promise, StoredLog},
     tuning::{ConsensusTuning, Tuning},
@@ -34,6 +36,7 @@ use lockstep_model::{
 struct Process {
     me: NodeId,
     boot: u64,
+    provenance: Provenance,
     now: Time,
     outbox: Vec<(NodeId, Consensus)>,
     writes: VecDeque<LogWrite>,
@@ -53,8 +56,8 @@ impl Environment for Process {
         Tuning::derive(&Settings::default()).expect("the defaults are valid").consensus
     }
 
-    fn disks_never_restored(&self) -> bool {
-        false
+    fn provenance(&self) -> Provenance {
+        self.provenance
     }
 
     fn now(&self) -> Time {
@@ -83,6 +86,7 @@ struct Machine {
     disk: StoredLog,
     disk_copy: StoredLog,
     guard: Option<Promise>,
+    provenance: Provenance,
     boots: u64,
     isolated: bool,
     /// The role that was last printed.
@@ -110,12 +114,13 @@ impl World {
         let mut process = Process {
             me: nodes[member],
             boot: machine.boots,
+            provenance: machine.provenance,
             now: self.now,
             outbox: Vec::new(),
             writes: VecDeque::new(),
             counters: Counters::default(),
         };
-        let mut group = Group::new(LogId::Epochs, nodes, 0, machine.disk.clone(), false, &process);
+        let mut group = Group::new(LogId::Epochs, nodes, 0, machine.disk.clone(), &process);
         group.recall(machine.guard, &mut process);
         (machine.running, machine.role) = (Some((group, process)), "");
         self.act(member, |_, _| {});
@@ -139,7 +144,8 @@ impl World {
             }
             let Some(write) = process.writes.pop_front() else { break };
             self.machines[member].disk.apply(&write);
-            self.output.push(format!("{me} syncs {}", describe_write(&write)));
+            let what = describe_write(&write, process.provenance.incarnation);
+            self.output.push(format!("{me} syncs {what}"));
             group.synced(&mut process);
         }
         self.machines[member].running = Some((group, process));
@@ -222,6 +228,11 @@ impl Runner for World {
                     "isolate" => machine.isolated = true,
                     "copy_disk" => machine.disk_copy = machine.disk.clone(),
                     "restore_disk" => machine.disk = machine.disk_copy.clone(),
+                    "claim" => {
+                        machine.provenance.incarnation.number += 1;
+                        machine.guard = None;
+                    }
+                    "never_restored" => machine.provenance.disks_never_restored = true,
                     "empty_disk" => machine.disk = StoredLog::default(),
                     _ => return Err(format!("unknown command: {command}").into()),
                 }
@@ -263,10 +274,15 @@ fn entries(entries: &[Entry]) -> String {
     format!("[{}]", entries.iter().map(entry).collect::<Vec<_>>().join(", "))
 }
 
-fn describe_write(write: &LogWrite) -> String {
+fn describe_write(write: &LogWrite, mine: Incarnation) -> String {
     let vote = write.vote.map(|vote| {
         let choice = vote.member.checked_sub(1).map_or('-', |member| name(member as usize));
-        format!("term={} vote={choice} intact={}", term(vote.term), vote.intact)
+        let intact = match vote.intact_for.map(|incarnation| incarnation.number) {
+            None => "false".into(),
+            Some(number) if number == mine.number => "true".into(),
+            Some(number) => format!("for incarnation {number}"),
+        };
+        format!("term={} vote={choice} intact={intact}", term(vote.term))
     });
     let appended = (!write.entries.is_empty()).then(|| entries(&write.entries));
     vote.into_iter().chain(appended).collect::<Vec<_>>().join(" ")
@@ -325,6 +341,11 @@ fn old_disk() {
 #[test]
 fn empty_disk() {
     run_script("empty_disk");
+}
+
+#[test]
+fn former_machine() {
+    run_script("former_machine");
 }
 
 #[test]

@@ -27,22 +27,13 @@
 //! Nothing that the old process did follows from anything that the new one did. Any chain of
 //! messages from the new process to the old one would have carried the news, and stopped it. So to
 //! the rest of the protocol, a replacement looks like a crash followed by a start on an empty disk,
-//! which the protocol survives anyway.
+//! which the protocol survives anyway. The new machine's folder need not really be empty: a log that
+//! an earlier incarnation left there counts as lost (see `lockstep_consensus`, `trust.rs`).
 
 use std::collections::BTreeMap;
 
-use lockstep_model::NodeId;
+use lockstep_model::{Incarnation, NodeId};
 use serde::{Deserialize, Serialize};
-
-/// Orders the machines that have held one name. The machine in the cluster file has the default,
-/// which is the lowest.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Incarnation {
-    /// How often the name has changed hands.
-    pub number: u32,
-    /// Random. It decides between two machines that claim a name at once.
-    pub lot: u32,
-}
 
 /// The driver's description of a machine, such as its addresses. The rules need only the name.
 pub trait Named: Clone {

@@ -58,6 +58,8 @@ pub enum Event {
     Recalled,
     /// A restarted member's machine proved that its disk is an old copy.
     ProvedOld,
+    /// A member started on a log from before its name was last claimed.
+    FoundSuperseded,
     /// A waiting member of the epoch log took an operator's word, through `lockstep recover`.
     Recovered,
     Fenced,

@@ -98,6 +98,18 @@ impl fmt::Display for Position {
     }
 }
 
+/// Orders the machines that have held one node's name. The machine in the cluster file has the
+/// default, which is the lowest. A machine that gets a name back gets a new incarnation.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub struct Incarnation {
+    /// How often the name has changed hands.
+    pub number: u32,
+    /// Random. It decides between two machines that claim a name at once.
+    pub lot: u32,
+}
+
 /// A process of the cluster. Its name is `seq-LANE-ZONE` or `rep-PARTITION-ZONE`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum NodeId {

@@ -37,7 +37,7 @@ pub use by_loan::ByLoan;
 pub use counters::{Counters, Event};
 pub use evaluate::{Runtime, evaluate};
 pub use hash::{Digest, StateHash};
-pub use ids::{Epoch, LaneId, NodeId, PartitionId, Position, Tenant, Zone};
+pub use ids::{Epoch, Incarnation, LaneId, NodeId, PartitionId, Position, Tenant, Zone};
 pub use memory::Memory;
 pub use outcome::{Abort, AbortCode, ExecResult, Outcome, Output};
 pub use placement::{Slot, Topology, tag_of};

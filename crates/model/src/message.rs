@@ -122,7 +122,7 @@ pub struct RecoveryResponse {
     pub last: (u64, u64),
     /// Whether the peer has itself finished recovery since it started.
     pub voter: bool,
-    /// See [`Vote::intact`](crate::store::Vote::intact). If false, the response bounds nothing.
+    /// Whether the log is [intact](crate::store::Vote::intact_for). If false, the response bounds nothing.
     pub intact: bool,
 }
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Blob, Change, Digest};
+use crate::{Blob, Change, Digest, Incarnation};
 
 /// A failure of this node alone. It stops or repairs the node, and never becomes an abort.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -79,10 +79,10 @@ pub struct Entry {
 pub struct Vote {
     pub term: u64,
     pub member: u64,
-    /// Whether the log is *intact*: as far as the member knows, the log holds all that the member
-    /// has ever acknowledged. False on an empty disk and on one that was proved old, until the
-    /// member has caught up. An old copy of an intact log also says true.
-    pub intact: bool,
+    /// The incarnation of the member for which the log is *intact*: as far as that incarnation knew,
+    /// the log holds all that the member has ever acknowledged. `None` on an empty disk and on one
+    /// that was proved old, until the member has caught up. An old copy keeps its mark.
+    pub intact_for: Option<Incarnation>,
 }
 
 /// A Raft log as read at start-up. It is not read again: what is retained stays in memory.

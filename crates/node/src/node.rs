@@ -12,6 +12,7 @@ use std::{
 };
 
 use lockstep_model::{NodeId, store::Fault};
+use lockstep_sequencer::Provenance;
 use lockstep_storage::{Folder, FolderError, Identity};
 
 use crate::{replica, sequencer, transport::Transport};
@@ -31,7 +32,17 @@ pub struct NodeOptions {
     /// The operator's word that a sequencer's disk is not an old copy, so that it may vote without
     /// recovery peers.
     pub trust_disk: bool,
+    /// The operator's word that no machine has taken part under this name since the folder's logs
+    /// were written.
+    pub adopt_log: bool,
     pub protection: Protection,
+}
+
+impl NodeOptions {
+    /// The options of a node for whose disk no operator has vouched.
+    pub fn new(name: NodeId, folder: PathBuf, protection: Protection) -> NodeOptions {
+        NodeOptions { name, folder, trust_disk: false, adopt_log: false, protection }
+    }
 }
 
 #[derive(Clone, Debug)]
@@ -100,6 +111,13 @@ pub fn run_node(cluster: &ClusterFile, options: &NodeOptions) -> Result<(), Node
     let commands = Commands::new(reactor.inbox());
     let membership = Membership::load(&options.folder, name)?;
     let known = membership.known.clone();
+    let mut provenance = Provenance {
+        incarnation: membership.fence.mine(),
+        disks_never_restored: cluster.settings().disks_never_restored,
+        // The operator vouched for the data that was there, not for what is left once it is discarded.
+        trust_disk: options.trust_disk && !folder.was_emptied(),
+        adopt_log: options.adopt_log,
+    };
     let mut frontend = Frontend::new(cluster.clone(), name, known.clone(), commands.clone());
     let mut transport = Transport::new(cluster.clone(), name, membership, peers, &reactor)?;
     if let Some(tls) = tls {
@@ -114,11 +132,9 @@ pub fn run_node(cluster: &ClusterFile, options: &NodeOptions) -> Result<(), Node
     server.stop_on_signals()?;
 
     let mut node = Node { name, cluster, known, folder, reactor, transport, commands };
-    // The operator vouched for the data that was there, not for what is left once it is discarded.
-    let mut trust_disk = options.trust_disk && !node.folder.was_emptied();
     loop {
         let result = match name {
-            NodeId::Sequencer(..) => sequencer::run(&mut node, trust_disk),
+            NodeId::Sequencer(..) => sequencer::run(&mut node, provenance),
             NodeId::Replica(..) => replica::run(&mut node),
         };
         let Err(NodeError::Fault(fault @ Fault::Corrupt(_))) = result else {
@@ -126,7 +142,7 @@ pub fn run_node(cluster: &ClusterFile, options: &NodeOptions) -> Result<(), Node
         };
         tracing::error!("{fault}. {name} discards its data, and will catch up from its peers");
         node.folder.discard_data()?;
-        trust_disk = false;
+        provenance.trust_disk = false;
     }
 }
 
@@ -155,7 +171,8 @@ fn protect(
 }
 
 /// Makes the folder the home of its node, at the addresses in `node`, in place of a machine that has
-/// had `earlier` predecessors. The cluster hears of it once [`run_node`] is called.
+/// had `earlier` predecessors. The cluster hears of it once [`run_node`] is called. Any log in the
+/// folder is an earlier incarnation's from then on, and is not trusted.
 pub fn claim_name(
     cluster: &ClusterFile,
     options: &NodeOptions,
@@ -230,7 +247,7 @@ mod tests {
         let root = tempfile::tempdir().unwrap();
         let folder = root.path().join("node");
         let (name, protection) = (cluster.nodes[0].name, Protection::Loopback);
-        let options = NodeOptions { name, folder, trust_disk: false, protection };
+        let options = NodeOptions::new(name, folder, protection);
 
         let error = run_node(&cluster, &options).unwrap_err().to_string();
         assert!(error.starts_with(&format!("{} is in use", cluster.nodes[0].api)), "{error}");

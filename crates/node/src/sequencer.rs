@@ -2,7 +2,7 @@
 
 use lockstep_api::node_evidence::Role;
 use lockstep_model::codec;
-use lockstep_sequencer::{Boot, Effects, Refusal, Sequencer, Status};
+use lockstep_sequencer::{Boot, Effects, Provenance, Refusal, Sequencer, Status};
 use lockstep_storage::LogStore;
 
 use crate::{
@@ -14,7 +14,7 @@ use crate::{
 };
 use lockstep_frontend::{Command, Report, Vitals, Waiters};
 
-pub fn run(node: &mut Node, trust_disk: bool) -> Result<(), NodeError> {
+pub fn run(node: &mut Node, provenance: Provenance) -> Result<(), NodeError> {
     let Node { name, cluster, known, folder, reactor, transport, commands } = node;
     let (store, lane_log, epoch_log) = LogStore::open(&folder.data_dir())?;
     let synced = reactor.inbox();
@@ -24,7 +24,7 @@ pub fn run(node: &mut Node, trust_disk: bool) -> Result<(), NodeError> {
         RollbackGuard::open(SHARED_MEMORY.as_ref(), &cluster.id, entry, known.clone())?;
     let promised = rollback_guard.as_ref().map(RollbackGuard::promises).unwrap_or_default();
     let boot =
-        Boot { lane_log, epoch_log, promised, trust_disk, seed: lockstep_platform::entropy() };
+        Boot { lane_log, epoch_log, promised, provenance, seed: lockstep_platform::entropy() };
     let mut deadline = reactor.now();
     let settings = cluster.settings_of(*name);
     let mut core = Sequencer::new(*name, cluster.topology(), settings, boot, deadline);

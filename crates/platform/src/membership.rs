@@ -13,8 +13,8 @@ use std::{
     sync::{Arc, RwLock},
 };
 
-pub use lockstep_membership::fencing::Incarnation;
 use lockstep_membership::fencing::{self, Duty, Fence, Named, Record, Then};
+pub use lockstep_model::Incarnation;
 use lockstep_model::{NodeId, store::Fault};
 use lockstep_storage::{files::disk_fault, sealed};
 

@@ -9,6 +9,7 @@
 
 use std::collections::VecDeque;
 
+use lockstep_consensus::Provenance;
 use lockstep_model::{
     Counters, LaneId, NodeId, Settings, Time, Topology,
     message::{Consensus, Message},
@@ -27,6 +28,7 @@ pub struct Context {
     pub now: Time,
     /// Tells this life of the process from its others.
     pub boot: u64,
+    pub provenance: Provenance,
     pub random: fastrand::Rng,
     pub counters: Counters,
     pub effects: Effects,
@@ -56,6 +58,7 @@ impl Context {
             settings,
             now,
             boot: random.u64(1..),
+            provenance: Provenance::default(),
             random,
             counters: Counters::default(),
             effects: Effects::default(),
@@ -110,8 +113,8 @@ impl lockstep_consensus::Environment for Context {
         self.tuning.consensus
     }
 
-    fn disks_never_restored(&self) -> bool {
-        self.settings.disks_never_restored
+    fn provenance(&self) -> Provenance {
+        self.provenance
     }
 
     fn now(&self) -> Time {

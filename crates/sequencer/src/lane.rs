@@ -48,11 +48,11 @@ pub struct Lane {
 }
 
 impl Lane {
-    pub fn new(stored: StoredLog, trusted: bool, context: &mut Context) -> Lane {
+    pub fn new(stored: StoredLog, context: &mut Context) -> Lane {
         let members = Zone::ALL.map(|zone| NodeId::Sequencer(context.lane, zone)).to_vec();
         let preferred = context.lane.index() % members.len();
         Lane {
-            group: Group::new(LogId::Lane, members, preferred, stored, trusted, context),
+            group: Group::new(LogId::Lane, members, preferred, stored, context),
             taken: HashMap::default(),
             taken_term: 0,
             commit_timer: CommitTimer::default(),

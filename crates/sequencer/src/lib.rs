@@ -34,6 +34,7 @@ pub mod recovery;
 mod sequencer;
 
 pub use gateway::{Answer, Caller, LoadShedder, Refusal, Submission, SubmissionId, Wait};
+pub use lockstep_consensus::Provenance;
 use lockstep_model::{
     Blob, Counters, Epoch, NodeId,
     message::Message,
@@ -49,9 +50,7 @@ pub struct Boot {
     pub epoch_log: StoredLog,
     /// The last [`Sequencer::promised`] of the process before, if the machine still knows.
     pub promised: Promises,
-    /// The operator's word that this disk is not an old copy, so it may vote without recovery
-    /// peers.
-    pub trust_disk: bool,
+    pub provenance: Provenance,
     /// Random, and different at every start.
     pub seed: u64,
 }

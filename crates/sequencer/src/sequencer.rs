@@ -53,9 +53,10 @@ pub struct Sequencer {
 impl Sequencer {
     pub fn new(me: NodeId, topology: Topology, settings: Settings, boot: Boot, now: Time) -> Self {
         let mut context = Context::new(me, topology, settings, boot.seed, now);
-        let mut lane = Lane::new(boot.lane_log, boot.trust_disk, &mut context);
+        context.provenance = boot.provenance;
+        let mut lane = Lane::new(boot.lane_log, &mut context);
         lane.group.recall(boot.promised.lane, &mut context);
-        let mut epoch_member = EpochMember::new(boot.epoch_log, boot.trust_disk, &context);
+        let mut epoch_member = EpochMember::new(boot.epoch_log, &context);
         if let Some(epoch_member) = &mut epoch_member {
             epoch_member.group.recall(boot.promised.epochs, &mut context);
         }
@@ -235,7 +236,7 @@ impl Sequencer {
     pub fn vouch(&mut self, now: Time, Voucher { boot, bound }: Voucher) -> bool {
         self.context.now = now;
         let Some(EpochMember { group, .. }) = &mut self.epoch_member else { return false };
-        let applies = boot == self.context.boot && group.log().vote.intact;
+        let applies = boot == self.context.boot && group.is_intact();
         if applies {
             tracing::warn!(?bound, "an operator vouches for this disk");
             self.context.counters.count(Event::Recovered);

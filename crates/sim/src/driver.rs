@@ -65,7 +65,8 @@ impl World {
                 let read = |log| self.machine(node).log_disk.durable.log(log).clone();
                 let (lane_log, epoch_log) = (read(LogId::Lane), read(LogId::Epochs));
                 let promised = self.machine(node).promised;
-                let boot = Boot { lane_log, epoch_log, promised, trust_disk: false, seed };
+                let provenance = self.provenance(node);
+                let boot = Boot { lane_log, epoch_log, promised, provenance, seed };
                 Core::Sequencer(Sequencer::new(node, topology, settings, boot, zero).into())
             }
             NodeId::Replica(..) => {

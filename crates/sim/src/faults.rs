@@ -14,6 +14,7 @@ use crate::{
     MS, Micros, Seen,
     log_disk::Image,
     machine::{Backup, Damage, Input},
+    operator::Flag,
     state_disk::{Defect, StateDisk},
     world::{Event, Local, World, group_of},
 };
@@ -124,23 +125,27 @@ impl World {
         info!("gets an older disk, or an empty one");
         self.forget_replacements(node);
         let machine = self.machine_mut(node);
+        machine.flag = None;
         machine.log_disk.replace(backup.logs);
         machine.state_disk = StateDisk::holding(backup.rows);
         machine.damage = Some(Damage::Open);
     }
 
-    /// Whether [`World::replace`] would be the only loss of this sequencer's data, in groups that
-    /// could not be taken for new ones.
+    /// Whether [`World::replace`] would be the only loss of this sequencer's data.
     pub(crate) fn can_replace(&self, node: NodeId) -> bool {
+        self.is_whole(node)
+            && self.machines.iter().all(|machine| machine.predecessor.is_none())
+            && self.is_founded(node)
+    }
+
+    /// Whether the sequencer's groups could not be taken for new ones.
+    pub(crate) fn is_founded(&self, node: NodeId) -> bool {
         let is_founded = |group: &[NodeId], log| {
             let has_entries =
                 |member: &NodeId| self.machine(*member).log_disk.durable.has_entries(log);
             group.iter().filter(|member| self.is_whole(**member)).all(has_entries)
         };
-        self.is_whole(node)
-            && self.machines.iter().all(|machine| machine.predecessor.is_none())
-            && is_founded(&group_of(node), LogId::Lane)
-            && is_founded(&self.epoch_members, LogId::Epochs)
+        is_founded(&group_of(node), LogId::Lane) && is_founded(&self.epoch_members, LogId::Epochs)
     }
 
     /// Gives a sequencer's name to an empty machine, even if that leaves no majority with its data.
@@ -151,13 +156,15 @@ impl World {
         let _tracing = self.tracing_as(node);
         info!("is replaced by an empty machine");
         self.tally.saw(Seen::MachineReplaced);
+        let identity = self.claim(node);
         let machine = self.machine_mut(node);
+        (machine.identity, machine.flag) = (identity, None);
         machine.predecessor = Some(machine.log_disk.durable.clone());
         machine.log_disk.replace(Image::default());
         machine.damage = Some(Damage::Open);
     }
 
-    /// Undoes [`World::replace`], unless the new machine has caught up by itself.
+    /// Undoes [`World::replace`] with `--adopt-log`, unless the new machine has caught up by itself.
     pub fn bring_back(&mut self, node: NodeId) {
         let predecessor = self.machine_mut(node).predecessor.take();
         let Some(predecessor) = predecessor.filter(|_| !self.is_whole(node)) else { return };
@@ -165,7 +172,9 @@ impl World {
         self.reboot(node);
         let _tracing = self.tracing_as(node);
         info!("gets the logs of the machine that it replaced");
+        let identity = self.claim(node);
         let machine = self.machine_mut(node);
+        (machine.identity, machine.flag) = (identity, Some(Flag::AdoptLog));
         machine.log_disk.replace(predecessor.merged_with(&machine.log_disk.durable));
         machine.damage = None;
     }

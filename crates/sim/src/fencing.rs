@@ -13,8 +13,8 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use lockstep_membership::fencing::{Fence, Incarnation, Named, Record, Replacement, Then};
-use lockstep_model::{NodeId, Topology};
+use lockstep_membership::fencing::{Fence, Named, Record, Replacement, Then};
+use lockstep_model::{Incarnation, NodeId, Topology};
 
 use crate::{Seen, Tally, dice::Dice};
 

@@ -111,7 +111,7 @@ impl Image {
             }
             let is_later = (later.term, later.member != 0) > (earlier.term, earlier.member != 0);
             self.logs[log].vote =
-                Vote { intact: earlier.intact, ..if is_later { later } else { earlier } };
+                Vote { intact_for: earlier.intact_for, ..if is_later { later } else { earlier } };
         }
         self
     }

@@ -3,13 +3,19 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use lockstep_executor::{Done, Replica};
-use lockstep_model::{Counters, Epoch, NodeId, Time, log::Cut, message::Message, store::Promises};
+use lockstep_model::{
+    Counters, Epoch, NodeId, Time,
+    log::Cut,
+    message::Message,
+    store::{LogId, Promises},
+};
 use lockstep_sequencer::{Sequencer, Submission, SubmissionId, recovery::Voucher};
 
 use crate::{
     Micros,
     driver::Turn,
     log_disk::{Image, LogDisk},
+    operator::Flag,
     procedures::Usage,
     replaced::Identity,
     state_disk::{Rows, StateDisk},
@@ -27,8 +33,12 @@ pub struct Machine {
     pub state_disk: Arc<StateDisk>,
     /// Copies of the disks from earlier moments.
     pub backups: Vec<Backup>,
+    /// The folders of the dead machines that have had this name.
+    pub former: Vec<Backup>,
     /// The logs of the machine that this one has replaced, until they are brought back.
     pub predecessor: Option<Image>,
+    /// The operator's flag for the machine's starts, until it gets another disk.
+    pub flag: Option<Flag>,
 
     pub down_until: Micros,
     pub paused_until: Micros,
@@ -125,7 +135,9 @@ impl Machine {
             log_disk: LogDisk::default(),
             state_disk: Arc::default(),
             backups: vec![Backup::default()],
+            former: Vec::new(),
             predecessor: None,
+            flag: None,
             down_until: 0,
             paused_until: 0,
             disk_slow_until: 0,
@@ -145,6 +157,11 @@ impl Machine {
         let process = self.process.as_ref()?;
         let Core::Replica(replica) = &process.core else { return None };
         Some(replica.status(process.clock.read(now)))
+    }
+
+    /// Whether the durable log is marked as intact for this machine's incarnation.
+    pub fn is_intact(&self, log: LogId) -> bool {
+        self.log_disk.durable.log(log).vote.intact_for == Some(self.identity.incarnation())
     }
 
     pub fn serving(&self, now: Micros) -> bool {

@@ -58,6 +58,11 @@ pub enum Incident {
     HastyReplacement,
     /// An empty machine replaces one that is only paused, or cut off from some nodes or from all.
     LiveReplacement,
+    /// A sequencer's name moves to an empty machine or to any that has had it. Once that one has
+    /// caught up, a bare majority commits, and the name moves again while the rest of it are paused.
+    ReplaceAndReturn,
+    /// `lockstep recover` or a restart with `--trust-disk`, at any moment when it is truthful.
+    Meddling,
     /// A replica's store fails its checksums. A log that does is discarded, like an empty disk.
     Corruption,
     SilentRot,
@@ -82,6 +87,8 @@ impl World {
             | Incident::SilentRot => self.any_replica(),
             Incident::Amnesia
             | Incident::HastyReplacement
+            | Incident::ReplaceAndReturn
+            | Incident::Meddling
             | Incident::LaneDown
             | Incident::Unread => self.any_sequencer(),
             _ => self.any_victim(),
@@ -93,6 +100,7 @@ impl World {
                 | Incident::Corruption
                 | Incident::SilentRot
                 | Incident::LiveReplacement
+                | Incident::ReplaceAndReturn
         );
         let applies = incident != Incident::LiveReplacement || self.can_replace_alive(node);
         if applies && (!destroys || self.can_damage(node)) {
@@ -215,6 +223,11 @@ impl World {
                 let loyal = everyone.filter(|_| self.dice.percent(share)).collect();
                 self.replace_alive(node, loyal, span_us);
             }
+            Incident::ReplaceAndReturn => {
+                self.replace_onto_any_folder(node);
+                self.after(span_us, Event::Return { node, knowing: None });
+            }
+            Incident::Meddling => self.meddle(node),
             Incident::Corruption => {
                 self.machine(node).state_disk.state().defect = Some(Defect::Corrupt);
                 self.machine_mut(node).damage = Some(Damage::Hidden);
@@ -241,6 +254,38 @@ impl World {
                 self.after(span_us, Event::BringBack(replaced));
             }
         }
+    }
+
+    /// The later steps of [`Incident::ReplaceAndReturn`].
+    pub(crate) fn return_name(&mut self, node: NodeId, knowing: Option<Vec<NodeId>>) {
+        let span_us = self.dice.spread(20 * MS, 500 * MS);
+        match knowing {
+            _ if self.healed => {}
+            None if !self.is_whole(node) => self.after(span_us, Event::Return { node, knowing }),
+            None => {
+                let (knowing, ignorant) = self.divide_group(node);
+                ignorant.into_iter().for_each(|other| self.isolate(other, span_us));
+                self.after(span_us, Event::Return { node, knowing: Some(knowing) });
+            }
+            Some(knowing) if self.can_damage(node) => {
+                let span_us = self.dice.between(200 * MS, 1500 * MS);
+                knowing.iter().for_each(|&node| self.pause(node, span_us));
+                self.replace_onto_any_folder(node);
+                if self.dice.percent(50) {
+                    self.after(span_us / 4, Event::Meddle(node));
+                }
+            }
+            Some(_) => {}
+        }
+    }
+
+    fn replace_onto_any_folder(&mut self, node: NodeId) {
+        let former = self.machine(node).former.clone();
+        let others = [Backup::default(), self.back_up(node)];
+        let folders =
+            if former.is_empty() || self.dice.percent(20) { &others[..] } else { &former };
+        let folder = self.dice.pick(folders);
+        self.replace_onto(node, folder);
     }
 
     fn swap_disk(&mut self, node: NodeId, backup: Backup, down_us: Micros) {

@@ -1,22 +1,64 @@
-//! The operator, who runs `lockstep recover` with the judgement that the real command uses.
+//! The operator, who runs `lockstep recover` with the judgement that the real command uses, and
+//! starts nodes with flags. The operator never lies about a disk, but may forget where a name has been.
 //!
-//! An operator who came whenever the cluster was stuck would hide bugs of liveness. So the decision
-//! to come is made here, from the simulator's own knowledge and by the rule in `docs/guarantees.md`:
+//! While faults go on, the operator also meddles at random. An operator who came afterwards whenever
+//! the cluster was stuck would hide bugs of liveness. So the decision to come then is made here, from the simulator's own knowledge and by the rule in `docs/guarantees.md`:
 //! a member of the epoch log has lost its data, and fewer than a majority of the members vote.
 
 use lockstep_model::{NodeId, store::LogId};
-use lockstep_sequencer::recovery::{self, Evidence, Judgement};
+use lockstep_sequencer::{
+    Provenance,
+    recovery::{self, Evidence, Judgement},
+};
 
 use crate::{
-    Micros, SECOND,
-    machine::{Core, Input},
+    MS, Micros, SECOND,
+    machine::{Core, Damage, Input},
     world::World,
 };
 
 /// How long the cluster must have been waiting before the operator comes.
 const RESPONSE_US: Micros = 3 * SECOND;
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Flag {
+    TrustDisk,
+    AdoptLog,
+}
+
 impl World {
+    /// What the operator tells a sequencer that starts now.
+    pub(crate) fn provenance(&self, node: NodeId) -> Provenance {
+        let disks_never_restored = self.scenario.settings.disks_never_restored;
+        let machine = self.machine(node);
+        let (incarnation, flag) = (machine.identity.incarnation(), machine.flag);
+        let (trust_disk, adopt_log) = (flag == Some(Flag::TrustDisk), flag == Some(Flag::AdoptLog));
+        Provenance { incarnation, disks_never_restored, trust_disk, adopt_log }
+    }
+
+    /// Uses an override although nothing may be waiting for it, where its assumption is true.
+    pub(crate) fn meddle(&mut self, node: NodeId) {
+        let is_own_disk = |world: &World, node| world.is_whole(node) || world.is_superseded(node);
+        if self.dice.percent(50) {
+            let sequencers = self.scenario.topology.sequencers();
+            let doubted: Vec<_> = sequencers.filter(|&node| !is_own_disk(self, node)).collect();
+            self.recover(&doubted);
+        } else if is_own_disk(self, node) && self.is_founded(node) {
+            self.crash(node, MS);
+            self.machine_mut(node).flag.get_or_insert(Flag::TrustDisk);
+        }
+    }
+
+    /// Whether each of the sequencer's logs was intact for an earlier incarnation.
+    fn is_superseded(&self, node: NodeId) -> bool {
+        let machine = self.machine(node);
+        let is_superseded = |log| {
+            machine.log_disk.durable.log(log).vote.intact_for.is_some() && !machine.is_intact(log)
+        };
+        is_superseded(LogId::Lane)
+            && (!self.epoch_members.contains(&node) || is_superseded(LogId::Epochs))
+    }
+
     /// Runs `lockstep recover --accept-data-loss`. It reaches the nodes that are running, except
     /// those that are paused and those in `stopped`.
     pub fn recover(&mut self, stopped: &[NodeId]) -> Judgement {
@@ -36,6 +78,12 @@ impl World {
         if let Judgement::Recoverable(plan) = &judgement {
             for &(node, voucher) in &plan.vouchers {
                 self.give(node, Input::Vouch(voucher));
+            }
+            // A new group may now go on without some founders, whose empty logs are then lost ones.
+            for node in self.epoch_members.clone() {
+                if !self.machine(node).is_intact(LogId::Epochs) {
+                    self.machine_mut(node).damage.get_or_insert(Damage::Open);
+                }
             }
         }
         judgement
@@ -66,7 +114,7 @@ impl World {
 
     fn needs_operator(&self) -> bool {
         let disk = |node: &NodeId| &self.machine(*node).log_disk.durable;
-        let is_intact = |node: &NodeId| disk(node).log(LogId::Epochs).vote.intact;
+        let is_intact = |node: &NodeId| self.machine(*node).is_intact(LogId::Epochs);
         let members = || self.epoch_members.iter();
         let setting_applies = self.scenario.settings.disks_never_restored
             && members().all(|node| !is_intact(node) || disk(node).has_entries(LogId::Epochs));

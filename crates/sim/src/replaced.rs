@@ -1,4 +1,4 @@
-//! A machine that is replaced while its process is still alive.
+//! A machine that is replaced while its process is still alive, and a name that returns to one.
 //!
 //! The old process runs on beside the new one, under the same name, until the real
 //! [`Fence`] stops it. Peers that have not heard of the replacement still send to it, and so do
@@ -11,9 +11,9 @@
 //! each message travels in an [`Envelope`] with all the news that its sender has. The protocol on
 //! connections is checked apart, in [`fencing`](crate::fencing).
 
-use lockstep_membership::fencing::{Fence, Incarnation, Record, Replacement, Then};
+use lockstep_membership::fencing::{Fence, Record, Replacement, Then};
 use lockstep_model::{
-    NodeId,
+    Incarnation, NodeId,
     message::Message,
     store::{EntryId, LogId},
 };
@@ -23,7 +23,7 @@ use crate::{
     MS, Micros, Seen,
     connections::Connections,
     fencing::Holder,
-    machine::{Damage, Machine},
+    machine::{Backup, Damage, Machine},
     world::{Event, Local, World},
 };
 
@@ -55,6 +55,10 @@ impl Identity {
     pub fn new(name: NodeId, claim: Record<Holder>) -> Identity {
         Identity { fence: Fence::restore(name, claim.clone()), claim }
     }
+
+    pub fn incarnation(&self) -> Incarnation {
+        self.fence.mine()
+    }
 }
 
 impl World {
@@ -71,11 +75,8 @@ impl World {
         let tracing = self.tracing_as(node);
         info!("is replaced, and runs on with {loyal:?} for {} ms", span_us / MS);
         drop(tracing);
-        let mut fence = Fence::restore(node, Record::default());
-        let earlier = self.machine(node).identity.fence.mine().number;
-        fence.claim(Holder(node), earlier, self.dice.any() as u32);
         let successor = Machine {
-            identity: Identity::new(node, fence.take_duty().expect("a claim is news").store),
+            identity: self.claim(node),
             // The old machine is not restarted, so its count goes up once more at most.
             life: self.machine(node).life + 2,
             damage: Some(Damage::Open),
@@ -86,6 +87,25 @@ impl World {
         let (connections, divided_until) = (Connections::new(&self.scenario), self.now + span_us);
         self.replaced.push(Replaced { machine, connections, loyal, divided_until });
         self.start(node);
+    }
+
+    /// The identity of a machine that claims this name now.
+    pub(crate) fn claim(&mut self, node: NodeId) -> Identity {
+        let mut fence = Fence::restore(node, Record::default());
+        let earlier = self.machine(node).identity.incarnation().number;
+        fence.claim(Holder(node), earlier, self.dice.any() as u32);
+        Identity::new(node, fence.take_duty().expect("a claim is news").store)
+    }
+
+    /// Kills a node, and runs `lockstep replace` on `folder`, which may be empty or a former machine's.
+    pub fn replace_onto(&mut self, node: NodeId, folder: Backup) {
+        let former = self.back_up(node);
+        self.restore(node, folder, MS);
+        self.reboot(node);
+        let _tracing = self.tracing_as(node);
+        info!("has its name claimed again");
+        self.machine_mut(node).identity = self.claim(node);
+        self.machine_mut(node).former.push(former);
     }
 
     /// How many replaced machines still have a process.

@@ -184,9 +184,9 @@ impl World {
             (Some(Damage::Healing(epoch, cut)), NodeId::Sequencer(..)) => {
                 let (disk, homes) = (&machine.log_disk.durable, self.log_history.homes(epoch));
                 let whole = disk.holds(LogId::Lane, cut.entry)
-                    && disk.log(LogId::Lane).vote.intact
+                    && machine.is_intact(LogId::Lane)
                     && (!self.epoch_members.contains(&node)
-                        || (disk.log(LogId::Epochs).vote.intact
+                        || (machine.is_intact(LogId::Epochs)
                             && homes.iter().any(|&home| disk.holds(LogId::Epochs, home))));
                 machine.damage.filter(|_| !whole)
             }

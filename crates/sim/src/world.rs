@@ -78,6 +78,12 @@ pub(crate) enum Event {
     },
     /// The end of [`Incident::HastyReplacement`](crate::Incident::HastyReplacement).
     BringBack(NodeId),
+    /// The later steps of [`Incident::ReplaceAndReturn`](crate::Incident::ReplaceAndReturn).
+    Return {
+        node: NodeId,
+        knowing: Option<Vec<NodeId>>,
+    },
+    Meddle(NodeId),
     /// The end of [`Incident::Unread`](crate::Incident::Unread).
     ResumeReading,
     Incident,
@@ -202,6 +208,9 @@ impl World {
                 self.forget(victim, *backup, &knowing, replace)
             }
             Event::BringBack(node) => self.bring_back(node),
+            Event::Return { node, knowing } => self.return_name(node, knowing),
+            Event::Meddle(_) if self.healed => {}
+            Event::Meddle(node) => self.meddle(node),
             Event::ResumeReading => self.resume_reading(),
             Event::Incident => self.incident(),
             Event::Inspect => self.inspect(),

@@ -1,4 +1,4 @@
-//! A machine is replaced while its process is alive, and that process later returns.
+//! A machine is replaced, and later returns: with its process still alive, or to take its name back.
 
 use lockstep_model::{
     LaneId, NodeId, Output, Topology,
@@ -11,7 +11,11 @@ const TOPOLOGY: Topology = Topology { lanes: 1, partitions: 2 };
 
 /// Returns the lane's leader first.
 fn running() -> (World, [NodeId; 3]) {
-    let mut world = World::new(Scenario::calm(1, TOPOLOGY));
+    running_in(Scenario::calm(1, TOPOLOGY))
+}
+
+fn running_in(scenario: Scenario) -> (World, [NodeId; 3]) {
+    let mut world = World::new(scenario);
     world.demand_serving();
     world.run_for(SECOND);
     let leader = world.lane_leader(LaneId(0)).unwrap();
@@ -84,6 +88,30 @@ fn a_peer_that_has_forgotten_a_replacement_does_not_recover_from_the_old_machine
 
     world.demand_serving();
     let question = ask_for_owner(&mut world, forgetful);
+    assert_eq!(owner(&mut world, question).as_deref(), Some("bob"));
+    world.settle();
+}
+
+#[test]
+fn a_former_machine_does_not_vote_even_where_disks_are_never_restored() {
+    let mut scenario = Scenario::calm(1, TOPOLOGY);
+    scenario.settings.disks_never_restored = true;
+    let (mut world, [knowing, ignorant, moving]) = running_in(scenario);
+    give_sword(&mut world, knowing, "alice");
+    let first_folder = world.back_up(moving);
+    world.replace_onto(moving, Backup::default());
+    world.demand("the spare has caught up", |world| world.is_whole(moving));
+    world.isolate(ignorant, SECOND);
+    give_sword(&mut world, knowing, "bob");
+
+    world.pause(knowing, 5 * SECOND);
+    world.replace_onto(moving, first_folder);
+    world.run_for(4 * SECOND);
+    let status = world.sequencer_status(moving).unwrap();
+    assert!(!status.lane_voter && !status.epoch_voter, "{:?}", status.notes);
+
+    world.demand_serving();
+    let question = ask_for_owner(&mut world, moving);
     assert_eq!(owner(&mut world, question).as_deref(), Some("bob"));
     world.settle();
 }

@@ -49,6 +49,7 @@ var deck = map[string]func(*run){
 	"power-cut-and-recover":       powerCutAndRecover,
 	"power-cut-and-replace":       powerCutAndReplace,
 	"roll-back-and-replace":       rollBackAndReplace,
+	"return-and-replace":          returnAndReplace,
 	"dead-and-rebooted-lane":      func(r *run) { r.deadAndRebooted(pick(r, r.Lanes)) },
 	"dead-and-rebooted-epoch-log": func(r *run) { r.deadAndRebooted(r.epochLog()) },
 	"lone-sequencer":              loneSequencer,

@@ -9,7 +9,7 @@ import "math/rand"
 const maxCards = 30
 
 // A finale leaves a node outside the proxy, so it comes last in its round and ends its hand.
-var isFinale = map[string]bool{"power-cut-and-replace": true, "roll-back-and-replace": true}
+var isFinale = map[string]bool{"power-cut-and-replace": true, "roll-back-and-replace": true, "return-and-replace": true}
 
 // privileged needs root. It has a hand of its own, so that the other hands are the same for everyone.
 const privileged = "roll-back-zone-other-user"

@@ -78,10 +78,11 @@ func (r *run) replaceInVain(nodes ...*Node) {
 	}
 }
 
-func (r *run) replaceAnyway(nodes []*Node) {
-	r.say("  replace %v %s", nodes, acceptDataLoss)
+func (r *run) replaceAnyway(nodes []*Node, flags ...string) {
+	flags = append(flags, acceptDataLoss)
+	r.say("  replace %v %v", nodes, flags)
 	for _, node := range nodes {
-		must(node.Replace(acceptDataLoss))
+		must(node.Replace(flags...))
 	}
 	r.awaitAnswers(nodes)
 }
@@ -113,5 +114,38 @@ func rollBackAndReplace(r *run) {
 		must(node.RollBack())
 	}
 	r.say("  their own disks are back")
-	r.replaceAnyway(knowing)
+	r.replaceAnyway(knowing, "--adopt-log")
+}
+
+// returnAndReplace moves one zone's sequencers to empty machines, which acknowledge writes that a
+// second zone misses. The names then return to their first folders while the third zone is paused. No
+// disk was restored, yet those folders must not vote, whatever the operator vouches for.
+func returnAndReplace(r *run) {
+	zones := r.Perm(cluster.Zones)
+	moving, ignorant := inZone(r.Sequencers(), zones[0]), inZone(r.Nodes, zones[1])
+	r.kill(moving...)
+	for _, node := range moving {
+		must(node.SetAside())
+		must(node.Replace())
+	}
+	r.awaitServing()
+	r.kill(ignorant...)
+	r.holdServing()
+
+	r.pause(inZone(r.Nodes, zones[2])...)
+	r.kill(moving...)
+	for _, node := range moving {
+		must(node.RollBack())
+		r.destroyed(node, "back in its first folder")
+	}
+	r.start(ignorant...)
+	r.awaitAnswers(ignorant)
+	r.replaceAnyway(moving)
+	r.holdOutage("")
+	r.demandRefusal(ignorant[0], "not a majority", acceptDataLoss)
+
+	r.kill(moving...)
+	r.startSlowly(moving, "--trust-disk", acceptDataLoss)
+	r.awaitAnswers(moving)
+	r.holdOutage("")
 }

@@ -32,10 +32,5 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
     let (cluster, node, request_ttl) = ("a".into(), "rep-0-0".into(), Duration::from_secs(600));
     _ = Folder::check(folder, &Identity { cluster, node, partitions: 1, lanes: 1, request_ttl });
     let name = "rep-0-0".parse().unwrap();
-    _ = claimed_address(&NodeOptions {
-        name,
-        folder: folder.into(),
-        trust_disk: false,
-        protection: Protection::Loopback,
-    });
+    _ = claimed_address(&NodeOptions::new(name, folder.into(), Protection::Loopback));
 });

@@ -32,12 +32,8 @@ pub fn prepare(args: &Args) -> anyhow::Result<Prepared> {
 
     let last_port = usize::from(port) + 2 * file.nodes.len();
     let busy = || format!("this cluster needs ports {port}-{last_port} (--port moves them)");
-    let options = |name: NodeId| NodeOptions {
-        name,
-        folder: dir.join(name.to_string()),
-        trust_disk: false,
-        protection: Protection::Loopback,
-    };
+    let options =
+        |name: NodeId| NodeOptions::new(name, dir.join(name.to_string()), Protection::Loopback);
     for name in file.topology().nodes() {
         match check_node(&file, &options(name)) {
             result @ Err(NodeError::PortBusy { .. }) => result.with_context(busy)?,

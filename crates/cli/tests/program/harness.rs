@@ -131,7 +131,7 @@ impl Site {
         let cluster = ClusterFile::load(&self.path("shop/cluster.toml")).unwrap();
         let (folder, name) = (self.path("shop").join(name), name.parse().unwrap());
         let protection = Protection::Loopback;
-        check_node(&cluster, &NodeOptions { name, folder, trust_disk: false, protection }).is_ok()
+        check_node(&cluster, &NodeOptions::new(name, folder, protection)).is_ok()
     }
 
     /// One that a small cluster leaves free.

@@ -225,6 +225,31 @@ fn where_disks_are_never_restored_the_cluster_returns_from_a_power_cut_unaided()
 }
 
 #[test]
+fn a_name_that_returns_to_its_first_machine_does_not_vote_with_the_log_that_it_left_there() {
+    let mut cluster =
+        Cluster::new(ONE_LANE, |_, file| file.settings.disks_never_restored = Some(true));
+    cluster.cut_power(C);
+    let spare = cluster.replace(C, "");
+    cluster.await_report(C, "\"serving\":true");
+    cluster.cut_power(A);
+    let put = format!("put sword bob --endpoint {}", cluster.file.nodes[1].api);
+    eventually(|| cluster.site.command(&put).output().unwrap().status.success());
+
+    drop(spare);
+    cluster.signal(B, Signal::STOP);
+    cluster.start(A);
+    cluster.await_report(A, "its lane has no leader");
+    let line = format!("replace {C} --host 127.0.0.1 --dir shop --accept-data-loss");
+    cluster.nodes.insert(C.into(), cluster.site.spawn(&line));
+    cluster.await_report(C, "its log is from before it was replaced");
+    cluster.site.expect_error("recover --accept-data-loss", "not a majority");
+
+    cluster.signal(B, Signal::CONT);
+    cluster.await_report(C, "\"serving\":true");
+    assert_eq!(cluster.owner(), "bob");
+}
+
+#[test]
 fn trusting_a_disk_needs_the_loss_to_be_accepted() {
     Site::new()
         .expect_error("node --dir shop --name seq-0-0 --trust-disk", "lose acknowledged writes");

@@ -17,14 +17,14 @@ use serde::{Deserialize, Serialize};
 use super::Group;
 use crate::{
     Environment,
-    recovery::{Outcome, OwnLog, Status, first_term_of, generation_of, is_old_copy},
+    recovery::{Outcome, OwnLog, Status, first_term_of, generation_of},
 };
 
 /// One member's copy of one log. Entries are given by term and index.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LogEvidence {
     pub voter: bool,
-    /// See [`Vote::intact`](lockstep_model::store::Vote::intact).
+    /// See [`Group::is_intact`].
     pub intact: bool,
     /// Whether the rollback guard showed the disk to be an old copy.
     pub proved_old: bool,
@@ -38,6 +38,11 @@ impl Group {
         self.status == Status::Voter
     }
 
+    /// Whether the log holds all that this member's name has acknowledged, unless it is an old copy.
+    pub fn is_intact(&self) -> bool {
+        self.provenance.is_intact(self.log().vote)
+    }
+
     /// Why this member cannot vote freely, if it cannot.
     pub fn impediment(&self) -> Option<String> {
         const ADVICE: &str = "if this lasts, run `lockstep recover`";
@@ -48,7 +53,7 @@ impl Group {
         let lost = peers(|heard| heard.is_some_and(|peer| !peer.intact));
         let has_history = self.rank() > (0, 0)
             || !peers(|heard| heard.is_some_and(|peer| peer.last > (0, 0))).is_empty();
-        let lost_count = lost.len() + usize::from(!self.log().vote.intact);
+        let lost_count = lost.len() + usize::from(!self.is_intact());
         Some(match self.status {
             Status::Voter => return None,
             Status::CatchingUp { .. } if self.leader().is_some() => {
@@ -56,6 +61,11 @@ impl Group {
             }
             Status::CatchingUp { .. } => {
                 format!("must catch up before it votes, and has no leader to follow ({ADVICE})")
+            }
+            Status::Recovering if self.provenance.is_superseded(self.log().vote) => {
+                "its log is from before it was replaced, so it waits to catch up from voters \
+                 (if this lasts, see docs/replacing.md)"
+                    .into()
             }
             Status::Recovering if has_history && lost_count > self.raft.members.len() / 2 => {
                 "a majority has lost its disks: this needs an operator".into()
@@ -68,7 +78,7 @@ impl Group {
             Status::Recovering if !has_history || lost_count == 0 => {
                 "comparing its log with its peers'".into()
             }
-            Status::Recovering if self.log().vote.intact => format!(
+            Status::Recovering if self.is_intact() => format!(
                 "cannot tell whether its disk is old, and {} lost the data that would show it \
                  ({ADVICE})",
                 lost.join(", ")
@@ -84,7 +94,7 @@ impl Group {
         let base = self.log().base();
         LogEvidence {
             voter: self.is_voter(),
-            intact: self.log().vote.intact,
+            intact: self.is_intact(),
             proved_old: self.proved_old,
             term: self.term(),
             trimmed: (base.term, base.index),
@@ -96,32 +106,28 @@ impl Group {
     /// must record it in the rollback guard before it sends this member's messages.
     pub fn promised(&self) -> Option<Promise> {
         let floor = self.status.promised_floor(self.raft.synced_last)?;
-        let durable = self.log().vote.intact.then(|| self.raft.rank_after_crash());
+        let durable = self.is_intact().then(|| self.raft.rank_after_crash());
         Some(Promise { bound: RecoveryBound { term: self.term(), floor }, durable })
     }
 
     /// Uses what is known at start-up without asking the peers: the rollback guard's record of what
-    /// the last process [`Group::promised`], and the operator's word that disks are never restored.
+    /// the last process [`Group::promised`], and the disk's [`Provenance`](crate::Provenance).
     pub fn recall(&mut self, guard: Option<Promise>, env: &mut impl Environment) {
-        if self.is_voter() {
-            // The operator vouches for this disk, whatever the rollback guard says.
-            return self.raft.set_intact(true, env);
+        let verdict = self.provenance.judge(self.log().vote, self.rank(), guard);
+        self.proved_old = verdict.proved_old;
+        if self.proved_old {
+            tracing::warn!(log = ?self.raft.id, "the disk is an old copy, and must catch up");
+            env.counters().count(Event::ProvedOld);
         }
-        // An empty disk is left to the peers: the record may be an earlier cluster's.
-        let guard = guard.filter(|_| self.term() > 0);
-        if let Some(guard) = guard {
-            if self.log().vote.intact && is_old_copy(self.rank(), guard) {
-                tracing::warn!(log = ?self.raft.id, "the disk is an old copy, and must catch up");
-                env.counters().count(Event::ProvedOld);
-                self.proved_old = true;
-                self.raft.set_intact(false, env);
-            }
-            env.counters().add(Event::Recalled, usize::from(guard.bound.floor <= self.rank()));
-            self.accept(guard.bound, env);
+        self.raft.mark(verdict.intact_for, env);
+        if self.provenance.is_superseded(self.log().vote) {
+            tracing::warn!(log = ?self.raft.id, "the log is from before a replacement, and must catch up");
+            env.counters().count(Event::FoundSuperseded);
         }
-        // With an empty log the group may still be new, and must then wait for all of its members.
-        if env.disks_never_restored() && self.log().vote.intact && self.rank() > (0, 0) {
-            self.accept(RecoveryBound { term: self.term(), floor: self.rank() }, env);
+        if let Some(bound) = verdict.bound {
+            let is_recalled = guard.is_some() && bound.floor <= self.rank();
+            env.counters().add(Event::Recalled, usize::from(is_recalled));
+            self.accept(bound, env);
         }
     }
 
@@ -198,7 +204,7 @@ impl Group {
         env: &mut impl Environment,
     ) {
         let peer = member_index - usize::from(member_index > self.member_index);
-        let own_log = OwnLog::of(self.log().vote.intact, self.status, self.rank());
+        let own_log = OwnLog::of(self.is_intact(), self.status, self.rank());
         let outcome = self.recovery_round.receive(peer, nonce, response, own_log);
         if outcome != Outcome::Pending {
             self.round_started_at = env.now();
@@ -213,7 +219,7 @@ impl Group {
                     self.raft.restart_in(1, env);
                     self.seen = (1, false);
                 }
-                self.raft.set_intact(true, env);
+                self.raft.mark(Some(self.provenance.incarnation), env);
             }
         }
     }
@@ -235,7 +241,7 @@ impl Group {
             env.counters().count(Event::Fenced);
             self.enter_generation(generation_of(term), env);
         }
-        let (voter, intact) = (self.is_voter(), self.log().vote.intact);
+        let (voter, intact) = (self.is_voter(), self.is_intact());
         let response = RecoveryResponse {
             boot: env.boot(),
             term: self.term(),

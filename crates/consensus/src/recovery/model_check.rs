@@ -2,7 +2,10 @@
 //!
 //! The search starts from a healthy group with one committed entry, and tries every order of
 //! proposals, elections, syncs, restarts and deliveries. A restart may find the member's own disk,
-//! a copy of the disk from any earlier moment, or an empty disk. In every state it checks that:
+//! a copy of the disk from any earlier moment, or an empty disk. An operator may give a name to an
+//! empty folder or to any folder that it has had, and may use each of the overrides in
+//! [`crate::trust`], whenever what that override asks them to confirm is true. In every state the
+//! search checks that:
 //!
 //! - no term has had two leaders, and
 //! - every leader holds all the entries that a leader of an earlier term acknowledged.
@@ -10,7 +13,7 @@
 //! # What is real
 //!
 //! Every decision in [`crate::recovery`] is made by the code that ships: [`RecoveryRound`],
-//! [`Status`], [`OwnLog`] and [`is_old_copy`]. That code has no switches for tests. A safeguard is
+//! [`Status`], [`OwnLog`] and [`Provenance`]. That code has no switches for tests. A safeguard is
 //! removed by misusing the code from outside, as [`Without`] describes.
 //!
 //! # What is abstracted
@@ -26,18 +29,26 @@
 //!   nonce rejects, are not generated.
 //! - **Only a leader has unsynced entries.** Any other member sends nothing until its write has
 //!   synced, so a crash before the sync looks like a lost message.
+//! - **A replaced process stops at once,** which is how fencing makes it look to the others.
+//!   `lockstep replace` never waits, as with `--accept-data-loss`.
+//! - **`lockstep recover`** asks the members in one step, and looks for no proof of an old disk.
 //!
 //! Not covered: trimming and snapshots, the founding of a group, the epoch log's fence of a lane,
-//! an operator's overrides, and liveness. The simulator covers those, but not exhaustively.
+//! and liveness. The simulator covers those, but not exhaustively.
 //!
 //! Each test gives its bound as a [`Budget`]. The larger bounds, and the group of five, are ignored
-//! by default. Run them with `cargo test --release -p lockstep-consensus -- --ignored --nocapture`.
+//! by default. `make model-check` runs them.
 
 use std::sync::Arc;
 
+use lockstep_model::{
+    Incarnation,
+    store::{Promise, Vote},
+};
 use stateright::{Checker, HasDiscoveries, Model, Property};
 
 use super::*;
+use crate::Provenance;
 
 const ONE_LEADER: &str = "no term has two leaders";
 const NOTHING_LOST: &str = "no acknowledged entry is lost or replaced";
@@ -93,8 +104,12 @@ impl Log {
 struct Disk {
     term: Term,
     vote: Option<u8>,
-    intact: bool,
+    /// The number of the incarnation for which the log is intact.
+    intact_for: Option<u8>,
     log: Log,
+    /// Whether the name has taken part on another disk since this one was intact. Only the operator
+    /// knows this.
+    is_passed_over: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -110,10 +125,23 @@ struct Member {
     disk: Disk,
     /// The copy of the disk that will be restored, if this member is to suffer that.
     copy: Option<Disk>,
+    /// The folders of the machines that have had this name, and do not have it now.
+    former: Vec<Disk>,
+    incarnation: u8,
     boot: u8,
     role: Role,
     status: Status,
     round: Option<Arc<RecoveryRound>>,
+}
+
+impl Member {
+    fn is_intact(&self) -> bool {
+        self.disk.intact_for == Some(self.incarnation)
+    }
+}
+
+fn real_incarnation(number: u8) -> Incarnation {
+    Incarnation { number: number.into(), lot: 0 }
 }
 
 /// A term that has had a leader. It stands for all of that leader's appends, and their answers.
@@ -147,6 +175,13 @@ struct Budget {
     old_disks: u8,
     empty_disks: u8,
     fences: u8,
+    replacements: u8,
+    /// Uses of `lockstep recover`, `--trust-disk` and `--adopt-log`. Like the setting, the first two
+    /// are safe only in a search without old disks.
+    recovers: u8,
+    trusts: u8,
+    adoptions: u8,
+    disks_never_restored: bool,
     /// Whether a member that is catching up goes on probing for a lower floor, as a real member
     /// does. This multiplies the states, so only some searches include it.
     lowers_floors: bool,
@@ -156,6 +191,13 @@ struct Budget {
     campaigns_early: bool,
     /// Whether a recovering member's first peer, which is the leader if it can be, never responds.
     silences_a_peer: bool,
+}
+
+impl Budget {
+    /// How often a member may still lose data.
+    fn losses(self) -> u8 {
+        self.old_disks + self.empty_disks + self.replacements
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -171,14 +213,29 @@ struct State {
 enum Step {
     Propose,
     Sync,
-    ReceiveAppend { term: Term, entries: u8 },
+    ReceiveAppend {
+        term: Term,
+        entries: u8,
+    },
     Campaign,
-    ReceiveVoteRequest { ballot: usize },
+    ReceiveVoteRequest {
+        ballot: usize,
+    },
     Win,
     CopyDisk,
-    Restart { found: FoundDisk, keeps_guard: bool },
-    Probe { peer: u8 },
-    TimeOutRound { may_fence: bool },
+    Restart {
+        found: FoundDisk,
+        keeps_guard: bool,
+        flag: Option<Flag>,
+    },
+    /// `lockstep recover`, which cannot reach the member that takes this step.
+    RecoverTheOthers,
+    Probe {
+        peer: u8,
+    },
+    TimeOutRound {
+        may_fence: bool,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -186,6 +243,16 @@ enum FoundDisk {
     Current,
     Old,
     Empty,
+    /// `lockstep replace`, on a new machine, on the same one, or on a former one.
+    ReplacedByEmpty,
+    ReplacedInPlace,
+    ReplacedByFormer(usize),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Flag {
+    TrustDisk,
+    AdoptLog,
 }
 
 /// A safeguard to take away.
@@ -201,6 +268,10 @@ enum Without {
     SecondRound,
     /// A peer responds to a fence with the new term, but stays in its old term.
     Fence,
+    /// A log stays intact when its name is claimed again.
+    Incarnations,
+    /// An operator adopts a log although another machine has taken part since.
+    TrueAdoption,
 }
 
 #[derive(Clone, Copy)]
@@ -305,40 +376,120 @@ impl State {
     fn has_recovered(&self) -> bool {
         let all_vote = self.members.iter().all(|member| member.status == Status::Voter);
         let new_leader_committed = self.leaderships[1..].iter().any(|it| it.committed > 0);
-        all_vote && new_leader_committed && self.left.old_disks + self.left.empty_disks == 0
+        all_vote && new_leader_committed && self.left.losses() == 0
     }
 }
 
 impl Search {
-    /// Mirrors `Group::promised` in the old life, and `Group::new` and `recall` in the new.
-    fn restart(&self, state: &mut State, id: u8, found: FoundDisk, keeps_guard: bool) {
-        state.stop_leading(id);
-        let member = &mut state.members[usize::from(id)];
-        let Disk { term, intact, log, .. } = member.disk;
-        let guard = member.status.promised_floor(log.rank()).map(|floor| Promise {
-            bound: RecoveryBound { term: real_term(term), floor },
-            durable: intact.then(|| log.rank()),
-        });
-        match found {
-            FoundDisk::Current => state.left.crashes -= 1,
-            FoundDisk::Old => {
-                member.disk = member.copy.take().expect("the step needs a copy");
-                state.left.old_disks -= 1;
-            }
-            FoundDisk::Empty => {
-                member.disk = Disk::default();
-                state.left.empty_disks -= 1;
-            }
+    /// Mirrors `Group::promised`.
+    fn promised(member: &Member) -> Option<Promise> {
+        let Disk { term, log, .. } = member.disk;
+        Some(Promise {
+            bound: RecoveryBound {
+                term: real_term(term),
+                floor: member.status.promised_floor(log.rank())?,
+            },
+            durable: member.is_intact().then(|| log.rank()),
+        })
+    }
+
+    fn change_disk(&self, state: &mut State, id: u8, found: FoundDisk) {
+        let (member, left) = (&mut state.members[usize::from(id)], &mut state.left);
+        let (count, disk) = match found {
+            FoundDisk::Current => (&mut left.crashes, member.disk),
+            FoundDisk::Old => (&mut left.old_disks, member.copy.take().expect("there is a copy")),
+            FoundDisk::Empty => (&mut left.empty_disks, Disk::default()),
+            FoundDisk::ReplacedByEmpty => (&mut left.replacements, Disk::default()),
+            FoundDisk::ReplacedInPlace => (&mut left.replacements, member.disk),
+            FoundDisk::ReplacedByFormer(at) => (&mut left.replacements, member.former.remove(at)),
+        };
+        *count -= 1;
+        let abandoned = std::mem::replace(&mut member.disk, disk);
+        if matches!(found, FoundDisk::ReplacedByEmpty | FoundDisk::ReplacedByFormer(_)) {
+            member.former.push(abandoned);
         }
+        let is_claim = !matches!(found, FoundDisk::Current | FoundDisk::Old | FoundDisk::Empty);
+        member.incarnation += u8::from(is_claim && self.without != Some(Without::Incarnations));
+        if left.replacements == 0 {
+            // No name can return to these any more, so they need not tell states apart.
+            state.members.iter_mut().for_each(|member| member.former.clear());
+        }
+    }
+
+    /// Mirrors `Group::new` and `Group::recall`.
+    fn start(&self, state: &mut State, id: u8, guard: Option<Promise>, flag: Option<Flag>) {
+        state.left.trusts -= u8::from(flag == Some(Flag::TrustDisk));
+        state.left.adoptions -= u8::from(flag == Some(Flag::AdoptLog));
+        let member = state.member(id);
         member.boot += 1;
         let peers = usize::from(self.members - 1);
         member.round = Some(Arc::new(RecoveryRound::new(member.boot.into(), peers)));
-        member.status = Status::Recovering;
         if self.without == Some(Without::Recovery) {
             member.status = Status::Voter;
-        } else if let Some(guard) = guard.filter(|_| keeps_guard && member.disk.term > 0) {
-            member.disk.intact &= !is_old_copy(member.disk.log.rank(), guard);
-            self.accept(state, id, guard.bound);
+            return;
+        }
+        member.status = Status::Recovering;
+        let provenance = Provenance {
+            incarnation: real_incarnation(member.incarnation),
+            disks_never_restored: self.budget.disks_never_restored,
+            trust_disk: flag == Some(Flag::TrustDisk),
+            adopt_log: flag == Some(Flag::AdoptLog),
+        };
+        let Disk { term, intact_for, log, .. } = member.disk;
+        let vote =
+            Vote { term: real_term(term), member: 0, intact_for: intact_for.map(real_incarnation) };
+        let verdict = provenance.judge(vote, log.rank(), guard);
+        member.disk.intact_for = verdict.intact_for.map(|it| it.number as u8);
+        if let Some(bound) = verdict.bound {
+            self.accept(state, id, bound);
+        }
+    }
+
+    /// Mirrors `lockstep_sequencer::recovery::judge` and `Sequencer::vouch`.
+    fn recover(&self, state: &mut State, absent: u8) -> Option<()> {
+        state.left.recovers -= 1;
+        let answered = (0..self.members).filter(|&id| id != absent);
+        let term = answered.clone().map(|id| real_term(state.member(id).disk.term)).max()?;
+        let intact: Vec<u8> = answered.filter(|&id| state.member(id).is_intact()).collect();
+        let floor = intact.iter().map(|&id| state.member(id).disk.log.rank()).max()?;
+        state.is_majority(intact.len()).then(|| {
+            intact.iter().for_each(|&id| self.accept(state, id, RecoveryBound { term, floor }))
+        })
+    }
+
+    /// Each way in which the member may be started again, with each flag that would be truthful.
+    fn restarts_of(&self, member: &Member, left: Budget, add: &mut impl FnMut(Step)) {
+        let mut restart = |found, disk: Disk, guards: &[bool]| {
+            // The operator takes a disk with a mark for the node's own, and not a copy or a blank.
+            let may_trust = left.trusts > 0 && disk.intact_for.is_some();
+            let may_adopt = left.adoptions > 0
+                && (!disk.is_passed_over || self.without == Some(Without::TrueAdoption));
+            let flags = [
+                (None, true),
+                (Some(Flag::TrustDisk), may_trust),
+                (Some(Flag::AdoptLog), may_adopt),
+            ];
+            for (flag, _) in flags.into_iter().filter(|&(_, is_allowed)| is_allowed) {
+                guards
+                    .iter()
+                    .for_each(|&keeps_guard| add(Step::Restart { found, keeps_guard, flag }));
+            }
+        };
+        if left.crashes > 0 {
+            restart(FoundDisk::Current, member.disk, &[false, true]);
+        }
+        if let Some(copy) = member.copy {
+            restart(FoundDisk::Old, copy, &[false, true]);
+        }
+        if left.empty_disks > 0 {
+            restart(FoundDisk::Empty, Disk::default(), &[false]);
+        }
+        if left.replacements > 0 {
+            restart(FoundDisk::ReplacedByEmpty, Disk::default(), &[false]);
+            restart(FoundDisk::ReplacedInPlace, member.disk, &[false]);
+            for (at, &folder) in member.former.iter().enumerate() {
+                restart(FoundDisk::ReplacedByFormer(at), folder, &[false]);
+            }
         }
     }
 
@@ -359,13 +510,13 @@ impl Search {
             state.enter_term(id, small_term(fence));
         }
         state.sync(id);
-        let Member { disk, boot, status, .. } = *state.member(id);
+        let member @ &mut Member { disk, boot, status, .. } = state.member(id);
         RecoveryResponse {
             boot: boot.into(),
             term: real_term(disk.term).max(fence),
             last: disk.log.rank(),
             voter: status == Status::Voter,
-            intact: disk.intact || self.without == Some(Without::IntactFlag),
+            intact: member.is_intact() || self.without == Some(Without::IntactFlag),
         }
     }
 
@@ -374,7 +525,7 @@ impl Search {
         let fence = state.member(id).round.as_ref().expect("the member is recovering").fence;
         let response = self.answer_probe(state, peer, fence);
         let member = state.member(id);
-        let own_log = OwnLog::of(member.disk.intact, member.status, member.disk.log.rank());
+        let own_log = OwnLog::of(member.is_intact(), member.status, member.disk.log.rank());
         let round = Arc::make_mut(member.round.as_mut().expect("the member is recovering"));
         let (peer, responses) = (usize::from(peer - u8::from(peer > id)), round.responses.clone());
         let mut outcome = round.receive(peer, (round.boot, round.round), response, own_log);
@@ -386,7 +537,7 @@ impl Search {
             Outcome::Pending | Outcome::Unconfirmed => {}
             Outcome::Bounded(bound) => self.accept(state, id, bound),
             Outcome::NewGroup => {
-                member.disk.intact = true;
+                member.disk.intact_for = Some(member.incarnation);
                 state.enter_term(id, 1);
             }
         }
@@ -404,8 +555,7 @@ impl Search {
         if role == Role::Candidate && state.has_won(id) {
             add(Step::Win);
         }
-        let may_campaign =
-            left.campaigns_early || left.crashes + left.old_disks + left.empty_disks == 0;
+        let may_campaign = left.campaigns_early || left.crashes + left.losses() == 0;
         if status == Status::Voter && left.campaigns > 0 && may_campaign {
             add(Step::Campaign);
         }
@@ -440,16 +590,9 @@ impl Search {
             }
         }
 
-        for keeps_guard in [false, true] {
-            if left.crashes > 0 {
-                add(Step::Restart { found: FoundDisk::Current, keeps_guard });
-            }
-            if copy.is_some() {
-                add(Step::Restart { found: FoundDisk::Old, keeps_guard });
-            }
-        }
-        if left.empty_disks > 0 {
-            add(Step::Restart { found: FoundDisk::Empty, keeps_guard: false });
+        self.restarts_of(&state.members[usize::from(id)], left, &mut add);
+        if left.recovers > 0 {
+            add(Step::RecoverTheOthers);
         }
         if copy.is_some_and(|copy| copy != disk) {
             add(Step::CopyDisk);
@@ -465,7 +608,8 @@ impl Model for Search {
     /// Member 0 leads. The followers are alike, so it is enough to choose whether the leader is
     /// among the members whose disks will be restored.
     fn init_states(&self) -> Vec<State> {
-        let disk = Disk { term: 1, vote: Some(0), intact: true, log: Log::default().with(1) };
+        let log = Log::default().with(1);
+        let disk = Disk { term: 1, vote: Some(0), intact_for: Some(0), log, is_passed_over: false };
         let mut acknowledged = [0; MAX_MEMBERS];
         acknowledged[..usize::from(self.members)].fill(1);
         let first = Leadership { term: 1, leader: 0, log: disk.log.0, acknowledged, committed: 1 };
@@ -474,6 +618,8 @@ impl Model for Search {
             let member = |id| Member {
                 disk,
                 copy: victims.contains(&id).then_some(disk),
+                former: Vec::new(),
+                incarnation: 0,
                 boot: 1,
                 role: if id == 0 { Role::Leader } else { Role::Follower },
                 status: Status::Voter,
@@ -525,9 +671,13 @@ impl Model for Search {
                 });
             }
             Step::CopyDisk => state.member(id).copy = Some(disk),
-            Step::Restart { found, keeps_guard } => {
-                self.restart(&mut state, id, found, keeps_guard)
+            Step::Restart { found, keeps_guard, flag } => {
+                state.stop_leading(id);
+                let guard = Search::promised(state.member(id)).filter(|_| keeps_guard);
+                self.change_disk(&mut state, id, found);
+                self.start(&mut state, id, guard, flag);
             }
+            Step::RecoverTheOthers => self.recover(&mut state, id)?,
             Step::Probe { peer } => self.probe(&mut state, id, peer),
             Step::TimeOutRound { may_fence } => {
                 state.left.fences -= u8::from(may_fence);
@@ -535,17 +685,22 @@ impl Model for Search {
             }
         }
 
-        // Mirrors the end of `Group::advance`.
-        let member = state.member(id);
-        member.status = member.status.with_synced_log(member.disk.log.rank());
-        if member.status == Status::Voter {
-            (member.disk.intact, member.round) = (true, None);
-        } else if member.status != Status::Recovering && !self.budget.lowers_floors {
-            member.round = None;
-        }
-        // No response outlives its round here, so rounds need no numbers. That keeps states finite.
-        if let Some(round) = member.round.as_mut().filter(|round| round.round > 0) {
-            Arc::make_mut(round).round = 0;
+        for member in &mut state.members {
+            // Mirrors the end of `Group::advance`.
+            member.status = member.status.with_synced_log(member.disk.log.rank());
+            if member.status == Status::Voter {
+                (member.disk.intact_for, member.round) = (Some(member.incarnation), None);
+                member.disk.is_passed_over = false;
+            } else if member.status != Status::Recovering && !self.budget.lowers_floors {
+                member.round = None;
+            }
+            if member.status != Status::Recovering {
+                member.former.iter_mut().for_each(|folder| folder.is_passed_over = true);
+            }
+            // No response outlives its round, so rounds need no numbers. That keeps states finite.
+            if let Some(round) = member.round.as_mut().filter(|round| round.round > 0) {
+                Arc::make_mut(round).round = 0;
+            }
         }
         state.leaderships.sort_unstable();
         state.ballots.sort_unstable();
@@ -563,7 +718,8 @@ impl Model for Search {
 
 /// Searches every state, and fails with the steps that break an invariant, if there are any.
 fn assert_safe(members: u8, budget: Budget) {
-    let checker = Search { members, budget, without: None }.checker().threads(2);
+    let threads = std::thread::available_parallelism().map_or(1, |cores| cores.get().min(8));
+    let checker = Search { members, budget, without: None }.checker().threads(threads);
     let checker = checker.finish_when(HasDiscoveries::AnyFailures).spawn_bfs().join();
     println!("{members} members, {budget:?}: {} states", checker.unique_state_count());
     checker.assert_no_discovery(ONE_LEADER);
@@ -588,6 +744,11 @@ const OLD_DISK: Budget = Budget {
     old_disks: 1,
     empty_disks: 0,
     fences: 0,
+    replacements: 0,
+    recovers: 0,
+    trusts: 0,
+    adoptions: 0,
+    disks_never_restored: false,
     lowers_floors: true,
     splits_appends: true,
     campaigns_early: true,
@@ -603,6 +764,7 @@ const OLD_DISK_AND_RIVALS: Budget =
 const OLD_DISK_AND_CRASH: Budget = Budget { crashes: 1, ..NARROW };
 const OLD_AND_EMPTY_DISKS: Budget = Budget { empty_disks: 1, ..NARROW };
 const OLD_DISK_AND_FENCE: Budget = Budget { fences: 1, silences_a_peer: true, ..NARROW };
+const TWO_REPLACEMENTS: Budget = Budget { old_disks: 0, replacements: 2, ..NARROW };
 
 #[test]
 fn a_member_with_an_old_disk_must_not_vote_at_once() {
@@ -632,6 +794,42 @@ fn an_empty_member_must_not_count_as_a_recovery_peer() {
 fn recovery_needs_two_rounds() {
     assert_safe(3, OLD_DISK_AND_CRASH);
     assert_broken(3, OLD_DISK_AND_CRASH, Without::SecondRound, NOTHING_LOST);
+}
+
+#[test]
+fn no_word_of_an_operator_makes_a_superseded_log_trusted() {
+    for budget in [
+        Budget { disks_never_restored: true, ..TWO_REPLACEMENTS },
+        Budget { recovers: 1, ..TWO_REPLACEMENTS },
+        Budget { trusts: 1, ..TWO_REPLACEMENTS },
+    ] {
+        assert_safe(3, budget);
+        assert_broken(3, budget, Without::Incarnations, NOTHING_LOST);
+    }
+}
+
+#[test]
+fn a_log_may_be_adopted_only_if_no_other_machine_has_taken_part() {
+    let budget = Budget { adoptions: 1, disks_never_restored: true, ..TWO_REPLACEMENTS };
+    assert_safe(3, budget);
+    assert_broken(3, budget, Without::TrueAdoption, NOTHING_LOST);
+}
+
+#[test]
+#[ignore = "searches millions of states"]
+fn a_former_machine_must_not_vouch_for_an_old_disk() {
+    let budget = Budget { old_disks: 1, ..TWO_REPLACEMENTS };
+    assert_safe(3, budget);
+    assert_broken(3, budget, Without::Incarnations, NOTHING_LOST);
+}
+
+#[test]
+#[ignore = "searches millions of states"]
+fn a_group_survives_all_of_an_operators_commands_in_any_order() {
+    for disks_never_restored in [false, true] {
+        let commands = Budget { recovers: 1, trusts: 1, adoptions: 1, ..TWO_REPLACEMENTS };
+        assert_safe(3, Budget { crashes: 1, disks_never_restored, ..commands });
+    }
 }
 
 #[test]

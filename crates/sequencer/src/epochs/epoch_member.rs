@@ -47,10 +47,10 @@ struct LeaderState {
 
 impl EpochMember {
     /// `None` if this sequencer is not a member.
-    pub fn new(stored: StoredLog, trusted: bool, context: &Context) -> Option<EpochMember> {
+    pub fn new(stored: StoredLog, context: &Context) -> Option<EpochMember> {
         let (members, lanes) = (context.topology.epoch_members(), context.topology.lanes.into());
         members.contains(&context.me).then(|| EpochMember {
-            group: Group::new(LogId::Epochs, members, 0, stored, trusted, context),
+            group: Group::new(LogId::Epochs, members, 0, stored, context),
             cuts: vec![Cut::default(); lanes],
             releasable: vec![Epoch(0); lanes],
             fences: Vec::new(),

@@ -3,7 +3,10 @@
 use std::fs;
 
 use fastrand::Rng;
-use lockstep_model::store::{Entry, EntryId, LogId, Vote};
+use lockstep_model::{
+    Incarnation,
+    store::{Entry, EntryId, LogId, Vote},
+};
 use proptest::prelude::*;
 use tempfile::TempDir;
 
@@ -47,7 +50,7 @@ fn any_write(logs: &Logs, rng: &mut Rng) -> LogWrite {
         vote: (rng.u8(..8) == 0).then(|| Vote {
             term: rng.u64(..9),
             member: rng.u64(..4),
-            intact: rng.bool(),
+            intact_for: rng.bool().then(|| Incarnation { number: rng.u32(..3), lot: rng.u32(..) }),
         }),
         clear,
         base: base(first).filter(|_| clear || first != log.base.index),
@@ -229,5 +232,5 @@ fn after_the_disk_fills_no_write_is_acknowledged_again() {
 
 #[test]
 fn a_change_to_a_records_format_comes_with_a_new_version() {
-    lockstep_model::assert_formats!((6, "6c62e43d8ae0da99"), [LogId, record::Record]);
+    lockstep_model::assert_formats!((6, "cdf596fb4c0e0ad4"), [LogId, record::Record]);
 }
