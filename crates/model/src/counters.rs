@@ -33,7 +33,6 @@ pub enum Event {
     ThrottledStuck,
     ThrottledSentLogFull,
     ThrottledRecordQuota,
-    ThrottledLoanQuota,
     ThrottledHotKey,
     ThrottledPartitionShare,
     ThrottledHeavyShare,
@@ -94,6 +93,8 @@ pub enum Event {
     RowSetsWanted,
     RowSetsResent,
     RowSetsGone,
+    /// A task found no room for its row set in the sent log, and waits for a watermark.
+    AwaitedSentLog,
     /// A fragment of a large row set was received.
     RowSetFragments,
 

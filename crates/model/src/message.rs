@@ -203,14 +203,6 @@ pub struct Flow {
     pub heavy: bool,
 }
 
-/// A share of a replica's memory that requests fill, and that stays filled after they have run.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum Quota {
-    Records,
-    /// The row sets that are kept for other partitions to replay.
-    Loans,
-}
-
 /// What a checkpoint needs no row sets or slices for: the epochs up to `through`, except row sets of
 /// the `open` ones.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -228,10 +220,10 @@ pub enum HealthIssue {
     Partial {
         /// Transactions that write these tags, given by [`fingerprint`], have waited a long time.
         stuck: Vec<u64>,
-        /// It has no room to keep more row sets for these partitions.
-        full: Vec<PartitionId>,
-        /// These tenants have used up their part of a quota. [`Tenant::ANYONE`] stands for all.
-        over_quota: Vec<(Quota, Tenant)>,
+        /// It has no room to keep more row sets for these partitions on behalf of these flows.
+        full: Vec<(PartitionId, Flow)>,
+        /// These tenants have used up their quota of records. [`Tenant::ANYONE`] stands for all.
+        over_quota: Vec<Tenant>,
     },
 }
 

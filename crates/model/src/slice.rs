@@ -82,7 +82,7 @@ pub struct Lend {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Portion {
     pub allowance: Allowance,
-    /// The rows that the portion adds count against this tenant's quota of loans.
+    /// The rows that the portion adds are billed to this tenant in the sent log.
     pub tenant: Tenant,
     pub accesses: Vec<Access>,
 }

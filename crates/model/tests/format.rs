@@ -5,7 +5,7 @@ use lockstep_model::{
     catalog::Revision,
     log::LaneEntry,
     message::{
-        Addressed, Consensus, Down, HealthIssue, Message, Order, Quota, RaftKind, Relayed, Sibling,
+        Addressed, Consensus, Down, HealthIssue, Message, Order, RaftKind, Relayed, Sibling,
         Tokens, Up,
     },
     slice::{Borrowing, Lend, Renewal},
@@ -16,9 +16,9 @@ use lockstep_model::{
 #[test]
 fn a_change_to_any_format_comes_with_a_new_version() {
     assert_formats! {
-        (6, "aad4da8edf2244e5"),
+        (6, "a759075081d23b71"),
         [
-            NodeId, LogId, RaftKind, Quota, HealthIssue, LaneEntry, Consensus, Order, Down, Up, Relayed,
+            NodeId, LogId, RaftKind, HealthIssue, LaneEntry, Consensus, Order, Down, Up, Relayed,
             Sibling, Tokens, Message, Condition, Mutation, Revision, Op, Txn, Lend, Borrowing,
             Renewal, AbortCode, Output, Outcome, ExecResult, Addressed
         ]

@@ -1,5 +1,7 @@
 //! What one caller can and cannot do to the others, told on a calm cluster under load.
 
+use std::time::Duration;
+
 use lockstep_model::{
     AbortCode, Event, LaneId, NodeId, PartitionId, Tenant, Topology, Zone,
     catalog::Revision,
@@ -10,6 +12,7 @@ use lockstep_sequencer::{Answer, Refusal, SubmissionId, Wait};
 use lockstep_sim::{Kind, MS, Micros, SECOND, Scenario, Seen, World};
 
 const SMALL: Topology = Topology { lanes: 1, partitions: 2 };
+const THREE: Topology = Topology { lanes: 1, partitions: 3 };
 const VIA: NodeId = NodeId::Sequencer(LaneId(0), Zone(0));
 const GAME: Tenant = Tenant(2);
 const HOSTILE: Tenant = Tenant(3);
@@ -157,8 +160,79 @@ fn a_token_that_has_too_much_lent_is_refused_while_another_still_crosses() {
     };
     let hoard = || borrow(Access::read(&*home).as_prefix());
     let refusal = (0..6).map(|_| ask(&mut world, HOSTILE, hoard())).find(|it| !committed(it));
-    assert_eq!(refusal, Some(Answer::Refused(Refusal::LoanQuota(PartitionId(0)))));
+    assert_eq!(refusal, Some(Answer::Refused(Refusal::Overloaded)));
     assert!(committed(&ask(&mut world, GAME, borrow(Access::read(format!("{home}/coins"))))));
+}
+
+/// Reads the rows under the tag of `home`, with enough keys of `host` to run there.
+fn borrow_rows(topology: Topology, home: u16, host: u16) -> Draft {
+    let abroad = (0..2).map(|number| Access::read(format!("{}{number}", tag_on(topology, host))));
+    read(abroad.chain([Access::read(tag_on(topology, home)).as_prefix()]).collect())
+}
+
+/// Writes one key on each of partitions 0 and 1.
+fn checkout(topology: Topology, number: u32) -> Draft {
+    let keys = (0..).map(|player| format!("{{player-{number}-{player}}}"));
+    let key_on = |at| keys.clone().find(|key| topology.partition_of(key.as_bytes()).0 == at);
+    let mutations = [0, 1].map(|at| Mutation::Put(key_on(at).unwrap().into(), "1".into())).into();
+    Draft { id: None, accesses: Vec::new(), op: Op::Update { checks: Vec::new(), mutations } }
+}
+
+/// Sends a large read of `reader` and a checkout of the game in each of `steps` epochs. Demands that
+/// every checkout commits, and returns the reads' answers.
+fn check_out_beside_reads(world: &mut World, reader: Tenant, host: u16, steps: u32) -> Vec<Answer> {
+    let (mut reads, mut checkouts) = (Vec::new(), Vec::new());
+    for number in 0..steps {
+        reads.push(send(world, reader, VIA, borrow_rows(THREE, 0, host), SECOND));
+        checkouts.push(send(world, GAME, VIA, checkout(THREE, number), SECOND));
+        world.run_for(10 * MS);
+    }
+    world.run_for(2 * SECOND);
+    for answer in checkouts.iter().map(|&it| world.answer(it).unwrap()) {
+        assert!(committed(answer), "{answer:?}");
+    }
+    reads.iter().map(|&it| world.answer(it).unwrap().clone()).collect()
+}
+
+/// Partition 0 has 50 KB to lend. Only bytes bring a checkpoint, and the sent log has room for four.
+fn running_with_rows_to_lend(checkpoint_bytes: usize, distance_us: Micros) -> World {
+    let mut world = running(THREE, |scenario| {
+        let settings = &mut scenario.settings;
+        settings.memory.checkpoint_bytes = checkpoint_bytes;
+        settings.memory.sent_log_bytes = 4 * checkpoint_bytes;
+        settings.checkpoint_interval = Duration::from_secs(10);
+        (scenario.distance_us, scenario.request_gap_us) = (distance_us, 500 * MS);
+    });
+    assert!(committed(&ask(&mut world, GAME, fill(&tag_on(THREE, 0), 1, 50_000))));
+    world
+}
+
+#[test]
+fn a_token_that_is_alone_borrows_steadily_and_is_never_refused() {
+    let mut world = running_with_rows_to_lend(8 << 20, 0);
+    assert!(check_out_beside_reads(&mut world, GAME, 1, 600).iter().all(committed));
+}
+
+#[test]
+fn loans_to_a_partition_that_cannot_checkpoint_do_not_stop_checkout_between_others() {
+    let mut world = running_with_rows_to_lend(1 << 20, 0);
+    for zone in [Zone(1), Zone(2)] {
+        world.crash(NodeId::Replica(PartitionId(2), zone), 60 * SECOND);
+    }
+    let reads = check_out_beside_reads(&mut world, GAME, 2, 300);
+    assert_eq!(reads.last(), Some(&Answer::Refused(Refusal::Overloaded)));
+}
+
+/// The world's own checks hold the sent log to its share throughout.
+#[test]
+fn loans_that_outrun_the_health_reports_wait_for_room_and_another_tokens_checkout_does_not() {
+    let mut world = running_with_rows_to_lend(64 << 10, 5 * MS);
+    for zone in [Zone(1), Zone(2)] {
+        world.crash(NodeId::Replica(PartitionId(1), zone), 5 * SECOND);
+    }
+    check_out_beside_reads(&mut world, HOSTILE, 1, 20);
+    assert!(world.tally().counters.get(Event::AwaitedSentLog) > 0);
+    world.settle();
 }
 
 #[test]

@@ -1,10 +1,11 @@
 //! The three steps of a loan: the home lends, the host returns, and the home takes back.
 //!
 //! Each step runs while its task holds the locks, so every replica of a partition sends the same
-//! bytes. A step that lacks a cold row or a row set changes no state and is attempted again later.
+//! bytes. A step that lacks a cold row, a row set or room in the sent log changes no state, and is
+//! attempted again later.
 
 use lockstep_model::{
-    Allowance, Counters, Event, PartitionId, Size, StateHash, Workspace,
+    Allowance, Counters, Event, PartitionId, Size, StateHash, Tenant, Workspace,
     codec::{self, Raw},
     slice::{Lend, LoanId, LoanUse, RowSet},
 };
@@ -15,7 +16,18 @@ use crate::{
     state::{LoadGroup, State},
 };
 
+/// About what a row set takes in the sent log besides its rows.
+pub const ROW_SET_OVERHEAD_BYTES: usize = 16;
+
 impl Exchange {
+    /// Whether the sent log can take a row set that `task` would send on behalf of `tenant`.
+    #[inline]
+    pub fn need_room(&self, task: &Task, to: PartitionId, tenant: Tenant) -> Result<(), Need> {
+        let has_room =
+            self.sent_log.has_room(to, tenant, task.epoch, self.sent_log_bytes, &self.tuning);
+        if has_room { Ok(()) } else { Err(Need::SentLogRoom) }
+    }
+
     /// At the home: reads the rows of a loan whose locks are held, and sends them to the host.
     pub fn lend(
         &mut self,
@@ -26,7 +38,9 @@ impl Exchange {
         outgoing: &mut Outgoing,
         counters: &mut Counters,
     ) -> Result<(), Need> {
-        let mut row_set = RowSet::default();
+        self.need_room(task, lend.host, lend.tenant)?;
+        lend.portions.iter().try_for_each(|it| self.need_room(task, lend.host, it.tenant))?;
+        let (mut row_set, mut portion_bytes) = (RowSet::default(), 0);
         if lend.portions.is_empty() {
             workspace.reset(lend.allowance);
             if let Err(load) = lend.accesses.iter().try_for_each(|it| state.gather(it, workspace)) {
@@ -46,7 +60,8 @@ impl Exchange {
             let added_bytes;
             (row_set, added_bytes) = state.gather_portions(&lend.portions)?;
             for (portion, bytes) in lend.portions.iter().zip(added_bytes) {
-                self.senders.add(portion.tenant, bytes);
+                self.sent_log.bill(lend.host, portion.tenant, bytes);
+                portion_bytes += bytes;
             }
         }
         row_set.record = lend.request.and_then(|id| state.records.get(id, task.time));
@@ -56,9 +71,8 @@ impl Exchange {
             outgoing.charge(lend.allowance);
         }
         let sent_bytes = self.send(lend.host, task.row_set(lend.loan), &row_set, outgoing);
-        if lend.portions.is_empty() {
-            self.senders.add(lend.tenant, sent_bytes);
-        }
+        let other_bytes = sent_bytes.saturating_sub(portion_bytes) + ROW_SET_OVERHEAD_BYTES;
+        self.sent_log.bill(lend.host, lend.tenant, other_bytes);
         Ok(())
     }
 

@@ -48,7 +48,7 @@
 //!
 //! - There is no deadlock. In each epoch every partition locks for its loans before its hosted
 //!   transactions, and a key is lent for writing to one host only. So a loan waits only for earlier
-//!   epochs.
+//!   epochs. The same holds for a task that waits for room in the sent log.
 //! - A row set is a function of the log. Any copy from any replica will do, and repeats are
 //!   dropped.
 //! - A host returns a loan once, after its last user, and a home applies the return once.
@@ -63,20 +63,21 @@ mod sent_log;
 use cycles::Cycles;
 pub use inbox::Holding;
 use inbox::Inbox;
+pub use lending::ROW_SET_OVERHEAD_BYTES;
 use lockstep_model::{
     Settings,
     slice::LoanId,
     tuning::{ExecutorTuning, Tuning},
 };
-use sent_log::Senders;
 pub use sent_log::SentLog;
 
 /// One replica's side of all its loans, as a home and as a host.
 pub struct Exchange {
     pub inbox: Inbox,
     pub sent_log: SentLog,
-    pub senders: Senders,
     pub cycles: Cycles,
+    /// The sent log's share of memory.
+    sent_log_bytes: usize,
     /// A larger row set is sent only on request, in fragments.
     max_whole_bytes: usize,
     tuning: ExecutorTuning,
@@ -95,8 +96,8 @@ impl Exchange {
         Exchange {
             inbox: Inbox::restore(holdings, settings.memory.inbox_bytes, tuning.pull.row_sets),
             sent_log,
-            senders: Senders::default(),
             cycles: Cycles::default(),
+            sent_log_bytes: settings.memory.sent_log_bytes,
             max_whole_bytes: tuning
                 .executor
                 .max_whole_row_set_bytes

@@ -5,29 +5,46 @@
 //! receiver's [`Watermark`] covers them. Replicas drop them at different times, so they are not
 //! part of the state hash.
 //!
-//! Three things bound the sent log. A receiver that has used many row sets takes its checkpoint
-//! early. A tenant that fills much of the log is refused: see [`Senders`]. If too much is kept even
-//! so, sequencers are told to admit nothing that would add to the log: see [`SentLog::full`].
+//! A receiver that has used many row sets takes its checkpoint early, so the log usually stays far
+//! below its share of memory. It fills when a receiver cannot checkpoint, or in a burst of large
+//! loans. The bytes are therefore billed to *accounts*, one for each receiver and tenant, and the
+//! accounts that fill the log are stopped while the others go on:
+//!
+//! 1. An account that holds more than is still free is reported to the sequencers, which throttle
+//!    its tenant's heavy requests that name both partitions. At twice as much, they throttle the
+//!    light ones too. See [`SentLog::full`].
+//! 2. Reports come late, and a bundle can take a loan to a host that its transaction does not name.
+//!    So once nothing is free, the account's tasks wait for a watermark. See [`SentLog::has_room`].
+//!
+//! A part of the share never counts as free. It is divided evenly between the accounts, so that a
+//! burst in one account does not stop the small ones.
 //!
 //! A shared loan can be as large as all its users' allowances together, and so can its return. So a
 //! large row set is only kept and not sent, and its receiver asks for it a fragment at a time.
 //!
-//! Invariant: a row set is dropped only if a watermark covers it, and the watermarks only grow.
+//! Invariants:
+//!
+//! - A row set is dropped only if a watermark covers it, and the watermarks only grow.
+//! - Once nothing is free, an account that has used its part of the reserve adds only row sets of
+//!   the oldest epoch that is kept for its receiver.
 
 use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
 use lockstep_model::{
-    Epoch, PartitionId, Tenant, Topology,
+    Epoch, PartitionId, Tenant,
     codec::{self, Raw},
-    message::{Fragment, Watermark, fingerprint},
+    message::{Flow, Fragment, Watermark, fingerprint},
     slice::LoanId,
     tuning::ExecutorTuning,
 };
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct SentLog(BTreeMap<PartitionId, Pile>);
+pub struct SentLog {
+    piles: BTreeMap<PartitionId, Pile>,
+    bytes: usize,
+}
 
 /// What was sent to one partition. It is in chunks so that a checkpoint can share them.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -37,6 +54,9 @@ struct Pile {
     /// With their fingerprints.
     large: BTreeMap<LoanId, (u64, Bytes)>,
     dropped: Watermark,
+    /// The accounts. Row sets are dropped by the chunk, so a tenant's part of what is kept is
+    /// estimated from its part of what was sent.
+    billed_bytes: BTreeMap<Tenant, usize>,
 }
 
 /// A run of row sets, in no particular order, and the span of their epochs.
@@ -61,11 +81,25 @@ fn from_bytes<'a, B: From<Bytes>, D: Deserializer<'a>>(input: D) -> Result<B, D:
 impl SentLog {
     #[inline]
     pub fn keep(&mut self, to: PartitionId, id: LoanId, row_set: &[u8], tuning: &ExecutorTuning) {
-        self.0.entry(to).or_default().keep(id, row_set, tuning);
+        let pile = self.piles.entry(to).or_default();
+        // A replica that lags or replays makes row sets that their receiver no longer needs.
+        if !pile.dropped.covers(id.epoch) {
+            self.bytes += pile.keep(id, row_set, tuning);
+        }
     }
 
     pub fn keep_large(&mut self, to: PartitionId, id: LoanId, row_set: Bytes) {
-        self.0.entry(to).or_default().large.insert(id, (fingerprint(&row_set), row_set));
+        let pile = self.piles.entry(to).or_default();
+        if !pile.dropped.covers(id.epoch) && !pile.large.contains_key(&id) {
+            self.bytes += row_set.len();
+            pile.large.insert(id, (fingerprint(&row_set), row_set));
+        }
+    }
+
+    /// Notes that `bytes` of the row sets for a partition are sent on behalf of `tenant`.
+    #[inline]
+    pub fn bill(&mut self, to: PartitionId, tenant: Tenant, bytes: usize) {
+        *self.piles.entry(to).or_default().billed_bytes.entry(tenant).or_default() += bytes;
     }
 
     /// A fragment of the first large row set among the `wanted`.
@@ -76,7 +110,7 @@ impl SentLog {
         offset: u64,
         tuning: &ExecutorTuning,
     ) -> Option<Fragment> {
-        let large = &self.0.get(&to)?.large;
+        let large = &self.piles.get(&to)?.large;
         let (&id, (fingerprint, row_set)) = wanted.iter().find_map(|id| large.get_key_value(id))?;
         let start = row_set.len().min(offset as usize);
         let end = row_set
@@ -95,7 +129,7 @@ impl SentLog {
         tuning: &ExecutorTuning,
     ) -> (Vec<u8>, Option<LoanId>) {
         let (Some(pile), Some(first), Some(last)) =
-            (self.0.get(&to), wanted.first(), wanted.last())
+            (self.piles.get(&to), wanted.first(), wanted.last())
         else {
             return (Vec::new(), None);
         };
@@ -119,66 +153,68 @@ impl SentLog {
 
     /// Drops what the receivers' watermarks, by partition, have passed.
     pub fn trim(&mut self, watermarks: &[Watermark], tuning: &ExecutorTuning) {
-        for (to, pile) in &mut self.0 {
+        self.bytes = 0;
+        for (to, pile) in &mut self.piles {
             if let Some(watermark) = watermarks.get(to.index()) {
                 pile.trim(watermark, tuning);
             }
+            let kept_bytes = pile.bytes();
+            pile.scale_accounts_to(kept_bytes);
+            self.bytes += kept_bytes;
         }
     }
 
     pub fn bytes(&self) -> usize {
-        self.0.values().map(Pile::bytes).sum()
+        self.bytes
     }
 
-    /// The partitions that should be sent no more, ascending. Once the `room` is used up, they are
-    /// those with more than an even share of it, so a dead or greedy one costs the rest nothing.
-    /// A bundle can still take a loan to a host that its transaction does not name. So if the log
-    /// grows to a multiple of its room even then, all partitions are full.
-    pub fn full(
-        &self,
-        room: usize,
-        topology: Topology,
-        tuning: &ExecutorTuning,
-    ) -> Vec<PartitionId> {
-        let (bytes, share) = (self.bytes(), room / usize::from(topology.partitions));
-        if bytes <= room {
-            Vec::new()
-        } else if bytes <= tuning.sent_log_overrun_factor * room {
-            self.0.iter().filter(|(_, pile)| pile.bytes() > share).map(|(&to, _)| to).collect()
-        } else {
-            (0..topology.partitions).map(PartitionId).collect()
+    /// The flows that should send no more to a partition, ascending, given the log's `share` of
+    /// memory. A lone account's heavy flow stops at half of the room, and its light flow at two
+    /// thirds.
+    pub fn full(&self, share: usize, tuning: &ExecutorTuning) -> Vec<(PartitionId, Flow)> {
+        // An account is reported before its tasks would have to wait.
+        let heavy_limit =
+            self.free_bytes(share, tuning).max(self.reserved_bytes(share, tuning) / 4);
+        let mut full = Vec::new();
+        for (&to, pile) in &self.piles {
+            for (&tenant, &bytes) in &pile.billed_bytes {
+                let limits = [(false, 2 * heavy_limit), (true, heavy_limit)];
+                let passed = limits.into_iter().filter(|&(_, limit)| bytes > limit);
+                full.extend(passed.map(|(heavy, _)| (to, Flow { tenant, heavy })));
+            }
         }
+        full
     }
-}
 
-/// On whose behalf row sets have been sent lately. Row sets are dropped by the chunk, so a tenant's
-/// part of what is kept is estimated from its part of what was sent.
-#[derive(Default)]
-pub struct Senders {
-    recent_bytes: BTreeMap<Tenant, usize>,
-}
-
-impl Senders {
+    /// Whether a task of `epoch` may add a row set for a partition on behalf of `tenant`.
+    ///
+    /// A watermark covers only epochs that its partition has finished, which takes all their row
+    /// sets. So a task waits only while an earlier epoch is kept, or it could wait for itself.
     #[inline]
-    pub fn add(&mut self, tenant: Tenant, bytes: usize) {
-        *self.recent_bytes.entry(tenant).or_default() += bytes;
+    pub fn has_room(
+        &self,
+        to: PartitionId,
+        tenant: Tenant,
+        epoch: Epoch,
+        share: usize,
+        tuning: &ExecutorTuning,
+    ) -> bool {
+        self.free_bytes(share, tuning) > 0
+            || self.piles.get(&to).is_none_or(|pile| {
+                let billed_bytes = pile.billed_bytes.get(&tenant).copied().unwrap_or(0);
+                billed_bytes <= self.reserved_bytes(share, tuning) || !pile.keeps_before(epoch)
+            })
     }
 
-    /// Forgets the oldest, in proportion, down to what is still kept.
-    pub fn scale_to(&mut self, sent_log_bytes: usize) {
-        let sent_bytes: usize = self.recent_bytes.values().sum();
-        self.recent_bytes.retain(|_, bytes| {
-            *bytes = (*bytes as u128 * sent_log_bytes.min(sent_bytes) as u128
-                / sent_bytes.max(1) as u128) as usize;
-            *bytes > 0
-        });
+    #[inline]
+    fn free_bytes(&self, share: usize, tuning: &ExecutorTuning) -> usize {
+        (share - share / tuning.sent_log_reserve_divisor).saturating_sub(self.bytes)
     }
 
-    /// The tenants that take more than their quota of the `room`, ascending.
-    pub fn over_quota(&self, room: usize, tuning: &ExecutorTuning) -> impl Iterator<Item = Tenant> {
-        let quota = room / tuning.sent_log_tenant_divisor;
-        let large = self.recent_bytes.iter().filter(move |(_, bytes)| **bytes > quota);
-        large.map(|(&tenant, _)| tenant).filter(|&tenant| tenant != Tenant::ANYONE)
+    /// Each account's part of the reserve.
+    fn reserved_bytes(&self, share: usize, tuning: &ExecutorTuning) -> usize {
+        let accounts: usize = self.piles.values().map(|pile| pile.billed_bytes.len()).sum();
+        share / tuning.sent_log_reserve_divisor / accounts.max(1)
     }
 }
 
@@ -189,15 +225,42 @@ impl Pile {
         sealed.chain(open).chain(self.large.values().map(|(_, row_set)| row_set.len())).sum()
     }
 
+    /// Whether the receiver may still need a row set of an earlier epoch than this.
+    fn keeps_before(&self, epoch: Epoch) -> bool {
+        let sealed = self.sealed.iter().map(|chunk| (chunk.first, chunk.last));
+        let open = self.open.iter().map(|chunk| (chunk.first, chunk.last));
+        let large = self.large.keys().map(|id| (id.epoch, id.epoch));
+        let mut spans = sealed.chain(open).chain(large).filter(|&(first, _)| first < epoch);
+        spans.any(|(first, last)| {
+            let earlier = first..=last.min(epoch.back(1));
+            *earlier.end() > self.dropped.through
+                || self.dropped.open.iter().any(|open| earlier.contains(open))
+        })
+    }
+
+    /// Forgets the oldest bills, in proportion, down to what is still kept.
+    fn scale_accounts_to(&mut self, kept_bytes: usize) {
+        let sent_bytes: usize = self.billed_bytes.values().sum();
+        self.billed_bytes.retain(|_, bytes| {
+            *bytes = (*bytes as u128 * kept_bytes.min(sent_bytes) as u128
+                / sent_bytes.max(1) as u128) as usize;
+            *bytes > 0
+        });
+    }
+
+    /// Returns the bytes that this adds.
     #[inline]
-    fn keep(&mut self, id: LoanId, row_set: &[u8], tuning: &ExecutorTuning) {
+    fn keep(&mut self, id: LoanId, row_set: &[u8], tuning: &ExecutorTuning) -> usize {
         let new = || Chunk { first: id.epoch, last: id.epoch, row_sets: Vec::new() };
         let open = self.open.get_or_insert_with(new);
         (open.first, open.last) = (open.first.min(id.epoch), open.last.max(id.epoch));
+        let before = open.row_sets.len();
         codec::append(&mut open.row_sets, &(id, Raw(row_set)));
+        let added_bytes = open.row_sets.len() - before;
         if open.row_sets.len() >= tuning.sent_log_chunk_bytes {
             self.seal();
         }
+        added_bytes
     }
 
     fn seal(&mut self) {
@@ -241,20 +304,76 @@ mod tests {
     use lockstep_model::slice::LoanNumber;
 
     use super::*;
+    use crate::context::default_tuning;
+
+    const SHARE: usize = 80_000;
+    const GAME: Tenant = Tenant(2);
+    const DASHBOARD: Tenant = Tenant(3);
+
+    fn send(sent_log: &mut SentLog, to: u16, tenant: Tenant, epoch: u64, bytes: usize) {
+        let id = LoanId { epoch: Epoch(epoch), loan: LoanNumber(0) };
+        sent_log.keep(PartitionId(to), id, &vec![0; bytes], &default_tuning());
+        sent_log.bill(PartitionId(to), tenant, bytes);
+    }
+
+    fn full(sent_log: &SentLog) -> Vec<(u16, Tenant, bool)> {
+        let full = sent_log.full(SHARE, &default_tuning());
+        full.into_iter().map(|(to, flow)| (to.0, flow.tenant, flow.heavy)).collect()
+    }
+
+    fn has_room(sent_log: &SentLog, to: u16, tenant: Tenant, epoch: u64) -> bool {
+        sent_log.has_room(PartitionId(to), tenant, Epoch(epoch), SHARE, &default_tuning())
+    }
+
+    fn trim(sent_log: &mut SentLog, through: u64, open: &[u64]) {
+        let open = open.iter().copied().map(Epoch).collect();
+        sent_log.trim(&[Watermark { through: Epoch(through), open }], &default_tuning());
+    }
 
     #[test]
-    fn a_receiver_that_never_checkpoints_shuts_out_only_itself_until_the_room_is_overrun() {
-        let (mut sent_log, tuning) = (SentLog::default(), crate::context::default_tuning());
-        let mut send = |to, epoch, bytes| {
-            let id = LoanId { epoch: Epoch(epoch), loan: LoanNumber(0) };
-            sent_log.keep(PartitionId(to), id, &vec![0; bytes], &tuning);
-            let full = sent_log.full(4000, Topology { partitions: 4, lanes: 1 }, &tuning);
-            full.iter().map(|to| to.index()).collect::<Vec<_>>()
-        };
-        assert!(send(1, 1, 3000).is_empty());
-        assert_eq!(send(1, 2, 3000), [1]);
-        assert_eq!(send(2, 3, 900), [1]);
-        assert_eq!(send(2, 4, 900), [1, 2]);
-        assert_eq!(send(1, 5, 9000), [0, 1, 2, 3]);
+    fn a_receiver_that_never_checkpoints_shuts_out_only_itself_and_heavy_requests_first() {
+        let log = &mut SentLog::default();
+        send(log, 1, GAME, 1, 1000);
+        send(log, 2, GAME, 1, 30_000);
+        assert_eq!(full(log), []);
+        send(log, 2, GAME, 2, 10_000);
+        assert_eq!(full(log), [(2, GAME, true)]);
+        send(log, 2, GAME, 3, 10_000);
+        assert_eq!(full(log), [(2, GAME, false), (2, GAME, true)]);
+        assert!(has_room(log, 2, GAME, 4), "what was admitted before the report still runs");
+    }
+
+    #[test]
+    fn a_burst_that_takes_all_the_room_stops_only_its_own_account() {
+        let log = &mut SentLog::default();
+        send(log, 0, GAME, 1, 1000);
+        send(log, 0, DASHBOARD, 2, 3 * SHARE);
+        assert_eq!(full(log), [(0, DASHBOARD, false), (0, DASHBOARD, true)]);
+        assert!(!has_room(log, 0, DASHBOARD, 3));
+        assert!(has_room(log, 0, GAME, 3) && has_room(log, 1, DASHBOARD, 3));
+        send(log, 0, GAME, 3, SHARE / 8);
+        assert!(!has_room(log, 0, GAME, 4), "the reserve is bounded too");
+    }
+
+    #[test]
+    fn a_task_never_waits_for_room_that_only_its_own_epoch_can_free() {
+        let log = &mut SentLog::default();
+        [3, 5, 7].into_iter().for_each(|epoch| send(log, 0, GAME, epoch, 10));
+        send(log, 0, GAME, 9, SHARE);
+        let oldest_that_waits = |log: &SentLog| (1..).find(|&it| !has_room(log, 0, GAME, it));
+        assert_eq!(oldest_that_waits(log), Some(4));
+        trim(log, 6, &[5]);
+        assert_eq!(oldest_that_waits(log), Some(6));
+        trim(log, 6, &[]);
+        assert_eq!(oldest_that_waits(log), Some(8));
+    }
+
+    #[test]
+    fn a_replica_that_replays_keeps_nothing_that_a_watermark_covers() {
+        let log = &mut SentLog::default();
+        send(log, 0, GAME, 1, 10);
+        trim(log, 5, &[]);
+        send(log, 0, GAME, 2, SHARE);
+        assert_eq!(log.bytes(), 0);
     }
 }

@@ -8,10 +8,7 @@
 //! - Should sequencers hold back requests for it? See [`Running::health_issue`].
 //! - Could a sibling catch up from a copy of its state? See [`Running::is_fit_to_donate`].
 
-use lockstep_model::{
-    Epoch, StateHash, Time,
-    message::{HealthIssue, Quota},
-};
+use lockstep_model::{Epoch, StateHash, Time, message::HealthIssue};
 
 use super::Running;
 use crate::{context::Context, schedule::NoHash};
@@ -63,14 +60,11 @@ impl Running {
         if self.audit.is_mute(now) || !self.subscription.is_current(self.admitted(), now) {
             return Some(HealthIssue::Unavailable);
         }
-        let (exchange, room) = (self.scheduler.exchange(), context.settings.memory.sent_log_bytes);
-        let tuning = &context.tuning.executor;
-        let full = exchange.sent_log.full(room, context.topology, tuning);
+        let (sent_log, memory) = (&self.scheduler.exchange().sent_log, &context.settings.memory);
+        let full = sent_log.full(memory.sent_log_bytes, &context.tuning.executor);
         let records =
             self.scheduler.state().records.quota_use().filter(|&(_, percent)| percent >= 100);
-        let over_quota: Vec<_> = (records.map(|(tenant, _)| (Quota::Records, tenant)))
-            .chain(exchange.senders.over_quota(room, tuning).map(|tenant| (Quota::Loans, tenant)))
-            .collect();
+        let over_quota: Vec<_> = records.map(|(tenant, _)| tenant).collect();
         let is_troubled = !stuck.is_empty() || !full.is_empty() || !over_quota.is_empty();
         is_troubled.then_some(HealthIssue::Partial { stuck, full, over_quota })
     }

@@ -28,9 +28,7 @@ impl Running {
                 self.scheduler.stopwatch().slices_arrived(self.subscription.received(), now);
             }
             Message::Down(Down::Watermarks(watermarks)) => {
-                let exchange = self.scheduler.exchange_mut();
-                exchange.sent_log.trim(&watermarks, &context.tuning.executor);
-                exchange.senders.scale_to(exchange.sent_log.bytes());
+                self.scheduler.trim_sent_log(&watermarks);
                 if let Some(own) = watermarks.get(context.partition.index()) {
                     self.released = self.released.union(own);
                 }

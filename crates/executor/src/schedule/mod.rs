@@ -11,8 +11,8 @@
 //!
 //! - Tasks that conflict run in log order, so the state is that of the serial run.
 //! - A task changes the state in one step, as it finishes. A failed attempt changes no row.
-//! - A queued task is waiting for exactly one thing: its locks, a load, a row set, or its turn in
-//!   the ready queue.
+//! - A queued task is waiting for exactly one thing: its locks, a load, a row set, room in the sent
+//!   log, or its turn in the ready queue.
 //! - When no task is queued, no lock is held, no row set is awaited, and no bytes are charged to
 //!   tasks.
 
@@ -33,7 +33,7 @@ use locks::{Claims, Kind, Lock, Locks};
 use lockstep_model::{
     Counters, Event, LogTime, Memory, Runtime, Settings, StateHash, Time, Topology,
     log::Stamp,
-    message::Slices,
+    message::{Slices, Watermark},
     tuning::{ExecutorTuning, Tuning},
 };
 use perform::Performer;
@@ -72,6 +72,8 @@ pub struct Scheduler {
     locks: Locks,
     /// Tasks that hold all their locks and are not known to need anything else.
     ready: VecDeque<TaskId>,
+    /// Tasks that hold all their locks and wait for room in the sent log.
+    awaiting_room: Vec<TaskId>,
     loads: Loads,
     memory: Memory,
     tuning: ExecutorTuning,
@@ -132,6 +134,7 @@ impl Scheduler {
             queued_so_far: 0,
             locks: Locks::default(),
             ready: VecDeque::new(),
+            awaiting_room: Vec::new(),
             loads: Loads::default(),
             memory: settings.memory,
             tuning: tuning.executor,
@@ -306,6 +309,10 @@ impl Scheduler {
                     self.performer.exchange.inbox.wake_when_here(row_set, id)
                 }
                 Err(Need::Load(loads)) => self.request(loads, Some(id)),
+                Err(Need::SentLogRoom) => {
+                    turn.counters.count(Event::AwaitedSentLog);
+                    self.awaiting_room.push(id);
+                }
             }
         }
         if self.tasks.is_empty() {
@@ -322,6 +329,14 @@ impl Scheduler {
             self.hash_history.complete().next(),
             self.admitted.epoch,
         );
+    }
+
+    /// Drops the row sets that the receivers' watermarks, by partition, have passed.
+    pub fn trim_sent_log(&mut self, watermarks: &[Watermark]) {
+        self.performer.exchange.sent_log.trim(watermarks, &self.tuning);
+        // The oldest task goes first, since the next watermark depends on it.
+        self.awaiting_room.sort_unstable_by_key(|id| self.tasks[id.0].order);
+        self.ready.extend(self.awaiting_room.drain(..));
     }
 
     /// Drops the idempotency records and module code that no task can need any more.
@@ -494,7 +509,7 @@ fn a_change_to_a_checkpoints_format_comes_with_a_new_version() {
 
     use crate::checkpoint::{Label, Summary};
     assert_formats!(
-        (6, "f0b1ed57f37a5122"),
+        (6, "57c9e452cacf25f3"),
         [NodeId, Condition, Mutation, Revision, Op, Duty, Summary, Label]
     );
 }

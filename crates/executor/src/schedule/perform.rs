@@ -24,7 +24,7 @@ use super::{
     task::{Duty, Run, Task},
 };
 use crate::{
-    exchange::Exchange,
+    exchange::{Exchange, ROW_SET_OVERHEAD_BYTES},
     state::{LoadGroup, State},
 };
 
@@ -32,6 +32,7 @@ use crate::{
 pub enum Need {
     Load(LoadGroup),
     RowSet(LoanId),
+    SentLogRoom,
 }
 
 impl From<LoadGroup> for Need {
@@ -117,7 +118,10 @@ impl Performer {
         runtime: &mut dyn Runtime,
     ) -> Result<StateHash, Need> {
         let Run { envelope, borrowing, txn } = run;
-        let Performer { state, exchange: Exchange { inbox, .. }, workspace, .. } = self;
+        let tenant = txn.read_write_set.tenant;
+        let returned = || borrowing.loans.iter().filter(|used| used.returns);
+        returned().try_for_each(|used| self.exchange.need_room(task, used.home, tenant))?;
+        let Performer { state, exchange: Exchange { inbox, sent_log, .. }, workspace, .. } = self;
         let position = Position { epoch: task.epoch, index: envelope.index };
         let loan = |index: usize| task.row_set(borrowing.loans[index].loan);
         let mut change = StateHash::default();
@@ -159,11 +163,14 @@ impl Performer {
             evaluate(txn, position, envelope.expired, prior, workspace, &state.catalog, runtime);
 
         // A return may hold the writes of several tenants, so each is billed as it writes.
-        let mut returned_bytes = 0;
+        returned().for_each(|used| sent_log.bill(used.home, tenant, ROW_SET_OVERHEAD_BYTES));
+        let mut bill = |source: usize, bytes| {
+            sent_log.bill(borrowing.loans[source].home, tenant, bytes);
+        };
         for (key, value) in workspace.changes() {
             match run.source_of(key) {
                 Some(source) => {
-                    returned_bytes += key.len() + value.map_or(0, |value| value.len());
+                    bill(source, key.len() + value.map_or(0, |value| value.len()));
                     inbox.get(loan(source)).expect(HERE).write(key, value)
                 }
                 None => state.cache.write(key, value, &mut change),
@@ -171,14 +178,11 @@ impl Performer {
         }
         match (record, run.request_source()) {
             (Some(record), Some(source)) => {
-                returned_bytes += record.outcome.len();
+                bill(source, codec::encoded_len(&record));
                 inbox.get(loan(source)).expect(HERE).set_record(record)
             }
             (Some(record), None) => change += state.records.insert(&record, task.time),
             (None, _) => {}
-        }
-        if returned_bytes > 0 {
-            self.exchange.senders.add(txn.read_write_set.tenant, returned_bytes);
         }
         // Even an abort returns its loans: their homes hold locks until then.
         for (index, used) in borrowing.loans.iter().enumerate() {

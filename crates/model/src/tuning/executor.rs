@@ -65,11 +65,8 @@ pub struct ExecutorTuning {
     pub max_resent_bytes: usize,
     /// The sent log is shared with checkpoints, and dropped, in chunks of about this size.
     pub sent_log_chunk_bytes: usize,
-    /// At this many times its budget for the sent log, a partition takes part in no new cross-
-    /// partition transaction.
-    pub sent_log_overrun_factor: usize,
-    /// A tenant is refused once it fills the sent log's budget divided by this.
-    pub sent_log_tenant_divisor: usize,
+    /// The sent log's budget divided by this is kept for the receivers and tenants that use little.
+    pub sent_log_reserve_divisor: usize,
     /// A larger loan goes home before it is lent again.
     pub max_renewed_bytes: usize,
     /// How long a host remembers a returned loan's rows, for a renewal that is still on its way.
@@ -148,8 +145,7 @@ impl ExecutorTuning {
             max_fragment_bytes: base.limit(512 << 10, 64 << 10),
             max_resent_bytes: base.limit(4 << 20, 16 << 10),
             sent_log_chunk_bytes: base.limit(16 << 10, 64),
-            sent_log_overrun_factor: 2,
-            sent_log_tenant_divisor: 4,
+            sent_log_reserve_divisor: 8,
             max_renewed_bytes: base.limit(64 << 10, 256),
             returned_loan_retention: 12 * round_trip,
             pending_renewal_retention: 200 * round_trip,

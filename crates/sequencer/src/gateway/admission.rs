@@ -22,9 +22,9 @@
 //!    Once in the log, the request would hold its other keys while it waited.
 //!    - `Unavailable`: the partition is down or far behind.
 //!    - `Stuck`: one of the request's tags is waiting for another partition.
-//!    - `SentLogFull`: it has buffered too many rows for another of the request's partitions.
-//!    - `OverQuota`: the tenant has used its quota of the records or loans that the request adds
-//!      to.
+//!    - `SentLogFull`: it has buffered too many of the tenant's rows for another of the request's
+//!      partitions. This holds for heavy requests first.
+//!    - `OverQuota`: the tenant has used its quota of the records that the request adds to.
 //! 5. `PartitionShare` if light, or else `Share`: the tenant has its share in flight, is resting
 //!    after a very large request, or must wait for this sequencer's turn (see `tenants`).
 //! 6. `BusyPartition`: the window of one of the request's partitions is full.
@@ -51,7 +51,7 @@ use std::time::Duration;
 use lockstep_model::{
     Allowance, Counters, Epoch, Event, HashMap, Memory, NodeId, PartitionId, Tenant, Time,
     Topology,
-    message::{Flow, HealthIssue, Quota, StatusBroadcast},
+    message::{Flow, HealthIssue, StatusBroadcast},
     tuning::{AdmissionTuning, SequencerTuning},
 };
 
@@ -111,7 +111,7 @@ pub enum ThrottleReason {
     /// The tenant has its share in flight: of light requests on a partition, or of a heavier class.
     PartitionShare(PartitionId),
     Share(Class),
-    OverQuota(PartitionId, Quota),
+    OverQuota(PartitionId),
     BusyCatalog,
     HotKey(u64),
     BusyPartition(PartitionId),
@@ -205,13 +205,17 @@ impl Admission {
                 return self.first_down().map(ThrottleReason::Unavailable);
             }
             let busy = self.catalog.in_flight() >= self.tuning.catalog_window;
-            return self.health_issue(submission).or(busy.then_some(ThrottleReason::BusyCatalog));
+            return self
+                .health_issue(submission, flow)
+                .or(busy.then_some(ThrottleReason::BusyCatalog));
         }
         let account = self.tenants.open(flow);
         if flow.heavy {
             let class = Class::of(charge.weight);
             let busy = !account.has_room_for(charge.weight, &self.turns, now);
-            return self.health_issue(submission).or(busy.then_some(ThrottleReason::Share(class)));
+            return self
+                .health_issue(submission, flow)
+                .or(busy.then_some(ThrottleReason::Share(class)));
         }
         let over_share = account.busy_partition(&submission.partitions, now);
         let is_within_floor = account.is_within_floor(&submission.partitions);
@@ -224,7 +228,7 @@ impl Admission {
         {
             return Some(ThrottleReason::HotKey(key));
         }
-        if let Some(throttle_reason) = self.health_issue(submission) {
+        if let Some(throttle_reason) = self.health_issue(submission, flow) {
             return Some(throttle_reason);
         }
         if let Some(partition) = over_share {
@@ -261,7 +265,7 @@ impl Admission {
 
     /// What the request's partitions have reported that would hold it up.
     #[inline]
-    fn health_issue(&self, submission: &Submission) -> Option<ThrottleReason> {
+    fn health_issue(&self, submission: &Submission, flow: Flow) -> Option<ThrottleReason> {
         submission.partitions.iter().find_map(|&partition| {
             let HealthIssue::Partial { stuck, full, over_quota } =
                 self.health.health_issue(partition)?
@@ -273,17 +277,12 @@ impl Admission {
                 return Some(ThrottleReason::Stuck(partition, tag));
             }
             let mut others = submission.partitions.iter().filter(|&&to| to != partition);
-            if let Some(&to) = others.find(|to| full.binary_search(to).is_ok()) {
+            if let Some(&to) = others.find(|&&to| full.binary_search(&(to, flow)).is_ok()) {
                 return Some(ThrottleReason::SentLogFull(partition, to));
             }
-            over_quota.iter().find_map(|&(quota, tenant)| {
-                let adds_to_it = match quota {
-                    Quota::Records => submission.recorded_on == Some(partition),
-                    Quota::Loans => submission.partitions.len() > 1,
-                };
-                let is_over = [Tenant::ANYONE, submission.caller.tenant].contains(&tenant);
-                (adds_to_it && is_over).then_some(ThrottleReason::OverQuota(partition, quota))
-            })
+            let is_over = over_quota.iter().any(|it| [Tenant::ANYONE, flow.tenant].contains(it));
+            (is_over && submission.recorded_on == Some(partition))
+                .then_some(ThrottleReason::OverQuota(partition))
         })
     }
 
@@ -440,8 +439,7 @@ impl ThrottleReason {
             ThrottleReason::Unavailable(_) => Event::ThrottledUnavailable,
             ThrottleReason::Stuck(..) => Event::ThrottledStuck,
             ThrottleReason::SentLogFull(..) => Event::ThrottledSentLogFull,
-            ThrottleReason::OverQuota(_, Quota::Records) => Event::ThrottledRecordQuota,
-            ThrottleReason::OverQuota(_, Quota::Loans) => Event::ThrottledLoanQuota,
+            ThrottleReason::OverQuota(_) => Event::ThrottledRecordQuota,
             ThrottleReason::HotKey(_) => Event::ThrottledHotKey,
             ThrottleReason::PartitionShare(_) => Event::ThrottledPartitionShare,
             ThrottleReason::Share(Class::Huge) => Event::ThrottledHugeShare,
@@ -460,8 +458,7 @@ impl ThrottleReason {
             ThrottleReason::HotKey(_) => Refusal::HotKey,
             ThrottleReason::BusyClient(_) => Refusal::TooMany,
             ThrottleReason::PartitionShare(_) | ThrottleReason::Share(_) => Refusal::OverShare,
-            ThrottleReason::OverQuota(partition, Quota::Records) => Refusal::RecordQuota(partition),
-            ThrottleReason::OverQuota(partition, Quota::Loans) => Refusal::LoanQuota(partition),
+            ThrottleReason::OverQuota(partition) => Refusal::RecordQuota(partition),
             ThrottleReason::BusyPartition(_)
             | ThrottleReason::SentLogFull(..)
             | ThrottleReason::BusyCatalog
@@ -503,7 +500,7 @@ impl ThrottleReason {
                 )
             }
             ThrottleReason::SentLogFull(partition, to) => {
-                format!("partition {partition} has no room to keep more loans for partition {to}")
+                format!("partition {partition} keeps too many loans to partition {to} for {caller}")
             }
             ThrottleReason::Share(_) => {
                 format!("{caller} has its share of expensive requests in flight")
@@ -511,13 +508,10 @@ impl ThrottleReason {
             ThrottleReason::PartitionShare(partition) => {
                 format!("{caller} has its share of partition {partition}")
             }
-            ThrottleReason::OverQuota(partition, Quota::Records) => {
+            ThrottleReason::OverQuota(partition) => {
                 format!(
                     "{caller} has used its quota of idempotency records on partition {partition}"
                 )
-            }
-            ThrottleReason::OverQuota(partition, Quota::Loans) => {
-                format!("{caller} has used its quota of loans on partition {partition}")
             }
             ThrottleReason::BusyCatalog => "too many deploys are in flight".into(),
             ThrottleReason::HotKey(hot) => {

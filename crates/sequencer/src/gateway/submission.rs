@@ -102,10 +102,6 @@ pub enum Refusal {
         "this token has used its quota of idempotency records on partition {0}: wait for some to expire, and give read-only requests no id and their keys"
     )]
     RecordQuota(PartitionId),
-    #[error(
-        "this token has had partition {0} lend too much data to other partitions: try again later"
-    )]
-    LoanQuota(PartitionId),
     #[error("one of the keys has more requests than it can take: try again later")]
     HotKey,
     #[error("partition {0} is down or waiting for one that is: try again later")]
@@ -205,7 +201,7 @@ impl Refusal {
     pub fn code(&self) -> &'static str {
         match self {
             Refusal::Overloaded | Refusal::TooMany | Refusal::OverShare => "overloaded",
-            Refusal::RecordQuota(_) | Refusal::LoanQuota(_) => "over_quota",
+            Refusal::RecordQuota(_) => "over_quota",
             Refusal::HotKey => "hot_key",
             Refusal::PartitionUnavailable(_) => "partition_unavailable",
             Refusal::NoLeader | Refusal::Late => "no_leader",
