@@ -151,7 +151,9 @@ impl World {
         let connection = self.connections.at(key, time);
         let waited = time - connection.last_empty.since();
         let stream = connection.streams.entry(tenant).or_insert(Stream { shedder, in_flight: 0 });
-        if let Some(refusal) = stream.shedder.refusal(time, stream.in_flight) {
+        if self.scenario.pipelines
+            && let Some(refusal) = stream.shedder.refusal(time, stream.in_flight)
+        {
             assert!(stream.in_flight > 0, "{submission_id:?} was shed from an idle stream");
             self.tally.saw(Seen::RequestShed);
             return self.after(0, Event::Shed(submission_id, refusal));

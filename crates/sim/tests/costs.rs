@@ -115,26 +115,27 @@ struct Market {
     refused_percent: usize,
     /// Of the trades that had an outcome.
     median_us: Micros,
-    /// The trades without an answer, after a tenth of the run and after all of it.
-    open: (usize, usize),
+    /// The trades without an answer, after each tenth of the run.
+    open: Vec<usize>,
     all_committed: bool,
 }
 
 /// A crowd of players trades among itself, nearly always across partitions. Each player is in a
 /// trade about every 15 ms, with epochs of 10 ms. All trades enter at one sequencer, so that its
-/// window is the only one that has to fill.
+/// window is the only one that has to fill. They come as single calls, because a pipeline sheds load
+/// and would hide how the queue grows.
 fn crowd_trades(distance_us: Micros, run_ms: u64) -> Market {
     const TOPOLOGY: Topology = Topology { lanes: 4, partitions: 12 };
     const PLAYERS: u64 = 1200;
     const TRADES_PER_MS: usize = 40;
 
-    let mut scenario = Scenario { distance_us, ..Scenario::calm(1, TOPOLOGY) };
+    let mut scenario = Scenario { distance_us, pipelines: false, ..Scenario::calm(1, TOPOLOGY) };
     scenario.settings.epoch_interval = Duration::from_millis(10);
     scenario.settings.checkpoint_interval = Duration::from_secs(10);
     let mut world = running(scenario);
     let mut random = fastrand::Rng::with_seed(1);
-    let (mut open, mut open_early, mut latencies_us, mut refused) = (Vec::new(), 0, Vec::new(), 0);
-    let (mut open_late, busy_before_us) = (0, world.tally().seen[Seen::BusyMicros]);
+    let (mut open, mut latencies_us, mut refused) = (Vec::new(), Vec::new(), 0);
+    let (mut open_by_tenth, busy_before_us) = (Vec::new(), world.tally().seen[Seen::BusyMicros]);
 
     for millis in 1.. {
         for _ in 0..if millis <= run_ms { TRADES_PER_MS } else { 0 } {
@@ -156,11 +157,10 @@ fn crowd_trades(distance_us: Micros, run_ms: u64) -> Market {
             }
             false
         });
-        match millis {
-            _ if millis == run_ms / 10 => open_early = open.len(),
-            _ if millis == run_ms => open_late = open.len(),
-            _ if millis > run_ms && open.is_empty() => break,
-            _ => {}
+        if millis <= run_ms && millis % (run_ms / 10) == 0 {
+            open_by_tenth.push(open.len());
+        } else if millis > run_ms && open.is_empty() {
+            break;
         }
     }
 
@@ -169,7 +169,7 @@ fn crowd_trades(distance_us: Micros, run_ms: u64) -> Market {
     let market = Market {
         refused_percent: 100 * refused / trades,
         median_us: latencies_us[latencies_us.len() / 2],
-        open: (open_early, open_late),
+        open: open_by_tenth,
         all_committed: latencies_us.len() == trades,
     };
     let busy_us = (world.tally().seen[Seen::BusyMicros] - busy_before_us) / trades as u64;
@@ -184,10 +184,11 @@ fn crowd_trades(distance_us: Micros, run_ms: u64) -> Market {
 fn a_crowd_that_trades_among_itself_collapses_once_the_links_are_slow() {
     let near = crowd_trades(0, 700);
     assert!(near.all_committed && near.median_us < 30 * MS, "{near:?}");
-    assert!(near.open.1 < 2 * near.open.0, "{near:?}");
+    assert!(near.open[9] < 2 * near.open[0], "{near:?}");
 
     let far = crowd_trades(3 * MS, 3000);
-    // The queue stops growing only because the connection sheds load.
-    assert!(far.open.1 > 5 * near.open.1, "{far:?}");
+    assert!(far.open[9] > 2 * far.open[0], "{far:?}");
+    // Later the gateway's throttle queue is full, and refusals hold the number level.
+    assert!(far.open[..4].is_sorted_by(|earlier, later| earlier < later), "{far:?}");
     assert!(far.refused_percent >= 15 && far.median_us > 100 * MS, "{far:?}");
 }
