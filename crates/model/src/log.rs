@@ -132,6 +132,11 @@ impl LaneEntry {
 }
 
 impl Part {
+    /// What a whole entry counts for in the size of its lane's log.
+    pub fn entry_bytes(&self) -> usize {
+        self.content.as_ref().map_or(0, codec::encoded_len)
+    }
+
     /// About how much memory it takes.
     pub fn bytes(&self) -> usize {
         let content = match &self.content {

@@ -139,6 +139,8 @@ pub enum Order {
         lane: LaneId,
         reader: LaneId,
         parts: Vec<Part>,
+        /// The index up to which the sender has trimmed that lane's log.
+        trimmed: u64,
     },
     /// To a member of the lane whose parts are wanted, or of that lane's deputy.
     WantParts(WantParts),

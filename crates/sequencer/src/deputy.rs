@@ -6,7 +6,9 @@
 //!
 //! - Each of its members keeps a copy of the ward's entries from the truncation point on. The ward
 //!   sends its deputy whole entries in place of parts, so the copy can supply any sequencer that
-//!   needs the ward's parts while the ward is down.
+//!   needs the ward's parts while the ward is down. An entry leaves the copy only once the
+//!   truncation point has passed it. The ward says with its entries how far it has trimmed, so the
+//!   copy stays as small as the ward's log even in a member that hears of no epochs.
 //! - While the ward is silent, the deputy's leader *stands in* for it. The leader assembles the
 //!   ward's slices from the truncation point on, and copies them forward into its own log, along
 //!   with the ward's watermarks. That releases the rest of the log. When the ward returns, it skips
@@ -35,7 +37,10 @@ pub struct Deputy {
     /// committed. The copy is only in memory: a restarted member pulls it again in order to
     /// assemble.
     copy: BTreeMap<(u64, Digest), Part>,
+    /// Counted as the ward counts its log: see [`Part::entry_bytes`].
     copy_bytes: usize,
+    /// The index up to which entries have been dropped.
+    trimmed: u64,
     stand_in: Option<StandIn>,
 }
 
@@ -49,16 +54,29 @@ impl Deputy {
     /// `None` if the cluster has only one lane.
     pub fn new(context: &Context) -> Option<Deputy> {
         let ward = context.topology.ward_of(context.lane)?;
-        Some(Deputy { ward, copy: BTreeMap::new(), copy_bytes: 0, stand_in: None })
+        Some(Deputy { ward, copy: BTreeMap::new(), copy_bytes: 0, trimmed: 0, stand_in: None })
     }
 
-    /// Adds whole entries of the ward to the copy.
-    pub fn keep(&mut self, entries: &[Part]) {
-        for entry in entries {
+    /// Adds whole entries of the ward to the copy. Their sender has `trimmed` up to that index.
+    pub fn keep(&mut self, entries: &[Part], trimmed: u64) {
+        self.trim(trimmed);
+        for entry in entries.iter().filter(|entry| entry.id.index > self.trimmed) {
             if self.copy.insert((entry.id.index, entry.id.hash), entry.clone()).is_none() {
-                self.copy_bytes += entry.bytes();
+                self.copy_bytes += entry.entry_bytes();
             }
         }
+    }
+
+    /// Drops the entries up to `index`, which the truncation point has passed.
+    fn trim(&mut self, index: u64) {
+        self.trimmed = self.trimmed.max(index);
+        while let Some(old) = self.copy.first_entry().filter(|old| old.key().0 <= self.trimmed) {
+            self.copy_bytes -= old.remove().entry_bytes();
+        }
+    }
+
+    pub fn trimmed(&self) -> u64 {
+        self.trimmed
     }
 
     /// The ward's entries from `first` on, up to the first gap in the copy.
@@ -104,16 +122,7 @@ impl Deputy {
         chain: &Chain,
         context: &mut Context,
     ) {
-        let trimmed = chain.oldest().cuts[self.ward.index()].entry.index;
-        // This sequencer may hear of the truncation point late. The ward's own log is bounded, so
-        // whatever does not fit in as much memory has been trimmed there already.
-        let max_bytes = context.settings.memory.max_log_bytes();
-        while let Some(old) = self.copy.first_entry()
-            && (old.key().0 <= trimmed || self.copy_bytes > max_bytes)
-        {
-            self.copy_bytes -= old.remove().bytes();
-        }
-
+        self.trim(chain.oldest().cuts[self.ward.index()].entry.index);
         if silence < context.tuning.sequencer.status.stand_in_after || !lane.group.is_leader() {
             self.stand_in = None;
             return;
@@ -131,5 +140,40 @@ impl Deputy {
         // Unlike the ward's own leader, a stand-in does not wait until it has assembled the newest
         // epoch. It has to ask for every part, so under load it never quite gets there.
         dispatcher.release_log(lane, assembler, chain, context);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use lockstep_model::{
+        Memory, Settings, Time, Topology, Zone, codec,
+        log::LaneEntry,
+        store::{EntryId, StoredLog},
+    };
+
+    use super::*;
+
+    #[test]
+    fn the_copy_holds_what_the_wards_log_does_though_the_deputy_has_less_memory_and_no_epochs() {
+        let memory = Memory { log_bytes: 16, ..Settings::default().memory };
+        let context = &mut Context::new(
+            NodeId::Sequencer(LaneId(1), Zone(0)),
+            Topology { partitions: 2, lanes: 2 },
+            Settings { memory, ..Settings::default() },
+            1,
+            Time::default(),
+        );
+        let (mut lane, chain) =
+            (Lane::new(StoredLog::default(), false, context), Chain::new(context));
+        let mut deputy = Deputy::new(context).unwrap();
+        let content = LaneEntry::Watermarks(vec![Default::default()]);
+        for index in 1..=100 {
+            let id = EntryId { index, ..EntryId::default() };
+            let entry = Part { id, previous: Digest::default(), content: Some(content.clone()) };
+            deputy.keep(&[entry], index.saturating_sub(30));
+            deputy.poll(Duration::ZERO, &mut lane, &chain, context);
+        }
+        assert!(deputy.entries_from(71).map(|entry| entry.id.index).eq(71..=100));
+        assert_eq!(deputy.copy_bytes(), 30 * codec::encode(&content).len());
     }
 }

@@ -108,7 +108,8 @@ impl Lane {
         }
         let own = (lane == context.lane).then(|| self.group.log().from(first));
         let own = own.into_iter().flatten().map(|entry| self.whole_part(entry));
-        let copied = deputy.filter(|deputy| deputy.ward == lane).map(|it| it.entries_from(first));
+        let deputy = deputy.filter(|deputy| deputy.ward == lane);
+        let copied = deputy.map(|it| it.entries_from(first));
         let mut bytes = 0;
         let wanted = own.chain(copied.into_iter().flatten()).take_while(|whole| {
             let fits = whole.id.index <= last && bytes < tuning.parts_reply_bytes;
@@ -122,7 +123,8 @@ impl Lane {
                 self.replied.insert((to, lane, reader), (first..=newest.id.index, context.now));
             }
             context.counters.add(Event::WardPartsSupplied, usize::from(lane != context.lane));
-            context.send(to, Order::Parts { lane, reader, parts });
+            let trimmed = deputy.map_or(self.group.log().base().index, Deputy::trimmed);
+            context.send(to, Order::Parts { lane, reader, parts, trimmed });
         }
     }
 
@@ -167,10 +169,11 @@ impl Lane {
         let new = self.group.log().from(first.max(covered + 1));
         let whole: Vec<Part> = new.map(|entry| self.whole_part(entry)).collect();
         let (lane, topology) = (context.lane, context.topology);
+        let trimmed = self.group.log().base().index;
         for reader in topology.all_lanes().filter(|_| !whole.is_empty()) {
             let parts = whole.iter().map(|part| part_for(reader, lane, part, topology)).collect();
             let to = NodeId::Sequencer(reader, context.me.zone());
-            context.send(to, Order::Parts { lane, reader, parts });
+            context.send(to, Order::Parts { lane, reader, parts, trimmed });
         }
     }
 

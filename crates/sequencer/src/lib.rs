@@ -84,6 +84,8 @@ pub struct Status {
     pub log_bytes: u64,
     /// The copy of another lane's log that this sequencer keeps as that lane's deputy.
     pub ward_log_bytes: u64,
+    /// The index up to which that copy has dropped entries.
+    pub ward_log_trimmed: u64,
     /// Submissions that await their answer.
     pub pending: u64,
     /// Those among them that admission is holding back.

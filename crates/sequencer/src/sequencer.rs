@@ -267,6 +267,7 @@ impl Sequencer {
             truncation_point: self.chain.oldest().epoch,
             log_bytes: self.lane.group.log().bytes() as u64,
             ward_log_bytes: self.deputy.as_ref().map_or(0, Deputy::copy_bytes) as u64,
+            ward_log_trimmed: self.deputy.as_ref().map_or(0, Deputy::trimmed),
             pending: self.gateway.pending() as u64,
             throttled: self.gateway.throttle_queue.total() as u64,
             busiest_keys: self.gateway.busiest.keys(now),
@@ -284,13 +285,13 @@ impl Sequencer {
         let context = &mut self.context;
         match (message, &mut self.epoch_member) {
             (Order::Propose { term, batch }, _) => self.lane.propose(term, batch, context),
-            (Order::Parts { lane, reader, parts }, _) if reader == context.lane => {
+            (Order::Parts { lane, reader, parts, trimmed }, _) if reader == context.lane => {
                 if let Some(deputy) = self.deputy.as_mut().filter(|deputy| deputy.ward == lane) {
-                    deputy.keep(&parts);
+                    deputy.keep(&parts, trimmed);
                 }
                 self.assembler.receive(from, lane, parts)
             }
-            (Order::Parts { lane, reader, parts }, _) => {
+            (Order::Parts { lane, reader, parts, .. }, _) => {
                 if let Some(deputy) = self.deputy.as_mut().filter(|deputy| deputy.ward == reader) {
                     deputy.receive(from, lane, parts);
                 }

@@ -42,6 +42,22 @@ impl World {
         }
     }
 
+    /// A deputy must not meet its bound by dropping entries that could still be needed.
+    pub(crate) fn check_ward_log(&self, node: NodeId) {
+        if let (Some(status), NodeId::Sequencer(lane, _)) = (self.sequencer_status(node), node)
+            && let Some(ward) = self.scenario.topology.ward_of(lane)
+        {
+            // An epoch leader knows of a new truncation point before it has told anyone.
+            let point = self.log_history.head().truncation_point.max(status.truncation_point);
+            let (dropped, trimmable) =
+                (status.ward_log_trimmed, self.log_history.cut_at(point, ward));
+            assert!(
+                dropped <= trimmable,
+                "{node} has dropped entry {dropped} of its ward, whose log is needed after {trimmable}"
+            );
+        }
+    }
+
     fn parts(&self, node: NodeId) -> Vec<Part> {
         let Some(process) = &self.machine(node).process else { return Vec::new() };
         let memory: &Memory = &self.scenario.settings.memory;

@@ -38,6 +38,13 @@ impl LogHistory {
         &self.head
     }
 
+    /// The index of the last entry of `lane` that a released epoch covers.
+    pub fn cut_at(&self, epoch: Epoch, lane: LaneId) -> u64 {
+        // Epoch 0 was never written.
+        let record = self.candidates.get(&(epoch, self.history[epoch.0 as usize]));
+        record.map_or(0, |(record, _)| record.cuts[lane.index()].entry.index)
+    }
+
     pub fn lane_written(&mut self, lane: LaneId, entry: &Entry, id: EntryId, previous: EntryId) {
         self.entries.entry((lane, id.hash)).or_insert_with(|| (entry.clone(), previous));
     }

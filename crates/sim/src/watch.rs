@@ -143,6 +143,7 @@ impl World {
         for node in self.scenario.topology.nodes() {
             self.inspect_node(node);
             self.check_memory(node);
+            self.check_ward_log(node);
             self.hoard_backup(node);
         }
         self.after(INSPECTION_US, Event::Inspect);
