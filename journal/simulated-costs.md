@@ -35,13 +35,15 @@ largest request, would be the next step.
 the excess was copy-forwards. They are appended even to a full log, because trimming waits for them, and the previous one stays until the trim.
 The first response was to widen the bound to three shares. A second reader rejected that: the shares would then have added up to 88/64 of the budget, so the test had
 found a real breach of promise 8. The log now has a hard limit of one and a half shares, which the test asserts, and a copy-forward goes on only while the rest of it fits.
-A longer sweep then failed seeds 5043 and 5722 on the deputy's copy, which had no bound of its own and was trimmed only when its sequencer heard of the truncation point. It now has the same limit.
+A longer sweep then failed seeds 5043 and 5722 on the deputy's copy, which had no bound of its own and was trimmed only when its sequencer heard of the truncation point. It was given the same limit, and evicted down to it. That was wrong: the copy was counted with
+overheads and the ward's log without, so the deputy dropped needed entries in 9 seeds of 1,000, and the check could not fail. The deputy now evicts nothing. The ward says with its
+entries how far it has trimmed, both count encoded bytes, and the simulator also checks that no entry after the truncation point is dropped. A deputy with a smaller budget than its
+ward therefore passes its share, as a follower with a smaller budget than its leader does. Dropping entries would instead stall trimming for as long as the ward is down.
 The limit has a price. If a dead partition has more than about a quarter of a share of slices waiting, the logs are not trimmed, and the cluster refuses requests once they are full.
 The limits now add up to 62/64 of a sequencer's budget, which leaves little for copies in passing if all are reached at once. Keeping copy-forwards on disk only would remove both costs.
 
-**Two seeds of 10,000 still fail a memory bound** (5680 and 6474, on commit `4b02f3f`). A replica's sent log passes its share by 103 and 106 KB, where the check allows 98 KB. That limit acts
-through health reports, so requests that were admitted before the report arrives still add to the log. The check's allowance is a guess of eight large requests, and the system has no
-matching bound. Neither has been changed, so `make sim` fails on those seeds.
+**Two seeds of 10,000 failed the bound on a replica's sent log** (5680 and 6474, on commit `4b02f3f`). That limit acted only through health reports, which come late. The replica now
+[enforces it](sent-log.md), and the check is unchanged.
 
 ## Service
 
@@ -81,7 +83,8 @@ Presumably nearly all trades then join one bundle, whose host seldom changes. Th
 kept up, with a median of 42 ms, and two and three lanes fell behind, with 76 and 134 ms.
 
 Those figures are from before the simulator's clients went through load shedding. With it, 22% are refused, the median is 155 ms, and the open trades level off
-near 5,000. The story had demanded that they double during the run, and now demands five times as many as on fast links.
+near 5,000. The story's demand that they double was then weakened to five times as many as on fast links, which nearly held after a tenth of the run. The story now sends single calls,
+which no pipeline sheds, and demands the doubling again, and growth in each of the first four tenths. The open trades go from 2,753 to about 15,000, where the gateway's throttle queue is full.
 
 A story of half the size had 22% refused, and nearly became the test, but five other seeds gave it 0 to 8%. At full size, eleven seeds of twelve give 18 to 29%.
 The twelfth had a median of 168 ms and refused under 1%, so a change that replays seeds differently has a small chance of failing the story without having fixed
