@@ -139,6 +139,8 @@ pub enum Order {
         lane: LaneId,
         reader: LaneId,
         parts: Vec<Part>,
+        /// The index up to which the sender has trimmed that lane's log.
+        trimmed: u64,
     },
     /// To a member of the lane whose parts are wanted, or of that lane's deputy.
     WantParts(WantParts),
@@ -203,14 +205,6 @@ pub struct Flow {
     pub heavy: bool,
 }
 
-/// A share of a replica's memory that requests fill, and that stays filled after they have run.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum Quota {
-    Records,
-    /// The row sets that are kept for other partitions to replay.
-    Loans,
-}
-
 /// What a checkpoint needs no row sets or slices for: the epochs up to `through`, except row sets of
 /// the `open` ones.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -228,10 +222,10 @@ pub enum HealthIssue {
     Partial {
         /// Transactions that write these tags, given by [`fingerprint`], have waited a long time.
         stuck: Vec<u64>,
-        /// It has no room to keep more row sets for these partitions.
-        full: Vec<PartitionId>,
-        /// These tenants have used up their part of a quota. [`Tenant::ANYONE`] stands for all.
-        over_quota: Vec<(Quota, Tenant)>,
+        /// It has no room to keep more row sets for these partitions on behalf of these flows.
+        full: Vec<(PartitionId, Flow)>,
+        /// These tenants have used up their quota of records. [`Tenant::ANYONE`] stands for all.
+        over_quota: Vec<Tenant>,
     },
 }
 
