@@ -163,8 +163,7 @@ mod tests {
             1,
             Time::default(),
         );
-        let (mut lane, chain) =
-            (Lane::new(StoredLog::default(), false, context), Chain::new(context));
+        let (mut lane, chain) = (Lane::new(StoredLog::default(), context), Chain::new(context));
         let mut deputy = Deputy::new(context).unwrap();
         let content = LaneEntry::Watermarks(vec![Default::default()]);
         for index in 1..=100 {
