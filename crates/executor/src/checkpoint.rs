@@ -29,7 +29,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     exchange::{Holding, SentLog},
-    schedule::{Scheduler, Sums, Task},
+    schedule::{ArgumentChanges, Scheduler, Sums, Task},
     state::{CheckpointNumber, Records, WriteBuffer, layout},
 };
 
@@ -65,6 +65,7 @@ pub struct Label {
 pub struct Checkpoint {
     pub checkpoint_number: CheckpointNumber,
     summary: Summary,
+    arguments: ArgumentChanges,
     write_buffer: WriteBuffer,
     records: Vec<Change>,
     record_quartiles: [LogTime; 3],
@@ -84,7 +85,7 @@ impl Label {
 
     fn read_summary(self, store: &dyn View) -> Result<Summary, Fault> {
         let mut encoded = Vec::from(self.first_fragment);
-        store.scan(layout::FRAGMENTS, layout::SUMMARY, &mut |_, fragment| {
+        store.scan(layout::FRAGMENTS, layout::ARGUMENTS, &mut |_, fragment| {
             encoded.extend_from_slice(fragment);
             true
         })?;
@@ -116,17 +117,30 @@ impl Summary {
 
 impl Checkpoint {
     pub fn take(scheduler: &mut Scheduler) -> Checkpoint {
+        let arguments = scheduler.take_argument_changes();
         let summary = scheduler.summary();
         (scheduler.exchange_mut().inbox.used_bytes, scheduler.slice_bytes) = (0, 0);
         let state = scheduler.state_mut();
         let (write_buffer, checkpoint_number) = state.cache.take_write_buffer();
         let (records, record_quartiles) = (state.records.take_changes(), state.records.quartiles());
-        Checkpoint { checkpoint_number, summary, write_buffer, records, record_quartiles }
+        Checkpoint {
+            checkpoint_number,
+            summary,
+            arguments,
+            write_buffer,
+            records,
+            record_quartiles,
+        }
+    }
+
+    /// How many tasks have given it their arguments.
+    pub fn stored_arguments(&self) -> usize {
+        self.arguments.added()
     }
 
     /// Makes it durable, and gives its watermark and its encoded label.
     pub fn store(self, store: &dyn StateStore) -> Result<(Watermark, Bytes), Fault> {
-        let Checkpoint { summary, write_buffer, records, record_quartiles, .. } = self;
+        let Checkpoint { summary, arguments, write_buffer, records, record_quartiles, .. } = self;
         let mut rest = codec::encode(&summary);
         let label = codec::encode(&Label {
             watermark: summary.watermark(),
@@ -140,10 +154,11 @@ impl Checkpoint {
         let mut fragments: Vec<_> =
             fragments.map(|(at, it)| (layout::fragment_key(at), Some(it))).collect();
         // The last summary may have had more.
-        store.scan(&layout::fragment_key(fragments.len()), layout::SUMMARY, &mut |key, _| {
+        store.scan(&layout::fragment_key(fragments.len()), layout::ARGUMENTS, &mut |key, _| {
             fragments.push((Blob::from(key), None));
             true
         })?;
+        fragments.extend(arguments.writes());
         let fragments = fragments.iter().map(|(key, fragment)| (&key[..], *fragment));
         let summary_rows = fragments.chain([(layout::SUMMARY, Some(&label[..]))]);
         store.commit(&mut write_buffer.sorted().chain(writes_of(&records)).chain(summary_rows))?;

@@ -12,11 +12,13 @@ use lockstep_model::{
     Change, NodeId, Settings,
     message::{Sibling, Watermark},
     store::{Fault, StateStore, View, writes_of},
+    txn::Op,
 };
 
 use crate::{
     checkpoint::{self, Checkpoint, Summary},
     repair::{self, DigestScan, Donation},
+    schedule::{StoredArguments, TaskId},
     state::{CheckpointNumber, LoadGroup, Loaded, Records},
 };
 
@@ -38,6 +40,7 @@ pub enum Urgency {
 pub(crate) enum Work {
     Restore(Settings),
     Load(Vec<LoadGroup>, CheckpointNumber),
+    LoadArguments(TaskId, StoredArguments),
     Checkpoint {
         checkpoint: Box<Checkpoint>,
         offer: bool,
@@ -58,6 +61,7 @@ pub(crate) enum Product {
     Restored(Option<Box<(Summary, Records)>>),
     /// With the bytes that were reserved for them.
     Loaded(Vec<Loaded>, CheckpointNumber, usize),
+    ArgumentsLoaded(TaskId, Op),
     Checkpointed {
         checkpoint_number: CheckpointNumber,
         watermark: Watermark,
@@ -74,7 +78,7 @@ pub(crate) enum Product {
 impl Job {
     pub fn urgency(&self) -> Urgency {
         match self.0 {
-            Work::Load(..) | Work::Restore(_) => Urgency::Load,
+            Work::Load(..) | Work::LoadArguments(..) | Work::Restore(_) => Urgency::Load,
             _ => Urgency::Background,
         }
     }
@@ -88,6 +92,9 @@ impl Job {
                 let reserved_bytes = groups.iter().map(LoadGroup::max_bytes).sum();
                 let loaded = groups.into_iter().flat_map(|group| group.run(&**store));
                 Product::Loaded(loaded.collect::<Result<_, _>>()?, started, reserved_bytes)
+            }
+            Work::LoadArguments(task, stored) => {
+                Product::ArgumentsLoaded(task, stored.load(&**store)?)
             }
             Work::Checkpoint { checkpoint, offer } => {
                 let checkpoint_number = checkpoint.checkpoint_number;

@@ -62,6 +62,10 @@ pub struct Status {
     pub record_quota_percent: u64,
     /// Loans and returns kept for other partitions to replay.
     pub sent_log_bytes: u64,
+    /// Loans and returns that have arrived and not been used, or that have room reserved.
+    pub inbox_bytes: u64,
+    /// Unfinished tasks.
+    pub task_bytes: u64,
     /// For an operator: why the replica is not serving, how far a state transfer has got, and
     /// which hashes do not match.
     pub notes: Vec<String>,

@@ -220,6 +220,8 @@ impl Replica {
                     ),
                 );
                 status.sent_log_bytes = running.scheduler.exchange().sent_log.bytes() as u64;
+                status.inbox_bytes = running.scheduler.exchange().inbox.bytes() as u64;
+                status.task_bytes = running.scheduler.task_bytes() as u64;
                 status.notes.extend(impediment.into_iter().chain(running.audit.notes()));
             }
         }

@@ -96,6 +96,8 @@ pub enum Event {
     RowSetsGone,
     /// A fragment of a large row set was received.
     RowSetFragments,
+    /// A stuck transaction's arguments were moved to disk.
+    ArgumentsStored,
 
     // A replica's upkeep.
     Checkpointed,

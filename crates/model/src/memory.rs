@@ -22,7 +22,8 @@ pub struct Memory {
     pub sent_log_bytes: usize,
     /// A replica's unfinished tasks.
     pub task_bytes: usize,
-    /// The row sets that have reached a replica and not been used.
+    /// The row sets that have reached a replica and not been used. As much again is kept for tasks
+    /// that lack nothing else, or more if one transaction alone needs more.
     pub inbox_bytes: usize,
     /// The rows that a replica is reading from disk.
     pub load_bytes: usize,

@@ -292,7 +292,8 @@ pub struct Fragment {
     pub fingerprint: u64,
     pub offset: u64,
     pub bytes: Bytes,
-    pub last: bool,
+    /// The size of the whole row set, for which the receiver must have room.
+    pub total_bytes: u64,
 }
 
 /// A reconnaissance in progress. It goes from partition to partition, by way of the sequencer that

@@ -10,12 +10,14 @@
 //! asked for, from each of the sender's replicas and over each path in turn. A large one comes only
 //! when asked for, and each of its fragments prompts the request for the next.
 //!
-//! Since a row set can always be asked for again, the inbox drops those for which it has no room.
-//! It still takes those of the oldest unfinished epoch, which depends on no later one.
+//! Since a row set can always be asked for again, the inbox drops those for which it has no room,
+//! and remembers only their size. [`room`] says which it takes, and why that cannot deadlock.
 //!
 //! Invariant: a row set of an admitted epoch is taken in only while it is awaited, and the first
 //! copy wins. So a repeat can neither undo a write to a loan nor bring back a loan that has been
 //! returned.
+
+mod room;
 
 use std::collections::BTreeMap;
 
@@ -26,6 +28,7 @@ use lockstep_model::{
     slice::{LoanId, LoanUse, RowSet},
     txn::{Access, IdempotencyRecord},
 };
+use room::{Offer, Pool};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
@@ -38,16 +41,26 @@ const ENCODED: &str = "a replica encoded this";
 /// Iterates in an order that depends only on what was done to it, so that a seed replays.
 type Map<T> = IndexMap<LoanId, T, foldhash::fast::RandomState>;
 
+/// The row sets that one task needs.
+pub type Needs = SmallVec<[LoanId; 2]>;
+
 #[derive(Default)]
 pub struct Inbox {
-    /// Of the row sets that are here, as they arrived.
-    bytes: usize,
+    /// By [`Pool`]: the row sets that are here, as they arrived, and those that have room reserved.
+    bytes: [usize; 2],
+    /// Of each pool.
     max_bytes: usize,
     timers: PullTimers,
     awaited: Map<Awaited>,
     here: Map<Holding>,
-    /// Whether an awaited row set may have been dropped, or not asked for, for lack of room.
+    /// What finished users have changed in shared loans that were dropped to make room.
+    remnants: Map<Holding>,
+    /// The tasks that have been given room for all their row sets, and have not finished.
+    claims: BTreeMap<TaskId, Needs>,
+    /// Whether a row set may be waiting for room.
     has_deferred: bool,
+    /// Whether a task may have become able to claim room, since room was last handed out.
+    has_news: bool,
     pub renewals: Renewals,
     /// Tasks whose row set has come.
     pub woken: Vec<TaskId>,
@@ -59,13 +72,7 @@ struct Awaited {
     from: PartitionId,
     pull: Pull,
     waiters: SmallVec<[TaskId; 1]>,
-    partial: Option<Box<Partial>>,
-}
-
-/// The start of a large row set.
-struct Partial {
-    fingerprint: u64,
-    bytes: Vec<u8>,
+    offer: Option<Box<Offer>>,
 }
 
 /// A row set's content, with the changes that the transactions hosted here have made to it.
@@ -77,22 +84,40 @@ pub struct Holding {
     finished_users: u32,
     /// What the row set took when it arrived.
     arrived_bytes: usize,
+    /// Whether this is only what finished users have changed, and the rest must be fetched again.
+    is_remnant: bool,
+    /// Its sender, if it is in the pool of claims. A checkpoint holds no such row set.
+    #[serde(skip)]
+    claimed_from: Option<PartitionId>,
 }
 
-/// Late row sets by their sender, the number of times that they have been asked for before, and how
-/// many of their bytes are here.
-pub type Wanted = BTreeMap<(PartitionId, u32, u64), Vec<LoanId>>;
+/// Late row sets by their sender and the number of times that they have been asked for before. A
+/// reply carries only one fragment, so a row set that comes in fragments has a request to itself,
+/// with the number of its bytes that are here.
+pub type Wanted = BTreeMap<(PartitionId, u32, Option<(LoanId, u64)>), Vec<LoanId>>;
 
 impl Inbox {
-    pub fn restore(here: Vec<(LoanId, Holding)>, max_bytes: usize, timers: PullTimers) -> Inbox {
-        let bytes = here.iter().map(|(_, holding)| holding.arrived_bytes).sum();
-        Inbox { here: here.into_iter().collect(), bytes, max_bytes, timers, ..Inbox::default() }
+    pub fn restore(held: Vec<(LoanId, Holding)>, max_bytes: usize, timers: PullTimers) -> Inbox {
+        let (remnants, here): (Map<_>, Map<_>) = held.into_iter().partition(|it| it.1.is_remnant);
+        let bytes = [here.values().map(|holding| holding.arrived_bytes).sum(), 0];
+        Inbox { here, remnants, bytes, max_bytes, timers, ..Inbox::default() }
     }
 
-    /// What a checkpoint must hold.
+    /// What a checkpoint holds. Claimed row sets can be many times the inbox's share, so a restart
+    /// fetches those again.
     pub fn holdings(&self, admitted: Epoch) -> Vec<(LoanId, Holding)> {
-        let in_use = self.here.iter().filter(|(id, _)| id.epoch <= admitted);
-        in_use.map(|(&id, holding)| (id, holding.clone())).collect()
+        let in_use = self.here.iter().chain(&self.remnants).filter(|(id, _)| id.epoch <= admitted);
+        let stored = |holding: &Holding| match holding.pool() {
+            Pool::Open => Some(holding.clone()),
+            Pool::Claimed => holding.remnant(),
+        };
+        in_use.filter_map(|(&id, holding)| Some((id, stored(holding)?))).collect()
+    }
+
+    /// The memory that row sets take or have reserved.
+    pub fn bytes(&self) -> usize {
+        let remnants = self.remnants.values().map(|remnant| bytes_of(&remnant.row_set));
+        self.bytes.into_iter().chain(remnants).sum()
     }
 
     /// Notes that an admitted task needs a row set. In a replay nobody will send it unasked.
@@ -100,29 +125,34 @@ impl Inbox {
     pub fn expect(&mut self, id: LoanId, from: PartitionId, now: Time, replaying: bool) {
         if !self.here.contains_key(&id) {
             let pull = if replaying { Pull::AT_ONCE } else { Pull::after_grace(now, &self.timers) };
-            let awaited = Awaited { from, pull, waiters: SmallVec::new(), partial: None };
+            let awaited = Awaited { from, pull, waiters: SmallVec::new(), offer: None };
             self.awaited.entry(id).or_insert(awaited);
         }
     }
 
     pub fn wake_when_here(&mut self, id: LoanId, task: TaskId) {
-        self.awaited.get_mut(&id).expect("expected at admission").waiters.push(task);
+        let awaited = self.awaited.get_mut(&id).expect("expected at admission");
+        awaited.waiters.push(task);
+        self.has_news |= awaited.is_deferred();
     }
 
     /// Takes in a run of row sets.
     pub fn receive(&mut self, row_sets: &[u8], oldest_open: Epoch, admitted: Epoch) {
         for (sent_as, bytes) in codec::each::<(LoanId, &[u8])>(row_sets) {
             let id = sent_as.renewed().unwrap_or(sent_as);
-            // Row sets that come before their slice leave room for those that tasks are waiting
-            // for.
-            let is_early = id.epoch > admitted && self.bytes < self.max_bytes / 2;
-            if !is_early {
-                let has_room = id.epoch <= self.last_epoch_with_room(oldest_open);
+            if id.epoch > admitted {
+                if !self.has_room_early(bytes.len()) {
+                    continue;
+                }
+            } else {
+                let has_room = self.has_room(id, bytes.len(), oldest_open);
                 let Some(awaited) = self.awaited.get_mut(&id) else { continue };
-                if !has_room {
-                    // It is asked for again as soon as there is room.
-                    awaited.pull.reschedule(Time::default());
-                    self.has_deferred = true;
+                if !has_room && awaited.pool().is_none() {
+                    // A renewal does not show that the loan itself can be had yet.
+                    if id == sent_as {
+                        awaited.offer = Some(Offer::of(bytes.len(), None));
+                        (self.has_deferred, self.has_news) = (true, true);
+                    }
                     continue;
                 }
             }
@@ -136,57 +166,81 @@ impl Inbox {
         }
     }
 
-    /// Takes in a fragment, if it is the next of its row set. Returns the offset to ask for now, if
-    /// any.
-    pub fn receive_fragment(&mut self, fragment: Fragment, now: Time) -> Option<u64> {
-        let Fragment { id, fingerprint, offset, bytes, last } = fragment;
-        let awaited = self.awaited.get_mut(&id)?;
-        awaited.partial.take_if(|partial| partial.fingerprint != fingerprint);
-        if offset != awaited.offset() {
+    /// Takes in a fragment, if it is the next of its row set and there is room for the whole row
+    /// set. Returns the offset to ask for now, if any.
+    pub fn receive_fragment(
+        &mut self,
+        fragment: Fragment,
+        oldest_open: Epoch,
+        now: Time,
+    ) -> Option<u64> {
+        let Fragment { id, fingerprint, offset, bytes, total_bytes } = fragment;
+        let known = self.awaited.get(&id)?.offer.as_ref();
+        if known.is_none_or(|offer| offer.fingerprint != Some(fingerprint)) {
+            self.release(id);
+            self.awaited[&id].offer = Some(Offer::of(total_bytes as usize, Some(fingerprint)));
+        }
+        self.awaited[&id].offer_mut().stands = true;
+        if self.awaited[&id].pool().is_none() {
+            if offset != 0 || !self.has_room(id, total_bytes as usize, oldest_open) {
+                (self.has_deferred, self.has_news) = (true, true);
+                return None;
+            }
+            self.reserve(id, Pool::Open);
+        }
+        let awaited = &mut self.awaited[&id];
+        let Offer { received, heard, .. } = awaited.offer_mut();
+        if offset != received.len() as u64 {
             return None;
         }
-        let new = || Box::new(Partial { fingerprint, bytes: Vec::new() });
-        let partial = awaited.partial.get_or_insert_with(new);
-        partial.bytes.extend_from_slice(&bytes);
-        if last {
-            let row_set = codec::decode(&partial.bytes).expect(ENCODED);
+        received.reserve_exact(total_bytes as usize - received.len());
+        received.extend_from_slice(&bytes);
+        *heard = now;
+        let offset = received.len() as u64;
+        if offset >= total_bytes {
+            let row_set = codec::decode(received).expect(ENCODED);
             self.deliver(id, row_set);
             return None;
         }
         // The caller asks the same sender for the next fragment, which is large and takes a while.
         awaited.pull.reschedule(now + self.timers.max_timeout);
-        Some(awaited.offset())
+        Some(offset)
     }
 
     #[inline]
     fn deliver(&mut self, id: LoanId, row_set: RowSet) {
-        self.woken
-            .extend(self.awaited.swap_remove(&id).into_iter().flat_map(|awaited| awaited.waiters));
+        let mut claimed_from = None;
+        if let Some(awaited) = self.awaited.swap_remove(&id) {
+            if let Some((pool, bytes)) = awaited.reservation() {
+                self.bytes[pool as usize] -= bytes;
+                claimed_from = (pool == Pool::Claimed).then_some(awaited.from);
+            }
+            self.woken.extend(awaited.waiters);
+        }
         self.here.entry(id).or_insert_with(|| {
-            let arrived_bytes = size_of::<Holding>() + bytes_of(&row_set);
-            self.bytes += arrived_bytes;
-            let changed_keys = SmallVec::new();
-            Holding {
+            let mut holding = Holding {
+                arrived_bytes: size_of::<Holding>() + bytes_of(&row_set),
                 row_set,
-                changed_keys,
+                changed_keys: SmallVec::new(),
                 changed_record: false,
                 finished_users: 0,
-                arrived_bytes,
+                is_remnant: false,
+                claimed_from,
+            };
+            self.bytes[holding.pool() as usize] += holding.arrived_bytes;
+            if let Some(remnant) = self.remnants.swap_remove(&id) {
+                holding.catch_up_with(remnant);
             }
+            holding
         });
     }
 
     #[inline]
     fn remove(&mut self, id: LoanId) -> Holding {
         let holding = self.here.swap_remove(&id).expect("the row set is here");
-        self.bytes -= holding.arrived_bytes;
+        self.bytes[holding.pool() as usize] -= holding.arrived_bytes;
         self.used_bytes += bytes_of(&holding.row_set);
         holding
-    }
-
-    #[inline]
-    fn last_epoch_with_room(&self, oldest_open: Epoch) -> Epoch {
-        if self.bytes < self.max_bytes { Epoch(u64::MAX) } else { oldest_open }
     }
 
     #[inline]
@@ -235,8 +289,12 @@ impl Inbox {
         self.has_deferred
     }
 
+    pub fn has_news(&self) -> bool {
+        self.has_news
+    }
+
     pub fn awaits_nothing(&self) -> bool {
-        self.awaited.is_empty()
+        self.awaited.is_empty() && self.claims.is_empty() && self.remnants.is_empty()
     }
 
     /// Checks that every loan of the epochs up to `complete` has been returned, that every return
@@ -250,35 +308,39 @@ impl Inbox {
         for (id, _) in self.here.iter().filter(|(_, holding)| holding.finished_users > 0) {
             assert!(id.epoch > complete, "{id:?} was used and never returned");
         }
-        let held_bytes: usize = self.here.values().map(|holding| holding.arrived_bytes).sum();
-        assert_eq!(self.bytes, held_bytes, "the inbox counts the bytes that it holds");
+        assert!(self.remnants.keys().all(|&id| self.awaits(id)), "a remnant has no further user");
+        let held = self.here.values().map(|holding| (holding.pool(), holding.arrived_bytes));
+        let mut counted = [0; 2];
+        for (pool, bytes) in held.chain(self.awaited.values().filter_map(Awaited::reservation)) {
+            counted[pool as usize] += bytes;
+        }
+        assert_eq!(self.bytes, counted, "the inbox counts the bytes that it holds");
     }
 
     pub fn awaits(&self, id: LoanId) -> bool {
         self.awaited.contains_key(&id)
     }
 
-    /// The row sets that it is time to ask for.
-    pub fn take_overdue(&mut self, oldest_open: Epoch, now: Time) -> Wanted {
-        let (mut wanted, last) = (Wanted::new(), self.last_epoch_with_room(oldest_open));
-        self.has_deferred = last == oldest_open;
-        let mut overdue: Vec<_> = self
-            .awaited
-            .iter_mut()
-            .filter(|(id, awaited)| awaited.pull.due() <= now && id.epoch <= last)
+    /// Hands out room, and gives the row sets that it is time to ask for.
+    pub fn take_overdue(
+        &mut self,
+        oldest_open: Epoch,
+        now: Time,
+        needs_of: impl Fn(TaskId) -> Needs,
+    ) -> Wanted {
+        self.hand_out_room(oldest_open, now, needs_of);
+        let mut overdue: Vec<_> = (self.awaited.iter_mut())
+            .filter(|(_, awaited)| awaited.pull.due() <= now && !awaited.is_deferred())
             .collect();
         overdue.sort_unstable_by_key(|(id, _)| **id);
+        let mut wanted = Wanted::new();
         for (&id, awaited) in overdue.into_iter().take(MAX_WANTED_AT_ONCE) {
             let attempt = awaited.pull.poll(now, &self.timers).expect("it is overdue");
-            wanted.entry((awaited.from, attempt, awaited.offset())).or_default().push(id);
+            let in_fragments = awaited.offer.as_ref().filter(|offer| offer.fingerprint.is_some());
+            let alone = in_fragments.map(|offer| (id, offer.received.len() as u64));
+            wanted.entry((awaited.from, attempt, alone)).or_default().push(id);
         }
         wanted
-    }
-}
-
-impl Awaited {
-    fn offset(&self) -> u64 {
-        self.partial.as_ref().map_or(0, |partial| partial.bytes.len() as u64)
     }
 }
 
@@ -291,6 +353,34 @@ fn bytes_of(row_set: &RowSet) -> usize {
 }
 
 impl Holding {
+    #[inline]
+    fn pool(&self) -> Pool {
+        if self.claimed_from.is_some() { Pool::Claimed } else { Pool::Open }
+    }
+
+    /// The part that its sender cannot supply again, if there is any.
+    fn remnant(&self) -> Option<Holding> {
+        (self.finished_users > 0).then(|| {
+            let is_changed = |(key, _): &&Change| self.changed_keys.binary_search(key).is_ok();
+            let rows = self.rows().iter().filter(is_changed).cloned().collect();
+            let record = self.record().filter(|_| self.changed_record);
+            Holding {
+                row_set: RowSet { rows, record, left_out: Vec::new() },
+                changed_keys: SmallVec::new(),
+                arrived_bytes: 0,
+                is_remnant: true,
+                claimed_from: None,
+                ..*self
+            }
+        })
+    }
+
+    fn catch_up_with(&mut self, Holding { row_set, finished_users, .. }: Holding) {
+        row_set.rows.iter().for_each(|(key, value)| self.write(key, value.as_ref()));
+        row_set.record.into_iter().for_each(|record| self.set_record(record));
+        self.finished_users = finished_users;
+    }
+
     /// Puts the rows of one access in the workspace. `portion` is the transaction's.
     #[inline]
     pub fn gather(&self, access: &Access, portion: u32, workspace: &mut Workspace) {
@@ -359,11 +449,11 @@ mod tests {
             );
             kept
         });
-        let mut inbox = Inbox::default();
+        let mut inbox = Inbox::restore(Vec::new(), 1 << 20, PullTimers::default());
         inbox.expect(id, PartitionId(1), Time::default(), false);
         let mut hear = |kept: &SentLog, offset| {
             let fragment = kept.find_fragment(to, &[id], offset, &crate::context::default_tuning());
-            inbox.receive_fragment(fragment.unwrap(), Time::default())
+            inbox.receive_fragment(fragment.unwrap(), Epoch(1), Time::default())
         };
 
         assert_eq!([hear(&wrong, 0), hear(&right, 1024)], [Some(1024), None]);

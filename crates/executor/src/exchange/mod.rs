@@ -61,8 +61,8 @@ mod renewals;
 mod sent_log;
 
 use cycles::Cycles;
-pub use inbox::Holding;
 use inbox::Inbox;
+pub use inbox::{Holding, Needs, Wanted};
 use lockstep_model::{
     Settings,
     slice::LoanId,

@@ -82,8 +82,8 @@ impl SentLog {
         let end = row_set
             .len()
             .min(start + start.clamp(tuning.min_fragment_bytes, tuning.max_fragment_bytes));
-        let (bytes, last) = (row_set.slice(start..end), end == row_set.len());
-        Some(Fragment { id, fingerprint: *fingerprint, offset: start as u64, bytes, last })
+        let (bytes, total_bytes) = (row_set.slice(start..end), row_set.len() as u64);
+        Some(Fragment { id, fingerprint: *fingerprint, offset: start as u64, bytes, total_bytes })
     }
 
     /// The small ones of the `wanted` row sets, ascending, that are here, and any that is gone

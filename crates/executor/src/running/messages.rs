@@ -90,9 +90,8 @@ impl Running {
                 self.scheduler.receive_row_sets(&row_sets);
                 if let Some(fragment) = fragment {
                     context.counters.count(Event::RowSetFragments);
-                    let (wanted, inbox) =
-                        (vec![fragment.id], &mut self.scheduler.exchange_mut().inbox);
-                    if let Some(offset) = inbox.receive_fragment(fragment, context.now) {
+                    let wanted = vec![fragment.id];
+                    if let Some(offset) = self.scheduler.receive_fragment(fragment, context.now) {
                         self.relay(from, via, Relayed::WantRowSets { wanted, offset }, context);
                     }
                 }

@@ -105,6 +105,7 @@ impl Running {
                 context.counters.add(Event::Loaded, loaded.len());
                 self.scheduler.loaded(loaded, started, reserved_bytes);
             }
+            Product::ArgumentsLoaded(task, op) => self.scheduler.arguments_loaded(task, op),
             Product::Checkpointed { checkpoint_number, watermark, offer } => {
                 assert!(self.checkpointing, "only a checkpoint that was started can finish");
                 // Senders may have dropped whatever the old watermark covers.
@@ -114,6 +115,7 @@ impl Running {
                     .counters
                     .add(Event::CheckpointedMidEpoch, usize::from(!watermark.open.is_empty()));
                 self.scheduler.state_mut().cache.checkpointed(checkpoint_number);
+                self.scheduler.arguments_stored();
                 (self.watermark, self.checkpointing) = (watermark, false);
                 if let Some((summary, view)) = offer {
                     if self.scrub == Scrub::Wanted {
@@ -269,19 +271,21 @@ impl Running {
 
     /// Asks for late row sets at each watch interval. But no row set comes unasked in a replay, or
     /// once the inbox has dropped it for lack of room. The replica then asks whenever it completes
-    /// an epoch, since at one epoch an interval it could be slower than the cluster for ever.
+    /// an epoch or a task can claim room, since at one step an interval it could be slower than the
+    /// cluster for ever.
     fn ask_for_row_sets(&mut self, context: &mut Context) {
         let (now, oldest_open) = (context.now, self.scheduler.hash_history.complete().next());
-        let is_starved = oldest_open > self.oldest_open_when_asked
-            && !self.scheduler.has_ready()
-            && (self.scheduler.exchange().inbox.has_deferred()
-                || !self.subscription.is_current(self.admitted(), now));
+        let inbox = &self.scheduler.exchange().inbox;
+        let is_fetching =
+            inbox.has_deferred() || !self.subscription.is_current(self.admitted(), now);
+        let is_starved = !self.scheduler.has_ready()
+            && (inbox.has_news() || (is_fetching && oldest_open > self.oldest_open_when_asked));
         if now < self.next_watch && !is_starved {
             return;
         }
         self.oldest_open_when_asked = oldest_open;
-        let overdue = self.scheduler.exchange_mut().inbox.take_overdue(oldest_open, now);
-        for ((from, attempt, offset), wanted) in overdue {
+        for ((from, attempt, alone), wanted) in self.scheduler.take_overdue(now) {
+            let offset = alone.map_or(0, |(_, offset)| offset);
             let (zone, via) = (
                 context.me.zone().plus(attempt),
                 context.me.zone().plus(attempt + attempt / Pull::ROUND),
@@ -323,6 +327,9 @@ impl Running {
                 .chunks(context.tuning.executor.loads_per_job)
                 .for_each(|loads| context.start(Work::Load(loads.to_vec(), started)));
         }
+        if let Some((task, stored)) = self.scheduler.take_argument_load() {
+            context.start(Work::LoadArguments(task, stored));
+        }
     }
 
     fn start_checkpoint(&mut self, context: &mut Context) {
@@ -351,12 +358,18 @@ impl Running {
             || copied_bytes
                 .into_iter()
                 .any(|bytes| bytes > staggered(settings.memory.checkpoint_bytes))
+            || self.scheduler.has_arguments_to_store()
             || self.donor.needs_checkpoint()
             || self.scrub == Scrub::Wanted
         {
             self.next_checkpoint = context.now + settings.checkpoint_interval;
             self.checkpointing = true;
             let checkpoint = Box::new(Checkpoint::take(&mut self.scheduler));
+            context.counters.add(Event::ArgumentsStored, checkpoint.stored_arguments());
+            // The room that this has made lets more tasks in.
+            if checkpoint.stored_arguments() > 0 {
+                context.wake_by(context.now);
+            }
             let offer = self.donor.checkpointing() || self.scrub == Scrub::Wanted;
             context.start(Work::Checkpoint { checkpoint, offer });
         }

@@ -11,11 +11,12 @@
 //!
 //! - Tasks that conflict run in log order, so the state is that of the serial run.
 //! - A task changes the state in one step, as it finishes. A failed attempt changes no row.
-//! - A queued task is waiting for exactly one thing: its locks, a load, a row set, or its turn in
-//!   the ready queue.
+//! - A queued task is waiting for exactly one thing: its locks, a load, a row set, its stored
+//!   arguments, or its turn in the ready queue.
 //! - When no task is queued, no lock is held, no row set is awaited, and no bytes are charged to
 //!   tasks.
 
+mod arguments;
 mod hash_history;
 mod loads;
 mod locks;
@@ -26,6 +27,8 @@ mod task;
 
 use std::collections::VecDeque;
 
+use arguments::Arguments;
+pub use arguments::{ArgumentChanges, StoredArguments};
 use hash_history::HashHistory;
 pub use hash_history::{NoHash, Sums};
 use loads::Loads;
@@ -33,7 +36,7 @@ use locks::{Claims, Kind, Lock, Locks};
 use lockstep_model::{
     Counters, Event, LogTime, Memory, Runtime, Settings, StateHash, Time, Topology,
     log::Stamp,
-    message::Slices,
+    message::{Fragment, Slices},
     tuning::{ExecutorTuning, Tuning},
 };
 use perform::Performer;
@@ -47,15 +50,15 @@ use task::{Duty, Locals};
 
 use crate::{
     checkpoint::Summary,
-    exchange::Exchange,
+    exchange::{Exchange, Wanted},
     state::{Cache, Records, State},
 };
 
 /// Tasks whose rows are prefetched into the processor's cache together.
 const WARMED_TOGETHER: usize = 32;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct TaskId(usize);
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct TaskId(pub usize);
 
 pub struct Scheduler {
     performer: Performer,
@@ -73,6 +76,7 @@ pub struct Scheduler {
     /// Tasks that hold all their locks and are not known to need anything else.
     ready: VecDeque<TaskId>,
     loads: Loads,
+    arguments: Arguments,
     memory: Memory,
     tuning: ExecutorTuning,
     task_bytes: usize,
@@ -92,6 +96,8 @@ struct Queued {
     renewed: bool,
     lent: bool,
     stuck: bool,
+    /// Once it is stuck, how many of its `bytes` a checkpoint could take off its hands.
+    storable_bytes: usize,
 }
 
 /// What admitting and running tasks need from outside.
@@ -133,6 +139,7 @@ impl Scheduler {
             locks: Locks::default(),
             ready: VecDeque::new(),
             loads: Loads::default(),
+            arguments: Arguments::default(),
             memory: settings.memory,
             tuning: tuning.executor,
             task_bytes: 0,
@@ -207,6 +214,10 @@ impl Scheduler {
 
     pub fn unfinished(&self) -> usize {
         self.tasks.len()
+    }
+
+    pub fn task_bytes(&self) -> usize {
+        self.task_bytes
     }
 
     pub fn has_ready(&self) -> bool {
@@ -306,6 +317,7 @@ impl Scheduler {
                     self.performer.exchange.inbox.wake_when_here(row_set, id)
                 }
                 Err(Need::Load(loads)) => self.request(loads, Some(id)),
+                Err(Need::Arguments) => self.request_arguments(id),
             }
         }
         if self.tasks.is_empty() {
@@ -322,6 +334,19 @@ impl Scheduler {
             self.hash_history.complete().next(),
             self.admitted.epoch,
         );
+    }
+
+    /// Returns the offset of the fragment to ask for next, if any.
+    pub fn receive_fragment(&mut self, fragment: Fragment, now: Time) -> Option<u64> {
+        let oldest_open = self.hash_history.complete().next();
+        self.performer.exchange.inbox.receive_fragment(fragment, oldest_open, now)
+    }
+
+    /// The row sets that it is time to ask for.
+    pub fn take_overdue(&mut self, now: Time) -> Wanted {
+        let needs_of = |id: TaskId| self.tasks[id.0].task.needs();
+        let oldest_open = self.hash_history.complete().next();
+        self.performer.exchange.inbox.take_overdue(oldest_open, now, needs_of)
     }
 
     /// Drops the idempotency records and module code that no task can need any more.
@@ -432,6 +457,7 @@ impl Scheduler {
             renewed,
             lent,
             stuck: false,
+            storable_bytes: 0,
         });
         if ungranted == 0 {
             self.ready.push_back(id);
@@ -456,12 +482,14 @@ impl Scheduler {
     }
 
     fn finish(&mut self, id: TaskId, change: StateHash, now: Time) {
-        let Queued { task, bytes, locks, granted, renewed, lent, stuck, .. } =
+        let Queued { task, bytes, locks, granted, renewed, lent, stuck, storable_bytes, .. } =
             self.tasks.remove(id.0);
         assert_eq!(lent, matches!(task.duty, Duty::Lend(_)), "a loan is sent before it ends");
         self.task_bytes -= bytes;
+        self.performer.exchange.inbox.end_claim(id);
         if stuck {
             self.stuck.freed(&task);
+            self.arguments.storable_bytes -= storable_bytes;
         }
         // Only a loan that had to queue, and whose host had to wait for it, limits the epoch rate.
         if let (Duty::Lend(lend), Some(granted)) = (&task.duty, granted)
@@ -494,7 +522,7 @@ fn a_change_to_a_checkpoints_format_comes_with_a_new_version() {
 
     use crate::checkpoint::{Label, Summary};
     assert_formats!(
-        (6, "f0b1ed57f37a5122"),
+        (6, "b47a44b4a13836a3"),
         [NodeId, Condition, Mutation, Revision, Op, Duty, Summary, Label]
     );
 }

@@ -32,6 +32,8 @@ use crate::{
 pub enum Need {
     Load(LoadGroup),
     RowSet(LoanId),
+    /// Its own [`arguments`](super::arguments), which are on disk.
+    Arguments,
 }
 
 impl From<LoadGroup> for Need {
@@ -116,7 +118,7 @@ impl Performer {
         run: &Run,
         runtime: &mut dyn Runtime,
     ) -> Result<StateHash, Need> {
-        let Run { envelope, borrowing, txn } = run;
+        let Run { envelope, borrowing, txn, stored_arguments } = run;
         let Performer { state, exchange: Exchange { inbox, .. }, workspace, .. } = self;
         let position = Position { epoch: task.epoch, index: envelope.index };
         let loan = |index: usize| task.row_set(borrowing.loans[index].loan);
@@ -145,6 +147,9 @@ impl Performer {
                     .cold_rows(Some(load), task.own_accesses(), task.allowance())
                     .into());
             }
+        }
+        if stored_arguments.is_some() {
+            return Err(Need::Arguments);
         }
         if !borrowing.loans.is_empty() {
             workspace.check_partitions(&txn.read_write_set, self.topology);

@@ -20,7 +20,11 @@ use lockstep_model::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::locks::{Kind, Mode, Name};
+use super::{
+    StoredArguments,
+    locks::{Kind, Mode, Name},
+};
+use crate::exchange::Needs;
 
 const LOCK_BYTES: usize = 128;
 
@@ -42,6 +46,8 @@ pub struct Run {
     pub envelope: Envelope,
     pub borrowing: Borrowing,
     pub txn: Txn,
+    /// Set while the transaction's operation is on disk, and a placeholder is in its place.
+    pub stored_arguments: Option<Box<StoredArguments>>,
 }
 
 /// The local transactions of a slice, which are decoded only as their turn comes.
@@ -67,6 +73,16 @@ impl Task {
     #[inline]
     pub fn row_set(&self, loan: LoanNumber) -> LoanId {
         LoanId { epoch: self.epoch, loan }
+    }
+
+    /// The row sets without which it cannot finish.
+    pub fn needs(&self) -> Needs {
+        match &self.duty {
+            Duty::Run(run) => run.borrowing.loans.iter().map(|it| self.row_set(it.loan)).collect(),
+            Duty::Lend(lend) => {
+                lend.returns().then(|| self.row_set(lend.loan)).into_iter().collect()
+            }
+        }
     }
 
     /// Its accesses to this partition's own keys.
@@ -133,21 +149,25 @@ impl Task {
     pub fn bytes(&self) -> usize {
         // A key is also the name of a lock, which has a queue.
         let key = |access: &Access| size_of::<Access>() + 2 * access.key.heap_bytes() + LOCK_BYTES;
-        let blob = |blob: &Blob| size_of::<Blob>() + blob.heap_bytes();
-        let contents: usize = match &self.duty {
+        let keys: usize = match &self.duty {
             Duty::Lend(lend) => {
                 let portions = lend.portions.iter().flat_map(|portion| &portion.accesses);
                 lend.accesses.iter().chain(portions).map(key).sum()
             }
-            Duty::Run(Run { txn, .. }) => {
-                let arguments = match &txn.op {
-                    Op::Call { args, .. } => args.iter().map(blob).sum(),
-                    op => codec::encoded_len(op),
-                };
-                txn.read_write_set.accesses.iter().map(key).sum::<usize>() + arguments
-            }
+            Duty::Run(Run { txn, .. }) => txn.read_write_set.accesses.iter().map(key).sum(),
         };
-        size_of::<Task>() + contents
+        size_of::<Task>() + keys + self.argument_bytes()
+    }
+
+    /// The part of [`Task::bytes`] that it needs only as it runs.
+    pub fn argument_bytes(&self) -> usize {
+        let Duty::Run(Run { txn, .. }) = &self.duty else { return 0 };
+        match &txn.op {
+            Op::Call { args, .. } => {
+                args.iter().map(|it| size_of::<Blob>() + it.heap_bytes()).sum()
+            }
+            op => codec::encoded_len(op),
+        }
     }
 
     pub fn is_on_catalog(&self) -> bool {
@@ -178,6 +198,7 @@ impl Duty {
             envelope,
             borrowing,
             txn: codec::decode(txn).expect("a sequencer encoded this"),
+            stored_arguments: None,
         })
     }
 }

@@ -4,13 +4,15 @@
 //! A large value stands apart, and leaves a stub among the rows. Otherwise every read of a cold
 //! wallet would drag its neighbours' bulk through memory, once for each file that it looks in.
 
-use lockstep_model::{Blob, LogTime, Slot};
+use lockstep_model::{Blob, LogTime, Position, Slot};
 
 /// Set in the first byte of a row's key, it gives the key of the row's large value.
 pub const LARGE: u8 = 0x40;
 pub const RECORDS: &[u8] = &[0x80];
 /// The fragments of a summary, after its first.
 pub const FRAGMENTS: &[u8] = &[0x81];
+/// The arguments of stuck transactions. They count as fragments, and follow all the others.
+pub const ARGUMENTS: &[u8] = &[0x81, 0xff];
 pub const SUMMARY: &[u8] = &[0x82];
 pub const STUB: &[u8] = b"\xff\0large";
 
@@ -55,6 +57,11 @@ pub fn chunk_key(expiry: LogTime, offset: usize) -> Blob {
 
 pub fn fragment_key(index: usize) -> Blob {
     [FRAGMENTS, &(index as u64).to_be_bytes()].concat().into()
+}
+
+pub fn argument_key(Position { epoch, index }: Position, part: usize) -> Blob {
+    let numbers = [epoch.0, index.into(), part as u64].map(u64::to_be_bytes);
+    [ARGUMENTS, numbers.as_flattened()].concat().into()
 }
 
 pub fn chunk_expiry(stored: &[u8]) -> Option<LogTime> {

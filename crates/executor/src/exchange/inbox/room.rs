@@ -1,0 +1,353 @@
+//! Which row sets the inbox has room for.
+//!
+//! A task may need row sets from many partitions, and one of those may be down for hours. Whatever
+//! the task has received by then stays unused for as long. If such row sets could take all the
+//! room, one dead partition would stop every other. So the inbox has two pools of the same size.
+//!
+//! The *open* pool is first come, first served, and is all that a healthy replica usually uses. A
+//! row set that does not fit there is dropped. What remains is an [`Offer`]: the knowledge that the
+//! sender has the row set, and of its size. The first fragment of a large row set is an offer too,
+//! so room for the whole is reserved before the rest is asked for.
+//!
+//! The second pool is for *claims*. A task can claim room once it holds all its locks, and each of
+//! its row sets is here or on offer. Such a task waits for no other task, on any partition, so it
+//! finishes and gives the room back. It gets room for all its row sets at once or for none, oldest
+//! task first, and a task that needs more than the pool gets the pool to itself. A task that waits
+//! for a dead partition lacks an offer, and so cannot claim. If a sender dies after making its
+//! offer, the claim lapses.
+//!
+//! Invariants:
+//!
+//! - No row set is asked for beyond its first fragment unless room is reserved for all of it.
+//! - The pool of claims holds no more than its size, or else the row sets of a single task.
+//! - Whatever is in that pool without a claim can be dropped, and is when a claim needs the room.
+
+use lockstep_model::{Allowance, Epoch, Pull, Time, slice::LoanId};
+use smallvec::SmallVec;
+
+use super::{Awaited, Inbox, Needs};
+use crate::schedule::TaskId;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Pool {
+    Open,
+    Claimed,
+}
+
+/// What is known of an awaited row set that its sender has shown to exist.
+pub struct Offer {
+    bytes: usize,
+    /// Set if the row set comes in fragments.
+    pub fingerprint: Option<u64>,
+    /// Unset once the sender has gone silent, until it offers the row set again.
+    pub stands: bool,
+    /// Where room is reserved for it, if anywhere.
+    pool: Option<Pool>,
+    /// The fragments so far.
+    pub received: Vec<u8>,
+    /// When it was last claimed, or last grew.
+    pub heard: Time,
+}
+
+impl Offer {
+    pub fn of(bytes: usize, fingerprint: Option<u64>) -> Box<Offer> {
+        let (pool, received, heard) = Default::default();
+        Box::new(Offer { bytes, fingerprint, stands: true, pool, received, heard })
+    }
+}
+
+impl Awaited {
+    #[inline]
+    pub fn reservation(&self) -> Option<(Pool, usize)> {
+        self.offer.as_ref().and_then(|offer| Some((offer.pool?, offer.bytes)))
+    }
+
+    #[inline]
+    pub fn pool(&self) -> Option<Pool> {
+        self.reservation().map(|(pool, _)| pool)
+    }
+
+    #[inline]
+    fn is_on_offer(&self) -> bool {
+        self.offer.as_ref().is_some_and(|offer| offer.stands)
+    }
+
+    /// Whether all that it waits for is room.
+    #[inline]
+    pub fn is_deferred(&self) -> bool {
+        self.is_on_offer() && self.pool().is_none()
+    }
+
+    pub fn offer_mut(&mut self) -> &mut Offer {
+        self.offer.as_mut().expect("the row set has been offered")
+    }
+
+    /// Asks the replica that made the offer, without waiting for a timer.
+    fn ask_at_once(&mut self) {
+        self.pull.progressed();
+        self.pull.reschedule(Time::default());
+    }
+}
+
+impl Inbox {
+    /// Whether the open pool takes an awaited row set. Large row sets may fill only half of the
+    /// pool, so they never displace a trade's. Small ones of the oldest unfinished epoch are always
+    /// taken, so that a replica which is catching up gains at least an epoch in each round trip.
+    #[inline]
+    pub(super) fn has_room(&self, id: LoanId, bytes: usize, oldest_open: Epoch) -> bool {
+        self.fits(bytes, self.max_bytes) || (is_small(bytes) && id.epoch <= oldest_open)
+    }
+
+    /// Row sets that come before their slice leave room for those that tasks are waiting for.
+    #[inline]
+    pub(super) fn has_room_early(&self, bytes: usize) -> bool {
+        self.fits(bytes, self.max_bytes / 4 * 3)
+    }
+
+    #[inline]
+    fn fits(&self, bytes: usize, limit_if_small: usize) -> bool {
+        let limit = if is_small(bytes) { limit_if_small } else { self.max_bytes / 2 };
+        self.bytes[Pool::Open as usize] + bytes <= limit
+    }
+
+    pub(super) fn reserve(&mut self, id: LoanId, pool: Pool) {
+        let offer = self.awaited[&id].offer_mut();
+        assert_eq!(offer.pool.replace(pool), None, "room is reserved once");
+        self.bytes[pool as usize] += offer.bytes;
+    }
+
+    /// Gives up the room of an awaited row set, and the fragments so far.
+    pub(super) fn release(&mut self, id: LoanId) {
+        let awaited = &mut self.awaited[&id];
+        if let Some((pool, bytes)) = awaited.reservation() {
+            self.bytes[pool as usize] -= bytes;
+            let offer = awaited.offer_mut();
+            (offer.pool, offer.received) = (None, Vec::new());
+        }
+    }
+
+    /// Notes that a task has finished.
+    #[inline]
+    pub fn end_claim(&mut self, task: TaskId) {
+        self.has_news |= self.claims.remove(&task).is_some();
+    }
+
+    pub(super) fn hand_out_room(
+        &mut self,
+        oldest_open: Epoch,
+        now: Time,
+        needs_of: impl Fn(TaskId) -> Needs,
+    ) {
+        self.end_lapsed_claims(now);
+        let on_offer = self.awaited.iter().filter(|(_, awaited)| awaited.is_on_offer());
+        let mut on_offer: Vec<LoanId> = on_offer.map(|(&id, _)| id).collect();
+        on_offer.sort_unstable();
+        for &id in &on_offer {
+            let bytes = self.awaited[&id].offer_mut().bytes;
+            if self.awaited[&id].is_deferred() && self.has_room(id, bytes, oldest_open) {
+                self.reserve(id, Pool::Open);
+                self.awaited[&id].ask_at_once();
+            }
+        }
+        // A task waits for a row set only once it holds all its locks.
+        let waiters = on_offer.iter().flat_map(|id| self.awaited[id].waiters.iter().copied());
+        for task in waiters.filter(|task| !self.claims.contains_key(task)).collect::<Vec<_>>() {
+            let needs = needs_of(task);
+            let is_complete = self.missing(&needs).all(Awaited::is_on_offer);
+            let fits_open = needs.iter().all(|id| self.pool_of(id) == Some(Pool::Open));
+            // Nobody overtakes a task that waits for room, or a large one could wait for ever.
+            if is_complete && !fits_open && !self.claim(task, needs, now) {
+                break;
+            }
+        }
+        (self.has_deferred, self.has_news) =
+            (self.awaited.values().any(Awaited::is_deferred), false);
+    }
+
+    fn missing(&self, needs: &Needs) -> impl Iterator<Item = &Awaited> {
+        needs.iter().filter_map(|id| self.awaited.get(id))
+    }
+
+    fn pool_of(&self, id: &LoanId) -> Option<Pool> {
+        self.here.get(id).map(|holding| holding.pool()).or_else(|| self.awaited[id].pool())
+    }
+
+    /// Reserves room for all that a task lacks. Returns whether it could.
+    fn claim(&mut self, task: TaskId, needs: Needs, now: Time) -> bool {
+        let offers = self.missing(&needs).filter_map(|awaited| awaited.offer.as_ref());
+        let bytes: usize = offers.filter(|it| it.pool.is_none()).map(|it| it.bytes).sum();
+        if self.bytes[Pool::Claimed as usize] + bytes > self.max_bytes {
+            if !self.claims.is_empty() {
+                return false;
+            }
+            self.drop_claimed_except(&needs);
+        }
+        for id in &needs {
+            let Some(awaited) = self.awaited.get_mut(id) else { continue };
+            awaited.offer_mut().heard = now;
+            if awaited.is_deferred() {
+                awaited.ask_at_once();
+                self.reserve(*id, Pool::Claimed);
+            }
+        }
+        self.claims.insert(task, needs);
+        true
+    }
+
+    /// Drops what ended claims have left behind: shared loans that have further users, and whatever
+    /// a task had received when its claim lapsed.
+    fn drop_claimed_except(&mut self, needs: &Needs) {
+        let ids = self.here.keys().chain(self.awaited.keys());
+        let is_left = |id: &&LoanId| self.pool_of(id) == Some(Pool::Claimed) && !needs.contains(id);
+        for id in ids.filter(is_left).copied().collect::<Vec<_>>() {
+            let Some(holding) = self.here.swap_remove(&id) else {
+                self.release(id);
+                continue;
+            };
+            self.bytes[Pool::Claimed as usize] -= holding.arrived_bytes;
+            self.remnants.extend(holding.remnant().map(|remnant| (id, remnant)));
+            let from = holding.claimed_from.expect("it is in the pool of claims");
+            let awaited =
+                Awaited { from, pull: Pull::AT_ONCE, waiters: SmallVec::new(), offer: None };
+            self.awaited.insert(id, awaited);
+        }
+    }
+
+    /// A sender is silent once each of its replicas has had the longest timeout to answer a claim.
+    /// All its offers are then void, or each would hold up the other claims for as long again.
+    fn end_lapsed_claims(&mut self, now: Time) {
+        let patience = self.timers.max_timeout * Pull::ROUND;
+        let is_late = |it: &&Awaited| it.offer.as_ref().is_some_and(|it| now - it.heard > patience);
+        let missing = self.claims.values().flat_map(|needs| self.missing(needs));
+        let silent: Vec<_> = missing.filter(is_late).map(|awaited| awaited.from).collect();
+        if !silent.is_empty() {
+            let from_silent = self.awaited.values_mut().filter(|it| silent.contains(&it.from));
+            from_silent.flat_map(|awaited| &mut awaited.offer).for_each(|it| it.stands = false);
+        }
+        let mut claims = std::mem::take(&mut self.claims);
+        let is_coming = |awaited: &Awaited| awaited.is_on_offer() && awaited.pool().is_some();
+        claims.retain(|_, needs| self.missing(needs).all(is_coming));
+        self.claims = claims;
+    }
+}
+
+/// Whether a request with the least allowance could need a row set of this size.
+#[inline]
+fn is_small(bytes: usize) -> bool {
+    bytes <= Allowance::MIN.bytes()
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use lockstep_model::{
+        PartitionId, PullTimers,
+        codec::{self, Raw},
+        slice::{LoanNumber, LoanUse, RowSet},
+    };
+
+    use super::*;
+
+    const LOAN_BYTES: usize = 100_000;
+
+    /// A host with room for none of the loans. Loan `n` comes from partition `n`, and task `n`
+    /// needs the loans in `tasks[n]`.
+    struct Host {
+        inbox: Inbox,
+        tasks: Vec<Needs>,
+        now: Time,
+    }
+
+    fn loan(number: u32) -> LoanId {
+        LoanId { epoch: Epoch(1), loan: LoanNumber(number) }
+    }
+
+    impl Host {
+        fn new(tasks: &[&[u32]]) -> Host {
+            let tasks = tasks.iter().map(|it| it.iter().copied().map(loan).collect()).collect();
+            Host { inbox: Inbox::default(), tasks, now: Time::default() }.restarted()
+        }
+
+        fn restarted(self) -> Host {
+            let timers = PullTimers::every(Duration::from_secs(1));
+            let mut inbox = Inbox::restore(self.inbox.holdings(Epoch(1)), LOAN_BYTES / 2, timers);
+            for &id in self.tasks.iter().flatten() {
+                inbox.expect(id, PartitionId(id.loan.0 as u16), self.now, true);
+            }
+            Host { inbox, ..self }
+        }
+
+        /// The task has got its locks.
+        fn attempt(&mut self, task: usize) {
+            self.inbox.wake_when_here(self.tasks[task][0], TaskId(task));
+        }
+
+        /// Asks for what is overdue, and these senders answer. Gives the loans that are then here.
+        fn ask(&mut self, alive: &[u32]) -> Vec<u32> {
+            let wanted = self.inbox.take_overdue(Epoch(1), self.now, |it| self.tasks[it.0].clone());
+            for id in wanted.into_values().flatten().filter(|id| alive.contains(&id.loan.0)) {
+                let rows = ["a", "b"].map(|key| (key.into(), Some(vec![0; LOAN_BYTES / 2].into())));
+                let row_set = codec::encode(&RowSet { rows: rows.into(), ..RowSet::default() });
+                self.inbox.receive(&codec::encode(&(id, Raw(&row_set))), Epoch(1), Epoch(1));
+            }
+            self.inbox.assert_consistent(Epoch(0));
+            (0..9).filter(|&number| self.inbox.get(loan(number)).is_some()).collect()
+        }
+
+        /// Finishes a task that has one loan, and gives the return.
+        fn finish(&mut self, task: usize, users: u32) -> Option<RowSet> {
+            let id = std::mem::take(&mut self.tasks[task])[0];
+            let home = PartitionId(0);
+            let used =
+                LoanUse { loan: id.loan, home, write: true, returns: true, users, portion: 0 };
+            self.inbox.end_claim(TaskId(task));
+            self.inbox.finish_use(id, &used, 0)
+        }
+    }
+
+    #[test]
+    fn a_task_that_waits_for_a_dead_partition_gets_no_room_and_the_others_get_it_in_turn() {
+        let (mut host, alive) = (Host::new(&[&[0, 1], &[2], &[3]]), [0, 2, 3]);
+        (0..3).for_each(|task| host.attempt(task));
+        assert_eq!([(); 3].map(|()| host.ask(&alive)), [vec![], vec![2], vec![2]]);
+        host.finish(1, 1);
+        assert_eq!(host.ask(&alive), [3]);
+    }
+
+    #[test]
+    fn a_claim_lapses_when_a_sender_dies_after_its_offer() {
+        let mut host = Host::new(&[&[0, 1], &[2]]);
+        (0..2).for_each(|task| host.attempt(task));
+        assert_eq!([host.ask(&[0, 1, 2]), host.ask(&[1, 2])], [vec![], vec![1]]);
+        host.now = host.now + Duration::from_secs(4);
+        assert_eq!(host.ask(&[1, 2]), [2]);
+
+        host.finish(1, 1);
+        host.now = host.now + Duration::from_secs(1);
+        assert_eq!([host.ask(&[0, 1]), host.ask(&[0, 1])], [vec![], vec![0, 1]]);
+    }
+
+    #[test]
+    fn a_shared_loan_that_is_dropped_between_its_users_keeps_what_the_first_wrote() {
+        for restarts in [false, true] {
+            let (mut host, alive) = (Host::new(&[&[0], &[1], &[0]]), [0, 1]);
+            (0..2).for_each(|task| host.attempt(task));
+            assert_eq!([host.ask(&alive), host.ask(&alive)], [vec![], vec![0]]);
+            host.inbox.get(loan(0)).unwrap().write(&"a".into(), None);
+            assert_eq!(host.finish(0, 2), None);
+            if restarts {
+                host = host.restarted();
+                host.attempt(1);
+                assert!(host.ask(&alive).is_empty());
+            }
+            assert_eq!(host.ask(&alive), [1]);
+            host.finish(1, 1);
+
+            host.attempt(2);
+            assert_eq!(host.ask(&alive), [0]);
+            assert_eq!(host.inbox.get(loan(0)).unwrap().rows().len(), 2);
+            assert_eq!(host.finish(2, 2).unwrap().rows, [("a".into(), None)]);
+        }
+    }
+}
