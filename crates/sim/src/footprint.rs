@@ -67,6 +67,8 @@ impl World {
                 part("rows being loaded", process.loading_bytes, memory.load_bytes),
                 part("idempotency records", status.record_bytes, memory.record_bytes),
                 part("row sets kept for replay", status.sent_log_bytes, memory.sent_log_bytes),
+                // The inbox has two pools.
+                part("row sets that have arrived", status.inbox_bytes, 2 * memory.inbox_bytes),
             ]);
         }
         parts

@@ -6,7 +6,7 @@ use std::time::Duration;
 use enum_map::EnumMap;
 use lockstep_model::{Memory, Settings, Topology};
 
-use crate::{Costs, Incident, MS, Micros, SECOND, dice::Dice, workload::Kind};
+use crate::{Costs, Incident, MS, Micros, SECOND, dice::Dice, service, workload::Kind};
 
 #[derive(Clone, Debug)]
 pub struct Scenario {
@@ -83,6 +83,8 @@ impl Scenario {
         let owes_service = dice.percent(15);
         if owes_service {
             (settings.limit_divisor, settings.memory) = (1, Settings::default().memory);
+            settings.memory.inbox_bytes = service::INBOX_BYTES;
+            settings.memory.task_bytes = service::TASK_BYTES;
         }
 
         Scenario {

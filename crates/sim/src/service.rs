@@ -1,4 +1,4 @@
-//! The demand for service while a minority is faulty.
+//! The demand for service while a minority is faulty, after that, and while a partition is down.
 //!
 //! The storm shows that no answer is wrong, and settling shows that the cluster comes back. A
 //! cluster that stood still whenever any node was down would pass both. So a seed with
@@ -16,10 +16,17 @@
 //! | one lane cannot reach another | only the links of faulty nodes are cut |
 //! | memory or a row changes silently | a seed whose damage may still be hidden is not judged |
 //! | callers share keys | each request that is judged has keys of its own |
+//!
+//! Most of the requests are small writes. A few are heavy, because admission treats those apart, and
+//! some of those wait out the fault. Once the fault is over, every sequencer owes service again.
+//!
+//! Last, a whole partition stops just as large requests that name it are sent. They wait for it, and
+//! would take more than the other partitions' memory for tasks and for row sets. Requests for other
+//! keys on the healthy partitions are owed an outcome all the same.
 
 use lockstep_model::{
-    NodeId,
-    txn::{Draft, Mutation},
+    Blob, NodeId, PartitionId, Tenant, Zone,
+    txn::{Access, Draft, Mutation, Op},
 };
 use lockstep_sequencer::{Answer, SubmissionId, Wait};
 use tracing::info;
@@ -28,7 +35,7 @@ use crate::{
     MS, Micros, SECOND, Seen,
     machine::Damage,
     workload::update,
-    world::{World, group_of},
+    world::{Event, World, group_of},
 };
 
 /// Election timeouts back off after a storm, and that takes this long to drain away entirely.
@@ -42,6 +49,25 @@ const REQUEST_GAP_US: Micros = 10 * MS;
 /// epochs. With the slowest links, disks and epochs that a seed draws, that is about 120 ms. The
 /// timeout is too short to hide a gateway's resend, which comes after 500 ms.
 const TIMEOUT_US: Micros = 400 * MS;
+/// Each sequencer gets one heavy write in this time, so the one before has been answered.
+const HEAVY_GAP_US: Micros = TIMEOUT_US + 100 * MS;
+/// Divided by the number of lanes, as a token's share is. A write then takes a sequencer's part of
+/// that share about twice over.
+const HEAVY_KEYS: u64 = 256;
+/// The heavy writes have a token of their own, and each large request has one of the later ones. So
+/// none is throttled for what the seed's own load has sent.
+const HEAVY_TENANT: Tenant = Tenant(100);
+
+/// The shares of a seed that owes service. Unlike the others, these cause no refusal when they are
+/// small, and production's would take hundreds of megabytes to fill.
+pub const INBOX_BYTES: usize = 256 << 10;
+pub const TASK_BYTES: usize = 512 << 10;
+/// The size of each of the large requests. Together they take twice the share for tasks.
+const LARGE_BYTES: usize = 128 << 10;
+const LARGE_REQUESTS: usize = 2 * TASK_BYTES / LARGE_BYTES;
+
+/// A request that is owed an outcome, with its sequencer and its time.
+type Owed = (SubmissionId, NodeId, Micros);
 
 #[derive(Clone, Copy, Debug)]
 enum Fault {
@@ -64,25 +90,83 @@ impl World {
             return;
         }
         let everyone: Vec<_> = self.scenario.topology.sequencers().collect();
-        self.send_owed(&everyone, WARM_UP_US);
+        let anywhere: Vec<_> = self.scenario.topology.all_partitions().collect();
+        self.send_owed(&everyone, &anywhere, WARM_UP_US);
 
+        // These are on their way as the fault begins.
+        everyone.iter().for_each(|&via| _ = self.send_heavy(via, &anywhere));
+        self.run_for(2 * self.scenario.turn_us);
         let takeover_us = self.takeover_us();
         let faulty = self.any_minority();
         let faults: Vec<_> = (faulty.iter())
             .map(|&node| (node, self.afflict(node, takeover_us + JUDGED_US + 2 * TIMEOUT_US)))
             .collect();
         info!("at {} ms, service is demanded despite {faults:?}", self.now / MS);
-        let healthy: Vec<_> = everyone.into_iter().filter(|node| !faulty.contains(node)).collect();
-        self.send_owed(&healthy, takeover_us);
-        let owed = self.send_owed(&healthy, JUDGED_US);
+        let healthy: Vec<_> = everyone.iter().copied().filter(|it| !faulty.contains(it)).collect();
+        let situation = format!("only a minority was faulty: {faults:?}");
+        self.judge(&healthy, &anywhere, Seen::ServedDespiteMinority, &situation);
+
+        self.run_for(TIMEOUT_US);
+        self.demand_serving();
+        let situation = format!("these faults were over: {faults:?}");
+        self.judge(&everyone, &anywhere, Seen::ServedAfterFault, &situation);
+        if anywhere.len() > 1 {
+            self.demand_service_beside_dead_partition(&everyone, anywhere);
+        }
+        self.settle();
+    }
+
+    fn demand_service_beside_dead_partition(&mut self, via: &[NodeId], mut all: Vec<PartitionId>) {
+        all.sort_by_cached_key(|_| self.dice.any());
+        let (dead, healthy) = (all[0], &all[1..]);
+        // With one healthy partition, the reads borrow only from the dead one.
+        let (host, lender) = (healthy[0], healthy[healthy.len() - 1]);
+        let value = || vec![b'v'; LARGE_BYTES].into();
+        let mut large = Vec::new();
+        for number in 0..LARGE_REQUESTS {
+            let key = |name: &str, on| -> Blob {
+                self.tag_on(on, &format!("large{number}{name}")).into()
+            };
+            let stored = Mutation::Put(key("a", lender), value());
+            let read = [("a", lender), ("b", dead), ("c", host), ("d", host), ("e", host)];
+            let accesses = read.map(|(name, on)| Access::read(key(name, on))).into();
+            let adds = [("f", dead), ("g", host), ("h", host)];
+            let adds = adds.map(|(name, on)| Mutation::Add(key(name, on), 1));
+            let write = [&adds[..], &[Mutation::Put(key("i", host), value())]].concat();
+            large.extend([Draft { id: None, accesses, op: Op::Read }, update(write)]);
+            self.demand_commits(vec![(via[0], update(vec![stored]))]);
+        }
+
+        let span_us = self.takeover_us() + JUDGED_US + 2 * TIMEOUT_US;
+        let fault = self.dice.pick(&[Fault::Crash, Fault::Pause, Fault::Isolation]);
+        for zone in Zone::ALL {
+            self.inflict(fault, NodeId::Replica(dead, zone), span_us);
+        }
+        for ((draft, &via), number) in large.into_iter().zip(via.iter().cycle()).zip(1..) {
+            let txn = self.seal(draft);
+            self.submit_as(Tenant(HEAVY_TENANT.0 + number), via, &txn, Wait::Outcome, 2 * span_us);
+        }
+        let situation = format!("they did not name partition {dead}, which had a {fault:?}");
+        info!("at {} ms, service is demanded beside partition {dead}", self.now / MS);
+        self.judge(via, healthy, Seen::ServedBesideDeadPartition, &situation);
+    }
+
+    /// Allows time for a takeover, and then demands an outcome for every request.
+    fn judge(&mut self, via: &[NodeId], on: &[PartitionId], seen: Seen, situation: &str) {
+        self.send_owed(via, on, self.takeover_us());
+        let mut owed = Vec::new();
+        for _ in 0..JUDGED_US / HEAVY_GAP_US {
+            owed.extend(via.iter().map(|&via| self.send_heavy(via, on)));
+            owed.extend(self.send_owed(via, on, HEAVY_GAP_US));
+        }
         self.run_for(TIMEOUT_US);
 
         let is_served = |id| matches!(self.answer(id), Some(Answer::Decided(..)));
         let missed: Vec<_> = owed.iter().filter(|&&(id, ..)| !is_served(id)).collect();
         if let Some(&&(id, via, sent)) = missed.first() {
             panic!(
-                "{} of {} requests had no outcome in time, though only a minority was faulty: \
-                 {faults:?}. The first was sent to {via} at {} ms, and got {:?}\n{}",
+                "{} of {} requests had no outcome in time, though {situation}. The first was sent \
+                 to {via} at {} ms, and got {:?}\n{}",
                 missed.len(),
                 owed.len(),
                 sent / MS,
@@ -90,8 +174,7 @@ impl World {
                 self.describe()
             );
         }
-        self.tally.seen[Seen::ServedDespiteMinority] += owed.len() as u64;
-        self.settle();
+        self.tally.seen[seen] += owed.len() as u64;
     }
 
     /// The time in which the design replaces any minority. The follower that is last in rank
@@ -126,37 +209,69 @@ impl World {
 
     fn afflict(&mut self, node: NodeId, span_us: Micros) -> Fault {
         let faults = [Fault::Crash, Fault::Pause, Fault::Isolation, Fault::Deaf, Fault::Mute];
-        let (fault, everyone) = (self.dice.pick(&faults), self.scenario.topology.nodes());
+        let fault = self.dice.pick(&faults);
+        self.inflict(fault, node, span_us);
+        fault
+    }
+
+    fn inflict(&mut self, fault: Fault, node: NodeId, span_us: Micros) {
+        let everyone = self.scenario.topology.nodes();
         match fault {
             Fault::Crash => {
                 // A healed world would restart the node at once.
                 self.crash(node, span_us);
                 self.machine_mut(node).down_until = self.now + span_us;
+                self.after(span_us, Event::Start(node));
             }
             Fault::Pause => self.pause(node, span_us),
             Fault::Isolation => self.isolate(node, span_us),
             Fault::Deaf => everyone.for_each(|other| self.cut(other, node, span_us)),
             Fault::Mute => everyone.for_each(|other| self.cut(node, other, span_us)),
         }
-        fault
     }
 
-    /// Sends writes to the sequencers in turn, and returns each with its sequencer and its time.
-    fn send_owed(
-        &mut self,
-        sequencers: &[NodeId],
-        span_us: Micros,
-    ) -> Vec<(SubmissionId, NodeId, Micros)> {
-        let turns = sequencers.iter().cycle().take(span_us.div_ceil(REQUEST_GAP_US) as usize);
+    /// Sends small writes to the sequencers in turn.
+    fn send_owed(&mut self, via: &[NodeId], on: &[PartitionId], span_us: Micros) -> Vec<Owed> {
+        let turns = via.iter().cycle().take(span_us.div_ceil(REQUEST_GAP_US) as usize);
         let send = |&via| {
-            let sent = self.now;
-            let add = |tag| Mutation::Add(format!("{{owed{sent}.{tag}}}").into(), 1);
-            let write = update((0..self.dice.between(1, 3)).map(add).collect());
-            let txn = self.seal(Draft { id: Some(format!("owed{sent}").into()), ..write });
+            let (sent, keys) = (self.now, self.dice.between(1, 3));
+            let draft = self.fresh_write(&format!("owed{sent}"), keys, on);
+            let txn = self.seal(draft);
             let submission_id = self.submit(via, &txn, Wait::Outcome, TIMEOUT_US);
             self.run_for(REQUEST_GAP_US);
             (submission_id, via, sent)
         };
         turns.map(send).collect()
+    }
+
+    fn send_heavy(&mut self, via: NodeId, on: &[PartitionId]) -> Owed {
+        let keys = HEAVY_KEYS / u64::from(self.scenario.topology.lanes);
+        let draft = self.fresh_write(&format!("heavy{}{via}", self.now), keys, on);
+        let txn = self.seal(draft);
+        (self.submit_as(HEAVY_TENANT, via, &txn, Wait::Outcome, TIMEOUT_US), via, self.now)
+    }
+
+    /// A write under up to three new tags, with an id under a fourth, all on these partitions.
+    fn fresh_write(&mut self, name: &str, keys: u64, on: &[PartitionId]) -> Draft {
+        let [id, tags @ ..] = [0, 1, 2, 3].map(|number| {
+            let partition = self.dice.pick(on);
+            self.tag_on(partition, &format!("{name}.{number}"))
+        });
+        // Further keys are deleted, which weighs as much. Thousands of new rows would outlast the
+        // time that a state transfer is given, in a seed that copies one row at a time.
+        let write = |(number, tag)| match format!("{tag}{number}").into() {
+            key if number < 3 => Mutation::Add(key, 1),
+            key => Mutation::Delete(key),
+        };
+        let mutations = (0..keys).zip(tags.iter().cycle()).map(write).collect();
+        Draft { id: Some(id.into()), ..update(mutations) }
+    }
+
+    /// A tag of that partition, with its braces, that starts with `name`.
+    pub fn tag_on(&self, partition: PartitionId, name: &str) -> String {
+        let mut tags = (0..).map(|number| format!("{{{name}-{number}}}"));
+        let is_there =
+            |tag: &String| self.scenario.topology.partition_of(tag.as_bytes()) == partition;
+        tags.find(is_there).expect("every partition has tags")
     }
 }

@@ -86,7 +86,7 @@ impl World {
     }
 
     /// Submits each request through its sequencer, again and again if need be, until it commits.
-    fn demand_commits(&mut self, requests: Vec<(NodeId, Draft)>) {
+    pub(crate) fn demand_commits(&mut self, requests: Vec<(NodeId, Draft)>) {
         let sealed =
             requests.into_iter().map(|(via, draft)| (via, self.seal(draft), None::<SubmissionId>));
         let mut open: Vec<_> = sealed.collect();

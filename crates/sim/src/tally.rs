@@ -41,6 +41,8 @@ pub enum Seen {
     ExecResultChecked,
     HashChecked,
     ServedDespiteMinority,
+    ServedAfterFault,
+    ServedBesideDeadPartition,
 
     Epoch,
     RepeatAnswered,
