@@ -56,10 +56,10 @@ pub struct Inbox {
     /// What finished users have changed in shared loans that were dropped to make room.
     remnants: Map<Holding>,
     /// The tasks that have been given room for all their row sets, and have not finished.
-    claims: BTreeMap<TaskId, Needs>,
+    bookings: BTreeMap<TaskId, Needs>,
     /// Whether a row set may be waiting for room.
     has_deferred: bool,
-    /// Whether a task may have become able to claim room, since room was last handed out.
+    /// Whether a task may have become able to book room, since room was last handed out.
     has_news: bool,
     pub renewals: Renewals,
     /// Tasks whose row set has come.
@@ -86,9 +86,9 @@ pub struct Holding {
     arrived_bytes: usize,
     /// Whether this is only what finished users have changed, and the rest must be fetched again.
     is_remnant: bool,
-    /// Its sender, if it is in the pool of claims. A checkpoint holds no such row set.
+    /// Its sender, if it is in the pool of bookings. A checkpoint holds no such row set.
     #[serde(skip)]
-    claimed_from: Option<PartitionId>,
+    booked_from: Option<PartitionId>,
 }
 
 /// Late row sets by their sender and the number of times that they have been asked for before. A
@@ -103,13 +103,13 @@ impl Inbox {
         Inbox { here, remnants, bytes, max_bytes, timers, ..Inbox::default() }
     }
 
-    /// What a checkpoint holds. Claimed row sets can be many times the inbox's share, so a restart
+    /// What a checkpoint holds. Booked row sets can be many times the inbox's share, so a restart
     /// fetches those again.
     pub fn holdings(&self, admitted: Epoch) -> Vec<(LoanId, Holding)> {
         let in_use = self.here.iter().chain(&self.remnants).filter(|(id, _)| id.epoch <= admitted);
         let stored = |holding: &Holding| match holding.pool() {
             Pool::Open => Some(holding.clone()),
-            Pool::Claimed => holding.remnant(),
+            Pool::Booked => holding.remnant(),
         };
         in_use.filter_map(|(&id, holding)| Some((id, stored(holding)?))).collect()
     }
@@ -209,11 +209,11 @@ impl Inbox {
 
     #[inline]
     fn deliver(&mut self, id: LoanId, row_set: RowSet) {
-        let mut claimed_from = None;
+        let mut booked_from = None;
         if let Some(awaited) = self.awaited.swap_remove(&id) {
             if let Some((pool, bytes)) = awaited.reservation() {
                 self.bytes[pool as usize] -= bytes;
-                claimed_from = (pool == Pool::Claimed).then_some(awaited.from);
+                booked_from = (pool == Pool::Booked).then_some(awaited.from);
             }
             self.woken.extend(awaited.waiters);
         }
@@ -225,7 +225,7 @@ impl Inbox {
                 changed_record: false,
                 finished_users: 0,
                 is_remnant: false,
-                claimed_from,
+                booked_from,
             };
             self.bytes[holding.pool() as usize] += holding.arrived_bytes;
             if let Some(remnant) = self.remnants.swap_remove(&id) {
@@ -294,7 +294,7 @@ impl Inbox {
     }
 
     pub fn awaits_nothing(&self) -> bool {
-        self.awaited.is_empty() && self.claims.is_empty() && self.remnants.is_empty()
+        self.awaited.is_empty() && self.bookings.is_empty() && self.remnants.is_empty()
     }
 
     /// Checks that every loan of the epochs up to `complete` has been returned, that every return
@@ -355,7 +355,7 @@ fn bytes_of(row_set: &RowSet) -> usize {
 impl Holding {
     #[inline]
     fn pool(&self) -> Pool {
-        if self.claimed_from.is_some() { Pool::Claimed } else { Pool::Open }
+        if self.booked_from.is_some() { Pool::Booked } else { Pool::Open }
     }
 
     /// The part that its sender cannot supply again, if there is any.
@@ -369,7 +369,7 @@ impl Holding {
                 changed_keys: SmallVec::new(),
                 arrived_bytes: 0,
                 is_remnant: true,
-                claimed_from: None,
+                booked_from: None,
                 ..*self
             }
         })

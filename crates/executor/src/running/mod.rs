@@ -271,7 +271,7 @@ impl Running {
 
     /// Asks for late row sets at each watch interval. But no row set comes unasked in a replay, or
     /// once the inbox has dropped it for lack of room. The replica then asks whenever it completes
-    /// an epoch or a task can claim room, since at one step an interval it could be slower than the
+    /// an epoch or a task can book room, since at one step an interval it could be slower than the
     /// cluster for ever.
     fn ask_for_row_sets(&mut self, context: &mut Context) {
         let (now, oldest_open) = (context.now, self.scheduler.hash_history.complete().next());

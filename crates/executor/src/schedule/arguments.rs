@@ -1,11 +1,11 @@
 //! Keeps the arguments of stuck transactions on disk.
 //!
 //! A transaction that waits for a dead partition stays queued until that partition is back, and its
-//! arguments can be megabytes long. A few such transactions would fill the memory for tasks, and the
-//! replica would then admit nothing. But a waiting task needs only its keys, which are its locks. So
-//! once the arguments of [stuck](super::stuck) tasks take a quarter of that memory, a checkpoint
-//! stores them under keys of their own and the tasks give them up. A task reads its arguments back
-//! when it has its locks and its loans.
+//! arguments can be megabytes long. A few such transactions would fill the memory for tasks, and
+//! the replica would then admit nothing. But a waiting task needs only its keys, which are its
+//! locks. So once the arguments of [stuck](super::stuck) tasks take a quarter of that memory, a
+//! checkpoint stores them under keys of their own and the tasks give them up. A task reads its
+//! arguments back when it has its locks and its loans.
 //!
 //! Invariants:
 //!
@@ -115,7 +115,8 @@ impl Scheduler {
                     StoredArguments { position, bytes: op.len(), fingerprint: fingerprint(&op) };
                 run.stored_arguments = Some(Box::new(stored));
                 added.push((stored, op));
-                // They may have been read back just after a restart, and be stored for a second time.
+                // They may have been read back just after a restart, and be stored for a second
+                // time.
                 deleted.retain(|it| it.position != position);
                 let freed = std::mem::take(&mut queued.storable_bytes);
                 queued.bytes -= freed;

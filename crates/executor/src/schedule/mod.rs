@@ -96,7 +96,7 @@ struct Queued {
     renewed: bool,
     lent: bool,
     stuck: bool,
-    /// Once it is stuck, how many of its `bytes` a checkpoint could take off its hands.
+    /// Once it is stuck, how many of its `bytes` a checkpoint could move to disk.
     storable_bytes: usize,
 }
 
@@ -486,7 +486,7 @@ impl Scheduler {
             self.tasks.remove(id.0);
         assert_eq!(lent, matches!(task.duty, Duty::Lend(_)), "a loan is sent before it ends");
         self.task_bytes -= bytes;
-        self.performer.exchange.inbox.end_claim(id);
+        self.performer.exchange.inbox.end_booking(id);
         if stuck {
             self.stuck.freed(&task);
             self.arguments.storable_bytes -= storable_bytes;

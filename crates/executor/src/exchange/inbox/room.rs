@@ -9,18 +9,19 @@
 //! sender has the row set, and of its size. The first fragment of a large row set is an offer too,
 //! so room for the whole is reserved before the rest is asked for.
 //!
-//! The second pool is for *claims*. A task can claim room once it holds all its locks, and each of
+//! The second pool is for *bookings*. A task can book room once it holds all its locks, and each of
 //! its row sets is here or on offer. Such a task waits for no other task, on any partition, so it
 //! finishes and gives the room back. It gets room for all its row sets at once or for none, oldest
 //! task first, and a task that needs more than the pool gets the pool to itself. A task that waits
-//! for a dead partition lacks an offer, and so cannot claim. If a sender dies after making its
-//! offer, the claim lapses.
+//! for a dead partition lacks an offer, and so cannot book. If a sender dies after making its
+//! offer, the booking lapses.
 //!
 //! Invariants:
 //!
 //! - No row set is asked for beyond its first fragment unless room is reserved for all of it.
-//! - The pool of claims holds no more than its size, or else the row sets of a single task.
-//! - Whatever is in that pool without a claim can be dropped, and is when a claim needs the room.
+//! - The pool of bookings holds no more than its size, or else the row sets of a single task.
+//! - Whatever is in that pool without a booking can be dropped, and is when a booking needs the
+//!   room.
 
 use lockstep_model::{Allowance, Epoch, Pull, Time, slice::LoanId};
 use smallvec::SmallVec;
@@ -31,7 +32,7 @@ use crate::schedule::TaskId;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Pool {
     Open,
-    Claimed,
+    Booked,
 }
 
 /// What is known of an awaited row set that its sender has shown to exist.
@@ -45,7 +46,7 @@ pub struct Offer {
     pool: Option<Pool>,
     /// The fragments so far.
     pub received: Vec<u8>,
-    /// When it was last claimed, or last grew.
+    /// When it was last booked, or last grew.
     pub heard: Time,
 }
 
@@ -128,8 +129,8 @@ impl Inbox {
 
     /// Notes that a task has finished.
     #[inline]
-    pub fn end_claim(&mut self, task: TaskId) {
-        self.has_news |= self.claims.remove(&task).is_some();
+    pub fn end_booking(&mut self, task: TaskId) {
+        self.has_news |= self.bookings.remove(&task).is_some();
     }
 
     pub(super) fn hand_out_room(
@@ -138,7 +139,7 @@ impl Inbox {
         now: Time,
         needs_of: impl Fn(TaskId) -> Needs,
     ) {
-        self.end_lapsed_claims(now);
+        self.end_lapsed_bookings(now);
         let on_offer = self.awaited.iter().filter(|(_, awaited)| awaited.is_on_offer());
         let mut on_offer: Vec<LoanId> = on_offer.map(|(&id, _)| id).collect();
         on_offer.sort_unstable();
@@ -151,12 +152,12 @@ impl Inbox {
         }
         // A task waits for a row set only once it holds all its locks.
         let waiters = on_offer.iter().flat_map(|id| self.awaited[id].waiters.iter().copied());
-        for task in waiters.filter(|task| !self.claims.contains_key(task)).collect::<Vec<_>>() {
+        for task in waiters.filter(|task| !self.bookings.contains_key(task)).collect::<Vec<_>>() {
             let needs = needs_of(task);
             let is_complete = self.missing(&needs).all(Awaited::is_on_offer);
             let fits_open = needs.iter().all(|id| self.pool_of(id) == Some(Pool::Open));
             // Nobody overtakes a task that waits for room, or a large one could wait for ever.
-            if is_complete && !fits_open && !self.claim(task, needs, now) {
+            if is_complete && !fits_open && !self.book(task, needs, now) {
                 break;
             }
         }
@@ -173,61 +174,62 @@ impl Inbox {
     }
 
     /// Reserves room for all that a task lacks. Returns whether it could.
-    fn claim(&mut self, task: TaskId, needs: Needs, now: Time) -> bool {
+    fn book(&mut self, task: TaskId, needs: Needs, now: Time) -> bool {
         let offers = self.missing(&needs).filter_map(|awaited| awaited.offer.as_ref());
         let bytes: usize = offers.filter(|it| it.pool.is_none()).map(|it| it.bytes).sum();
-        if self.bytes[Pool::Claimed as usize] + bytes > self.max_bytes {
-            if !self.claims.is_empty() {
+        if self.bytes[Pool::Booked as usize] + bytes > self.max_bytes {
+            if !self.bookings.is_empty() {
                 return false;
             }
-            self.drop_claimed_except(&needs);
+            self.drop_booked_except(&needs);
         }
         for id in &needs {
             let Some(awaited) = self.awaited.get_mut(id) else { continue };
             awaited.offer_mut().heard = now;
             if awaited.is_deferred() {
                 awaited.ask_at_once();
-                self.reserve(*id, Pool::Claimed);
+                self.reserve(*id, Pool::Booked);
             }
         }
-        self.claims.insert(task, needs);
+        self.bookings.insert(task, needs);
         true
     }
 
-    /// Drops what ended claims have left behind: shared loans that have further users, and whatever
-    /// a task had received when its claim lapsed.
-    fn drop_claimed_except(&mut self, needs: &Needs) {
+    /// Drops what ended bookings have left behind: shared loans that have further users, and
+    /// whatever a task had received when its booking lapsed.
+    fn drop_booked_except(&mut self, needs: &Needs) {
         let ids = self.here.keys().chain(self.awaited.keys());
-        let is_left = |id: &&LoanId| self.pool_of(id) == Some(Pool::Claimed) && !needs.contains(id);
+        let is_left = |id: &&LoanId| self.pool_of(id) == Some(Pool::Booked) && !needs.contains(id);
         for id in ids.filter(is_left).copied().collect::<Vec<_>>() {
             let Some(holding) = self.here.swap_remove(&id) else {
                 self.release(id);
                 continue;
             };
-            self.bytes[Pool::Claimed as usize] -= holding.arrived_bytes;
+            self.bytes[Pool::Booked as usize] -= holding.arrived_bytes;
             self.remnants.extend(holding.remnant().map(|remnant| (id, remnant)));
-            let from = holding.claimed_from.expect("it is in the pool of claims");
+            let from = holding.booked_from.expect("it is in the pool of bookings");
             let awaited =
                 Awaited { from, pull: Pull::AT_ONCE, waiters: SmallVec::new(), offer: None };
             self.awaited.insert(id, awaited);
         }
     }
 
-    /// A sender is silent once each of its replicas has had the longest timeout to answer a claim.
-    /// All its offers are then void, or each would hold up the other claims for as long again.
-    fn end_lapsed_claims(&mut self, now: Time) {
+    /// A sender is silent once each of its replicas has had the longest timeout to answer a
+    /// booking. All its offers are then void, or each would hold up the other bookings for as long
+    /// again.
+    fn end_lapsed_bookings(&mut self, now: Time) {
         let patience = self.timers.max_timeout * Pull::ROUND;
         let is_late = |it: &&Awaited| it.offer.as_ref().is_some_and(|it| now - it.heard > patience);
-        let missing = self.claims.values().flat_map(|needs| self.missing(needs));
+        let missing = self.bookings.values().flat_map(|needs| self.missing(needs));
         let silent: Vec<_> = missing.filter(is_late).map(|awaited| awaited.from).collect();
         if !silent.is_empty() {
             let from_silent = self.awaited.values_mut().filter(|it| silent.contains(&it.from));
             from_silent.flat_map(|awaited| &mut awaited.offer).for_each(|it| it.stands = false);
         }
-        let mut claims = std::mem::take(&mut self.claims);
+        let mut bookings = std::mem::take(&mut self.bookings);
         let is_coming = |awaited: &Awaited| awaited.is_on_offer() && awaited.pool().is_some();
-        claims.retain(|_, needs| self.missing(needs).all(is_coming));
-        self.claims = claims;
+        bookings.retain(|_, needs| self.missing(needs).all(is_coming));
+        self.bookings = bookings;
     }
 }
 
@@ -301,7 +303,7 @@ mod tests {
             let home = PartitionId(0);
             let used =
                 LoanUse { loan: id.loan, home, write: true, returns: true, users, portion: 0 };
-            self.inbox.end_claim(TaskId(task));
+            self.inbox.end_booking(TaskId(task));
             self.inbox.finish_use(id, &used, 0)
         }
     }
@@ -316,7 +318,7 @@ mod tests {
     }
 
     #[test]
-    fn a_claim_lapses_when_a_sender_dies_after_its_offer() {
+    fn a_booking_lapses_when_a_sender_dies_after_its_offer() {
         let mut host = Host::new(&[&[0, 1], &[2]]);
         (0..2).for_each(|task| host.attempt(task));
         assert_eq!([host.ask(&[0, 1, 2]), host.ask(&[1, 2])], [vec![], vec![1]]);
