@@ -4,7 +4,8 @@
 //! cluster that stood still whenever any node was down would pass both. So a seed with
 //! production-sized limits ends with one more fault, which leaves every group a connected, healthy
 //! majority. Once the others have had time to take over, every healthy sequencer owes an outcome to
-//! *every* request, within [`TIMEOUT_US`]. Nothing in the design excuses a miss, so the share is 100%.
+//! *every* request, within [`TIMEOUT_US`]. Nothing in the design excuses a miss, so the share is
+//! 100%.
 //!
 //! The fault is chosen so that none of the stops that `docs/guarantees.md` admits can apply:
 //!
@@ -17,12 +18,13 @@
 //! | memory or a row changes silently | a seed whose damage may still be hidden is not judged |
 //! | callers share keys | each request that is judged has keys of its own |
 //!
-//! Most of the requests are small writes. A few are heavy, because admission treats those apart, and
-//! some of those wait out the fault. Once the fault is over, every sequencer owes service again.
+//! Most of the requests are small writes. A few are heavy, because admission treats those apart,
+//! and some of those wait out the fault. Once the fault is over, every sequencer owes service
+//! again.
 //!
-//! Last, a whole partition stops just as large requests that name it are sent. They wait for it, and
-//! would take more than the other partitions' memory for tasks and for row sets. Requests for other
-//! keys on the healthy partitions are owed an outcome all the same.
+//! Last, a whole partition stops just as large requests that name it are sent. They wait for it,
+//! and would take more than the other partitions' memory for tasks and for row sets. Requests for
+//! other keys on the healthy partitions are owed an outcome all the same.
 
 use lockstep_model::{
     Blob, NodeId, PartitionId, Tenant, Zone,

@@ -16,12 +16,14 @@ fn memory() -> Memory {
     Memory::of(Memory::MIN_BUDGET_BYTES)
 }
 
-fn running(partitions: u16) -> World {
+fn running(partitions: u16, distance_us: Micros) -> World {
     let mut scenario = Scenario::calm(1, Topology { lanes: 1, partitions });
+    scenario.distance_us = distance_us;
     let Memory { inbox_bytes, task_bytes, .. } = memory();
     scenario.settings.memory = Memory { inbox_bytes, task_bytes, ..scenario.settings.memory };
     let mut world = World::new(scenario);
     world.demand_serving();
+    world.run_for(SECOND);
     world
 }
 
@@ -98,7 +100,7 @@ fn all_commit_once_healed(world: &mut World, submission_ids: &[SubmissionId]) {
 fn large_reads_that_wait_for_a_dead_partition_hold_up_no_other_loan() {
     // The smaller loans come unasked, and the larger in fragments.
     for (reads, rows) in [(12, 4), (3, 28)] {
-        let mut world = running(3);
+        let mut world = running(3, 0);
         let guilds: Vec<_> =
             (0..=reads).map(|at| fill(&mut world, 1, &format!("guild{at}"), rows)).collect();
         pause(&mut world, 2);
@@ -119,13 +121,15 @@ fn large_reads_that_wait_for_a_dead_partition_hold_up_no_other_loan() {
 
 #[test]
 fn large_updates_that_wait_for_a_dead_partition_wait_on_disk_through_restarts_and_transfers() {
-    let mut world = running(2);
+    let mut world = running(2, 0);
     pause(&mut world, 1);
-    let write = |at| {
-        let [guild, index] = [0, 1].map(|on| tag(&world, on, &format!("guild{at}")));
-        send(&mut world, update(puts(&guild, 28).chain([Mutation::Add(index.into(), 28)])))
+    // Through a sequencer each, so that all three are admitted before the death is noticed.
+    let write = |zone: Zone| {
+        let [guild, index] = [0, 1].map(|on| tag(&world, on, &format!("guild{}", zone.0)));
+        let txn = world.seal(update(puts(&guild, 28).chain([Mutation::Add(index.into(), 28)])));
+        world.submit(NodeId::Sequencer(LaneId(0), zone), &txn, Wait::Outcome, 60 * SECOND)
     };
-    let stuck: Vec<_> = (0..3).map(write).collect();
+    let stuck = Zone::ALL.map(write);
     world.run_for(3 * SECOND);
     trades_commit(&mut world, [0, 0]);
 
@@ -145,7 +149,8 @@ fn large_updates_that_wait_for_a_dead_partition_wait_on_disk_through_restarts_an
 #[test]
 fn wide_reads_take_turns_to_fetch_their_loans() {
     const ROWS: usize = 12;
-    let (mut world, lenders) = (running(5), 1..5);
+    // On faster links, one large loan would have arrived before the next was asked for.
+    let (mut world, lenders) = (running(5, 3 * MS), 1..5);
     let guilds = |at| {
         let name = format!("guild{at}");
         lenders.clone().map(|on| fill(&mut world, on, &name, ROWS)).collect::<Vec<_>>()
