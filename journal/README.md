@@ -14,6 +14,7 @@ One file for each decision: the problem, the options with their numbers, the cho
 | [recovery](recovery.md) | checkpoints in mid-epoch, dead partitions, fetching state |
 | [catching up](catch-up.md) | one retry schedule for five protocols, and what still differs between them |
 | [what a replica asserts](executor-invariants.md) | what panics, what is a fault, and what is repaired |
+| [stuck work](stuck-work.md) | requests that wait for a dead partition give up their memory; room is reserved before a loan is fetched |
 | [dead lanes](dead-lanes.md) | silence is not health; a deputy that keeps the logs trimmed; long epochs |
 | [old disks](old-disks.md) | recovery peers, and the one case that no protocol can tell apart |
 | [lost data and recovery](lost-data.md) | why an empty machine is no recovery peer, and `lockstep recover` |
