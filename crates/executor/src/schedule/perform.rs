@@ -33,6 +33,8 @@ pub enum Need {
     Load(LoadGroup),
     RowSet(LoanId),
     SentLogRoom,
+    /// Its own [`arguments`](super::arguments), which are on disk.
+    Arguments,
 }
 
 impl From<LoadGroup> for Need {
@@ -117,7 +119,7 @@ impl Performer {
         run: &Run,
         runtime: &mut dyn Runtime,
     ) -> Result<StateHash, Need> {
-        let Run { envelope, borrowing, txn } = run;
+        let Run { envelope, borrowing, txn, stored_arguments } = run;
         let tenant = txn.read_write_set.tenant;
         let returned = || borrowing.loans.iter().filter(|used| used.returns);
         returned().try_for_each(|used| self.exchange.need_room(task, used.home, tenant))?;
@@ -149,6 +151,9 @@ impl Performer {
                     .cold_rows(Some(load), task.own_accesses(), task.allowance())
                     .into());
             }
+        }
+        if stored_arguments.is_some() {
+            return Err(Need::Arguments);
         }
         if !borrowing.loans.is_empty() {
             workspace.check_partitions(&txn.read_write_set, self.topology);
