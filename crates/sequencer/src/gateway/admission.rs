@@ -459,7 +459,8 @@ impl ThrottleReason {
             }
             ThrottleReason::HotKey(_) => Refusal::HotKey,
             ThrottleReason::BusyClient(_) => Refusal::TooMany,
-            ThrottleReason::PartitionShare(_) | ThrottleReason::Share(_) => Refusal::OverShare,
+            ThrottleReason::PartitionShare(_) => Refusal::OverShare,
+            ThrottleReason::Share(_) => Refusal::OverHeavyShare,
             ThrottleReason::OverQuota(partition, Quota::Records) => Refusal::RecordQuota(partition),
             ThrottleReason::OverQuota(partition, Quota::Loans) => Refusal::LoanQuota(partition),
             ThrottleReason::BusyPartition(_)

@@ -15,8 +15,9 @@
 //!
 //! # The invariants
 //!
-//! - Only a refusal for the client's own volume sets a limit. A refusal for a hot key or an
-//!   unavailable partition does not, so those shed only the requests that name them.
+//! - Only a refusal for the volume of the client's light requests sets a limit, because a limit
+//!   sheds requests of every kind. A refusal for a hot key, an unavailable partition or too many
+//!   expensive requests says nothing about the stream's other requests.
 //! - A limit lapses by itself. Requests that wait for a dead partition can fill it, and then no
 //!   answer comes to raise it, though the gateway would admit requests for other partitions.
 //! - A shed request never reaches the gateway, so its refusal is final.
@@ -90,6 +91,7 @@ mod tests {
     #[test]
     fn only_a_refusal_for_volume_sets_a_limit_and_never_a_tiny_one() {
         assert_eq!(limit(&mut after(Refusal::HotKey, 1000), 0), None);
+        assert_eq!(limit(&mut after(Refusal::OverHeavyShare, 1000), 0), None);
         assert_eq!(limit(&mut after(Refusal::TooMany, 1000), 0), Some(1000));
         assert_eq!(limit(&mut after(Refusal::OverShare, 3), 0), Some(256));
     }

@@ -98,6 +98,11 @@ pub enum Refusal {
         "this token has its share of the cluster's work in flight: send less, or try again later"
     )]
     OverShare,
+    /// The token's light requests would still be admitted.
+    #[error(
+        "this token has its share of expensive requests in flight: send fewer or smaller ones, or try again later"
+    )]
+    OverHeavyShare,
     #[error(
         "this token has used its quota of idempotency records on partition {0}: wait for some to expire, and give read-only requests no id and their keys"
     )]
@@ -204,7 +209,10 @@ impl Refusal {
     /// The name that clients see.
     pub fn code(&self) -> &'static str {
         match self {
-            Refusal::Overloaded | Refusal::TooMany | Refusal::OverShare => "overloaded",
+            Refusal::Overloaded
+            | Refusal::TooMany
+            | Refusal::OverShare
+            | Refusal::OverHeavyShare => "overloaded",
             Refusal::RecordQuota(_) | Refusal::LoanQuota(_) => "over_quota",
             Refusal::HotKey => "hot_key",
             Refusal::PartitionUnavailable(_) => "partition_unavailable",
