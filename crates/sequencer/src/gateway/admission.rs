@@ -17,7 +17,8 @@
 //! 1. `NoLeader`: no lane has a known leader, or no epochs are arriving.
 //! 2. `LogFull`: this lane's log is full. Or it is half full, other tenants are active, and the
 //!    request's tenant has used its quota of the log.
-//! 3. `HotKey`: the window of a key that the request writes is full.
+//! 3. `HotKey`: the window of a key that the request writes is full. That window is a fraction of
+//!    the partition's window, or of the tenant's share of the partition if that share is full.
 //! 4. One of the request's partitions has a health issue (see `health`) that concerns the request.
 //!    Once in the log, the request would hold its other keys while it waited.
 //!    - `Unavailable`: the partition is down or far behind.
@@ -102,6 +103,9 @@ pub struct Charge {
 }
 
 /// What keeps a request out of the log. The module's introduction defines each reason.
+///
+/// Throttle queues are served in this order, so room that opens in a tenant's share goes to the
+/// tenant's other requests before its flood on a hot key.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum ThrottleReason {
     Unavailable(PartitionId),
@@ -218,16 +222,20 @@ impl Admission {
 
         // Hot keys are tested first. Otherwise a flood on one key would also fill the queue of any
         // other reason that held for a moment, and get innocent requests refused.
+        // A tenant's share of a partition can fill long before the partition's own window does, and
+        // a key then gets the same fraction of that share as it otherwise does of the window.
+        let key_window = over_share.map_or(self.key_window, |(_, share)| {
+            share.div_ceil(self.tuning.key_windows_per_partition).min(self.key_window)
+        });
         let load_of = |key| (0..2).map(|row| self.keys[cell(key, row)][row]).min();
-        if let Some(&key) =
-            submission.written.iter().find(|&&key| load_of(key) >= Some(self.key_window))
+        if let Some(&key) = submission.written.iter().find(|&&key| load_of(key) >= Some(key_window))
         {
             return Some(ThrottleReason::HotKey(key));
         }
         if let Some(throttle_reason) = self.health_issue(submission) {
             return Some(throttle_reason);
         }
-        if let Some(partition) = over_share {
+        if let Some((partition, _)) = over_share {
             return Some(ThrottleReason::PartitionShare(partition));
         }
         // The windows below are first come, first served, and other tenants may have filled them.

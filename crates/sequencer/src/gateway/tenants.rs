@@ -298,11 +298,17 @@ impl Account {
         self.floors[0].is_some_and(|floor| partitions.iter().all(|it| in_flight(it) < floor))
     }
 
-    /// The first of these partitions on which the light flow has used up its share.
+    /// The first of these partitions on which the light flow has used up its share, and the size
+    /// of that share.
     #[inline]
-    pub fn busy_partition(&self, partitions: &[PartitionId], now: Time) -> Option<PartitionId> {
+    pub fn busy_partition(
+        &self,
+        partitions: &[PartitionId],
+        now: Time,
+    ) -> Option<(PartitionId, u32)> {
         let floor = self.floors[0]?;
-        partitions.iter().copied().find(|it| !self.light[it.index()].has_room(floor, now))
+        let busy = partitions.iter().find(|it| !self.light[it.index()].has_room(floor, now))?;
+        Some((*busy, self.light[busy.index()].window(floor)))
     }
 
     #[inline]
