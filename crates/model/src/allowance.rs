@@ -76,10 +76,20 @@ impl Allowance {
     ///
     /// Each partition lends its rows without knowing what the others lend. If each could send a
     /// whole allowance, the host of a transaction that names 200 would receive 1.6 GB.
+    ///
+    /// The full allowance decides outcomes, so it gives each partition a generous part. A smaller
+    /// one is divided more tightly, because its sender is charged for all the parts: a request
+    /// whose rows are spread unevenly then merely runs again.
     pub fn per_partition(self, partitions: usize) -> Allowance {
         let halvings = partitions.div_ceil(limits::FULL_PARTITIONS).next_power_of_two().ilog2();
         let min = Allowance::covering(Size { rows: 0, bytes: limits::PARTITION_BYTES }, 0);
-        self.min(Allowance(Allowance::FULL.0.saturating_sub(halvings as u8)).max(min))
+        let full = Allowance(Allowance::FULL.0.saturating_sub(halvings as u8)).max(min);
+        if self == Allowance::FULL {
+            return full;
+        }
+        // Each partition may hold at least twice its even part.
+        let halvings = (partitions / 2).max(1).ilog2();
+        Allowance(self.0.saturating_sub(halvings as u8)).min(full)
     }
 
     #[inline]
@@ -122,5 +132,14 @@ mod tests {
         let mib = |partitions| Allowance::FULL.per_partition(partitions).bytes() >> 20;
         assert_eq!([1, 8, 9, 16, 17, 33, 200].map(mib), [8, 8, 4, 4, 2, 1, 1]);
         assert_eq!(Allowance::MIN.per_partition(200), Allowance::MIN);
+    }
+
+    #[test]
+    fn the_parts_of_a_smaller_allowance_add_up_to_less_than_four_times_the_whole() {
+        let whole = Allowance::at_level(9);
+        for partitions in 2..=200 {
+            let total = partitions * whole.per_partition(partitions).bytes();
+            assert!((2 * whole.bytes()..4 * whole.bytes()).contains(&total), "{partitions}");
+        }
     }
 }

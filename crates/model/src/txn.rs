@@ -231,9 +231,9 @@ impl ReadWriteSet {
     /// What it may read from any one partition: see [`Allowance::per_partition`].
     #[inline]
     pub fn allowance_per_partition(&self, topology: Topology) -> Allowance {
-        // The request's record may be on a partition of its own.
-        match self.accesses.len() + 1 {
-            ..=limits::FULL_PARTITIONS => self.allowance,
+        // Trades need not count their partitions. A request's record may be on one of its own.
+        match (self.allowance, self.accesses.len() + 1) {
+            (Allowance::MIN, _) | (Allowance::FULL, ..=limits::FULL_PARTITIONS) => self.allowance,
             _ => self.allowance.per_partition(self.partitions(topology).len()),
         }
     }

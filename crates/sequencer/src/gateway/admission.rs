@@ -300,15 +300,19 @@ impl Admission {
     /// Only a copy that cannot pass its allowance can be reported as *saved*, and never has to run
     /// again. So each tenant may have one such copy in flight *on credit*, without being charged
     /// for it unless it proves heavy. That covers every request of a caller who sends one at a
-    /// time. Beyond that, a caller who asks to hear *saved* is charged for a huge request while it
-    /// can be, and is otherwise given the outcome instead.
+    /// time, unless its lenders could together send more than the full allowance. Beyond that, a
+    /// caller who asks to hear *saved* is charged for a huge request while it can be, and is
+    /// otherwise given the outcome instead.
     #[inline]
     pub fn raise_if_free(&mut self, submission: &Submission, charge: &mut Charge) {
         if charge.allowance == Allowance::FULL {
             return;
         }
         let account = self.tenants.account(submission.caller.tenant);
-        if account.has_credit(charge.since) && Class::of(charge.weight) != Class::Huge {
+        if account.has_credit(charge.since)
+            && Class::of(charge.weight) != Class::Huge
+            && submission.max_lent_bytes(Allowance::FULL) <= Allowance::FULL.bytes()
+        {
             account.has_credit_out = true;
             (charge.allowance, charge.on_credit) = (Allowance::FULL, true);
         } else if submission.wait == Wait::Saved

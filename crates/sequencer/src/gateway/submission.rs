@@ -10,7 +10,7 @@
 use std::time::Duration;
 
 use lockstep_model::{
-    Allowance, Outcome, PartitionId, Position, Size, Tenant, Topology, catalog, codec,
+    Allowance, Outcome, PartitionId, Position, Size, Tenant, Topology, catalog, codec, limits,
     message::fingerprint,
     tag_of,
     txn::{Op, Txn},
@@ -61,6 +61,9 @@ pub struct Submission {
     /// What its size and its keys suggest that it needs, and its weight apart from any allowance.
     pub(super) min_allowance: Allowance,
     own_weight: u32,
+    /// How many partitions lend it rows, and the most that its keys can hold.
+    lenders: u16,
+    max_read_bytes: usize,
     /// Whether it only reads the catalog, so that any partition can answer it.
     pub(super) runs_anywhere: bool,
     /// Whether it is an administrator's request on the catalog.
@@ -154,9 +157,26 @@ impl Submission {
         let size = Size { rows: read_write_set.accesses.len(), bytes: encoded.len() };
         let record = read_write_set.request.filter(|_| txn.op != Op::LookUp);
         let is_on_catalog = txn.op.is_on_catalog() && read_write_set.request.is_none();
+        let accesses = &read_write_set.accesses;
+        let has_rows = |partition| {
+            accesses.iter().any(|access| topology.partition_of(&access.key) == partition)
+        };
+        let recorded_on = record.map(|request| topology.partition_of_slot(request.slot));
+        // One partition is the host, and one may hold nothing but the request's record.
+        let lenders = match partitions.len() {
+            count @ ..=2 => count.saturating_sub(1),
+            count => count - 1 - usize::from(!recorded_on.is_none_or(has_rows)),
+        };
+        let max_read_bytes = if accesses.iter().any(|access| access.prefix) {
+            usize::MAX
+        } else {
+            size.rows * (limits::KEY_BYTES + limits::VALUE_BYTES)
+        };
         Submission {
             encoded,
-            recorded_on: record.map(|request| topology.partition_of_slot(request.slot)),
+            recorded_on,
+            lenders: lenders as u16,
+            max_read_bytes,
             kind: kind_of(txn),
             min_allowance: Allowance::covering(size, 0),
             own_weight: (size.bytes / BYTES_PER_WEIGHT + size.rows.saturating_sub(FREE_KEYS))
@@ -187,9 +207,17 @@ impl Submission {
         let work = if allowance == Allowance::MIN {
             1
         } else {
-            allowance.bytes() / ALLOWED_BYTES_PER_WEIGHT
+            allowance.bytes().max(self.max_lent_bytes(allowance)) / ALLOWED_BYTES_PER_WEIGHT
         };
         self.own_weight + work as u32
+    }
+
+    /// What all its lenders together may send to the host of a copy with this allowance. That can
+    /// be more than the allowance, since only the host finds out that the sum is too large.
+    #[inline]
+    pub(super) fn max_lent_bytes(&self, allowance: Allowance) -> usize {
+        let each = allowance.per_partition(self.partitions.len()).bytes();
+        (usize::from(self.lenders) * each).min(self.max_read_bytes)
     }
 }
 
