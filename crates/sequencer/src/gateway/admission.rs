@@ -174,8 +174,7 @@ impl Admission {
             (Allowance::FULL, submission.weight(Allowance::MIN))
         } else {
             let account = self.tenants.find(submission.caller.tenant);
-            let estimate = account.map(|account| account.estimates.allowance(submission.kind));
-            let allowance = estimate.map_or(min, |estimate| estimate.max(min));
+            let allowance = account.map_or(min, |it| it.estimates.allowance(submission.kind, min));
             (allowance, submission.weight(allowance))
         };
         Charge { allowance, weight, on_credit: false, since: now }
@@ -386,7 +385,7 @@ impl Admission {
     #[inline]
     pub fn learn(&mut self, submission: &Submission, needed: Allowance) {
         if let Some(account) = self.tenants.find_mut(submission.caller.tenant) {
-            account.estimates.learn(submission.kind, needed);
+            account.estimates.learn(submission.kind, needed, self.faded);
         }
     }
 

@@ -248,7 +248,7 @@ impl Account {
     fn new(tenant: Tenant, topology: Topology, tuning: &AdmissionTuning) -> Account {
         Account {
             tenant,
-            estimates: Estimates::default(),
+            estimates: Estimates::new(tuning.traffic_memory),
             light: vec![Limiter::new(tuning); topology.partitions.into()],
             light_in_flight: 0,
             heavy: Limiter::new(tuning),
