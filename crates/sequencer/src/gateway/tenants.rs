@@ -60,6 +60,9 @@ impl Class {
 /// They hear of each other's traffic too late to stop a burst that comes through all of them at the
 /// same moment, and its requests would then run one behind the other. The log's time is a clock
 /// that they share, so it can spread them out with no message.
+///
+/// A sequencer that carries a flow alone need not wait for its turn. It knows that once a huge
+/// request has been answered, since the others' broadcasts have had time to arrive by then.
 pub struct Turns {
     pub log_time: LogTime,
     member_index: u64,
@@ -112,6 +115,10 @@ pub struct Account {
     /// How long ago the light flow last had a request here.
     light_idle: Duration,
     floors: [Option<u32>; 2],
+    /// Whether another sequencer lists the heavy flow, and whether one of the flow's huge requests
+    /// has been answered since the flow became active here.
+    is_heavy_elsewhere: bool,
+    has_finished_huge: bool,
     uncontended_floor: u32,
     max_queue_delay: Duration,
     slowest_weight_per_ms: u32,
@@ -191,6 +198,7 @@ impl Tenants {
             account.light.iter_mut().chain([&mut account.heavy]).for_each(|it| it.fade(kept));
             account.usage =
                 account.usage.map(|usage| if usage < 1.0 { 0.0 } else { usage * usage_kept });
+            account.has_finished_huge &= account.usage[1] >= 1.0;
             // A large usage takes many times as long to fade away, and bulk work would be held back
             // all that time for the sake of traffic that has stopped.
             account.light_idle += elapsed;
@@ -224,6 +232,8 @@ impl Tenants {
         let (own, tuning): (Vec<_>, _) = (self.flows().collect(), &self.tuning);
         let elsewhere = || self.reports.values().flat_map(|(_, flows)| flows);
         for (&tenant, account) in &mut self.accounts {
+            account.is_heavy_elsewhere =
+                elsewhere().any(|(flow, _)| *flow == Flow { tenant, heavy: true });
             for heavy in [false, true] {
                 let could_hurt =
                     |(other, _): &(Flow, u32)| other.tenant != tenant || (heavy && !other.heavy);
@@ -257,6 +267,8 @@ impl Account {
             usage: [0.0; 2],
             light_idle: Duration::ZERO,
             floors: [None; 2],
+            is_heavy_elsewhere: false,
+            has_finished_huge: false,
             uncontended_floor: tuning.uncontended_floor,
             max_queue_delay: tuning.max_queue_delay,
             slowest_weight_per_ms: tuning.slowest_weight_per_ms,
@@ -280,8 +292,9 @@ impl Account {
         if Class::of(weight) != Class::Huge {
             return self.heavy.has_room(self.heavy_floor(), now);
         }
+        let carries_it_alone = self.has_finished_huge && !self.is_heavy_elsewhere;
         self.huge.has_room(self.heavy_floor(), now)
-            && (!self.has_neighbours() || turns.is_ours(self.tenant, weight))
+            && (!self.has_neighbours() || carries_it_alone || turns.is_ours(self.tenant, weight))
     }
 
     /// Whether one more request may have the full allowance without being charged for it.
@@ -335,7 +348,10 @@ impl Account {
             }
             // An allowance is meant to be twice what is needed.
             Class::Heavy => self.heavy.leave(weight, 2 * done),
-            Class::Huge => self.huge.leave(weight, 0),
+            Class::Huge => {
+                self.huge.leave(weight, 0);
+                self.has_finished_huge = true;
+            }
         }
     }
 
