@@ -1,7 +1,7 @@
 //! What one caller can and cannot do to the others, told on a calm cluster under load.
 
 use lockstep_model::{
-    AbortCode, Event, LaneId, NodeId, PartitionId, Tenant, Topology, Zone,
+    AbortCode, Event, LaneId, NodeId, Output, PartitionId, Tenant, Topology, Zone,
     catalog::Revision,
     limits,
     txn::{Access, Draft, Mutation, Op},
@@ -132,6 +132,12 @@ fn only_the_token_that_fills_a_partition_with_records_is_refused_and_a_warning_c
     assert_eq!(refusal, Some(Answer::Refused(Refusal::RecordQuota(PartitionId(0)))));
     assert!(warned);
 
+    // A sequencer cannot tell a repeat from a new request, but a look-up still gives the outcome.
+    assert_eq!(ask(&mut world, HOSTILE, recorded_read(0)), refusal.clone().unwrap());
+    let look_up = Draft { op: Op::LookUp, accesses: Vec::new(), ..recorded_read(0) };
+    let found = ask(&mut world, HOSTILE, look_up);
+    assert!(matches!(found, Answer::Decided(_, Ok(Output::IdempotencyRecord(Some(_))))));
+
     // The records say whose they are, so a restart changes nothing.
     for _ in 0..2 {
         assert!(committed(&ask(&mut world, GAME, put(&format!("{key}/coins"), vec![1]))));
@@ -197,6 +203,20 @@ fn a_transaction_that_names_many_partitions_may_read_less_from_each() {
         let answer = ask(&mut world, GAME, read(prefixes.collect()));
         assert!(if fits { committed(&answer) } else { aborted_with(&answer, AbortCode::TooLarge) });
     }
+}
+
+/// Below the full allowance, the one partition that has the rows may send only a part of them.
+#[test]
+fn a_wide_read_of_unevenly_spread_rows_runs_again_and_commits() {
+    let topology = Topology { lanes: 1, partitions: 10 };
+    let mut world = running(topology, |_| {});
+    for partition in [0, 9] {
+        assert!(committed(&ask(&mut world, GAME, fill(&tag_on(topology, partition), 20, 1000))));
+    }
+    let prefixes = (0..10).map(|at| Access::read(tag_on(topology, at)).as_prefix());
+    let answer = ask(&mut world, HOSTILE, read(prefixes.collect()));
+    assert!(matches!(answer, Answer::Decided(_, Ok(Output::Rows(rows))) if rows.len() == 40));
+    world.settle();
 }
 
 #[test]

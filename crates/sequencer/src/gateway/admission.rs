@@ -593,6 +593,30 @@ mod tests {
     }
 
     #[test]
+    fn a_request_is_weighed_and_given_credit_by_what_all_its_lenders_may_send() {
+        let topology = Topology { partitions: 8, lanes: 1 };
+        let tag_on = |partition| {
+            let mut tags = (0..).map(|number| format!("{{{number}}}"));
+            tags.find(|tag| topology.partition_of(tag.as_bytes()).0 == partition).unwrap()
+        };
+        let weight_and_credit = |partitions, prefix, id: Option<String>| {
+            let access = |partition| Access { prefix, ..Access::read(tag_on(partition)) };
+            let (id, accesses) = (id.map(Into::into), (0..partitions).map(access).collect());
+            let txn = Draft { id, accesses, op: Op::Read }.seal(0).unwrap();
+            let read =
+                Submission::new(&txn, topology, Wait::Outcome, Duration::ZERO, Default::default());
+            let mut admission = admission(topology);
+            let mut charge = offer(&mut admission, &read).unwrap();
+            admission.raise_if_free(&read, &mut charge);
+            (read.weight(Allowance::FULL), charge.on_credit)
+        };
+        assert_eq!(weight_and_credit(2, true, None), (4096, true));
+        assert_eq!(weight_and_credit(2, true, Some(tag_on(7))), (4096, true));
+        assert_eq!(weight_and_credit(8, false, None), (4096, true));
+        assert_eq!(weight_and_credit(8, true, None), (7 * 4096, false));
+    }
+
+    #[test]
     fn the_shared_window_holds_a_longer_stretch_of_answers_where_ordering_is_slow() {
         let stretch_ms = |ordering_ms| {
             let mut admission = admission(Topology { partitions: 8, lanes: 4 });
