@@ -5,7 +5,7 @@ export PATH := $(PATH):$(HOME)/.cargo/bin
 SELECT := --release --workspace --locked
 PYTHON := target/python/bin/python -m
 
-.PHONY: build quick checker test test-clients chaos hostile fuzz demo compare sim planted
+.PHONY: build quick checker test test-clients chaos hostile hostile-wide fuzz demo compare sim planted
 
 build:
 	@tools/setup.sh
@@ -57,6 +57,12 @@ hostile: build
 	@tools/setup.sh go
 	go build -C tests/hostile -o ../../bin/hostile .
 	bin/hostile --seed 1 --seconds $(SECONDS)
+
+# The same limits, for the attack that grows with the number of partitions and of sequencers.
+hostile-wide: build
+	@tools/setup.sh go
+	go build -C tests/hostile -o ../../bin/hostile .
+	bin/hostile --seed 1 --seconds 40 --attacks wide-reads --partitions 8 --lanes 4 --memory-mb 512 --rate 500 --cold-chunks 2
 
 fuzz: build
 	@tools/fuzz.sh

@@ -20,6 +20,9 @@ import (
 // longWork is a number of turns of `work` that just fits in the default fuel, 16,000,000.
 const longWork = "1600000"
 
+// wideReads needs more partitions than the default two, so it runs only when it is asked for.
+const wideReads = "wide-reads"
+
 var attacks = map[string]func(*attacker){
 	// Endless loops, within a partition and across two.
 	"spin": func(a *attacker) {
@@ -134,6 +137,22 @@ var attacks = map[string]func(*attacker){
 			o.ReadPrefixes = o.Args
 			return o
 		}))
+	},
+	// Reads to which every partition but one lends 8 MiB, through every sequencer at once. Only the
+	// host finds out that the sum is too large. Cheap reads in between keep the estimate low.
+	wideReads: func(a *attacker) {
+		const period = 2 * time.Second
+		reads := a.variants(1, func(p, _ int) operation {
+			o := operation{Keys: numbered(a.own(p, "k"), 3)}
+			for lender := p + 1; lender < p+a.Partitions; lender++ {
+				o.Prefixes = append(o.Prefixes, a.coldChunk(lender, p))
+			}
+			return o
+		})
+		cheap := a.variants(1, func(p, _ int) operation { return operation{Prefixes: []string{a.own(p, "none/")}} })
+		record := func(result answer) { a.record(readOnly, result) }
+		a.volleys(readOnly, 1, 1, period, reads, record)
+		a.volleys(readOnly, 1, 16, period/7, cheap, record)
 	},
 	// Swaps among the attacker's wallets: the widest, and ones just too narrow to have to take turns.
 	"wide": func(a *attacker) {

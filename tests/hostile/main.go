@@ -26,6 +26,7 @@ const (
 type options struct {
 	lockstep, marketplace, attacks                   string
 	seconds, partitions, lanes, memoryMB, rate, port int
+	coldChunks                                       int
 	seed                                             int64
 	json                                             bool
 }
@@ -49,10 +50,11 @@ func main() {
 	flag.IntVar(&o.partitions, "partitions", 2, "the cluster's partitions")
 	flag.IntVar(&o.lanes, "lanes", 2, "the cluster's lanes")
 	flag.IntVar(&o.memoryMB, "memory-mb", 1024, "each node's budget of resident memory")
+	flag.IntVar(&o.coldChunks, "cold-chunks", 0, "the attacker's cold rows in each partition, in chunks of 8 MiB; by default 3/4 of the budget")
 	flag.IntVar(&o.rate, "rate", 2000, "checkout's trades a second, for each partition")
 	flag.IntVar(&o.port, "port", 26000, "the cluster's port; each node takes two of those above it")
 	flag.Int64Var(&o.seed, "seed", time.Now().UnixNano()%1e9, "decides the trades, and the attacks' order and choices")
-	flag.StringVar(&o.attacks, "attacks", strings.Join(attackNames(), ","), "the attacks to run, joined by commas")
+	flag.StringVar(&o.attacks, "attacks", strings.Join(defaultAttacks(), ","), "the attacks to run, joined by commas; there is also "+wideReads)
 	flag.BoolVar(&o.json, "json", false, "print one JSON object")
 	flag.Parse()
 
@@ -85,6 +87,15 @@ func attackNames() (names []string) {
 		names = append(names, name)
 	}
 	sort.Strings(names)
+	return names
+}
+
+func defaultAttacks() (names []string) {
+	for _, name := range attackNames() {
+		if name != wideReads {
+			names = append(names, name)
+		}
+	}
 	return names
 }
 
@@ -167,6 +178,9 @@ func run(ctx context.Context, o options) (*report, error) {
 
 	// The cold rows are three quarters of the budget, but few enough for one call to declare.
 	d := dataset{Partitions: o.partitions, ColdChunks: o.memoryMB * 3 / 4 / 8}
+	if o.coldChunks > 0 {
+		d.ColdChunks = o.coldChunks
+	}
 	if d.ColdChunks > maxDeclared/chunkRows {
 		d.ColdChunks = maxDeclared / chunkRows
 	}
