@@ -85,10 +85,43 @@ Each node has a budget of 1,024 MiB. This is the one full run, on commit `ce4114
 
 A short run is harder, because the attacks change every two seconds and each starts with a fresh burst. One of 44 s had a p99 of 75 ms, and 99.6 ms while all attacks ran together.
 
+## Honest traffic that got checkout refused
+
+A second outside review found honest loads under which these rules refused checkout, and one more attack. Each cure narrows a rule. The figures are
+from single runs on a machine that other work kept at a load average of 50 to 75, with commit `c5c4c04` as "before" unless the row says otherwise.
+
+| Load | Cause | Change | Before, after |
+|---|---|---|---|
+| 100 swaps of 500 legs a second, on checkout's connection | a refused swap set a limit on the whole stream, and the waiting swaps filled that limit | only the refusal of a light request sets a limit | 26% of trades refused, none |
+| 200 swaps of 250 legs a second | the same | the same | 38%, none |
+| 500 trades of 64 KiB items a second | they raised their procedure's one estimate, until ordinary trades counted as heavy | cheap and expensive runs are averaged apart | 3% with only the change above, none |
+| A drop of 250,000 claims a second, beside a second token | the token's share of the partition filled before the key's window, so the flood was not recognised | when that share is full, a key's window is a third of it | about half in the review, none |
+| Twelve reads of eight partitions, one through each sequencer | each ran on credit, and moved seven full allowances | the weight counts all lenders, and credit is given only if they can send one allowance in all | 942 MiB and 64% refused, 269 MiB and none |
+| Swaps of 1,000 keys, one at a time, beside one read a second | the sequencer waited for turns that no other wanted | a sequencer that carries a flow alone takes no turns | 60 to 100 times slower than alone in the review, twice |
+
+These options were rejected on paper:
+
+- **Keeping a flood to a fraction of its token's share at all times.** A window grows only while requests take less than the target delay, and a fraction of the window
+  would shorten that target for every drop. A flood may therefore fill the share, and the token's other requests go first when room opens.
+- **Ignoring a token that sends little.** A small shop's checkout also sends little, and needs the protection most.
+- **Estimating by the cheapest recent run.** Reads whose sizes vary would nearly all run twice.
+- **Charging for every lender at the whole allowance.** A swap of 64 keys in a large cluster would have been huge. Allowances below the full one
+  decide no outcome, so they are divided among the partitions, and their parts add up to less than four times the whole.
+- **Skipping turns whenever no other sequencer lists the flow.** That holds at every sequencer in the first moment of a burst. A sequencer
+  first waits until one huge request has been answered.
+
+A token at its quota of records is refused even for a repeat. Only a replica can recognise a repeat, and what reaches a replica must run, so this stays.
+A look-up gives the outcome instead.
+
+The stories in `sim/tests/checkout.rs` bound checkout's wait in simulated time. Without turns, the longest wait beside volleys of endless loops rises from 31 to 119 ms.
+Without the floor's bypass, floods from eight tokens get checkout refused.
+
 ## What is left
 
+- Beside checkout, only 40 to 70 huge swaps a second are served, however idle the cluster is, and the rest are refused.
+- A flood of expensive requests, or of writes to one key, is no longer refused undecoded, so it takes more of a sequencer's time.
+- A client that spreads huge requests over several sequencers still waits for turns, which move in steps of 100 ms on a quiet cluster.
 - One request of 8 MiB delays everything behind it in its lane by about 70 ms. Pacing makes that rare but not shorter, and it sets the worst figure above. Only fewer copies can shorten it.
 - Beside live traffic, a token's huge requests run about a tenth of the time or less. A bulk load should use smaller requests, and nothing yet lets an operator give a token a larger share.
 - The shares of the memory budget bound the structures that grow, and their sum leaves room for copies in passing. The budget is not enforced by the allocator. A burst is stopped at admission, so it can pass a quota by what was already in flight.
 - The catalog has a limit of its own, 128 MiB, and no share of the budget.
-- The simulator does not yet charge time for execution, so it checks how much work is admitted and not how long anyone waits.
