@@ -88,7 +88,7 @@ A short run is harder, because the attacks change every two seconds and each sta
 ## Honest traffic that got checkout refused
 
 A second outside review found honest loads under which these rules refused checkout, and one more attack. Each cure narrows a rule. The figures are
-from single runs on a machine that other work kept at a load average of 50 to 75, with commit `c5c4c04` as "before" unless the row says otherwise.
+from single runs on a machine that other work kept at a load average of 50 to 80, with commit `c5c4c04` as "before" unless the row says otherwise.
 
 | Load | Cause | Change | Before, after |
 |---|---|---|---|
@@ -120,6 +120,10 @@ Without the floor's bypass, floods from eight tokens get checkout refused.
 
 - Beside checkout, only 40 to 70 huge swaps a second are served, however idle the cluster is, and the rest are refused.
 - A flood of expensive requests, or of writes to one key, is no longer refused undecoded, so it takes more of a sequencer's time.
+- Beside a second token, checkout's p99 during a drop that is too fast to serve was 27 to 910 ms in five runs on the shared machine, and 41 to 1,618 ms without that token.
+  In four of those runs the drop was served at a fifth to a third of its rate alone.
+- `make hostile-wide` has run once, on the shared machine. No trade failed and the largest node took 350 of its 512 MiB, but checkout's p99 **missed** its limit:
+  175 ms, against 84 ms before the attack began. One such read still moves 56 MB to its host.
 - A client that spreads huge requests over several sequencers still waits for turns, which move in steps of 100 ms on a quiet cluster.
 - One request of 8 MiB delays everything behind it in its lane by about 70 ms. Pacing makes that rare but not shorter, and it sets the worst figure above. Only fewer copies can shorten it.
 - Beside live traffic, a token's huge requests run about a tenth of the time or less. A bulk load should use smaller requests, and nothing yet lets an operator give a token a larger share.
