@@ -17,7 +17,8 @@
 //! 1. `NoLeader`: no lane has a known leader, or no epochs are arriving.
 //! 2. `LogFull`: this lane's log is full. Or it is half full, other tenants are active, and the
 //!    request's tenant has used its quota of the log.
-//! 3. `HotKey`: the window of a key that the request writes is full.
+//! 3. `HotKey`: the window of a key that the request writes is full. That window is a fraction of
+//!    the partition's window, or of the tenant's share of the partition if that share is full.
 //! 4. One of the request's partitions has a health issue (see `health`) that concerns the request.
 //!    Once in the log, the request would hold its other keys while it waited.
 //!    - `Unavailable`: the partition is down or far behind.
@@ -102,6 +103,9 @@ pub struct Charge {
 }
 
 /// What keeps a request out of the log. The module's introduction defines each reason.
+///
+/// Throttle queues are served in this order, so room that opens in a tenant's share goes to the
+/// tenant's other requests before its flood on a hot key.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum ThrottleReason {
     Unavailable(PartitionId),
@@ -170,8 +174,7 @@ impl Admission {
             (Allowance::FULL, submission.weight(Allowance::MIN))
         } else {
             let account = self.tenants.find(submission.caller.tenant);
-            let estimate = account.map(|account| account.estimates.allowance(submission.kind));
-            let allowance = estimate.map_or(min, |estimate| estimate.max(min));
+            let allowance = account.map_or(min, |it| it.estimates.allowance(submission.kind, min));
             (allowance, submission.weight(allowance))
         };
         Charge { allowance, weight, on_credit: false, since: now }
@@ -222,16 +225,20 @@ impl Admission {
 
         // Hot keys are tested first. Otherwise a flood on one key would also fill the queue of any
         // other reason that held for a moment, and get innocent requests refused.
+        // A tenant's share of a partition can fill long before the partition's own window does, and
+        // a key then gets the same fraction of that share as it otherwise does of the window.
+        let key_window = over_share.map_or(self.key_window, |(_, share)| {
+            share.div_ceil(self.tuning.key_windows_per_partition).min(self.key_window)
+        });
         let load_of = |key| (0..2).map(|row| self.keys[cell(key, row)][row]).min();
-        if let Some(&key) =
-            submission.written.iter().find(|&&key| load_of(key) >= Some(self.key_window))
+        if let Some(&key) = submission.written.iter().find(|&&key| load_of(key) >= Some(key_window))
         {
             return Some(ThrottleReason::HotKey(key));
         }
         if let Some(throttle_reason) = self.health_issue(submission, flow) {
             return Some(throttle_reason);
         }
-        if let Some(partition) = over_share {
+        if let Some((partition, _)) = over_share {
             return Some(ThrottleReason::PartitionShare(partition));
         }
         // The windows below are first come, first served, and other tenants may have filled them.
@@ -291,15 +298,19 @@ impl Admission {
     /// Only a copy that cannot pass its allowance can be reported as *saved*, and never has to run
     /// again. So each tenant may have one such copy in flight *on credit*, without being charged
     /// for it unless it proves heavy. That covers every request of a caller who sends one at a
-    /// time. Beyond that, a caller who asks to hear *saved* is charged for a huge request while it
-    /// can be, and is otherwise given the outcome instead.
+    /// time, unless its lenders could together send more than the full allowance. Beyond that, a
+    /// caller who asks to hear *saved* is charged for a huge request while it can be, and is
+    /// otherwise given the outcome instead.
     #[inline]
     pub fn raise_if_free(&mut self, submission: &Submission, charge: &mut Charge) {
         if charge.allowance == Allowance::FULL {
             return;
         }
         let account = self.tenants.account(submission.caller.tenant);
-        if account.has_credit(charge.since) && Class::of(charge.weight) != Class::Huge {
+        if account.has_credit(charge.since)
+            && Class::of(charge.weight) != Class::Huge
+            && submission.max_lent_bytes(Allowance::FULL) <= Allowance::FULL.bytes()
+        {
             account.has_credit_out = true;
             (charge.allowance, charge.on_credit) = (Allowance::FULL, true);
         } else if submission.wait == Wait::Saved
@@ -373,7 +384,7 @@ impl Admission {
     #[inline]
     pub fn learn(&mut self, submission: &Submission, needed: Allowance) {
         if let Some(account) = self.tenants.find_mut(submission.caller.tenant) {
-            account.estimates.learn(submission.kind, needed);
+            account.estimates.learn(submission.kind, needed, self.faded);
         }
     }
 
@@ -457,7 +468,8 @@ impl ThrottleReason {
             }
             ThrottleReason::HotKey(_) => Refusal::HotKey,
             ThrottleReason::BusyClient(_) => Refusal::TooMany,
-            ThrottleReason::PartitionShare(_) | ThrottleReason::Share(_) => Refusal::OverShare,
+            ThrottleReason::PartitionShare(_) => Refusal::OverShare,
+            ThrottleReason::Share(_) => Refusal::OverHeavyShare,
             ThrottleReason::OverQuota(partition) => Refusal::RecordQuota(partition),
             ThrottleReason::BusyPartition(_)
             | ThrottleReason::SentLogFull(..)
@@ -572,6 +584,30 @@ mod tests {
         assert!(offer(&mut admission, &read(64)).is_ok());
         admission.leave(&wide, charges[0], None, Time::default(), &mut Counters::default());
         assert!(offer(&mut admission, &wide).is_ok());
+    }
+
+    #[test]
+    fn a_request_is_weighed_and_given_credit_by_what_all_its_lenders_may_send() {
+        let topology = Topology { partitions: 8, lanes: 1 };
+        let tag_on = |partition| {
+            let mut tags = (0..).map(|number| format!("{{{number}}}"));
+            tags.find(|tag| topology.partition_of(tag.as_bytes()).0 == partition).unwrap()
+        };
+        let weight_and_credit = |partitions, prefix, id: Option<String>| {
+            let access = |partition| Access { prefix, ..Access::read(tag_on(partition)) };
+            let (id, accesses) = (id.map(Into::into), (0..partitions).map(access).collect());
+            let txn = Draft { id, accesses, op: Op::Read }.seal(0).unwrap();
+            let read =
+                Submission::new(&txn, topology, Wait::Outcome, Duration::ZERO, Default::default());
+            let mut admission = admission(topology);
+            let mut charge = offer(&mut admission, &read).unwrap();
+            admission.raise_if_free(&read, &mut charge);
+            (read.weight(Allowance::FULL), charge.on_credit)
+        };
+        assert_eq!(weight_and_credit(2, true, None), (4096, true));
+        assert_eq!(weight_and_credit(2, true, Some(tag_on(7))), (4096, true));
+        assert_eq!(weight_and_credit(8, false, None), (4096, true));
+        assert_eq!(weight_and_credit(8, true, None), (7 * 4096, false));
     }
 
     #[test]
