@@ -24,8 +24,9 @@ Json = dict[str, Any]
 
 
 class Cluster:
-    def __init__(self, folder: Path, port: int) -> None:
-        self.folder, self.port = folder, port
+    def __init__(self, folder: Path, port: int, program: Path, quiet: bool) -> None:
+        self.folder, self.port, self.program = folder, port, program
+        self.stderr = subprocess.DEVNULL if quiet else None
         self.endpoint = f"127.0.0.1:{port}"
         self.env = {name: value for name, value in os.environ.items() if "LOCKSTEP" not in name}
         self.env["LOCKSTEP_ENDPOINT"] = self.endpoint
@@ -36,13 +37,17 @@ class Cluster:
         self.processes: list[subprocess.Popen[str]] = []
 
     def run(self, *arguments: str) -> str:
-        command = [str(LOCKSTEP), *arguments]
-        return subprocess.check_output(command, env=self.env, text=True, timeout=TIMEOUT_S)
+        command = [str(self.program), *arguments]
+        return subprocess.check_output(
+            command, env=self.env, stderr=self.stderr, text=True, timeout=TIMEOUT_S
+        )
 
     def spawn(self, *arguments: str) -> "subprocess.Popen[str]":
-        command = [str(LOCKSTEP), *arguments, "--dir", str(self.folder)]
+        command = [str(self.program), *arguments, "--dir", str(self.folder)]
         self.processes.append(
-            subprocess.Popen(command, env=self.env, stdout=subprocess.PIPE, text=True)
+            subprocess.Popen(
+                command, env=self.env, stdout=subprocess.PIPE, stderr=self.stderr, text=True
+            )
         )
         return self.processes[-1]
 
@@ -61,10 +66,13 @@ class Cluster:
         self.spawn("replace", self.killed.pop(), "--host", "127.0.0.1", "--port", port)
         self.heal()
 
-    def heal(self) -> None:
-        """Resumes and restarts nodes, and waits until all are serving."""
+    def resume(self) -> None:
         while self.paused:
             self._signal(self.paused.pop(), signal.SIGCONT)
+
+    def heal(self) -> None:
+        """Resumes and restarts nodes, and waits until all are serving."""
+        self.resume()
         while self.killed:
             self.spawn("node", "--name", self.killed.pop())
         eventually(self._is_whole)
@@ -82,9 +90,11 @@ class Cluster:
 
 
 @contextmanager
-def running(*flags: str) -> Iterator[Cluster]:
-    with claimed_ports() as port, tempfile.TemporaryDirectory() as folder:
-        cluster = Cluster(Path(folder, "cluster"), port)
+def running(
+    *flags: str, program: Path = LOCKSTEP, blocks: range = BLOCKS, quiet: bool = False
+) -> Iterator[Cluster]:
+    with claimed_ports(blocks) as port, tempfile.TemporaryDirectory() as folder:
+        cluster = Cluster(Path(folder, "cluster"), port, program, quiet)
         try:
             up = cluster.spawn("up", "--port", str(cluster.port), *flags)
             assert up.stdout and up.stdout.readline().startswith("ready")
@@ -112,9 +122,9 @@ def eventually(holds: Callable[[], bool]) -> None:
 
 
 @contextmanager
-def claimed_ports() -> Iterator[int]:
+def claimed_ports(blocks: range) -> Iterator[int]:
     """The first of a block of ports. crates/cli/tests/program/ports.rs explains the claim."""
-    for first in random.sample(BLOCKS, len(BLOCKS)):
+    for first in random.sample(blocks, len(blocks)):
         with socket.socket(type=socket.SOCK_DGRAM) as claim:
             try:
                 claim.bind(("127.0.0.1", first))
