@@ -5,7 +5,7 @@ export PATH := $(PATH):$(HOME)/.cargo/bin
 SELECT := --release --workspace --locked
 PYTHON := target/python/bin/python -m
 
-.PHONY: build quick checker test test-clients chaos hostile fuzz demo compare sim planted
+.PHONY: build quick checker test test-clients chaos mixes hostile fuzz demo compare sim planted
 
 build:
 	@tools/setup.sh
@@ -49,7 +49,13 @@ chaos: build checker
 	bin/checker run --seed 5 --lanes 2 --partitions 2 --rounds 2
 	bin/checker run --seed 6 --lanes 1 --partitions 1
 	bin/checker run --seed 7 --lanes 3 --partitions 2
+	@$(MAKE) --no-print-directory mixes
 	@$(MAKE) --no-print-directory hostile SECONDS=128
+
+# Honest loads, beside which checkout must never be refused. MIX names some, and OTHER is a program to compare with.
+mixes: build
+	@tools/setup.sh python
+	PYTHONPATH=clients/python/src:tests/end-to-end target/python/bin/python tests/mixes/run.py $(MIX) $(FLAGS) $(if $(OTHER),--other $(OTHER))
 
 # Two tokens do their worst beside checkout. It judges latency, so it needs an idle machine of about 32 cores.
 SECONDS ?= 600

@@ -1,0 +1,185 @@
+"""Runs honest loads beside checkout, and fails if checkout is refused. README.md has the rules."""
+
+import argparse
+import asyncio
+import json
+import random
+import signal
+import subprocess
+import sys
+from asyncio.subprocess import PIPE
+from collections.abc import Awaitable, Callable
+from contextlib import AsyncExitStack, suppress
+from dataclasses import dataclass, field, fields
+from functools import partial
+from pathlib import Path
+
+from cluster import BLOCKS, LOCKSTEP, PORTS, Cluster, running
+from loads import OUTAGE_AT_S, TIMEOUT_S, Figures, InFlight, Steady
+from lockstep import Client, Refused, Update, connect
+from table import MIXES, SMALL, Mix
+
+CHECKOUT = ("trade", "transfer")
+# A tenth of the usual number, since loading and checking those would take longer than the mixes.
+PLAYERS_PER_PARTITION = 20_000
+# How the benchmark writes an infinite wait.
+NEVER_MS = 1e9
+
+
+@dataclass
+class Result:
+    classes: dict[str, Figures] = field(default_factory=dict)
+    problems: list[str] = field(default_factory=list)
+    """What the benchmark's final check found."""
+    note: str = ""
+
+    def misses(self) -> list[str]:
+        misses = [f"the final check: {problem}" for problem in self.problems]
+        for name, it in self.classes.items():
+            if name in CHECKOUT and (it.failed or it.committed < 0.99 * it.sent):
+                misses.append(f"{it.sent - it.committed} of {it.sent} {name}s did not commit")
+            if name.startswith("discover") and not it.committed:
+                misses.append(f"no call of {name} committed")
+        return misses
+
+
+def bench_flags(mix: Mix, seed: int) -> list[str]:
+    flags = (
+        f"bench --json --seed {seed} --players {PLAYERS_PER_PARTITION * mix.partitions} --warmup 1 "
+        f"--rate {mix.trades_per_s} --seconds {mix.seconds} --timeout-ms {1000 * TIMEOUT_S}"
+    )
+    if mix.down:
+        flags += f" --apart {mix.partitions - 1}"
+    if mix.down == 3:
+        # A trade that waits for the dead partition would lock a player of a healthy one.
+        flags += " --cross 0"
+    return f"{flags} {mix.bench}".split()
+
+
+async def outage(cluster: Cluster, mix: Mix) -> None:
+    await asyncio.sleep(OUTAGE_AT_S)
+    for zone in range(mix.down):
+        cluster.pause(f"rep-{mix.partitions - 1}-{zone}")
+    await asyncio.sleep(mix.seconds - OUTAGE_AT_S)
+    cluster.resume()
+
+
+async def insist(client: Client, update: Update) -> None:
+    """The client gives up on an overloaded cluster, which a load's set-up must not."""
+    for _ in range(100):
+        with suppress(Refused):
+            await client.execute(update)
+            return
+        await asyncio.sleep(0.1)
+    await client.execute(update)
+
+
+async def prepare(
+    cluster: Cluster, load: Steady | InFlight, seconds: int, stack: AsyncExitStack
+) -> Callable[[], Awaitable[Figures]]:
+    """Writes the load's rows, and returns the function that sends the load."""
+    ca, token = cluster.env.get("LOCKSTEP_CA"), cluster.env.get("LOCKSTEP_TOKEN")
+    if isinstance(load, Steady) and load.second_token:
+        token = cluster.run("token", "create", load.name, "--role", "read-only")
+    client = await stack.enter_async_context(await connect(cluster.endpoint, ca=ca, token=token))
+    for update in load.setup:
+        await insist(client, update)
+    if isinstance(load, Steady):
+        return partial(load.send, client, seconds)
+    nodes = cluster.nodes.values()
+    return partial(load.send, [node["address"] for node in nodes if node["role"] == "sequencer"])
+
+
+async def measure(cluster: Cluster, mix: Mix, seed: int) -> Result:
+    async with AsyncExitStack() as stack:
+        senders = [await prepare(cluster, load, mix.seconds, stack) for load in mix.loads]
+        bench = await asyncio.create_subprocess_exec(
+            cluster.program, *bench_flags(mix, seed), env=cluster.env, stdout=PIPE, stderr=PIPE
+        )
+        stack.callback(lambda: bench.terminate() if bench.returncode is None else None)
+        assert bench.stderr
+        try:
+            await bench.stderr.readuntil(b"measuring")
+        except asyncio.IncompleteReadError as error:
+            return Result(problems=[error.partial.decode().strip()])
+        sending = asyncio.gather(*(send() for send in senders))
+        await outage(cluster, mix)
+        figures = await sending
+        output, errors = await bench.communicate()
+
+    if not output:
+        return Result(problems=[errors.decode().strip()])
+    report = json.loads(output)
+    classes = {
+        name: Figures(*(it[each.name] for each in fields(Figures)))
+        for name, it in report["classes"].items()
+        if it["sent"] or name == "trade"
+    }
+    classes |= {load.name: it for load, it in zip(mix.loads, figures, strict=True)}
+    return Result(classes, [] if report["checked"] else [str(report["check"]["problems"])])
+
+
+def run(program: Path, mix: Mix, seed: int, blocks: range) -> Result:
+    """An earlier version may lack a flag. A mix can do without its budget, but not its delay."""
+    flags, note = mix.up, ""
+    known = subprocess.check_output([program, "up", "--help"], text=True)
+    if "--delay-ms" in flags and "--delay-ms" not in known:
+        return Result(note="skipped, since it has no --delay-ms")
+    if SMALL in flags and "--memory-mb" not in known:
+        flags, note = flags.replace(SMALL, ""), "ran without a budget, since it has no --memory-mb"
+    flags += f" --partitions {mix.partitions} --lanes {mix.lanes}"
+    random.seed(seed)
+    with running(*flags.split(), program=program, blocks=blocks, quiet=True) as cluster:
+        result = asyncio.run(measure(cluster, mix, seed))
+    result.note = note
+    return result
+
+
+def row(name: str, build: str, *numbers: object, rest: str) -> None:
+    print(f"  {name:<14}{build:<6}", *(f"{n:>9}" for n in numbers), "", rest, flush=True)
+
+
+def show(mix: Mix, results: dict[str, Result]) -> None:
+    for name in dict.fromkeys(name for result in results.values() for name in result.classes):
+        for build, result in results.items():
+            if it := result.classes.get(name):
+                waits = (
+                    "never" if ms >= NEVER_MS else f"{ms:.1f}" for ms in (it.p50_ms, it.p99_ms)
+                )
+                refused = sum(n for reason, n in it.reasons.items() if reason.startswith("refused"))
+                why = ", ".join(f"{n} {reason}" for reason, n in it.reasons.items())
+                rate = f"{it.committed / mix.seconds:.1f}"
+                row(name, build, it.sent, it.failed, refused, *waits, rate, rest=why)
+    for build, result in results.items():
+        for remark in filter(None, [result.note, *result.misses()]):
+            print(f"  {build} build: {remark}", flush=True)
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__, epilog=f"mixes: {', '.join(MIXES)}")
+    parser.add_argument("names", nargs="*", metavar="MIX", help="the mixes to run (all)")
+    parser.add_argument("--lockstep", type=Path, default=LOCKSTEP, help="the program to judge")
+    parser.add_argument("--other", type=Path, help="a program to compare with, which is not judged")
+    parser.add_argument("--seed", type=int, default=random.getrandbits(32), help="(a fresh one)")
+    parser.add_argument("--port", type=int, help=f"the first of {PORTS} ports (any that are free)")
+    options = parser.parse_args()
+    if unknown := set(options.names) - set(MIXES):
+        parser.error(f"there is no mix {unknown.pop()}: choose from {', '.join(MIXES)}")
+    builds = {"this": options.lockstep} | ({"other": options.other} if options.other else {})
+    blocks = range(options.port, options.port + 1) if options.port else BLOCKS
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
+
+    misses = []
+    row("class", "build", "sent", "failed", "refused", "p50 ms", "p99 ms", "commits/s", rest="why")
+    for name in options.names or MIXES:
+        print(name, flush=True)
+        mix = MIXES[name]
+        results = {b: run(path.resolve(), mix, options.seed, blocks) for b, path in builds.items()}
+        show(mix, results)
+        misses += [f"MISSED {name}: {miss}" for miss in results["this"].misses()]
+    print("", *misses or ["passed"], f"The seed was {options.seed}.", sep="\n")
+    sys.exit(1 if misses else 0)
+
+
+if __name__ == "__main__":
+    main()
