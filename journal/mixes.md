@@ -17,6 +17,6 @@ These are single runs of `c5c4c04`, on 32 cores that other work kept fully busy.
 | The quota of loans refused the only token | `reads`, `reads-replicas-down` | 2% and 6% of trades refused | Reads of the same two keys did not reach the quota on a busy machine. They now choose among 50 |
 | A stuck read filled the inbox | `exports-partition-down` | 23% of transfers failed | With tokens, the quota of loans acted first and hid the defect |
 | Stuck updates filled the task queue | `imports-partition-down` | 39 to 42% of trades failed in four runs, and none in a fifth | Sent with the client as the outage began, all the updates came too late and were refused |
-| Discovery was always stale | `first-discovery` | the call never committed | Among overlapping calls, some committed |
+| Discovery was always stale | `first-discovery` | the call never committed | Beside other requests some calls committed, so this one mix has no checkout |
 
 With 200,000 players a partition the whole took nearly six minutes, mostly for loading and checking, so the mixes use 20,000.

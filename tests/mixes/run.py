@@ -40,6 +40,9 @@ class Result:
                 misses.append(f"{it.sent - it.committed} of {it.sent} {name}s did not commit")
             if name.startswith("discover") and not it.committed:
                 misses.append(f"no call of {name} committed")
+            # Their keys never change, and the client has retried each until its timeout.
+            elif name.startswith("discover") and (stale := it.reasons.get("refused: stale")):
+                misses.append(f"{stale} calls of {name} were refused at every attempt")
         return misses
 
 
@@ -113,7 +116,7 @@ async def measure(cluster: Cluster, mix: Mix, seed: int) -> Result:
     classes = {
         name: Figures(*(it[each.name] for each in fields(Figures)))
         for name, it in report["classes"].items()
-        if it["sent"] or name == "trade"
+        if it["sent"]
     }
     classes |= {load.name: it for load, it in zip(mix.loads, figures, strict=True)}
     return Result(classes, [] if report["checked"] else [str(report["check"]["problems"])])

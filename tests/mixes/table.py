@@ -46,8 +46,8 @@ MIXES = {
     "reads": Mix("--reads 2.4", [profile_reads(0, 1)], seconds=6),
     "bulk-load": Mix("", [bulk_load()]),
     "discovery": Mix("--buy-rate 500 --list-rate 200", [discovery(60, 5), discovery(300, 2)]),
-    # One call, so that no other has taught the sequencer what the procedure costs.
-    "first-discovery": Mix("", [discovery(300, 1)], seconds=1),
+    # One call on an idle cluster, so that no other has taught the sequencer its cost.
+    "first-discovery": Mix("", [discovery(300, 1)], trades_per_s=0, seconds=1),
     "retries": Mix("--retries 0.5 --double-clicks 0.5"),
     "drop": Mix("--drop-rate 60000 --drop-bots 0.3"),
     "flood": Mix(FLOOD, partitions=1, lanes=1),
