@@ -2,8 +2,8 @@
 //!
 //! The executor never waits for a disk: a miss says what to [`Load`], and the transaction steps
 //! aside. A write changes the cache and joins a write buffer, which the next checkpoint takes
-//! whole. The cache also remembers which ranges of keys it has seen in full, so that it can say
-//! that a key does not exist.
+//! whole. The cache also remembers which keys do not exist, in each tag's [`Coverage`]. A scan
+//! passes none of those, so its cost depends only on the rows that it finds.
 //!
 //! Loads and checkpoints run side by side, so a slow load may return a value that has since been
 //! overwritten. A load therefore never replaces a cached row, and each written row carries the
@@ -12,13 +12,20 @@
 //! Invariant: a cached row is at least as new as the stored one, and a row leaves the cache only
 //! when no load, running or yet to start, can bring back an older value.
 
-use std::{collections::BTreeMap, hash::BuildHasher, hint::black_box, ops::Range};
+use std::{collections::BTreeMap, hash::BuildHasher, hint::black_box};
 
 use lockstep_model::{Blob, Counters, Event, StateHash, blob, tag_of};
 use slab::Slab;
 use smallvec::SmallVec;
 
-use super::{Load, Loaded, WriteBuffer, index::Index, layout, packed::PackedRow, rows::Rows};
+use super::{
+    Load, Loaded, WriteBuffer,
+    coverage::Coverage,
+    index::Index,
+    layout,
+    packed::PackedRow,
+    rows::{Place, Rows},
+};
 
 /// Counts checkpoints since this process restored one.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -52,21 +59,15 @@ pub struct Cache {
 
 struct Group {
     tag: Blob,
+    /// Only rows that exist.
     rows: Rows,
     covered: Coverage,
     /// The newest among the rows.
     checkpoint_number: CheckpointNumber,
-    /// The newest in which a key was deleted and left no row behind, relying on `covered`.
+    /// The newest in which a key was deleted without a trace, relying on the tag being whole.
     forgot: CheckpointNumber,
     /// Used since eviction last passed.
     recent: bool,
-}
-
-/// Where a key that has no cached row is known not to exist.
-enum Coverage {
-    Whole,
-    /// Sorted, and with gaps between them.
-    Ranges(Vec<Range<Blob>>),
 }
 
 impl Cache {
@@ -125,10 +126,7 @@ impl Cache {
     /// Fails as [`Cache::get`] would, but is quicker.
     #[inline]
     pub fn need(&mut self, key: &Blob) -> Result<(), Load> {
-        match self.touch(tag_of(key))?.covered {
-            Coverage::Whole => Ok(()),
-            Coverage::Ranges(_) => self.get(key).map(drop),
-        }
+        if self.touch(tag_of(key))?.covered.is_whole() { Ok(()) } else { self.get(key).map(drop) }
     }
 
     /// Fails if any row with this prefix is cold.
@@ -158,7 +156,7 @@ impl Cache {
             if !row.key.starts_with(prefix) || gap.as_ref().is_some_and(|gap| *row.key >= **gap) {
                 break;
             }
-            if row.value.is_some_and(|value| !visit(row.key, value)) {
+            if !visit(row.key, row.value.expect("absent keys are kept apart")) {
                 return Ok(());
             }
         }
@@ -171,24 +169,27 @@ impl Cache {
         let (checkpoint_number, shed_above, tag) = (self.current, self.shed_above(), tag_of(key));
         let row = PackedRow { key, value: value.map(|value| &value[..]), checkpoint_number };
         let group = self.touch(tag).expect("a key is gathered before it is written");
-        let (before, place) = (group.rows.bytes(), group.rows.locate(key));
-        let old = group.rows.at(&place);
-        let was_large = old.and_then(|old| old.value).is_some_and(layout::is_large);
+        let (before, place) = (group.contents_bytes(), group.rows.locate(key));
+        let old = group.rows.at(&place).and_then(|old| old.value);
+        let was_large = old.is_some_and(layout::is_large);
         match old {
-            Some(PackedRow { value: Some(old), .. }) => *hash -= StateHash::of_row(key, old),
-            Some(_) => {}
-            None => assert!(group.covered.contains(key), "{key} is cold"),
+            Some(old) => *hash -= StateHash::of_row(key, old),
+            None => {
+                assert!(group.covered.contains(key), "{key} is cold");
+                group.covered.set_present(key);
+            }
         }
-        // A tag that may soon have to shed rows must remember which it has deleted.
-        let is_whole = matches!(group.covered, Coverage::Whole);
-        if value.is_none() && is_whole && !group.outgrows(shed_above / 2) {
-            group.rows.set(place, None);
-            group.forgot = checkpoint_number;
-        } else {
-            group.rows.set(place, Some(row));
+        if value.is_none() {
+            // A tag that may soon have to shed rows must remember which it has deleted.
+            if group.covered.is_whole() && !group.outgrows(shed_above / 2) {
+                group.forgot = checkpoint_number;
+            } else {
+                group.covered.set_absent(key, checkpoint_number);
+            }
         }
+        group.rows.set(place, value.map(|_| row));
         group.checkpoint_number = checkpoint_number;
-        let after = group.rows.bytes();
+        let after = group.contents_bytes();
         self.bytes = self.bytes + after - before;
 
         if let Some(value) = value {
@@ -213,33 +214,35 @@ impl Cache {
         let at = self.find(load.tag()).unwrap_or_else(|| self.create(load.tag()));
         let group = &mut self.groups[at];
         let before = group.bytes();
-        let Coverage::Ranges(ranges) = &mut group.covered else { return };
-        let absent = match &load {
-            Load::Key(key) if rows.is_empty() && stopped_at.is_none() => Some((key.clone(), None)),
-            _ => None,
+        if group.covered.is_whole() {
+            return;
+        }
+        // What the cache knows of a key already may have been written since the load began.
+        let is_known = |group: &Group, key: &Blob, place: &Place| {
+            group.rows.at(place).is_some() || group.covered.is_absent(key)
         };
-        for (key, value) in rows.into_iter().map(|(key, value)| (key, Some(value))).chain(absent) {
-            let place = group.rows.locate(&key);
-            // A row that is already cached may have been written since the load began.
-            if group.rows.at(&place).is_none() {
-                let row = PackedRow {
-                    key: &key,
-                    value: value.as_deref(),
-                    checkpoint_number: CheckpointNumber(0),
-                };
+        let checkpoint_number = CheckpointNumber(0);
+        for (key, value) in &rows {
+            let place = group.rows.locate(key);
+            if !is_known(group, key, &place) {
+                let row = PackedRow { key, value: Some(value), checkpoint_number };
                 group.rows.set(place, Some(row));
             }
         }
         match load {
-            Load::Key(_) => {}
+            Load::Key(key) => {
+                if stopped_at.is_none() && !is_known(group, &key, &group.rows.locate(&key)) {
+                    group.covered.set_absent(&key, checkpoint_number);
+                }
+            }
             Load::Tag(_) => match stopped_at {
-                Some(end) => cover(ranges, Blob::default()..end),
-                None => group.covered = Coverage::Whole,
+                Some(end) => group.covered.cover(Blob::default(), end),
+                None => group.covered.cover_whole(),
             },
             Load::Prefix { prefix, from } => {
                 let end = stopped_at.unwrap_or_else(|| layout::after_prefix(&prefix).into());
                 if from < end {
-                    cover(ranges, from..end);
+                    group.covered.cover(from, end);
                 }
             }
         }
@@ -291,8 +294,9 @@ impl Cache {
             {
                 // A tag that is always in use must not grow without bound.
                 self.bytes -= group.bytes();
-                group.rows.retain(|row| row.checkpoint_number > settled || is_locked(row.key));
-                group.covered = Coverage::Ranges(Vec::new());
+                let keep = |key: &[u8], stored_by| stored_by > settled || is_locked(key);
+                group.rows.retain(|row| keep(row.key, row.checkpoint_number));
+                group.covered.shed(keep);
                 self.bytes += group.bytes();
                 counters.count(Event::Shed);
             }
@@ -331,7 +335,7 @@ impl Cache {
         let at = self.groups.insert(Group {
             tag: tag.into(),
             rows: Rows::default(),
-            covered: Coverage::Ranges(Vec::new()),
+            covered: Coverage::default(),
             checkpoint_number: CheckpointNumber(0),
             forgot: CheckpointNumber(0),
             recent: true,
@@ -344,45 +348,18 @@ impl Cache {
 
 impl Group {
     fn bytes(&self) -> usize {
-        size_of::<Group>() + self.tag.heap_bytes() + self.rows.bytes() + self.covered.bytes()
+        size_of::<Group>() + self.tag.heap_bytes() + self.contents_bytes()
+    }
+
+    #[inline]
+    fn contents_bytes(&self) -> usize {
+        self.rows.bytes() + self.covered.bytes()
     }
 
     /// Whether it is worth emptying while still in use. Reads that find nothing grow it too.
     fn outgrows(&self, bytes: usize) -> bool {
-        (self.rows.is_large() && self.rows.bytes() > bytes) || self.covered.bytes() > bytes
+        (self.rows.is_large() && self.rows.bytes() > bytes) || self.covered.entry_bytes() > bytes
     }
-}
-
-impl Coverage {
-    fn bytes(&self) -> usize {
-        let Coverage::Ranges(ranges) = self else { return 0 };
-        let ends = ranges.iter().flat_map(|range| [&range.start, &range.end]);
-        ends.map(|end| size_of::<Blob>() + end.heap_bytes()).sum()
-    }
-
-    /// The first key from `key` on that is not covered.
-    #[inline]
-    fn first_gap(&self, key: &Blob) -> Option<Blob> {
-        let Coverage::Ranges(ranges) = self else { return None };
-        let last = ranges[..ranges.partition_point(|range| range.start <= *key)].last();
-        Some(last.map_or(key, |range| key.max(&range.end)).clone())
-    }
-
-    #[inline]
-    fn contains(&self, key: &Blob) -> bool {
-        self.first_gap(key).is_none_or(|gap| gap != *key)
-    }
-}
-
-fn cover(ranges: &mut Vec<Range<Blob>>, new: Range<Blob>) {
-    ranges.insert(ranges.partition_point(|range| range.start <= new.start), new);
-    ranges.dedup_by(|next, kept| {
-        let touches = kept.end >= next.start;
-        if touches && next.end > kept.end {
-            kept.end = next.end.clone();
-        }
-        touches
-    });
 }
 
 #[cfg(test)]
@@ -423,5 +400,88 @@ mod tests {
         }
         let known = (0..2000).filter(|&number| cache.scan(&prefix(number), |_, _| true).is_ok());
         assert!(known.count() * 200 < LIMIT);
+    }
+
+    /// A cache with room for everything, which has read only the start of the tag `shop`.
+    fn with_a_large_tag() -> Cache {
+        let mut cache = Cache::new(1 << 30, 1);
+        finish_load(&mut cache, Load::Tag("shop".into()), Some("{shop}/a".into()));
+        cache
+    }
+
+    fn order(number: u32) -> Blob {
+        format!("{{shop}}/order/{number:06}/").into()
+    }
+
+    /// Checks that `probe` takes about as much CPU time after 30,000 calls of `grow` as after 300.
+    /// Work in proportion to their number would take a hundred times as long.
+    fn assert_flat(grow: impl Fn(&mut Cache, u32), probe: impl Fn(&mut Cache)) {
+        let [few, many] = [300, 30_000].map(|count| {
+            let mut cache = with_a_large_tag();
+            (0..count).for_each(|number| grow(&mut cache, number));
+            let time = |_| {
+                let start = cpu_time::ThreadTime::now();
+                (0..100).for_each(|_| probe(&mut cache));
+                start.elapsed()
+            };
+            (0..5).map(time).min().unwrap()
+        });
+        assert!(many < 10 * few, "{many:?} against {few:?}");
+    }
+
+    fn scan_finds_nothing(cache: &mut Cache) {
+        while let Err(load) = cache.scan(&"{shop}/order/".into(), |_, _| panic!("a row")) {
+            finish_load(cache, load, None);
+        }
+    }
+
+    #[test]
+    fn a_scan_does_not_pay_for_keys_that_were_looked_for_in_vain() {
+        let look_for = |cache: &mut Cache, number| {
+            finish_load(cache, Load::Key(order(number)), None);
+            assert_eq!(cache.get(&order(number)), Ok(None));
+        };
+        assert_flat(look_for, scan_finds_nothing);
+    }
+
+    #[test]
+    fn a_scan_does_not_pay_for_keys_that_were_deleted() {
+        let create_and_delete = |cache: &mut Cache, number| {
+            finish_load(cache, Load::Key(order(number)), None);
+            for value in [Some(&"1".into()), None] {
+                cache.write(&order(number), value, &mut StateHash::default());
+            }
+        };
+        assert_flat(create_and_delete, scan_finds_nothing);
+    }
+
+    #[test]
+    fn a_load_of_an_empty_prefix_does_not_pay_for_the_others() {
+        let load = |cache: &mut Cache, number| {
+            finish_load(cache, Load::Prefix { prefix: order(number), from: order(number) }, None)
+        };
+        assert_flat(|cache, number| load(cache, 2 * number), |cache| load(cache, 1));
+    }
+
+    #[test]
+    fn a_slow_load_does_not_bring_back_a_deleted_key_even_after_its_tag_is_shed() {
+        let (mut cache, key) = (with_a_large_tag(), order(0));
+        let old = || Loaded {
+            load: Load::Key(key.clone()),
+            rows: vec![(key.clone(), "old".into())],
+            stopped_at: None,
+        };
+        let started = cache.start_loads(2);
+        cache.fill(old(), started);
+        cache.write(&key, None, &mut StateHash::default());
+        let (_, checkpoint_number) = cache.take_write_buffer();
+        cache.checkpointed(checkpoint_number);
+        finish_load(&mut cache, Load::Key(order(1)), None);
+
+        cache.limit = 0;
+        evict(&mut cache);
+        assert!(cache.get(&order(1)).is_err(), "the tag was shed");
+        cache.fill(old(), started);
+        assert_eq!(cache.get(&key), Ok(None));
     }
 }

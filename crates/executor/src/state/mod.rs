@@ -9,6 +9,7 @@
 //! updates the state hash.
 
 mod cache;
+mod coverage;
 mod index;
 pub mod layout;
 mod load;

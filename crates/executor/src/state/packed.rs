@@ -12,7 +12,7 @@ const HEADER_BYTES: usize = 8;
 #[derive(Clone, Copy)]
 pub struct PackedRow<'a> {
     pub key: &'a [u8],
-    /// `None` if the key is known not to exist.
+    /// `None` for a deletion, which only the write buffer holds.
     pub value: Option<&'a [u8]>,
     /// The checkpoint that stores this value.
     pub checkpoint_number: CheckpointNumber,

@@ -1,0 +1,153 @@
+//! What the cache knows about the keys of one tag that have no cached row.
+//!
+//! Such a key either does not exist or is on disk only. The cache can tell which if it has read a
+//! range that holds the key, has looked for the key itself, or has deleted it.
+//!
+//! Anyone who may read can add to this knowledge, and no allowance can pay for it, because it differs
+//! between replicas. So it is kept apart from the rows, where no scan passes it, and each look-up or
+//! addition takes logarithmic time.
+
+use std::collections::BTreeMap;
+
+use lockstep_model::Blob;
+
+use super::CheckpointNumber;
+
+/// Of a key or a range, in a tree whose nodes may be half empty.
+const KEY_BYTES: usize = 2 * size_of::<(Blob, CheckpointNumber)>();
+const RANGE_BYTES: usize = 2 * size_of::<(Blob, Blob)>();
+/// The first node of each tree has room for eleven.
+const FIRST_NODES_BYTES: usize = 11 * (KEY_BYTES + RANGE_BYTES) / 2;
+
+#[derive(Default)]
+pub struct Coverage {
+    /// Whether every row of the tag is cached. A typical tag is whole, and has no `parts`.
+    is_whole: bool,
+    parts: Option<Box<Parts>>,
+}
+
+#[derive(Default)]
+struct Parts {
+    /// From start to end, with gaps between them. Every row within them is cached.
+    ranges: BTreeMap<Blob, Blob>,
+    /// Keys that do not exist, each with the checkpoint that stores its deletion.
+    absent: BTreeMap<Blob, CheckpointNumber>,
+    bytes: usize,
+}
+
+impl Coverage {
+    #[inline]
+    pub fn is_whole(&self) -> bool {
+        self.is_whole
+    }
+
+    #[inline]
+    pub fn bytes(&self) -> usize {
+        self.parts.as_ref().map_or(0, |parts| FIRST_NODES_BYTES + parts.bytes)
+    }
+
+    /// The part of [`Coverage::bytes`] that grows with use.
+    #[inline]
+    pub fn entry_bytes(&self) -> usize {
+        self.parts.as_ref().map_or(0, |parts| parts.bytes)
+    }
+
+    /// The first key from `key` on that is in no range.
+    #[inline]
+    pub fn first_gap(&self, key: &Blob) -> Option<Blob> {
+        (!self.is_whole).then(|| self.range_around(key).map_or(key, |(_, end)| end).clone())
+    }
+
+    /// Whether a key that has no cached row is known not to exist.
+    #[inline]
+    pub fn contains(&self, key: &Blob) -> bool {
+        self.is_whole
+            || self.is_absent(key)
+            || self.range_around(key).is_some_and(|(_, end)| key < end)
+    }
+
+    pub fn is_absent(&self, key: &Blob) -> bool {
+        self.parts.as_ref().is_some_and(|parts| parts.absent.contains_key(key))
+    }
+
+    pub fn set_absent(&mut self, key: &Blob, stored_by: CheckpointNumber) {
+        let parts = self.parts.get_or_insert_default();
+        if parts.absent.insert(key.clone(), stored_by).is_none() {
+            parts.bytes += key_bytes(key);
+        }
+    }
+
+    #[inline]
+    pub fn set_present(&mut self, key: &Blob) {
+        if let Some(parts) = &mut self.parts
+            && let Some((key, _)) = parts.absent.remove_entry(key)
+        {
+            parts.bytes -= key_bytes(&key);
+        }
+    }
+
+    pub fn cover_whole(&mut self) {
+        self.is_whole = true;
+    }
+
+    /// Adds a range, and joins it with those that it touches.
+    pub fn cover(&mut self, start: Blob, mut end: Blob) {
+        let start = self.range_around(&start).map_or(&start, |(start, _)| start).clone();
+        let Parts { ranges, bytes, .. } = &mut **self.parts.get_or_insert_default();
+        for (old_start, old_end) in ranges.extract_if(start.clone()..=end.clone(), |_, _| true) {
+            *bytes -= range_bytes(&old_start, &old_end);
+            end = end.max(old_end);
+        }
+        *bytes += range_bytes(&start, &end);
+        ranges.insert(start, end);
+    }
+
+    /// Forgets everything but the absent keys that `keep` chooses.
+    pub fn shed(&mut self, keep: impl Fn(&[u8], CheckpointNumber) -> bool) {
+        let Some(mut parts) = std::mem::take(self).parts else { return };
+        parts.ranges.clear();
+        parts.absent.retain(|key, stored_by| keep(key, *stored_by));
+        parts.bytes = parts.absent.keys().map(key_bytes).sum();
+        self.parts = (!parts.absent.is_empty()).then_some(parts);
+    }
+
+    /// The range that holds `key`, or ends at it.
+    fn range_around(&self, key: &Blob) -> Option<(&Blob, &Blob)> {
+        let last = self.parts.as_ref()?.ranges.range::<Blob, _>(..=key).next_back();
+        last.filter(|(_, end)| key <= *end)
+    }
+}
+
+fn key_bytes(key: &Blob) -> usize {
+    KEY_BYTES + key.heap_bytes()
+}
+
+fn range_bytes(start: &Blob, end: &Blob) -> usize {
+    RANGE_BYTES + start.heap_bytes() + end.heap_bytes()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn ranges_that_overlap_or_touch_cover_what_each_of_them_did() {
+        let (mut random, key) = (fastrand::Rng::with_seed(1), |at: usize| vec![at as u8].into());
+        for _ in 0..100 {
+            let (mut coverage, mut covered) = (Coverage::default(), [false; 50]);
+            for _ in 0..12 {
+                let start = random.usize(..40);
+                let end = start + random.usize(1..9);
+                coverage.cover(key(start), key(end));
+                covered[start..end].fill(true);
+                for at in 0..covered.len() {
+                    assert_eq!(coverage.contains(&key(at)), covered[at]);
+                    let gap = (at..).find(|&at| !covered[at]);
+                    assert_eq!(coverage.first_gap(&key(at)), gap.map(key));
+                }
+                let runs = covered.chunk_by(|a, b| a == b).filter(|run| run[0]).count();
+                assert_eq!(coverage.entry_bytes(), runs * RANGE_BYTES);
+            }
+        }
+    }
+}
