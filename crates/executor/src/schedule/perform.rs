@@ -159,9 +159,9 @@ impl Performer {
             evaluate(txn, position, envelope.expired, prior, workspace, &state.catalog, runtime);
 
         // A return may hold the writes of several tenants, so each is billed as it writes.
-        let mut returned_bytes = 0;
+        let (mut returned_bytes, mut passed) = (0, 0);
         for (key, value) in workspace.changes() {
-            match run.source_of(key) {
+            match run.source_of(key, &mut passed) {
                 Some(source) => {
                     returned_bytes += key.len() + value.map_or(0, |value| value.len());
                     inbox.get(loan(source)).expect(HERE).write(key, value)

@@ -217,14 +217,52 @@ impl Run {
     }
 
     /// The loan that holds a key that the transaction wrote, if any does.
+    ///
+    /// Ask in key order, with `passed` at 0 for the first key. It counts the accesses that cannot
+    /// cover a later key, so that all the keys together search the accesses only once.
     #[inline]
-    pub fn source_of(&self, key: &[u8]) -> Option<usize> {
+    pub fn source_of(&self, key: &[u8], passed: &mut usize) -> Option<usize> {
         if self.borrowing.loans.is_empty() {
             return None;
         }
         let accesses = &self.txn.read_write_set.accesses;
         let exact = accesses.binary_search_by(|access| blob::compare(&access.key, key)).ok();
-        let access = exact.or_else(|| accesses.iter().position(|access| access.covers(key)));
-        self.borrowing.source(access.expect("only declared keys are written"))
+        self.borrowing.source(exact.unwrap_or_else(|| {
+            let ahead = accesses[*passed..].iter().position(|access| access.covers(key));
+            *passed += ahead.expect("only declared keys are written");
+            *passed
+        }))
     }
+}
+
+#[test]
+fn the_loans_of_keys_written_under_prefixes_are_found_in_one_pass_over_the_accesses() {
+    use lockstep_model::{LaneId, NodeId, PartitionId, Zone, log::BatchId, txn::Draft};
+
+    let origin = NodeId::Sequencer(LaneId(0), Zone(0));
+    let batch = BatchId { origin, boot: 1, number: 1 };
+    let envelope = Envelope { index: 0, batch, ordinal: 0, expired: false };
+    let (loan, home) = (LoanNumber(0), PartitionId(1));
+    let used = LoanUse { loan, home, write: true, returns: true, users: 1, portion: 0 };
+    let [few, many] = [8, limits::KEYS].map(|prefixes| {
+        let accesses = (0..prefixes).map(|at| Access::write(format!("{{{at:04}}}")).as_prefix());
+        let txn = Draft { id: None, accesses: accesses.collect(), op: Op::Read }.seal(0).unwrap();
+        let source = |at: usize| at.is_multiple_of(2).then_some(0);
+        let sources = (0..prefixes).map(source).collect();
+        let run = Run { envelope, borrowing: Borrowing { loans: vec![used].into(), sources }, txn };
+        let written = (0..limits::TXN_ROWS).map(|row| (row * prefixes / limits::TXN_ROWS, row));
+        let written = Vec::from_iter(written.map(|(at, row)| (at, format!("{{{at:04}}}{row:05}"))));
+        let time = |_| {
+            let (start, mut passed) = (cpu_time::ThreadTime::now(), 0);
+            for (at, key) in &written {
+                assert_eq!(
+                    run.source_of(key.as_bytes(), &mut passed),
+                    source(*at).map(usize::from)
+                );
+            }
+            start.elapsed()
+        };
+        (0..3).map(time).min().unwrap()
+    });
+    assert!(many < 20 * few, "{many:?} against {few:?}");
 }
