@@ -23,6 +23,8 @@ mod checkpoint;
 mod context;
 mod exchange;
 mod job;
+#[cfg(test)]
+mod no_procedures;
 mod recon;
 mod repair;
 mod replica;

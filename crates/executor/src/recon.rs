@@ -10,13 +10,14 @@
 //! so and the call is tried again.
 
 use lockstep_model::{
-    Epoch, PartitionId, Position, Runtime, Size, Topology, Workspace, message::ReconQuery,
+    Epoch, PartitionId, Position, Row, Runtime, Size, Topology, Workspace, message::ReconQuery,
+    txn::Access,
 };
 
 use crate::state::{LoadGroup, State};
 
 /// Reads the rows that the query lacks from this partition and runs the procedure again, until the
-/// missing rows are all elsewhere or the hop has used up its runs.
+/// missing rows are all elsewhere, the hop has used up its runs, or the query its allowance.
 pub fn advance(
     recon_query: &mut ReconQuery,
     state: &mut State,
@@ -26,11 +27,7 @@ pub fn advance(
 ) -> Result<(), LoadGroup> {
     let mut workspace = Workspace::default();
     let mut size = Size::default();
-    recon_query
-        .known
-        .iter()
-        .flat_map(|(_, rows)| rows)
-        .for_each(|(key, value)| size.add(key, value));
+    recon_query.known.iter().for_each(|(access, rows)| carry(&mut size, access, rows));
     for run in 0..ReconQuery::RUNS_PER_HOP {
         let own =
             recon_query.missing().filter(|access| topology.partition_of(&access.key) == partition);
@@ -48,12 +45,9 @@ pub fn advance(
                 ));
             }
             let rows = workspace.rows();
-            rows.iter().for_each(|(key, value)| size.add(key, value));
+            carry(&mut size, access, &rows);
             if size.exceeds(recon_query.allowance) {
-                // The trip ends here, without those rows. The run in the order finds any other
-                // keys.
-                recon_query.known =
-                    recon_query.touched.iter().map(|it| (it.clone(), Vec::new())).collect();
+                recon_query.ran_out = true;
                 return Ok(());
             }
             recon_query.known.push((access.clone(), rows));
@@ -70,6 +64,10 @@ pub fn advance(
                 // Whether it commits or aborts, only the keys matter.
                 let _ = runtime.call(module, &recon_query.procedure, &recon_query.args, &mut view);
                 recon_query.touched = view.take_touched();
+                if view.is_over_allowance() {
+                    recon_query.ran_out = true;
+                    break;
+                }
             }
             // The run in the order will abort and say why.
             _ => {
@@ -81,31 +79,29 @@ pub fn advance(
     Ok(())
 }
 
+/// Adds what the query carries for one access. One that found nothing counts as a row, or a
+/// procedure could make its query grow without bound.
+fn carry(size: &mut Size, access: &Access, rows: &[Row]) {
+    if rows.is_empty() {
+        size.add(&access.key, &[]);
+    }
+    rows.iter().for_each(|(key, value)| size.add(key, value));
+}
+
 #[cfg(test)]
 mod tests {
     use lockstep_model::{
-        Allowance, Blob, Halt, Settings, StateHash,
-        catalog::{Catalog, Module, Revision},
+        Allowance, Blob, Settings, StateHash,
+        catalog::{Catalog, Revision},
         limits::VALUE_BYTES,
-        txn::{Access, Op},
+        txn::Op,
     };
 
     use super::*;
-    use crate::state::{Cache, Load, Loaded, Records};
-
-    struct NeverRuns;
-
-    impl Runtime for NeverRuns {
-        fn call(
-            &mut self,
-            _: &Module,
-            _: &Blob,
-            _: &[Blob],
-            _: &mut Workspace,
-        ) -> Result<Blob, Halt> {
-            panic!("no procedure may run")
-        }
-    }
+    use crate::{
+        no_procedures::NoProcedures,
+        state::{Cache, Load, Loaded, Records},
+    };
 
     #[test]
     fn a_recon_query_does_not_run_a_disabled_procedure() {
@@ -129,43 +125,45 @@ mod tests {
             args,
             known,
             touched,
+            ran_out: false,
         };
         let topology = Topology { partitions: 1, lanes: 1 };
-        advance(&mut recon_query, &mut state, topology, PartitionId(0), &mut NeverRuns).unwrap();
+        advance(&mut recon_query, &mut state, topology, PartitionId(0), &mut NoProcedures).unwrap();
         assert!(recon_query.missing().next().is_none(), "its trip is over");
     }
 
-    #[test]
-    fn a_recon_query_stops_gathering_once_it_has_more_than_its_allowance() {
-        let key = Blob::from(format!("{{a}}{}", "x".repeat(200)));
-        let rows = vec![(key.clone(), vec![0; VALUE_BYTES].into())];
+    /// Makes one hop for these accesses, where the tag `a` holds `rows` and every other is cold.
+    fn gather(rows: Vec<Row>, mut touched: Vec<Access>, allowance: Allowance) -> ReconQuery {
         let mut cache = Cache::new(0, 1);
         let started = cache.start_loads(1);
         cache.fill(Loaded { load: Load::Tag("a".into()), rows, stopped_at: None }, started);
         let records = Records::new(&Settings::default(), StateHash::default());
         let mut state = State { cache, records, catalog: Catalog::default() };
 
-        // Each of these prefixes holds the one row.
-        let mut touched: Vec<_> =
-            (3..200).map(|end| Access::read(&key[..end]).as_prefix()).collect();
         // This one is cold, so a query that went on gathering would ask for a load.
         touched.push(Access::read("{b}").as_prefix());
-        let (module, procedure, args, known) = Default::default();
-        let mut recon_query = ReconQuery {
-            hop: 0,
-            allowance: Allowance::at_level(7),
-            module,
-            procedure,
-            args,
-            known,
-            touched,
-        };
+        let (hop, module, procedure, args, known, ran_out) = Default::default();
+        let mut recon_query =
+            ReconQuery { hop, allowance, module, procedure, args, known, touched, ran_out };
         let topology = Topology { partitions: 1, lanes: 1 };
-        advance(&mut recon_query, &mut state, topology, PartitionId(0), &mut NeverRuns).unwrap();
-        assert!(
-            recon_query.known.iter().all(|(_, rows)| rows.is_empty()),
-            "it carries no rows back"
-        );
-        assert!(recon_query.missing().next().is_none(), "its trip is over");
+        advance(&mut recon_query, &mut state, topology, PartitionId(0), &mut NoProcedures).unwrap();
+        recon_query
+    }
+
+    #[test]
+    fn keys_that_do_not_exist_count_against_a_recon_querys_allowance() {
+        let touched = (0..100).map(|number| Access::read(format!("{{a}}{number}")));
+        let recon_query = gather(Vec::new(), touched.collect(), Allowance::MIN);
+        assert_eq!((recon_query.ran_out, recon_query.known.len()), (true, Allowance::MIN.rows()));
+    }
+
+    #[test]
+    fn a_recon_query_stops_gathering_once_it_has_more_than_its_allowance() {
+        let key = Blob::from(format!("{{a}}{}", "x".repeat(200)));
+        let rows = vec![(key.clone(), vec![0; VALUE_BYTES].into())];
+        // Each of these prefixes holds the one row, and the allowance has room for it three times.
+        let touched = (3..200).map(|end| Access::read(&key[..end]).as_prefix());
+        let recon_query = gather(rows, touched.collect(), Allowance::at_level(7));
+        assert_eq!((recon_query.ran_out, recon_query.known.len()), (true, 3));
     }
 }

@@ -17,6 +17,8 @@ pub enum Event {
     Throttled,
     Resubmitted,
     ReconHop,
+    /// A reconnaissance query ran out of its allowance, and asked to be admitted again with more.
+    ReconRaised,
     StaleRun,
     /// A copy needed more than its allowance, and the request was admitted again with more.
     AllowanceRaised,

@@ -1,7 +1,7 @@
 //! What one transaction does, given its rows. Replicas and the serial oracle both call this.
 
 use crate::{
-    Abort, AbortCode, Blob, ExecResult, Halt, Outcome, Output, Position, Workspace,
+    Abort, AbortCode, Blob, ExecResult, Halt, Outcome, Output, Position, Wanted, Workspace,
     catalog::{Catalog, Module},
     codec, limits,
     txn::{Check, Condition, IdempotencyRecord, Mutation, Op, ReadWriteSet, Txn},
@@ -65,7 +65,7 @@ pub fn evaluate(
         return (ExecResult::OverAllowance, None);
     }
     if !wanted.is_empty() {
-        return (ExecResult::Stale(wanted), None);
+        return (ExecResult::Stale(Wanted { accesses: wanted, depth: workspace.depth() }), None);
     }
     let outcome: Outcome = match result {
         Ok(output) => Ok(output),

@@ -39,7 +39,7 @@ pub use evaluate::{Runtime, evaluate};
 pub use hash::{Digest, StateHash};
 pub use ids::{Epoch, LaneId, NodeId, PartitionId, Position, Tenant, Zone};
 pub use memory::Memory;
-pub use outcome::{Abort, AbortCode, ExecResult, Outcome, Output};
+pub use outcome::{Abort, AbortCode, ExecResult, Outcome, Output, Wanted};
 pub use placement::{Slot, Topology, tag_of};
 pub use pull::{Pull, PullTimers};
 pub use settings::Settings;

@@ -310,6 +310,8 @@ pub struct ReconQuery {
     pub known: Vec<(Access, Vec<Row>)>,
     /// What the latest run touched. The trip is over when all of it is known.
     pub touched: Vec<Access>,
+    /// Whether the last hop stopped because it passed the allowance.
+    pub ran_out: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -375,7 +377,8 @@ impl HealthIssue {
 }
 
 impl ReconQuery {
-    /// A call that needs more than this, 512 rows or 256 KiB, finds its keys in the order instead.
+    /// A call that needs more than this, 512 rows or 256 KiB, finds the rest of its keys in the
+    /// order.
     pub const MAX_ALLOWANCE: Allowance = Allowance::at_level(5);
     /// How often one hop may run the procedure. Admission charges for them all.
     pub const RUNS_PER_HOP: u32 = 4;

@@ -15,14 +15,25 @@ use crate::{
 pub enum ExecResult {
     /// The final answer. For a repeated request it is that of the first copy, position included.
     Decided(Position, Outcome),
-    /// Reconnaissance was out of date: the call wanted these too. Nothing was written or recorded.
-    Stale(Vec<Access>),
+    /// Reconnaissance was out of date: the call wanted other keys too. Nothing was written or
+    /// recorded.
+    Stale(Wanted),
     /// The copy needed more than its allowance. Nothing was written or recorded.
     OverAllowance,
     /// The copy reached the order after its deadline. Nothing was written or recorded.
     Expired,
     /// The id belongs to a different request. Nothing was written or recorded.
     IdReused,
+}
+
+/// What a stale run found out.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Wanted {
+    /// The accesses that it had not declared.
+    pub accesses: Vec<Access>,
+    /// How many reads, writes and scans it made before the first of those. A run that declares them
+    /// makes more, unless the data or the procedure has changed.
+    pub depth: u32,
 }
 
 pub type Outcome = Result<Output, Abort>;

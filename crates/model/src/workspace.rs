@@ -49,6 +49,8 @@ pub struct Workspace {
     touched: Option<Vec<Access>>,
     /// Whether declared keys are noted too.
     recon: bool,
+    /// See [`Wanted::depth`](crate::Wanted::depth).
+    depth: u32,
 }
 
 #[derive(Debug)]
@@ -69,7 +71,7 @@ impl Workspace {
         self.allowance = allowance;
         (self.read, self.written, self.returned_bytes, self.fuel, self.overhead_fuel) =
             Default::default();
-        (self.touched, self.recon) = (None, false);
+        (self.touched, self.recon, self.depth) = (None, false, 0);
     }
 
     /// A workspace for reconnaissance, in which nothing is undeclared.
@@ -106,7 +108,7 @@ impl Workspace {
 
     /// Whether the run must be repeated with a larger allowance.
     #[inline]
-    pub(crate) fn is_over_allowance(&self) -> bool {
+    pub fn is_over_allowance(&self) -> bool {
         Allowance::covering(self.size(), self.fuel) > self.allowance
     }
 
@@ -293,6 +295,10 @@ impl Workspace {
         touched
     }
 
+    pub(crate) fn depth(&self) -> u32 {
+        self.depth
+    }
+
     pub(crate) fn discard_changes(&mut self) {
         self.cells.clear();
         self.created.clear();
@@ -332,6 +338,7 @@ impl Workspace {
     #[inline]
     fn touch(&mut self, allowed: bool, access: impl FnOnce() -> Access) -> Result<(), Halt> {
         if allowed && !self.recon {
+            self.depth += u32::from(self.touched.as_ref().is_some_and(Vec::is_empty));
             return Ok(());
         }
         let access = access();

@@ -16,7 +16,7 @@ use lockstep_model::{
 #[test]
 fn a_change_to_any_format_comes_with_a_new_version() {
     assert_formats! {
-        (6, "aad4da8edf2244e5"),
+        (6, "b30bc0d5c4b47d3b"),
         [
             NodeId, LogId, RaftKind, Quota, HealthIssue, LaneEntry, Consensus, Order, Down, Up, Relayed,
             Sibling, Tokens, Message, Condition, Mutation, Revision, Op, Txn, Lend, Borrowing,

@@ -181,7 +181,7 @@ impl State {
         let (position, outcome) = match exec_result {
             ExecResult::Decided(position, outcome) => (position, outcome),
             ExecResult::Stale(wanted) => {
-                txn.read_write_set.accesses.extend(wanted);
+                txn.read_write_set.accesses.extend(wanted.accesses);
                 Access::normalize(&mut txn.read_write_set.accesses);
                 return self.run(txn);
             }

@@ -502,8 +502,7 @@ fn a_change_to_a_checkpoints_format_comes_with_a_new_version() {
 #[test]
 fn a_slice_of_huge_reads_is_answered_over_several_turns_and_in_full() {
     use lockstep_model::{
-        Blob, Epoch, Halt, LaneId, NodeId, Workspace, Zone,
-        catalog::Module,
+        Epoch, LaneId, NodeId, Zone,
         codec::{self, Raw},
         limits,
         log::{BatchId, Section},
@@ -512,20 +511,10 @@ fn a_slice_of_huge_reads_is_answered_over_several_turns_and_in_full() {
         txn::{Access, Draft, Op},
     };
 
-    use crate::state::{Load, Loaded};
-
-    struct NoProcedures;
-    impl Runtime for NoProcedures {
-        fn call(
-            &mut self,
-            _: &Module,
-            _: &Blob,
-            _: &[Blob],
-            _: &mut Workspace,
-        ) -> Result<Blob, Halt> {
-            unreachable!("these are reads")
-        }
-    }
+    use crate::{
+        no_procedures::NoProcedures,
+        state::{Load, Loaded},
+    };
 
     let (settings, topology, now) =
         (Settings::default(), Topology { partitions: 1, lanes: 1 }, Time::default());

@@ -65,7 +65,8 @@ pub struct GatewayTuning {
     /// The run in the order then finds the keys instead.
     pub recon_timeout: Duration,
     pub max_recon_hops: u32,
-    /// A call whose keys have changed under it this many times is refused.
+    /// A call whose keys have changed under it this many times is refused. A stale run that gets
+    /// further than all before it does not count.
     pub max_stale_runs: u32,
 }
 

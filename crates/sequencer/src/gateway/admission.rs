@@ -51,7 +51,7 @@ use std::time::Duration;
 use lockstep_model::{
     Allowance, Counters, Epoch, Event, HashMap, Memory, NodeId, PartitionId, Tenant, Time,
     Topology,
-    message::{Flow, HealthIssue, Quota, StatusBroadcast},
+    message::{Flow, HealthIssue, Quota, ReconQuery, StatusBroadcast},
     tuning::{AdmissionTuning, SequencerTuning},
 };
 
@@ -122,8 +122,13 @@ pub enum ThrottleReason {
 
 impl Charge {
     /// For the reconnaissance of the same request, which runs the procedure several times a hop.
-    pub fn times(self, runs: u32) -> Charge {
-        Charge { weight: self.weight * runs, ..self }
+    pub fn for_recon(self, submission: &Submission) -> Charge {
+        let allowance = self.allowance.min(ReconQuery::MAX_ALLOWANCE);
+        Charge {
+            allowance,
+            weight: submission.weight(allowance) * ReconQuery::RUNS_PER_HOP,
+            ..self
+        }
     }
 
     #[inline]

@@ -24,7 +24,7 @@ use crate::context::Context;
 
 /// A copy that passes its allowance gets eight times as much. So a request runs five times at most,
 /// and the runs that are wasted cost a seventh of the last one's allowance.
-const LEVELS_PER_RAISE: u8 = 3;
+pub const LEVELS_PER_RAISE: u8 = 3;
 
 impl Gateway {
     /// Takes note of an epoch. The requests in the batches that it covers are now ordered, and
@@ -116,7 +116,9 @@ impl Gateway {
         let Some(request) = self.requests.find(handle) else { return };
         let (slot, is_latest_copy) = (handle.slot as usize, request.stage == Stage::Sent(number));
         match exec_result {
-            ExecResult::Decided(..) => self.admission.learn(&request.submission, cost),
+            ExecResult::Decided(..) | ExecResult::Stale(_) => {
+                self.admission.learn(&request.submission, cost)
+            }
             ExecResult::OverAllowance => self.admission.learn(&request.submission, raised),
             _ => {}
         }

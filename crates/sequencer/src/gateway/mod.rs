@@ -71,6 +71,7 @@ use lockstep_model::{
 };
 pub use proposals::Leader;
 use proposals::{Builder, Proposals};
+use recon::Next;
 use request::{Handle, Request, Requests, Stage};
 pub use shedding::LoadShedder;
 pub use submission::{Answer, Caller, Refusal, Submission, SubmissionId, Wait};
@@ -216,8 +217,18 @@ impl Gateway {
         else {
             return;
         };
-        if recon.arrived(slot, recon_query, context) {
-            self.end_recon(slot as usize, context);
+        let (next, slot) = (recon.arrived(slot, recon_query, context), slot as usize);
+        match next {
+            Next::Hop => {}
+            Next::Raise(allowance) if self.requests[slot].submission_id.is_some() => {
+                context.counters.count(Event::ReconRaised);
+                self.end_charge(slot, context);
+                self.requests[slot].min_allowance = allowance;
+                if !self.start_recon(slot, context) {
+                    self.end_recon(slot, context);
+                }
+            }
+            Next::Raise(_) | Next::Submit => self.end_recon(slot, context),
         }
     }
 
@@ -430,21 +441,29 @@ impl Gateway {
     /// admitted at once. Otherwise the request waits for admission with the keys that it has.
     #[inline]
     fn start_recon_or_enqueue(&mut self, slot: usize, context: &mut Context) {
+        if self.requests[slot].recon.is_none() || !self.start_recon(slot, context) {
+            self.enqueue(slot);
+        }
+    }
+
+    /// Returns whether the query was admitted.
+    fn start_recon(&mut self, slot: usize, context: &mut Context) -> bool {
         let request = &mut self.requests[slot];
         let Request { submission, recon, min_allowance, .. } = request;
-        let Some(recon) = recon else { return self.enqueue(slot) };
+        let recon = recon.as_mut().expect("the request discovers its keys");
         let quote = self.admission.quote(submission, *min_allowance, context.now);
-        let quote = quote.times(ReconQuery::RUNS_PER_HOP);
-        if quote.allowance > ReconQuery::MAX_ALLOWANCE
+        let quote = quote.for_recon(submission);
+        if quote.allowance < *min_allowance
             || self.admission.throttle_reason(submission, &quote).is_some()
         {
-            return self.enqueue(slot);
+            return false;
         }
         self.admission.enter(submission, &quote);
         self.next_expiry =
             self.next_expiry.min(context.now + context.tuning.sequencer.gateway.expiry_interval);
         recon.start(slot as u32, submission, quote.allowance, context);
         request.hold(quote, Stage::InRecon);
+        true
     }
 
     /// Gives back the request's charge, if it holds one, without knowing what its copy cost.
@@ -469,7 +488,6 @@ impl Gateway {
         self.end_charge(slot, context);
         let request = &mut self.requests[slot];
         let recon = request.recon.as_mut().expect("it was in reconnaissance");
-        recon.hop = None;
         let submission = recon.resubmit(&request.submission, context);
         self.busiest.see(&submission, context.now);
         self.requests.replace_submission(slot, submission);

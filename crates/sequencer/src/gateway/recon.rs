@@ -8,26 +8,35 @@
 //! another key, it is *stale* and changes nothing. A stale run is also the freshest possible
 //! reconnaissance, so the call is submitted again at once with all the keys seen so far.
 //!
-//! A query is admitted like other work, and carries an allowance. If it would be too expensive,
-//! cannot be admitted at once or takes too long, the call is submitted without it and stale runs
-//! find the keys.
+//! A query is admitted like other work, and carries an allowance. If it runs out of that, it is
+//! admitted again with more, and goes on from where it was. If it would be too expensive, cannot be
+//! admitted at once or takes too long, the call is submitted with the keys found so far and stale
+//! runs find the rest.
+//!
+//! A call whose keys keep changing is refused in the end. But a stale run that gets further than
+//! every run before it does not count towards that, since it may just be finding the next key. Each
+//! such run is admitted and charged like a new request, and none is sent after the call's deadline.
 //!
 //! Invariant: a query affects only how soon a call succeeds, and never its outcome.
 
 use lockstep_model::{
-    Allowance, Event, NodeId, PartitionId, Time, Zone, limits,
+    Allowance, Event, NodeId, PartitionId, Time, Wanted, Zone, limits,
     message::{Message, ReconQuery, Relayed},
     txn::{Access, Op},
 };
 
-use super::Submission;
+use super::{Submission, exec_results::LEVELS_PER_RAISE};
 use crate::context::Context;
 
 #[derive(Default)]
 pub struct Recon {
     /// The accesses that have been found, and that the submission does not declare yet.
     found: Vec<Access>,
+    /// The greatest [`Wanted::depth`] so far, and the stale runs that did not pass it.
+    depth: Option<u32>,
     stale_runs: u32,
+    /// A query that has run out of its allowance, for the next to go on from.
+    ran_out: Option<ReconQuery>,
     hops: u32,
     /// The hop that is under way.
     pub hop: Option<Hop>,
@@ -40,6 +49,14 @@ pub struct Hop {
     pub started: Time,
 }
 
+/// What follows a hop.
+pub enum Next {
+    Hop,
+    /// The query must be admitted again, for this allowance.
+    Raise(Allowance),
+    Submit,
+}
+
 impl Recon {
     /// Sends a reconnaissance query out. `request` is how the gateway will know it again.
     pub fn start(
@@ -49,47 +66,59 @@ impl Recon {
         allowance: Allowance,
         context: &mut Context,
     ) {
-        let Op::Call { module, procedure, args, .. } = submission.txn().op else {
-            unreachable!("only calls discover")
+        let recon_query = match self.ran_out.take() {
+            Some(recon_query) => ReconQuery { allowance, ran_out: false, ..recon_query },
+            None => {
+                let Op::Call { module, procedure, args, .. } = submission.txn().op else {
+                    unreachable!("only calls discover")
+                };
+                let (hop, known, touched, ran_out) = Default::default();
+                ReconQuery { hop, allowance, module, procedure, args, known, touched, ran_out }
+            }
         };
-        let (known, touched) = (Vec::new(), Vec::new());
-        let recon_query = ReconQuery { hop: 0, allowance, module, procedure, args, known, touched };
         // Any partition can make the first run, and one that the call needs anyway is up.
-        self.send(request, recon_query, submission.partitions[0], context);
+        let partition = next_partition(&recon_query, context).unwrap_or(submission.partitions[0]);
+        self.send(request, recon_query, partition, context);
     }
 
-    /// Sends a reconnaissance query that has come back on its way, or ends the trip and returns
-    /// true.
+    /// Takes a reconnaissance query that has come back, and sends it on if it can go on as it is.
     pub fn arrived(
         &mut self,
         request: u32,
         recon_query: ReconQuery,
         context: &mut Context,
-    ) -> bool {
-        let next =
-            recon_query.missing().next().map(|access| context.topology.partition_of(&access.key));
-        match next.filter(|_| self.hops < context.tuning.sequencer.gateway.max_recon_hops) {
-            Some(partition) => self.send(request, recon_query, partition, context),
-            None => self.declare(recon_query.touched),
+    ) -> Next {
+        // These are declared even if a later hop is lost.
+        self.found.clone_from(&recon_query.touched);
+        self.hop = None;
+        if self.hops >= context.tuning.sequencer.gateway.max_recon_hops {
+            return Next::Submit;
         }
-        self.hop.is_none()
+        match (recon_query.ran_out, next_partition(&recon_query, context)) {
+            (true, _) if recon_query.allowance < ReconQuery::MAX_ALLOWANCE => {
+                let raised = recon_query.allowance.raised_by(LEVELS_PER_RAISE);
+                self.ran_out = Some(recon_query);
+                Next::Raise(raised.min(ReconQuery::MAX_ALLOWANCE))
+            }
+            (false, Some(partition)) => {
+                self.send(request, recon_query, partition, context);
+                Next::Hop
+            }
+            _ => Next::Submit,
+        }
     }
 
     /// Notes a stale run, and returns whether to try again.
-    pub fn went_stale(&mut self, wanted: Vec<Access>, context: &Context) -> bool {
-        self.declare(wanted);
-        self.stale_runs += 1;
+    pub fn went_stale(&mut self, Wanted { accesses, depth }: Wanted, context: &Context) -> bool {
+        self.found = accesses;
+        self.stale_runs += u32::from(Some(depth) <= self.depth);
+        self.depth = self.depth.max(Some(depth));
         self.stale_runs < context.tuning.sequencer.gateway.max_stale_runs
     }
 
-    /// Ends the trip, with these added to what is declared.
-    fn declare(&mut self, accesses: Vec<Access>) {
-        self.found = accesses;
-        self.hop = None;
-    }
-
-    /// The caller's submission, with all that has been found since.
+    /// Ends any query, and gives the caller's submission with all that has been found since.
     pub fn resubmit(&mut self, old: &Submission, context: &Context) -> Submission {
+        (self.hop, self.ran_out) = (None, None);
         let (mut txn, mut accesses) = (old.txn(), std::mem::take(&mut self.found));
         accesses.extend_from_slice(&txn.read_write_set.accesses);
         Access::normalize(&mut accesses);
@@ -124,4 +153,8 @@ impl Recon {
             );
         }
     }
+}
+
+fn next_partition(recon_query: &ReconQuery, context: &Context) -> Option<PartitionId> {
+    recon_query.missing().next().map(|access| context.topology.partition_of(&access.key))
 }
