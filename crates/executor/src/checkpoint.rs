@@ -11,14 +11,17 @@
 //! no limit on its size. It is stored as a [`Label`] and, if it is large, further fragments, which
 //! a state transfer copies as it does rows.
 //!
-//! Invariants: rows, records and summary are stored in one atomic commit. Checkpoints are stored
-//! one at a time, in the order in which they were taken, and each one's watermark includes the
-//! watermark of the one before.
+//! The summary describes the catalog's modules, but does not hold their code. Each build is a row
+//! under its digest, which is written once and deleted when no roll-back can restore it.
+//!
+//! Invariants: rows, records, builds and summary are stored in one atomic commit. Checkpoints are
+//! stored one at a time, in the order in which they were taken, and each one's watermark includes
+//! the watermark of the one before.
 
 use bytes::Bytes;
 use lockstep_model::{
-    Blob, Change, LogTime, Settings, StateHash,
-    catalog::Catalog,
+    Blob, Change, Digest, LogTime, Settings, StateHash,
+    catalog::{BuildChange, Catalog},
     codec, limits,
     log::Stamp,
     message::{Watermark, fingerprint},
@@ -33,7 +36,7 @@ use crate::{
     state::{CheckpointNumber, Records, WriteBuffer, layout},
 };
 
-/// All of a checkpoint but its rows and idempotency records. The default is the empty database.
+/// All of a checkpoint but its rows, records and builds. The default is the empty database.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Summary {
     pub admitted: Stamp,
@@ -51,7 +54,7 @@ pub struct Summary {
 #[derive(Serialize, Deserialize)]
 pub struct Label {
     pub watermark: Watermark,
-    /// What the stored rows and idempotency records must add up to.
+    /// What the stored rows, idempotency records and builds must add up to.
     pub stored_hash: StateHash,
     /// Records are not spread evenly as rows are, so a state transfer must be told where to
     /// divide them.
@@ -67,6 +70,7 @@ pub struct Checkpoint {
     summary: Summary,
     write_buffer: WriteBuffer,
     records: Vec<Change>,
+    builds: Vec<BuildChange>,
     record_quartiles: [LogTime; 3],
 }
 
@@ -110,23 +114,40 @@ impl Summary {
     fn stored_hash(&self) -> StateHash {
         let mut hash = self.sums.total();
         hash -= self.retired_records + self.catalog.hash();
-        hash
+        let builds = self.catalog.stored_builds();
+        builds.fold(hash, |sum, digest| sum + weight_of_build(&layout::build_key(digest), digest))
     }
+}
+
+/// What a stored build adds to the stored hash, given the digest of its code. It is no part of the
+/// state hash, because replicas store and delete a build at different times.
+pub fn weight_of_build(key: &[u8], digest: Digest) -> StateHash {
+    StateHash::of_row(key, &digest.0)
+}
+
+/// Reads the code of a build that the stored checkpoint holds.
+pub fn read_build(store: &dyn View, digest: Digest) -> Result<Bytes, Fault> {
+    let code = store.get(&layout::build_key(digest))?.filter(|code| Digest::of(&[code]) == digest);
+    let damaged = || Fault::Corrupt(format!("the code of build {digest} is missing or damaged"));
+    Ok(Bytes::copy_from_slice(&code.ok_or_else(damaged)?))
 }
 
 impl Checkpoint {
     pub fn take(scheduler: &mut Scheduler) -> Checkpoint {
+        let builds = scheduler.state_mut().catalog.take_build_changes();
         let summary = scheduler.summary();
         (scheduler.exchange_mut().inbox.used_bytes, scheduler.slice_bytes) = (0, 0);
         let state = scheduler.state_mut();
         let (write_buffer, checkpoint_number) = state.cache.take_write_buffer();
         let (records, record_quartiles) = (state.records.take_changes(), state.records.quartiles());
-        Checkpoint { checkpoint_number, summary, write_buffer, records, record_quartiles }
+        Checkpoint { checkpoint_number, summary, write_buffer, records, builds, record_quartiles }
     }
 
     /// Makes it durable, and gives its watermark and its encoded label.
     pub fn store(self, store: &dyn StateStore) -> Result<(Watermark, Bytes), Fault> {
-        let Checkpoint { summary, write_buffer, records, record_quartiles, .. } = self;
+        let Checkpoint { summary, write_buffer, records, builds, record_quartiles, .. } = self;
+        let builds: Vec<_> =
+            builds.into_iter().map(|(it, code)| (layout::build_key(it), code)).collect();
         let mut rest = codec::encode(&summary);
         let label = codec::encode(&Label {
             watermark: summary.watermark(),
@@ -146,14 +167,16 @@ impl Checkpoint {
         })?;
         let fragments = fragments.iter().map(|(key, fragment)| (&key[..], *fragment));
         let summary_rows = fragments.chain([(layout::SUMMARY, Some(&label[..]))]);
-        store.commit(&mut write_buffer.sorted().chain(writes_of(&records)).chain(summary_rows))?;
+        let builds = builds.iter().map(|(key, code)| (&key[..], code.as_deref()));
+        let rows = write_buffer.sorted().chain(writes_of(&records));
+        store.commit(&mut rows.chain(builds).chain(summary_rows))?;
         Ok((summary.watermark(), label))
     }
 }
 
 /// Reads the stored checkpoint, except its rows. `None` if a state transfer left it unfinished.
 pub fn restore(store: &dyn View, settings: &Settings) -> Result<Option<(Summary, Records)>, Fault> {
-    let summary = match store.get(layout::SUMMARY)? {
+    let mut summary = match store.get(layout::SUMMARY)? {
         Some(bytes) if *bytes == *TRANSFER_IN_PROGRESS => return Ok(None),
         Some(bytes) => Label::decode(&bytes)?.read_summary(store)?,
         None => {
@@ -166,8 +189,9 @@ pub fn restore(store: &dyn View, settings: &Settings) -> Result<Option<(Summary,
             Summary::default()
         }
     };
+    summary.catalog.restore_code(|digest| read_build(store, digest))?;
     let mut records = Records::new(settings, summary.retired_records);
-    store.scan(layout::RECORDS, layout::FRAGMENTS, &mut |key, chunk| {
+    store.scan(layout::RECORDS, layout::BUILDS, &mut |key, chunk| {
         records.restore(layout::chunk_expiry(key).expect("the key of a chunk"), chunk);
         true
     })?;

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use lockstep_model::{
-    Change, NodeId, Settings,
+    Change, Digest, NodeId, Settings,
     message::{Sibling, Watermark},
     store::{Fault, StateStore, View, writes_of},
 };
@@ -38,6 +38,7 @@ pub enum Urgency {
 pub(crate) enum Work {
     Restore(Settings),
     Load(Vec<LoadGroup>, CheckpointNumber),
+    LoadBuild(Digest),
     Checkpoint {
         checkpoint: Box<Checkpoint>,
         offer: bool,
@@ -58,6 +59,7 @@ pub(crate) enum Product {
     Restored(Option<Box<(Summary, Records)>>),
     /// With the bytes that were reserved for them.
     Loaded(Vec<Loaded>, CheckpointNumber, usize),
+    BuildLoaded(Digest, Bytes),
     Checkpointed {
         checkpoint_number: CheckpointNumber,
         watermark: Watermark,
@@ -74,7 +76,7 @@ pub(crate) enum Product {
 impl Job {
     pub fn urgency(&self) -> Urgency {
         match self.0 {
-            Work::Load(..) | Work::Restore(_) => Urgency::Load,
+            Work::Load(..) | Work::LoadBuild(_) | Work::Restore(_) => Urgency::Load,
             _ => Urgency::Background,
         }
     }
@@ -88,6 +90,9 @@ impl Job {
                 let reserved_bytes = groups.iter().map(LoadGroup::max_bytes).sum();
                 let loaded = groups.into_iter().flat_map(|group| group.run(&**store));
                 Product::Loaded(loaded.collect::<Result<_, _>>()?, started, reserved_bytes)
+            }
+            Work::LoadBuild(digest) => {
+                Product::BuildLoaded(digest, checkpoint::read_build(&**store, digest)?)
             }
             Work::Checkpoint { checkpoint, offer } => {
                 let checkpoint_number = checkpoint.checkpoint_number;

@@ -59,6 +59,8 @@ pub struct Status {
     /// Siblings whose state hash differs from its own.
     pub hash_disputes: u64,
     pub cache_bytes: u64,
+    /// The code of modules that is in memory.
+    pub code_bytes: u64,
     pub record_bytes: u64,
     /// The most that any tenant has used of its quota of records. At 100 its requests are refused.
     pub record_quota_percent: u64,

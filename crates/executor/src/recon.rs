@@ -25,6 +25,11 @@ pub fn advance(
     partition: PartitionId,
     runtime: &mut dyn Runtime,
 ) -> Result<(), LoadGroup> {
+    let latest = Position { epoch: Epoch(u64::MAX), index: 0 };
+    if state.catalog.lacks_code(&recon_query.module, latest) {
+        // The code is being loaded already, so the query has only to wait.
+        return Err(LoadGroup { loads: Vec::new(), allowance: recon_query.allowance });
+    }
     let mut workspace = Workspace::default();
     let mut size = Size::default();
     recon_query.known.iter().for_each(|(access, rows)| carry(&mut size, access, rows));
@@ -58,7 +63,6 @@ pub fn advance(
         for (key, value) in recon_query.known.iter().flat_map(|(_, rows)| rows) {
             view.give_row(key.clone(), value.clone());
         }
-        let latest = Position { epoch: Epoch(u64::MAX), index: 0 };
         match state.catalog.callable(&recon_query.module, &recon_query.procedure, latest) {
             Ok(module) => {
                 // Whether it commits or aborts, only the keys matter.

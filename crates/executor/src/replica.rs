@@ -206,6 +206,7 @@ impl Replica {
                 status.lag_epochs = running.lag_epochs(now);
                 status.hash_disputes = running.audit.notes().count() as u64;
                 status.cache_bytes = state.cache.bytes() as u64;
+                status.code_bytes = state.catalog.code_bytes() as u64;
                 status.record_bytes = state.records.bytes() as u64;
                 let quota_use = state.records.quota_use();
                 let percent = quota_use.map(|(_, percent)| percent as u64).max().unwrap_or(0);

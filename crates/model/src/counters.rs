@@ -90,6 +90,8 @@ pub enum Event {
     Renewed,
     Hosted,
     Loaded,
+    /// A roll-back needed code that was on disk only.
+    BuildLoaded,
     Evicted,
     Shed,
     RecordsExpired,

@@ -10,7 +10,7 @@ pub const MODULE_BYTES: usize = 1 << 20;
 
 /// How many different builds of a module the catalog keeps, the current one included.
 pub const KEPT_DIGESTS: usize = 4;
-/// The catalog is in every replica's memory and in every checkpoint, so the API bounds the number
+/// The catalog and each module's current code are in every replica's memory, so the API bounds the number
 /// of modules, their code together, and the procedures that one module has disabled.
 pub const MODULES: usize = 1024;
 pub const CATALOG_BYTES: usize = 32 << 20;

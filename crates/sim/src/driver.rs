@@ -315,6 +315,7 @@ impl World {
         let (disk, urgency) = (self.machine(node).state_disk.clone(), job.urgency());
         let result = job.run(&(disk.clone() as Arc<dyn StateStore>));
         let bytes = disk.moved_bytes.take();
+        self.tally.seen[Seen::StoreByteMoved] += bytes;
         let delay_us =
             self.job_delay(node, urgency) + bytes / self.scenario.costs.disk_bytes_per_us;
         let loaded_bytes = if urgency == Urgency::Load { bytes } else { 0 };

@@ -13,6 +13,8 @@ use crate::{Incident, Micros};
 pub enum Seen {
     MessageSent,
     ByteSent,
+    /// Read from or written to a replica's store.
+    StoreByteMoved,
     /// The time that all nodes together spent in turns.
     BusyMicros,
     /// A node crashed before the effects of its last turn had left.

@@ -13,7 +13,10 @@ use lockstep_model::{
     store::{Fault, View},
 };
 
-use crate::state::{hash_of_chunk, layout};
+use crate::{
+    checkpoint::weight_of_build,
+    state::{hash_of_chunk, layout},
+};
 
 /// A scan reads this many times what one message may carry, since most of it is not sent.
 const SCAN_CHUNKS: usize = 4;
@@ -44,7 +47,7 @@ pub struct Donation {
     pub chunk_bytes: usize,
 }
 
-/// What a stored row adds to the state hash. Nonsense adds nothing, and fails the final check.
+/// What a stored row adds to the stored hash. Nonsense adds nothing, and fails the final check.
 pub fn weight_of(key: &[u8], value: &[u8]) -> StateHash {
     match layout::user_key(key) {
         Some(user_key) => {
@@ -55,6 +58,7 @@ pub fn weight_of(key: &[u8], value: &[u8]) -> StateHash {
             }
             weight
         }
+        None if key.starts_with(layout::BUILDS) => weight_of_build(key, Digest::of(&[value])),
         // The label vouches for these.
         None if key.starts_with(layout::FRAGMENTS) => StateHash::default(),
         None => hash_of_chunk(value).unwrap_or_default(),

@@ -105,6 +105,10 @@ impl Running {
                 context.counters.add(Event::Loaded, loaded.len());
                 self.scheduler.loaded(loaded, started, reserved_bytes);
             }
+            Product::BuildLoaded(digest, code) => {
+                context.counters.count(Event::BuildLoaded);
+                self.scheduler.build_loaded(digest, code);
+            }
             Product::Checkpointed { checkpoint_number, watermark, offer } => {
                 assert!(self.checkpointing, "only a checkpoint that was started can finish");
                 // Senders may have dropped whatever the old watermark covers.
@@ -114,6 +118,7 @@ impl Running {
                     .counters
                     .add(Event::CheckpointedMidEpoch, usize::from(!watermark.open.is_empty()));
                 self.scheduler.state_mut().cache.checkpointed(checkpoint_number);
+                self.scheduler.state_mut().catalog.checkpointed();
                 (self.watermark, self.checkpointing) = (watermark, false);
                 if let Some((summary, view)) = offer {
                     if self.scrub == Scrub::Wanted {
@@ -318,6 +323,9 @@ impl Running {
     }
 
     fn start_loads(&mut self, context: &mut Context) {
+        for digest in self.scheduler.state_mut().catalog.take_build_loads() {
+            context.start(Work::LoadBuild(digest));
+        }
         if let Some((loads, started)) = self.scheduler.take_loads() {
             loads
                 .chunks(context.tuning.executor.loads_per_job)

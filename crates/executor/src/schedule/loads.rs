@@ -10,7 +10,8 @@
 
 use std::collections::{VecDeque, hash_map::Entry};
 
-use lockstep_model::{Counters, HashMap};
+use bytes::Bytes;
+use lockstep_model::{Counters, Digest, HashMap};
 
 use super::{Scheduler, Task, TaskId, locks::Kind};
 use crate::state::{CheckpointNumber, Load, LoadGroup, Loaded, State};
@@ -21,6 +22,8 @@ pub struct Loads {
     waiters: HashMap<Load, Vec<TaskId>>,
     queued: VecDeque<LoadGroup>,
     reserved_bytes: usize,
+    /// Tasks whose module's code is being loaded.
+    pub awaiting_code: Vec<TaskId>,
 }
 
 impl Scheduler {
@@ -74,6 +77,12 @@ impl Scheduler {
         if self.loads.waiters.is_empty() {
             assert_eq!(self.loads.reserved_bytes, 0, "a finished load still reserves bytes");
         }
+    }
+
+    /// Wakes every task that awaits code. One that needs another build waits again.
+    pub fn build_loaded(&mut self, digest: Digest, code: Bytes) {
+        self.performer.state.catalog.build_loaded(digest, code);
+        self.ready.extend(self.loads.awaiting_code.drain(..));
     }
 
     /// Makes room in the cache, keeping what queued tasks need.

@@ -157,7 +157,7 @@ impl Scheduler {
             time: self.time,
             sums: self.hash_history.sums().clone(),
             retired_records: state.records.retired(),
-            catalog: state.catalog.clone(),
+            catalog: state.catalog.without_code(),
             tasks: queued
                 .into_iter()
                 .map(|queued| queued.task.clone())
@@ -306,6 +306,7 @@ impl Scheduler {
                     self.performer.exchange.inbox.wake_when_here(row_set, id)
                 }
                 Err(Need::Load(loads)) => self.request(loads, Some(id)),
+                Err(Need::Code) => self.loads.awaiting_code.push(id),
             }
         }
         if self.tasks.is_empty() {
@@ -494,7 +495,7 @@ fn a_change_to_a_checkpoints_format_comes_with_a_new_version() {
 
     use crate::checkpoint::{Label, Summary};
     assert_formats!(
-        (6, "f0b1ed57f37a5122"),
+        (6, "ed22be85e598ed9c"),
         [NodeId, Condition, Mutation, Revision, Op, Duty, Summary, Label]
     );
 }

@@ -32,6 +32,8 @@ use crate::{
 pub enum Need {
     Load(LoadGroup),
     RowSet(LoanId),
+    /// The code of its module, which a roll-back has restored and which is being loaded.
+    Code,
 }
 
 impl From<LoadGroup> for Need {
@@ -129,6 +131,9 @@ impl Performer {
         }
 
         // Gather. Nothing has changed yet, so the attempt can still fail and be repeated.
+        if state.catalog.lacks_code_for(&txn.op, position) {
+            return Err(Need::Code);
+        }
         if let Some(late) = (0..borrowing.loans.len()).map(loan).find(|&id| inbox.get(id).is_none())
         {
             return Err(Need::RowSet(late));

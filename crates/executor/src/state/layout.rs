@@ -1,17 +1,20 @@
 //! The keys of the state store. Rows come first, by slot and then by tag, so that one tag's rows
-//! are neighbours. Large values, idempotency records and the checkpoint's summary follow.
+//! are neighbours. Large values, idempotency records, the code of modules and the checkpoint's
+//! summary follow.
 //!
 //! A large value stands apart, and leaves a stub among the rows. Otherwise every read of a cold
 //! wallet would drag its neighbours' bulk through memory, once for each file that it looks in.
 
-use lockstep_model::{Blob, LogTime, Slot};
+use lockstep_model::{Blob, Digest, LogTime, Slot};
 
 /// Set in the first byte of a row's key, it gives the key of the row's large value.
 pub const LARGE: u8 = 0x40;
 pub const RECORDS: &[u8] = &[0x80];
+/// The code of modules, by digest.
+pub const BUILDS: &[u8] = &[0x81];
 /// The fragments of a summary, after its first.
-pub const FRAGMENTS: &[u8] = &[0x81];
-pub const SUMMARY: &[u8] = &[0x82];
+pub const FRAGMENTS: &[u8] = &[0x82];
+pub const SUMMARY: &[u8] = &[0x83];
 pub const STUB: &[u8] = b"\xff\0large";
 
 const _: () = assert!(((Slot::COUNT - 1) >> 8) < LARGE as u16);
@@ -51,6 +54,10 @@ pub const STEPS: u16 = 2 * Slot::COUNT;
 /// The key of the records that expire at one time, from some offset in their bucket.
 pub fn chunk_key(expiry: LogTime, offset: usize) -> Blob {
     [RECORDS, &expiry.millis.to_be_bytes(), &(offset as u64).to_be_bytes()].concat().into()
+}
+
+pub fn build_key(digest: Digest) -> Blob {
+    [BUILDS, &digest.0].concat().into()
 }
 
 pub fn fragment_key(index: usize) -> Blob {

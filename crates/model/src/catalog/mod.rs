@@ -16,14 +16,17 @@
 //! - Which code can be restored is part of each version's description, so it depends on the log
 //!   alone. Replicas free other code at different times, but no outcome depends on when.
 
+mod builds;
+
 use std::collections::{BTreeMap, BTreeSet};
 
+pub use builds::BuildChange;
+use builds::Builds;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Abort, AbortCode, Blob, Digest, Epoch, ExecResult, Output, Position, StateHash, codec, limits,
-    txn::Op,
+    Abort, AbortCode, Blob, Digest, ExecResult, Output, Position, StateHash, codec, limits, txn::Op,
 };
 
 /// The entry whose "code" is the table of tokens. This is not a valid module name, so no caller can
@@ -113,10 +116,11 @@ impl ModuleInfo {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Catalog {
     /// Each module's versions, oldest first. A replaced version keeps its description, to answer
-    /// late copies of the change that created it, but loses its code once nothing can use that.
+    /// late copies of the change that created it, but loses its code once nothing can run that.
     modules: BTreeMap<Blob, Vec<Module>>,
     /// The modules that have changed since [`Catalog::prune`] last finished with them.
     unpruned: BTreeSet<Blob>,
+    builds: Builds,
 }
 
 impl Catalog {
@@ -182,7 +186,6 @@ impl Catalog {
             }
             let holder = current.kept_code().find(|code| code.digest == source.digest);
             let code = before[holder.expect("the code is kept").version as usize - 1].code.clone();
-            assert_eq!(code.len(), info.size_bytes as usize, "restorable code was pruned");
             self.push(Module { info, code }, hash);
         }
         self.confirm(name, version, |info| match revision {
@@ -198,6 +201,9 @@ impl Catalog {
         let in_order = versions.last().is_none_or(|last| last.info.deployed < module.info.deployed);
         assert!(in_order, "the catalog is changed in the order of the log");
         *hash += module.info.hash();
+        if !module.has_code() {
+            self.builds.want(module.info.digest);
+        }
         versions.push(module);
         self.unpruned.insert(name);
     }
@@ -257,24 +263,6 @@ impl Catalog {
     pub fn read(&self, name: &[u8], newer_than: u32, position: Position) -> Option<Box<Module>> {
         let module = self.find(name, position).filter(|module| module.info.version > newer_than)?;
         Some(Box::new(module.clone()))
-    }
-
-    /// Drops the code that nothing after epoch `complete` can run, read or restore.
-    pub fn prune(&mut self, complete: Epoch) {
-        self.unpruned.retain(|name| {
-            let versions = self.modules.get_mut(name).expect("modules are never removed");
-            let settled = versions.partition_point(|module| module.info.deployed.epoch <= complete);
-            // A later version can restore only what this one can, or the code of a version between.
-            if let Some((current, replaced)) = versions[..settled].split_last_mut() {
-                let restorable = &current.info.restorable;
-                for Module { info, code } in replaced {
-                    if !restorable.iter().any(|kept| kept.version == info.version) {
-                        *code = Bytes::new();
-                    }
-                }
-            }
-            settled < versions.len()
-        });
     }
 
     pub fn hash(&self) -> StateHash {

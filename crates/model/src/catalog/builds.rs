@@ -1,0 +1,177 @@
+//! Where a replica keeps the code of the catalog's modules.
+//!
+//! A *build* is one piece of code, named by its digest. The catalog keeps four builds of each module
+//! for roll-backs, which is more than a small replica has memory for, and too much to write with
+//! every checkpoint. So a checkpoint stores each build once, and only the versions that a task can
+//! still run or read, the *live* ones, keep their code in memory. A roll-back may then create a
+//! version whose code is on disk only, and the tasks that need the code wait until it is loaded.
+//!
+//! Invariant: a build that can be run or restored is in memory, or in both the durable checkpoint and
+//! any that is being stored.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use super::{Catalog, Module};
+use crate::{Digest, Epoch, Position, txn::Op};
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(super) struct Builds {
+    /// Every task up to this epoch has finished.
+    complete: Epoch,
+    /// Those of the checkpoint that was taken last.
+    stored: BTreeSet<Digest>,
+    /// Those of `stored` that are not durable yet.
+    #[serde(skip)]
+    storing: BTreeSet<Digest>,
+    /// Those that a live version lacks, each with whether its load has started.
+    #[serde(skip)]
+    cold: BTreeMap<Digest, bool>,
+}
+
+/// A build for a checkpoint to store, or with `None` to delete.
+pub type BuildChange = (Digest, Option<Bytes>);
+
+impl Builds {
+    pub(super) fn want(&mut self, digest: Digest) {
+        assert!(self.is_durable(digest), "restorable code was dropped before it was stored");
+        self.cold.entry(digest).or_default();
+    }
+
+    fn is_durable(&self, digest: Digest) -> bool {
+        self.stored.contains(&digest) && !self.storing.contains(&digest)
+    }
+
+    /// Where a module's live versions start.
+    fn first_live(&self, versions: &[Module]) -> usize {
+        let settled = versions.partition_point(|it| it.info.deployed.epoch <= self.complete);
+        settled.saturating_sub(1)
+    }
+}
+
+impl Module {
+    pub(super) fn has_code(&self) -> bool {
+        self.code.len() == self.info.size_bytes as usize
+    }
+}
+
+impl Catalog {
+    /// Frees the code that nothing after epoch `complete` can run or read, unless a roll-back can
+    /// restore it and it is not on disk yet.
+    pub fn prune(&mut self, complete: Epoch) {
+        let Catalog { modules, unpruned, builds } = self;
+        builds.complete = builds.complete.max(complete);
+        unpruned.retain(|name| {
+            let versions = modules.get_mut(name).expect("modules are never removed");
+            let first_live = builds.first_live(versions);
+            let (replaced, live) = versions.split_at_mut(first_live);
+            let mut holds_more = live.len() > 1;
+            for Module { info, code } in replaced {
+                // A later version can restore only what this one can, or the code of a live one.
+                let can_restore =
+                    live[0].info.restorable.iter().any(|it| it.version == info.version);
+                if can_restore && !builds.is_durable(info.digest) {
+                    holds_more = true;
+                } else {
+                    *code = Bytes::new();
+                }
+            }
+            holds_more
+        });
+    }
+
+    /// For a checkpoint: the changes to the stored builds since the last, in order of digest.
+    pub fn take_build_changes(&mut self) -> Vec<BuildChange> {
+        let Catalog { modules, builds, .. } = self;
+        // A load that is under way must find its build, even if no version needs that any more.
+        let mut kept: BTreeSet<Digest> = builds.cold.keys().copied().collect();
+        let mut changes = BTreeMap::new();
+        for versions in modules.values() {
+            let live = &versions[builds.first_live(versions)..];
+            for build in live.iter().flat_map(|module| module.info.kept_code()) {
+                if kept.insert(build.digest) && !builds.stored.contains(&build.digest) {
+                    let holder = &versions[build.version as usize - 1];
+                    assert!(holder.has_code(), "code was dropped before it was stored");
+                    changes.insert(build.digest, Some(holder.code.clone()));
+                }
+            }
+        }
+        builds.storing = changes.keys().copied().collect();
+        changes.extend(builds.stored.difference(&kept).map(|&digest| (digest, None)));
+        builds.stored = kept;
+        changes.into_iter().collect()
+    }
+
+    /// Notes that the changes last taken are durable.
+    pub fn checkpointed(&mut self) {
+        self.builds.storing.clear();
+    }
+
+    /// The builds that are on disk once the changes last taken are.
+    pub fn stored_builds(&self) -> impl Iterator<Item = Digest> {
+        self.builds.stored.iter().copied()
+    }
+
+    /// A copy for a checkpoint's summary.
+    pub fn without_code(&self) -> Catalog {
+        let mut copy = self.clone();
+        copy.modules.values_mut().flatten().for_each(|module| module.code = Bytes::new());
+        copy
+    }
+
+    /// Gives the live versions of a summary's catalog their code back.
+    pub fn restore_code<E>(
+        &mut self,
+        mut read: impl FnMut(Digest) -> Result<Bytes, E>,
+    ) -> Result<(), E> {
+        let mut read_so_far = BTreeMap::new();
+        for versions in self.modules.values_mut() {
+            let first_live = self.builds.first_live(versions);
+            for Module { info, code } in &mut versions[first_live..] {
+                *code =
+                    read_so_far.get(&info.digest).cloned().map_or_else(|| read(info.digest), Ok)?;
+                read_so_far.insert(info.digest, code.clone());
+            }
+        }
+        Ok(())
+    }
+
+    /// Whether an operation at `position` must wait for a build to be loaded.
+    #[inline]
+    pub fn lacks_code_for(&self, op: &Op, position: Position) -> bool {
+        let (Op::Call { module: name, .. } | Op::ReadModule { name, .. }) = op else {
+            return false;
+        };
+        self.lacks_code(name, position)
+    }
+
+    #[inline]
+    pub fn lacks_code(&self, name: &[u8], position: Position) -> bool {
+        !self.builds.cold.is_empty() && self.find(name, position).is_some_and(|it| !it.has_code())
+    }
+
+    /// The builds to start loading. Each must come back through [`Catalog::build_loaded`].
+    pub fn take_build_loads(&mut self) -> impl Iterator<Item = Digest> {
+        let cold = self.builds.cold.iter_mut();
+        cold.filter_map(|(&digest, started)| (!std::mem::replace(started, true)).then_some(digest))
+    }
+
+    pub fn build_loaded(&mut self, digest: Digest, code: Bytes) {
+        self.builds.cold.remove(&digest).expect("the load was started");
+        for versions in self.modules.values_mut() {
+            let first_live = self.builds.first_live(versions);
+            for module in versions[first_live..].iter_mut().filter(|it| it.info.digest == digest) {
+                module.code = code.clone();
+            }
+        }
+    }
+
+    /// The code that is in memory.
+    pub fn code_bytes(&self) -> usize {
+        let held = self.modules.values().flatten().filter(|module| module.has_code());
+        let builds: BTreeMap<_, _> = held.map(|it| (it.info.digest, it.code.len())).collect();
+        builds.values().sum()
+    }
+}
