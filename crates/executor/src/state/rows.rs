@@ -2,7 +2,8 @@
 //!
 //! A trade spends more time waiting for memory than computing, so a typical tag is one short run of
 //! bytes that a few cache lines hold. A large tag splits into pages, so that an insertion never
-//! moves much.
+//! moves much. A huge tag's pages split into chapters, so that neither does a page that is added or
+//! emptied.
 
 use std::ops::Range;
 
@@ -13,18 +14,28 @@ use super::packed::PackedRow;
 
 /// A page is searched row by row.
 const PAGE_BYTES: usize = 512;
+const CHAPTER_PAGES: usize = 256;
 
-/// Only a sole page may be empty, and only a page of one row may be larger than `PAGE_BYTES`.
-#[derive(Default)]
+type Chapter = SmallVec<[Vec<u8>; 1]>;
+
+/// No chapter is empty. Only a sole page may be empty, and only a page of one row may be larger
+/// than `PAGE_BYTES`.
 pub struct Rows {
-    pages: SmallVec<[Vec<u8>; 1]>,
+    chapters: SmallVec<[Chapter; 1]>,
     bytes: usize,
 }
 
 /// Where a key's row is, or with an empty range, where it would go.
 pub struct Place {
+    chapter: usize,
     page: usize,
     range: Range<usize>,
+}
+
+impl Default for Rows {
+    fn default() -> Rows {
+        Rows { chapters: [[Vec::new()].into()].into(), bytes: 0 }
+    }
 }
 
 impl Rows {
@@ -34,57 +45,57 @@ impl Rows {
 
     /// Whether the tag is worth evicting row by row.
     pub fn is_large(&self) -> bool {
-        self.pages.len() > 1
+        self.chapters.len() > 1 || self.chapters[0].len() > 1
     }
 
     /// Reads a byte of each cache line of a small tag, to have the memory fetched.
     #[inline]
     pub fn touch_memory(&self) -> u8 {
-        let page = self.pages.first().map_or(&[][..], |page| &page[..page.len().min(PAGE_BYTES)]);
+        let page = &self.chapters[0][0];
+        let page = &page[..page.len().min(PAGE_BYTES)];
         page.iter().step_by(64).chain(page.last()).fold(0, |sum, byte| sum ^ byte)
     }
 
     #[inline]
     pub fn locate(&self, key: &[u8]) -> Place {
-        let Some(later_pages) = self.pages.get(1..) else { return Place { page: 0, range: 0..0 } };
-        let page = later_pages.partition_point(|page| {
-            PackedRow::read_all(page).next().is_some_and(|first| first.key <= key)
-        });
+        let starts_by_key =
+            |page: &Vec<u8>| PackedRow::read(page).is_some_and(|first| first.key <= key);
+        let chapter = self.chapters[1..].partition_point(|pages| starts_by_key(&pages[0]));
+        let pages = &self.chapters[chapter];
+        let page = pages[1..].partition_point(starts_by_key);
         let mut start = 0;
-        for row in PackedRow::read_all(&self.pages[page]) {
+        for row in PackedRow::read_all(&pages[page]) {
             match blob::compare(row.key, key) {
                 std::cmp::Ordering::Less => start += row.bytes(),
                 std::cmp::Ordering::Equal => {
-                    return Place { page, range: start..start + row.bytes() };
+                    return Place { chapter, page, range: start..start + row.bytes() };
                 }
                 std::cmp::Ordering::Greater => break,
             }
         }
-        Place { page, range: start..start }
+        Place { chapter, page, range: start..start }
     }
 
     #[inline]
     pub fn at(&self, place: &Place) -> Option<PackedRow<'_>> {
-        PackedRow::read(&self.pages.get(place.page)?[place.range.clone()])
+        PackedRow::read(&self.chapters[place.chapter][place.page][place.range.clone()])
     }
 
     /// The rows from `key` on.
     pub fn from(&self, key: &[u8]) -> impl Iterator<Item = PackedRow<'_>> {
-        let Place { page, range } = self.locate(key);
+        let Place { chapter, page, range } = self.locate(key);
         let starts = [range.start].into_iter().chain(std::iter::repeat(0));
-        self.pages[page..]
+        self.chapters[chapter][page..]
             .iter()
+            .chain(self.chapters[chapter + 1..].iter().flatten())
             .zip(starts)
             .flat_map(|(page, start)| PackedRow::read_all(&page[start..]))
     }
 
     /// Puts a row in its place, or with `None` removes the one there.
     #[inline]
-    pub fn set(&mut self, Place { page: index, range }: Place, row: Option<PackedRow>) {
-        if self.pages.is_empty() {
-            self.pages.push(Vec::new());
-        }
-        let page = &mut self.pages[index];
+    pub fn set(&mut self, Place { chapter, page: index, range }: Place, row: Option<PackedRow>) {
+        let page = &mut self.chapters[chapter][index];
         let (old_length, end) = (page.len(), range.start + row.map_or(0, PackedRow::bytes));
         if end != range.end {
             let new_length = old_length + end - range.end;
@@ -101,10 +112,13 @@ impl Rows {
         if let Some(row) = row {
             row.write(&mut page[range.start..end]);
         }
-        if page.is_empty() && self.is_large() {
-            self.pages.remove(index);
-        } else {
-            self.split(index);
+        if page.len() > PAGE_BYTES {
+            self.split(chapter, index);
+        } else if page.is_empty() && self.is_large() {
+            self.chapters[chapter].remove(index);
+            if self.chapters[chapter].is_empty() {
+                self.chapters.remove(chapter);
+            }
         }
     }
 
@@ -115,31 +129,40 @@ impl Rows {
         }
     }
 
-    #[inline]
-    fn split(&mut self, index: usize) {
-        let page = &mut self.pages[index];
-        if page.len() <= PAGE_BYTES {
-            return;
+    fn split(&mut self, chapter: usize, page: usize) {
+        let pages = &mut self.chapters[chapter];
+        split_page(pages, page);
+        if pages.len() > CHAPTER_PAGES {
+            let upper = pages.drain(CHAPTER_PAGES / 2..).collect();
+            pages.shrink_to_fit();
+            self.chapters.insert(chapter + 1, upper);
         }
-        let ends = PackedRow::read_all(page).scan(0, |end, row| {
-            *end += row.bytes();
-            Some(*end)
-        });
-        if let Some(middle) =
-            ends.filter(|&end| end < page.len()).min_by_key(|end| end.abs_diff(page.len() / 2))
-        {
-            let upper = page.split_off(middle);
-            page.shrink_to_fit();
-            self.pages.insert(index + 1, upper);
-            self.split(index + 1);
-            self.split(index);
-        }
+    }
+}
+
+fn split_page(pages: &mut Chapter, index: usize) {
+    let page = &mut pages[index];
+    if page.len() <= PAGE_BYTES {
+        return;
+    }
+    let ends = PackedRow::read_all(page).scan(0, |end, row| {
+        *end += row.bytes();
+        Some(*end)
+    });
+    if let Some(middle) =
+        ends.filter(|&end| end < page.len()).min_by_key(|end| end.abs_diff(page.len() / 2))
+    {
+        let upper = page.split_off(middle);
+        page.shrink_to_fit();
+        pages.insert(index + 1, upper);
+        split_page(pages, index + 1);
+        split_page(pages, index);
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use std::collections::BTreeMap;
+    use std::collections::{BTreeMap, BTreeSet};
 
     use lockstep_model::limits;
 
@@ -175,5 +198,27 @@ mod tests {
         }
         assert_eq!(rows.from(b"").count(), map.len());
         assert_eq!(rows.bytes(), rows.from(b"").map(PackedRow::bytes).sum::<usize>());
+    }
+
+    #[test]
+    fn a_tag_of_many_chapters_fills_and_empties_in_any_order() {
+        let (mut random, mut rows) = (fastrand::Rng::with_seed(1), Rows::default());
+        let mut keys: Vec<_> = (0..8 * CHAPTER_PAGES as u32).map(u32::to_be_bytes).collect();
+        let (value, checkpoint_number) = (Some(&[0; PAGE_BYTES / 2][..]), CheckpointNumber(0));
+        random.shuffle(&mut keys);
+        for key in &keys {
+            rows.set(rows.locate(key), Some(PackedRow { key, value, checkpoint_number }));
+        }
+        assert!(rows.chapters.iter().all(|pages| pages.len() <= CHAPTER_PAGES));
+
+        let mut left = BTreeSet::from_iter(keys.clone());
+        random.shuffle(&mut keys);
+        for key in &keys {
+            let found = rows.from(key).map(|row| row.key);
+            assert!(found.take(9).eq(left.range(*key..).map(|key| &key[..]).take(9)));
+            rows.set(rows.locate(key), None);
+            left.remove(key);
+        }
+        assert_eq!((rows.bytes(), rows.is_large()), (0, false));
     }
 }
