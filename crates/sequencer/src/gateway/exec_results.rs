@@ -165,7 +165,11 @@ impl Gateway {
                 if !recon.went_stale(wanted, context) && request.live_copies == 0 {
                     return self.finish(slot, Answer::Refused(Refusal::Stale), context);
                 }
-                self.end_recon(slot, context);
+                let has_had_query = recon.has_had_query;
+                self.declare_found(slot, context);
+                if has_had_query || !self.start_recon(slot, context) {
+                    self.enqueue(slot);
+                }
             }
         }
     }

@@ -486,12 +486,16 @@ impl Gateway {
             return self.finish(slot, Answer::Unknown, context);
         }
         self.end_charge(slot, context);
+        self.declare_found(slot, context);
+        self.enqueue(slot);
+    }
+
+    fn declare_found(&mut self, slot: usize, context: &mut Context) {
         let request = &mut self.requests[slot];
         let recon = request.recon.as_mut().expect("it was in reconnaissance");
         let submission = recon.resubmit(&request.submission, context);
         self.busiest.see(&submission, context.now);
         self.requests.replace_submission(slot, submission);
-        self.enqueue(slot);
     }
 
     #[inline]

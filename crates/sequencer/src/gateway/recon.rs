@@ -11,7 +11,7 @@
 //! A query is admitted like other work, and carries an allowance. If it runs out of that, it is
 //! admitted again with more, and goes on from where it was. If it would be too expensive, cannot be
 //! admitted at once or takes too long, the call is submitted with the keys found so far and stale
-//! runs find the rest.
+//! runs find the rest. A query that was not admitted is offered again after each stale run.
 //!
 //! A call whose keys keep changing is refused in the end. But a stale run that gets further than
 //! every run before it does not count towards that, since it may just be finding the next key. Each
@@ -38,6 +38,8 @@ pub struct Recon {
     /// A query that has run out of its allowance, for the next to go on from.
     ran_out: Option<ReconQuery>,
     hops: u32,
+    /// Whether a query has been admitted, and has not asked for more since.
+    pub has_had_query: bool,
     /// The hop that is under way.
     pub hop: Option<Hop>,
 }
@@ -66,6 +68,7 @@ impl Recon {
         allowance: Allowance,
         context: &mut Context,
     ) {
+        self.has_had_query = true;
         let recon_query = match self.ran_out.take() {
             Some(recon_query) => ReconQuery { allowance, ran_out: false, ..recon_query },
             None => {
@@ -97,7 +100,7 @@ impl Recon {
         match (recon_query.ran_out, next_partition(&recon_query, context)) {
             (true, _) if recon_query.allowance < ReconQuery::MAX_ALLOWANCE => {
                 let raised = recon_query.allowance.raised_by(LEVELS_PER_RAISE);
-                self.ran_out = Some(recon_query);
+                (self.ran_out, self.has_had_query) = (Some(recon_query), false);
                 Next::Raise(raised.min(ReconQuery::MAX_ALLOWANCE))
             }
             (false, Some(partition)) => {
