@@ -197,3 +197,90 @@ pub fn restore(store: &dyn View, settings: &Settings) -> Result<Option<(Summary,
     })?;
     Ok(Some((summary, records)))
 }
+
+#[cfg(test)]
+mod tests {
+    use std::{
+        collections::BTreeMap,
+        sync::{Arc, Mutex},
+    };
+
+    use lockstep_model::{Epoch, Position, store::Write, txn::Op};
+
+    use super::*;
+    use crate::{repair::scrub, state::Cache};
+
+    #[derive(Default)]
+    struct Disk(Mutex<BTreeMap<Blob, Blob>>);
+
+    impl View for Disk {
+        fn get(&self, key: &[u8]) -> Result<Option<Blob>, Fault> {
+            Ok(self.0.lock().unwrap().get(key).cloned())
+        }
+
+        fn scan(
+            &self,
+            from: &[u8],
+            to: &[u8],
+            visit: &mut dyn FnMut(&[u8], &[u8]) -> bool,
+        ) -> Result<(), Fault> {
+            let rows = self.0.lock().unwrap();
+            rows.range(Blob::from(from)..to.into()).all(|(key, value)| visit(key, value));
+            Ok(())
+        }
+    }
+
+    impl StateStore for Disk {
+        fn commit(&self, writes: &mut dyn Iterator<Item = Write>) -> Result<(), Fault> {
+            let mut rows = self.0.lock().unwrap();
+            for (key, value) in writes {
+                match value {
+                    Some(value) => rows.insert(key.into(), value.into()),
+                    None => rows.remove(key),
+                };
+            }
+            Ok(())
+        }
+
+        fn snapshot(self: Arc<Self>) -> Arc<dyn View> {
+            self
+        }
+    }
+
+    #[test]
+    fn the_store_holds_just_the_builds_that_can_be_restored_and_damage_to_one_is_noticed() {
+        let (disk, mut catalog, mut label) = (Disk::default(), Catalog::default(), Bytes::new());
+        let digest = |version: u32| Digest::of(&[version.to_string().as_bytes()]);
+        for version in 1..=6 {
+            let op = Op::Deploy { name: "m".into(), version, code: version.to_string().into() };
+            let epoch = Epoch(version.into());
+            catalog.change(&op, Position { epoch, index: 0 }, &mut StateHash::default());
+            catalog.prune(epoch);
+            let builds = catalog.take_build_changes();
+            let (write_buffer, checkpoint_number) = Cache::new(0, 1).take_write_buffer();
+            let mut summary = Summary { catalog: catalog.without_code(), ..Summary::default() };
+            // This balances the catalog's part of the state hash, which the default sums lack.
+            summary.retired_records -= catalog.hash();
+            let (records, record_quartiles) = Default::default();
+            let checkpoint = Checkpoint {
+                checkpoint_number,
+                summary,
+                write_buffer,
+                records,
+                builds,
+                record_quartiles,
+            };
+            label = checkpoint.store(&disk).unwrap().1;
+            catalog.checkpointed();
+        }
+        let stored = (1..=6).filter(|&version| read_build(&disk, digest(version)).is_ok());
+        assert_eq!(stored.collect::<Vec<_>>(), [3, 4, 5, 6]);
+        assert_eq!(scrub(&label, &disk), Ok(()));
+
+        for damage in [Some(&b"rot"[..]), None] {
+            disk.commit(&mut [(&layout::build_key(digest(3))[..], damage)].into_iter()).unwrap();
+            assert!(matches!(read_build(&disk, digest(3)), Err(Fault::Corrupt(_))));
+            assert!(matches!(scrub(&label, &disk), Err(Fault::Corrupt(_))));
+        }
+    }
+}

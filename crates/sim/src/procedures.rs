@@ -57,6 +57,7 @@ impl Runtime for Procedures {
             (b"stir", [read, written @ ..]) => stir(rows, salt, read, written)?,
             (b"hand_over", [from, to]) => hand_over(rows, salt, from, to)?,
             (b"chase", [start, next]) => chase(rows, start, next)?,
+            (b"walk", [tags, steps]) => walk(rows, number(tags), number(steps))?,
             (b"fill", [prefix, count, bytes]) => fill(rows, prefix, number(count), number(bytes))?,
             (b"spin", [key, fuel]) => spin(rows, key, number(fuel))?,
             _ => return Err(Halt::abort(AbortCode::UnknownProcedure, procedure.to_string())),
@@ -124,6 +125,19 @@ fn chase(rows: &mut Workspace, start: &Blob, next: &Blob) -> Result<u64, Halt> {
     let visits = rows.add(&[&at[..], b"/visits"].concat(), 1)?;
     rows.set(start, Some(next.clone()))?;
     Ok(visits.unsigned_abs())
+}
+
+/// Follows a trail through the tags, and lengthens it if it ends too soon. A key that has not been
+/// read looks like the end, so each run of reconnaissance finds only one more.
+fn walk(rows: &mut Workspace, tags: u64, steps: u64) -> Result<u64, Halt> {
+    for step in 0..steps {
+        let key = format!("{{t{}}}/trail/{step}", step % tags);
+        if rows.get(key.as_bytes())?.is_none() {
+            rows.set(key.as_bytes(), Some("1".into()))?;
+            return Ok(step);
+        }
+    }
+    Ok(steps)
 }
 
 fn fill(rows: &mut Workspace, prefix: &[u8], count: u64, bytes: u64) -> Result<u64, Halt> {

@@ -67,6 +67,8 @@ impl Scenario {
         kinds[Kind::Update] += 1;
         kinds[Kind::Deploy] = kinds[Kind::Deploy].min(2);
         kinds[Kind::Hoard] = dice.percent(25).into();
+        kinds[Kind::Gaps] = kinds[Kind::Hoard];
+        kinds[Kind::Walk] = dice.percent(25).into();
         // Megabytes are slow to hash, so few seeds have them.
         kinds[Kind::Bulk] = dice.percent(3).into();
         let mut incidents: EnumMap<Incident, u64> = dice.weights(50);
@@ -140,7 +142,8 @@ impl Scenario {
             tags: 12,
             tenants: 0,
             kinds: EnumMap::from_fn(|kind| {
-                u64::from(!matches!(kind, Kind::Hoard | Kind::Bulk | Kind::Spin | Kind::Wide))
+                let is_large = matches!(kind, Kind::Hoard | Kind::Bulk | Kind::Spin | Kind::Wide);
+                u64::from(!is_large && !matches!(kind, Kind::Gaps | Kind::Walk))
             }),
             request_gap_us: 5 * MS,
         }

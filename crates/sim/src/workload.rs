@@ -37,6 +37,10 @@ pub enum Kind {
     Hoard,
     /// The largest values, and prefixes that grow past the limits.
     Bulk,
+    /// Keys and prefixes among the hoard's that may not exist: looked for, or deleted.
+    Gaps,
+    /// A call that discovers up to dozens of keys, one at a time.
+    Walk,
 }
 
 pub const MODULE: &str = "shop";
@@ -62,8 +66,10 @@ pub fn update(mutations: Vec<Mutation>) -> Draft {
     Draft { id: None, accesses: Vec::new(), op: Op::Update { checks: Vec::new(), mutations } }
 }
 
-pub fn deploy(version: u32, code: u64) -> Draft {
-    let op = Op::Deploy { name: MODULE.into(), version, code: format!("code {code}").into() };
+/// Some builds are larger than a chunk of a state transfer.
+pub fn deploy(version: u32, build: u64) -> Draft {
+    let code = format!("code {build}").repeat(1 << (build % 8)).into();
+    let op = Op::Deploy { name: MODULE.into(), version, code };
     Draft { id: None, accesses: Vec::new(), op }
 }
 
@@ -163,9 +169,11 @@ impl Workload {
             }
             Kind::LookUp => Draft { id: None, accesses: Vec::new(), op: Op::LookUp },
             Kind::BlindWrite => update(vec![Mutation::Put(blind_key(self.tag()), self.number())]),
-            Kind::Hoard => {
-                let prefix = format!("{{t1}}/{}", self.dice.pick(&["a/", "item/2", "z/"]));
-                fill(prefix.into(), self.dice.spread(1, 100) as usize, 40)
+            Kind::Hoard => fill(self.hoard_prefix().into(), self.dice.spread(1, 100) as usize, 40),
+            Kind::Gaps => self.gaps(),
+            Kind::Walk => {
+                let steps = self.dice.spread(1, 40).to_string().into();
+                call("walk", vec![self.tags.to_string().into(), steps], vec![], true)
             }
             Kind::Bulk if self.bulk_left == 0 => self.anonymous(Kind::Update, version),
             Kind::Bulk => self.bulk(),
@@ -187,6 +195,21 @@ impl Workload {
         };
         let op = Op::Revise { name: MODULE.into(), version, revision };
         Draft { id: None, accesses: Vec::new(), op }
+    }
+
+    /// A hoard has up to 100 rows, so some of these keys are among them and the others beyond.
+    fn gaps(&mut self) -> Draft {
+        let (stem, first) = (self.hoard_prefix(), 100_000 + self.dice.between(0, 150));
+        let keys = (first..first + self.dice.spread(1, 20)).map(|row| format!("{stem}{row}"));
+        match self.dice.between(0, 2) {
+            0 => update(keys.map(|key| Mutation::Delete(key.into())).collect()),
+            1 => read(keys.map(Access::read).collect()),
+            _ => read(keys.map(|key| Access::read(key).as_prefix()).collect()),
+        }
+    }
+
+    fn hoard_prefix(&mut self) -> String {
+        format!("{{t1}}/{}", self.dice.pick(&["a/", "item/2", "z/"]))
     }
 
     /// Two fills of one shape pass a limit, so later reads of the whole prefix are too large.

@@ -1,0 +1,99 @@
+//! Calls that do not declare their keys: those that need many, and those whose keys never settle.
+
+use std::ops::Range;
+
+use lockstep_model::{
+    Event, LaneId, NodeId, Output, Topology, Zone,
+    message::ReconQuery,
+    txn::{Draft, Mutation, Op},
+};
+use lockstep_sequencer::{Answer, Refusal, SubmissionId, Wait};
+use lockstep_sim::{Kind, MS, SECOND, Scenario, World};
+
+const VIA: NodeId = NodeId::Sequencer(LaneId(0), Zone(0));
+const TAGS: u64 = 7;
+
+/// The background load has deployed the module, and makes no call that discovers.
+fn running() -> World {
+    let mut scenario = Scenario::calm(1, Topology { lanes: 1, partitions: 2 });
+    scenario.kinds = enum_map::EnumMap::from_fn(|kind| u64::from(kind == Kind::BlindWrite));
+    let mut world = World::new(scenario);
+    world.demand_serving();
+    world.run_for(SECOND);
+    world
+}
+
+fn send(world: &mut World, op: Op) -> SubmissionId {
+    let txn = world.seal(Draft { id: None, accesses: Vec::new(), op });
+    world.submit(VIA, &txn, Wait::Outcome, 10 * SECOND)
+}
+
+fn ask(world: &mut World, op: Op) -> Answer {
+    let submission_id = send(world, op);
+    world.demand("it is answered", |world| world.answer(submission_id).is_some());
+    world.answer(submission_id).unwrap().clone()
+}
+
+fn discover(procedure: &str, args: [String; 2]) -> Op {
+    let (module, args) = ("shop".into(), args.map(Into::into).into());
+    Op::Call { module, procedure: procedure.into(), args, discover: true }
+}
+
+fn put(rows: impl IntoIterator<Item = (String, String)>) -> Op {
+    let mutations = rows.into_iter().map(|(key, value)| Mutation::Put(key.into(), value.into()));
+    Op::Update { checks: Vec::new(), mutations: mutations.collect() }
+}
+
+/// Lays a trail of keys that can only be found one at a time, and has one call walk all of it.
+fn walk(world: &mut World, steps: u64) {
+    let trail = (0..steps).map(|step| (format!("{{t{}}}/trail/{step}", step % TAGS), "1".into()));
+    assert!(matches!(ask(world, put(trail)), Answer::Decided(_, Ok(_))));
+    match ask(world, discover("walk", [TAGS, steps].map(|number| number.to_string()))) {
+        Answer::Decided(_, Ok(Output::Value(result))) => {
+            assert!(result.ends_with(format!(":{steps}").as_bytes()))
+        }
+        other => panic!("a walk of {steps} steps got {other:?}"),
+    }
+}
+
+fn count(world: &World, event: Event) -> u64 {
+    world.tally().counters.get(event)
+}
+
+#[test]
+fn a_query_that_runs_out_of_its_allowance_goes_on_with_more_and_finds_hundreds_of_keys() {
+    let mut world = running();
+    walk(&mut world, 300);
+    assert_eq!([Event::ReconRaised, Event::StaleRun].map(|it| count(&world, it)), [2, 0]);
+
+    // The estimate now rises past what a query may have, which must not end the queries.
+    for _ in 0..20 {
+        walk(&mut world, 300);
+        world.run_for(SECOND);
+    }
+    // A query that cannot be admitted at once costs a stale run or two.
+    assert!(count(&world, Event::StaleRun) < 100, "{}", count(&world, Event::StaleRun));
+}
+
+#[test]
+fn stale_runs_that_only_find_further_keys_do_not_get_a_call_refused() {
+    let mut world = running();
+    walk(&mut world, ReconQuery::MAX_ALLOWANCE.rows() as u64 + 40);
+    assert!(count(&world, Event::StaleRun) > 30);
+}
+
+#[test]
+fn a_call_whose_keys_keep_changing_is_refused_after_a_bounded_number_of_runs() {
+    let mut world = running();
+    let move_pointer = |world: &mut World, targets: Range<u32>| {
+        for target in targets {
+            send(world, put([("{t0}/next".into(), format!("{{t1}}/{target}"))]));
+            world.run_for(MS);
+        }
+    };
+    move_pointer(&mut world, 0..50);
+    let chase = send(&mut world, discover("chase", ["{t0}/next", "{t0}/end"].map(String::from)));
+    move_pointer(&mut world, 50..1000);
+    assert_eq!(world.answer(chase), Some(&Answer::Refused(Refusal::Stale)));
+    assert_eq!(count(&world, Event::StaleRun), 25);
+}
