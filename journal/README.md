@@ -7,6 +7,7 @@ One file for each decision: the problem, the options with their numbers, the cho
 | [ordering](ordering.md) | lanes and an epoch log; log time; where a request id lives |
 | [procedure runtime](procedure-runtime.md) | a WebAssembly sandbox with nothing to restore |
 | [storage](storage.md) | checkpoints by ingestion, and why the log is our own |
+| [absent keys](absent-keys.md) | why a scan pays only for the rows that exist |
 | [reconnaissance](reconnaissance.md) | reconnaissance queries, and validating keys and not values |
 | [driver](driver.md) | sockets, timers and the API's cost |
 | [client and benchmark](client-and-benchmark.md) | when to hedge, and counting honestly |

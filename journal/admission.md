@@ -90,5 +90,5 @@ A short run is harder, because the attacks change every two seconds and each sta
 - One request of 8 MiB delays everything behind it in its lane by about 70 ms. Pacing makes that rare but not shorter, and it sets the worst figure above. Only fewer copies can shorten it.
 - Beside live traffic, a token's huge requests run about a tenth of the time or less. A bulk load should use smaller requests, and nothing yet lets an operator give a token a larger share.
 - The shares of the memory budget bound the structures that grow, and their sum leaves room for copies in passing. The budget is not enforced by the allocator. A burst is stopped at admission, so it can pass a quota by what was already in flight.
-- The catalog has a limit of its own, 128 MiB, and no share of the budget.
+- The catalog has a limit of its own, and no share of the budget. ([Only 32 MiB of it](catalog.md#code-on-disk) is now in memory.)
 - The simulator does not yet charge time for execution, so it checks how much work is admitted and not how long anyone waits.

@@ -40,14 +40,30 @@ wish to go back twice. Copies that a client resends are safe, because they name 
 
 **"Limit the current code of all modules to 32 MiB."** That does not bound memory: 1,024 modules whose
 current code is tiny could each keep three builds of 1 MiB. Counting all kept code would bound it, but
-could refuse the deploy of a fix. So a module counts as its largest kept build. Replicas then hold at
+could refuse the deploy of a fix. So a module counts as its largest kept build. Replicas then keep at
 most 128 MiB of settled code, and a roll-back or a fix of the same size always fits.
+
+## Code on disk
+
+At first all kept code was in memory, and each checkpoint's summary held all of it. An outside review deployed
+132 MB, which the limits allow, and then filled the cache and the idempotency records. Replicas with a budget of
+512 MiB peaked at 660 to 721 MiB.
+
+| Option | Code in memory, at most | Verdict |
+|---|---|---|
+| store each build once, and keep all of them in memory | 128 MiB | the other shares already add up to 388 of 512 MiB |
+| load any build when it is first called | none | every call would have to look for its code first, and a restart would be slow to find the table of tokens |
+| **store each build once, and keep in memory only the builds that can run** | 32 MiB | chosen |
+
+A build is a row under its digest, so a state transfer copies it like any row, and skips it if the recipient has it.
+The *stored* hash covers builds, so a scrub or a transfer notices a damaged one. The *state* hash does not, because
+replicas store and delete a build at different times. A roll-back still takes effect at its position, and only the calls
+of that module wait for the one read of the disk. The same test now peaks at 416 to 431 MiB. Each figure is from one run on a shared machine.
 
 ## Not done
 
 - A call that was ordered before a roll-back still runs the bad code. How long the roll-back takes to
   be felt therefore depends on how much work admission has let in.
-- Every checkpoint stores the whole catalog. That is nothing for modules the size of the marketplace,
-  and has not been measured near the limit.
+- While a task waits for a dead partition, the code of every version since that task stays in memory.
 - A module cannot be deleted, and each version's description, a few hundred bytes, is kept for ever.
 - The Go and Python clients have the new messages, but no methods for them.
