@@ -15,7 +15,8 @@ scanned that prefix on 400 connections. When we repeated this with 760,000 keys,
 | Drop a marker once its range is covered and its deletion is stored | a scan still passes all that has been deleted since the last checkpoint |
 | **Keep absent keys in a tree of their own, which no scan visits** | chosen |
 
-A typical tag is cached whole and has no such tree, so a trade does the same work as before. No checkout failed in the same test.
+A typical tag is cached whole and has no such tree, so a trade does the same work as before: run side by side under 30,000 trades/s,
+both without the recorded profile, the executor's functions took 25,155 CPU samples before and 25,015 after. No checkout failed in the review's test.
 
 ## Other work that no allowance paid for
 
