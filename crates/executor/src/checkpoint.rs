@@ -11,14 +11,17 @@
 //! no limit on its size. It is stored as a [`Label`] and, if it is large, further fragments, which
 //! a state transfer copies as it does rows.
 //!
-//! Invariants: rows, records and summary are stored in one atomic commit. Checkpoints are stored
-//! one at a time, in the order in which they were taken, and each one's watermark includes the
-//! watermark of the one before.
+//! The summary describes the catalog's modules, but does not hold their code. Each build is a row
+//! under its digest, which is written once and deleted when no roll-back can restore it.
+//!
+//! Invariants: rows, records, builds and summary are stored in one atomic commit. Checkpoints are
+//! stored one at a time, in the order in which they were taken, and each one's watermark includes
+//! the watermark of the one before.
 
 use bytes::Bytes;
 use lockstep_model::{
-    Blob, Change, LogTime, Settings, StateHash,
-    catalog::Catalog,
+    Blob, Change, Digest, LogTime, Settings, StateHash,
+    catalog::{BuildChange, Catalog},
     codec, limits,
     log::Stamp,
     message::{Watermark, fingerprint},
@@ -33,7 +36,7 @@ use crate::{
     state::{CheckpointNumber, Records, WriteBuffer, layout},
 };
 
-/// All of a checkpoint but its rows and idempotency records. The default is the empty database.
+/// All of a checkpoint but its rows, records and builds. The default is the empty database.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Summary {
     pub admitted: Stamp,
@@ -51,7 +54,7 @@ pub struct Summary {
 #[derive(Serialize, Deserialize)]
 pub struct Label {
     pub watermark: Watermark,
-    /// What the stored rows and idempotency records must add up to.
+    /// What the stored rows, idempotency records and builds must add up to.
     pub stored_hash: StateHash,
     /// Records are not spread evenly as rows are, so a state transfer must be told where to
     /// divide them.
@@ -68,6 +71,7 @@ pub struct Checkpoint {
     arguments: ArgumentChanges,
     write_buffer: WriteBuffer,
     records: Vec<Change>,
+    builds: Vec<BuildChange>,
     record_quartiles: [LogTime; 3],
 }
 
@@ -111,13 +115,28 @@ impl Summary {
     fn stored_hash(&self) -> StateHash {
         let mut hash = self.sums.total();
         hash -= self.retired_records + self.catalog.hash();
-        hash
+        let builds = self.catalog.stored_builds();
+        builds.fold(hash, |sum, digest| sum + weight_of_build(&layout::build_key(digest), digest))
     }
+}
+
+/// What a stored build adds to the stored hash, given the digest of its code. It is no part of the
+/// state hash, because replicas store and delete a build at different times.
+pub fn weight_of_build(key: &[u8], digest: Digest) -> StateHash {
+    StateHash::of_row(key, &digest.0)
+}
+
+/// Reads the code of a build that the stored checkpoint holds.
+pub fn read_build(store: &dyn View, digest: Digest) -> Result<Bytes, Fault> {
+    let code = store.get(&layout::build_key(digest))?.filter(|code| Digest::of(&[code]) == digest);
+    let damaged = || Fault::Corrupt(format!("the code of build {digest} is missing or damaged"));
+    Ok(Bytes::copy_from_slice(&code.ok_or_else(damaged)?))
 }
 
 impl Checkpoint {
     pub fn take(scheduler: &mut Scheduler) -> Checkpoint {
         let arguments = scheduler.take_argument_changes();
+        let builds = scheduler.state_mut().catalog.take_build_changes();
         let summary = scheduler.summary();
         (scheduler.exchange_mut().inbox.used_bytes, scheduler.slice_bytes) = (0, 0);
         let state = scheduler.state_mut();
@@ -129,6 +148,7 @@ impl Checkpoint {
             arguments,
             write_buffer,
             records,
+            builds,
             record_quartiles,
         }
     }
@@ -140,7 +160,11 @@ impl Checkpoint {
 
     /// Makes it durable, and gives its watermark and its encoded label.
     pub fn store(self, store: &dyn StateStore) -> Result<(Watermark, Bytes), Fault> {
-        let Checkpoint { summary, arguments, write_buffer, records, record_quartiles, .. } = self;
+        let Checkpoint {
+            summary, arguments, write_buffer, records, builds, record_quartiles, ..
+        } = self;
+        let builds: Vec<_> =
+            builds.into_iter().map(|(it, code)| (layout::build_key(it), code)).collect();
         let mut rest = codec::encode(&summary);
         let label = codec::encode(&Label {
             watermark: summary.watermark(),
@@ -161,14 +185,16 @@ impl Checkpoint {
         fragments.extend(arguments.writes());
         let fragments = fragments.iter().map(|(key, fragment)| (&key[..], *fragment));
         let summary_rows = fragments.chain([(layout::SUMMARY, Some(&label[..]))]);
-        store.commit(&mut write_buffer.sorted().chain(writes_of(&records)).chain(summary_rows))?;
+        let builds = builds.iter().map(|(key, code)| (&key[..], code.as_deref()));
+        let rows = write_buffer.sorted().chain(writes_of(&records));
+        store.commit(&mut rows.chain(builds).chain(summary_rows))?;
         Ok((summary.watermark(), label))
     }
 }
 
 /// Reads the stored checkpoint, except its rows. `None` if a state transfer left it unfinished.
 pub fn restore(store: &dyn View, settings: &Settings) -> Result<Option<(Summary, Records)>, Fault> {
-    let summary = match store.get(layout::SUMMARY)? {
+    let mut summary = match store.get(layout::SUMMARY)? {
         Some(bytes) if *bytes == *TRANSFER_IN_PROGRESS => return Ok(None),
         Some(bytes) => Label::decode(&bytes)?.read_summary(store)?,
         None => {
@@ -181,10 +207,98 @@ pub fn restore(store: &dyn View, settings: &Settings) -> Result<Option<(Summary,
             Summary::default()
         }
     };
+    summary.catalog.restore_code(|digest| read_build(store, digest))?;
     let mut records = Records::new(settings, summary.retired_records);
-    store.scan(layout::RECORDS, layout::FRAGMENTS, &mut |key, chunk| {
+    store.scan(layout::RECORDS, layout::BUILDS, &mut |key, chunk| {
         records.restore(layout::chunk_expiry(key).expect("the key of a chunk"), chunk);
         true
     })?;
     Ok(Some((summary, records)))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::{
+        collections::BTreeMap,
+        sync::{Arc, Mutex},
+    };
+
+    use lockstep_model::{Epoch, Position, store::Write, txn::Op};
+
+    use super::*;
+    use crate::{repair::scrub, state::Cache};
+
+    #[derive(Default)]
+    struct Disk(Mutex<BTreeMap<Blob, Blob>>);
+
+    impl View for Disk {
+        fn get(&self, key: &[u8]) -> Result<Option<Blob>, Fault> {
+            Ok(self.0.lock().unwrap().get(key).cloned())
+        }
+
+        fn scan(
+            &self,
+            from: &[u8],
+            to: &[u8],
+            visit: &mut dyn FnMut(&[u8], &[u8]) -> bool,
+        ) -> Result<(), Fault> {
+            let rows = self.0.lock().unwrap();
+            rows.range(Blob::from(from)..to.into()).all(|(key, value)| visit(key, value));
+            Ok(())
+        }
+    }
+
+    impl StateStore for Disk {
+        fn commit(&self, writes: &mut dyn Iterator<Item = Write>) -> Result<(), Fault> {
+            let mut rows = self.0.lock().unwrap();
+            for (key, value) in writes {
+                match value {
+                    Some(value) => rows.insert(key.into(), value.into()),
+                    None => rows.remove(key),
+                };
+            }
+            Ok(())
+        }
+
+        fn snapshot(self: Arc<Self>) -> Arc<dyn View> {
+            self
+        }
+    }
+
+    #[test]
+    fn the_store_holds_just_the_builds_that_can_be_restored_and_damage_to_one_is_noticed() {
+        let (disk, mut catalog, mut label) = (Disk::default(), Catalog::default(), Bytes::new());
+        let digest = |version: u32| Digest::of(&[version.to_string().as_bytes()]);
+        for version in 1..=6 {
+            let op = Op::Deploy { name: "m".into(), version, code: version.to_string().into() };
+            let epoch = Epoch(version.into());
+            catalog.change(&op, Position { epoch, index: 0 }, &mut StateHash::default());
+            catalog.prune(epoch);
+            let builds = catalog.take_build_changes();
+            let (write_buffer, checkpoint_number) = Cache::new(0, 1).take_write_buffer();
+            let mut summary = Summary { catalog: catalog.without_code(), ..Summary::default() };
+            // This balances the catalog's part of the state hash, which the default sums lack.
+            summary.retired_records -= catalog.hash();
+            let (records, record_quartiles) = Default::default();
+            let checkpoint = Checkpoint {
+                checkpoint_number,
+                summary,
+                write_buffer,
+                records,
+                builds,
+                record_quartiles,
+            };
+            label = checkpoint.store(&disk).unwrap().1;
+            catalog.checkpointed();
+        }
+        let stored = (1..=6).filter(|&version| read_build(&disk, digest(version)).is_ok());
+        assert_eq!(stored.collect::<Vec<_>>(), [3, 4, 5, 6]);
+        assert_eq!(scrub(&label, &disk), Ok(()));
+
+        for damage in [Some(&b"rot"[..]), None] {
+            disk.commit(&mut [(&layout::build_key(digest(3))[..], damage)].into_iter()).unwrap();
+            assert!(matches!(read_build(&disk, digest(3)), Err(Fault::Corrupt(_))));
+            assert!(matches!(scrub(&label, &disk), Err(Fault::Corrupt(_))));
+        }
+    }
 }

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use lockstep_model::{
-    Change, NodeId, Settings,
+    Change, Digest, NodeId, Settings,
     message::{Sibling, Watermark},
     store::{Fault, StateStore, View, writes_of},
     txn::Op,
@@ -41,6 +41,7 @@ pub(crate) enum Work {
     Restore(Settings),
     Load(Vec<LoadGroup>, CheckpointNumber),
     LoadArguments(TaskId, StoredArguments),
+    LoadBuild(Digest),
     Checkpoint {
         checkpoint: Box<Checkpoint>,
         offer: bool,
@@ -62,6 +63,7 @@ pub(crate) enum Product {
     /// With the bytes that were reserved for them.
     Loaded(Vec<Loaded>, CheckpointNumber, usize),
     ArgumentsLoaded(TaskId, Op),
+    BuildLoaded(Digest, Bytes),
     Checkpointed {
         checkpoint_number: CheckpointNumber,
         watermark: Watermark,
@@ -78,7 +80,9 @@ pub(crate) enum Product {
 impl Job {
     pub fn urgency(&self) -> Urgency {
         match self.0 {
-            Work::Load(..) | Work::LoadArguments(..) | Work::Restore(_) => Urgency::Load,
+            Work::Load(..) | Work::LoadArguments(..) | Work::LoadBuild(_) | Work::Restore(_) => {
+                Urgency::Load
+            }
             _ => Urgency::Background,
         }
     }
@@ -95,6 +99,9 @@ impl Job {
             }
             Work::LoadArguments(task, stored) => {
                 Product::ArgumentsLoaded(task, stored.load(&**store)?)
+            }
+            Work::LoadBuild(digest) => {
+                Product::BuildLoaded(digest, checkpoint::read_build(&**store, digest)?)
             }
             Work::Checkpoint { checkpoint, offer } => {
                 let checkpoint_number = checkpoint.checkpoint_number;

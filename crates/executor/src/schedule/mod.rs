@@ -12,7 +12,7 @@
 //! - Tasks that conflict run in log order, so the state is that of the serial run.
 //! - A task changes the state in one step, as it finishes. A failed attempt changes no row.
 //! - A queued task is waiting for exactly one thing: its locks, a load, a row set, room in the sent
-//!   log, its stored arguments, or its turn in the ready queue.
+//!   log, its stored arguments, its module's code, or its turn in the ready queue.
 //! - When no task is queued, no lock is held, no row set is awaited, and no bytes are charged to
 //!   tasks.
 
@@ -167,7 +167,7 @@ impl Scheduler {
             time: self.time,
             sums: self.hash_history.sums().clone(),
             retired_records: state.records.retired(),
-            catalog: state.catalog.clone(),
+            catalog: state.catalog.without_code(),
             tasks: queued
                 .into_iter()
                 .map(|queued| queued.task.clone())
@@ -325,6 +325,7 @@ impl Scheduler {
                     self.awaiting_room.push(id);
                 }
                 Err(Need::Arguments) => self.request_arguments(id),
+                Err(Need::Code) => self.loads.awaiting_code.push(id),
             }
         }
         if self.tasks.is_empty() {
@@ -545,8 +546,7 @@ fn a_change_to_a_checkpoints_format_comes_with_a_new_version() {
 #[test]
 fn a_slice_of_huge_reads_is_answered_over_several_turns_and_in_full() {
     use lockstep_model::{
-        Blob, Epoch, Halt, LaneId, NodeId, Workspace, Zone,
-        catalog::Module,
+        Epoch, LaneId, NodeId, Zone,
         codec::{self, Raw},
         limits,
         log::{BatchId, Section},
@@ -555,20 +555,10 @@ fn a_slice_of_huge_reads_is_answered_over_several_turns_and_in_full() {
         txn::{Access, Draft, Op},
     };
 
-    use crate::state::{Load, Loaded};
-
-    struct NoProcedures;
-    impl Runtime for NoProcedures {
-        fn call(
-            &mut self,
-            _: &Module,
-            _: &Blob,
-            _: &[Blob],
-            _: &mut Workspace,
-        ) -> Result<Blob, Halt> {
-            unreachable!("these are reads")
-        }
-    }
+    use crate::{
+        no_procedures::NoProcedures,
+        state::{Load, Loaded},
+    };
 
     let (settings, topology, now) =
         (Settings::default(), Topology { partitions: 1, lanes: 1 }, Time::default());

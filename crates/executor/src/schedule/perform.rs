@@ -35,6 +35,8 @@ pub enum Need {
     SentLogRoom,
     /// Its own [`arguments`](super::arguments), which are on disk.
     Arguments,
+    /// The code of its module, which a roll-back has restored and which is being loaded.
+    Code,
 }
 
 impl From<LoadGroup> for Need {
@@ -135,6 +137,9 @@ impl Performer {
         }
 
         // Gather. Nothing has changed yet, so the attempt can still fail and be repeated.
+        if state.catalog.lacks_code_for(&txn.op, position) {
+            return Err(Need::Code);
+        }
         if let Some(late) = (0..borrowing.loans.len()).map(loan).find(|&id| inbox.get(id).is_none())
         {
             return Err(Need::RowSet(late));
@@ -172,8 +177,9 @@ impl Performer {
         let mut bill = |source: usize, bytes| {
             sent_log.bill(borrowing.loans[source].home, tenant, bytes);
         };
+        let mut passed = 0;
         for (key, value) in workspace.changes() {
-            match run.source_of(key) {
+            match run.source_of(key, &mut passed) {
                 Some(source) => {
                     bill(source, key.len() + value.map_or(0, |value| value.len()));
                     inbox.get(loan(source)).expect(HERE).write(key, value)
