@@ -281,6 +281,7 @@ mod tests {
             summary.retired_records -= catalog.hash();
             let (records, record_quartiles) = Default::default();
             let checkpoint = Checkpoint {
+                arguments: Default::default(),
                 checkpoint_number,
                 summary,
                 write_buffer,

@@ -16,7 +16,7 @@ use lockstep_model::{
 #[test]
 fn a_change_to_any_format_comes_with_a_new_version() {
     assert_formats! {
-        (6, "46e24c8f1aff42ae"),
+        (7, "f13acec269bf88bc"),
         [
             NodeId, LogId, RaftKind, HealthIssue, LaneEntry, Consensus, Order, Down, Up, Relayed,
             Sibling, Tokens, Message, Condition, Mutation, Revision, Op, Txn, Lend, Borrowing,
@@ -27,5 +27,5 @@ fn a_change_to_any_format_comes_with_a_new_version() {
 
 #[test]
 fn so_does_a_change_to_what_is_encoded_inside_a_row() {
-    assert_formats!((6, "2df102213c94713e"), [AbortCode, Output, Outcome, IdempotencyRecord]);
+    assert_formats!((7, "2df102213c94713e"), [AbortCode, Output, Outcome, IdempotencyRecord]);
 }

@@ -538,7 +538,7 @@ fn a_change_to_a_checkpoints_format_comes_with_a_new_version() {
 
     use crate::checkpoint::{Label, Summary};
     assert_formats!(
-        (6, "57c9e452cacf25f3"),
+        (7, "2f3290fd41d02f21"),
         [NodeId, Condition, Mutation, Revision, Op, Duty, Summary, Label]
     );
 }

@@ -270,7 +270,12 @@ fn the_loans_of_keys_written_under_prefixes_are_found_in_one_pass_over_the_acces
         let txn = Draft { id: None, accesses: accesses.collect(), op: Op::Read }.seal(0).unwrap();
         let source = |at: usize| at.is_multiple_of(2).then_some(0);
         let sources = (0..prefixes).map(source).collect();
-        let run = Run { envelope, borrowing: Borrowing { loans: vec![used].into(), sources }, txn };
+        let run = Run {
+            envelope,
+            borrowing: Borrowing { loans: vec![used].into(), sources },
+            txn,
+            stored_arguments: None,
+        };
         let written = (0..limits::TXN_ROWS).map(|row| (row * prefixes / limits::TXN_ROWS, row));
         let written = Vec::from_iter(written.map(|(at, row)| (at, format!("{{{at:04}}}{row:05}"))));
         let time = |_| {
