@@ -70,6 +70,11 @@ impl ElectionTimer {
             * self.idle_factor()
     }
 
+    /// The time within which every member has had its turn to campaign.
+    pub fn longest_wait(&self, now: Time) -> Duration {
+        self.timeout(now) + self.timeout(now) / 3 * self.group_size as u32
+    }
+
     /// Notes that a live leader said nothing for this long. A silence that outlasted the
     /// timeout was a failure, and says nothing about load.
     pub fn record_silence(&mut self, silence: Duration, now: Time) {

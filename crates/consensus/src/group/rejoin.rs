@@ -131,9 +131,11 @@ impl Group {
         }
     }
 
-    /// Whether only a fence can let this member vote again.
+    /// Whether only a fence can let this member vote again. A fence cancels any election, so the
+    /// election that the last fence caused must first have had time, however far it has backed off.
     pub fn needs_fence(&self, now: Time) -> bool {
-        self.status != Status::Voter && now - self.led_at >= self.tuning.fence_after
+        let max_wait = self.tuning.fence_after.max(self.timer.longest_wait(now));
+        self.status != Status::Voter && now - self.led_at >= max_wait
     }
 
     /// Moves to a new generation of terms, which fences every leader of an earlier generation.
