@@ -12,7 +12,7 @@ use std::{
 };
 
 use lockstep_api::{self as api, node::Group};
-use lockstep_model::HashMap;
+use lockstep_model::{HashMap, Topology};
 use tokio::{
     sync::{Semaphore, mpsc},
     task::JoinSet,
@@ -43,8 +43,8 @@ const BACK_OFF_MAX: Duration = Duration::from_millis(500);
 const GRACE: Duration = Duration::from_millis(100);
 const TIMEOUT_MAX: Duration = Duration::from_secs(300);
 const SERVER_TIMEOUT_MAX_MS: u128 = 60_000;
-/// New requests share a route in runs of this many, since messages cost more than bytes.
-const RUN: usize = 128;
+/// New requests that one turn takes up, before answers are looked at again.
+const TURN_REQUESTS: usize = 1024;
 
 /// Why a request is looked at again.
 #[derive(Clone, Copy, PartialEq)]
@@ -57,6 +57,7 @@ enum Occasion {
 
 struct Multiplexer {
     routes: Vec<Route>,
+    topology: Topology,
     /// The routes that have refused the token since they were last open, and their words.
     denials: BTreeMap<usize, String>,
     pending: HashMap<u64, Pending>,
@@ -89,7 +90,7 @@ pub(crate) async fn run(
             routes.push(Route::new(node.name.clone(), lane, node.zone));
         }
     }
-    let mut multiplexer = Multiplexer::new(routes, default_timeout, max_timeout(&nodes.cluster));
+    let mut multiplexer = Multiplexer::new(routes, &nodes, default_timeout);
     let mut ticks = tokio::time::interval(TICK);
     ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
     let (mut batch, mut open, mut last_tick) = (Vec::new(), true, Instant::now());
@@ -97,7 +98,7 @@ pub(crate) async fn run(
     while open || !multiplexer.pending.is_empty() {
         let mut ticked = false;
         let mut event = tokio::select! {
-            count = inbox.recv_many(&mut batch, 8 * RUN), if open => {
+            count = inbox.recv_many(&mut batch, TURN_REQUESTS), if open => {
                 open = count > 0;
                 None
             }
@@ -134,7 +135,7 @@ fn max_timeout(cluster: &api::Cluster) -> Duration {
 }
 
 impl Multiplexer {
-    fn new(routes: Vec<Route>, default_timeout: Duration, max_timeout: Duration) -> Multiplexer {
+    fn new(routes: Vec<Route>, nodes: &Nodes, default_timeout: Duration) -> Multiplexer {
         Multiplexer {
             routes,
             denials: BTreeMap::new(),
@@ -142,7 +143,8 @@ impl Multiplexer {
             agenda: BinaryHeap::new(),
             next_sequence: 0,
             default_timeout,
-            max_timeout,
+            topology: nodes.topology,
+            max_timeout: max_timeout(&nodes.cluster),
             usual_wait: Duration::ZERO,
             hedge_credit: 0,
             stalled: false,
@@ -162,11 +164,14 @@ impl Multiplexer {
     fn admit(&mut self, batch: &mut Vec<Submission>) {
         // The answers that came before these in the turn may have taken a while.
         let taken_at = Instant::now();
-        let mut route: Option<usize> = None;
-        for (index, submission) in batch.drain(..).enumerate() {
-            if index % RUN == 0 || route.is_some_and(|route| !self.routes[route].is_usable()) {
-                route = routes::first(&self.routes);
+        let mut by_lane = BTreeMap::new();
+        for submission in batch.drain(..) {
+            let lane = submission.request.home_lane(self.topology);
+            let route = by_lane.entry(lane).or_insert(None);
+            if route.is_none_or(|route: usize| !self.routes[route].is_usable()) {
+                *route = routes::first(&self.routes, lane);
             }
+            let route = *route;
             let size = submission.request.size_bytes();
             if size > api::MAX_MESSAGE_BYTES / 2 {
                 // It would break the stream for every other request on it.
@@ -336,7 +341,9 @@ impl Multiplexer {
         }
         let route = match pending.last_sent {
             Some((failed, _)) => routes::other(&self.routes, failed, copies),
-            None => routes::first(&self.routes),
+            None => {
+                routes::first(&self.routes, pending.submission.request.home_lane(self.topology))
+            }
         };
         if copies.is_empty() {
             return self.send(sequence, route);

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use lockstep_api::{self as api, check::Condition, mutation::Change};
-use lockstep_model::{limits, tag_of};
+use lockstep_model::{LaneId, Slot, Topology, explicit_tag, limits, tag_of};
 use prost::{Message, encoding};
 use smallvec::SmallVec;
 
@@ -131,6 +131,14 @@ impl Request {
         (!self.id.is_empty()).then_some(&self.id)
     }
 
+    /// The lane that feeds the partition on which the request will probably run: that of its id's
+    /// tag, or else of its first key.
+    pub(crate) fn home_lane(&self, topology: Topology) -> Option<LaneId> {
+        let first_key = (!self.tag.is_empty()).then_some(&self.tag[..]);
+        let tag = explicit_tag(&self.id).or(first_key)?;
+        Some(topology.dispatcher_of(topology.partition_of_slot(Slot::of_tag(tag))))
+    }
+
     pub(crate) fn size_bytes(&self) -> usize {
         self.body.len() + self.id.len()
     }
@@ -179,12 +187,14 @@ impl Read {
     }
 
     pub fn key(mut self, key: impl AsRef<[u8]>) -> Read {
+        self.0.touch(key.as_ref(), false);
         append(&mut self.0.body, 1, key.as_ref());
         self
     }
 
     /// The prefix must contain a whole `{tag}`.
     pub fn prefix(mut self, prefix: impl AsRef<[u8]>) -> Read {
+        self.0.touch(prefix.as_ref(), false);
         append(&mut self.0.body, 2, prefix.as_ref());
         self
     }

@@ -1,11 +1,14 @@
 //! Which sequencer gets a request.
 //!
-//! A new request goes to the lane leader that owes the fewest answers, so a slow lane gets less.
+//! A new request goes to the leader of the lane that feeds its home partition, where its result will
+//! turn up. Any other sequencer gives the same answer a little later, so if that leader is not fit, the
+//! request goes to the lane leader that owes the fewest answers.
 //! A sequencer that owes answers and has sent nothing at all for a while is *quiet*, and is used
 //! only as a last resort until it speaks again.
 
 use std::time::Duration;
 
+use lockstep_model::LaneId;
 use tokio::{sync::mpsc, time::Instant};
 
 use crate::{Request, link::Frame};
@@ -110,9 +113,12 @@ pub(crate) fn all_stalled(routes: &[Route], limit: Duration, now: Instant) -> bo
     routes.iter().all(silent) && zones.next().is_some_and(|first| zones.any(|zone| zone != first))
 }
 
-/// The best route for a request's first copy.
-pub(crate) fn first(routes: &[Route]) -> Option<usize> {
-    best(routes, &[], |route| (route.quiet, !route.serving, !route.leader, route.owed))
+/// The best route for the first copy of a request whose home this lane feeds.
+pub(crate) fn first(routes: &[Route], lane: Option<LaneId>) -> Option<usize> {
+    best(routes, &[], |route| {
+        let is_elsewhere = lane.is_some_and(|lane| u32::from(lane.0) != route.lane);
+        (route.quiet, !route.serving, !route.leader, is_elsewhere, route.owed)
+    })
 }
 
 /// The best route that holds none of a request's `copies`, and shares the least with the route

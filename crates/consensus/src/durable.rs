@@ -40,6 +40,8 @@ pub struct DurableRaft {
     committed: u64,
     /// The lowest index that has been written since the owner last asked.
     pub appended_from: Option<u64>,
+    /// By member index: this member's own [nonce](crate::learner), and the last from each other.
+    pub nonces: Vec<u64>,
 }
 
 /// A write that the disk has not finished.
@@ -67,6 +69,7 @@ impl DurableRaft {
         DurableRaft {
             synced_term: node.store().vote.term,
             committed: node.raft.raft_log.committed,
+            nonces: vec![0; members.len()],
             id,
             members,
             node,
@@ -226,7 +229,9 @@ impl DurableRaft {
         idle: bool,
         env: &mut impl Environment,
     ) {
-        let (member, message) = (message.to, wire::outgoing(message, idle));
+        let (member, mut message) = (message.to, wire::outgoing(message, idle));
+        let owner = if message.kind.is_response() { self.node.raft.id } else { member };
+        message.nonce = self.nonces[owner as usize - 1];
         if let RaftKind::Snapshot(_) = message.kind {
             // A snapshot is one small message. If it is lost, the next refusal brings another.
             self.node.report_snapshot(member, SnapshotStatus::Finish);

@@ -57,6 +57,8 @@ pub struct Group {
     next_heartbeat: Time,
     /// When the group last had work. A group that has had none for a while becomes idle.
     busy_at: Time,
+    /// The term whose leader has echoed this member's present [nonce](crate::learner).
+    endorsed_in: Option<u64>,
     /// Set once the process is about to stop. The member still votes, but never leads.
     retired: bool,
 }
@@ -76,9 +78,11 @@ impl Group {
         let tuning = env.tuning();
         let mut timer = ElectionTimer::new(tuning, member_index, group_size, preferred, now);
         timer.reset(now);
+        let mut raft = DurableRaft::new(id, members, member_index, stored, &tuning);
+        raft.nonces[member_index] = env.boot().rotate_left(u32::BITS);
         Group {
-            seen: (stored.vote.term, false),
-            raft: DurableRaft::new(id, members, member_index, stored, &tuning),
+            seen: (raft.node.raft.term, false),
+            raft,
             tuning,
             member_index,
             provenance: env.provenance(),
@@ -94,6 +98,7 @@ impl Group {
             answered_heartbeat: vec![false; group_size],
             next_heartbeat: now,
             busy_at: now,
+            endorsed_in: None,
             retired: false,
         }
     }
@@ -121,6 +126,14 @@ impl Group {
         (self.is_leader() && committed.term == self.term()).then_some(committed)
     }
 
+    /// The last durable entry, if this member may report it to a [`Learner`](crate::Learner).
+    pub fn reportable(&self) -> Option<EntryId> {
+        let (term, index) = self.raft.synced_last;
+        let may_report =
+            term == self.term() && (self.is_leader() || self.endorsed_in == Some(term));
+        self.log().id_at(index).filter(|id| may_report && id.term == term)
+    }
+
     /// The lowest index that has been written since the last call.
     pub fn take_appended(&mut self) -> Option<u64> {
         self.raft.appended_from.take()
@@ -143,6 +156,25 @@ impl Group {
     /// Leaves leading to the others from now on.
     pub fn retire(&mut self) {
         self.retired = true;
+    }
+
+    /// Gives the lead to another member, unless that member lags or the lead has moved too often
+    /// lately. Returns whether it did.
+    pub fn hand_over(&mut self, successor: NodeId, env: &mut impl Environment) -> bool {
+        let now = env.now();
+        let index = self.raft.members.iter().position(|&it| it == successor).expect("a member");
+        // A follower that is sent each entry as it is proposed has them all before it hears of this.
+        let progress = self.raft.node.raft.prs().get(index as u64 + 1);
+        let keeps_up = progress.is_some_and(|it| it.next_idx > self.log().last().index)
+            && now - self.heard_at[index] < self.timer.timeout(now) / 2;
+        let hands_over = self.is_leader() && keeps_up && self.timer.has_served_tenure(now);
+        if hands_over {
+            tracing::info!(log = ?self.raft.id, term = self.term(), "handing over to {successor}");
+            env.counters().count(Event::HandedOver);
+            self.timer.record_handover(now);
+            self.resign(Some(index as u8), env);
+        }
+        hands_over
     }
 
     /// Appends an entry. Only a leader may.
@@ -178,7 +210,9 @@ impl Group {
             {
                 self.receive_recovery_response(member_index, (boot, round), response, env)
             }
-            Consensus::Resign { term } if term == self.term() => self.timer.leader_lost(env.now()),
+            Consensus::Resign { term, successor } if term == self.term() => {
+                self.hear_resignation(successor, env)
+            }
             Consensus::RecoveryResponse { .. } | Consensus::Resign { .. } => {}
         }
     }
@@ -191,7 +225,7 @@ impl Group {
         } else if self.retired {
             if self.is_leader() {
                 tracing::info!(log = ?self.raft.id, term = self.term(), "handing over");
-                self.resign(env);
+                self.resign(None, env);
             }
         } else if self.is_leader() {
             self.lead(env);
@@ -228,7 +262,7 @@ impl Group {
         if in_touch <= self.heard_at.len() / 2 || slow {
             let (log, term) = (self.raft.id, self.term());
             tracing::warn!(?log, term, "resigning: no majority is in touch, or the disk is slow");
-            return self.resign(env);
+            return self.resign(None, env);
         }
         self.timer.idle = now - self.busy_at >= self.tuning.idle_after;
         self.next_heartbeat = now + self.timer.heartbeat_interval();
@@ -238,12 +272,29 @@ impl Group {
         self.advance(env);
     }
 
-    fn resign(&mut self, env: &mut impl Environment) {
+    /// A named successor skips the pre-vote, since no leader is left to be disturbed. The other
+    /// members give it a whole timeout.
+    fn hear_resignation(&mut self, successor: Option<u8>, env: &mut impl Environment) {
+        let Some(successor) = successor else { return self.timer.leader_lost(env.now()) };
+        self.timer.record_handover(env.now());
+        let follows = self.raft.node.raft.state == StateRole::Follower;
+        if usize::from(successor) == self.member_index
+            && follows
+            && self.is_voter()
+            && !self.retired
+        {
+            env.counters().count(Event::Campaigned);
+            self.raft.node.raft.step(wire::campaign_now()).expect("campaigning cannot fail");
+            self.advance(env);
+        }
+    }
+
+    fn resign(&mut self, successor: Option<u8>, env: &mut impl Environment) {
         let term = self.term();
         env.counters().count(Event::Resigned);
         self.raft.node.raft.become_follower(term, INVALID_ID);
         for peer in 0..self.heard_at.len() - 1 {
-            self.raft.send(self.peer(peer), Consensus::Resign { term }, env);
+            self.raft.send(self.peer(peer), Consensus::Resign { term, successor }, env);
         }
         self.advance(env);
         env.wake_by(self.timer.campaign_at);
@@ -256,6 +307,9 @@ impl Group {
         self.enter_generation(generation_of(message.term), env);
         let current = message.term >= self.term();
         let candidate = (message.log_term, message.index);
+        if message.kind.is_response() {
+            self.raft.nonces[member_index] = message.nonce;
+        }
         match message.kind {
             RaftKind::PreVote if self.is_leader() || self.timer.trusts_leader(now) => return,
             RaftKind::PreVote | RaftKind::Vote => {
@@ -271,6 +325,9 @@ impl Group {
             }
             RaftKind::Append | RaftKind::Heartbeat | RaftKind::Snapshot(_) if current => {
                 self.timer.heard_from_leader(member_index, message.idle, now);
+                if message.nonce == self.raft.nonces[self.member_index] {
+                    self.endorsed_in = Some(message.term);
+                }
                 (self.led_at, self.busy_at) = (now, if message.idle { self.busy_at } else { now });
             }
             RaftKind::AppendResponse | RaftKind::HeartbeatResponse
@@ -315,7 +372,7 @@ impl Group {
         if self.is_leader() && self.seen != (term, led) {
             tracing::info!(log = ?self.raft.id, term = self.term(), "elected leader");
             env.counters().count(Event::Elected);
-            self.timer.became_leader();
+            self.timer.became_leader(now);
             self.heard_at.fill(now);
             (self.next_heartbeat, self.busy_at) = (now + self.timer.heartbeat_interval(), now);
             env.wake_by(self.next_heartbeat);

@@ -52,7 +52,9 @@
 //!
 //! - Elections take tens of milliseconds, and members campaign in a fixed order (`timer.rs`).
 //! - Writes are asynchronous, and a promise is held back until its write has synced (`durable.rs`).
-//! - A leader resigns when it loses its majority or its disk stalls (`group.rs`).
+//! - A leader resigns when it loses its majority or its disk stalls, and can hand over to a
+//!   successor of its choice (`group.rs`).
+//! - Nodes outside the group can learn of a commit from the members themselves (`learner.rs`).
 //!
 //! Membership never changes: a new machine takes its predecessor's place, as a member that has
 //! lost its log. There is no state machine here either, so a snapshot only says where the log now starts.
@@ -74,6 +76,7 @@
 mod durable;
 mod environment;
 mod group;
+mod learner;
 mod log;
 mod recovery;
 mod timer;
@@ -82,6 +85,7 @@ mod wire;
 
 pub use environment::Environment;
 pub use group::{Group, LogEvidence};
+pub use learner::Learner;
 pub use log::Log;
 pub use recovery::{first_term_of, generation_of};
 pub use trust::Provenance;

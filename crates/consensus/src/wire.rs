@@ -52,7 +52,13 @@ pub fn outgoing(mut message: eraftpb::Message, idle: bool) -> RaftMessage {
         reject: message.reject.then_some(message.reject_hint),
         entries: message.take_entries().into_iter().map(our_entry).collect(),
         idle,
+        nonce: 0,
     }
+}
+
+/// What makes the library campaign without a pre-vote. It never comes from the network.
+pub fn campaign_now() -> eraftpb::Message {
+    eraftpb::Message { msg_type: MessageType::MsgTimeoutNow, ..eraftpb::Message::default() }
 }
 
 pub fn incoming(message: RaftMessage, from: u64, to: u64, log: &Log) -> eraftpb::Message {

@@ -303,7 +303,10 @@ fn describe(message: &Consensus) -> Option<String> {
             it.voter,
             it.intact
         ),
-        Consensus::Resign { term: resigned } => format!("Resign term={}", term(*resigned)),
+        Consensus::Resign { term: resigned, successor } => {
+            let successor = successor.map_or('-', |member| name(member.into()));
+            format!("Resign term={} successor={successor}", term(*resigned))
+        }
         Consensus::Raft(message) => {
             let RaftMessage { kind, log_term, index, commit, reject, .. } = *message;
             let details = match kind {

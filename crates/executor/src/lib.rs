@@ -23,6 +23,7 @@ mod checkpoint;
 mod context;
 mod exchange;
 mod job;
+mod mirrors;
 #[cfg(test)]
 mod no_procedures;
 mod recon;

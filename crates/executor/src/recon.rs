@@ -130,6 +130,7 @@ mod tests {
             known,
             touched,
             ran_out: false,
+            is_over: false,
         };
         let topology = Topology { partitions: 1, lanes: 1 };
         advance(&mut recon_query, &mut state, topology, PartitionId(0), &mut NoProcedures).unwrap();
@@ -146,9 +147,18 @@ mod tests {
 
         // This one is cold, so a query that went on gathering would ask for a load.
         touched.push(Access::read("{b}").as_prefix());
-        let (hop, module, procedure, args, known, ran_out) = Default::default();
-        let mut recon_query =
-            ReconQuery { hop, allowance, module, procedure, args, known, touched, ran_out };
+        let (hop, module, procedure, args, known, ran_out, is_over) = Default::default();
+        let mut recon_query = ReconQuery {
+            hop,
+            allowance,
+            module,
+            procedure,
+            args,
+            known,
+            touched,
+            ran_out,
+            is_over,
+        };
         let topology = Topology { partitions: 1, lanes: 1 };
         advance(&mut recon_query, &mut state, topology, PartitionId(0), &mut NoProcedures).unwrap();
         recon_query

@@ -17,7 +17,7 @@ use lockstep_model::{
     catalog::Module,
     codec::{self, Raw},
     log::{BatchId, Section, Stamp},
-    message::{Addressed, Down, Message, Relayed, Slices},
+    message::{Addressed, Down, Message, Relayed, RowSets, Slices},
     slice::{
         Borrowing, EncodedHosted, EncodedLends, Envelope, Lend, LoanId, LoanNumber, LoanUse,
         Renewal, RowSet, Slice,
@@ -243,7 +243,7 @@ impl Cluster {
     /// Shows a message and puts it in flight, unless it has nothing to do with loans.
     fn sent(&mut self, from: PartitionId, message: Message) {
         let (to, lines) = match &message {
-            Message::RowSets(runs) => (runs[0].0, show_row_sets(from, &runs[0].1)),
+            Message::RowSets(RowSets { runs, .. }) => (runs[0].0, show_row_sets(from, &runs[0].1)),
             Message::Relay { to: NodeId::Replica(to, _), body, .. } => match &**body {
                 Relayed::WantRowSets { wanted, .. } => {
                     let kind = kind_sent_by(*to);

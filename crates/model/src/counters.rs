@@ -53,6 +53,8 @@ pub enum Event {
     Campaigned,
     Elected,
     Resigned,
+    /// A leader gave way to a quicker member.
+    HandedOver,
     /// A restarted member found that its log lacked something that its recovery peers had.
     FoundBehind,
     /// A restarted member's machine vouched for its disk.
@@ -71,6 +73,13 @@ pub enum Event {
     EpochsPulled,
     EpochsSkipped,
     PartsPulled,
+    /// A sequencer turned to another member of a lane for its parts and row sets.
+    SourceChanged,
+    /// A sequencer turned to the siblings of a silent replica for its row sets.
+    Mirrored,
+    /// A sequencer knew from the members' own reports that an entry or an epoch was committed.
+    EntryLearnt,
+    EpochLearnt,
     CopiedForward,
     CopyForwardRestored,
     /// A lane's leader began to stand in for its silent ward.

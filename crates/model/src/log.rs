@@ -199,6 +199,11 @@ impl EpochRecord {
         }
     }
 
+    /// The member of each lane that led it when it last committed.
+    pub fn lane_leaders(&self) -> impl Iterator<Item = NodeId> {
+        (0..).zip(&self.cuts).map(|(lane, cut)| NodeId::Sequencer(LaneId(lane), cut.leader))
+    }
+
     /// The order in which lanes contribute to this epoch. It rotates, so none is always last.
     pub fn lane_order(&self) -> impl Iterator<Item = LaneId> + use<> {
         let (lanes, first) = (self.cuts.len() as u64, self.epoch.0);

@@ -28,9 +28,9 @@ pub enum Message {
     Up(Up),
     /// Between the replicas of a partition.
     Sibling(Sibling),
-    /// Loans and returns by receiver: from a replica to its dispatcher, on to all three dispatchers of the
-    /// receiver, and from those to the receiver.
-    RowSets(Vec<(PartitionId, Bytes)>),
+    /// From a replica to its dispatcher, on to the receiver's dispatcher in the same pipeline, and
+    /// from there to the receiver.
+    RowSets(RowSets),
     /// From a replica through its dispatcher to the sequencer that has the caller: a run of
     /// [`Addressed`].
     ExecResults { origin: NodeId, exec_results: Bytes },
@@ -38,6 +38,21 @@ pub enum Message {
     Relay { from: NodeId, to: NodeId, via: Zone, body: Box<Relayed> },
     /// Between the drivers of a secure cluster. No core sees it.
     Tokens(Tokens),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RowSets {
+    pub leg: Leg,
+    /// By receiver: a run of ([`LoanId`], raw [`RowSet`](crate::slice::RowSet)).
+    pub runs: Vec<(PartitionId, Bytes)>,
+}
+
+/// Which way row sets travel.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Leg {
+    /// To their host. Renewals go with these.
+    Loans,
+    Returns,
 }
 
 /// An encoded [`ExecResult`](crate::ExecResult), and which transaction of the origin's it is for.
@@ -80,6 +95,8 @@ pub enum Consensus {
     /// The leader of this term has stepped down, so there is no need to wait for it.
     Resign {
         term: u64,
+        /// The index of the member that should campaign at once, in a planned handover.
+        successor: Option<u8>,
     },
 }
 
@@ -96,6 +113,8 @@ pub struct RaftMessage {
     pub entries: Vec<Entry>,
     /// Whether the leader has no work, and will be heard from less often.
     pub idle: bool,
+    /// In a response, the sender's nonce. Otherwise, the last nonce heard from the receiver.
+    pub nonce: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -144,6 +163,33 @@ pub enum Order {
     },
     /// To a member of the lane whose parts are wanted, or of that lane's deputy.
     WantParts(WantParts),
+    /// From any member of a lane to the epoch leader, which is the lane's *learner*: the member has
+    /// synced this entry in the entry's own term.
+    SyncedEntry {
+        cut: Cut,
+        idle: bool,
+    },
+    /// The same from any member of the epoch log to the lanes' leaders, for the last of `records`.
+    SyncedEpochs {
+        term: u64,
+        leader: NodeId,
+        records: Vec<EpochRecord>,
+    },
+    /// From the epoch leader to a lane's leader: how long after the tick its last commit was known.
+    Late {
+        late_us: i32,
+    },
+    /// Asks for the receiver's parts and row sets, for the length of a lease.
+    Subscribe,
+    /// Between the members of a lane. `found` is the sender's usual round trip to the receiver.
+    Ping {
+        sent_us: u64,
+        found: Option<Duration>,
+    },
+    Pong {
+        sent_us: u64,
+    },
+    /// A lane leader's own word of a commit, in case too few members have reported it.
     /// To the epoch leader, or with `forward` to any member of the epoch log. `idle` says that
     /// the lane has only been keeping house.
     Cut {
@@ -188,6 +234,7 @@ pub struct WantParts {
 /// What a sequencer tells all the others, ten times a second and whenever a health issue changes.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StatusBroadcast {
+    pub standing: Standing,
     pub head: Epoch,
     /// The partitions that the sender's lane feeds do not need the log up to here.
     pub releasable: Epoch,
@@ -196,6 +243,20 @@ pub struct StatusBroadcast {
     pub health_issues: Vec<(PartitionId, HealthIssue)>,
     /// The flows of which the sender has had requests lately, with the weight that it admitted.
     pub flows: Vec<(Flow, u32)>,
+}
+
+/// What decides a sequencer's place in the pipelines.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Standing {
+    /// Whether it assembles the newest epochs, and so has their parts and row sets to pass on.
+    pub is_feeding: bool,
+    /// Whether it leads its lane.
+    pub leads: bool,
+    /// Whether it is much slower than another member of its lane.
+    pub is_slow: bool,
+    /// What it would add to a commit. `None` until that is measured, and while it could not lead.
+    pub latency: Option<Duration>,
+    pub round_trip: Option<Duration>,
 }
 
 /// A tenant's cheap requests, or its expensive ones. Admission shares the cluster between flows.
@@ -238,6 +299,10 @@ pub enum Down {
     Forked,
     /// By partition: which of the row sets sent to it can be dropped.
     Watermarks(Vec<Watermark>),
+    /// The sender's own replica is silent. It asks for this one's row sets, for the length of a lease.
+    Mirror,
+    /// What sequencers have measured, for the replica's [timers](crate::tuning::Tuning::following).
+    RoundTrip(Duration),
 }
 
 /// All the slices that are not empty, after one epoch and up to another.
@@ -307,6 +372,8 @@ pub struct ReconQuery {
     pub touched: Vec<Access>,
     /// Whether the last hop stopped because it passed the allowance.
     pub ran_out: bool,
+    /// Whether the trip ends here. `known` is then empty.
+    pub is_over: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -337,6 +404,19 @@ pub enum Sibling {
         rows: Vec<Row>,
         kept: Vec<bool>,
     },
+}
+
+impl RaftKind {
+    pub fn is_response(self) -> bool {
+        use RaftKind::*;
+        matches!(self, AppendResponse | HeartbeatResponse | PreVoteResponse | VoteResponse)
+    }
+}
+
+impl RowSets {
+    pub fn bytes(&self) -> usize {
+        self.runs.iter().map(|(_, run)| size_of::<(PartitionId, Bytes)>() + run.len()).sum()
+    }
 }
 
 impl Watermark {
@@ -378,6 +458,20 @@ impl ReconQuery {
     /// How often one hop may run the procedure. Admission charges for them all.
     pub const RUNS_PER_HOP: u32 = 4;
 
+    /// A larger value is not carried from partition to partition.
+    pub const MAX_CARRIED_VALUE_BYTES: usize = 4 << 10;
+
+    /// Ends the trip if nothing is missing, or if going on would mean carrying a large value to
+    /// three replicas at each hop. Stale runs then find any further keys.
+    pub fn end_hop(&mut self) {
+        let mut rows = self.known.iter().flat_map(|(_, rows)| rows);
+        self.is_over = rows.any(|(_, value)| value.len() > ReconQuery::MAX_CARRIED_VALUE_BYTES)
+            || (!self.ran_out && self.missing().next().is_none());
+        if self.is_over {
+            (self.known, self.args) = Default::default();
+        }
+    }
+
     /// What the latest run touched that has not been read yet.
     pub fn missing(&self) -> impl Iterator<Item = &Access> {
         let (prefixes, mut keys): (Vec<&Access>, Vec<&Access>) =
@@ -405,4 +499,4 @@ macro_rules! wrap {
         }
     )*};
 }
-wrap!(Order, Down, Up, Sibling);
+wrap!(Order, Down, Up, Sibling, RowSets);

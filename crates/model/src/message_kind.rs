@@ -48,13 +48,14 @@ impl Message {
             Message::Consensus(..) | Message::Order(Order::Fence { .. }) => Kind::Election,
             Message::Order(Order::Propose { .. }) => Kind::Propose,
             Message::Order(Order::Parts { .. }) => Kind::Parts,
-            Message::Order(Order::Cut { .. }) => Kind::Cut,
-            Message::Order(Order::Epochs { .. }) => Kind::Epochs,
-            Message::Order(Order::Committed { .. }) => Kind::Timing,
+            Message::Order(Order::Cut { .. } | Order::SyncedEntry { .. }) => Kind::Cut,
+            Message::Order(Order::Epochs { .. } | Order::SyncedEpochs { .. }) => Kind::Epochs,
+            Message::Order(Order::Committed { .. } | Order::Late { .. })
+            | Message::Order(Order::Ping { .. } | Order::Pong { .. }) => Kind::Timing,
             Message::Order(Order::WantParts(_) | Order::WantEpochs { .. })
             | Message::Down(Down::Gone(_) | Down::Forked) => Kind::CatchUp,
-            Message::Order(Order::StatusBroadcast(_) | Order::Cycle(_))
-            | Message::Down(Down::Watermarks(_))
+            Message::Order(Order::StatusBroadcast(_) | Order::Cycle(_) | Order::Subscribe)
+            | Message::Down(Down::Watermarks(_) | Down::Mirror | Down::RoundTrip(_))
             | Message::Up(Up::Cycle(_) | Up::Checkpoint { .. })
             | Message::Tokens(_) => Kind::Status,
             Message::Down(Down::Slices(_)) => Kind::Slices,

@@ -11,8 +11,9 @@ pub fn tag_of(key: &[u8]) -> &[u8] {
     explicit_tag(key).unwrap_or(key)
 }
 
+/// What stands between the first `{` and the next `}`, if anything does.
 #[inline]
-pub(crate) fn explicit_tag(key: &[u8]) -> Option<&[u8]> {
+pub fn explicit_tag(key: &[u8]) -> Option<&[u8]> {
     let rest = &key[key.iter().position(|&byte| byte == b'{')? + 1..];
     let tag = &rest[..rest.iter().position(|&byte| byte == b'}')?];
     (!tag.is_empty()).then_some(tag)

@@ -8,7 +8,7 @@ use crate::{LogTime, Memory};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Settings {
-    /// The least time between two epochs. An epoch follows at once if that much has passed.
+    /// The tick: under load, each lane appends once in this time, and one epoch is cut.
     pub epoch_interval: Duration,
     /// How long a request id is remembered. Outcomes depend on it, so it is fixed with the cluster.
     pub request_ttl: Duration,
@@ -16,7 +16,7 @@ pub struct Settings {
     pub copy_lifetime: Duration,
     /// How long the first follower in rank waits for a silent leader, on a healthy machine.
     pub election_timeout: Duration,
-    /// A generous round trip between two nodes. A network that is slower causes needless retries.
+    /// The least round trip between two nodes that timers allow for. They follow a longer one.
     pub round_trip: Duration,
     /// How often nodes tell each other how they are.
     pub report_interval: Duration,

@@ -60,7 +60,7 @@ pub enum LogId {
 }
 
 /// An entry of a Raft log, and through its hash every entry before it.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct EntryId {
     pub index: u64,
     pub term: u64,

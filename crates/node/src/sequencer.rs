@@ -38,7 +38,7 @@ pub fn run(node: &mut Node, provenance: Provenance) -> Result<(), NodeError> {
         })?;
         for group in synced.take() {
             let Synced { writes, took } = group?;
-            core.synced(writes);
+            core.synced(now, writes);
             vitals.synced(took);
         }
         for command in commands.take_turn() {

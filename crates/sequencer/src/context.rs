@@ -7,7 +7,7 @@
 //! Wake-ups are not remembered from one poll to the next. A part that waits for a deadline must ask
 //! again in every turn, which [`Context::is_due`] does.
 
-use std::collections::VecDeque;
+use std::{collections::VecDeque, time::Duration};
 
 use lockstep_consensus::Provenance;
 use lockstep_model::{
@@ -17,7 +17,10 @@ use lockstep_model::{
     tuning::{ConsensusTuning, Tuning},
 };
 
-use crate::Effects;
+use crate::{
+    Effects,
+    path::{Frames, Routes, Tick, Urgency},
+};
 
 pub struct Context {
     pub me: NodeId,
@@ -25,6 +28,8 @@ pub struct Context {
     pub topology: Topology,
     pub settings: Settings,
     pub tuning: Tuning,
+    /// The median of all sequencers' round trips.
+    pub measured_round_trip: Duration,
     pub now: Time,
     /// Tells this life of the process from its others.
     pub boot: u64,
@@ -34,8 +39,11 @@ pub struct Context {
     pub effects: Effects,
     /// Messages to this sequencer itself. Its parts talk as if they were on different machines.
     pub loopback: VecDeque<Message>,
-    /// The log of each write that is not durable yet, oldest first.
-    pub unsynced: VecDeque<LogId>,
+    pub frames: Frames,
+    pub routes: Routes,
+    pub tick: Tick,
+    /// The log of each write that is not durable yet, and when the write began, oldest first.
+    pub unsynced: VecDeque<(LogId, Time)>,
     pub wake: Time,
     pub fault: Option<Fault>,
 }
@@ -48,13 +56,18 @@ impl Context {
         seed: u64,
         now: Time,
     ) -> Context {
-        let NodeId::Sequencer(lane, _) = me else { panic!("{me} is not a sequencer") };
+        let NodeId::Sequencer(lane, zone) = me else { panic!("{me} is not a sequencer") };
         let mut random = fastrand::Rng::with_seed(seed);
+        let tuning = Tuning::derive(&settings).expect("the settings have been validated");
         Context {
+            frames: Frames::default(),
+            routes: Routes::new(lane, zone, topology.lanes, now, &tuning.path),
+            tick: Tick::new(now),
             me,
             lane,
             topology,
-            tuning: Tuning::derive(&settings).expect("the settings have been validated"),
+            tuning,
+            measured_round_trip: Duration::ZERO,
             settings,
             now,
             boot: random.u64(1..),
@@ -77,8 +90,24 @@ impl Context {
         }
     }
 
+    /// Sends a message in the next frame to its receiver, which [`Frames`] may delay.
+    pub fn hold(&mut self, to: NodeId, message: impl Into<Message>, urgency: Urgency) {
+        if to == self.me {
+            self.loopback.push_back(message.into());
+        } else {
+            self.frames.hold(to, message.into(), urgency);
+        }
+    }
+
+    /// Adds the held messages that are due to the effects, and lets the tick move on.
+    pub fn end_turn(&mut self) {
+        self.tick.end_turn(self.now, &self.tuning.path);
+        let due = self.frames.flush(&mut self.effects.messages, self.now, &self.tuning.path);
+        self.wake = self.wake.min(due.unwrap_or(self.wake));
+    }
+
     pub fn write(&mut self, write: LogWrite) {
-        self.unsynced.push_back(write.log);
+        self.unsynced.push_back((write.log, self.now));
         self.effects.writes.push(write);
     }
 

@@ -2,13 +2,14 @@
 //! and telling the epoch log how far the lane has committed.
 //!
 //! A lane is a Raft group of three sequencers, one in each zone. Its log holds batches in no global
-//! order. They get their place when the leader reports its *cut*, the last committed entry, and an
-//! epoch covers that cut.
+//! order. They get their place when an epoch covers the lane's *cut*, its last committed entry. Each
+//! member tells the epoch leader what it has synced, so that leader knows the cut as soon as the
+//! lane's own leader does. The lane's leader appends once a tick (see [`crate::path`]).
 //!
 //! Every other lane needs a *part* of each entry: the cross-partition transactions, and the local
 //! ones of the partitions that it feeds. Each member passes those parts to the sequencers in its
-//! own zone as soon as it has the entry, committed or not. That spreads the work, gives each zone
-//! its own path, and gets the parts there before their epoch. Entries are chained by hashes, so a
+//! own pipeline as soon as it has the entry, committed or not. That spreads the work, gives each
+//! pipeline its own path, and gets the parts there before their epoch. Entries are chained by hashes, so a
 //! receiver can tell whether the parts that it holds are the ones that the cut names.
 //!
 //! A member that cannot trust its disk may ask the epoch log for a *fence*: an epoch that starts a
@@ -29,14 +30,20 @@ use lockstep_model::{
     store::{Entry, EntryId, LogId, RecoveryBound, StoredLog},
 };
 
-use crate::{commit_timer::CommitTimer, context::Context, deputy::Deputy, epochs::Chain};
+use crate::{
+    commit_timer::CommitTimer, context::Context, deputy::Deputy, epochs::Chain, path::Urgency,
+};
 
 pub struct Lane {
     pub group: Group,
     /// For a leader: the last batch taken from each life of each sequencer, in `taken_term`.
     taken: HashMap<(NodeId, u64), u64>,
     taken_term: u64,
+    /// Batches that have been taken in `taken_term`, and wait for the tick.
+    waiting: Vec<Batch>,
     commit_timer: CommitTimer,
+    /// The last entry that was reported as synced, and to which epoch leader.
+    reported_synced: Option<(EntryId, NodeId)>,
     reported: EntryId,
     /// By asker, lane and reader: the parts of the last large reply, and when it was sent.
     replied: HashMap<(NodeId, LaneId, LaneId), (RangeInclusive<u64>, Time)>,
@@ -55,7 +62,9 @@ impl Lane {
             group: Group::new(LogId::Lane, members, preferred, stored, context),
             taken: HashMap::default(),
             taken_term: 0,
+            waiting: Vec::new(),
             commit_timer: CommitTimer::default(),
+            reported_synced: None,
             reported: EntryId::default(),
             replied: HashMap::default(),
             covered_index: 0,
@@ -69,20 +78,35 @@ impl Lane {
         self.group.log().bytes() > context.settings.memory.log_bytes / 8 * 9
     }
 
-    /// Appends a batch, at most once: only one leader has `term`, and it takes each number once.
+    /// Takes a batch for the next tick, at most once: only one leader has `term`, and it takes each number once.
     pub fn propose(&mut self, term: u64, batch: Batch, context: &mut Context) {
         if !self.group.is_leader() || term != self.group.term() || self.is_full(context) {
             return;
         }
         if std::mem::replace(&mut self.taken_term, term) != term {
             self.taken.clear();
+            self.waiting.clear();
         }
         let taken = self.taken.entry((batch.id.origin, batch.id.boot)).or_default();
         if batch.id.number > *taken {
             *taken = batch.id.number;
             self.group.set_busy(context.now);
-            self.commit_timer.start(&batch);
-            self.append(&LaneEntry::Batch(batch), context);
+            self.waiting.push(batch);
+        }
+    }
+
+    fn append_waiting(&mut self, context: &mut Context) {
+        if !self.group.is_leader() || self.group.term() != self.taken_term {
+            self.waiting.clear();
+        }
+        if !self.waiting.is_empty() && context.is_due(context.tick.next()) {
+            context.tick.note_append(context.now);
+            for batch in std::mem::take(&mut self.waiting) {
+                if !self.is_full(context) {
+                    self.commit_timer.start(&batch);
+                    self.append(&LaneEntry::Batch(batch), context);
+                }
+            }
         }
     }
 
@@ -142,10 +166,12 @@ impl Lane {
 
     pub fn poll(&mut self, chain: &Chain, context: &mut Context) {
         self.group.poll(context);
+        self.append_waiting(context);
         let group = &self.group;
         self.commit_timer.poll(group.log().last(), group.committed_as_leader(), context);
         let covered = chain.head().cuts[context.lane.index()].entry;
         self.pass_on_parts(covered.index, context);
+        self.report_synced(covered, chain, context);
         self.report_cut(covered, chain, context);
 
         let trimmable = chain.oldest().cuts[context.lane.index()].entry;
@@ -171,12 +197,25 @@ impl Lane {
         let (lane, topology) = (context.lane, context.topology);
         let trimmed = self.group.log().base().index;
         for reader in topology.all_lanes().filter(|_| !whole.is_empty()) {
-            let parts = whole.iter().map(|part| part_for(reader, lane, part, topology)).collect();
-            let to = NodeId::Sequencer(reader, context.me.zone());
-            context.send(to, Order::Parts { lane, reader, parts, trimmed });
+            for to in context.routes.subscribers(reader, context.now) {
+                let parts = whole.iter().map(|it| part_for(reader, lane, it, topology)).collect();
+                context.send(to, Order::Parts { lane, reader, parts, trimmed });
+            }
         }
     }
 
+    fn report_synced(&mut self, covered: EntryId, chain: &Chain, context: &mut Context) {
+        let news =
+            self.group.reportable().filter(|it| it.index > covered.index).zip(chain.leader());
+        if let Some(((entry, epoch_leader), leader)) = news.zip(self.group.leader())
+            && std::mem::replace(&mut self.reported_synced, news) != news
+        {
+            let cut = Cut { entry, leader: leader.zone() };
+            context.send(epoch_leader, Order::SyncedEntry { cut, idle: self.group.is_idle() });
+        }
+    }
+
+    /// The members' own reports usually make this one unnecessary, so it takes no frame of its own.
     fn report_cut(&mut self, covered: EntryId, chain: &Chain, context: &mut Context) {
         let (now, max_wait) = (context.now, context.tuning.sequencer.ordering.resend_cut_after);
         let Some(entry) =
@@ -206,7 +245,7 @@ impl Lane {
                 context.send(member, Order::Cut { lane, cut, forward: true, idle });
             }
         } else if is_new && let Some(leader) = chain.leader() {
-            context.send(leader, Order::Cut { lane, cut, forward: false, idle });
+            context.hold(leader, Order::Cut { lane, cut, forward: false, idle }, Urgency::Rides);
         }
     }
 

@@ -30,6 +30,7 @@ mod dispatch;
 mod epochs;
 mod gateway;
 mod lane;
+mod path;
 pub mod recovery;
 mod sequencer;
 

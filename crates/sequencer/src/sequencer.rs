@@ -14,8 +14,8 @@
 use std::time::Duration;
 
 use lockstep_model::{
-    Event, LaneId, NodeId, PartitionId, Settings, Time, Topology,
-    message::{Flow, HealthIssue, Message, Order, Relayed, StatusBroadcast},
+    Event, LaneId, NodeId, PartitionId, Settings, Time, Topology, Zone,
+    message::{Flow, HealthIssue, Message, Order, Relayed, Standing, StatusBroadcast},
     store::{Fault, LogId, Promises},
 };
 
@@ -28,6 +28,7 @@ use crate::{
     epochs::{Chain, EpochMember},
     gateway::{Gateway, Leader, Outlook, Submission, SubmissionId},
     lane::Lane,
+    path::{Speed, Urgency},
     recovery::{EpochLogEvidence, SequencerEvidence, Voucher},
 };
 
@@ -41,6 +42,7 @@ pub struct Sequencer {
     dispatcher: Dispatcher,
     deputy: Option<Deputy>,
     router: Router,
+    speed: Speed,
     /// Submissions whose answer has not been handed to the driver yet.
     unanswered: usize,
     next_broadcast: Time,
@@ -48,6 +50,9 @@ pub struct Sequencer {
     /// What the last status broadcast said.
     health_issues: Vec<(PartitionId, HealthIssue)>,
     flows: Vec<Flow>,
+    standing: Standing,
+    /// Whether a status broadcast has come since the sources were last chosen.
+    has_new_standing: bool,
 }
 
 impl Sequencer {
@@ -69,11 +74,14 @@ impl Sequencer {
             dispatcher: Dispatcher::new(context.lane, &context),
             deputy: Deputy::new(&context),
             router: Router::default(),
+            speed: Speed::new(now),
             unanswered: 0,
             next_broadcast: now,
             next_health_issue_check: now,
             health_issues: Vec::new(),
             flows: Vec::new(),
+            standing: Standing::default(),
+            has_new_standing: false,
             context,
         }
     }
@@ -106,6 +114,9 @@ impl Sequencer {
     pub fn receive(&mut self, now: Time, from: NodeId, message: Message) {
         let context = &mut self.context;
         context.now = now;
+        if let NodeId::Sequencer(lane, zone) = from {
+            context.routes.hear(lane, zone, now);
+        }
         match (message, from) {
             (Message::Consensus(LogId::Lane, message), _) => {
                 self.lane.group.receive(from, message, context)
@@ -121,12 +132,14 @@ impl Sequencer {
             (Message::Up(message), NodeId::Replica(partition, zone)) => {
                 self.dispatcher.receive(partition, zone, message, context);
             }
-            (Message::RowSets(row_sets), _) => self.router.receive(from, row_sets, context),
+            (Message::RowSets(row_sets), _) => {
+                self.router.receive(from, row_sets, &self.dispatcher, context)
+            }
             (Message::ExecResults { origin, exec_results }, _) if origin == context.me => {
                 self.gateway.hear_exec_results(&exec_results, context);
             }
             (Message::ExecResults { origin, exec_results }, _) => {
-                self.router.pass_on_exec_results(origin, &exec_results)
+                Router::pass_on_exec_results(origin, exec_results, context)
             }
             (Message::Relay { to, body, .. }, _) if to == context.me => {
                 if let Relayed::ReconQuery(recon_query) = *body {
@@ -142,7 +155,7 @@ impl Sequencer {
                     }
                     _ => to,
                 };
-                context.send(hop, message);
+                context.hold(hop, message, Urgency::By(now));
             }
             (Message::Order(_) | Message::Up(_) | Message::Down(_) | Message::Sibling(_), _) => {}
             (Message::Tokens(_), _) => {}
@@ -150,9 +163,15 @@ impl Sequencer {
     }
 
     /// The oldest `writes` outstanding writes are now durable.
-    pub fn synced(&mut self, writes: usize) {
+    pub fn synced(&mut self, now: Time, writes: usize) {
+        self.context.now = now;
+        let mut done = self.context.unsynced.iter().take(writes);
+        if let Some(&(_, began)) = done.find(|(log, _)| *log == LogId::Lane) {
+            self.speed.synced(now - began);
+        }
         for _ in 0..writes {
-            let group = match self.context.unsynced.pop_front().expect("a write was outstanding") {
+            let (log, _) = self.context.unsynced.pop_front().expect("a write was outstanding");
+            let group = match log {
                 LogId::Lane => &mut self.lane.group,
                 LogId::Epochs => {
                     &mut self.epoch_member.as_mut().expect("only members write it").group
@@ -199,6 +218,7 @@ impl Sequencer {
             }
         }
         self.gateway.arrival.end_turn(self.chain.head().time, now);
+        self.context.end_turn();
         let unanswered = self.unanswered.checked_sub(self.context.effects.answers.len());
         self.unanswered = unanswered.expect("a submission is answered only once");
         assert!(self.unanswered <= self.gateway.pending(), "a submission is dropped unanswered");
@@ -247,15 +267,13 @@ impl Sequencer {
 
     pub fn status(&self, now: Time) -> Status {
         let epoch_group = self.epoch_member.as_ref().map(|epoch_member| &epoch_member.group);
-        let max_lag_epochs = self.context.tuning.sequencer.status.max_lag_epochs;
         let impediments = [
             self.gateway.draining.then(|| "draining: it was told to stop".into()),
             self.lane.group.impediment().map(|why| format!("lane: {why}")),
             epoch_group.and_then(|group| group.impediment()).map(|why| format!("epoch log: {why}")),
             self.lane.group.leader().is_none().then(|| "its lane has no leader".into()),
             (!self.chain.is_in_touch(now)).then(|| "no epochs are arriving".into()),
-            (self.assembler.done() < self.chain.head().epoch.back(max_lag_epochs))
-                .then(|| format!("assembling: at epoch {}", self.assembler.done())),
+            self.is_replaying().then(|| format!("assembling: at epoch {}", self.assembler.done())),
         ];
         Status {
             serving: impediments.iter().all(Option::is_none),
@@ -303,11 +321,33 @@ impl Sequencer {
             (Order::Cut { lane, cut, forward, idle }, Some(epoch_member)) => {
                 epoch_member.hear_cut(lane, cut, forward, idle, context)
             }
+            (Order::SyncedEntry { cut, idle }, Some(epoch_member)) => {
+                epoch_member.hear_synced((from_lane, from.zone()), cut, idle, context)
+            }
             (Order::Fence { nonce }, Some(epoch_member)) => {
                 epoch_member.hear_fence(from_lane, nonce)
             }
             (Order::Cycle(cycle), Some(epoch_member)) => epoch_member.hear_cycle(cycle, context),
-            (Order::Cut { .. } | Order::Fence { .. } | Order::Cycle(_), None) => {}
+            (Order::Cut { .. } | Order::SyncedEntry { .. }, None) => {}
+            (Order::Fence { .. } | Order::Cycle(_), None) => {}
+            (Order::SyncedEpochs { term, leader, records }, _) => {
+                let records = self.chain.learn(from, term, records);
+                context.counters.add(Event::EpochLearnt, records.len());
+                let observe = |record: &_, context: &mut _| self.lane.observe(record, context);
+                self.chain.receive(leader, records, false, true, context, observe);
+            }
+            (Order::Late { late_us }, _) => context.tick.correct(late_us),
+            (Order::Subscribe, _) => {
+                let (now, until) = (context.now, context.now + context.tuning.path.lease);
+                if context.routes.hear_subscription(from_lane, from.zone(), until, now) {
+                    self.router.resend(from, from_lane, context);
+                }
+            }
+            (Order::Ping { sent_us, found }, _) => {
+                self.speed.hear_ping(from.zone(), found, context.now);
+                context.send(from, Order::Pong { sent_us });
+            }
+            (Order::Pong { sent_us }, _) => self.speed.hear_pong(from.zone(), sent_us, context.now),
             (Order::Epochs { records, oldest, from_leader }, _) => {
                 let observe = |record: &_, context: &mut _| self.lane.observe(record, context);
                 self.chain.receive(from, records, oldest, from_leader, context, observe);
@@ -318,6 +358,13 @@ impl Sequencer {
             (Order::WantEpochs { after }, _) => self.chain.send_after(from, after, context),
             (Order::StatusBroadcast(broadcast), epoch_member) => {
                 self.chain.hear_of(from, broadcast.head, context);
+                context.routes.hear_standing(
+                    from_lane,
+                    from.zone(),
+                    broadcast.standing,
+                    context.now,
+                );
+                self.has_new_standing = true;
                 if let Some(epoch_member) = epoch_member {
                     epoch_member.hear_releasable(from_lane, broadcast.releasable);
                     let ward = context.topology.ward_of(from_lane);
@@ -338,13 +385,18 @@ impl Sequencer {
             epoch_member.poll(chain, context);
         }
 
-        dispatcher.assemble(assembler, chain, context, |epoch, own_batches, context| {
-            self.gateway.hear_epoch(epoch, own_batches, context)
-        });
+        dispatcher.assemble(
+            assembler,
+            chain,
+            context,
+            |epoch, loan_counts, own_batches, context| {
+                self.router.plan(epoch, &loan_counts, context);
+                self.gateway.hear_epoch(epoch, own_batches, context)
+            },
+        );
         let in_touch = chain.is_in_touch(context.now) && !assembler.is_stalled(context.now);
         let head = in_touch.then(|| chain.head().epoch);
         dispatcher.feed(chain, assembler.done(), head, context);
-        self.router.flush(dispatcher, context);
         // A new watermark builds on the last one, which may be in any epoch up to the head.
         if head == Some(assembler.done()) {
             dispatcher.release_log(lane, assembler, chain, context);
@@ -353,11 +405,95 @@ impl Sequencer {
             deputy.poll(self.gateway.health().silence(deputy.ward), lane, chain, context);
         }
 
+        self.gateway.leads = lane.group.is_leader();
         if self.gateway.is_due(context) {
             let outlook = self.outlook();
             self.gateway.poll(&outlook, &mut self.context);
         }
+        self.speed.poll(&mut self.context);
         self.broadcast();
+        self.choose_sources();
+    }
+
+    fn choose_sources(&mut self) {
+        let context = &mut self.context;
+        let deadline = context.routes.deadline(&context.tuning.path);
+        if deadline.is_some_and(|at| context.is_due(at))
+            | std::mem::take(&mut self.has_new_standing)
+        {
+            let (path, status) = (&context.tuning.path, &context.tuning.sequencer.status);
+            for source in context.routes.choose(context.now, path, status) {
+                context.counters.count(Event::SourceChanged);
+                context.send(source, Order::Subscribe);
+            }
+        }
+    }
+
+    /// Compares this machine with the other members of its groups, and gives up the lead of a group
+    /// in which another is much quicker.
+    fn give_way_if_slow(&mut self) {
+        let Sequencer { context, speed, lane, epoch_member, .. } = self;
+        let (now, path, status) =
+            (context.now, context.tuning.path, context.tuning.sequencer.status);
+        let quickest = |members: &[NodeId], context: &Context| {
+            let latency =
+                |&node| Some((context.routes.standing(node, now, &status)?.latency?, node));
+            members.iter().filter(|&&node| node != context.me).filter_map(latency).min()
+        };
+        let sibling =
+            quickest(&Zone::ALL.map(|zone| NodeId::Sequencer(context.lane, zone)), context);
+        if let Some((latency, _)) = sibling {
+            speed.compare_with_sibling(latency, now, &path);
+        }
+        let epoch_log = epoch_member.as_mut().map(|member| {
+            (&mut member.group, quickest(&context.topology.epoch_members(), context))
+        });
+        for (group, rival) in epoch_log.into_iter().chain([(&mut lane.group, sibling)]) {
+            if let Some((latency, successor)) = rival
+                && speed.is_outrun_by(latency, now, &path)
+                && group.hand_over(successor, context)
+            {
+                context.wake_by(now);
+            }
+        }
+    }
+
+    fn follow_round_trip(&mut self) {
+        let context = &mut self.context;
+        let standing =
+            |node| context.routes.standing(node, context.now, &context.tuning.sequencer.status);
+        let mut round_trips: Vec<_> =
+            context.topology.sequencers().filter_map(|node| standing(node)?.round_trip).collect();
+        round_trips.sort_unstable();
+        let Some(&median) = round_trips.get(round_trips.len() / 2) else { return };
+        context.measured_round_trip = median;
+        if let Some(tuning) = context.tuning.following(median, &context.settings) {
+            self.gateway.retune(&tuning.sequencer);
+            context.tuning = tuning;
+        }
+    }
+
+    fn standing(&self) -> Standing {
+        let (now, tuning) = (self.context.now, &self.context.tuning);
+        let is_feeding =
+            self.chain.is_in_touch(now) && !self.assembler.is_stalled(now) && !self.is_replaying();
+        let is_voter = self.lane.group.is_voter()
+            && self.epoch_member.as_ref().is_none_or(|member| member.group.is_voter());
+        Standing {
+            is_feeding,
+            leads: self.lane.group.is_leader(),
+            is_slow: self.speed.is_slow(now),
+            latency: self
+                .speed
+                .latency(now, &tuning.path)
+                .filter(|_| is_voter && !self.gateway.draining),
+            round_trip: self.speed.round_trip(now, &tuning.path),
+        }
+    }
+
+    fn is_replaying(&self) -> bool {
+        let max_lag_epochs = self.context.tuning.sequencer.status.max_lag_epochs;
+        self.assembler.done() < self.chain.head().epoch.back(max_lag_epochs)
     }
 
     /// Its own lane's leader is known from Raft, the others' from the cuts that they report.
@@ -386,10 +522,16 @@ impl Sequencer {
     }
 
     fn broadcast(&mut self) {
+        let regular = self.context.is_due(self.next_broadcast);
+        if regular {
+            self.give_way_if_slow();
+            self.follow_round_trip();
+        }
         let context = &mut self.context;
-        let regular = context.is_due(self.next_broadcast);
+        let has_new_role = self.standing.leads != self.lane.group.is_leader();
         let watching = self.dispatcher.is_busy() || !self.health_issues.is_empty();
-        if !(regular || (watching && context.is_due(self.next_health_issue_check))) {
+        if !(regular || has_new_role || (watching && context.is_due(self.next_health_issue_check)))
+        {
             return;
         }
         self.next_health_issue_check =
@@ -411,7 +553,7 @@ impl Sequencer {
         // The others must hear of a new flow at once, or each would grant it a whole floor.
         let flows = self.gateway.flows(self.chain.oldest().epoch, context.now);
         let has_new_flow = flows.iter().any(|(flow, _)| self.flows.binary_search(flow).is_err());
-        if !regular && health_issues == self.health_issues && !has_new_flow {
+        if !regular && !has_new_role && health_issues == self.health_issues && !has_new_flow {
             return context.wake_by(self.next_health_issue_check);
         }
         self.health_issues = health_issues;
@@ -420,7 +562,9 @@ impl Sequencer {
             self.gateway.assert_no_leaks();
             self.next_broadcast = context.now + context.tuning.sequencer.status.heartbeat_interval;
         }
+        self.standing = self.standing();
         let broadcast = StatusBroadcast {
+            standing: self.standing,
             head: self.chain.head().epoch,
             releasable: self.dispatcher.releasable(self.assembler.done()),
             ward_releasable: self.deputy.as_ref().and_then(Deputy::releasable),
@@ -429,6 +573,13 @@ impl Sequencer {
         };
         for node in self.context.topology.sequencers() {
             self.context.send(node, Order::StatusBroadcast(broadcast.clone()));
+        }
+        let context = &mut self.context;
+        for lane in context.topology.all_lanes() {
+            if lane != context.lane {
+                context
+                    .send(NodeId::Sequencer(lane, context.routes.source(lane)), Order::Subscribe);
+            }
         }
     }
 }

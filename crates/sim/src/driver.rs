@@ -220,7 +220,7 @@ impl World {
                     callers.insert(submission_id, Some(time + timeout));
                     sequencer.submit(time, submission_id, submission, waited);
                 }
-                Input::Synced(writes) => sequencer.synced(writes),
+                Input::Synced(writes) => sequencer.synced(time, writes),
                 Input::Drain => sequencer.drain(),
                 Input::Vouch(voucher) => _ = sequencer.vouch(time, voucher),
                 Input::Finished(_) => unreachable!("sequencers have no jobs"),

@@ -47,8 +47,7 @@ impl World {
         if let (Some(status), NodeId::Sequencer(lane, _)) = (self.sequencer_status(node), node)
             && let Some(ward) = self.scenario.topology.ward_of(lane)
         {
-            // An epoch leader knows of a new truncation point before it has told anyone.
-            let point = self.log_history.head().truncation_point.max(status.truncation_point);
+            let point = self.log_history.head().truncation_point;
             let (dropped, trimmable) =
                 (status.ward_log_trimmed, self.log_history.cut_at(point, ward));
             assert!(

@@ -72,10 +72,6 @@ impl LogDisk {
         self.crash();
     }
 
-    pub fn written(&self, log: LogId) -> &Chain {
-        &self.written[log as usize]
-    }
-
     /// Whether the entry is durable, or was when the simulator destroyed a disk. A node cannot be
     /// blamed for counting an acknowledgement that was true when it was sent.
     pub fn vouches_for(&self, log: LogId, id: EntryId) -> bool {

@@ -64,14 +64,6 @@ impl LogHistory {
         self.candidates.get(&key).map_or(&[], |(_, homes)| homes)
     }
 
-    /// The latest candidate for `epoch` in a log that `holds` it.
-    pub fn candidate(&self, epoch: Epoch, holds: impl Fn(EntryId) -> bool) -> Option<Stamp> {
-        let all =
-            self.candidates.range((epoch, Digest::default())..(epoch.next(), Digest::default()));
-        let mut held = all.filter(|(_, (_, homes))| homes.iter().any(|&home| holds(home)));
-        held.next().map(|(&(epoch, hash), _)| Stamp { epoch, hash })
-    }
-
     /// Takes a node's word that `stamp` is committed. Returns the epochs that this adds to history,
     /// oldest first, each with its batches.
     pub fn release(&mut self, mut stamp: Stamp) -> Vec<(EpochRecord, Vec<Batch>)> {

@@ -75,14 +75,21 @@ impl World {
         }
     }
 
-    /// An answer with a position releases that epoch. If no message has yet, the sequencer can
-    /// only know it from its own copy of the epoch log.
+    /// An answer with a position releases that epoch. If no message has yet, the sequencer has
+    /// learnt of the epoch by itself, and all that it takes to be committed is released.
     pub(crate) fn check_position(&mut self, node: NodeId, answer: &Answer) {
         let (Answer::Saved(position) | Answer::Decided(position, _)) = answer else { return };
         if position.epoch > self.head() {
-            let log = self.machine(node).log_disk.written(LogId::Epochs);
-            let stamp = self.log_history.candidate(position.epoch, |home| log.holds(home));
-            self.release(stamp.unwrap_or_else(|| panic!("{answer:?} names an unknown epoch")));
+            self.release_known_to(node);
+        }
+        assert!(position.epoch <= self.head(), "{answer:?} names an unknown epoch");
+    }
+
+    /// Releases all that a sequencer takes to be committed.
+    fn release_known_to(&mut self, node: NodeId) {
+        if let Some(Core::Sequencer(core)) = self.machine(node).process.as_ref().map(|it| &it.core)
+        {
+            self.release(core.evidence().committed.stamp());
         }
     }
 
@@ -140,6 +147,7 @@ impl World {
 
     /// Looks at every node from time to time.
     pub(crate) fn inspect(&mut self) {
+        self.scenario.topology.sequencers().for_each(|node| self.release_known_to(node));
         for node in self.scenario.topology.nodes() {
             self.inspect_node(node);
             self.check_memory(node);

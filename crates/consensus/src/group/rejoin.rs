@@ -190,7 +190,7 @@ impl Group {
             self.recovery_round.time_out(may_fence);
             self.round_started_at = now;
         }
-        self.next_probe = now + self.tuning.probe_interval;
+        self.next_probe = now + env.tuning().probe_interval;
         let probe = self.recovery_round.probe();
         for peer in self.recovery_round.peers(|heard| heard.is_none_or(|peer| !peer.voter)) {
             self.raft.send(self.peer(peer), probe.clone(), env);
@@ -235,6 +235,9 @@ impl Group {
         fence: Option<u64>,
         env: &mut impl Environment,
     ) {
+        // The prober may have been this member's leader, whose late appends must not be reported.
+        let nonce = &mut self.raft.nonces[self.member_index];
+        (*nonce, self.endorsed_in) = (nonce.wrapping_add(1), None);
         if self.peer_boots[member_index] != boot {
             self.peer_boots[member_index] = boot;
             self.forget_progress(member_index as u64 + 1);

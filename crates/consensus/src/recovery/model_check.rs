@@ -29,6 +29,8 @@
 //!   nonce rejects, are not generated.
 //! - **Only a leader has unsynced entries.** Any other member sends nothing until its write has
 //!   synced, so a crash before the sync looks like a lost message.
+//! - **A [learner](crate::learner)** hears every report at once, never forgets one, and outlives
+//!   every member. A living leader may endorse a follower at any moment.
 //! - **A replaced process stops at once,** which is how fencing makes it look to the others.
 //!   `lockstep replace` never waits, as with `--accept-data-loss`.
 //! - **`lockstep recover`** asks the members in one step, and looks for no proof of an old disk.
@@ -130,6 +132,8 @@ struct Member {
     incarnation: u8,
     boot: u8,
     role: Role,
+    /// The term whose leader has echoed the member's present nonce.
+    endorsed_in: Option<Term>,
     status: Status,
     round: Option<Arc<RecoveryRound>>,
 }
@@ -152,7 +156,9 @@ struct Leadership {
     log: [Term; MAX_ENTRIES],
     /// By member: how many entries the member has acknowledged, while the leader still leads.
     acknowledged: [u8; MAX_MEMBERS],
-    /// How many entries the leader has committed, and so may have acknowledged to a client.
+    /// By member: how many entries the member has reported to a learner.
+    reported: [u8; MAX_MEMBERS],
+    /// How many entries the leader or a learner has committed, which a client may have been told.
     committed: u8,
 }
 
@@ -191,6 +197,8 @@ struct Budget {
     campaigns_early: bool,
     /// Whether a recovering member's first peer, which is the leader if it can be, never responds.
     silences_a_peer: bool,
+    /// Whether members report to a learner.
+    has_learner: bool,
 }
 
 impl Budget {
@@ -217,6 +225,8 @@ enum Step {
         term: Term,
         entries: u8,
     },
+    BeEndorsed,
+    Report,
     Campaign,
     ReceiveVoteRequest {
         ballot: usize,
@@ -272,6 +282,8 @@ enum Without {
     Incarnations,
     /// An operator adopts a log although another machine has taken part since.
     TrueAdoption,
+    /// A follower stays endorsed when it responds to a probe.
+    NewNonce,
 }
 
 #[derive(Clone, Copy)]
@@ -315,6 +327,21 @@ impl State {
                 it.committed = it.committed.max(entries);
             }
         }
+    }
+
+    /// Mirrors `Group::reportable` and `Learner::hear`.
+    fn report(&mut self, id: u8) -> Option<()> {
+        let (size, Member { disk, role, endorsed_in, .. }) =
+            (self.members.len(), self.member(id).clone());
+        let may_report = role == Role::Leader || endorsed_in == Some(disk.term);
+        let is_current = disk.log.rank().0 == real_term(disk.term);
+        let it = self.leaderships.iter_mut().find(|it| it.term == disk.term)?;
+        (may_report && is_current).then(|| {
+            it.reported[usize::from(id)] = it.reported[usize::from(id)].max(disk.log.len());
+            let mut sorted = it.reported;
+            sorted.sort_unstable_by(|a, b| b.cmp(a));
+            it.committed = it.committed.max(sorted[size / 2]);
+        })
     }
 
     fn stop_leading(&mut self, id: u8) {
@@ -421,7 +448,7 @@ impl Search {
         state.left.trusts -= u8::from(flag == Some(Flag::TrustDisk));
         state.left.adoptions -= u8::from(flag == Some(Flag::AdoptLog));
         let member = state.member(id);
-        member.boot += 1;
+        (member.boot, member.endorsed_in) = (member.boot + 1, None);
         let peers = usize::from(self.members - 1);
         member.round = Some(Arc::new(RecoveryRound::new(member.boot.into(), peers)));
         if self.without == Some(Without::Recovery) {
@@ -510,6 +537,7 @@ impl Search {
             state.enter_term(id, small_term(fence));
         }
         state.sync(id);
+        state.member(id).endorsed_in.take_if(|_| self.without != Some(Without::NewNonce));
         let member @ &mut Member { disk, boot, status, .. } = state.member(id);
         RecoveryResponse {
             boot: boot.into(),
@@ -550,6 +578,13 @@ impl Search {
             add(Step::Sync);
             if left.proposals > 0 {
                 add(Step::Propose);
+            }
+        }
+        if left.has_learner && status != Status::Recovering {
+            add(Step::Report);
+            let leads = |it: &Member| it.role == Role::Leader && it.disk.term == disk.term;
+            if role != Role::Leader && state.members.iter().any(leads) {
+                add(Step::BeEndorsed);
             }
         }
         if role == Role::Candidate && state.has_won(id) {
@@ -612,7 +647,14 @@ impl Model for Search {
         let disk = Disk { term: 1, vote: Some(0), intact_for: Some(0), log, is_passed_over: false };
         let mut acknowledged = [0; MAX_MEMBERS];
         acknowledged[..usize::from(self.members)].fill(1);
-        let first = Leadership { term: 1, leader: 0, log: disk.log.0, acknowledged, committed: 1 };
+        let first = Leadership {
+            term: 1,
+            leader: 0,
+            log: disk.log.0,
+            acknowledged,
+            reported: acknowledged,
+            committed: 1,
+        };
         let state = |first_victim: u8| {
             let victims = first_victim..first_victim + self.budget.old_disks;
             let member = |id| Member {
@@ -622,6 +664,7 @@ impl Model for Search {
                 incarnation: 0,
                 boot: 1,
                 role: if id == 0 { Role::Leader } else { Role::Follower },
+                endorsed_in: (self.budget.has_learner && id != 0).then_some(1),
                 status: Status::Voter,
                 round: None,
             };
@@ -651,6 +694,8 @@ impl Model for Search {
                 let log = Log(state.leaderships.iter().find(|it| it.term == term)?.log);
                 state.receive_append(id, term, log.prefix(entries));
             }
+            Step::BeEndorsed => state.member(id).endorsed_in = Some(disk.term),
+            Step::Report => state.report(id)?,
             Step::Campaign => {
                 state.left.campaigns -= 1;
                 state.enter_term(id, disk.term + 1);
@@ -667,6 +712,7 @@ impl Model for Search {
                     leader: id,
                     log: disk.log.with(disk.term).0,
                     acknowledged: [0; MAX_MEMBERS],
+                    reported: [0; MAX_MEMBERS],
                     committed: 0,
                 });
             }
@@ -753,6 +799,7 @@ const OLD_DISK: Budget = Budget {
     splits_appends: true,
     campaigns_early: true,
     silences_a_peer: false,
+    has_learner: false,
 };
 const EMPTY_DISK: Budget = Budget { old_disks: 0, empty_disks: 1, ..OLD_DISK };
 
@@ -794,6 +841,25 @@ fn an_empty_member_must_not_count_as_a_recovery_peer() {
 fn recovery_needs_two_rounds() {
     assert_safe(3, OLD_DISK_AND_CRASH);
     assert_broken(3, OLD_DISK_AND_CRASH, Without::SecondRound, NOTHING_LOST);
+}
+
+#[test]
+fn a_follower_must_not_report_to_a_learner_what_a_dead_leader_sent() {
+    let budget = Budget { has_learner: true, ..NARROW };
+    assert_safe(3, budget);
+    assert_broken(3, budget, Without::NewNonce, NOTHING_LOST);
+}
+
+#[test]
+#[ignore = "searches millions of states"]
+fn a_learner_survives_a_crash_and_an_old_disk() {
+    assert_safe(3, Budget { has_learner: true, ..OLD_DISK_AND_CRASH });
+}
+
+#[test]
+#[ignore = "searches millions of states"]
+fn a_learner_survives_an_old_disk_with_every_kind_of_step() {
+    assert_safe(3, Budget { has_learner: true, ..OLD_DISK });
 }
 
 #[test]

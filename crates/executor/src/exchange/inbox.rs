@@ -50,7 +50,7 @@ pub struct Inbox {
     bytes: [usize; 2],
     /// Of each pool.
     max_bytes: usize,
-    timers: PullTimers,
+    pub timers: PullTimers,
     awaited: Map<Awaited>,
     here: Map<Holding>,
     /// What finished users have changed in shared loans that were dropped to make room.

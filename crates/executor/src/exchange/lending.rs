@@ -7,6 +7,7 @@
 use lockstep_model::{
     Allowance, Counters, Event, PartitionId, Size, StateHash, Tenant, Workspace,
     codec::{self, Raw},
+    message::Leg,
     slice::{Lend, LoanId, LoanUse, RowSet},
 };
 
@@ -70,7 +71,8 @@ impl Exchange {
             // Rows that were left out cost time to read, though the row set does not show it.
             outgoing.charge(lend.allowance);
         }
-        let sent_bytes = self.send(lend.host, task.row_set(lend.loan), &row_set, outgoing);
+        let sent_bytes =
+            self.send(Leg::Loans, lend.host, task.row_set(lend.loan), &row_set, outgoing);
         let other_bytes = sent_bytes.saturating_sub(portion_bytes) + ROW_SET_OVERHEAD_BYTES;
         self.sent_log.bill(lend.host, lend.tenant, other_bytes);
         Ok(())
@@ -81,7 +83,7 @@ impl Exchange {
     #[inline]
     pub fn finish_use(&mut self, id: LoanId, used: &LoanUse, outgoing: &mut Outgoing) {
         if let Some(row_set) = self.inbox.finish_use(id, used, self.tuning.max_renewed_bytes) {
-            self.send(used.home, id, &row_set, outgoing);
+            self.send(Leg::Returns, used.home, id, &row_set, outgoing);
         }
     }
 
@@ -116,6 +118,7 @@ impl Exchange {
     /// Returns the size of the row set.
     fn send(
         &mut self,
+        leg: Leg,
         to: PartitionId,
         id: LoanId,
         row_set: &RowSet,
@@ -127,7 +130,8 @@ impl Exchange {
         outgoing.charge(Allowance::covering(size, 0));
         if self.goes_whole(&self.encoded) {
             self.sent_log.keep(to, id, &self.encoded, &self.tuning);
-            codec::append(outgoing.row_sets.entry(to).or_default(), &(id, Raw(&self.encoded)));
+            let runs = if leg == Leg::Loans { &mut outgoing.loans } else { &mut outgoing.returns };
+            codec::append(runs.entry(to).or_default(), &(id, Raw(&self.encoded)));
         } else {
             // The receiver will find it late, and ask for it in fragments.
             self.sent_log.keep_large(to, id, std::mem::take(&mut self.encoded).into());

@@ -115,7 +115,7 @@ impl Exchange {
         if !self.goes_whole(&renewal) {
             return false;
         }
-        let run = outgoing.row_sets.entry(lend.host).or_default();
+        let run = outgoing.loans.entry(lend.host).or_default();
         codec::append(run, &(task.row_set(lend.loan).renewal(), Raw(&renewal)));
         true
     }

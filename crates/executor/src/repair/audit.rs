@@ -18,7 +18,7 @@ use crate::{context::Context, schedule::NoHash};
 pub struct Audit {
     siblings: [Peer; 2],
     /// How long a dispute may stay open before this replica goes mute.
-    grace: Duration,
+    pub grace: Duration,
     next: Time,
 }
 

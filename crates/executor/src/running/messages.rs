@@ -37,11 +37,19 @@ impl Running {
                 context.counters.count(Event::SlicesGone);
                 self.gone_through = through;
             }
+            Message::Down(Down::RoundTrip(measured)) => {
+                if let Some(tuning) = context.tuning.following(measured, &context.settings) {
+                    self.scheduler.retune(&tuning);
+                    self.audit.grace = tuning.executor.dispute_grace;
+                    context.tuning = tuning;
+                }
+            }
+            Message::Down(Down::Mirror) => self.mirrors.subscribe(from, context),
             Message::Down(Down::Forked) => {
                 return Err(Fault::Fork(format!("{from} has another history than this replica")));
             }
             Message::RowSets(row_sets) => {
-                row_sets.iter().for_each(|(_, row_sets)| self.scheduler.receive_row_sets(row_sets));
+                row_sets.runs.iter().for_each(|(_, run)| self.scheduler.receive_row_sets(run));
             }
             Message::Relay { from, via, body, .. } => {
                 self.receive_relayed(from, via, *body, context)

@@ -15,7 +15,7 @@ use std::collections::VecDeque;
 
 use lockstep_model::{
     Epoch, Event, NodeId, Pull, Time, Zone,
-    message::{HealthIssue, Message, ReconQuery, Relayed, Up, Watermark},
+    message::{HealthIssue, Leg, Message, ReconQuery, Relayed, RowSets, Up, Watermark},
     slice::LoanId,
     store::Fault,
 };
@@ -24,6 +24,7 @@ use crate::{
     checkpoint::{Checkpoint, Summary},
     context::Context,
     job::{Product, Work},
+    mirrors::Mirrors,
     recon,
     repair::{Audit, Donor, Scrub},
     schedule::{Scheduler, Turn},
@@ -34,6 +35,7 @@ use crate::{
 pub struct Running {
     pub scheduler: Scheduler,
     subscription: Subscription,
+    mirrors: Mirrors,
     pub audit: Audit,
     donor: Donor,
     scrub: Scrub,
@@ -72,6 +74,7 @@ impl Running {
                 now,
             ),
             audit: Audit::new(context.siblings(), context.tuning.executor.dispute_grace, now),
+            mirrors: Mirrors::default(),
             donor: Donor::default(),
             scrub: Scrub::Unneeded,
             watermark,
@@ -189,8 +192,7 @@ impl Running {
             && !self.scheduler.is_crowded()
         {
             let left = self.scheduler.locals_left();
-            if left > tuning.max_locals_before_loans
-                && !self.scheduler.outgoing().row_sets.is_empty()
+            if left > tuning.max_locals_before_loans && !self.scheduler.outgoing().loans.is_empty()
             {
                 // End the turn, so that the loans leave before the many local transactions run.
                 break;
@@ -244,6 +246,7 @@ impl Running {
             ) {
                 Ok(()) => {
                     self.scheduler.outgoing_mut().charge(recon_query.allowance.raised_by(2));
+                    recon_query.end_hop();
                     self.relay(to, to.zone(), Relayed::ReconQuery(recon_query), context);
                 }
                 Err(loads) => {
@@ -261,10 +264,11 @@ impl Running {
             return;
         }
         let dispatcher = self.subscription.dispatcher();
-        if !outgoing.row_sets.is_empty() {
-            let row_sets =
-                outgoing.row_sets.into_iter().map(|(to, row_sets)| (to, row_sets.into()));
-            context.send(dispatcher, Message::RowSets(row_sets.collect()));
+        for (leg, runs) in [(Leg::Loans, outgoing.loans), (Leg::Returns, outgoing.returns)] {
+            if !runs.is_empty() {
+                let runs = runs.into_iter().map(|(to, run)| (to, run.into())).collect();
+                self.mirrors.send(RowSets { leg, runs }, dispatcher, context);
+            }
         }
         for (origin, exec_results) in outgoing.exec_results {
             context.send(

@@ -183,6 +183,11 @@ impl Scheduler {
         summary
     }
 
+    pub fn retune(&mut self, tuning: &Tuning) {
+        self.tuning = tuning.executor;
+        self.performer.exchange.inbox.timers = tuning.pull.row_sets;
+    }
+
     pub fn state(&self) -> &State {
         &self.performer.state
     }

@@ -49,7 +49,8 @@ impl From<LoadGroup> for Need {
 #[derive(Default)]
 pub struct Outgoing {
     pub exec_results: BTreeMap<NodeId, Vec<u8>>,
-    pub row_sets: BTreeMap<PartitionId, Vec<u8>>,
+    pub loans: BTreeMap<PartitionId, Vec<u8>>,
+    pub returns: BTreeMap<PartitionId, Vec<u8>>,
     /// The allowances that the work behind them needed, added up in bytes.
     cost_bytes: usize,
 }

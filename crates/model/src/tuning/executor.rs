@@ -117,7 +117,7 @@ pub struct ExecutorTuning {
 
 impl ExecutorTuning {
     pub(super) fn derive(base: &Base) -> ExecutorTuning {
-        let Base { round_trip, report_interval, .. } = *base;
+        let Base { round_trip, report_interval, epoch_interval, .. } = *base;
         let (max_run_per_turn, max_unfinished_tasks) =
             (base.limit(256, 4), base.limit(100_000, 64));
         ExecutorTuning {
@@ -134,7 +134,7 @@ impl ExecutorTuning {
             max_unfinished_tasks,
             catching_up_tasks: max_unfinished_tasks / 4,
             crowded_locks: base.limit(1024, 4),
-            stuck_after: 10 * round_trip,
+            stuck_after: 8 * round_trip + 2 * epoch_interval,
             max_stuck_tags: base.limit(256, 2),
             loads_per_job: base.limit(16, 1),
             max_eviction_steps: base.limit(2048, 16),
@@ -147,8 +147,8 @@ impl ExecutorTuning {
             sent_log_chunk_bytes: base.limit(16 << 10, 64),
             sent_log_reserve_divisor: 8,
             max_renewed_bytes: base.limit(64 << 10, 256),
-            returned_loan_retention: 12 * round_trip,
-            pending_renewal_retention: 200 * round_trip,
+            returned_loan_retention: 10 * round_trip + 2 * epoch_interval,
+            pending_renewal_retention: 200 * round_trip + 2 * epoch_interval,
             cycle_period: 8 * round_trip,
             min_cycle_trips: 3,
 
@@ -172,8 +172,9 @@ impl ExecutorTuning {
 
 pub(super) fn check(tuning: &Tuning, base: &Base) -> Result<(), Inconsistent> {
     let executor = &tuning.executor;
-    // A loan goes through two dispatchers to its host, and its return through two more.
-    let loan_trip = 3 * base.round_trip;
+    // A loan goes through two dispatchers to its host, and its return through two more. The return
+    // can wait for the next tick at each.
+    let loan_trip = 3 * base.round_trip + 2 * base.epoch_interval;
     require(
         executor.max_admitted_per_turn > 0 && executor.max_run_per_busy_turn > 0,
         "every turn of a replica must be able to admit a task and to run one",

@@ -5,6 +5,9 @@
 //! by comments, and changing one setting could break a rule that nobody had written down. So each
 //! timer is a multiple of one of the values in [`Base`], and each part's `check` states the rules.
 //!
+//! One base value is measured: a node derives its timers again when the round trip that sequencers
+//! find has changed. See [`Tuning::following`].
+//!
 //! The simulator draws the base values from its seed, and divides the limits, so that windows and
 //! queues that take thousands of requests to fill in production are full all the time.
 //!
@@ -14,6 +17,7 @@ mod consensus;
 mod executor;
 mod gossip;
 mod intake;
+mod path;
 mod pull;
 mod sequencer;
 
@@ -23,6 +27,7 @@ pub use consensus::*;
 pub use executor::*;
 pub use gossip::*;
 pub use intake::*;
+pub use path::*;
 pub use pull::*;
 pub use sequencer::*;
 
@@ -30,8 +35,11 @@ use crate::Settings;
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct Tuning {
+    /// The round trip that the timers allow for.
+    pub round_trip: Duration,
     pub consensus: ConsensusTuning,
     pub sequencer: SequencerTuning,
+    pub path: PathTuning,
     pub executor: ExecutorTuning,
     pub pull: PullTuning,
     pub gossip: GossipTuning,
@@ -73,8 +81,10 @@ impl Tuning {
         };
         require(base.limit_divisor > 0, "limits cannot be divided by zero")?;
         let tuning = Tuning {
+            round_trip: base.round_trip,
             consensus: ConsensusTuning::derive(&base),
             sequencer: SequencerTuning::derive(&base),
+            path: PathTuning::derive(&base),
             executor: ExecutorTuning::derive(&base),
             pull: PullTuning::derive(&base),
             gossip: GossipTuning::derive(&base),
@@ -82,11 +92,27 @@ impl Tuning {
         };
         consensus::check(&tuning, &base)?;
         sequencer::check(&tuning, &base)?;
+        path::check(&tuning, &base)?;
         executor::check(&tuning, &base)?;
         pull::check(&tuning, &base)?;
         gossip::check(&tuning, &base)?;
         intake::check(&tuning, &base)?;
         Ok(tuning)
+    }
+
+    /// The timers for a network on which this round trip has been measured, unless the present ones
+    /// are near enough. They never allow for less than [`Settings::round_trip`], nor for more than
+    /// the other settings can bear.
+    pub fn following(&self, measured: Duration, settings: &Settings) -> Option<Tuning> {
+        let wanted = (measured * 5 / 4).max(settings.round_trip);
+        if measured <= self.round_trip && self.round_trip <= wanted * 5 / 4 {
+            return None;
+        }
+        let shorter = std::iter::successors(Some(wanted), |longer| Some(*longer * 3 / 4));
+        let mut candidates = shorter.take_while(|it| *it >= wanted.min(self.round_trip));
+        candidates.find_map(|round_trip| {
+            Tuning::derive(&Settings { round_trip, ..settings.clone() }).ok()
+        })
     }
 }
 

@@ -40,7 +40,7 @@ impl PullTuning {
             },
             epochs: PullTimers::every(round_trip * 4),
             row_sets: PullTimers {
-                grace: round_trip * 8,
+                grace: round_trip * 6 + base.epoch_interval * 2,
                 timeout: round_trip * 8,
                 max_timeout: round_trip * 80,
             },

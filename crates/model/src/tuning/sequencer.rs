@@ -38,7 +38,8 @@ pub struct StatusTuning {
 pub struct GatewayTuning {
     /// The most requests that one flow can have pending. Memory is reserved for this many.
     pub max_requests: usize,
-    /// The least time between two rounds of admission, each of which proposes what it admits.
+    /// The least time between two rounds of admission, each of which proposes what it admits. A
+    /// lane's leader has a round on each tick instead.
     pub batch_interval: Duration,
     /// A batch is closed once it is this large.
     pub batch_bytes: usize,
@@ -200,11 +201,6 @@ pub struct DispatchTuning {
 
     /// How long a routed row set is remembered. A later copy is passed on again, which is harmless.
     pub deduplicate_for: Duration,
-    /// The router pauses this long for each peer between two flushes, which allows 40,000 messages
-    /// a second. In a large cluster all sequencers' messages together grow with the square of its
-    /// size, so the pause is at least `pause_per_pair` for each pair of peers.
-    pub pause_per_peer: Duration,
-    pub pause_per_pair: Duration,
 }
 
 impl SequencerTuning {
@@ -239,7 +235,7 @@ impl GatewayTuning {
             batch_bytes: base.limit(512 << 10, 256),
             sweep_interval: base.report_interval / 20,
             expiry_interval: base.report_interval / 4,
-            min_ordering_timeout: (base.round_trip * 8).max(base.epoch_interval * 2),
+            min_ordering_timeout: (base.round_trip * 8).max(base.epoch_interval * 3),
             ordering_timeout_delays: 4,
             result_timeout: base.report_interval * 5,
             max_backoff_doublings: 3,
@@ -270,7 +266,7 @@ impl AdmissionTuning {
             turn_weight_per_ms: 128,
             min_turn_ms: 16,
             max_rest: base.report_interval * 40,
-            max_queue_delay: base.round_trip * 10,
+            max_queue_delay: base.report_interval / 2,
             slowest_weight_per_ms: 32,
             target_ordering_delays: 4,
             min_shared_delay: (base.round_trip * 12).min(max_shared_delay),
@@ -297,7 +293,7 @@ impl OrderingTuning {
             large_reply_bytes: base.limit(64 << 10, 1024),
             repeat_reply_after: base.round_trip * 20,
             max_time_step: Duration::from_secs(1),
-            max_stretch: base.round_trip * 2,
+            max_stretch: base.report_interval / 10,
             stretch_fades_in: base.report_interval * 10,
             max_uncommitted_epochs: base.limit(16, 4) as u64,
             max_announced_epochs: base.limit(32, 4),
@@ -319,10 +315,8 @@ impl DispatchTuning {
             state_transfer_timeout: Duration::from_secs(15 * 60),
             copy_forward_after_windows: 3,
             copy_forward_entry_bytes: base.limit(256 << 10, 1024),
-            copy_forward_interval: base.round_trip * 2,
+            copy_forward_interval: base.report_interval / 10,
             deduplicate_for: base.round_trip * 20,
-            pause_per_peer: Duration::from_micros(25),
-            pause_per_pair: Duration::from_micros(2),
         }
     }
 }

@@ -15,7 +15,10 @@ mod parts;
 mod plan;
 mod relevance;
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use lockstep_model::{
     Epoch, Event, LaneId, NodeId, PartitionId, Time, Topology,
@@ -46,11 +49,22 @@ pub struct Assembler {
 pub struct Assembled {
     pub epoch: Epoch,
     pub slices: Vec<(PartitionId, Slice)>,
+    pub loan_counts: LoanCounts,
     /// The batches that this sequencer sent and that have not missed their deadline.
     pub own_batches: Vec<(BatchId, Offsets)>,
     /// Each with the lane in whose log it was written.
     pub copy_forwards: Vec<(LaneId, CopyForward)>,
     pub watermarks: Vec<(PartitionId, Watermark)>,
+}
+
+/// The loans of one epoch that pass through this lane's sequencers.
+#[derive(Default)]
+pub struct LoanCounts {
+    /// Those that its partitions make, by the host's lane if that is another.
+    pub to_lanes: BTreeMap<LaneId, u32>,
+    /// Those that its partitions borrow, by host, and the lanes that make them.
+    pub to_hosts: BTreeMap<PartitionId, u32>,
+    pub from_lanes: BTreeSet<LaneId>,
 }
 
 #[derive(Default)]
@@ -161,9 +175,11 @@ impl Assembler {
         (self.done, self.unblocked_at) = (record.epoch, context.now);
         let own = |batch: &Batch| batch.id.origin == context.me && record.time <= batch.deadline;
         let own_batches = log::order(&batches).filter(|(batch, _)| own(batch));
+        let (slices, loan_counts) = slice(record, &batches, context.topology, self.reader);
         Some(Assembled {
             epoch: record.epoch,
-            slices: slice(record, &batches, context.topology, self.reader),
+            slices,
+            loan_counts,
             own_batches: own_batches.map(|(batch, offsets)| (batch.id, offsets)).collect(),
             copy_forwards,
             watermarks,
@@ -177,7 +193,7 @@ fn slice(
     batches: &[Batch],
     topology: Topology,
     lane: LaneId,
-) -> Vec<(PartitionId, Slice)> {
+) -> (Vec<(PartitionId, Slice)>, LoanCounts) {
     let mut drafts = BTreeMap::<PartitionId, Draft>::new();
     let (mut envelopes, mut txns) = (Vec::new(), Vec::new());
     for (batch, offsets) in log::order(batches) {
@@ -211,9 +227,18 @@ fn slice(
         }
     }
     let plan = plan::plan(&cross_partition, topology);
-    for (home, lend) in plan.lends.iter().filter(|(home, _)| topology.dispatcher_of(*home) == lane)
-    {
-        drafts.entry(*home).or_default().lend(lend);
+    let mut counts = LoanCounts::default();
+    for (home, lend) in &plan.lends {
+        let [from, to] = [*home, lend.host].map(|partition| topology.dispatcher_of(partition));
+        if from == lane {
+            drafts.entry(*home).or_default().lend(lend);
+        }
+        if to == lane {
+            *counts.to_hosts.entry(lend.host).or_default() += 1;
+            counts.from_lanes.insert(from);
+        } else if from == lane {
+            *counts.to_lanes.entry(to).or_default() += 1;
+        }
     }
     for (&CrossPartition { index, .. }, (host, borrowing)) in
         cross_partition.iter().zip(&plan.hosts)
@@ -239,5 +264,5 @@ fn slice(
                 },
             )
         });
-    slices.collect()
+    (slices.collect(), counts)
 }

@@ -80,10 +80,11 @@ impl Parts {
         if wanted.first > std::mem::replace(first_missing, wanted.first) {
             pull.progressed();
         }
+        context.routes.await_from(lane, now, &context.tuning.path);
         if let Some(attempt) = pull.poll(now, &timers) {
-            // This zone's member would have sent the parts unasked, so it comes last.
-            let zone =
-                if cut.leader == context.me.zone() { cut.leader.plus(1) } else { cut.leader };
+            // The source would have sent the parts unasked, so it comes last.
+            let source = context.routes.source(lane);
+            let zone = if cut.leader == source { cut.leader.plus(1) } else { cut.leader };
             // Rounds alternate between the lane and its deputy.
             let asks_deputy = self.from_deputy == (attempt / Pull::ROUND).is_multiple_of(2);
             let group = context.topology.deputy_of(lane).filter(|_| asks_deputy).unwrap_or(lane);

@@ -33,7 +33,12 @@ use slice_buffer::{Pass, SliceBuffer};
 use subscriber::Subscriber;
 use watermarks::Reports;
 
-use crate::{assemble::Assembler, context::Context, epochs::Chain, lane::Lane};
+use crate::{
+    assemble::{Assembler, LoanCounts},
+    context::Context,
+    epochs::Chain,
+    lane::Lane,
+};
 
 pub struct Dispatcher {
     partitions: BTreeMap<PartitionId, FedPartition>,
@@ -57,6 +62,8 @@ struct FedPartition {
     marked_in: Epoch,
     /// By zone.
     subscribers: [Option<Subscriber>; 3],
+    /// When the partition's other replicas were last asked for their row sets.
+    mirrored_at: Option<Time>,
 }
 
 impl Dispatcher {
@@ -67,6 +74,7 @@ impl Dispatcher {
             reports: Reports::new(context.now),
             marked_in: Epoch(0),
             subscribers: Default::default(),
+            mirrored_at: None,
         };
         Dispatcher {
             partitions: context.topology.fed_by(lane).map(|partition| (partition, fed())).collect(),
@@ -80,13 +88,13 @@ impl Dispatcher {
     }
 
     /// Takes in the epochs that `assembler` has ready, up to a turn's worth. `on_epoch` is told of
-    /// each epoch, and of the batches in it that this sequencer's gateway proposed.
+    /// each epoch, of its loans, and of the batches in it that this sequencer's gateway proposed.
     pub fn assemble(
         &mut self,
         assembler: &mut Assembler,
         chain: &Chain,
         context: &mut Context,
-        mut on_epoch: impl FnMut(Epoch, Vec<(BatchId, Offsets)>, &mut Context),
+        mut on_epoch: impl FnMut(Epoch, LoanCounts, Vec<(BatchId, Offsets)>, &mut Context),
     ) {
         if assembler.skip_trimmed(chain, context) {
             self.restart_after(assembler.done());
@@ -97,7 +105,7 @@ impl Dispatcher {
             self.assembled = assembled.epoch;
             self.buffer(assembled.slices, assembled.copy_forwards, context);
             self.apply_watermarks(assembled.epoch, assembled.watermarks, context);
-            on_epoch(assembled.epoch, assembled.own_batches, context);
+            on_epoch(assembled.epoch, assembled.loan_counts, assembled.own_batches, context);
         }
         // More epochs may be ready. They wait until the sequencer has read its messages.
         context.wake_by(context.now);
@@ -262,14 +270,18 @@ impl Dispatcher {
         if send_watermarks {
             self.next_watermarks = context.now + watermarks_interval(context);
         }
-        for fed in self.partitions.values_mut() {
+        for (&partition, fed) in &mut self.partitions {
             for envelope in &mut fed.subscribers {
                 envelope.take_if(|subscriber| subscriber.has_lapsed(context));
                 let Some(subscriber) = envelope else { continue };
                 subscriber.feed(&fed.slice_buffer, chain, assembled, head, context);
                 if send_watermarks {
                     context.send(subscriber.node, Down::Watermarks(self.watermarks.clone()));
+                    context.send(subscriber.node, Down::RoundTrip(context.measured_round_trip));
                 }
+            }
+            if head.is_some() {
+                fed.mirror_if_silent(partition, context);
             }
         }
     }
@@ -311,6 +323,25 @@ impl Dispatcher {
 
     fn fed(&mut self, partition: PartitionId) -> &mut FedPartition {
         self.partitions.get_mut(&partition).expect("assembled for this lane")
+    }
+}
+
+impl FedPartition {
+    /// This sequencer's pipeline needs the partition's row sets. While no replica that is fed from
+    /// here is making them, the other replicas are asked for a copy of theirs.
+    fn mirror_if_silent(&mut self, partition: PartitionId, context: &mut Context) {
+        if self.subscribers.iter().flatten().any(|subscriber| subscriber.is_working(context)) {
+            return;
+        }
+        let (now, interval) = (context.now, context.tuning.sequencer.status.heartbeat_interval);
+        if self.mirrored_at.is_none_or(|at| context.is_due(at + interval)) {
+            let had_lapsed = self.mirrored_at.is_none_or(|at| now - at > context.tuning.path.lease);
+            context.counters.add(Event::Mirrored, usize::from(had_lapsed));
+            self.mirrored_at = Some(now);
+            for zone in [1, 2].map(|steps| context.me.zone().plus(steps)) {
+                context.send(NodeId::Replica(partition, zone), Down::Mirror);
+            }
+        }
     }
 }
 

@@ -1,126 +1,217 @@
 //! Carries loans and returns between partitions, so that a replica talks to one sequencer and not
 //! to 200 peers.
 //!
-//! Each row set goes to all three sequencers that feed its receiver, and each of those passes on
-//! the first copy that it gets. So the fastest replica of the sender serves all of the receiver's,
-//! and the later copies are only compared with it.
+//! A row set goes from its replica to this sequencer, on to the receiver's lane in the same
+//! [pipeline](crate::path), and from there to the receiver. An epoch's plan says how many loans are
+//! due to each lane and to each host. So each of those gets one frame for the epoch, as soon as its
+//! loans are all here. A loan that waits for a lock holds the others up only briefly, and follows
+//! in a frame of its own.
 //!
-//! Messages cost more than bytes, so while there is traffic, what arrives is gathered and passed on
-//! at a pace that falls with the number of peers. Execution results go the same way.
+//! Nobody waits for a return unless its keys are wanted again, so on a busy sequencer returns ride
+//! in the next tick's frames.
+//!
+//! While a route is being changed, a row set comes from several replicas. The first copy is passed
+//! on, and the others are compared with it.
 
-use std::collections::BTreeMap;
+use std::{cmp::Ordering, collections::BTreeMap};
 
 use bytes::Bytes;
 use lockstep_model::{
-    ByLoan, Event, LaneId, NodeId, PartitionId, Time, Topology, Zone,
+    ByLoan, Epoch, Event, LaneId, NodeId, PartitionId, Recent,
     codec::{self, Raw},
-    message::{Message, fingerprint},
+    message::{Leg, Message, RowSets, fingerprint},
     slice::LoanId,
 };
 
 use super::Dispatcher;
-use crate::context::Context;
+use crate::{assemble::LoanCounts, context::Context, path::Urgency};
+
+/// A phase that is still open after this many later ones has lost a loan, and is forgotten.
+const MAX_OPEN_PHASES: usize = 64;
 
 #[derive(Default)]
 pub struct Router {
-    /// By the sequencer that has the callers.
-    exec_results: BTreeMap<NodeId, Vec<u8>>,
-    next_flush: Time,
-    outbound: BTreeMap<LaneId, Vec<(PartitionId, Bytes)>>,
-    inbound: BTreeMap<PartitionId, Vec<u8>>,
+    to_lanes: BTreeMap<LaneId, Phases>,
+    to_hosts: BTreeMap<PartitionId, Phases>,
+    /// The last epoch whose loans have been counted.
+    planned: Epoch,
     seen: ByLoan<Seen>,
+    recent: Recent<(LaneId, RowSets)>,
+}
+
+/// For one destination, by epoch: how many loans have yet to come. Early ones make it negative.
+#[derive(Default)]
+struct Phases(BTreeMap<Epoch, i64>);
+
+/// What some loans mean for their destination's frame. A greater value decides.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Progress {
+    /// Their epoch has not been assembled here, so they can leave with its first frame.
+    Early,
+    Open,
+    /// Their phase is over.
+    Late,
+    Complete,
 }
 
 /// What has been passed on for one loan.
 #[derive(Default)]
 struct Seen {
-    /// The receiver and the fingerprint of the loan and of its return, in the order in which they
-    /// came.
-    row_sets: [Option<(PartitionId, u32)>; 2],
+    /// The fingerprints of the loan and of its return.
+    row_sets: [Option<u32>; 2],
     renewal: bool,
 }
 
-impl Router {
-    pub fn receive(
-        &mut self,
-        from: NodeId,
-        row_sets: Vec<(PartitionId, Bytes)>,
-        context: &mut Context,
-    ) {
-        for (to, run) in row_sets {
-            match from {
-                NodeId::Replica(..) => self
-                    .outbound
-                    .entry(context.topology.dispatcher_of(to))
-                    .or_default()
-                    .push((to, run)),
-                NodeId::Sequencer(..) => self.accept(to, &run, context),
-            }
-        }
-    }
-
-    pub fn pass_on_exec_results(&mut self, origin: NodeId, exec_results: &[u8]) {
-        self.exec_results.entry(origin).or_default().extend_from_slice(exec_results);
-    }
-
-    pub fn flush(&mut self, dispatcher: &Dispatcher, context: &mut Context) {
-        let is_empty =
-            self.exec_results.is_empty() && self.outbound.is_empty() && self.inbound.is_empty();
-        if is_empty || !context.is_due(self.next_flush) {
-            return;
-        }
-        let tuning = context.tuning.sequencer.dispatch;
-        let Topology { lanes, partitions } = context.topology;
-        let peers = 3 * u32::from(lanes) + u32::from(partitions / lanes);
-        let crowded = (tuning.pause_per_pair * peers * peers).min(context.settings.epoch_interval);
-        self.next_flush = context.now + crowded.max(tuning.pause_per_peer * peers);
-
-        for (origin, exec_results) in std::mem::take(&mut self.exec_results) {
-            context
-                .send(origin, Message::ExecResults { origin, exec_results: exec_results.into() });
-        }
-        for (lane, row_sets) in std::mem::take(&mut self.outbound) {
-            for node in Zone::ALL.map(|zone| NodeId::Sequencer(lane, zone)) {
-                if node == context.me {
-                    row_sets.iter().for_each(|(to, run)| self.accept(*to, run, context));
-                } else {
-                    context.send(node, Message::RowSets(row_sets.clone()));
-                }
-            }
-        }
-        for (partition, run) in std::mem::take(&mut self.inbound) {
-            let run = Bytes::from(run);
-            for replica in dispatcher.subscribers(partition) {
-                context.send(replica, Message::RowSets(vec![(partition, run.clone())]));
-            }
-        }
-        self.seen.age(tuning.deduplicate_for, context.now);
-    }
-
-    fn accept(&mut self, to: PartitionId, run: &[u8], context: &mut Context) {
-        for (id, row_set) in codec::each::<(LoanId, &[u8])>(run) {
-            if self.is_first(to, id, row_set, context) {
-                codec::append(self.inbound.entry(to).or_default(), &(id, Raw(row_set)));
-            }
+impl Phases {
+    fn add(&mut self, epoch: Epoch, loans: i64) {
+        let missing = self.0.entry(epoch).or_default();
+        *missing += loans;
+        if *missing == 0 {
+            self.0.remove(&epoch);
+        } else if self.0.len() > MAX_OPEN_PHASES {
+            self.0.pop_first();
         }
     }
 
     #[inline]
-    fn is_first(
+    fn arrived(&mut self, epoch: Epoch, planned: Epoch) -> Progress {
+        let progress = match self.0.get(&epoch).map(|missing| missing.cmp(&1)) {
+            _ if epoch > planned => Progress::Early,
+            Some(Ordering::Greater) => Progress::Open,
+            Some(Ordering::Equal) => Progress::Complete,
+            Some(Ordering::Less) | None => return Progress::Late,
+        };
+        self.add(epoch, -1);
+        progress
+    }
+}
+
+impl Router {
+    /// Takes note of the loans that an epoch's slices will cause.
+    pub fn plan(&mut self, epoch: Epoch, counts: &LoanCounts, context: &mut Context) {
+        self.planned = epoch;
+        for (&lane, &loans) in &counts.to_lanes {
+            self.to_lanes.entry(lane).or_default().add(epoch, loans.into());
+        }
+        for (&host, &loans) in &counts.to_hosts {
+            self.to_hosts.entry(host).or_default().add(epoch, loans.into());
+        }
+        // A lane that borrows owes returns, but those take longer than a silent source is given.
+        for &lane in &counts.from_lanes {
+            context.routes.await_from(lane, context.now, &context.tuning.path);
+        }
+        self.seen.age(context.tuning.sequencer.dispatch.deduplicate_for, context.now);
+    }
+
+    pub fn receive(
+        &mut self,
+        from: NodeId,
+        RowSets { leg, runs }: RowSets,
+        dispatcher: &Dispatcher,
+        context: &mut Context,
+    ) {
+        let mut by_lane = BTreeMap::<LaneId, Vec<_>>::new();
+        for (to, run) in runs {
+            match context.topology.dispatcher_of(to) {
+                lane if lane == context.lane => self.deliver(to, leg, run, dispatcher, context),
+                lane if matches!(from, NodeId::Replica(..)) => {
+                    by_lane.entry(lane).or_default().push((to, run))
+                }
+                _ => {}
+            }
+        }
+        for (lane, runs) in by_lane {
+            self.forward(lane, RowSets { leg, runs }, context);
+        }
+    }
+
+    /// Sends a new subscriber what it may have missed.
+    pub fn resend(&self, to: NodeId, lane: LaneId, context: &mut Context) {
+        let recent = self.recent.iter(context.now, context.tuning.path.resend);
+        for (_, row_sets) in recent.filter(|(receiver, _)| *receiver == lane) {
+            context.send(to, row_sets.clone());
+        }
+    }
+
+    /// Passes execution results on to the sequencer that has their callers. Replicas answer at about
+    /// the same time, so the first results leave at once, and the rest are gathered.
+    pub fn pass_on_exec_results(origin: NodeId, exec_results: Bytes, context: &mut Context) {
+        let due = context.frames.last_frame_at(origin) + context.tuning.path.wait_for_phase;
+        let urgency = Urgency::By(due.max(context.now));
+        context.hold(origin, Message::ExecResults { origin, exec_results }, urgency);
+    }
+
+    /// Passes a replica's row sets on to another lane.
+    fn forward(&mut self, lane: LaneId, row_sets: RowSets, context: &mut Context) {
+        let (phases, planned) = (self.to_lanes.entry(lane).or_default(), self.planned);
+        let loans = row_sets.runs.iter().filter(|_| row_sets.leg == Leg::Loans);
+        let loans = loans.flat_map(|(_, run)| codec::each::<(LoanId, &[u8])>(run));
+        let progress = loans.map(|(id, _)| phases.arrived(id.epoch, planned)).max();
+        // A sibling's replica is ahead of this sequencer, and no frame of this one is sure to follow.
+        let progress = progress.map(|progress| progress.max(Progress::Open));
+        for to in context.routes.subscribers(lane, context.now) {
+            hold(to, row_sets.clone(), progress, context);
+        }
+        let bytes = row_sets.bytes();
+        self.recent.push((lane, row_sets), bytes, context.now, context.tuning.path.resend);
+    }
+
+    /// Passes the row sets that are news on to a partition that this lane feeds.
+    fn deliver(
         &mut self,
         to: PartitionId,
-        id: LoanId,
-        row_set: &[u8],
+        leg: Leg,
+        run: Bytes,
+        dispatcher: &Dispatcher,
         context: &mut Context,
-    ) -> bool {
-        if let Some(loan) = id.renewed() {
-            return !std::mem::replace(&mut self.seen.place(loan).renewal, true);
+    ) {
+        let (mut news, mut progress) = (Vec::with_capacity(run.len()), None);
+        let phases = self.to_hosts.entry(to).or_default();
+        for (id, row_set) in codec::each::<(LoanId, &[u8])>(&run) {
+            let seen = self.seen.place(id.renewed().unwrap_or(id));
+            let was_renewed = seen.renewal;
+            if !seen.is_first(id, leg, row_set, context) {
+                continue;
+            }
+            codec::append(&mut news, &(id, Raw(row_set)));
+            // A renewal stands for its loan, so the host does not wait for the loan itself.
+            if leg == Leg::Loans && !was_renewed {
+                progress = progress.max(Some(phases.arrived(id.epoch, self.planned)));
+            }
         }
-        let copy = (to, fingerprint(row_set) as u32);
-        let [one, other] = &mut self.seen.place(id).row_sets;
-        let seen = if one.is_none_or(|(receiver, _)| receiver == to) { one } else { other };
+        if !news.is_empty() {
+            let row_sets = RowSets { leg, runs: vec![(to, news.into())] };
+            for replica in dispatcher.subscribers(to) {
+                hold(replica, row_sets.clone(), progress, context);
+            }
+        }
+    }
+}
+
+/// `progress` is `None` if the row sets belong to no phase.
+fn hold(to: NodeId, row_sets: RowSets, progress: Option<Progress>, context: &mut Context) {
+    let (now, tuning) = (context.now, &context.tuning.path);
+    let urgency = match progress {
+        None if context.frames.is_busy(now, tuning) => Urgency::Rides,
+        None | Some(Progress::Late | Progress::Complete) => Urgency::By(now),
+        Some(Progress::Early) => Urgency::By(now + tuning.quiet_after),
+        Some(Progress::Open) => Urgency::By(now + tuning.wait_for_phase),
+    };
+    context.hold(to, row_sets, urgency);
+    if progress == Some(Progress::Complete) {
+        context.frames.complete(to);
+    }
+}
+
+impl Seen {
+    #[inline]
+    fn is_first(&mut self, id: LoanId, leg: Leg, row_set: &[u8], context: &mut Context) -> bool {
+        if id.renewed().is_some() {
+            return !std::mem::replace(&mut self.renewal, true);
+        }
+        let (seen, copy) = (&mut self.row_sets[leg as usize], fingerprint(row_set) as u32);
         if seen.is_some_and(|first| first != copy) {
-            tracing::error!(partition = %to, ?id, "two replicas sent different row sets");
+            tracing::error!(?id, ?leg, "two replicas sent different row sets");
             context.counters.count(Event::CopiesDiffered);
         }
         let is_first = seen.is_none();

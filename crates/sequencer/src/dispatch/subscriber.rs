@@ -79,6 +79,13 @@ impl Subscriber {
         !self.outstanding.is_empty()
     }
 
+    /// Whether the replica is executing the newest slices. One that is late but talking still is.
+    pub fn is_working(&self, context: &mut Context) -> bool {
+        let silent_since = self.outstanding.front().map(|feed| feed.sent.max(self.heard));
+        self.health_issue != Some(HealthIssue::Unavailable)
+            && silent_since.is_none_or(|at| !context.is_due(at + context.tuning.path.silent_after))
+    }
+
     pub fn health_issue(&self, context: &Context) -> Option<&HealthIssue> {
         let (now, timeout) = (context.now, context.tuning.sequencer.dispatch.unavailable_after);
         let late = self.outstanding.front().is_some_and(|feed| now - feed.sent > timeout);

@@ -1,10 +1,15 @@
 //! The committed epochs, from the truncation point on, as every sequencer knows them.
 //!
-//! The epoch leader announces each one. Whoever finds a gap asks the one who revealed it. Each
+//! The epoch leader announces each one, and a lane's leader learns of it a hop sooner by counting
+//! the members' own reports. Whoever finds a gap asks the one who revealed it. Each
 //! record holds the hash of the one before, so a second history cannot go unnoticed.
 
-use std::{collections::VecDeque, time::Duration};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
+};
 
+use lockstep_consensus::Learner;
 use lockstep_model::{
     Epoch, Event, NodeId, Pull, Time,
     log::{EpochRecord, Stamp},
@@ -28,16 +33,27 @@ pub struct Chain {
     out_of_touch_after: Duration,
     /// The requests for missing records. Each goes to the peer that has just shown that it has them.
     pull: Pull,
+    members: Vec<NodeId>,
+    learner: Learner<Epoch>,
+    /// The records that members have reported and that may not be committed, by term and epoch.
+    reported: BTreeMap<(u64, Epoch), EpochRecord>,
 }
 
 impl Chain {
     pub fn new(context: &Context) -> Chain {
+        let members = context.topology.epoch_members();
         Chain {
+            learner: Learner::new(members.len()),
+            members,
+            reported: BTreeMap::new(),
             records: VecDeque::from([(EpochRecord::genesis(context.topology), Stamp::default())]),
             leader: None,
             newest: Epoch(0),
             current_at: None,
-            out_of_touch_after: context.settings.idle_epoch_interval() + MAX_EPOCH_DELAY,
+            // An epoch may be cut at either end of its tick.
+            out_of_touch_after: context.settings.idle_epoch_interval()
+                + context.tuning.path.tick
+                + MAX_EPOCH_DELAY,
             pull: Pull::AT_ONCE,
         }
     }
@@ -65,6 +81,29 @@ impl Chain {
 
     pub fn is_in_touch(&self, now: Time) -> bool {
         self.current_at.is_some_and(|at| now - at < self.out_of_touch_after)
+    }
+
+    /// Takes in an [`Order::SyncedEpochs`], and returns the records that it shows to be committed.
+    pub fn learn(
+        &mut self,
+        from: NodeId,
+        term: u64,
+        records: Vec<EpochRecord>,
+    ) -> Vec<EpochRecord> {
+        let member_index = self.members.iter().position(|&member| member == from);
+        let Some((member_index, last)) = member_index.zip(records.last().map(|it| it.epoch)) else {
+            return Vec::new();
+        };
+        let head = self.head().epoch;
+        self.reported.extend(records.into_iter().map(|record| ((term, record.epoch), record)));
+        self.reported.retain(|&(_, epoch), _| epoch > head);
+        while self.reported.len() > REPLY_EPOCHS {
+            self.reported.pop_first();
+        }
+        // One term has one leader, so the members that report in it hold prefixes of one log.
+        let committed = self.learner.hear(member_index, term, last).unwrap_or_default();
+        let epochs = head.next().0..=committed.0;
+        epochs.map_while(|epoch| self.reported.remove(&(term, Epoch(epoch)))).collect()
     }
 
     /// Takes in an [`Order::Epochs`], and tells `observe` of each new record.

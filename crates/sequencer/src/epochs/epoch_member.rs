@@ -11,22 +11,29 @@
 
 use std::time::Duration;
 
-use lockstep_consensus::{Group, generation_of};
+use lockstep_consensus::{Group, Learner, generation_of};
 use lockstep_model::{
-    Epoch, Event, LaneId, Time, codec,
+    Epoch, Event, LaneId, NodeId, Time, Zone, codec,
     log::{Cut, EpochRecord},
     message::Order,
-    store::{LogId, StoredLog},
+    store::{EntryId, LogId, StoredLog},
 };
 
 use super::Chain;
-use crate::context::Context;
+use crate::{
+    context::Context,
+    path::{Pacer, Urgency},
+};
 
 pub struct EpochMember {
     pub group: Group,
     /// By lane: the best cut reported, and how much of the log its partitions have released.
     cuts: Vec<Cut>,
     releasable: Vec<Epoch>,
+    learners: Vec<Learner<EntryId>>,
+    pacer: Pacer,
+    /// The last entry that the lanes' leaders were told is synced.
+    reported: EntryId,
     fences: Vec<(LaneId, u64)>,
     leader_state: Option<LeaderState>,
     /// When epochs will be back to their usual length.
@@ -53,11 +60,31 @@ impl EpochMember {
             group: Group::new(LogId::Epochs, members, 0, stored, context),
             cuts: vec![Cut::default(); lanes],
             releasable: vec![Epoch(0); lanes],
+            learners: vec![Learner::new(Zone::ALL.len()); lanes],
+            pacer: Pacer::new(lanes),
+            reported: EntryId::default(),
             fences: Vec::new(),
             leader_state: None,
             stretched_until: context.now,
             trimmed: Epoch(0),
         })
+    }
+
+    /// Takes in one member's report of what it has synced.
+    pub fn hear_synced(
+        &mut self,
+        (lane, zone): (LaneId, Zone),
+        Cut { entry, leader }: Cut,
+        idle: bool,
+        context: &mut Context,
+    ) {
+        if let Some(entry) = self.learners[lane.index()].hear(zone.index(), entry.term, entry) {
+            let before = self.cuts[lane.index()];
+            self.hear_cut(lane, Cut { entry, leader }, false, idle, context);
+            context
+                .counters
+                .add(Event::EntryLearnt, usize::from(self.cuts[lane.index()] != before));
+        }
     }
 
     pub fn hear_cut(
@@ -74,6 +101,12 @@ impl EpochMember {
         let best = &mut self.cuts[lane.index()];
         if (cut.entry.term, cut.entry.index) > (best.entry.term, best.entry.index) {
             *best = cut;
+            if self.group.is_leader()
+                && let Some(late_us) = self.pacer.hear(lane, context.now, &context.tuning.path)
+            {
+                let to = NodeId::Sequencer(lane, cut.leader);
+                context.hold(to, Order::Late { late_us }, Urgency::Rides);
+            }
         }
         if let Some(leader) = self.group.leader().filter(|&leader| forward && leader != context.me)
         {
@@ -103,6 +136,7 @@ impl EpochMember {
     pub fn poll(&mut self, chain: &Chain, context: &mut Context) {
         self.group.poll(context);
         self.trim(chain.oldest().epoch, context);
+        self.report_synced(chain, context);
         if !self.group.is_leader() {
             self.leader_state = None;
             self.fences.clear();
@@ -120,6 +154,27 @@ impl EpochMember {
     /// The newest record in this member's log, committed or not.
     pub fn newest_record(&self) -> Option<EpochRecord> {
         self.group.log().from(0).rev().find_map(|(_, entry)| EpochRecord::of(entry))
+    }
+
+    /// Tells the lanes' leaders of the epochs that have become durable here. Each of them counts a
+    /// majority by itself, a hop before the epoch leader could tell it.
+    fn report_synced(&mut self, chain: &Chain, context: &mut Context) {
+        let news = self.group.reportable().filter(|&entry| entry != self.reported);
+        let Some((synced, leader)) = news.zip(self.group.leader()) else { return };
+        let max_epochs = context.tuning.sequencer.ordering.max_uncommitted_epochs;
+        let after = std::mem::replace(&mut self.reported, synced).index;
+        let first = (after + 1).clamp(synced.index.saturating_sub(max_epochs), synced.index);
+        let entries = self.group.log().from(first).take_while(|(id, _)| id.index <= synced.index);
+        let records: Vec<_> = entries.map(|(_, entry)| EpochRecord::of(entry)).collect();
+        // Only an entry of the present term can be counted, and a term's first holds no record.
+        let Some(Some(last)) = records.last() else { return };
+        let leaders: Vec<_> =
+            last.lane_leaders().filter(|_| last.epoch > chain.head().epoch).collect();
+        let records: Vec<_> = records.into_iter().flatten().collect();
+        for to in leaders {
+            let records = records.clone();
+            context.send(to, Order::SyncedEpochs { term: synced.term, leader, records });
+        }
     }
 
     fn begin_leader_state(&self, context: &Context) -> LeaderState {
@@ -145,14 +200,11 @@ impl EpochMember {
         let stretch = tuning
             .max_stretch
             .mul_f64((self.stretched_until - now).div_duration_f64(tuning.stretch_fades_in));
-        let interval = if has_news {
-            context.settings.epoch_interval + stretch
-        } else {
-            context.settings.idle_epoch_interval()
-        };
+        let idle_at = leader_state.cut_at + context.settings.idle_epoch_interval();
+        let due = if has_news { self.pacer.due(now, &context.tuning.path) } else { idle_at };
         // A new leader cuts its first epoch whatever the backlog, most of which it has inherited.
         let uncommitted = self.group.log().last().index - leader_state.announced;
-        if !context.is_due(leader_state.cut_at + interval)
+        if !context.is_due(due)
             || (uncommitted >= tuning.max_uncommitted_epochs
                 && leader_state.cut_at != Time::default())
         {
@@ -180,6 +232,7 @@ impl EpochMember {
         }
         assert!(record.follows(last), "the epoch log would move back, from {last:?} to {record:?}");
         context.counters.count(Event::EpochCut);
+        self.pacer.cut(stretch, &context.tuning.path);
         self.group.propose(codec::encode(&record).into(), context);
         (leader_state.last, leader_state.cut_at, leader_state.clock) =
             (record, now, leader_state.clock + elapsed);
@@ -202,13 +255,16 @@ impl EpochMember {
 
         let max_announced = context.tuning.sequencer.ordering.max_announced_epochs;
         let newest = &records[records.len().saturating_sub(max_announced)..];
-        for node in
-            context.topology.sequencers().filter(|&node| node != context.me).collect::<Vec<_>>()
-        {
-            context.send(
-                node,
-                Order::Epochs { records: newest.to_vec(), oldest: false, from_leader: true },
-            );
+        let (me, last) = (context.me, &leader_state.last);
+        for node in context.topology.sequencers().filter(|&node| node != me) {
+            let epochs =
+                Order::Epochs { records: newest.to_vec(), oldest: false, from_leader: true };
+            // A lane's leader has usually counted the members' own reports by now.
+            if chain.leader() == Some(me) && last.lane_leaders().any(|leader| leader == node) {
+                context.hold(node, epochs, Urgency::Rides);
+            } else {
+                context.send(node, epochs);
+            }
         }
         let known = records.partition_point(|record| record.epoch < chain.head().epoch);
         let (records, oldest) = (records[known..].to_vec(), oldest && known == 0);

@@ -167,6 +167,10 @@ impl Admission {
         }
     }
 
+    pub fn retune(&mut self, tuning: AdmissionTuning) {
+        self.tuning = tuning;
+    }
+
     /// How many requests may wait behind one throttle reason.
     pub fn throttle_queue_room(&self) -> usize {
         (self.tuning.key_windows_per_queue * self.key_window).max(self.shared_window()) as usize

@@ -67,7 +67,7 @@ use health::Health;
 use lockstep_model::{
     Epoch, Event, LaneId, LogTime, NodeId, Time,
     message::{Flow, ReconQuery, StatusBroadcast},
-    tuning::GatewayTuning,
+    tuning::{GatewayTuning, SequencerTuning},
 };
 pub use proposals::Leader;
 use proposals::{Builder, Proposals};
@@ -87,12 +87,14 @@ pub struct Gateway {
     pub throttle_queue: ThrottleQueue,
     admission: Admission,
     proposals: Proposals,
-    next_batch: Time,
+    last_round: Option<Time>,
     next_sweep: Time,
     next_expiry: Time,
     pub busiest: Busiest,
     /// Whether new submissions are refused.
     pub draining: bool,
+    /// Whether this sequencer leads its lane.
+    pub leads: bool,
 }
 
 /// Where a batch can go, and what it needs to know.
@@ -126,12 +128,18 @@ impl Gateway {
                 &context.tuning.sequencer,
             ),
             proposals: Proposals::new(context),
-            next_batch: context.now,
+            last_round: None,
+            leads: false,
             next_sweep: context.now,
             next_expiry: context.now,
             busiest: Busiest::new(context.boot, context.now),
             draining: false,
         }
+    }
+
+    pub fn retune(&mut self, tuning: &SequencerTuning) {
+        self.proposals.tuning = tuning.gateway;
+        self.admission.retune(tuning.admission);
     }
 
     pub fn health(&self) -> &Health {
@@ -234,7 +242,7 @@ impl Gateway {
 
     /// Whether [`Gateway::poll`] has anything to do now.
     pub fn is_due(&self, context: &mut Context) -> bool {
-        let batch = self.has_waiting() && context.is_due(self.next_batch);
+        let batch = self.has_waiting() && context.is_due(self.next_round(context));
         batch
             || (!self.requests.is_empty() && context.is_due(self.next_sweep.min(self.next_expiry)))
     }
@@ -253,12 +261,26 @@ impl Gateway {
         if now >= self.next_expiry {
             self.expire(context);
         }
-        if self.has_waiting() && now >= self.next_batch {
-            self.next_batch = now + context.tuning.sequencer.gateway.batch_interval;
+        if self.has_waiting() && now >= self.next_round(context) {
+            self.last_round = Some(now);
+            if self.leads {
+                context.tick.note_append(now);
+            }
             self.send_batches(outlook, context);
         }
         // This also asks to be woken when it next is.
         self.is_due(context);
+    }
+
+    /// A lane's leader admits on the tick, just in time for its append. Any other gateway's batch
+    /// waits for that tick at the leader.
+    fn next_round(&self, context: &Context) -> Time {
+        let (tick, tuning) = (context.tick.next(), &context.tuning);
+        match self.last_round {
+            Some(last) if self.leads && last >= tick => last + tuning.path.wait_for_phase,
+            _ if self.leads => tick,
+            last => last.map_or(context.now, |last| last + tuning.sequencer.gateway.batch_interval),
+        }
     }
 
     fn has_waiting(&self) -> bool {
@@ -532,6 +554,6 @@ fn reply(submission_id: SubmissionId, answer: Answer, context: &mut Context) {
 }
 
 #[cfg(test)]
-fn default_tuning() -> lockstep_model::tuning::SequencerTuning {
+fn default_tuning() -> SequencerTuning {
     lockstep_model::tuning::Tuning::derive(&Default::default()).unwrap().sequencer
 }

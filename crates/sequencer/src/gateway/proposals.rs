@@ -42,9 +42,7 @@ pub struct Proposals {
     pub delay: OrderingDelay,
     /// When an epoch was last assembled. Without epochs, no lane is to blame for a delay.
     progress_at: Time,
-    /// A batch may wait this long for its epoch with nothing wrong, so every timeout allows for it.
-    epoch_interval: Duration,
-    tuning: GatewayTuning,
+    pub tuning: GatewayTuning,
 }
 
 /// The time from a batch's proposal to its epoch.
@@ -67,7 +65,6 @@ pub struct Proposal {
     lane: LaneId,
     term: u64,
     sent: Time,
-    covered: bool,
     /// Whether its unanswered requests have been handed back to be sent again.
     written_off: bool,
     /// The most times that any of its requests has been sent before.
@@ -134,7 +131,6 @@ impl Proposals {
             suspect_until: vec![Time::default(); context.topology.lanes.into()],
             delay: OrderingDelay::default(),
             progress_at: context.now,
-            epoch_interval: context.settings.epoch_interval,
             tuning: context.tuning.sequencer.gateway,
         }
     }
@@ -192,7 +188,6 @@ impl Proposals {
             lane,
             term,
             sent,
-            covered: false,
             written_off: false,
             retries,
             members,
@@ -209,7 +204,6 @@ impl Proposals {
     /// Notes that an epoch covers the batch.
     pub fn cover(&mut self, number: u64, now: Time) -> Option<&Proposal> {
         let proposal = self.by_number.get_mut(&number)?;
-        proposal.covered = true;
         proposal.timeline.ordered = Some(now);
         self.delay.observe((now - proposal.sent).min(self.tuning.result_timeout));
         Some(proposal)
@@ -242,12 +236,12 @@ impl Proposals {
             let lost = outlook.assembled_terms[proposal.lane.index()] > proposal.term;
             // Measured up to the last epoch and not up to now: without epochs, no lane is to blame.
             let overdue = self.progress_at - proposal.sent > ordering_timeout * backoff;
-            proposal.written_off = match proposal.covered {
-                true => now - proposal.sent > tuning.result_timeout * backoff + self.epoch_interval,
-                false => lost || overdue || (deposed && proposal.retries == 0),
+            proposal.written_off = match proposal.timeline.ordered {
+                Some(ordered) => now - ordered > tuning.result_timeout * backoff,
+                None => lost || overdue || (deposed && proposal.retries == 0),
             };
             if proposal.written_off {
-                if !proposal.covered && !deposed {
+                if proposal.timeline.ordered.is_none() && !deposed {
                     self.suspect_until[proposal.lane.index()] = now + tuning.suspect_lane_for;
                 }
                 let members =

@@ -9,8 +9,8 @@
 //! reconnaissance, so the call is submitted again at once with all the keys seen so far.
 //!
 //! A query is admitted like other work, and carries an allowance. If it runs out of that, it is
-//! admitted again with more, and goes on from where it was. If it would be too expensive, cannot be
-//! admitted at once or takes too long, the call is submitted with the keys found so far and stale
+//! admitted again with more, and goes on from where it was. If it would be too expensive, would
+//! have to carry a large value, cannot be admitted at once or takes too long, the call is submitted with the keys found so far and stale
 //! runs find the rest. A query that was not admitted is offered again after each stale run.
 //!
 //! A call whose keys keep changing is refused in the end. But a stale run that gets further than
@@ -75,8 +75,18 @@ impl Recon {
                 let Op::Call { module, procedure, args, .. } = submission.txn().op else {
                     unreachable!("only calls discover")
                 };
-                let (hop, known, touched, ran_out) = Default::default();
-                ReconQuery { hop, allowance, module, procedure, args, known, touched, ran_out }
+                let (hop, known, touched, ran_out, is_over) = Default::default();
+                ReconQuery {
+                    hop,
+                    allowance,
+                    module,
+                    procedure,
+                    args,
+                    known,
+                    touched,
+                    ran_out,
+                    is_over,
+                }
             }
         };
         // Any partition can make the first run, and one that the call needs anyway is up.
@@ -94,7 +104,7 @@ impl Recon {
         // These are declared even if a later hop is lost.
         self.found.clone_from(&recon_query.touched);
         self.hop = None;
-        if self.hops >= context.tuning.sequencer.gateway.max_recon_hops {
+        if recon_query.is_over || self.hops >= context.tuning.sequencer.gateway.max_recon_hops {
             return Next::Submit;
         }
         match (recon_query.ran_out, next_partition(&recon_query, context)) {

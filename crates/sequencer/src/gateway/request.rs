@@ -208,6 +208,15 @@ impl Request {
         (self.charge, self.stage) = (Some(charge), stage);
     }
 
+    /// Notes that a copy has done nothing. If the request is throttled, its wait starts afresh:
+    /// the copy has run, so whatever held both up may be about to clear.
+    pub fn forget_copy(&mut self, now: Time) {
+        self.live_copies -= 1;
+        if let Stage::Waiting(Some((_, since))) = &mut self.stage {
+            *since = now;
+        }
+    }
+
     /// What can be said of it when its time is up.
     pub fn last_answer(&self) -> Answer {
         match (self.saved, self.live_copies, self.stage) {

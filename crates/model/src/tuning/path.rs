@@ -1,0 +1,67 @@
+//! The timers and limits of the message path: its tick, its frames and its routes.
+
+use std::time::Duration;
+
+use super::{Base, Inconsistent, Tuning, require};
+use crate::Retention;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct PathTuning {
+    /// Each lane appends once in this time, and one epoch is cut.
+    pub tick: Duration,
+    /// How long the epoch leader waits for a busy lane that is late. The lane then misses the epoch.
+    pub wait_for_lanes: Duration,
+    /// How long the first message of a phase waits for the rest.
+    pub wait_for_phase: Duration,
+    /// The frames that a sequencer may send in a `budget_period`, for messages that belong to no
+    /// phase or have missed theirs.
+    pub spare_frames: u32,
+    /// The tick, unless that is so long that frames are cheap.
+    pub budget_period: Duration,
+    /// A link with no frame for this long has none for a message to ride in.
+    pub quiet_after: Duration,
+
+    /// A sequencer or replica that owes something, and has said nothing for this long, is routed
+    /// around.
+    pub silent_after: Duration,
+    /// How long a subscription to row sets lasts. It is renewed with every status broadcast.
+    pub lease: Duration,
+    /// The row sets that a new subscriber is sent at once.
+    pub resend: Retention,
+
+    pub ping_interval: Duration,
+    /// A machine is slow if its latency is half as much again as another's, and this much more.
+    pub slow_margin: Duration,
+    /// How long a machine still counts as slow after it last was.
+    pub slow_for: Duration,
+}
+
+impl PathTuning {
+    pub(super) fn derive(base: &Base) -> PathTuning {
+        let tick = base.epoch_interval;
+        let budget_period = tick.min(base.report_interval / 10);
+        let silent_after = tick + base.round_trip * 2;
+        PathTuning {
+            tick,
+            wait_for_lanes: tick * 2 / 5,
+            wait_for_phase: budget_period / 5,
+            budget_period,
+            spare_frames: base.limit(32, 2) as u32,
+            quiet_after: budget_period * 2,
+            silent_after,
+            lease: base.report_interval * 7 / 2,
+            resend: Retention { max_age: silent_after * 4, max_bytes: base.limit(2 << 20, 1024) },
+            ping_interval: base.report_interval / 2,
+            slow_margin: Duration::from_millis(1),
+            slow_for: base.report_interval * 30,
+        }
+    }
+}
+
+pub(super) fn check(tuning: &Tuning, base: &Base) -> Result<(), Inconsistent> {
+    require(!tuning.path.tick.is_zero(), "the epoch interval must not be zero")?;
+    require(
+        tuning.path.lease > 2 * tuning.sequencer.status.heartbeat_interval + base.round_trip,
+        "a subscription must outlast the loss of one renewal",
+    )
+}

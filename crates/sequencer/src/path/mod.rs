@@ -1,0 +1,38 @@
+//! The message path: which peers a sequencer talks to, and when.
+//!
+//! On a real network a frame costs far more than its bytes, and some machines are always slower
+//! than the rest. So the cluster works in *phases* on a common tick, sends one frame to each peer in
+//! each phase, and keeps the slow machines out of the way. A cross-partition trade makes nine hops:
+//!
+//! | Hop | From | To | Carries |
+//! |---|---|---|---|
+//! | 1 | a lane's leader, on the tick | its followers, and the other lanes | the batch, and its parts |
+//! | 2 | each member of the lane, once it has synced | the epoch leader | its durable entry |
+//! | 3 | the epoch leader, once the lanes have reported | the epoch log's members | the epoch |
+//! | 4 | each of those, once it has synced | the lanes' leaders | its durable epoch |
+//! | 5 | each sequencer | its replicas | slices |
+//! | 6 | each replica | its sequencer | loans, and the results of local transactions |
+//! | 7 | each sequencer | the other lanes | loans |
+//! | 8 | each sequencer | its replicas | loans |
+//! | 9 | each host | its sequencer | results, and returns |
+//!
+//! Returns ride in the frames of the next tick. Clients send a request to the leader of the lane
+//! that feeds its host, so the result needs no further hop.
+//!
+//! - `tick` keeps the lanes in step, and decides when an epoch is cut.
+//! - `frames` holds messages back so that they share frames.
+//! - `routes` sorts the sequencers into three *pipelines*, each with one member of every lane.
+//! - `speed` finds the slow machines, which then neither lead nor share a pipeline with the leaders.
+//!
+//! Nothing here affects an outcome. A wrong decision costs time, and the data that it fails to
+//! deliver is [pulled](lockstep_model::Pull).
+
+mod frames;
+mod routes;
+mod speed;
+mod tick;
+
+pub use frames::{Frames, Urgency};
+pub use routes::Routes;
+pub use speed::Speed;
+pub use tick::{Pacer, Tick};

@@ -1,0 +1,147 @@
+//! Pipelines: from which member of each other lane this sequencer takes its parts and row sets.
+//!
+//! All three members of a lane have the same parts and the same row sets. Taking them from all three
+//! would triple the frames, so a sequencer subscribes to one, its *source* in that lane. The members
+//! of each lane are ranked: the leader first, and a slow or silent member last. A sequencer chooses
+//! the source that has its own rank. So the leaders form one pipeline, the slowest members another,
+//! and the first pipeline to finish a request gives the answer.
+//!
+//! The ranks come from the status broadcasts, and nobody has to agree on them. A subscription is a
+//! lease that is renewed with each broadcast, so the old source still sends for a moment after the
+//! choice has moved on, and nothing is lost in between.
+//!
+//! A source that owes something and has said nothing at all counts as silent. One that is merely
+//! late does not, because in an overload all are late, and changing sources would only add frames.
+
+use lockstep_model::{
+    LaneId, NodeId, Time, Zone,
+    message::Standing,
+    tuning::{PathTuning, StatusTuning},
+};
+
+pub struct Routes {
+    lane: LaneId,
+    zone: Zone,
+    /// By lane.
+    routes: Vec<Route>,
+}
+
+struct Route {
+    /// By zone.
+    members: [Member; 3],
+    source: Zone,
+    /// Since when the source has owed something, and said nothing.
+    awaited_since: Option<Time>,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Member {
+    /// Its last status broadcast, and when that came.
+    standing: Option<(Standing, Time)>,
+    heard_at: Time,
+    is_silent: bool,
+    /// Until then, it subscribes to this sequencer.
+    subscribed_until: Time,
+}
+
+impl Routes {
+    /// Until the first status broadcasts, each zone is a pipeline.
+    pub fn new(lane: LaneId, zone: Zone, lanes: u16, now: Time, tuning: &PathTuning) -> Routes {
+        let mut members = [Member::default(); 3];
+        members[zone.index()].subscribed_until = now + tuning.lease;
+        let routes = (0..lanes).map(|_| Route { members, source: zone, awaited_since: None });
+        Routes { lane, zone, routes: routes.collect() }
+    }
+
+    pub fn source(&self, lane: LaneId) -> Zone {
+        self.routes[lane.index()].source
+    }
+
+    /// The members of `lane` that take this sequencer's parts and row sets.
+    pub fn subscribers(&self, lane: LaneId, now: Time) -> impl Iterator<Item = NodeId> + use<> {
+        let members = self.routes[lane.index()].members.map(|it| now < it.subscribed_until);
+        let (is_own, own_zone) = (lane == self.lane, self.zone);
+        let takes =
+            move |zone: &Zone| if is_own { *zone == own_zone } else { members[zone.index()] };
+        Zone::ALL.into_iter().filter(takes).map(move |zone| NodeId::Sequencer(lane, zone))
+    }
+
+    /// What a sequencer that is in touch and feeding its replicas has last said of itself.
+    pub fn standing(&self, node: NodeId, now: Time, tuning: &StatusTuning) -> Option<Standing> {
+        let NodeId::Sequencer(lane, zone) = node else { return None };
+        self.routes[lane.index()].members[zone.index()].standing(now, tuning)
+    }
+
+    /// Notes any message from a sequencer.
+    #[inline]
+    pub fn hear(&mut self, lane: LaneId, zone: Zone, now: Time) {
+        let route = &mut self.routes[lane.index()];
+        route.awaited_since.take_if(|_| zone == route.source);
+        let member = &mut route.members[zone.index()];
+        (member.heard_at, member.is_silent) = (now, false);
+    }
+
+    pub fn hear_standing(&mut self, lane: LaneId, zone: Zone, standing: Standing, now: Time) {
+        self.routes[lane.index()].members[zone.index()].standing = Some((standing, now));
+    }
+
+    /// Renews a subscription. Returns whether it had lapsed, so that the subscriber has a gap.
+    pub fn hear_subscription(&mut self, lane: LaneId, zone: Zone, until: Time, now: Time) -> bool {
+        let member = &mut self.routes[lane.index()].members[zone.index()];
+        std::mem::replace(&mut member.subscribed_until, until) <= now
+    }
+
+    /// Notes that the source in `lane` owes parts or row sets, unless it has only just sent them.
+    pub fn await_from(&mut self, lane: LaneId, now: Time, tuning: &PathTuning) {
+        let route = &mut self.routes[lane.index()];
+        if lane != self.lane && now - route.members[route.source.index()].heard_at > tuning.tick {
+            route.awaited_since.get_or_insert(now);
+        }
+    }
+
+    /// When a source will count as silent, if nothing comes from it.
+    pub fn deadline(&self, tuning: &PathTuning) -> Option<Time> {
+        let earliest = self.routes.iter().filter_map(|route| route.awaited_since).min();
+        earliest.map(|since| since + tuning.silent_after)
+    }
+
+    /// Chooses the sources afresh, and returns those that are new.
+    pub fn choose(&mut self, now: Time, path: &PathTuning, status: &StatusTuning) -> Vec<NodeId> {
+        let own = self.routes[self.lane.index()].ranked(now, status);
+        let rank = own.iter().position(|&zone| zone == self.zone).unwrap_or(own.len());
+        let mut changed = Vec::new();
+        for (lane, route) in (0..).map(LaneId).zip(&mut self.routes) {
+            if route.awaited_since.take_if(|since| now - *since >= path.silent_after).is_some() {
+                route.members[route.source.index()].is_silent = true;
+            }
+            let ranked = route.ranked(now, status);
+            if let Some(&best) = ranked.get(rank).or(ranked.last())
+                && lane != self.lane
+                && best != route.source
+            {
+                (route.source, route.awaited_since) = (best, None);
+                changed.push(NodeId::Sequencer(lane, best));
+            }
+        }
+        changed
+    }
+}
+
+impl Route {
+    /// The members that are fit to be a source, best first.
+    fn ranked(&self, now: Time, tuning: &StatusTuning) -> Vec<Zone> {
+        let fit = |zone: Zone| Some((self.members[zone.index()].standing(now, tuning)?, zone));
+        let mut members: Vec<_> = Zone::ALL.into_iter().filter_map(fit).collect();
+        members.sort_by_key(|(standing, _)| (!standing.leads, standing.is_slow));
+        members.into_iter().map(|(_, zone)| zone).collect()
+    }
+}
+
+impl Member {
+    fn standing(&self, now: Time, tuning: &StatusTuning) -> Option<Standing> {
+        let (standing, at) = self.standing?;
+        // One lost broadcast must not move a pipeline, so any message shows that it still holds.
+        let is_fresh = now - at.max(self.heard_at) < 2 * tuning.report_lifetime;
+        (standing.is_feeding && is_fresh && !self.is_silent).then_some(standing)
+    }
+}

@@ -1,0 +1,116 @@
+//! The common tick: each lane appends once a tick, and one epoch covers all of those appends.
+//!
+//! If lanes and epochs ran on separate timers, a request would wait for both. What matters is only
+//! that the lanes' commits *reach the epoch leader* together, so no clocks are compared. The epoch
+//! leader's [`Pacer`] has a tick of its own, and tells each lane how early or late its commit came.
+//! The lane's leader moves its [`Tick`] by a part of that. A lane that is further away, or has a
+//! slower disk, thereby starts sooner.
+//!
+//! A quiet cluster waits for no tick: a batch leaves at once if the last tick had none, and its
+//! epoch waits only for the lanes that have been busy.
+
+use std::time::Duration;
+
+use lockstep_model::{LaneId, Time, tuning::PathTuning};
+
+/// A correction takes a few ticks to show, so a lane that applied all of each would oscillate.
+const CORRECTION_DIVISOR: i64 = 16;
+
+/// When a lane's leader may next append.
+pub struct Tick {
+    next: Time,
+    /// Whether something has been appended in this turn. The rest of the turn may append too.
+    is_used: bool,
+}
+
+impl Tick {
+    pub fn new(now: Time) -> Tick {
+        Tick { next: now, is_used: false }
+    }
+
+    pub fn next(&self) -> Time {
+        self.next
+    }
+
+    pub fn note_append(&mut self, now: Time) {
+        self.is_used |= now >= self.next;
+    }
+
+    pub fn end_turn(&mut self, now: Time, tuning: &PathTuning) {
+        if std::mem::take(&mut self.is_used) {
+            let period_us = tuning.tick.as_micros() as u64;
+            let missed = (now - self.next).as_micros() as u64 / period_us;
+            self.next.micros += (missed + 1) * period_us;
+        }
+    }
+
+    /// Takes in the epoch leader's word that a commit came this late, or early if it is negative.
+    pub fn correct(&mut self, late_us: i32) {
+        let shift_us = -i64::from(late_us) / CORRECTION_DIVISOR;
+        self.next.micros = self.next.micros.saturating_add_signed(shift_us);
+    }
+}
+
+/// Decides when the epoch leader cuts: once in each tick, as soon as every busy lane has reported.
+///
+/// Tick `n` is centred on `n` periods after the clock's zero, and lasts half a period either way.
+pub struct Pacer {
+    /// By lane: the last tick in which it had news, and whether it had some in the tick before too.
+    reported: Vec<(u64, bool)>,
+    /// When the first news came that no epoch covers.
+    first_news: Option<Time>,
+    /// The first tick that may still have an epoch.
+    next_tick: u64,
+    /// How much longer than their ticks the epochs so far should have been.
+    owed_stretch: Duration,
+}
+
+impl Pacer {
+    pub fn new(lanes: usize) -> Pacer {
+        let reported = vec![(0, false); lanes];
+        Pacer { reported, first_news: None, next_tick: 0, owed_stretch: Duration::ZERO }
+    }
+
+    /// Notes that a lane has committed more. If the lane is busy, returns how late it was.
+    pub fn hear(&mut self, lane: LaneId, now: Time, tuning: &PathTuning) -> Option<i32> {
+        let (tick, (last, is_busy)) = (tick_at(now, tuning), &mut self.reported[lane.index()]);
+        self.first_news.get_or_insert(now);
+        if *last == tick {
+            return None;
+        }
+        // Two commits that straddle a tick's end leave a tick empty, though the lane is busy.
+        *is_busy = tick <= std::mem::replace(last, tick) + 2;
+        let late_us = now.micros as i64 - centre_of(tick, tuning).micros as i64;
+        is_busy.then_some(late_us as i32)
+    }
+
+    /// When to cut the next epoch, given that there is news.
+    pub fn due(&mut self, now: Time, tuning: &PathTuning) -> Time {
+        let first_news = *self.first_news.get_or_insert(now);
+        let tick = self.next_tick.max(tick_at(first_news, tuning));
+        let centre = centre_of(tick, tuning);
+        let is_awaited = |&(last, is_busy): &(u64, bool)| is_busy && last + 1 == tick;
+        match self.reported.iter().any(is_awaited) {
+            true => first_news.max(centre) + tuning.wait_for_lanes,
+            false => Time::default() + (centre - Time::default()).saturating_sub(tuning.tick / 2),
+        }
+    }
+
+    /// Notes that an epoch has been cut. Epochs are stretched by leaving ticks out.
+    pub fn cut(&mut self, stretch: Duration, tuning: &PathTuning) {
+        let Some(first_news) = self.first_news.take() else { return };
+        self.next_tick = self.next_tick.max(tick_at(first_news, tuning)) + 1;
+        self.owed_stretch += stretch;
+        while let Some(rest) = self.owed_stretch.checked_sub(tuning.tick) {
+            (self.owed_stretch, self.next_tick) = (rest, self.next_tick + 1);
+        }
+    }
+}
+
+fn tick_at(time: Time, tuning: &PathTuning) -> u64 {
+    (time + tuning.tick / 2).micros / tuning.tick.as_micros() as u64
+}
+
+fn centre_of(tick: u64, tuning: &PathTuning) -> Time {
+    Time { micros: tick * tuning.tick.as_micros() as u64 }
+}
