@@ -54,8 +54,13 @@ class Cluster:
     def pause(self, name: str) -> None:
         self.paused.append(self._signal(name, signal.SIGSTOP))
 
-    def kill(self, name: str) -> None:
-        name = self._signal(name, signal.SIGKILL)
+    def stop(self, name: str) -> None:
+        """Lets a node hand over what it leads, and waits for its process to end."""
+        self.kill(name, signal.SIGTERM)
+        eventually(lambda: has_ended(self.nodes[self.killed[-1]]["pid"]))
+
+    def kill(self, name: str, number: signal.Signals = signal.SIGKILL) -> None:
+        name = self._signal(name, number)
         self.killed.append(name)
         eventually(lambda: is_free(int(self.nodes[name]["address"].rpartition(":")[2])))
 
@@ -134,6 +139,13 @@ def claimed_ports(blocks: range) -> Iterator[int]:
                 yield first
                 return
     raise RuntimeError("no block of ports is free")
+
+
+def has_ended(pid: int) -> bool:
+    try:
+        return "State:\tZ" in Path(f"/proc/{pid}/status").read_text()
+    except OSError:
+        return True
 
 
 def is_free(port: int) -> bool:

@@ -24,6 +24,7 @@ use crate::{
     Batch, Client, Command, Commands, Report,
     budget::{LARGE_BYTES, Reservation},
     convert, deploy, guard,
+    leader_hint::LeaderHint,
     mailbox::{Mailbox, Ticket},
     tenants::{Tenancy, Tenants},
     workers::on_helper,
@@ -78,6 +79,7 @@ pub struct Frontend {
     pub(crate) anyone: Arc<Grant>,
     pub(crate) replacements: Replacements,
     pub(crate) commands: Arc<Commands>,
+    pub leader_hint: Arc<LeaderHint>,
     pub(crate) tenants: Tenants,
     pub(crate) tuning: IntakeTuning,
     memory: Memory,
@@ -102,6 +104,7 @@ impl Frontend {
             ca: None,
             anyone,
             commands,
+            leader_hint: Arc::default(),
             tenants: Tenants::new(api_bytes(me, &memory)),
             memory,
         }

@@ -77,7 +77,7 @@ async fn execute(frontend: &Arc<Frontend>, client: &Client, request: Request) ->
         }
         Err(Unreceived::Failed(status)) => return status.into_http(),
     };
-    reply(client, &answer)
+    reply(client, &api::Answer { leader_zone: frontend.leader_hint.get(), ..answer })
 }
 
 pub async fn unary<Reply, Work>(mut request: Request, handle: impl Fn(Bytes) -> Work) -> Response

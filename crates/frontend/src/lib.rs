@@ -28,6 +28,7 @@ mod http;
 #[cfg(test)]
 mod isolation_tests;
 mod json;
+mod leader_hint;
 mod mailbox;
 mod metrics;
 mod pipeline;
@@ -50,6 +51,7 @@ use std::sync::Arc;
 pub use command::{Batch, Command, Report, Traffic};
 pub use frontend::Frontend;
 pub use json::{answer as answer_json, data as data_json, tokens as tokens_json};
+pub use leader_hint::LeaderHint;
 use lockstep_sequencer::Caller;
 pub use mailbox::Waiters;
 pub use queue::Commands;

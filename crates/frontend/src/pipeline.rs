@@ -256,6 +256,9 @@ impl<Input: Stream<Item = Result<Bytes, Status>> + Unpin> Stream for Pipeline<In
         self.take_decoded(context, &mut answers);
         self.take_answers(now, context, &mut answers);
         if !answers.is_empty() {
+            if let Some(zone) = self.frontend.leader_hint.get() {
+                answers.iter_mut().for_each(|answer| answer.leader_zone = Some(zone));
+            }
             Poll::Ready(Some(Ok(api::Answers { answers })))
         } else if self.input.is_none()
             && self.in_flight == 0

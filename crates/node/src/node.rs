@@ -16,7 +16,7 @@ use lockstep_sequencer::Provenance;
 use lockstep_storage::{Folder, FolderError, Identity};
 
 use crate::{replica, sequencer, transport::Transport};
-use lockstep_frontend::{Commands, Frontend, Server};
+use lockstep_frontend::{Commands, Frontend, LeaderHint, Server};
 use lockstep_platform::{
     Certs, CertsError, ClusterFile, NodeEntry, address,
     membership::{Membership, MembershipError, Replacements},
@@ -95,6 +95,7 @@ pub struct Node {
     pub reactor: Reactor,
     pub transport: Transport,
     pub commands: Arc<Commands>,
+    pub leader_hint: Arc<LeaderHint>,
 }
 
 /// Runs a node on the calling thread, until SIGINT or SIGTERM or until it fails. It logs through
@@ -128,10 +129,11 @@ pub fn run_node(cluster: &ClusterFile, options: &NodeOptions) -> Result<(), Node
     if let Protection::Secure(certs) = &options.protection {
         frontend.ca = Some(certs.ca());
     }
+    let leader_hint = frontend.leader_hint.clone();
     let server = Server::start(api, started, frontend)?;
     server.stop_on_signals()?;
 
-    let mut node = Node { name, cluster, known, folder, reactor, transport, commands };
+    let mut node = Node { name, cluster, known, folder, reactor, transport, commands, leader_hint };
     loop {
         let result = match name {
             NodeId::Sequencer(..) => sequencer::run(&mut node, provenance),

@@ -15,7 +15,7 @@ use crate::{
 use lockstep_frontend::{Command, Report, Vitals, Waiters};
 
 pub fn run(node: &mut Node, provenance: Provenance) -> Result<(), NodeError> {
-    let Node { name, cluster, known, folder, reactor, transport, commands } = node;
+    let Node { name, cluster, known, folder, reactor, transport, commands, leader_hint } = node;
     let (store, lane_log, epoch_log) = LogStore::open(&folder.data_dir())?;
     let synced = reactor.inbox();
     let log = LogWriter::start(store, synced.clone());
@@ -73,6 +73,7 @@ pub fn run(node: &mut Node, provenance: Provenance) -> Result<(), NodeError> {
         for (submission_id, times) in effects.stage_times.drain(..) {
             vitals.sampled(times, waiters.waited(submission_id));
         }
+        leader_hint.set(core.lane_leader().filter(|leader| leader != name).map(|it| it.zone()));
         waiters.answer(effects.answers.drain(..), |wait, answer| vitals.answered(wait, answer));
         transport.send(now, effects.messages.drain(..));
         vitals.tick(now, reactor, || core.status(now).counters);

@@ -237,6 +237,11 @@ impl Sequencer {
         Promises { lane: self.lane.group.promised(), epochs }
     }
 
+    /// The leader of this sequencer's lane, as far as it knows.
+    pub fn lane_leader(&self) -> Option<NodeId> {
+        self.lane.group.leader()
+    }
+
     /// What this sequencer knows, for [`recovery::judge`](crate::recovery::judge).
     pub fn evidence(&self) -> SequencerEvidence {
         let epoch_log = self.epoch_member.as_ref().map(|epoch_member| EpochLogEvidence {
