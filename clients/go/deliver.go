@@ -62,6 +62,7 @@ func deliver(ctx context.Context, rs *routes, request *pb.Request) *pb.Answer {
 
 	var known knowledge
 	var last *route
+	home := rs.topology.homeLane(request)
 	out, replies := map[*route]bool{}, make(chan reply, maxCopies)
 	review, backOff := time.After(0), backOffMin
 	pause := func() {
@@ -77,7 +78,7 @@ func deliver(ctx context.Context, rs *routes, request *pb.Request) *pb.Answer {
 			return known.conclude(len(out))
 		case <-review:
 			if len(out) < maxCopies && mayRetry() {
-				if r := rs.pick(out, last); r != nil {
+				if r := rs.pick(home, out, last); r != nil {
 					out[r], last = true, r
 					go func() { replies <- reply{r, send(ctx, rs, r, request, answerBy)} }()
 				}

@@ -4,11 +4,13 @@ module lockstep
 go 1.19
 
 require (
+	github.com/zeebo/xxh3 v1.0.2
 	google.golang.org/grpc v1.64.1
 	google.golang.org/protobuf v1.34.1
 )
 
 require (
+	github.com/klauspost/cpuid/v2 v2.0.9 // indirect
 	golang.org/x/net v0.26.0 // indirect
 	golang.org/x/sys v0.21.0 // indirect
 	golang.org/x/text v0.16.0 // indirect

@@ -5,7 +5,6 @@ package lockstep
 import (
 	"crypto/rand"
 	"encoding/base64"
-	"strings"
 
 	"google.golang.org/protobuf/proto"
 
@@ -16,8 +15,8 @@ const maxIDBytes = 256
 
 // An Operation is a [Read], an [Update] or a [Call].
 type Operation interface {
-	// encode also gives the key beside which an id belongs, and whether one is needed.
-	encode() (request *pb.Request, firstKey string, writes bool)
+	// encode also tells whether an id is needed.
+	encode() (request *pb.Request, writes bool)
 }
 
 // A Read returns the rows that exist, all from one point in the order.
@@ -91,26 +90,25 @@ func Add(key string, n int64) Mutation {
 	return Mutation{&pb.Mutation{Key: []byte(key), Change: &pb.Mutation_Add{Add: n}}}
 }
 
-func (r Read) encode() (*pb.Request, string, bool) {
+func (r Read) encode() (*pb.Request, bool) {
 	read := &pb.Read{Keys: asBytes(r.Keys), Prefixes: asBytes(r.Prefixes)}
-	return &pb.Request{Operation: &pb.Request_Read{Read: read}}, "", false
+	return &pb.Request{Operation: &pb.Request_Read{Read: read}}, false
 }
 
-func (u Update) encode() (*pb.Request, string, bool) {
-	update, keys := &pb.Update{}, []string{}
+func (u Update) encode() (*pb.Request, bool) {
+	update := &pb.Update{}
 	for _, c := range u.Checks {
-		update.Checks, keys = append(update.Checks, c.check), append(keys, string(c.check.GetKey()))
+		update.Checks = append(update.Checks, c.check)
 	}
 	for _, m := range u.Mutations {
 		update.Mutations = append(update.Mutations, m.mutation)
-		keys = append(keys, string(m.mutation.GetKey()))
 	}
 	// Copied, because a losing copy may still be encoded after the caller has reused its values.
 	update = proto.Clone(update).(*pb.Update)
-	return &pb.Request{Operation: &pb.Request_Update{Update: update}}, first(keys), len(u.Mutations) > 0
+	return &pb.Request{Operation: &pb.Request_Update{Update: update}}, len(u.Mutations) > 0
 }
 
-func (c Call) encode() (*pb.Request, string, bool) {
+func (c Call) encode() (*pb.Request, bool) {
 	call := &pb.Call{
 		Procedure:     c.Procedure,
 		Args:          asBytes(c.Args),
@@ -122,17 +120,16 @@ func (c Call) encode() (*pb.Request, string, bool) {
 	}
 	readsOnly := !c.Discover && len(c.Writes)+len(c.WritePrefixes) == 0 &&
 		len(c.Reads)+len(c.ReadPrefixes) > 0
-	firstKey := first(c.Writes, c.WritePrefixes, c.Reads, c.ReadPrefixes)
-	return &pb.Request{Operation: &pb.Request_Call{Call: call}}, firstKey, !readsOnly
+	return &pb.Request{Operation: &pb.Request_Call{Call: call}}, !readsOnly
 }
 
 func build(op Operation, options []Option) *pb.Request {
-	request, firstKey, writes := op.encode()
+	request, writes := op.encode()
 	for _, option := range options {
 		option(request)
 	}
 	if writes && len(request.Id) == 0 {
-		request.Id = []byte(NewID(firstKey))
+		request.Id = []byte(NewID(string(firstKey(request))))
 	}
 	return request
 }
@@ -144,27 +141,10 @@ func NewID(key string) string {
 		panic(err)
 	}
 	id := base64.RawURLEncoding.EncodeToString(random[:])
-	if tagged := "{" + tagOf(key) + "}" + id; key != "" && len(tagged) <= maxIDBytes {
+	if tagged := "{" + string(tagOf([]byte(key))) + "}" + id; key != "" && len(tagged) <= maxIDBytes {
 		return tagged
 	}
 	return id
-}
-
-func tagOf(key string) string {
-	_, rest, _ := strings.Cut(key, "{")
-	if tag, _, closed := strings.Cut(rest, "}"); closed && tag != "" {
-		return tag
-	}
-	return key
-}
-
-func first(lists ...[]string) string {
-	for _, list := range lists {
-		if len(list) > 0 {
-			return list[0]
-		}
-	}
-	return ""
 }
 
 func asBytes(list []string) [][]byte {

@@ -1,7 +1,12 @@
 // Which sequencer gets a request.
 //
-// A new request goes to the lane leader that owes the fewest answers. A sequencer that owes answers
-// and has sent nothing at all for a while is quiet, and is a last resort until it speaks again.
+// A new request goes to the leader of its home lane, where its result will turn up. Any other
+// sequencer gives the same answer a little later, so if that leader is not fit, the request goes to
+// the lane leader that owes the fewest answers. Leaders are known from statuses, and sooner from the
+// answers of a sequencer that has handed over.
+//
+// A sequencer that owes answers and has sent nothing at all for a while is quiet, and is a last
+// resort until it speaks again.
 
 package lockstep
 
@@ -39,6 +44,7 @@ type route struct {
 
 type routes struct {
 	dial           dialer
+	topology       topology
 	longestTimeout time.Duration
 	// open is done once the client is closed.
 	open context.Context
@@ -55,6 +61,7 @@ type routes struct {
 
 func openRoutes(cluster *pb.Cluster, dial dialer) (*routes, error) {
 	rs := &routes{dial: dial, longestTimeout: longestTimeout(cluster), all: map[string]*route{}}
+	rs.topology = topology{cluster.Partitions, cluster.Lanes}
 	rs.open, rs.stop = context.WithCancel(context.Background())
 	if err := rs.follow(cluster); err != nil {
 		rs.close()
@@ -124,7 +131,7 @@ func (rs *routes) watch(r *route) {
 
 // pick chooses the route for a request's next copy, and counts it as owed. It returns nil if none
 // should be sent now: while other copies are out, only one that may rescue the request is.
-func (rs *routes) pick(out map[*route]bool, last *route) *route {
+func (rs *routes) pick(home int, out map[*route]bool, last *route) *route {
 	rs.mu.Lock()
 	defer rs.mu.Unlock()
 	now, stranded := time.Now(), true
@@ -141,7 +148,7 @@ func (rs *routes) pick(out map[*route]bool, last *route) *route {
 		if out[r] || r.conn.GetState() != connectivity.Ready {
 			continue
 		}
-		if best == nil || r.cost(last) < best.cost(last) {
+		if best == nil || r.cost(home, last) < best.cost(home, last) {
 			best = r
 		}
 	}
@@ -155,10 +162,11 @@ func (rs *routes) pick(out map[*route]bool, last *route) *route {
 }
 
 // cost ranks a route. Whatever ailed the last one tried may ail its lane, or its zone.
-func (r *route) cost(last *route) (cost int64) {
+func (r *route) cost(home int, last *route) (cost int64) {
+	elsewhere := last == nil && int(r.node.GetLane()) != home
 	sameLane := last != nil && r.node.GetLane() == last.node.GetLane()
 	sameZone := last != nil && r.node.Zone == last.node.Zone
-	for _, flaw := range [...]bool{r.quiet, r.behind, sameLane, sameZone, !r.leader} {
+	for _, flaw := range [...]bool{r.quiet, r.behind, sameLane, sameZone, !r.leader, elsewhere} {
 		if cost <<= 1; flaw {
 			cost++
 		}
@@ -174,6 +182,13 @@ func (rs *routes) settle(r *route, answer *pb.Answer, wait time.Duration) {
 	if answer != nil {
 		r.silentSince, r.quiet = time.Now(), false
 		r.behind = r.behind || answer.Reason.GetCode() == "draining"
+	}
+	if answer != nil && answer.LeaderZone != nil {
+		for _, other := range rs.all {
+			if other.node.GetLane() == r.node.GetLane() {
+				other.leader = other.node.Zone == *answer.LeaderZone
+			}
+		}
 	}
 	if isOutcome(answer) {
 		// One straggler must not make the client slow to notice the next.

@@ -10,7 +10,7 @@ from typing import Any
 
 import pytest
 
-from cluster import ROOT, Cluster, Json, running
+from cluster import ROOT, Cluster, Json, eventually, running
 from wildcard import matches
 
 CASES: dict[str, list[Json]] = json.loads((ROOT / "clients/cases.json").read_text())
@@ -44,6 +44,12 @@ def secure_cluster(command: list[str]) -> Iterator[Cluster]:
         yield cluster
 
 
+@pytest.fixture(scope="module")
+def two_lanes(command: list[str]) -> Iterator[Cluster]:
+    with running("--partitions", "2", "--lanes", "2") as cluster:
+        yield cluster
+
+
 class Story:
     """One client process, taken through the steps of one case."""
 
@@ -54,7 +60,9 @@ class Story:
         self.connect(cluster.endpoint, {})
 
     def take(self, step: Json) -> None:
-        if "send" in step:
+        if "via_lane" in step:
+            eventually(lambda: self.is_answered_by_leader(step))
+        elif "send" in step:
             self.send(step)
         if "connect" in step:
             addresses = [self.cluster.nodes[name]["address"] for name in step["connect"]]
@@ -63,6 +71,8 @@ class Story:
             self.known["output"] = self.cluster.run(*step["lockstep"].split())
         for name in step.get("pause", []):
             self.cluster.pause(name)
+        for name in step.get("stop", []):
+            self.cluster.stop(name)
         for name in step.get("kill", []):
             self.cluster.kill(name)
         for name in step.get("replace", []):
@@ -102,6 +112,21 @@ class Story:
             assert fits(expected, answer), f"{request} gave {answer}, and not {expected}"
         self.known |= answers[-1] | {"sent": len(answers)}
 
+    def is_answered_by_leader(self, step: Json) -> bool:
+        """Whether only the lane's leader answered. A hedge or a handover can spoil a try."""
+        before = self.sequencers()
+        self.send(step)
+        busy = [
+            (node["lane"], node["lane_leader"])
+            for name, node in self.sequencers().items()
+            if commits(node) > commits(before[name])
+        ]
+        return busy == [(step["via_lane"], True)]
+
+    def sequencers(self) -> dict[str, Json]:
+        nodes = json.loads(self.cluster.run("status", "--json"))["nodes"]
+        return {node["name"]: node for node in nodes if "lane" in node}
+
     def ask(self, requests: list[Json]) -> list[Json]:
         assert self.client and self.client.stdin
         print(json.dumps(requests), file=self.client.stdin, flush=True)
@@ -126,6 +151,10 @@ class Story:
             assert self.client.returncode == 0
 
 
+def commits(node: Json) -> int:
+    return int((node["counters"] or {}).get("committed", 0))
+
+
 def fits(expected: Any, actual: Any) -> bool:
     if isinstance(expected, dict) and isinstance(actual, dict):
         return all(name in actual and fits(value, actual[name]) for name, value in expected.items())
@@ -144,11 +173,18 @@ def tell(case: str, cluster: Cluster, command: list[str]) -> None:
         story.close()
 
 
-@pytest.mark.parametrize("case", [case for case in CASES if not case.startswith("secure:")])
+@pytest.mark.parametrize(
+    "case", [case for case in CASES if not case.startswith(("secure:", "lanes:"))]
+)
 def test_open(case: str, open_cluster: Cluster, command: list[str]) -> None:
     tell(case, open_cluster, command)
 
 
-@pytest.mark.parametrize("case", CASES)
+@pytest.mark.parametrize("case", [case for case in CASES if not case.startswith("lanes:")])
 def test_secure(case: str, secure_cluster: Cluster, command: list[str]) -> None:
     tell(case, secure_cluster, command)
+
+
+@pytest.mark.parametrize("case", [case for case in CASES if case.startswith("lanes:")])
+def test_lanes(case: str, two_lanes: Cluster, command: list[str]) -> None:
+    tell(case, two_lanes, command)

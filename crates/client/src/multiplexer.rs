@@ -246,6 +246,9 @@ impl Multiplexer {
             }
             Event::Answers(answers) => {
                 self.routes[route].heard(answers.len(), self.now);
+                if let Some(zone) = answers.last().and_then(|answer| answer.leader_zone) {
+                    routes::follow_leader(&mut self.routes, route, zone);
+                }
                 for answer in answers {
                     self.on_answer(route, answer.sequence, answer.into());
                 }
@@ -315,6 +318,12 @@ impl Multiplexer {
         for route in stranding {
             for sequence in self.waiting_on(route) {
                 self.review(sequence, Occasion::RouteFailed);
+                // If all requests have one home lane, only a copy can show whether the others are
+                // silent too. That probe comes out of the budget, and the rest wait for its answer.
+                if !self.stalled && routes::all_stalled(&self.routes, limit / 2, now) {
+                    self.stalled = true;
+                    self.hedge_credit = self.hedge_credit.saturating_sub(REQUESTS_PER_HEDGE);
+                }
             }
         }
     }

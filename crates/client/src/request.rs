@@ -34,6 +34,8 @@ pub struct Request {
     id: Id,
     /// The tag of the first key, where a generated id is placed.
     tag: Id,
+    /// The rank of the list that holds that key. See [`Request::touch`].
+    tag_rank: u8,
     writes: bool,
     pub(crate) saved_only: bool,
     pub(crate) timeout: Option<Duration>,
@@ -132,10 +134,10 @@ impl Request {
     }
 
     /// The lane that feeds the partition on which the request will probably run: that of its id's
-    /// tag, or else of its first key.
+    /// `{tag}`, or else of its first key, or else of its id. `docs/api.md` defines the rule.
     pub(crate) fn home_lane(&self, topology: Topology) -> Option<LaneId> {
-        let first_key = (!self.tag.is_empty()).then_some(&self.tag[..]);
-        let tag = explicit_tag(&self.id).or(first_key)?;
+        let candidates = [explicit_tag(&self.id).unwrap_or_default(), &self.tag, &self.id];
+        let tag = candidates.into_iter().find(|tag| !tag.is_empty())?;
         Some(topology.dispatcher_of(topology.partition_of_slot(Slot::of_tag(tag))))
     }
 
@@ -159,10 +161,12 @@ impl Request {
         append(frame, self.field, &self.body);
     }
 
-    fn touch(&mut self, key: &[u8], write: bool) {
+    /// The first key is the first of the list with the lowest `rank`, in whatever order the builder
+    /// is called. So every client finds the same first key in the same request.
+    fn touch(&mut self, key: &[u8], write: bool, rank: u8) {
         self.writes |= write;
-        if self.tag.is_empty() {
-            self.tag.extend_from_slice(tag_of(key));
+        if self.tag.is_empty() || rank < self.tag_rank {
+            (self.tag, self.tag_rank) = (Id::from_slice(tag_of(key)), rank);
         }
     }
 }
@@ -187,14 +191,14 @@ impl Read {
     }
 
     pub fn key(mut self, key: impl AsRef<[u8]>) -> Read {
-        self.0.touch(key.as_ref(), false);
+        self.0.touch(key.as_ref(), false, 0);
         append(&mut self.0.body, 1, key.as_ref());
         self
     }
 
     /// The prefix must contain a whole `{tag}`.
     pub fn prefix(mut self, prefix: impl AsRef<[u8]>) -> Read {
-        self.0.touch(prefix.as_ref(), false);
+        self.0.touch(prefix.as_ref(), false, 1);
         append(&mut self.0.body, 2, prefix.as_ref());
         self
     }
@@ -238,14 +242,14 @@ impl Update {
     }
 
     fn check(mut self, key: Bytes, condition: Condition) -> Update {
-        self.0.touch(&key, false);
+        self.0.touch(&key, false, 0);
         let check = api::Check { key, condition: Some(condition) };
         encoding::message::encode(1, &check, &mut self.0.body);
         self
     }
 
     fn mutate(mut self, key: Bytes, change: Change) -> Update {
-        self.0.touch(&key, true);
+        self.0.touch(&key, true, 1);
         let mutation = api::Mutation { key, change: Some(change) };
         encoding::message::encode(2, &mutation, &mut self.0.body);
         self
@@ -271,19 +275,19 @@ impl Call {
     }
 
     pub fn read(self, key: impl AsRef<[u8]>) -> Call {
-        self.declare(3, key.as_ref(), false)
+        self.declare(3, key.as_ref(), false, 2)
     }
 
     pub fn write(self, key: impl AsRef<[u8]>) -> Call {
-        self.declare(4, key.as_ref(), true)
+        self.declare(4, key.as_ref(), true, 0)
     }
 
     pub fn read_prefix(self, prefix: impl AsRef<[u8]>) -> Call {
-        self.declare(5, prefix.as_ref(), false)
+        self.declare(5, prefix.as_ref(), false, 3)
     }
 
     pub fn write_prefix(self, prefix: impl AsRef<[u8]>) -> Call {
-        self.declare(6, prefix.as_ref(), true)
+        self.declare(6, prefix.as_ref(), true, 1)
     }
 
     /// Lets reconnaissance add to the declared keys.
@@ -293,9 +297,9 @@ impl Call {
         self
     }
 
-    fn declare(mut self, field: u32, key: &[u8], write: bool) -> Call {
+    fn declare(mut self, field: u32, key: &[u8], write: bool, rank: u8) -> Call {
         self.declares = true;
-        self.request.touch(key, write);
+        self.request.touch(key, write, rank);
         append(&mut self.request.body, field, key);
         self
     }
@@ -342,6 +346,46 @@ mod tests {
         let mut frame = Vec::new();
         request.into().identified().append_to(&mut frame, 300, 9000);
         api::Requests::decode(&frame[..]).unwrap().requests.remove(0)
+    }
+
+    #[test]
+    fn requests_are_placed_as_the_shared_vectors_say() {
+        type Declare = fn(Call, String) -> Call;
+        let vectors = include_str!("../../../clients/placement.json");
+        for vector in serde_json::from_str::<Vec<serde_json::Value>>(vectors).unwrap() {
+            let fields = &vector["request"];
+            let keys = |list: &str| -> Vec<String> {
+                serde_json::from_value(fields[list].clone()).unwrap_or_default()
+            };
+            // Each builder is given the lists that count least first.
+            let request: Request = match fields["op"].as_str().unwrap() {
+                "read" => {
+                    let read = keys("prefixes").into_iter().fold(Read::new(), Read::prefix);
+                    keys("keys").into_iter().fold(read, Read::key).into()
+                }
+                "update" => {
+                    let update = keys("mutations").into_iter().fold(Update::new(), Update::delete);
+                    keys("checks").into_iter().fold(update, Update::exists).into()
+                }
+                "call" => {
+                    let lists: [(_, Declare); 4] = [
+                        ("read_prefixes", Call::read_prefix),
+                        ("reads", Call::read),
+                        ("write_prefixes", Call::write_prefix),
+                        ("writes", Call::write),
+                    ];
+                    let declare = |call, (list, add)| keys(list).into_iter().fold(call, add);
+                    lists.into_iter().fold(Call::new("m.p"), declare).into()
+                }
+                "look_up" => Request::look_up(""),
+                _ => Request::list_modules(),
+            };
+            let request = request.id(fields["id"].as_str().unwrap_or_default());
+            let number = |name: &str| vector[name].as_u64().map(|number| number as u16);
+            let (partitions, lanes) = (number("partitions").unwrap(), number("lanes").unwrap());
+            let lane = request.home_lane(Topology { partitions, lanes });
+            assert_eq!(lane, number("lane").map(LaneId), "{vector}");
+        }
     }
 
     #[test]

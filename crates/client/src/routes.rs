@@ -2,7 +2,9 @@
 //!
 //! A new request goes to the leader of the lane that feeds its home partition, where its result will
 //! turn up. Any other sequencer gives the same answer a little later, so if that leader is not fit, the
-//! request goes to the lane leader that owes the fewest answers.
+//! request goes to the lane leader that owes the fewest answers. Leaders are known from statuses,
+//! and sooner from the answers of a sequencer that has handed over.
+//!
 //! A sequencer that owes answers and has sent nothing at all for a while is *quiet*, and is used
 //! only as a last resort until it speaks again.
 
@@ -107,10 +109,17 @@ impl Route {
 /// Whether the whole order seems to stand still: nothing has come from anywhere for this long,
 /// though sequencers in more than one zone owe answers. A further copy would only wait too.
 pub(crate) fn all_stalled(routes: &[Route], limit: Duration, now: Instant) -> bool {
-    let overdue = |route: &&Route| route.owes() && now - route.silent_since >= limit;
-    let mut zones = routes.iter().filter(overdue).map(|route| route.zone);
+    let mut zones = routes.iter().filter(|route| route.owes()).map(|route| route.zone);
     let silent = |route: &Route| route.heard_at.is_none_or(|at| now - at >= limit);
     routes.iter().all(silent) && zones.next().is_some_and(|first| zones.any(|zone| zone != first))
+}
+
+/// The sequencer on route `from` has said that its lane is led from this zone.
+pub(crate) fn follow_leader(routes: &mut [Route], from: usize, zone: u32) {
+    let lane = routes[from].lane;
+    for route in routes.iter_mut().filter(|route| route.lane == lane) {
+        route.leader = route.zone == zone;
+    }
 }
 
 /// The best route for the first copy of a request whose home this lane feeds.

@@ -2,11 +2,11 @@
 
 mod fake;
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use fake::{Cluster, Manner, TIMEOUT_SHORT};
 use futures::future::join_all;
-use lockstep_client::{Answer, Call, Options, Read, Request, Update};
+use lockstep_client::{Answer, Call, Client, Options, Read, Request, Update};
 use lockstep_model::PartitionId;
 
 fn write() -> Request {
@@ -21,6 +21,7 @@ fn code(answer: &Answer) -> &str {
 async fn a_quiet_sequencer_is_hedged_around_under_the_same_id_and_then_avoided() {
     let cluster = Cluster::start(2).await;
     let client = cluster.client(Options::default()).await;
+    let write = || Update::new().add(cluster.key_in(0), 1);
     cluster.set("seq-0-0", Manner::Silent);
     while cluster.ids_seen_by("seq-0-0").is_empty() {
         client.execute(write()).await.committed().unwrap();
@@ -34,16 +35,53 @@ async fn a_quiet_sequencer_is_hedged_around_under_the_same_id_and_then_avoided()
     assert_eq!(cluster.ids_seen_by("seq-0-0"), stranded);
 }
 
-#[tokio::test]
-async fn load_is_spread_over_the_lane_leaders() {
-    let cluster = Cluster::start(2).await;
-    let client = cluster.client(Options::default()).await;
-    while ["seq-0-0", "seq-1-1"].iter().any(|name| cluster.ids_seen_by(name).len() < 1000) {
-        assert!(cluster.copies_seen() < 200_000, "a leader is left idle");
-        for answer in join_all((0..1000).map(|_| client.execute(write()))).await {
+/// Sends rounds of writes for both lanes, until a whole round reaches these sequencers and no others.
+/// A round can fail honestly: a client hedges around a sequencer that a busy machine has stalled.
+async fn until_routed_to(cluster: &Cluster, client: &Client, leaders: [&str; 2], writes: usize) {
+    let keys = [cluster.key_in(0), cluster.key_in(1)];
+    loop {
+        let (before, seen) = (cluster.copies_seen(), leaders.map(|it| cluster.ids_seen_by(it)));
+        assert!(before < 200_000, "requests do not go to {leaders:?}");
+        let write = |index: usize| Request::from(Update::new().add(&keys[index % 2], 1));
+        let round: Vec<_> = (0..writes).map(|index| write(index).identified()).collect();
+        for answer in join_all(round.iter().map(|write| client.execute(write.clone()))).await {
             answer.committed().unwrap();
         }
+        let got_its_own = |lane: usize| {
+            let ids = cluster.ids_seen_by(leaders[lane]).split_off(seen[lane].len());
+            let own = round.iter().skip(lane).step_by(2).map(|write| write.get_id().unwrap());
+            ids.iter().map(|id| &id[..]).collect::<BTreeSet<_>>() == own.collect()
+        };
+        if cluster.copies_seen() == before + writes && got_its_own(0) && got_its_own(1) {
+            return;
+        }
     }
+}
+
+#[tokio::test]
+async fn each_request_goes_to_the_leader_of_its_home_lane() {
+    let cluster = Cluster::start(2).await;
+    let client = cluster.client(Options::default()).await;
+    until_routed_to(&cluster, &client, ["seq-0-0", "seq-1-1"], 2000).await;
+}
+
+#[tokio::test]
+async fn a_handover_is_followed_from_answers_alone() {
+    let cluster = Cluster::start(2).await;
+    let client = cluster.client(Options::default()).await;
+    until_routed_to(&cluster, &client, ["seq-0-0", "seq-1-1"], 100).await;
+    cluster.hand_over("seq-0-0", 2);
+    until_routed_to(&cluster, &client, ["seq-0-2", "seq-1-1"], 100).await;
+}
+
+#[tokio::test]
+async fn another_lane_takes_what_the_home_lane_cannot() {
+    let cluster = Cluster::start(2).await;
+    let client = cluster.client(Options::default()).await;
+    for name in ["seq-0-0", "seq-0-1", "seq-0-2"] {
+        cluster.set(name, Manner::Refuse("no_leader"));
+    }
+    client.execute(Update::new().add(cluster.key_in(0), 1)).await.committed().unwrap();
 }
 
 #[tokio::test]
@@ -133,6 +171,17 @@ async fn when_every_sequencer_is_silent_the_load_is_not_multiplied() {
     let answers = join_all((0..1000).map(|_| client.execute(write().timeout(TIMEOUT_SHORT)))).await;
     assert!(answers.iter().all(|answer| matches!(answer, Answer::Unknown(_))));
     assert!((1000..=1050).contains(&cluster.copies_seen()), "{}", cluster.copies_seen());
+}
+
+#[tokio::test]
+async fn all_that_waits_on_one_silent_leader_is_rescued_once_another_answers() {
+    let cluster = Cluster::start(2).await;
+    let client = cluster.client(Options::default()).await;
+    cluster.set("seq-0-0", Manner::Silent);
+    let write = || Update::new().add(cluster.key_in(0), 1);
+    for answer in join_all((0..1000).map(|_| client.execute(write()))).await {
+        answer.committed().unwrap();
+    }
 }
 
 #[tokio::test]

@@ -45,6 +45,7 @@ async def pursue(routes: Routes, request: pb.Request, deadline: float) -> pb.Ans
     out: dict[asyncio.Task[pb.Answer], Route] = {}
     heard: dict[pb.Status, pb.Answer] = {}
     last, final, stalled, back_off_s = None, False, False, BACK_OFF_MIN_S
+    home = routes.home_lane(request)
 
     def may_retry() -> bool:
         return not final and routes.open and monotonic() < deadline
@@ -52,7 +53,7 @@ async def pursue(routes: Routes, request: pb.Request, deadline: float) -> pb.Ans
     try:
         while may_retry() or (out and monotonic() < deadline + GRACE_S):
             may_send = may_retry() and len(out) < MAX_COPIES and not (out and stalled)
-            if may_send and (route := routes.pick(out.values(), last)):
+            if may_send and (route := routes.pick(home, out.values(), last)):
                 out[routes.send(route, copy_of(request, deadline))] = last = route
             if out:
                 wait_s = min(routes.quiet_after_s, deadline + GRACE_S - monotonic())

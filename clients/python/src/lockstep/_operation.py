@@ -4,6 +4,7 @@ import secrets
 from dataclasses import KW_ONLY, dataclass, field
 from typing import Self, TypeAlias
 
+from ._placement import first_key, tag_of
 from .v1 import lockstep_pb2 as pb
 
 Data: TypeAlias = bytes | str | int
@@ -91,8 +92,7 @@ Operation: TypeAlias = Read | Update | Call
 def new_id(key: Data) -> bytes:
     """A fresh request id that lives in the same partition as `key`."""
     key, random = encode(key), secrets.token_urlsafe(12).encode()
-    tag, closed, _ = key.partition(b"{")[2].partition(b"}")
-    tagged = b"{%b}%b" % (tag if closed and tag else key, random)
+    tagged = b"{%b}%b" % (tag_of(key), random)
     return tagged if key and len(tagged) <= MAX_ID_BYTES else random
 
 
@@ -100,11 +100,10 @@ def build(operation: Operation, id: Data | None) -> pb.Request:
     match operation:
         case Read(keys, prefixes):
             request = pb.Request(read=pb.Read(keys=each(keys), prefixes=each(prefixes)))
-            writes, touched = False, []
+            writes = False
         case Update(_message=update):
             request = pb.Request(update=update)
             writes = bool(update.mutations)
-            touched = [c.key for c in update.checks] + [m.key for m in update.mutations]
         case Call():
             call = pb.Call(
                 procedure=operation.procedure,
@@ -116,13 +115,13 @@ def build(operation: Operation, id: Data | None) -> pb.Request:
                 discover=operation.discover,
             )
             request = pb.Request(call=call)
-            touched = [*call.writes, *call.write_prefixes, *call.reads, *call.read_prefixes]
-            writes = bool(call.writes or call.write_prefixes or call.discover or not touched)
+            reads = call.reads or call.read_prefixes
+            writes = bool(call.writes or call.write_prefixes or call.discover or not reads)
         case _:
             raise TypeError(f"give a Read, an Update or a Call, not {type(operation).__name__}")
     request.id = b"" if id is None else encode(id)
     if writes and not request.id:
-        request.id = new_id(touched[0] if touched else b"")
+        request.id = new_id(first_key(request))
     return request
 
 

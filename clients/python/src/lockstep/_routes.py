@@ -1,7 +1,12 @@
 """Which sequencer gets a request.
 
-A new request goes to the lane leader that owes the fewest answers. A sequencer that owes answers
-and has sent nothing at all for a while is quiet, and is a last resort until it speaks again.
+A new request goes to the leader of its home lane, where its result will turn up. Any other
+sequencer gives the same answer a little later, so if that leader is not fit, the request goes to
+the lane leader that owes the fewest answers. Leaders are known from statuses, and sooner from the
+answers of a sequencer that has handed over.
+
+A sequencer that owes answers and has sent nothing at all for a while is quiet, and is a last resort
+until it speaks again.
 """
 
 import asyncio
@@ -14,6 +19,7 @@ import grpc
 
 from ._answer import is_outcome, verdict
 from ._node import Access, Node, answer_for
+from ._placement import home_lane
 from .v1 import lockstep_pb2 as pb
 
 # A sequencer is quiet after twice the usual wait, within these bounds.
@@ -37,15 +43,17 @@ class Route:
     silent_since: float = 0
     """When it last answered, or began to owe."""
 
-    def cost(self, last: "Route | None") -> tuple[object, ...]:
+    def cost(self, home: int | None, last: "Route | None") -> tuple[object, ...]:
         """Whatever ailed the last route tried may ail its lane, or its zone."""
         shared = last and (self.info.lane == last.info.lane, self.info.zone == last.info.zone)
-        return (self.quiet, self.behind, shared, not self.leader, self.owed)
+        elsewhere = not last and self.info.lane != home
+        return (self.quiet, self.behind, shared, not self.leader, elsewhere, self.owed)
 
 
 class Routes:
     def __init__(self, cluster: pb.Cluster, access: Access) -> None:
         self._access = access
+        self._partitions, self._lanes = cluster.partitions, cluster.lanes
         self._all: dict[str, Route] = {}
         self._watchers: set[asyncio.Task[None]] = set()
         # How many replacements of machines have been followed.
@@ -86,14 +94,17 @@ class Routes:
     def quiet_after_s(self) -> float:
         return min(max(2 * self._usual_wait_s, QUIET_MIN_S), QUIET_MAX_S)
 
-    def pick(self, out: Collection[Route], last: Route | None) -> Route | None:
+    def home_lane(self, request: pb.Request) -> int | None:
+        return home_lane(request, self._partitions, self._lanes)
+
+    def pick(self, home: int | None, out: Collection[Route], last: Route | None) -> Route | None:
         """The route for the next copy. While others are out, only one that may rescue it."""
         for route in out:
             route.quiet |= monotonic() - route.silent_since >= self.quiet_after_s
         if not all(route.quiet or route.behind for route in out):
             return None
         # A call that fails leaves doubt, so none is made without a connection.
-        ranked = sorted(self._all.values(), key=lambda route: route.cost(last))
+        ranked = sorted(self._all.values(), key=lambda route: route.cost(home, last))
         best = next((route for route in ranked if route not in out and route.node.connected), None)
         return None if out and best and (best.quiet or best.behind) else best
 
@@ -122,6 +133,10 @@ class Routes:
             return verdict(pb.STATUS_UNKNOWN, "disconnected", "the connection was closed")
         route.silent_since, route.quiet = monotonic(), False
         route.behind |= answer.reason.code == "draining"
+        if answer.HasField("leader_zone"):
+            for other in self._all.values():
+                if other.info.lane == route.info.lane:
+                    other.leader = other.info.zone == answer.leader_zone
         if is_outcome(answer):
             # One straggler must not make the client slow to notice the next.
             wait_s = min(monotonic() - sent, 2 * self.quiet_after_s)

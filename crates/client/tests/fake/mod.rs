@@ -1,4 +1,5 @@
-//! A cluster of one partition whose nodes behave as they are told. Lane L is led from zone L.
+//! A cluster whose nodes behave as they are told. It has one partition for each lane, and the
+//! statuses always say that lane L is led from zone L.
 
 use std::{
     collections::BTreeMap,
@@ -36,6 +37,7 @@ struct State {
     manner: Manner,
     ids_seen: Vec<Bytes>,
     reads_seen: usize,
+    leader_zone: Option<u32>,
 }
 
 #[derive(Clone)]
@@ -65,13 +67,13 @@ impl Cluster {
 
     pub async fn remembering_ids_for(request_ttl_s: u32, lanes: u16) -> Cluster {
         let mut cluster = api::Cluster {
-            partitions: 1,
+            partitions: lanes.into(),
             lanes: lanes.into(),
             request_ttl_s,
             ..Default::default()
         };
         let mut listeners = Vec::new();
-        for id in (Topology { partitions: 1, lanes }).nodes() {
+        for id in (Topology { partitions: lanes, lanes }).nodes() {
             let listener = listen().await;
             cluster.nodes.push(api::Node {
                 name: id.to_string(),
@@ -107,9 +109,22 @@ impl Cluster {
             client.statuses(Duration::from_secs(10)).await;
         }
         while self.nodes["seq-0-0"].state.lock().unwrap().reads_seen == 0 {
-            let _ = client.execute(Read::new().key("hello")).await;
+            let _ = client.execute(Read::new().key(self.key_in(0))).await;
         }
         client
+    }
+
+    /// A key whose partition this lane feeds.
+    pub fn key_in(&self, lane: u16) -> String {
+        let lanes = self.nodes["seq-0-0"].cluster.lanes as u16;
+        let topology = Topology { partitions: lanes, lanes };
+        let mut keys = (0..).map(|number| format!("{{{number}}}/coins"));
+        keys.find(|key| topology.partition_of(key.as_bytes()).0 == lane).unwrap()
+    }
+
+    /// From now on this sequencer's answers name another leader.
+    pub fn hand_over(&self, name: &str, zone: u32) {
+        self.nodes[name].state.lock().unwrap().leader_zone = Some(zone);
     }
 
     pub fn set(&self, name: &str, manner: Manner) {
@@ -148,6 +163,7 @@ impl Node {
         };
         let answer = |request: api::Request| api::Answer {
             sequence: request.sequence,
+            leader_zone: state.leader_zone,
             status: status.into(),
             position: Some(api::Position { epoch: 7, index: 0 }),
             reason: Some(api::Reason { code: code.into(), retryable: true, ..Default::default() }),

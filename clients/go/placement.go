@@ -1,0 +1,68 @@
+// Where a request will probably run. docs/api.md defines the rule, under Routing.
+
+package lockstep
+
+import (
+	"bytes"
+
+	"github.com/zeebo/xxh3"
+
+	"lockstep/internal/pb"
+)
+
+const (
+	slots = 16384
+	// anyLane is the home lane of a request that has neither a key nor an id.
+	anyLane = -1
+)
+
+type topology struct{ partitions, lanes uint32 }
+
+// homeLane gives the lane that feeds the partition on which the request will probably run.
+func (t topology) homeLane(request *pb.Request) int {
+	key := request.Id
+	if explicitTag(key) == nil {
+		if first := firstKey(request); len(first) > 0 {
+			key = first
+		}
+	}
+	if len(key) == 0 || t.partitions == 0 || t.lanes == 0 {
+		return anyLane
+	}
+	return int(uint32(xxh3.Hash(tagOf(key))%slots) % t.partitions % t.lanes)
+}
+
+func firstKey(request *pb.Request) []byte {
+	read, update, call := request.GetRead(), request.GetUpdate(), request.GetCall()
+	if checks := update.GetChecks(); len(checks) > 0 {
+		return checks[0].GetKey()
+	}
+	if mutations := update.GetMutations(); len(mutations) > 0 {
+		return mutations[0].GetKey()
+	}
+	for _, list := range [...][][]byte{
+		read.GetKeys(), read.GetPrefixes(),
+		call.GetWrites(), call.GetWritePrefixes(), call.GetReads(), call.GetReadPrefixes(),
+	} {
+		if len(list) > 0 {
+			return list[0]
+		}
+	}
+	return nil
+}
+
+func tagOf(key []byte) []byte {
+	if tag := explicitTag(key); tag != nil {
+		return tag
+	}
+	return key
+}
+
+// explicitTag gives what stands between the first { and the next }, or nil if nothing does.
+func explicitTag(key []byte) []byte {
+	_, rest, _ := bytes.Cut(key, []byte("{"))
+	if tag, _, closed := bytes.Cut(rest, []byte("}")); closed && len(tag) > 0 {
+		return tag
+	}
+	return nil
+}

@@ -1,0 +1,40 @@
+"""Where a request will probably run. docs/api.md defines the rule, under Routing."""
+
+from xxhash import xxh3_64_intdigest
+
+from .v1 import lockstep_pb2 as pb
+
+SLOTS = 16_384
+
+
+def home_lane(request: pb.Request, partitions: int, lanes: int) -> int | None:
+    """The lane that feeds the partition on which the request will probably run."""
+    tag = explicit_tag(request.id) or tag_of(first_key(request)) or request.id
+    if not (tag and partitions and lanes):
+        return None
+    return xxh3_64_intdigest(tag) % SLOTS % partitions % lanes
+
+
+def first_key(request: pb.Request) -> bytes:
+    match request.WhichOneof("operation"):
+        case "read":
+            keys = request.read.keys or request.read.prefixes
+        case "call":
+            call = request.call
+            keys = call.writes or call.write_prefixes or call.reads or call.read_prefixes
+        case "update":
+            steps = request.update.checks or request.update.mutations
+            return steps[0].key if steps else b""
+        case _:
+            return b""
+    return keys[0] if keys else b""
+
+
+def tag_of(key: bytes) -> bytes:
+    return explicit_tag(key) or key
+
+
+def explicit_tag(key: bytes) -> bytes:
+    """What stands between the first { and the next }, if anything."""
+    tag, closed, _ = key.partition(b"{")[2].partition(b"}")
+    return tag if closed else b""
