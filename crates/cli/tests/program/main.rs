@@ -5,6 +5,7 @@ mod control;
 mod delay;
 mod disks;
 mod harness;
+mod layouts;
 mod leftovers;
 mod load;
 mod mistakes;

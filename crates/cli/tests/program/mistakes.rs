@@ -31,8 +31,11 @@ fn a_plan_for_real_machines_is_neither_overwritten_nor_started_here() {
     let site = Site::new();
     site.expect_error("plan a b", "three hosts or more");
     site.expect_error("plan a b a", "listed twice");
+    site.expect_error("plan --replicas apart a b c d", "6 hosts or more");
+    site.expect_error("plan --host-memory-mb 8192 a b c", "12288 MB");
     let plan = site.json(0, "plan --partitions 2 --lanes 1 a,b,c,d");
-    assert_eq!(plan["hosts"]["d"], serde_json::json!(["rep-0-0"]));
+    assert_eq!(plan["hosts"]["a"], serde_json::json!(["seq-0-0", "rep-0-0", "rep-1-0"]));
+    assert_eq!(plan["unused"], serde_json::json!(["d"]));
 
     let written = fs::read(site.path("cluster.toml")).unwrap();
     site.expect_error("plan a b c", "exists");
