@@ -206,3 +206,19 @@ tests:
         exp_alerts:
           - exp_labels: {cluster: a, partition: "3", severity: ticket, runbook: over-quota}
             exp_annotations: {summary: A token has used 60% of its quota of idempotency records on partition 3.}
+
+  - name: a machine that is slow most of the time is named, and one with a slow spell is not
+    interval: 1m
+    input_series:
+      - {series: 'lockstep_slow{node="seq-0-0"}', values: 0x20}
+      - {series: 'lockstep_slow{node="seq-0-1"}', values: 1 1 1 0 1 1 1 0 1 1 1 0 1 0x8}
+      - {series: 'lockstep_slow{node="seq-1-2"}', values: 0x6 1x4 0x9}
+    alert_rule_test:
+      - eval_time: 11m
+        alertname: LockstepSlowMachine
+        exp_alerts:
+          - exp_labels: {node: seq-0-1, severity: ticket, runbook: slow-machine}
+            exp_annotations: {summary: 'seq-0-1 is much slower than another member of its lane. `lockstep status` says why.'}
+      - eval_time: 20m
+        alertname: LockstepSlowMachine
+        exp_alerts: []

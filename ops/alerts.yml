@@ -94,6 +94,14 @@ groups:
         annotations:
           summary: The slowest 1% of requests wait more than 25 ms.
 
+      # A machine's slowness comes and goes, so one quick moment must not restart the wait.
+      - alert: LockstepSlowMachine
+        expr: avg_over_time(lockstep_slow[5m]) > 0.5
+        for: 10m
+        labels: {severity: ticket, runbook: slow-machine}
+        annotations:
+          summary: '{{ $labels.node }} is much slower than another member of its lane. `lockstep status` says why.'
+
       - alert: LockstepNodeSaturated
         expr: rate(lockstep_loop_busy_seconds_total[1m]) > 0.85
         for: 10m

@@ -38,11 +38,14 @@ pub struct Overview {
     pub hot_keys: Vec<HotKey>,
     /// Requests held back by admission. The notes say why.
     pub throttled: u64,
+    /// Sequencers that are much slower than a sibling. The cluster routes around them, so they do
+    /// not count against its health.
+    pub slow: Vec<String>,
     pub hashes: Hashes,
     pub epoch_log: Group,
     pub lanes: Vec<Group>,
     pub partitions: Vec<Group>,
-    /// Alarms first, then what most nodes say.
+    /// Alarms first, then what most nodes say, and slow machines last.
     pub notes: Vec<Note>,
 }
 
@@ -109,6 +112,11 @@ impl Overview {
             limit: limit(reports, &hot_keys),
             hot_keys,
             throttled: statuses.iter().map(|status| counter(status, "throttled_requests")).sum(),
+            slow: reports
+                .iter()
+                .filter(|report| report.status.as_ref().is_ok_and(|it| counter(it, "slow") > 0))
+                .map(|report| report.node.name.clone())
+                .collect(),
             hashes: hashes(&partitions),
             epoch_log: Group::of(Kind::EpochLog, 0, &seated),
             lanes: groups(Kind::Lane, &lanes),
@@ -209,7 +217,9 @@ fn notes(reports: &[NodeReport]) -> Vec<Note> {
     }
     let mut notes: Vec<_> =
         sayers.into_iter().map(|(text, nodes)| Note { nodes, text: text.clone() }).collect();
-    notes.sort_by_key(|note| (!note.text.starts_with("ALARM"), Reverse(note.nodes.len())));
+    notes.sort_by_key(|note| {
+        (!note.text.starts_with("ALARM"), note.text.starts_with("slow"), Reverse(note.nodes.len()))
+    });
     notes.truncate(MAX_NOTES);
     notes
 }

@@ -40,6 +40,18 @@ const SIZES: &[(&str, &str)] = &[
     ),
     ("sent_log_bytes", "Loans and returns kept for other partitions to replay"),
     ("hash_disputes", "Siblings whose state hash differs from this replica's now"),
+    ("slow", "1 if the sequencer has lately been much slower than another member of its lane"),
+];
+
+/// The metric, the report's size in microseconds behind it, and its help. Absent until measured.
+const TIMES: [(&str, &str, &str); 3] = [
+    ("sync_seconds", "sync_us", "The upper quartile of the recent syncs of the lane's log"),
+    ("round_trip_seconds", "round_trip_us", "The upper quartile of recent pings to this node"),
+    (
+        "cluster_round_trip_seconds",
+        "cluster_round_trip_us",
+        "The median of all sequencers' round trips, which the timers follow",
+    ),
 ];
 
 /// The metric, the report's count behind it, and its help.
@@ -51,7 +63,8 @@ const COUNTS: [Count; 5] = [
     ("peer_messages_dropped", "peer_messages_dropped", "Messages to nodes that were down or slow"),
     ("peer_connections_refused", "peer_connections_refused", "Callers that were no known node"),
 ];
-const SEQUENCER_COUNTS: [Count; 2] = [
+const SEQUENCER_COUNTS: [Count; 3] = [
+    ("handovers", "handed_over", "Times that it gave a lead to a quicker member"),
     ("elections_won", "elected", "Times that it became leader of its lane or of the epoch log"),
     ("result_mismatches", "copies_differed", "Requests for which two replicas' outcomes differed"),
 ];
@@ -147,6 +160,11 @@ impl Scrape {
         page.gauge("busiest_key_rate", help, busiest)?;
         page.counter("log_syncs", "Writes to the log, each with one fsync", totals.syncs as f64)?;
         page.counter("log_sync_seconds", "Time spent in them", totals.syncing.as_secs_f64())?;
+        for (name, size, help) in TIMES {
+            if let Some(micros) = find(&report.sizes, size) {
+                page.put(&format!("lockstep_{name}"), help, ConstGauge::new(micros as f64 / 1e6))?;
+            }
+        }
 
         let answers = STATUSES.map(|status| (status, self.count(status)));
         page.family("answers", "Answers given to clients", "status", answers)?;

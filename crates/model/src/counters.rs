@@ -77,8 +77,9 @@ pub enum Event {
     SourceChanged,
     /// A sequencer turned to the siblings of a silent replica for its row sets.
     Mirrored,
-    /// A sequencer knew from the members' own reports that an entry or an epoch was committed.
+    /// A sequencer knew from the members' own reports that a lane's entry was committed.
     EntryLearnt,
+    /// A sequencer knew from the members' own reports that an epoch was committed.
     EpochLearnt,
     CopiedForward,
     CopyForwardRestored,

@@ -83,6 +83,12 @@ pub fn run(node: &mut Node, provenance: Provenance) -> Result<(), NodeError> {
 }
 
 fn report(status: Status) -> Report {
+    let times = [
+        ("sync_us", status.sync_time),
+        ("round_trip_us", status.round_trip),
+        ("cluster_round_trip_us", Some(status.cluster_round_trip)),
+    ];
+    let times = times.into_iter().filter_map(|(name, time)| Some((name, time?.as_micros() as u64)));
     Report {
         serving: status.serving,
         lane_leader: status.lane_leader,
@@ -95,11 +101,15 @@ fn report(status: Status) -> Report {
         durable_epoch: status.truncation_point,
         notes: status.notes,
         counts: status.counters.iter().collect(),
-        sizes: vec![
+        sizes: [
             ("log_bytes", status.log_bytes),
             ("pending_requests", status.pending),
             ("throttled_requests", status.throttled),
-        ],
+            ("slow", status.slow.into()),
+        ]
+        .into_iter()
+        .chain(times)
+        .collect(),
         ..Report::default()
     }
 }

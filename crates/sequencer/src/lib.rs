@@ -33,9 +33,12 @@ mod lane;
 mod path;
 pub mod recovery;
 mod sequencer;
+mod slowness;
 
 pub use gateway::{Answer, Caller, LoadShedder, Refusal, Submission, SubmissionId, Wait};
 pub use lockstep_consensus::Provenance;
+use std::time::Duration;
+
 use lockstep_model::{
     Blob, Counters, Epoch, NodeId,
     message::Message,
@@ -92,6 +95,13 @@ pub struct Status {
     pub throttled: u64,
     /// The keys written most through this sequencer, with their writes a second.
     pub busiest_keys: Vec<(Blob, u32)>,
+    /// Whether it has lately been much slower than another member of its lane. It still serves.
+    pub slow: bool,
+    /// The upper quartiles of its log's recent syncs, and of the round trips to it, once measured.
+    pub sync_time: Option<Duration>,
+    pub round_trip: Option<Duration>,
+    /// The median of all sequencers' round trips, which the timers follow.
+    pub cluster_round_trip: Duration,
     /// What a person should know: why it is not serving, what is throttled, what does not match.
     pub notes: Vec<String>,
     pub counters: Counters,

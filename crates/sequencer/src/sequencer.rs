@@ -30,6 +30,7 @@ use crate::{
     lane::Lane,
     path::{Speed, Urgency},
     recovery::{EpochLogEvidence, SequencerEvidence, Voucher},
+    slowness,
 };
 
 pub struct Sequencer {
@@ -290,11 +291,16 @@ impl Sequencer {
             pending: self.gateway.pending() as u64,
             throttled: self.gateway.throttle_queue.total() as u64,
             busiest_keys: self.gateway.busiest.keys(now),
+            slow: self.speed.is_slow(now),
+            sync_time: self.speed.sync_time(),
+            round_trip: self.speed.round_trip(now, &self.context.tuning.path),
+            cluster_round_trip: self.context.measured_round_trip,
             notes: impediments
                 .into_iter()
                 .flatten()
                 .chain(self.deputy.as_ref().and_then(Deputy::note))
                 .chain(self.gateway.throttle_queue.notes(now))
+                .chain(slowness::note(&self.speed, &self.context, now))
                 .collect(),
             counters: self.context.counters.clone(),
         }

@@ -69,6 +69,7 @@ fn to_json(NodeReport { node, status }: &NodeReport) -> Value {
         "serving": known.is_some_and(|status| status.serving),
         "lane_leader": known.is_some_and(|status| status.lane_leader),
         "epoch_leader": known.is_some_and(|status| status.epoch_leader),
+        "slow": known.is_some_and(|status| status.counters.get("slow") == Some(&1)),
         "pid": known.map(|status| status.pid),
         "epoch": known.map(|status| status.epoch),
         "durable_epoch": known.map(|status| status.durable_epoch),

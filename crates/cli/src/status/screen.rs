@@ -35,6 +35,7 @@ pub fn screen(overview: &Overview) -> Vec<String> {
         format!("limit\t{}", overview.limit),
         format!("hot keys\t{}", hot_keys(overview)),
         format!("lagging\t{}", laggards(overview)),
+        format!("slow\t{}", few(overview.slow.iter().cloned())),
         format!("hashes\t{}", hashes(overview)),
     ];
     for (title, groups, limit) in [

@@ -72,6 +72,25 @@ fn one_dead_node_and_one_that_lags_stand_out() {
 }
 
 #[test]
+fn slow_machines_are_named_but_neither_degrade_the_cluster_nor_hide_other_notes() {
+    let mut fleet = Fleet::healthy();
+    for lane in 0..FLEET.lanes {
+        let node = fleet.node(&format!("seq-{lane}-1"));
+        node.counters.insert("slow".into(), 1);
+        node.notes.push(format!("slow disk: a log sync takes 1{lane} ms"));
+    }
+    fleet.node("seq-9-2").notes.push("throttling a hot key".into());
+    fleet.shows(&[
+        "healthy:",
+        "weakest lane 1",
+        "slow\tseq-0-1, seq-1-1, seq-2-1 and 7 more",
+        "seq-0-1: slow disk",
+        "seq-9-2: throttling",
+    ]);
+    assert_eq!([0, 1].map(|node| to_json(&fleet.0[node])["slow"] == true), [false, true]);
+}
+
+#[test]
 fn a_lost_zone_leaves_no_margin_and_a_lost_group_is_an_outage() {
     let zone = || Fleet::healthy().without(|name| name.ends_with("-2"));
     zone().shows(&["DEGRADED", "epoch log 0, weakest lane 0, weakest partition 1"]);

@@ -17,4 +17,5 @@ mod replacing;
 mod rolling;
 mod secure_shop;
 mod security;
+mod slow;
 mod stories;

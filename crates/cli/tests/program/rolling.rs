@@ -14,7 +14,7 @@ const TOPOLOGY: Topology = Topology { partitions: 2, lanes: 2 };
 const SHOPS: usize = 10;
 
 /// Five payments every 10 ms, whether or not the earlier ones have been answered.
-async fn pay_until(endpoint: String, mut done: oneshot::Receiver<()>) -> Vec<Answer> {
+pub async fn pay_until(endpoint: String, mut done: oneshot::Receiver<()>) -> Vec<Answer> {
     let client = Client::connect(&endpoint).await.unwrap();
     let (mut ticks, mut payments) = (time::interval(Duration::from_millis(10)), Vec::new());
     while done.try_recv().is_err() {

@@ -80,6 +80,10 @@ impl Speed {
         self.syncs.add(took);
     }
 
+    pub fn sync_time(&self) -> Option<Duration> {
+        self.syncs.upper_quartile()
+    }
+
     pub fn hear_ping(&mut self, from: Zone, found: Option<Duration>, now: Time) {
         self.found[from.index()] = found.map(|round_trip| (round_trip, now));
     }
