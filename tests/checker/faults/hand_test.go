@@ -1,12 +1,15 @@
 package faults
 
-import "testing"
+import (
+	"reflect"
+	"testing"
+)
 
 func TestHandsHoldTheWholeDeck(t *testing.T) {
 	for rounds := 1; rounds <= 3; rounds++ {
 		dealt := map[string]int{}
 		for _, hand := range Shuffle(int64(rounds), Names(), rounds) {
-			if size := len(hand.cards); size > maxCards || size < maxCards/2 && !hand.NeedsRoot() {
+			if size := len(hand.cards); size > maxCards || size < maxCards/2 && !hand.NeedsRoot() && stutters[hand.cards[0].name] == nil {
 				t.Errorf("a hand of %d", size)
 			}
 			for i, card := range hand.cards {
@@ -27,5 +30,18 @@ func TestHandsHoldTheWholeDeck(t *testing.T) {
 func TestAFewFaultsShareOneCluster(t *testing.T) {
 	if hands := Shuffle(1, []string{"kill-all", "storm"}, 5); len(hands) != 1 || len(hands[0].cards) != 10 {
 		t.Errorf("dealt %v", hands)
+	}
+}
+
+func TestTheStuttersLeaveTheOtherHandsAlone(t *testing.T) {
+	var others []string
+	for _, name := range Names() {
+		if stutters[name] == nil {
+			others = append(others, name)
+		}
+	}
+	with, without := Shuffle(1, Names(), 2), Shuffle(1, others, 2)
+	if !reflect.DeepEqual(with[:len(with)-1], without) {
+		t.Errorf("dealt %v, and without the stutters %v", with, without)
 	}
 }

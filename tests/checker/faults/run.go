@@ -33,6 +33,8 @@ type run struct {
 	trimmed  bool
 	// Whether, for the rest of this fault, a kill stands for a reboot of the node's machine.
 	rebooting bool
+	// What ends each stutter that is under way.
+	stutterEnds []func()
 }
 
 // failure unwinds a fault whose step went wrong.
@@ -110,6 +112,7 @@ func (r *run) say(format string, args ...any) {
 }
 
 func (r *run) heal() error {
+	r.endStutters()
 	r.Network.Heal(r.Intn(2) == 0)
 	for _, node := range r.Nodes {
 		node.Resume()
@@ -171,7 +174,7 @@ func (r *run) observe(node *Node, status cluster.Status) {
 // reportCounters shows whether the rare paths were reached, as far as the nodes tell.
 func (r *run) reportCounters() {
 	var parts []string
-	for _, name := range []string{"elected", "log_trimmed", "log_reset", "transfer_finished", "evicted", "stale_run", "throttled", "copied_forward"} {
+	for _, name := range []string{"elected", "handed_over", "source_changed", "mirrored", "log_trimmed", "log_reset", "transfer_finished", "evicted", "stale_run", "throttled", "copied_forward"} {
 		var sum uint64
 		for _, count := range r.counters[name] {
 			sum += count
