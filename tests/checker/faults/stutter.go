@@ -100,7 +100,9 @@ func (r *run) strikeSuccessor(strike func(...*Node)) {
 			strike(successor)
 			r.say("  %s was handing over to %s", leader, successor)
 		} else if try < tries {
-			r.say("  %s did not hand over", leader)
+			status, _ := leader.Status() // It is only evidence.
+			r.say("  %s did not hand over: it leads its lane %t and the epoch log %t, has handed over %d times, and notes %q",
+				leader, status.LaneLeader, status.EpochLeader, status.Counters["handed_over"], status.Notes)
 			must(r.heal())
 			continue
 		} else {
