@@ -21,6 +21,7 @@ failed on every seed.
 | **An id got two different answers.** A copy that had missed its deadline was answered from the record, which by then was of a later use of the id. | 6427, 14401, and 5 of 30,000 | An expired copy answers nothing. |
 | **A partition was lost with one disk.** Dispatchers work out watermarks apart. One let a row set go that replica A lacked; another, not knowing, counted A towards its majority and left B behind. Only C could replay, and then its disk was destroyed. | 6457, 30570, of some 40,000 | A replica is left behind only as far as the other two have both finished. One that is left behind neither serves nor donates. |
 | A replica with a full inbox fell further behind for ever. It asked again for the row sets that it had dropped only at each watch interval, and so completed about one epoch an interval. Only a replay asked sooner. | 671, once seeds shrank the task queue: never serving | A replica that has deferred row sets asks whenever it completes an epoch. |
+| The epoch log never elected a leader. Two recovering members fenced it every 500 ms, while its elections had backed off to a second, so each fence cancelled the election that the one before had caused. | 9159: no recovery | A member waits for a whole election before it fences again. |
 
 The last fix left a narrow case that no seed reached, in which dispatchers that cannot hear each other still
 rely on different pairs. So it was replaced: a lane's leader now works out the watermarks and writes them to the

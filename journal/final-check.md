@@ -26,7 +26,7 @@ roll-backs, with `checker load` beside a benchmark that overloads the cluster. E
 
 | Build | Deck: seeds, attempts | Floods | Aimed at the last fix | What failed |
 |---|---|---|---|---|
-| `e6a0982` | 2100 to 2111, 1,989,691 | 5 runs, 286 faults | 1957, 2051, 2060 and 2061 unchanged, and five new runs | 2062, which looked only every 4.5 s. Watched throughout, by a script that a second reader found as strict, it closed in time (2130, and 2062 itself) |
+| `e6a0982` | 2100 to 2111, 1,989,691 | 5 runs, 286 faults | 1957, 2051, 2060 and 2061 unchanged, and five new runs | Run 2062 seemed to leave a silent connection open, but its script looked at the connection only every 4.5 s. A script that watches throughout, which a second reader found as strict, saw it closed in time, in runs 2130 and 2062 |
 | `c4dea20` | 2000 to 2011, 1,967,323 | 6 runs, 314 faults | 7 runs of new callers during pauses | **2051:** short pauses still cost callers their connections. **2060, 2061:** many pauses kept silent ones open too long; 2062 too seemed to. Fixed in `e6a0982` |
 | `d3e8a82` | 1900 to 1911, 1,947,430 | 8 runs, 355 faults | 10 such runs; no id of 7,200 ran twice | **1957:** a hang-up after five pauses in a row. Fixed in `c4dea20` |
 | `14af20e` | 1700 to 1712, 2,190,163 | 8 runs, 217 faults | 31 wakings; no trade failed at any | 1824, [a wrong schedule](bugs.md#changed-tests-checked-by-someone-who-did-not-write-the-change). Then a test on two cores found the hang-ups |
