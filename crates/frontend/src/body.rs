@@ -18,7 +18,7 @@ use futures::{FutureExt, Stream, StreamExt, stream};
 use http_body::{Frame, SizeHint};
 use lockstep_api::MAX_MESSAGE_BYTES;
 
-use crate::budget::{self, Account, Class, Reservation};
+use crate::budget::{self, PoolAccount, Purpose, Reservation};
 
 /// Room for an HTTP body or a gRPC message that is arriving.
 pub struct Buffer {
@@ -27,8 +27,8 @@ pub struct Buffer {
 }
 
 impl Buffer {
-    pub fn reserve(account: &Arc<Account>, capacity: usize) -> Option<Buffer> {
-        let reservation = Some(account.reserve(Class::of(capacity), 2 * capacity)?);
+    pub fn reserve(account: &Arc<PoolAccount>, capacity: usize) -> Option<Buffer> {
+        let reservation = Some(account.reserve(Purpose::of(capacity), 2 * capacity)?);
         Some(Buffer { bytes: Vec::with_capacity(capacity), reservation })
     }
 
@@ -37,8 +37,9 @@ impl Buffer {
         Buffer { bytes: Vec::with_capacity(capacity), reservation: None }
     }
 
-    fn grow(&mut self, account: &Arc<Account>, capacity: usize) -> Option<()> {
-        let more = account.reserve(Class::of(capacity), 2 * (capacity - self.bytes.capacity()))?;
+    fn grow(&mut self, account: &Arc<PoolAccount>, capacity: usize) -> Option<()> {
+        let more =
+            account.reserve(Purpose::of(capacity), 2 * (capacity - self.bytes.capacity()))?;
         drop(more);
         self.reservation = Some(account.charge(2 * capacity));
         self.bytes.reserve_exact(capacity - self.bytes.len());
@@ -58,7 +59,7 @@ pub enum Unreceived {
 }
 
 /// Reads a whole body. After a failure, the rest is left in `body`.
-pub async fn receive(body: &mut Chunks, account: &Arc<Account>) -> Result<Bytes, Unreceived> {
+pub async fn receive(body: &mut Chunks, account: &Arc<PoolAccount>) -> Result<Bytes, Unreceived> {
     if body.announced_bytes > MAX_MESSAGE_BYTES {
         return Err(Unreceived::TooLarge);
     }

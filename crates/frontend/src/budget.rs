@@ -1,7 +1,7 @@
 //! The memory that callers may make the API hold, and how tenants share it.
 //!
 //! Connections, request bodies, queued commands and unread answers all take memory at a caller's
-//! request. Each of them holds a [`Reservation`] on its tenant's [`Account`], and all the accounts
+//! request. Each of them holds a [`Reservation`] on its tenant's [`PoolAccount`], and all the accounts
 //! draw on one [`Pool`].
 //!
 //! An account may hold about half of what the other accounts leave free. (Network switches share
@@ -27,7 +27,7 @@ pub const LARGE_BYTES: usize = 128 << 10;
 /// What memory is wanted for. The value is how much an account may hold when it asks, in 32nds of
 /// what the other accounts leave free.
 #[derive(Clone, Copy)]
-pub enum Class {
+pub enum Purpose {
     Large = 14,
     /// Bodies and answers that are neither small nor large, and the requests of pipelines.
     Medium = 15,
@@ -37,12 +37,12 @@ pub enum Class {
     Refusal = 18,
 }
 
-impl Class {
-    pub fn of(bytes: usize) -> Class {
+impl Purpose {
+    pub fn of(bytes: usize) -> Purpose {
         match bytes {
-            _ if bytes <= SMALL_BYTES => Class::Small,
-            _ if bytes <= LARGE_BYTES => Class::Medium,
-            _ => Class::Large,
+            _ if bytes <= SMALL_BYTES => Purpose::Small,
+            _ if bytes <= LARGE_BYTES => Purpose::Medium,
+            _ => Purpose::Large,
         }
     }
 }
@@ -54,14 +54,14 @@ pub struct Pool {
 }
 
 /// What one tenant holds of a pool.
-pub struct Account {
+pub struct PoolAccount {
     pool: Arc<Pool>,
     held: AtomicUsize,
 }
 
 /// Counts against its account until it is dropped.
 pub struct Reservation {
-    account: Arc<Account>,
+    account: Arc<PoolAccount>,
     amount: usize,
 }
 
@@ -74,25 +74,25 @@ impl Pool {
         self.held.load(Relaxed)
     }
 
-    pub fn open_account(self: &Arc<Self>) -> Arc<Account> {
-        Arc::new(Account { pool: self.clone(), held: 0.into() })
+    pub fn open_account(self: &Arc<Self>) -> Arc<PoolAccount> {
+        Arc::new(PoolAccount { pool: self.clone(), held: 0.into() })
     }
 }
 
-impl Account {
+impl PoolAccount {
     pub fn held(&self) -> usize {
         self.held.load(Relaxed)
     }
 
     /// How much more could be reserved now. `None` if the account holds too much already.
-    pub fn room(&self, class: Class) -> Option<usize> {
+    pub fn room(&self, class: Purpose) -> Option<usize> {
         let held = self.held();
         let held_by_others = self.pool.held().saturating_sub(held);
         (self.pool.limit.saturating_sub(held_by_others) / 32 * class as usize).checked_sub(held)
     }
 
     /// Reserves memory that is about to be taken, if there is room for it.
-    pub fn reserve(self: &Arc<Self>, class: Class, amount: usize) -> Option<Reservation> {
+    pub fn reserve(self: &Arc<Self>, class: Purpose, amount: usize) -> Option<Reservation> {
         self.room(class).filter(|&room| amount <= room)?;
         // Another thread may have been given the same room in the meantime.
         let reservation = self.charge(amount);
@@ -117,7 +117,7 @@ impl Reservation {
         self.amount += std::mem::take(&mut other.amount);
     }
 
-    /// Like [`Account::charge`], this does not ask whether there is room.
+    /// Like [`PoolAccount::charge`], this does not ask whether there is room.
     pub fn resize(&mut self, amount: usize) {
         let before = std::mem::replace(&mut self.amount, amount);
         for held in [&self.account.held, &self.account.pool.held] {
@@ -155,7 +155,7 @@ where
 mod tests {
     use super::*;
 
-    fn take_all(account: &Arc<Account>, class: Class) -> Vec<Reservation> {
+    fn take_all(account: &Arc<PoolAccount>, class: Purpose) -> Vec<Reservation> {
         std::iter::from_fn(|| account.reserve(class, 1)).collect()
     }
 
@@ -163,9 +163,9 @@ mod tests {
     fn two_greedy_tenants_leave_room_for_a_third_and_give_everything_back() {
         let pool = Pool::new(3200);
         let [first, second, third] = [(); 3].map(|()| pool.open_account());
-        let hoards = [&first, &second].map(|greedy| take_all(greedy, Class::Small));
+        let hoards = [&first, &second].map(|greedy| take_all(greedy, Purpose::Small));
         assert_eq!([first.held(), second.held()], [1600, 800]);
-        assert_eq!(third.room(Class::Small), Some(400));
+        assert_eq!(third.room(Purpose::Small), Some(400));
         drop(hoards);
         assert_eq!(pool.held(), 0);
     }
@@ -173,10 +173,10 @@ mod tests {
     #[test]
     fn large_data_cannot_crowd_out_medium_data_and_neither_crowds_out_small() {
         let account = Pool::new(3200).open_account();
-        let fits = || [8 << 20, 64 << 10, 1024].map(|bytes| account.reserve(Class::of(bytes), 1));
-        let _large = take_all(&account, Class::Large);
+        let fits = || [8 << 20, 64 << 10, 1024].map(|bytes| account.reserve(Purpose::of(bytes), 1));
+        let _large = take_all(&account, Purpose::Large);
         assert_eq!(fits().map(|it| it.is_some()), [false, true, true]);
-        let _medium = take_all(&account, Class::Medium);
+        let _medium = take_all(&account, Purpose::Medium);
         assert_eq!(fits().map(|it| it.is_some()), [false, false, true]);
     }
 }

@@ -17,7 +17,7 @@ use tower::ServiceExt;
 use crate::{
     Client,
     body::{self, Chunks, Unreceived},
-    budget::{Account, Class, LARGE_BYTES, Reservation, SMALL_BYTES},
+    budget::{LARGE_BYTES, PoolAccount, Purpose, Reservation, SMALL_BYTES},
     connection::{Connection, SEND_BUFFER_BYTES, STREAM_WINDOW_BYTES, Site},
     guard::{self, Denial},
     http,
@@ -114,7 +114,7 @@ fn admit(
     }
     guard::authorize(&site.frontend, &client.grant, head)?;
     let stream_bytes = if Kind::of(head.uri.path()) == Kind::Stream { STREAM_BYTES } else { 0 };
-    if memory.room(Class::Small).is_none_or(|room| room < stream_bytes) {
+    if memory.room(Purpose::Small).is_none_or(|room| room < stream_bytes) {
         return Err(no_room(site));
     }
     reservation.resize(reservation.amount() + stream_bytes);
@@ -122,11 +122,11 @@ fn admit(
 }
 
 /// Room for an encoded response, unless the call's own reservation covers it.
-pub fn reserve_response(memory: &Arc<Account>, length: usize) -> Option<Reservation> {
+pub fn reserve_response(memory: &Arc<PoolAccount>, length: usize) -> Option<Reservation> {
     if length <= 2 * SMALL_BYTES {
         Some(memory.charge(0))
     } else {
-        memory.reserve(Class::Small, length)
+        memory.reserve(Purpose::Small, length)
     }
 }
 

@@ -40,7 +40,7 @@ use tower::BoxError;
 use crate::{
     Client, Frontend,
     backlog::{Backlog, Watched},
-    budget::{Account, Class, Reservation},
+    budget::{PoolAccount, Purpose, Reservation},
     call,
     socket::{Flow, Socket},
     tenants::{CONNECTION_BYTES, Tenancy},
@@ -179,11 +179,11 @@ impl Connection {
     /// Makes a stranger this tenant's connection. Returns false if the tenant has no room for it.
     pub fn settle(&self, tenancy: &Arc<Tenancy>) -> bool {
         let find_home = || {
-            let _buffers = tenancy.memory.reserve(Class::Small, CONNECTION_BYTES)?;
+            let _buffers = tenancy.memory.reserve(Purpose::Small, CONNECTION_BYTES)?;
             let mut home =
                 Home { tenancy: tenancy.clone(), worker: None, _buffers, _descriptor: None };
             if self.site.frontend.keyring.is_some() {
-                home._descriptor = Some(tenancy.connections.reserve(Class::Small, 1)?);
+                home._descriptor = Some(tenancy.connections.reserve(Purpose::Small, 1)?);
                 let crew = tenancy.crew.get_or_init(|| self.site.workers.least_used_crew());
                 home.worker = Some(crew.next_worker().ok()?);
             }
@@ -199,7 +199,7 @@ impl Connection {
     }
 
     /// Counts a call, admitted or not, that has been charged to `account`.
-    pub fn call_opened(&self, account: &Arc<Account>) {
+    pub fn call_opened(&self, account: &Arc<PoolAccount>) {
         let open_calls = self.open_calls.fetch_add(1, Relaxed) + 1;
         let mut tables = self.tables.lock().unwrap();
         let is_unread = self.flow.is_write_blocked.load(Relaxed);
@@ -210,7 +210,7 @@ impl Connection {
         }
         // The tables grow by doubling.
         let more_calls = calls.next_power_of_two().saturating_sub(tables.reserved_calls);
-        match account.reserve(Class::Refusal, more_calls * TABLE_BYTES_PER_CALL) {
+        match account.reserve(Purpose::Refusal, more_calls * TABLE_BYTES_PER_CALL) {
             None => self.is_overdrawn.store(true, Relaxed),
             Some(_) if more_calls == 0 => {}
             Some(reservation) => {

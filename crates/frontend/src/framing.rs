@@ -27,7 +27,7 @@ use tonic::Status;
 
 use crate::{
     body::{self, Buffer},
-    budget::{self, Account, LARGE_BYTES},
+    budget::{self, LARGE_BYTES, PoolAccount},
     wire,
 };
 
@@ -56,7 +56,7 @@ impl From<Unreceived> for Status {
 /// The messages of a request, still encoded.
 pub struct Messages<Chunks> {
     chunks: Chunks,
-    account: Arc<Account>,
+    account: Arc<PoolAccount>,
     /// A pipeline has reserved room for one message that is not large, and may wait for more.
     is_pipeline: bool,
     /// What has been read and not yet put in `header` or `buffer`.
@@ -68,13 +68,13 @@ pub struct Messages<Chunks> {
 }
 
 impl<Chunks: Stream<Item = Result<Bytes, axum::Error>> + Unpin> Messages<Chunks> {
-    pub fn of_pipeline(chunks: Chunks, account: Arc<Account>) -> Self {
+    pub fn of_pipeline(chunks: Chunks, account: Arc<PoolAccount>) -> Self {
         let (chunk, header) = Default::default();
         Messages { chunks, account, is_pipeline: true, chunk, header, buffer: None, waiting: None }
     }
 
     /// The message of a unary call. Whatever else the client sends is discarded.
-    pub async fn single(chunks: Chunks, account: Arc<Account>) -> Result<Bytes, Unreceived> {
+    pub async fn single(chunks: Chunks, account: Arc<PoolAccount>) -> Result<Bytes, Unreceived> {
         let mut messages =
             Messages { is_pipeline: false, ..Messages::of_pipeline(chunks, account) };
         let missing = || Err(Unreceived::Failed(Status::internal("the call has no message")));
@@ -168,7 +168,7 @@ impl<Chunks: Stream<Item = Result<Bytes, axum::Error>> + Unpin> Stream for Messa
 }
 
 /// Frames a message, and charges for the frame until the socket has taken it.
-pub fn encode(message: &impl Message, account: &Arc<Account>) -> Bytes {
+pub fn encode(message: &impl Message, account: &Arc<PoolAccount>) -> Bytes {
     let length = message.encoded_len();
     let mut frame = Vec::with_capacity(HEADER_BYTES + length);
     frame.put_u8(0);

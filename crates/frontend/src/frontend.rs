@@ -25,7 +25,7 @@ use crate::{
     budget::{LARGE_BYTES, Reservation},
     convert, deploy, guard,
     mailbox::{Mailbox, Ticket},
-    tenants::{Tenancy, Tenants},
+    tenants::{Tenancies, Tenancy},
     workers::on_helper,
 };
 use lockstep_platform::{
@@ -78,7 +78,7 @@ pub struct Frontend {
     pub(crate) anyone: Arc<Grant>,
     pub(crate) replacements: Replacements,
     pub(crate) commands: Arc<Commands>,
-    pub(crate) tenants: Tenants,
+    pub(crate) tenants: Tenancies,
     pub(crate) tuning: IntakeTuning,
     memory: Memory,
 }
@@ -102,7 +102,7 @@ impl Frontend {
             ca: None,
             anyone,
             commands,
-            tenants: Tenants::new(api_bytes(me, &memory)),
+            tenants: Tenancies::new(api_bytes(me, &memory)),
             memory,
         }
     }

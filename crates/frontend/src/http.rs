@@ -19,7 +19,7 @@ use serde_json::{Value, json};
 
 use crate::{
     Client, Frontend,
-    budget::{Account, Class, LARGE_BYTES, Reservation},
+    budget::{LARGE_BYTES, PoolAccount, Purpose, Reservation},
     convert, json, metrics,
     workers::on_helper,
 };
@@ -95,7 +95,7 @@ impl IntoResponse for Reply {
 
 /// Encodes a large answer on the helper thread. JSON can be six times the size of the bytes that it
 /// stands for, so the text is measured and reserved before it is written.
-async fn large_reply(answer: api::Answer, held: Reservation, memory: Arc<Account>) -> Response {
+async fn large_reply(answer: api::Answer, held: Reservation, memory: Arc<PoolAccount>) -> Response {
     struct Counter(usize);
     impl io::Write for Counter {
         fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
@@ -110,7 +110,7 @@ async fn large_reply(answer: api::Answer, held: Reservation, memory: Arc<Account
         let (Reply(code, value), mut length) = (Reply::from(&answer), Counter("\n".len()));
         drop(answer);
         serde_json::to_writer(&mut length, &value).expect("counting cannot fail");
-        let reservation = memory.reserve(Class::Large, length.0)?;
+        let reservation = memory.reserve(Purpose::Large, length.0)?;
         let mut text = Vec::with_capacity(length.0);
         serde_json::to_writer(&mut text, &value).expect("a vector takes any text");
         text.push(b'\n');

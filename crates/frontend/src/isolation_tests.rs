@@ -14,7 +14,7 @@ use prost::Message;
 use serde_json::{Value, json};
 
 use crate::{
-    budget::Class,
+    budget::Purpose,
     pipeline::{Pipeline, WINDOW_REQUESTS},
     tests::{AT, Fixture, read, serve, smallest_sequencer},
     *,
@@ -25,7 +25,7 @@ use lockstep_platform::reactor::Reactor;
 const TIMEOUT: Duration = Duration::from_secs(60);
 
 /// A node whose core always gives this answer, and the account of its one tenant.
-fn node(answer: Answer) -> (Fixture, Arc<budget::Account>) {
+fn node(answer: Answer) -> (Fixture, Arc<budget::PoolAccount>) {
     let reactor = Reactor::new().unwrap();
     let frontend = smallest_sequencer(&reactor);
     let account = Client::anyone(&frontend).tenancy.memory.clone();
@@ -90,7 +90,7 @@ fn a_body_that_finds_no_room_is_refused_and_discarded_and_its_connection_goes_on
 #[test]
 fn a_body_of_unknown_length_reserves_as_it_grows() {
     let (node, account) = node(Answer::Saved(AT));
-    let _others = account.charge(account.room(Class::Large).unwrap() - (4 << 20));
+    let _others = account.charge(account.room(Purpose::Large).unwrap() - (4 << 20));
     for (chunks, status) in [(1, "saved"), (8, "refused")] {
         let mut stream = connect(&node);
         stream.write_all(b"POST /v1/read HTTP/1.1\r\ntransfer-encoding: chunked\r\n\r\n").unwrap();
@@ -134,7 +134,7 @@ async fn a_pipeline_of_the_largest_messages_waits_for_room_and_loses_none() {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_grpc_request_that_finds_no_room_is_refused_under_its_sequence() {
     let (node, account) = node(Answer::Saved(AT));
-    let _others = account.charge(account.room(Class::Large).unwrap());
+    let _others = account.charge(account.room(Purpose::Large).unwrap());
     let mut client = LockstepClient::connect(format!("http://{}", node.address)).await.unwrap();
     let answer = client.execute(largest_request(7)).await.unwrap().into_inner();
     assert_eq!((answer.sequence, &*answer.reason.unwrap().code), (7, "overloaded"));
@@ -144,7 +144,7 @@ async fn a_grpc_request_that_finds_no_room_is_refused_under_its_sequence() {
 #[tokio::test(flavor = "multi_thread")]
 async fn streams_are_refused_once_their_windows_would_not_fit() {
     let (node, account) = node(Answer::Saved(AT));
-    let room_bytes = account.room(Class::Small).unwrap();
+    let room_bytes = account.room(Purpose::Small).unwrap();
     let mut client = LockstepClient::connect(format!("http://{}", node.address)).await.unwrap();
     let mut streams = Vec::new();
     let refusal = loop {
@@ -160,7 +160,7 @@ async fn streams_are_refused_once_their_windows_would_not_fit() {
 #[test]
 fn a_connection_that_never_reads_its_refusals_is_closed() {
     let (node, account) = node(Answer::Saved(AT));
-    let _others = account.charge(account.room(Class::Small).unwrap() - (1 << 20));
+    let _others = account.charge(account.room(Purpose::Small).unwrap() - (1 << 20));
     let mut stream = connect(&node);
     // The settings shut every stream's window, so no response can be sent.
     let mut bytes =
@@ -177,7 +177,8 @@ fn a_connection_that_never_reads_its_refusals_is_closed() {
 #[test]
 fn connections_that_were_refused_give_way_before_one_that_has_yet_to_speak() {
     let (node, account) = node(Answer::Saved(AT));
-    let (mut slow, others) = (connect(&node), account.charge(account.room(Class::Small).unwrap()));
+    let (mut slow, others) =
+        (connect(&node), account.charge(account.room(Purpose::Small).unwrap()));
     let be_refused = |_| {
         let mut stream = connect(&node);
         stream.write_all(b"GET /v1/keys/k HTTP/1.1\r\n\r\n").unwrap();
@@ -194,7 +195,7 @@ fn connections_that_were_refused_give_way_before_one_that_has_yet_to_speak() {
 fn a_response_that_finds_no_room_is_not_held() {
     let (node, account) = node(Answer::Saved(AT));
     let room_for_one_call = tenants::CONNECTION_BYTES + (14 << 10);
-    let _others = account.charge(account.room(Class::Small).unwrap() - room_for_one_call);
+    let _others = account.charge(account.room(Purpose::Small).unwrap() - room_for_one_call);
     assert_eq!(node.http("GET /openapi.json", "").0, 504);
 }
 
@@ -211,7 +212,7 @@ fn a_pipeline_refuses_the_requests_for_whose_answers_there_would_be_no_room() {
     assert_eq!(refusals.answers[0].reason.as_ref().unwrap().code, "overloaded");
     let submitted: usize = frontend.commands.take().iter().map(Command::submissions).sum();
     assert!((10_000..WINDOW_REQUESTS).contains(&submitted), "{submitted}");
-    assert!(client.tenancy.memory.room(Class::Small).is_some(), "the tenant can still connect");
+    assert!(client.tenancy.memory.room(Purpose::Small).is_some(), "the tenant can still connect");
 }
 
 #[tokio::test]

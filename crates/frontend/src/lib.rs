@@ -4,7 +4,7 @@
 //! transactions, encoding answers. HTTP is translated to and from the gRPC messages, so the two
 //! cannot drift apart. `docs/api.md` is the contract.
 //!
-//! Tenants are isolated from each other in memory (`budget.rs`), in processor time (`workers.rs`) and
+//! Tenancies are isolated from each other in memory (`budget.rs`), in processor time (`workers.rs`) and
 //! in their access to the core (`queue.rs`).
 
 mod backlog;

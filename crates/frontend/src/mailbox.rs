@@ -19,7 +19,7 @@ use slab::Slab;
 
 use crate::{
     Batch,
-    budget::{Account, Class, Reservation, SMALL_BYTES},
+    budget::{PoolAccount, Purpose, Reservation, SMALL_BYTES},
 };
 
 /// What a caller wants back with an answer.
@@ -32,7 +32,7 @@ pub struct Ticket {
 
 pub type Letter = (Ticket, Answer, Option<Reservation>);
 
-pub struct Mailbox(Mutex<Contents>, Arc<Account>);
+pub struct Mailbox(Mutex<Contents>, Arc<PoolAccount>);
 
 #[derive(Default)]
 struct Contents {
@@ -41,7 +41,7 @@ struct Contents {
 }
 
 impl Mailbox {
-    pub(crate) fn new(account: &Arc<Account>) -> Arc<Mailbox> {
+    pub(crate) fn new(account: &Arc<PoolAccount>) -> Arc<Mailbox> {
         Arc::new(Mailbox(Mutex::default(), account.clone()))
     }
 
@@ -49,7 +49,7 @@ impl Mailbox {
     pub fn put(&self, ticket: Ticket, mut answer: Answer) -> Option<Waker> {
         let (bytes, mut reservation) = (answer_bytes(&answer), None);
         if bytes > SMALL_BYTES {
-            reservation = self.1.reserve(Class::of(bytes), bytes);
+            reservation = self.1.reserve(Purpose::of(bytes), bytes);
             if reservation.is_none() {
                 answer = Answer::Unknown;
             }

@@ -27,7 +27,7 @@ use tonic::Status;
 
 use crate::{
     Batch, Client, Frontend,
-    budget::{Class, LARGE_BYTES, Reservation, SMALL_BYTES},
+    budget::{LARGE_BYTES, Purpose, Reservation, SMALL_BYTES},
     convert,
     frontend::{Route, Routed},
     guard::Denial,
@@ -135,7 +135,7 @@ impl<Input: Stream<Item = Result<Bytes, Status>> + Unpin> Pipeline<Input> {
         let (arrived, now) = (self.client.backlog.since(), self.time_of(received));
         let mut submissions = Vec::new();
         let (mut taken, mut shed) = (0, 0);
-        let mut room = self.client.tenancy.memory.room(Class::Medium).unwrap_or(0);
+        let mut room = self.client.tenancy.memory.room(Purpose::Medium).unwrap_or(0);
         while taken < BATCH_REQUESTS
             && self.has_room()
             && let Some(encoded) = self.next_request(context)

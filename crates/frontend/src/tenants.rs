@@ -15,7 +15,7 @@ use lockstep_model::Tenant;
 use rustix::process::{Resource, getrlimit};
 
 use crate::{
-    budget::{Account, Pool},
+    budget::{Pool, PoolAccount},
     frontend::Queries,
     workers::Crew,
 };
@@ -26,13 +26,13 @@ pub const CONNECTION_BYTES: usize = 128 << 10;
 pub struct Tenancy {
     /// `None` for the node itself.
     pub tenant: Option<Tenant>,
-    pub memory: Arc<Account>,
-    pub connections: Arc<Account>,
+    pub memory: Arc<PoolAccount>,
+    pub connections: Arc<PoolAccount>,
     pub crew: OnceLock<Arc<Crew>>,
     pub queries: tokio::sync::Mutex<Queries>,
 }
 
-pub struct Tenants {
+pub struct Tenancies {
     memory: Arc<Pool>,
     connections: Arc<Pool>,
     by_token: Mutex<BTreeMap<Tenant, Arc<Tenancy>>>,
@@ -49,15 +49,15 @@ pub fn max_connections() -> usize {
     getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX).min(1 << 20) as usize / 2
 }
 
-impl Tenants {
+impl Tenancies {
     /// Sets a sixth of `api_bytes` aside for the connections of strangers, and up to half of the
     /// file descriptors.
-    pub fn new(api_bytes: usize) -> Tenants {
+    pub fn new(api_bytes: usize) -> Tenancies {
         let strangers_bytes = api_bytes / 6;
         let max_strangers = (strangers_bytes / CONNECTION_BYTES).min(max_connections() / 2);
         let connections = Pool::new(max_connections() - max_strangers);
         let apart = |tenant, bytes| Tenancy::new(tenant, &Pool::new(bytes), &connections);
-        Tenants {
+        Tenancies {
             memory: Pool::new(api_bytes - strangers_bytes),
             by_token: Mutex::default(),
             // Few strangers fill their buffers, which leaves this much for their calls.

@@ -329,7 +329,7 @@ fn node_of_huge_answers() -> (Fixture, usize) {
     let huge = Answer::Decided(AT, Ok(Output::Value(vec![b'x'; 8 << 20].into())));
     let reactor = Reactor::new().unwrap();
     let frontend = smallest_sequencer(&reactor);
-    let room_bytes = Client::anyone(&frontend).tenancy.memory.room(budget::Class::Large);
+    let room_bytes = Client::anyone(&frontend).tenancy.memory.room(budget::Purpose::Large);
     (serve(frontend, reactor, vec![huge]), room_bytes.unwrap() / (8 << 20))
 }
 

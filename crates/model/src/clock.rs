@@ -17,25 +17,33 @@ use crate::Time;
 /// Counts the time for which a process has been running.
 ///
 /// The owner promises to call [`RunningClock::advance`] well within every `max_gap`, so a longer
-/// gap is a pause. A pause counts as `max_gap` and not as nothing, so that the clock still moves in
-/// a process that is always late.
+/// gap is a pause.
 pub struct RunningClock {
     max_gap: Duration,
+    pause_counts_as: Duration,
     last_reading: Time,
     running: Duration,
 }
 
 impl RunningClock {
+    /// A pause counts as `max_gap`, so that the clock still moves in a process that is always late.
     pub fn new(now: Time, max_gap: Duration) -> RunningClock {
-        RunningClock { max_gap, last_reading: now, running: Duration::ZERO }
+        RunningClock { pause_counts_as: max_gap, ..RunningClock::skipping_pauses(now, max_gap) }
+    }
+
+    /// A pause counts as nothing. This suits a timeout that is no longer than `max_gap`.
+    pub fn skipping_pauses(now: Time, max_gap: Duration) -> RunningClock {
+        let (pause_counts_as, running) = Default::default();
+        RunningClock { max_gap, pause_counts_as, last_reading: now, running }
     }
 
     /// If a pause has just ended, returns the last reading before the pause.
     #[inline]
     pub fn advance(&mut self, now: Time) -> Option<Time> {
         let before = std::mem::replace(&mut self.last_reading, now);
-        self.running += (now - before).min(self.max_gap);
-        (now - before > self.max_gap).then_some(before)
+        let was_paused = now - before > self.max_gap;
+        self.running += if was_paused { self.pause_counts_as } else { now - before };
+        was_paused.then_some(before)
     }
 
     pub fn running(&self) -> Duration {

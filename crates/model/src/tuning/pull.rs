@@ -44,7 +44,8 @@ impl PullTuning {
                 timeout: round_trip * 8,
                 max_timeout: round_trip * 80,
             },
-            dispatcher: PullTimers::every(report_interval * 11 / 5),
+            // One heartbeat may be lost, and the next may be late.
+            dispatcher: PullTimers::every(report_interval * 2 + round_trip * 4),
             rewind_interval: round_trip * 4,
             subscription_keep_alive: report_interval * 3,
             state: PullTimers::every(report_interval * 7),

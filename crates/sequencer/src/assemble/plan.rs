@@ -60,7 +60,7 @@ struct Unit {
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 enum Group {
     Unit(usize),
-    /// Those of one home that this transaction was the first wide one to name.
+    /// The units of one home partition that no wide transaction before this one has named.
     Wide(usize, PartitionId),
 }
 

@@ -10,16 +10,18 @@
 
 use std::time::Duration;
 
-use lockstep_model::{LaneId, NodeId, PartitionId, Time, Topology, message::HealthIssue};
+use lockstep_model::{
+    LaneId, NodeId, PartitionId, Time, Topology, clock::RunningClock, message::HealthIssue,
+};
 
 pub struct Health {
     topology: Topology,
     report_lifetime: Duration,
     /// The latest report of each sequencer, by lane and then by zone.
     reports: Vec<[Option<Report>; 3]>,
-    /// How long this sequencer has been listening, not counting its own pauses.
-    listened: Duration,
-    aged_at: Time,
+    /// How long this sequencer has been listening. A running sequencer hears its own status
+    /// broadcast in every interval, so a longer gap was a pause.
+    listened: RunningClock,
     /// The value of `listened` at which the next report stops counting.
     next_expiry: Duration,
     /// By partition.
@@ -40,8 +42,7 @@ impl Health {
             topology,
             report_lifetime,
             reports: topology.all_lanes().map(|_| Default::default()).collect(),
-            listened: Duration::ZERO,
-            aged_at: Time::default(),
+            listened: RunningClock::skipping_pauses(Time::default(), report_lifetime),
             next_expiry: Duration::MAX,
             health_issues: vec![None; topology.partitions.into()],
         }
@@ -59,7 +60,7 @@ impl Health {
         };
         self.age(now);
         self.reports[lane.index()][zone.index()] =
-            Some(Report { heard: self.listened, health_issues });
+            Some(Report { heard: self.listened.running(), health_issues });
         self.judge_all();
     }
 
@@ -67,13 +68,8 @@ impl Health {
     /// broadcast.
     #[inline]
     pub fn age(&mut self, now: Time) {
-        // A running sequencer hears its own status broadcast in every interval, so a long gap was a
-        // pause.
-        let gap = now - std::mem::replace(&mut self.aged_at, now);
-        if gap < self.report_lifetime {
-            self.listened += gap;
-        }
-        if self.listened >= self.next_expiry {
+        self.listened.advance(now);
+        if self.listened.running() >= self.next_expiry {
             self.judge_all();
         }
     }
@@ -87,7 +83,7 @@ impl Health {
     /// How long no member of the lane has been heard from.
     pub fn silence(&self, lane: LaneId) -> Duration {
         let heard = self.reports[lane.index()].iter().flatten().map(|report| report.heard);
-        self.listened - heard.max().unwrap_or_default()
+        self.listened.running() - heard.max().unwrap_or_default()
     }
 
     /// Whether the lane has no report that still counts.
@@ -101,13 +97,14 @@ impl Health {
         }
         let expiries =
             self.reports.iter().flatten().flatten().map(|it| it.heard + self.report_lifetime);
-        self.next_expiry = expiries.filter(|&at| at > self.listened).min().unwrap_or(Duration::MAX);
+        self.next_expiry =
+            expiries.filter(|&at| at > self.listened.running()).min().unwrap_or(Duration::MAX);
     }
 
     fn judge(&self, partition: PartitionId) -> Option<&HealthIssue> {
         let reports = self.reports[self.topology.dispatcher_of(partition).index()].iter().flatten();
         let views = reports
-            .filter(|report| self.listened - report.heard < self.report_lifetime)
+            .filter(|report| self.listened.running() - report.heard < self.report_lifetime)
             .map(|report| {
                 report.health_issues.iter().find(|(named, _)| *named == partition).map(|(_, it)| it)
             });

@@ -29,7 +29,8 @@ pub struct Queue {
 }
 
 impl Queue {
-    /// Whether whatever holds up the first in one holds up the first in the other.
+    /// Whether the two queues wait for the same thing, so that neither's first request can go if
+    /// the other's cannot.
     pub fn is_like(self, other: Queue) -> bool {
         (self.throttle_reason, self.flow) == (other.throttle_reason, other.flow)
     }
