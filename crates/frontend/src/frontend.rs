@@ -26,7 +26,7 @@ use crate::{
     convert, deploy, guard,
     leader_hint::LeaderHint,
     mailbox::{Mailbox, Ticket},
-    tenants::{Tenancy, Tenants},
+    tenants::{Tenancies, Tenancy},
     workers::on_helper,
 };
 use lockstep_platform::{
@@ -80,7 +80,7 @@ pub struct Frontend {
     pub(crate) replacements: Replacements,
     pub(crate) commands: Arc<Commands>,
     pub leader_hint: Arc<LeaderHint>,
-    pub(crate) tenants: Tenants,
+    pub(crate) tenants: Tenancies,
     pub(crate) tuning: IntakeTuning,
     memory: Memory,
 }
@@ -105,7 +105,7 @@ impl Frontend {
             anyone,
             commands,
             leader_hint: Arc::default(),
-            tenants: Tenants::new(api_bytes(me, &memory)),
+            tenants: Tenancies::new(api_bytes(me, &memory)),
             memory,
         }
     }
