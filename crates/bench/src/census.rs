@@ -19,11 +19,13 @@ use crate::{
     retrying::{Retrying, Wanted},
 };
 
-const BATCH_PLAYERS: usize = 1000;
+/// Larger batches would count as huge. Those are admitted one at a time as soon as there is other
+/// traffic, and a share that has finished loading and waits for the rest is such traffic.
+const BATCH_PLAYERS: usize = 50;
 /// Filler takes three fuel a byte, and a batch's rows must have some left.
 const BATCH_FILLER_BYTES: usize = 2 << 20;
-const BATCHES_PER_PARTITION: usize = 2;
-const BATCHES_AT_ONCE: usize = 128;
+const BATCHES_PER_PARTITION: usize = 32;
+const BATCHES_AT_ONCE: usize = 1024;
 
 /// What some players have between them.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
