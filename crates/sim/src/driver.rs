@@ -117,6 +117,9 @@ impl World {
 
     pub(crate) fn wake(&mut self, node: NodeId) {
         let now = self.now;
+        let stopped_until = now + self.stutter_us(node);
+        let machine = self.machine_mut(node);
+        machine.paused_until = machine.paused_until.max(stopped_until);
         let paused = now < self.machine(node).paused_until;
         let process = self.process(node);
         process.alarms.pop();
@@ -169,6 +172,7 @@ impl World {
             let delay_us = self.job_delay(node, job.urgency());
             self.after_on(delay_us, node, Local::RunJob(job.into()));
         }
+        self.count_traffic(node, &turn.messages);
         for (to, message, bytes) in turn.messages {
             self.send(node, to, message, &bytes);
         }
@@ -283,8 +287,9 @@ impl World {
         if self.dice.percent(10) {
             message = codec::decode(bytes).expect("what was encoded decodes");
         }
+        let load = (bytes.len(), self.extra_link_us(from) + self.extra_link_us(to));
         let [first, second] =
-            self.network.arrivals(self.now, link, bytes.len(), &mut self.dice, &mut self.tally);
+            self.network.arrivals(self.now, link, load, &mut self.dice, &mut self.tally);
         let copies = [second.map(|at| (at, message.clone())), first.map(|at| (at, message))];
         for (at, message) in copies.into_iter().flatten() {
             let (envelope, message) = (self.envelope(from, to), message.into());
@@ -352,6 +357,7 @@ impl World {
             return self.dice.spread(10 * MS, 400 * MS);
         }
         self.dice.between(self.scenario.disk_us / 4, self.scenario.disk_us)
+            + self.extra_disk_us(node)
     }
 
     fn spring_ambush(&mut self, node: NodeId) {

@@ -192,6 +192,7 @@ impl World {
             }
             let machine = self.machine_mut(node);
             (machine.down_until, machine.paused_until, machine.disk_slow_until) = (0, 0, 0);
+            machine.slowness = None;
             machine.state_disk.state().defect.take_if(|defect| *defect != Defect::Corrupt);
             machine.process.iter_mut().for_each(|process| process.ambush = None);
             self.start(node);

@@ -12,7 +12,7 @@ use lockstep_model::{
 use lockstep_sequencer::{Sequencer, Submission, SubmissionId, recovery::Voucher};
 
 use crate::{
-    Micros,
+    Micros, Slowness, Traffic,
     driver::Turn,
     log_disk::{Image, LogDisk},
     operator::Flag,
@@ -43,6 +43,9 @@ pub struct Machine {
     pub down_until: Micros,
     pub paused_until: Micros,
     pub disk_slow_until: Micros,
+    /// With its end.
+    pub slowness: Option<(Slowness, Micros)>,
+    pub traffic: Traffic,
     /// Until then, only a story sends it requests.
     pub reserved_until: Micros,
     pub damage: Option<Damage>,
@@ -141,6 +144,8 @@ impl Machine {
             down_until: 0,
             paused_until: 0,
             disk_slow_until: 0,
+            slowness: None,
+            traffic: Traffic::default(),
             reserved_until: 0,
             damage: None,
             rot: None,

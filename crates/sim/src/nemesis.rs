@@ -46,6 +46,10 @@ pub enum Incident {
     /// Links at random, so that two nodes that both reach a third may not reach each other.
     CutLinks,
     SlowLinks,
+    /// For seconds, every round trip is several times what the timers assume.
+    LongRoundTrip,
+    /// For seconds, a machine is slow and never silent. A leader then hands over.
+    SlowMachine,
 
     SlowDisk,
     DiskFailure,
@@ -91,6 +95,7 @@ impl World {
             | Incident::Meddling
             | Incident::LaneDown
             | Incident::Unread => self.any_sequencer(),
+            Incident::SlowMachine if self.dice.percent(60) => self.any_sequencer(),
             _ => self.any_victim(),
         };
         let destroys = matches!(
@@ -194,6 +199,15 @@ impl World {
                         self.network.link(from, to).slow_until = until;
                     }
                 }
+            }
+
+            Incident::LongRoundTrip => {
+                let extra_us = self.dice.spread(4 * MS, 20 * MS);
+                self.lengthen_links(extra_us, 2 * SECOND + span_us);
+            }
+            Incident::SlowMachine => {
+                let slowness = self.any_slowness();
+                self.slow_down(node, slowness, 3 * SECOND + span_us);
             }
 
             Incident::SlowDisk => self.machine_mut(node).disk_slow_until = until,

@@ -10,6 +10,8 @@ pub struct Network {
     weather: Weather,
     bytes_per_us: u64,
     distance_us: Micros,
+    /// A further delay on every link, and its end.
+    pub detour: (Micros, Micros),
 }
 
 #[derive(Default)]
@@ -27,7 +29,8 @@ impl Network {
         let Scenario { link_us, distance_us, weather, costs, .. } = *scenario;
         let link = |_| Link { delay_us: dice.between(link_us / 8, link_us / 2), ..Link::default() };
         let links = (0..nodes * nodes).map(link).collect();
-        Network { nodes, links, weather, bytes_per_us: costs.link_bytes_per_us, distance_us }
+        let bytes_per_us = costs.link_bytes_per_us;
+        Network { nodes, links, weather, bytes_per_us, distance_us, detour: (0, 0) }
     }
 
     /// What a node has given to its links that they have not yet sent.
@@ -40,16 +43,17 @@ impl Network {
         &mut self.links[from * self.nodes + to]
     }
 
-    /// When a message sent now arrives: never, once or twice.
+    /// When a message sent now arrives: never, once or twice. `extra_us` is what slow machines add.
     pub fn arrivals(
         &mut self,
         now: Micros,
         (from, to): (usize, usize),
-        bytes: usize,
+        (bytes, extra_us): (usize, Micros),
         dice: &mut Dice,
         tally: &mut Tally,
     ) -> [Option<Micros>; 2] {
-        let Network { weather, bytes_per_us, distance_us, .. } = *self;
+        let Network { weather, bytes_per_us, distance_us, detour, .. } = *self;
+        let distance_us = distance_us + extra_us + if now < detour.1 { detour.0 } else { 0 };
         let link = self.link(from, to);
         tally.saw(Seen::MessageSent);
         tally.seen[Seen::ByteSent] += bytes as u64;
@@ -79,7 +83,7 @@ impl Network {
     }
 
     pub fn heal(&mut self) {
-        self.weather = Weather::default();
+        (self.weather, self.detour) = Default::default();
         for link in &mut self.links {
             (link.cut_until, link.slow_until) = (0, 0);
         }

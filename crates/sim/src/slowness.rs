@@ -1,0 +1,59 @@
+//! Machines that are slow and never silent, and a network that is longer than the timers assume.
+//!
+//! The other faults make a node miss its timeouts, and an election or a pull then deals with it.
+//! These stay within the timeouts, so only handovers, changes of route and retuned timers can help.
+
+use lockstep_model::NodeId;
+
+use crate::{MS, Micros, World};
+
+#[derive(Clone, Copy, Debug)]
+pub enum Slowness {
+    /// Each sync and each read takes up to this much longer, and at least half of that.
+    Disk(Micros),
+    /// Each message to or from the machine takes this much longer.
+    Links(Micros),
+    /// The process is stopped for this long, runs for half as long, and so on.
+    Stutter(Micros),
+}
+
+impl World {
+    /// Replaces any earlier slowness of the same machine.
+    pub fn slow_down(&mut self, node: NodeId, slowness: Slowness, span_us: Micros) {
+        let _tracing = self.tracing_as(node);
+        tracing::info!("is slowed by {slowness:?} for {} ms", span_us / MS);
+        self.machine_mut(node).slowness = Some((slowness, self.now + span_us));
+    }
+
+    /// Adds to the one-way delay of every link.
+    pub fn lengthen_links(&mut self, extra_us: Micros, span_us: Micros) {
+        self.network.detour = (extra_us, self.now + span_us);
+    }
+
+    pub(crate) fn any_slowness(&mut self) -> Slowness {
+        let kinds = [Slowness::Disk, Slowness::Links, Slowness::Stutter];
+        self.dice.pick(&kinds)(self.dice.spread(4 * MS, 25 * MS))
+    }
+
+    fn slowness(&self, node: NodeId) -> Option<Slowness> {
+        let (slowness, until) = self.machine(node).slowness?;
+        (self.now < until).then_some(slowness)
+    }
+
+    pub(crate) fn extra_disk_us(&mut self, node: NodeId) -> Micros {
+        let Some(Slowness::Disk(extra_us)) = self.slowness(node) else { return 0 };
+        self.dice.between(extra_us / 2, extra_us)
+    }
+
+    pub(crate) fn extra_link_us(&self, node: NodeId) -> Micros {
+        if let Some(Slowness::Links(extra_us)) = self.slowness(node) { extra_us } else { 0 }
+    }
+
+    /// How long it is until the node's process runs again.
+    pub(crate) fn stutter_us(&self, node: NodeId) -> Micros {
+        let Some(Slowness::Stutter(stop_us)) = self.slowness(node) else { return 0 };
+        // Machines do not stutter in step.
+        let elapsed_us = self.now + self.index(node) as u64 * stop_us * 5 / 8;
+        stop_us.saturating_sub(elapsed_us % (stop_us * 3 / 2))
+    }
+}

@@ -1,0 +1,38 @@
+//! Counts what each machine sends, for stories about the message path.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bytes::Bytes;
+use lockstep_model::{
+    NodeId,
+    message::{Message, Relayed},
+};
+
+use crate::World;
+
+#[derive(Clone, Debug, Default)]
+pub struct Traffic {
+    /// The server puts all of one turn's messages to one peer in one frame.
+    pub frames: u64,
+    /// The size of the largest message that carried a reconnaissance query.
+    pub max_query_bytes: usize,
+}
+
+impl World {
+    /// What each node has sent since the last call.
+    pub fn take_traffic(&mut self) -> BTreeMap<NodeId, Traffic> {
+        self.machines.iter_mut().map(|it| (it.id, std::mem::take(&mut it.traffic))).collect()
+    }
+
+    pub(crate) fn count_traffic(&mut self, node: NodeId, turn: &[(NodeId, Message, Bytes)]) {
+        let traffic = &mut self.machine_mut(node).traffic;
+        traffic.frames += turn.iter().map(|(to, ..)| to).collect::<BTreeSet<_>>().len() as u64;
+        for (_, message, bytes) in turn {
+            if let Message::Relay { body, .. } = message
+                && matches!(**body, Relayed::ReconQuery(_))
+            {
+                traffic.max_query_bytes = traffic.max_query_bytes.max(bytes.len());
+            }
+        }
+    }
+}
