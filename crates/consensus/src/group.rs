@@ -59,6 +59,8 @@ pub struct Group {
     busy_at: Time,
     /// The term whose leader has echoed this member's present [nonce](crate::learner).
     endorsed_in: Option<u64>,
+    /// The last term that ended in a planned handover.
+    handed_over_in: Option<u64>,
     /// Set once the process is about to stop. The member still votes, but never leads.
     retired: bool,
 }
@@ -99,6 +101,7 @@ impl Group {
             next_heartbeat: now,
             busy_at: now,
             endorsed_in: None,
+            handed_over_in: None,
             retired: false,
         }
     }
@@ -172,9 +175,15 @@ impl Group {
             tracing::info!(log = ?self.raft.id, term = self.term(), "handing over to {successor}");
             env.counters().count(Event::HandedOver);
             self.timer.record_handover(now);
+            self.handed_over_in = Some(self.term());
             self.resign(Some(index as u8), env);
         }
         hands_over
+    }
+
+    /// The last term whose leader handed over. Its successor was sent all of that term's entries.
+    pub fn handed_over_in(&self) -> Option<u64> {
+        self.handed_over_in
     }
 
     /// Appends an entry. Only a leader may.
@@ -277,6 +286,7 @@ impl Group {
     fn hear_resignation(&mut self, successor: Option<u8>, env: &mut impl Environment) {
         let Some(successor) = successor else { return self.timer.leader_lost(env.now()) };
         self.timer.record_handover(env.now());
+        self.handed_over_in = Some(self.term());
         let follows = self.raft.node.raft.state == StateRole::Follower;
         if usize::from(successor) == self.member_index
             && follows

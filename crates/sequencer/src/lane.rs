@@ -101,13 +101,25 @@ impl Lane {
         }
         if !self.waiting.is_empty() && context.is_due(context.tick.next()) {
             context.tick.note_append(context.now);
-            for batch in std::mem::take(&mut self.waiting) {
-                if !self.is_full(context) {
-                    self.commit_timer.start(&batch);
-                    self.append(&LaneEntry::Batch(batch), context);
-                }
+            self.append_now(context);
+        }
+    }
+
+    fn append_now(&mut self, context: &mut Context) {
+        for batch in std::mem::take(&mut self.waiting) {
+            if !self.is_full(context) {
+                self.commit_timer.start(&batch);
+                self.append(&LaneEntry::Batch(batch), context);
             }
         }
+    }
+
+    /// The batches that wait for the tick are appended first, so that the successor has them.
+    pub fn hand_over(&mut self, successor: NodeId, context: &mut Context) {
+        if self.group.is_leader() && self.group.term() == self.taken_term {
+            self.append_now(context);
+        }
+        self.group.hand_over(successor, context);
     }
 
     /// Only a leader may.

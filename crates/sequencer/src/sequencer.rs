@@ -379,6 +379,10 @@ impl Sequencer {
 
     /// Lets each part act, in the order in which a transaction passes through them.
     fn turn(&mut self) {
+        // This comes before the gateway acts, because a handover would lose that turn's batch.
+        if self.context.is_due(self.next_broadcast) {
+            self.give_way_if_slow();
+        }
         let Sequencer { context, chain, assembler, dispatcher, lane, .. } = self;
         lane.poll(chain, context);
         if let Some(epoch_member) = &mut self.epoch_member {
@@ -445,16 +449,16 @@ impl Sequencer {
         if let Some((latency, _)) = sibling {
             speed.compare_with_sibling(latency, now, &path);
         }
-        let epoch_log = epoch_member.as_mut().map(|member| {
-            (&mut member.group, quickest(&context.topology.epoch_members(), context))
-        });
-        for (group, rival) in epoch_log.into_iter().chain([(&mut lane.group, sibling)]) {
-            if let Some((latency, successor)) = rival
-                && speed.is_outrun_by(latency, now, &path)
-                && group.hand_over(successor, context)
-            {
-                context.wake_by(now);
-            }
+        if let Some(member) = epoch_member
+            && let Some((latency, successor)) = quickest(&context.topology.epoch_members(), context)
+            && speed.is_outrun_by(latency, now, &path)
+        {
+            member.group.hand_over(successor, context);
+        }
+        if let Some((latency, successor)) = sibling
+            && speed.is_outrun_by(latency, now, &path)
+        {
+            lane.hand_over(successor, context);
         }
     }
 
@@ -518,13 +522,13 @@ impl Sequencer {
             head: head.epoch,
             truncation_point: self.chain.oldest().epoch,
             log_bytes: group.log().bytes(),
+            handed_over: group.handed_over_in().map(|term| (self.context.lane, term)),
         }
     }
 
     fn broadcast(&mut self) {
         let regular = self.context.is_due(self.next_broadcast);
         if regular {
-            self.give_way_if_slow();
             self.follow_round_trip();
         }
         let context = &mut self.context;

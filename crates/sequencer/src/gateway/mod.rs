@@ -109,6 +109,8 @@ pub struct Outlook {
     pub truncation_point: Epoch,
     /// Of this sequencer's own lane.
     pub log_bytes: usize,
+    /// This sequencer's lane, and its last term that ended in a planned handover.
+    pub handed_over: Option<(LaneId, u64)>,
 }
 
 impl Gateway {

@@ -233,12 +233,15 @@ impl Proposals {
                 .is_none_or(|leader| leader.term != proposal.term);
             // A new leader usually has the batch. One more copy is worth the time that it may save,
             // but a copy for every election would swamp a lane that is overloaded already.
+            // After a planned handover the successor has the batch, unless it was still on its way.
+            let is_in_doubt =
+                deposed && outlook.handed_over != Some((proposal.lane, proposal.term));
             let lost = outlook.assembled_terms[proposal.lane.index()] > proposal.term;
             // Measured up to the last epoch and not up to now: without epochs, no lane is to blame.
             let overdue = self.progress_at - proposal.sent > ordering_timeout * backoff;
             proposal.written_off = match proposal.timeline.ordered {
                 Some(ordered) => now - ordered > tuning.result_timeout * backoff,
-                None => lost || overdue || (deposed && proposal.retries == 0),
+                None => lost || overdue || (is_in_doubt && proposal.retries == 0),
             };
             if proposal.written_off {
                 if proposal.timeline.ordered.is_none() && !deposed {
