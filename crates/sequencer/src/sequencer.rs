@@ -450,14 +450,12 @@ impl Sequencer {
             speed.compare_with_sibling(latency, now, &path);
         }
         if let Some(member) = epoch_member
-            && let Some((latency, successor)) = quickest(&context.topology.epoch_members(), context)
-            && speed.is_outrun_by(latency, now, &path)
+            && let rival = quickest(&context.topology.epoch_members(), context)
+            && let Some(successor) = speed.successor(LogId::Epochs, rival, now, &path)
         {
             member.group.hand_over(successor, context);
         }
-        if let Some((latency, successor)) = sibling
-            && speed.is_outrun_by(latency, now, &path)
-        {
+        if let Some(successor) = speed.successor(LogId::Lane, sibling, now, &path) {
             lane.hand_over(successor, context);
         }
     }

@@ -34,6 +34,8 @@ pub struct PathTuning {
     pub slow_margin: Duration,
     /// How long a machine still counts as slow after it last was.
     pub slow_for: Duration,
+    /// A leader hands over once it has been slow for this long without a break.
+    pub hand_over_after: Duration,
 }
 
 impl PathTuning {
@@ -54,6 +56,7 @@ impl PathTuning {
             ping_interval: base.report_interval / 2,
             slow_margin: Duration::from_millis(1),
             slow_for: base.report_interval * 30,
+            hand_over_after: base.report_interval * 5,
         }
     }
 }

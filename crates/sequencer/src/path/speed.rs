@@ -11,7 +11,7 @@
 
 use std::{collections::VecDeque, time::Duration};
 
-use lockstep_model::{NodeId, Time, Zone, message::Order, tuning::PathTuning};
+use lockstep_model::{NodeId, Time, Zone, message::Order, store::LogId, tuning::PathTuning};
 
 use crate::context::Context;
 
@@ -24,6 +24,8 @@ pub struct Speed {
     syncs: Samples,
     next_ping: Time,
     slow_until: Time,
+    /// By log: since when another member of its group has been much quicker, without a break.
+    outrun_since: [Option<Time>; 2],
 }
 
 #[derive(Default)]
@@ -45,8 +47,8 @@ impl Samples {
 
 impl Speed {
     pub fn new(now: Time) -> Speed {
-        let (round_trips, found, syncs) = Default::default();
-        Speed { round_trips, found, syncs, next_ping: now, slow_until: now }
+        let (round_trips, found, syncs, outrun_since) = Default::default();
+        Speed { round_trips, found, syncs, next_ping: now, slow_until: now, outrun_since }
     }
 
     /// The round trip to this sequencer, once a sibling has measured it.
@@ -65,8 +67,23 @@ impl Speed {
     }
 
     /// Whether a machine with the latency `other` is enough quicker to be worth a change of leader.
-    pub fn is_outrun_by(&self, other: Duration, now: Time, tuning: &PathTuning) -> bool {
+    fn is_outrun_by(&self, other: Duration, now: Time, tuning: &PathTuning) -> bool {
         self.latency(now, tuning).is_some_and(|mine| mine > other * 3 / 2 + tuning.slow_margin)
+    }
+
+    /// Takes in the quickest other member of a log's group, and returns that member once it should
+    /// lead. Among equally noisy machines, some other always looks quicker for a moment.
+    pub fn successor(
+        &mut self,
+        log: LogId,
+        rival: Option<(Duration, NodeId)>,
+        now: Time,
+        tuning: &PathTuning,
+    ) -> Option<NodeId> {
+        let rival = rival.filter(|&(latency, _)| self.is_outrun_by(latency, now, tuning));
+        let since = &mut self.outrun_since[log as usize];
+        *since = rival.map(|_| since.unwrap_or(now));
+        (now - (*since)? >= tuning.hand_over_after).then_some(rival?.1)
     }
 
     pub fn compare_with_sibling(&mut self, latency: Duration, now: Time, tuning: &PathTuning) {
@@ -101,5 +118,63 @@ impl Speed {
             let ping = Order::Ping { sent_us: context.now.micros, found };
             context.send(NodeId::Sequencer(context.lane, sibling), ping);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use lockstep_model::LaneId;
+
+    use super::*;
+    use crate::path::testing::{at, tuning};
+
+    const MS: Duration = Duration::from_millis(1);
+    const RIVAL: NodeId = NodeId::Sequencer(LaneId(0), Zone(1));
+
+    /// One sibling finds a round trip of 1 ms, and the other, whose own network is slow, 50 ms.
+    fn speed(sync: Duration, now: Time) -> Speed {
+        let mut speed = Speed::new(now);
+        (0..SAMPLES).for_each(|_| speed.synced(sync));
+        speed.hear_ping(Zone(1), Some(MS), now);
+        speed.hear_ping(Zone(2), Some(50 * MS), now);
+        speed
+    }
+
+    #[test]
+    fn latency_is_the_better_round_trip_and_a_sync_while_the_siblings_keep_measuring() {
+        let (speed, tuning) = (speed(2 * MS, at(0)), tuning().path);
+        assert_eq!(speed.latency(at(0), &tuning), Some(3 * MS));
+        assert_eq!(speed.latency(at(0) + tuning.lease, &tuning), None);
+        assert_eq!(Speed::new(at(0)).latency(at(0), &tuning), None);
+    }
+
+    #[test]
+    fn one_long_sync_does_not_count_but_a_run_of_them_does() {
+        let (mut speed, tuning) = (speed(MS, at(0)), tuning().path);
+        speed.synced(500 * MS);
+        assert_eq!(speed.latency(at(0), &tuning), Some(2 * MS));
+        (0..SAMPLES / 2).for_each(|_| speed.synced(20 * MS));
+        assert_eq!(speed.latency(at(0), &tuning), Some(21 * MS));
+    }
+
+    #[test]
+    fn only_a_clear_difference_makes_a_machine_slow_and_it_stays_so_for_a_while() {
+        let (mut speed, tuning) = (speed(9 * MS, at(0)), tuning().path);
+        speed.compare_with_sibling(8 * MS, at(0), &tuning);
+        assert!(!speed.is_slow(at(0)));
+        speed.compare_with_sibling(2 * MS, at(0), &tuning);
+        speed.compare_with_sibling(10 * MS, at(1), &tuning);
+        assert!(speed.is_slow(at(1)) && !speed.is_slow(at(0) + tuning.slow_for));
+    }
+
+    #[test]
+    fn a_rival_must_stay_quicker_without_a_break_to_be_given_the_lead() {
+        let (mut speed, tuning) = (speed(9 * MS, at(0)), tuning().path);
+        let successors = [2, 8, 2, 2].into_iter().zip(0..).map(|(rival_ms, step)| {
+            let now = at(0) + tuning.hand_over_after * step;
+            speed.hear_ping(Zone(1), Some(MS), now);
+            speed.successor(LogId::Lane, Some((rival_ms * MS, RIVAL)), now, &tuning)
+        });
+        assert_eq!(successors.collect::<Vec<_>>(), [None, None, None, Some(RIVAL)]);
     }
 }
