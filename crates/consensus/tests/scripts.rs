@@ -6,6 +6,7 @@
 //! |---|---|
 //! | `found N` | starts a new group of N members, and waits until A leads |
 //! | `propose A DATA` | appends an entry at the leader |
+//! | `hand_over A B` | asks the leader to give the lead to another member |
 //! | `run MS` | lets that many milliseconds pass |
 //! | `stop A`, `start A` | kills a process, and starts it on its disk and rollback guard |
 //! | `reboot A` | loses a stopped member's rollback guard |
@@ -219,6 +220,14 @@ impl Runner for World {
                 self.act(member, |group, process| group.propose(second.into(), process));
                 self.deliver_all();
             }
+            ("hand_over", Some(member)) => {
+                let mut nodes = self.nodes().into_iter().enumerate();
+                let successor = nodes.find(|&(index, _)| name(index).to_string() == second);
+                let (successor, mut did) = (successor.ok_or("unknown successor")?.1, false);
+                self.act(member, |group, process| did = group.hand_over(successor, process));
+                self.output.extend((!did).then(|| format!("{first} keeps the lead")));
+                self.deliver_all();
+            }
             ("start", Some(member)) => self.start(member),
             (name, Some(member)) => {
                 let machine = &mut self.machines[member];
@@ -359,4 +368,9 @@ fn rollback_guard() {
 #[test]
 fn fence() {
     run_script("fence");
+}
+
+#[test]
+fn handover() {
+    run_script("handover");
 }

@@ -43,3 +43,33 @@ impl<T> Recent<T> {
         fresh.map(|(.., item)| item)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const RETENTION: Retention = Retention { max_age: Duration::from_micros(10), max_bytes: 100 };
+
+    fn kept(recent: &Recent<char>, micros: u64) -> String {
+        recent.iter(Time { micros }, RETENTION).collect()
+    }
+
+    #[test]
+    fn an_old_item_is_not_sent_again_even_if_nothing_has_been_pushed_since() {
+        let mut recent = Recent::default();
+        recent.push('a', 1, Time { micros: 0 }, RETENTION);
+        recent.push('b', 1, Time { micros: 5 }, RETENTION);
+        assert_eq!([10, 11, 16].map(|now| kept(&recent, now)), ["ab", "b", ""]);
+        recent.push('c', 1, Time { micros: 16 }, RETENTION);
+        assert_eq!((recent.items.len(), recent.bytes), (1, 1));
+    }
+
+    #[test]
+    fn the_oldest_items_make_room_and_an_item_that_can_never_fit_is_not_kept() {
+        let mut recent = Recent::default();
+        "abc".chars().for_each(|item| recent.push(item, 50, Time::default(), RETENTION));
+        assert_eq!(kept(&recent, 0), "bc");
+        recent.push('d', 101, Time::default(), RETENTION);
+        assert_eq!((kept(&recent, 0), recent.bytes), (String::new(), 0));
+    }
+}

@@ -115,3 +115,91 @@ impl Frames {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use lockstep_model::{PartitionId, Zone, message::Order};
+
+    use super::*;
+    use crate::path::testing::{at, tuning};
+
+    fn peer(number: u32) -> NodeId {
+        NodeId::Replica(PartitionId(number as u16), Zone(0))
+    }
+
+    fn message() -> Message {
+        Order::Subscribe.into()
+    }
+
+    /// Ends a turn that has sent to `direct`. Returns each message's receiver, and the next wake-up.
+    fn flush(frames: &mut Frames, direct: &[NodeId], now: Time) -> (Vec<NodeId>, Option<Time>) {
+        let mut messages = direct.iter().map(|&to| (to, message())).collect();
+        let next = frames.flush(&mut messages, now, &tuning().path);
+        (messages.into_iter().map(|(to, _)| to).collect(), next)
+    }
+
+    #[test]
+    fn a_held_message_joins_the_next_frame_to_its_own_peer_only() {
+        let mut frames = Frames::default();
+        frames.hold(peer(0), message(), Urgency::By(at(900)));
+        assert_eq!(flush(&mut frames, &[peer(1)], at(0)), (vec![peer(1)], Some(at(900))));
+        assert_eq!(flush(&mut frames, &[peer(0)], at(1)), (vec![peer(0); 2], None));
+    }
+
+    #[test]
+    fn the_most_urgent_message_decides_when_a_frame_leaves() {
+        let mut frames = Frames::default();
+        for urgency in [Urgency::By(at(900)), Urgency::By(at(300)), Urgency::Rides] {
+            frames.hold(peer(0), message(), urgency);
+        }
+        assert_eq!(flush(&mut frames, &[], at(0)), (vec![], Some(at(300))));
+        assert_eq!(flush(&mut frames, &[], at(300)), (vec![peer(0); 3], None));
+    }
+
+    #[test]
+    fn a_message_that_finds_no_frame_to_ride_in_leaves_once_its_link_is_quiet() {
+        let (mut frames, quiet_at) = (Frames::default(), at(0) + tuning().path.quiet_after);
+        flush(&mut frames, &[peer(0)], at(0));
+        frames.hold(peer(0), message(), Urgency::Rides);
+        assert_eq!(flush(&mut frames, &[], at(1)), (vec![], Some(quiet_at)));
+        assert_eq!(flush(&mut frames, &[], quiet_at), (vec![peer(0)], None));
+    }
+
+    #[test]
+    fn scattered_messages_keep_to_the_budget_and_no_peer_starves() {
+        let (mut frames, tuning) = (Frames::default(), tuning().path);
+        let (peers, periods) = (3 * tuning.spare_frames, 20);
+        let mut frames_to = BTreeMap::<NodeId, u32>::new();
+        let span_us = u64::from(periods) * tuning.budget_period.as_micros() as u64;
+        for now in (0..span_us).step_by(50).map(at) {
+            (0..peers).for_each(|number| frames.hold(peer(number), message(), Urgency::By(now)));
+            let (mut sent, next) = flush(&mut frames, &[], now);
+            assert!(next > Some(now), "it must ask to be woken, and not at once");
+            sent.dedup();
+            sent.into_iter().for_each(|to| *frames_to.entry(to).or_default() += 1);
+        }
+        // The bucket starts full.
+        assert!(frames_to.values().sum::<u32>() <= (periods + 1) * tuning.spare_frames + 1);
+        assert_eq!(frames_to.len(), peers as usize);
+        assert!(frames_to.values().all(|&count| count >= periods / 3 - 1), "{frames_to:?}");
+    }
+
+    #[test]
+    fn a_complete_phase_leaves_even_when_the_budget_is_spent() {
+        let (mut frames, last) = (Frames::default(), 2 * tuning().path.spare_frames);
+        (0..=last).for_each(|number| frames.hold(peer(number), message(), Urgency::By(at(0))));
+        assert!(!flush(&mut frames, &[], at(0)).0.contains(&peer(last)));
+        frames.complete(peer(last));
+        assert_eq!(flush(&mut frames, &[], at(0)).0, [peer(last)]);
+    }
+
+    #[test]
+    fn a_sequencer_is_busy_after_a_period_of_many_frames_and_not_after_a_silence() {
+        let (mut frames, tuning) = (Frames::default(), tuning().path);
+        let after = |periods: u32| at(0) + tuning.budget_period * periods;
+        flush(&mut frames, &Vec::from_iter((0..=tuning.spare_frames).map(peer)), after(0));
+        flush(&mut frames, &[], after(1));
+        assert!(frames.is_busy(after(1), &tuning));
+        assert!(!frames.is_busy(after(3), &tuning));
+    }
+}

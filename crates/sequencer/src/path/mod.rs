@@ -36,3 +36,19 @@ pub use frames::{Frames, Urgency};
 pub use routes::Routes;
 pub use speed::Speed;
 pub use tick::{Pacer, Tick};
+
+#[cfg(test)]
+mod testing {
+    use lockstep_model::{Time, tuning::Tuning};
+
+    /// The tests count on a tick of 5 ms.
+    pub fn tuning() -> Tuning {
+        let epoch_interval = std::time::Duration::from_millis(5);
+        Tuning::derive(&lockstep_model::Settings { epoch_interval, ..Default::default() }).unwrap()
+    }
+
+    /// A time well after the clock's zero, at the centre of a tick if `micros` is 0.
+    pub fn at(micros: u64) -> Time {
+        Time { micros: 10_000_000 + micros }
+    }
+}

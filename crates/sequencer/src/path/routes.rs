@@ -145,3 +145,76 @@ impl Member {
         (standing.is_feeding && is_fresh && !self.is_silent).then_some(standing)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::path::testing::{at, tuning};
+
+    const OWN: LaneId = LaneId(0);
+    const OTHER: LaneId = LaneId(1);
+
+    /// In its own lane zone 0 leads and zone 1 is slow. In the other, zone 2 leads and zone 0 is slow.
+    fn routes_in(zone: Zone) -> Routes {
+        let mut routes = Routes::new(OWN, zone, 2, at(0), &tuning().path);
+        for (lane, leader, slow) in [(OWN, 0, 1), (OTHER, 2, 0)] {
+            for member in Zone::ALL {
+                let (leads, is_slow) = (member == Zone(leader), member == Zone(slow));
+                let standing = Standing { is_feeding: true, leads, is_slow, ..Default::default() };
+                routes.hear(lane, member, at(0));
+                routes.hear_standing(lane, member, standing, at(0));
+            }
+        }
+        choose(&mut routes, at(0));
+        routes
+    }
+
+    fn choose(routes: &mut Routes, now: Time) -> Vec<NodeId> {
+        routes.choose(now, &tuning().path, &tuning().sequencer.status)
+    }
+
+    #[test]
+    fn leaders_take_from_leaders_and_slow_members_from_slow_members() {
+        assert_eq!(Zone::ALL.map(|zone| routes_in(zone).source(OTHER)), [2, 0, 1].map(Zone));
+    }
+
+    #[test]
+    fn a_source_that_owes_and_is_silent_is_left_once_and_taken_back_when_it_speaks() {
+        let (mut routes, tuning) = (routes_in(Zone(0)), tuning().path);
+        routes.await_from(OTHER, at(20_000), &tuning);
+        let deadline = routes.deadline(&tuning).unwrap();
+        assert_eq!(choose(&mut routes, at(20_001)), []);
+        assert_eq!(choose(&mut routes, deadline), [NodeId::Sequencer(OTHER, Zone(1))]);
+        assert_eq!((choose(&mut routes, deadline), routes.deadline(&tuning)), (vec![], None));
+
+        routes.hear(OTHER, Zone(2), deadline);
+        assert_eq!(choose(&mut routes, deadline), [NodeId::Sequencer(OTHER, Zone(2))]);
+    }
+
+    #[test]
+    fn a_source_that_is_late_but_talking_is_kept() {
+        let (mut routes, tuning) = (routes_in(Zone(0)), tuning().path);
+        routes.await_from(OTHER, at(20_000), &tuning);
+        routes.hear(OTHER, Zone(1), at(21_000));
+        assert!(routes.deadline(&tuning).is_some(), "another member does not speak for it");
+        routes.hear(OTHER, Zone(2), at(21_000));
+        assert_eq!(routes.deadline(&tuning), None);
+    }
+
+    #[test]
+    fn with_no_member_fit_the_source_stays() {
+        let mut routes = routes_in(Zone(0));
+        assert_eq!((choose(&mut routes, at(60_000_000)), routes.source(OTHER)), (vec![], Zone(2)));
+    }
+
+    #[test]
+    fn a_subscription_lapses_unless_it_is_renewed_and_only_a_lapse_leaves_a_gap() {
+        let (mut routes, start) = (routes_in(Zone(0)), at(0) + tuning().path.lease);
+        let after = |millis| start + std::time::Duration::from_millis(millis);
+        assert!(routes.hear_subscription(OTHER, Zone(1), after(10), after(0)));
+        assert!(!routes.hear_subscription(OTHER, Zone(1), after(20), after(9)));
+        let subscribers = |now| routes.subscribers(OTHER, now).collect::<Vec<_>>();
+        assert_eq!(subscribers(after(19)), [NodeId::Sequencer(OTHER, Zone(1))]);
+        assert_eq!(subscribers(after(20)), []);
+    }
+}

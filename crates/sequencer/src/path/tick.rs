@@ -114,3 +114,77 @@ fn tick_at(time: Time, tuning: &PathTuning) -> u64 {
 fn centre_of(tick: u64, tuning: &PathTuning) -> Time {
     Time { micros: tick * tuning.tick.as_micros() as u64 }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::path::testing::{at, tuning};
+
+    fn append(tick: &mut Tick, now: Time) -> Time {
+        tick.note_append(now);
+        tick.end_turn(now, &tuning().path);
+        tick.next()
+    }
+
+    /// Both lanes have reported on time in the ticks before `at(10_000)`.
+    fn busy_pacer(tuning: &PathTuning) -> Pacer {
+        let mut pacer = Pacer::new(2);
+        for now in [at(0), at(5000)] {
+            (0..2).for_each(|lane| _ = pacer.hear(LaneId(lane), now, tuning));
+            pacer.cut(Duration::ZERO, tuning);
+        }
+        pacer
+    }
+
+    #[test]
+    fn a_tick_keeps_its_phase_through_a_late_turn_and_a_silence() {
+        let mut tick = Tick::new(at(0));
+        assert_eq!(append(&mut tick, at(700)), at(5000));
+        assert_eq!(append(&mut tick, at(4000)), at(5000), "an early append uses no tick");
+        assert_eq!(append(&mut tick, at(52_000)), at(55_000));
+    }
+
+    #[test]
+    fn a_lane_with_a_slow_commit_learns_to_start_sooner_though_corrections_come_late() {
+        let (mut tick, mut pacer, tuning) = (Tick::new(at(0)), Pacer::new(1), tuning().path);
+        let mut corrections = vec![0; 3];
+        for round in 0..200 {
+            let now = tick.next();
+            append(&mut tick, now);
+            let committed = now + Duration::from_micros(1800);
+            corrections.push(pacer.hear(LaneId(0), committed, &tuning).unwrap_or(0));
+            tick.correct(corrections[round]);
+        }
+        assert!(corrections.contains(&1800));
+        assert!(corrections[150..].iter().all(|late_us| late_us.abs() < 50), "{corrections:?}");
+    }
+
+    #[test]
+    fn a_quiet_cluster_waits_for_no_lane() {
+        let (mut pacer, tuning) = (Pacer::new(2), tuning().path);
+        assert_eq!(pacer.hear(LaneId(0), at(100), &tuning), None);
+        assert!(pacer.due(at(100), &tuning) <= at(100));
+    }
+
+    #[test]
+    fn an_epoch_waits_for_each_busy_lane_but_not_for_long() {
+        let tuning = tuning().path;
+        let mut pacer = busy_pacer(&tuning);
+        assert_eq!(pacer.hear(LaneId(0), at(9800), &tuning), Some(-200));
+        assert_eq!(pacer.due(at(9800), &tuning), at(10_000) + tuning.wait_for_lanes);
+        assert_eq!(pacer.hear(LaneId(1), at(10_300), &tuning), Some(300));
+        assert!(pacer.due(at(10_300), &tuning) <= at(10_300));
+    }
+
+    #[test]
+    fn a_tick_has_one_epoch_and_a_stretch_leaves_ticks_out() {
+        let tuning = tuning().path;
+        for (stretch, not_before) in [(Duration::ZERO, 12_500), (tuning.tick * 2, 22_500)] {
+            let mut pacer = busy_pacer(&tuning);
+            pacer.hear(LaneId(0), at(10_000), &tuning);
+            pacer.cut(stretch, &tuning);
+            pacer.hear(LaneId(1), at(10_100), &tuning);
+            assert!(pacer.due(at(10_100), &tuning) >= at(not_before));
+        }
+    }
+}
