@@ -59,8 +59,8 @@ pub struct Group {
     busy_at: Time,
     /// The term whose leader has echoed this member's present [nonce](crate::learner).
     endorsed_in: Option<u64>,
-    /// The last term that ended in a planned handover.
-    handed_over_in: Option<u64>,
+    /// The last term that ended in a planned handover, and when its successor was due.
+    handed_over_in: Option<(u64, Time)>,
     /// Set once the process is about to stop. The member still votes, but never leads.
     retired: bool,
 }
@@ -175,7 +175,7 @@ impl Group {
             tracing::info!(log = ?self.raft.id, term = self.term(), "handing over to {successor}");
             env.counters().count(Event::HandedOver);
             self.timer.record_handover(now);
-            self.handed_over_in = Some(self.term());
+            self.handed_over_in = Some((self.term(), now + self.timer.timeout(now)));
             self.resign(Some(index as u8), env);
         }
         hands_over
@@ -183,7 +183,13 @@ impl Group {
 
     /// The last term whose leader handed over. Its successor was sent all of that term's entries.
     pub fn handed_over_in(&self) -> Option<u64> {
-        self.handed_over_in
+        self.handed_over_in.map(|(term, _)| term)
+    }
+
+    /// While a handover is under way, the time by which the successor should have been heard from.
+    pub fn successor_due(&self) -> Option<Time> {
+        let (term, due) = self.handed_over_in?;
+        (self.term() == term || self.leader().is_none()).then_some(due)
     }
 
     /// Appends an entry. Only a leader may.
@@ -286,7 +292,7 @@ impl Group {
     fn hear_resignation(&mut self, successor: Option<u8>, env: &mut impl Environment) {
         let Some(successor) = successor else { return self.timer.leader_lost(env.now()) };
         self.timer.record_handover(env.now());
-        self.handed_over_in = Some(self.term());
+        self.handed_over_in = Some((self.term(), env.now() + self.timer.timeout(env.now())));
         let follows = self.raft.node.raft.state == StateRole::Follower;
         if usize::from(successor) == self.member_index
             && follows

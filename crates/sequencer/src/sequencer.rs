@@ -410,6 +410,7 @@ impl Sequencer {
         }
 
         self.gateway.leads = lane.group.is_leader();
+        self.gateway.successor_due = lane.group.successor_due();
         if self.gateway.is_due(context) {
             let outlook = self.outlook();
             self.gateway.poll(&outlook, &mut self.context);

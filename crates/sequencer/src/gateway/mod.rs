@@ -95,6 +95,8 @@ pub struct Gateway {
     pub draining: bool,
     /// Whether this sequencer leads its lane.
     pub leads: bool,
+    /// While its lane's lead is being handed over, the gateway waits for the successor until then.
+    pub successor_due: Option<Time>,
 }
 
 /// Where a batch can go, and what it needs to know.
@@ -132,6 +134,7 @@ impl Gateway {
             proposals: Proposals::new(context),
             last_round: None,
             leads: false,
+            successor_due: None,
             next_sweep: context.now,
             next_expiry: context.now,
             busiest: Busiest::new(context.boot, context.now),
@@ -278,11 +281,12 @@ impl Gateway {
     /// waits for that tick at the leader.
     fn next_round(&self, context: &Context) -> Time {
         let (tick, tuning) = (context.tick.next(), &context.tuning);
-        match self.last_round {
+        let round = match self.last_round {
             Some(last) if self.leads && last >= tick => last + tuning.path.wait_for_phase,
             _ if self.leads => tick,
             last => last.map_or(context.now, |last| last + tuning.sequencer.gateway.batch_interval),
-        }
+        };
+        round.max(self.successor_due.unwrap_or(round))
     }
 
     fn has_waiting(&self) -> bool {
