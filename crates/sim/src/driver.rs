@@ -117,9 +117,7 @@ impl World {
 
     pub(crate) fn wake(&mut self, node: NodeId) {
         let now = self.now;
-        let stopped_until = now + self.stutter_us(node);
-        let machine = self.machine_mut(node);
-        machine.paused_until = machine.paused_until.max(stopped_until);
+        self.stutter(node);
         let paused = now < self.machine(node).paused_until;
         let process = self.process(node);
         process.alarms.pop();

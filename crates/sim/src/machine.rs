@@ -45,6 +45,7 @@ pub struct Machine {
     pub disk_slow_until: Micros,
     /// With its end.
     pub slowness: Option<(Slowness, Micros)>,
+    pub stutters_at: Micros,
     pub traffic: Traffic,
     /// Until then, only a story sends it requests.
     pub reserved_until: Micros,
@@ -145,6 +146,7 @@ impl Machine {
             paused_until: 0,
             disk_slow_until: 0,
             slowness: None,
+            stutters_at: 0,
             traffic: Traffic::default(),
             reserved_until: 0,
             damage: None,

@@ -13,7 +13,7 @@ pub enum Slowness {
     Disk(Micros),
     /// Each message to or from the machine takes this much longer.
     Links(Micros),
-    /// The process is stopped for this long, runs for half as long, and so on.
+    /// The process is stopped for this long, runs for a shorter while, and so on.
     Stutter(Micros),
 }
 
@@ -49,11 +49,15 @@ impl World {
         if let Some(Slowness::Links(extra_us)) = self.slowness(node) { extra_us } else { 0 }
     }
 
-    /// How long it is until the node's process runs again.
-    pub(crate) fn stutter_us(&self, node: NodeId) -> Micros {
-        let Some(Slowness::Stutter(stop_us)) = self.slowness(node) else { return 0 };
-        // Machines do not stutter in step.
-        let elapsed_us = self.now + self.index(node) as u64 * stop_us * 5 / 8;
-        stop_us.saturating_sub(elapsed_us % (stop_us * 3 / 2))
+    /// Call it as the node wakes. Stops come at random, so that machines do not stutter in step.
+    pub(crate) fn stutter(&mut self, node: NodeId) {
+        if let Some(Slowness::Stutter(stop_us)) = self.slowness(node)
+            && self.now >= self.machine(node).stutters_at
+        {
+            let (until, runs_us) = (self.now + stop_us, self.dice.between(stop_us / 4, stop_us));
+            let machine = self.machine_mut(node);
+            (machine.paused_until, machine.stutters_at) =
+                (machine.paused_until.max(until), until + runs_us);
+        }
     }
 }
