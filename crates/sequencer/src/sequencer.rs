@@ -488,7 +488,7 @@ impl Sequencer {
             is_slow: self.speed.is_slow(now),
             latency: self
                 .speed
-                .latency(now, &tuning.path)
+                .advertised_latency(now, &tuning.path)
                 .filter(|_| is_voter && !self.gateway.draining),
             round_trip: self.speed.round_trip(now, &tuning.path),
         }

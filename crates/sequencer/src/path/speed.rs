@@ -22,6 +22,8 @@ pub struct Speed {
     round_trips: [Samples; 3],
     found: [Option<(Duration, Time)>; 3],
     syncs: Samples,
+    /// This sequencer's latency at each of the last pings.
+    latencies: Samples,
     next_ping: Time,
     slow_until: Time,
     /// By log: since when another member of its group has been much quicker, without a break.
@@ -47,8 +49,16 @@ impl Samples {
 
 impl Speed {
     pub fn new(now: Time) -> Speed {
-        let (round_trips, found, syncs, outrun_since) = Default::default();
-        Speed { round_trips, found, syncs, next_ping: now, slow_until: now, outrun_since }
+        let (round_trips, found, syncs, latencies, outrun_since) = Default::default();
+        Speed {
+            round_trips,
+            found,
+            syncs,
+            latencies,
+            next_ping: now,
+            slow_until: now,
+            outrun_since,
+        }
     }
 
     /// The round trip to this sequencer, once a sibling has measured it.
@@ -59,6 +69,12 @@ impl Speed {
 
     pub fn latency(&self, now: Time, tuning: &PathTuning) -> Option<Duration> {
         Some(self.round_trip(now, tuning)? + self.syncs.upper_quartile()?)
+    }
+
+    /// The latency that others compare theirs with. It is the worst of late, so that a noisy machine
+    /// does not win the lead in a lucky moment.
+    pub fn advertised_latency(&self, now: Time, tuning: &PathTuning) -> Option<Duration> {
+        Some(self.latencies.0.iter().copied().fold(self.latency(now, tuning)?, Duration::max))
     }
 
     /// Whether this sequencer has lately been much slower than its quickest sibling.
@@ -113,6 +129,9 @@ impl Speed {
         let interval = context.tuning.path.ping_interval.mul_f64(0.75 + context.random.f64() / 2.0);
         self.next_ping = context.now + interval;
         context.wake_by(self.next_ping);
+        if let Some(latency) = self.latency(context.now, &context.tuning.path) {
+            self.latencies.add(latency);
+        }
         for sibling in [1, 2].map(|steps| context.me.zone().plus(steps)) {
             let found = self.round_trips[sibling.index()].upper_quartile();
             let ping = Order::Ping { sent_us: context.now.micros, found };
