@@ -97,3 +97,18 @@ fn a_call_whose_keys_keep_changing_is_refused_after_a_bounded_number_of_runs() {
     assert_eq!(world.answer(chase), Some(&Answer::Refused(Refusal::Stale)));
     assert_eq!(count(&world, Event::StaleRun), 25);
 }
+
+#[test]
+fn a_query_does_not_carry_a_large_value_and_the_call_still_commits() {
+    let mut world = running();
+    let large = "x".repeat(4 * ReconQuery::MAX_CARRIED_VALUE_BYTES);
+    let value = |step| if step == 2 { large.clone() } else { "1".into() };
+    let trail = (0..8).map(|step| (format!("{{t{}}}/trail/{step}", step % TAGS), value(step)));
+    assert!(matches!(ask(&mut world, put(trail)), Answer::Decided(_, Ok(_))));
+
+    let answer = ask(&mut world, discover("walk", [TAGS, 8].map(|number| number.to_string())));
+    assert!(matches!(&answer, Answer::Decided(_, Ok(Output::Value(it))) if it.ends_with(b":8")));
+    let largest = world.take_traffic().values().map(|it| it.max_query_bytes).max().unwrap();
+    assert!((1..ReconQuery::MAX_CARRIED_VALUE_BYTES).contains(&largest), "{largest} bytes");
+    assert!(count(&world, Event::StaleRun) > 0, "stale runs find the rest of the trail");
+}

@@ -1,0 +1,316 @@
+//! Stories about the message path: its hops and frames, and its way around slow or dead machines.
+//!
+//! The waits are in simulated time, so they do not depend on the machine that runs the test.
+
+use std::time::Duration;
+
+use enum_map::EnumMap;
+use lockstep_model::{
+    Counters, Event, LaneId, NodeId, PartitionId, Topology, Zone,
+    txn::{Access, Draft, Op},
+};
+use lockstep_sequencer::{Answer, Wait};
+use lockstep_sim::{Costs, Kind, MS, Micros, SECOND, Scenario, Slowness, World};
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+const TOPOLOGY: Topology = Topology { lanes: 3, partitions: 6 };
+const FOR_GOOD: Micros = 3600 * SECOND;
+/// Answers are looked for this often.
+const STEP_US: Micros = 250;
+const SLOWNESSES: [Slowness; 3] =
+    [Slowness::Disk(10 * MS), Slowness::Links(4 * MS), Slowness::Stutter(10 * MS)];
+
+/// The background load only deploys the module, and writes now and then.
+fn scenario() -> Scenario {
+    let mut scenario = Scenario { pipelines: false, ..Scenario::calm(1, TOPOLOGY) };
+    scenario.kinds = EnumMap::from_fn(|kind| u64::from(kind == Kind::BlindWrite));
+    (scenario.link_us, scenario.request_gap_us) = (400, 50 * MS);
+    scenario.settings.checkpoint_interval = Duration::from_secs(2);
+    scenario
+}
+
+/// Trades between players of different lanes. No player trades twice, so none waits for a lock.
+struct Market {
+    world: World,
+    random: fastrand::Rng,
+    trades_per_ms: u64,
+    /// By lane: its last known leader.
+    routes: Vec<NodeId>,
+}
+
+/// What happened while some trades were sent.
+struct Period {
+    /// Sorted.
+    waits_us: Vec<Micros>,
+    uncommitted: usize,
+    counters: [Counters; 2],
+    /// Of the sequencer that sent the most.
+    frames_per_tick: u64,
+}
+
+impl Market {
+    fn open(scenario: Scenario) -> Market {
+        let mut world = World::new(scenario);
+        world.demand_serving();
+        world.run_for(2 * SECOND);
+        let routes = TOPOLOGY.all_lanes().map(|lane| NodeId::Sequencer(lane, Zone(0))).collect();
+        let mut market =
+            Market { world, random: fastrand::Rng::with_seed(1), trades_per_ms: 1, routes };
+        market.trade(SECOND);
+        market
+    }
+
+    fn player(&mut self) -> (String, LaneId) {
+        let tag = format!("{{player{}}}", self.random.u64(..));
+        let lane = TOPOLOGY.dispatcher_of(TOPOLOGY.partition_of(tag.as_bytes()));
+        (tag, lane)
+    }
+
+    /// As a client does, names the buyer in the id, and picks the leader of the buyer's lane.
+    fn next_trade(&mut self) -> (NodeId, Draft) {
+        let (buyer, lane) = self.player();
+        let mut players = std::iter::repeat_with(|| self.player());
+        let (seller, _) = players.find(|(_, other)| *other != lane).unwrap();
+        let accesses = vec![Access::write(&*buyer), Access::write(&*seller)];
+        let (id, args) = (Some(buyer.clone().into()), [buyer, seller, "0".into()]);
+        let (module, procedure) = ("shop".into(), "transfer".into());
+        let op = Op::Call { module, procedure, args: args.map(Into::into).into(), discover: false };
+        let via = &mut self.routes[lane.index()];
+        *via = self.world.lane_leader(lane).unwrap_or(*via);
+        (*via, Draft { id, accesses, op })
+    }
+
+    /// Sends trades for this long, and waits for their answers.
+    fn trade(&mut self, span_us: Micros) -> Period {
+        let (before, end) = (self.world.tally().counters, self.world.now() + span_us);
+        let (mut open, mut waits_us, mut uncommitted) = (Vec::new(), Vec::new(), 0);
+        let mut frames = 0;
+        self.world.take_traffic();
+        while self.world.now() < end || !open.is_empty() {
+            for _ in 0..if self.world.now() < end { self.trades_per_ms } else { 0 } {
+                if self.random.u64(..MS) < STEP_US {
+                    let (via, draft) = self.next_trade();
+                    let txn = self.world.seal(draft);
+                    let submission_id = self.world.submit(via, &txn, Wait::Outcome, 5 * SECOND);
+                    open.push((submission_id, self.world.now()));
+                }
+            }
+            self.world.run_for(STEP_US);
+            open.retain(|&(submission_id, sent)| {
+                match self.world.answer(submission_id) {
+                    None => return true,
+                    Some(Answer::Decided(_, Ok(_))) => waits_us.push(self.world.now() - sent),
+                    Some(_) => uncommitted += 1,
+                }
+                false
+            });
+            if self.world.now() == end {
+                let traffic = self.world.take_traffic();
+                frames = TOPOLOGY.sequencers().map(|node| traffic[&node].frames).max().unwrap();
+            }
+        }
+        waits_us.sort_unstable();
+        let (counters, ticks) = ([before, self.world.tally().counters], span_us / (5 * MS));
+        let period = Period { waits_us, uncommitted, counters, frames_per_tick: frames / ticks };
+        println!("{period}");
+        period
+    }
+
+    fn leader(&self, lane: u16) -> NodeId {
+        self.world.lane_leader(LaneId(lane)).expect("the lane has a leader")
+    }
+}
+
+impl Period {
+    fn percentile_us(&self, percent: usize) -> Micros {
+        self.waits_us[(self.waits_us.len() - 1) * percent / 100]
+    }
+
+    fn count(&self, event: Event) -> u64 {
+        self.counters[1].get(event) - self.counters[0].get(event)
+    }
+
+    #[track_caller]
+    fn assert_as_quick_as(&self, healthy: &Period) {
+        assert_eq!(self.uncommitted, 0, "{self}");
+        let bound_us = healthy.percentile_us(99) * 5 / 4 + 2 * MS;
+        assert!(self.percentile_us(99) <= bound_us, "{self}\nwhen healthy: {healthy}");
+    }
+}
+
+impl std::fmt::Display for Period {
+    fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
+        use Event::*;
+        let Period { uncommitted, frames_per_tick, .. } = self;
+        let [median, p99, max] = [50, 99, 100].map(|percent| self.percentile_us(percent));
+        write!(f, "median {median} us, p99 {p99}, longest {max}, {uncommitted} not committed, ")?;
+        write!(f, "{frames_per_tick} frames a tick")?;
+        let events = [HandedOver, Elected, Resubmitted, SourceChanged, Mirrored];
+        let events = events.into_iter().chain([RowSetsWanted, PartsPulled, EpochsPulled]);
+        let mut counts = events.map(|it| (it, self.count(it))).filter(|(_, count)| *count > 0);
+        counts.try_for_each(|(event, count)| write!(f, ", {count} {event:?}"))
+    }
+}
+
+/// Slows the chosen machines in each way in turn. They lead `groups` groups at most.
+fn slow_machines_are_routed_around(groups: u64, choose: impl Fn(&Market) -> Vec<NodeId>) {
+    for slowness in SLOWNESSES {
+        let mut market = Market::open(scenario());
+        let (healthy, slow) = (market.trade(SECOND), choose(&market));
+        println!("{slow:?} get {slowness:?}");
+        slow.iter().for_each(|&node| market.world.slow_down(node, slowness, FOR_GOOD));
+
+        let handover = market.trade(3 * SECOND);
+        assert_eq!((handover.uncommitted, handover.count(Event::Resubmitted)), (0, 0));
+        assert!((1..=groups).contains(&handover.count(Event::HandedOver)), "{handover}");
+        assert_eq!(handover.count(Event::Elected), handover.count(Event::HandedOver));
+
+        let after = market.trade(2 * SECOND);
+        after.assert_as_quick_as(&healthy);
+        assert_eq!(after.count(Event::Elected), 0);
+    }
+}
+
+#[test]
+fn a_slow_lane_leader_hands_over_and_no_caller_feels_it() {
+    slow_machines_are_routed_around(1, |market| {
+        let mut leaders = (0..TOPOLOGY.lanes).map(|lane| market.leader(lane));
+        vec![leaders.find(|&node| Some(node) != market.world.epoch_leader()).unwrap()]
+    });
+}
+
+#[test]
+fn a_slow_epoch_leader_hands_over_and_no_caller_feels_it() {
+    slow_machines_are_routed_around(2, |market| vec![market.world.epoch_leader().unwrap()]);
+}
+
+/// If each zone were a pipeline, all three would be slow.
+#[test]
+fn a_slow_member_of_each_lane_in_each_zone_leaves_one_quick_pipeline() {
+    slow_machines_are_routed_around(4, |market| {
+        let first = market.leader(0).zone();
+        TOPOLOGY.all_lanes().map(|it| NodeId::Sequencer(it, first.plus(it.0 as _))).collect()
+    });
+}
+
+#[test]
+fn leadership_stays_put_while_all_members_are_equally_slow() {
+    for slowness in SLOWNESSES {
+        let mut market = Market::open(scenario());
+        TOPOLOGY.sequencers().for_each(|node| market.world.slow_down(node, slowness, FOR_GOOD));
+        // For a moment, one member's figures show the change and another's do not.
+        assert!(market.trade(3 * SECOND).count(Event::HandedOver) <= 4);
+        let later = market.trade(10 * SECOND);
+        assert_eq!((later.uncommitted, later.count(Event::Elected)), (0, 0), "{slowness:?}");
+    }
+}
+
+/// Whoever leads becomes the slowest, so no handover helps. Each doubles the wait for the next.
+#[test]
+fn a_slowness_that_follows_the_leader_moves_the_lead_ever_more_rarely() {
+    let (mut market, mut handovers) = (Market::open(scenario()), 0);
+    for _ in 0..100 {
+        let leader = market.leader(1);
+        market.world.slow_down(leader, Slowness::Disk(10 * MS), 200 * MS);
+        handovers += market.trade(200 * MS).count(Event::HandedOver);
+    }
+    assert!((2..=4).contains(&handovers), "{handovers} handovers in 20 s");
+}
+
+#[test]
+fn a_trade_across_lanes_makes_nine_hops() {
+    let median_us = |distance_us| {
+        let mut market = Market::open(Scenario { distance_us, ..scenario() });
+        let period = market.trade(SECOND);
+        let repairs = [Event::RowSetsWanted, Event::PartsPulled, Event::SourceChanged];
+        assert_eq!((period.uncommitted, repairs.map(|it| period.count(it))), (0, [0; 3]));
+        period.percentile_us(50)
+    };
+    let near_us = median_us(0);
+    // The longer distances are beyond what the timers assume until they have measured it.
+    for distance_us in [1500, 3 * MS, 6 * MS, 12 * MS] {
+        let hops = (median_us(distance_us) - near_us) as f64 / distance_us as f64;
+        assert!(hops < 9.5, "{hops} hops of {distance_us} us");
+    }
+}
+
+#[test]
+fn lateness_and_overload_do_not_multiply_a_sequencers_frames() {
+    // A replica runs about 2,500 transactions and loans a second.
+    let costs = Costs { transaction_ns: 400_000, ..Costs::REALISTIC };
+    let frames_per_tick = |costs, trades_per_ms, slowness: Option<Slowness>| {
+        let mut market = Market { trades_per_ms, ..Market::open(Scenario { costs, ..scenario() }) };
+        for (node, slowness) in TOPOLOGY.replicas().filter_map(|node| Some((node, slowness?))) {
+            market.world.slow_down(node, slowness, FOR_GOOD);
+        }
+        market.trade(SECOND).frames_per_tick
+    };
+    let healthy = frames_per_tick(Costs::REALISTIC, 10, None);
+    assert!(healthy <= 60, "{healthy} frames a tick");
+    for (situation, frames) in [
+        ("three times the load", frames_per_tick(Costs::REALISTIC, 30, None)),
+        ("overloaded replicas", frames_per_tick(costs, 10, None)),
+        ("late loans", frames_per_tick(Costs::REALISTIC, 10, Some(Slowness::Disk(40 * MS)))),
+        ("stutter", frames_per_tick(Costs::REALISTIC, 10, Some(Slowness::Stutter(8 * MS)))),
+    ] {
+        assert!(frames <= healthy * 5 / 4, "{frames} frames with {situation}, not {healthy}");
+    }
+}
+
+/// The replica is in the pipeline of the leaders, who have the callers.
+fn leaders_replica(market: &Market) -> NodeId {
+    let lane = TOPOLOGY.dispatcher_of(PartitionId(1));
+    NodeId::Replica(PartitionId(1), market.leader(lane.0).zone())
+}
+
+#[test]
+fn a_dead_replica_is_made_up_for_by_one_change_of_route() {
+    let mut market = Market::open(scenario());
+    let healthy = market.trade(SECOND);
+    market.world.kill(leaders_replica(&market), FOR_GOOD);
+    let repair = market.trade(SECOND);
+    assert_eq!(repair.count(Event::Mirrored), 1);
+    assert!(repair.count(Event::RowSetsWanted) <= 10, "{repair}");
+    repair.assert_as_quick_as(&healthy);
+    let after = market.trade(SECOND);
+    assert_eq!([Event::Mirrored, Event::RowSetsWanted].map(|it| after.count(it)), [0, 0]);
+    after.assert_as_quick_as(&healthy);
+}
+
+#[test]
+fn a_slow_replica_costs_the_other_pipelines_little() {
+    for slowness in SLOWNESSES {
+        let mut market = Market::open(scenario());
+        let healthy = market.trade(SECOND);
+        market.world.slow_down(leaders_replica(&market), slowness, FOR_GOOD);
+        let slow = market.trade(2 * SECOND);
+        slow.assert_as_quick_as(&healthy);
+        assert!(slow.count(Event::RowSetsWanted) <= 10, "{slow}");
+    }
+}
+
+#[test]
+fn a_dead_source_is_made_up_for_by_one_change_of_route_at_each_subscriber() {
+    let mut market = Market::open(scenario());
+    let healthy = market.trade(SECOND);
+    let followers = [1, 2].map(|it| NodeId::Sequencer(LaneId(1), market.leader(1).zone().plus(it)));
+    let source = followers.into_iter().filter(|&it| Some(it) != market.world.epoch_leader()).min();
+    let source = source.unwrap();
+    market.world.kill(source, FOR_GOOD);
+    let repair = market.trade(SECOND);
+    // The dead member's sibling may move up a rank, and then changes its own sources too.
+    let other_lanes = u64::from(TOPOLOGY.lanes) - 1;
+    assert!((1..=2 * other_lanes).contains(&repair.count(Event::SourceChanged)), "{repair}");
+    // Only the replicas that the dead member fed have a backlog to ask for.
+    let orphans = TOPOLOGY.fed_by(LaneId(1)).map(|it| NodeId::Replica(it, source.zone()));
+    let counters = orphans.map(|node| market.world.replica_status(node).unwrap().counters);
+    let backlog: u64 = counters.map(|it| it.get(Event::RowSetsWanted)).sum();
+    assert!(repair.count(Event::RowSetsWanted) <= backlog + 10, "{repair}; {backlog} by orphans");
+    repair.assert_as_quick_as(&healthy);
+    let after = market.trade(SECOND);
+    let repairs = [Event::SourceChanged, Event::RowSetsWanted, Event::PartsPulled];
+    assert_eq!(repairs.map(|it| after.count(it)), [0; 3]);
+    after.assert_as_quick_as(&healthy);
+}
