@@ -68,6 +68,8 @@
 //! - [`empty_disk`](../tests/scripts/empty_disk): a machine is replaced, and catches up.
 //! - [`former_machine`](../tests/scripts/former_machine): a name returns to a machine that had it.
 //! - [`rollback_guard`](../tests/scripts/rollback_guard): a restart that needs no peer.
+//! - [`handover`](../tests/scripts/handover): a leader gives way to a quicker member.
+//! - [`late_append`](../tests/scripts/late_append): a learner is not told what a dead leader sent.
 //! - [`fence`](../tests/scripts/fence): a group of five recovers a member without its leader.
 //!
 //! `recovery/model_check.rs` searches all orders of crashes, restores, messages and operators'

@@ -14,6 +14,8 @@
 //! | `claim A` | gives a stopped member a new incarnation, as `lockstep replace` does |
 //! | `never_restored A` | sets `disks_never_restored` for a member's later starts |
 //! | `isolate A`, `heal` | loses all messages to and from a member, and ends that |
+//! | `delay A`, `release A` | holds a member's messages back, and delivers those to one member |
+//! | `reports` | prints what each member may report to a learner |
 //! | `status` | prints each member's state and log |
 //!
 //! Messages and syncs take no time. The output leaves out heartbeats, and any message that repeats
@@ -90,6 +92,7 @@ struct Machine {
     provenance: Provenance,
     boots: u64,
     isolated: bool,
+    is_delayed: bool,
     /// The role that was last printed.
     role: &'static str,
 }
@@ -99,6 +102,7 @@ struct World {
     machines: Vec<Machine>,
     now: Time,
     network: VecDeque<(usize, usize, Consensus)>,
+    delayed: Vec<(usize, usize, Consensus)>,
     output: Vec<String>,
 }
 
@@ -111,7 +115,7 @@ impl World {
     fn start(&mut self, member: usize) {
         let nodes = self.nodes();
         let machine = &mut self.machines[member];
-        machine.boots += 1;
+        (machine.boots, machine.is_delayed) = (machine.boots + 1, false);
         let mut process = Process {
             me: nodes[member],
             boot: machine.boots,
@@ -154,6 +158,9 @@ impl World {
 
     fn send(&mut self, from: usize, to: usize, message: Consensus) {
         let (sender, receiver) = (&self.machines[from], &self.machines[to]);
+        if sender.is_delayed {
+            return self.delayed.push((from, to, message));
+        }
         let arrives = !sender.isolated && !receiver.isolated && receiver.running.is_some();
         if let Some(text) = describe(&message) {
             let (arrow, fate) = if arrives { ("->", "") } else { ("-x", " (lost)") };
@@ -215,6 +222,21 @@ impl Runner for World {
             }
             ("run", None) => self.pass_time(first.parse()?),
             ("status", None) => self.print_status(),
+            ("reports", None) => {
+                for (member, machine) in self.machines.iter().enumerate() {
+                    let entry = machine.running.as_ref().and_then(|(group, _)| group.reportable());
+                    let report = entry.map_or("nothing".into(), |it| position((it.term, it.index)));
+                    self.output.push(format!("{} reports {report}", name(member)));
+                }
+            }
+            ("release", Some(member)) => {
+                for (from, to, message) in std::mem::take(&mut self.delayed) {
+                    if to == member {
+                        self.send(from, to, message);
+                    }
+                }
+                self.deliver_all();
+            }
             ("heal", None) => self.machines.iter_mut().for_each(|it| it.isolated = false),
             ("propose", Some(member)) => {
                 self.act(member, |group, process| group.propose(second.into(), process));
@@ -234,6 +256,7 @@ impl Runner for World {
                 match name {
                     "stop" => machine.running = None,
                     "reboot" => machine.guard = None,
+                    "delay" => machine.is_delayed = true,
                     "isolate" => machine.isolated = true,
                     "copy_disk" => machine.disk_copy = machine.disk.clone(),
                     "restore_disk" => machine.disk = machine.disk_copy.clone(),
@@ -373,4 +396,9 @@ fn fence() {
 #[test]
 fn handover() {
     run_script("handover");
+}
+
+#[test]
+fn late_append() {
+    run_script("late_append");
 }
