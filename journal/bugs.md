@@ -36,6 +36,13 @@ Two checks were wrong as first written, and were corrected:
 - Only the replica with the rotten row was allowed to report corruption. But a sibling that fetches from it
   rightly does too (seed 246). No other partition may.
 
+The stories of the message path found two more:
+
+| Bug | Story | Fix |
+|---|---|---|
+| A planned handover made gateways resubmit requests. They took it for a lost leader, or sent to another lane that was handing over too, and the old leader dropped the batches that awaited its tick. | `a_slow_lane_leader_…`, `a_slow_member_of_each_lane_…` | The leader appends those batches first. Its lane's gateways wait for the successor, and trust it to have the log. |
+| With all sequencers stuttering alike, the lead moved six times in ten seconds, because some rival always looked quicker for a moment. | `leadership_stays_put_…` | A machine advertises its worst recent latency, and a leader must be outrun for half a second. |
+
 ## Found around real processes
 
 | Bug | What found it | Fix |
