@@ -10,7 +10,7 @@ use bytes::Bytes;
 use lockstep_executor::{Done, Job, Replica, Urgency};
 use lockstep_model::{
     Event as Counted, NodeId, Time, codec,
-    message::Message,
+    message::{Consensus, Message},
     store::{Fault, LogId, LogWrite, Promises, StateStore},
 };
 use lockstep_sequencer::{Answer, Boot, Sequencer, SubmissionId};
@@ -275,6 +275,11 @@ impl World {
     fn send(&mut self, from: NodeId, to: NodeId, mut message: Message, bytes: &[u8]) {
         trace!("to {to}: {message:?}");
         self.check_message(from, to, &message);
+        if let Message::Consensus(_, Consensus::Resign { successor: Some(_), .. }) = message
+            && self.scenario.storm_us > 0
+        {
+            self.notice_handover(from, to);
+        }
         let link = (self.index(from), self.index(to));
         self.digest
             .update(&[self.now, link.0 as u64, link.1 as u64].map(u64::to_le_bytes).concat());

@@ -95,9 +95,24 @@ impl World {
             | Incident::Meddling
             | Incident::LaneDown
             | Incident::Unread => self.any_sequencer(),
-            Incident::SlowMachine if self.dice.percent(60) => self.any_sequencer(),
+            Incident::SlowMachine if self.dice.percent(75) => self.any_sequencer(),
             _ => self.any_victim(),
         };
+        self.strike_if_allowed(incident, node);
+    }
+
+    /// A handover lasts a few hops, so a fault at a random time would seldom meet one.
+    pub(crate) fn notice_handover(&mut self, from: NodeId, to: NodeId) {
+        use Incident::*;
+        let kinds = [Crash, Drain, Pause, Isolation, OneWay, EmptyDisk, OldDisk, LiveReplacement];
+        let (incident, node) = (self.dice.pick(&kinds), self.dice.pick(&[from, to]));
+        if self.scenario.incidents[incident] > 0 && self.dice.percent(50) {
+            let delay_us = self.dice.spread(10, 4 * self.scenario.link_us + self.scenario.disk_us);
+            self.after(delay_us, Event::Strike(incident, node));
+        }
+    }
+
+    pub(crate) fn strike_if_allowed(&mut self, incident: Incident, node: NodeId) {
         let destroys = matches!(
             incident,
             Incident::EmptyDisk

@@ -91,6 +91,9 @@ impl Scenario {
             settings.memory.task_bytes = service::TASK_BYTES;
         }
 
+        // A leader hands over only after a tenure, and after it has been slow for a while.
+        let for_handovers_us = if incidents[Incident::SlowMachine] > 0 { 2 * SECOND } else { 0 };
+
         Scenario {
             seed,
             topology,
@@ -110,7 +113,7 @@ impl Scenario {
                 held_per_mille: dice.pick(&[0, 0, 2, 20]),
                 reorders: dice.percent(50),
             },
-            storm_us: dice.between(2 * SECOND, 8 * SECOND),
+            storm_us: dice.between(2 * SECOND, 8 * SECOND) + for_handovers_us,
             incidents,
             incident_gap_us: dice.spread(150 * MS, 1500 * MS),
             tags: dice.spread(2, 16),

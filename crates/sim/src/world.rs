@@ -87,6 +87,7 @@ pub(crate) enum Event {
     /// The end of [`Incident::Unread`](crate::Incident::Unread).
     ResumeReading,
     Incident,
+    Strike(crate::Incident, NodeId),
     Inspect,
     NewRequest,
     Attempt(Box<Attempt>),
@@ -213,6 +214,8 @@ impl World {
             Event::Meddle(node) => self.meddle(node),
             Event::ResumeReading => self.resume_reading(),
             Event::Incident => self.incident(),
+            Event::Strike(..) if self.healed => {}
+            Event::Strike(incident, node) => self.strike_if_allowed(incident, node),
             Event::Inspect => self.inspect(),
             Event::NewRequest => self.new_request(),
             Event::Attempt(attempt) => self.attempt(*attempt),
