@@ -40,6 +40,8 @@ impl World {
             }
             // A feed from a copy-forward names an epoch behind the truncation point, whose hash its sender lacks.
             Message::Down(Down::Slices(feed)) if feed.through.hash == Digest::default() => {
+                // The sender may have learnt of a new truncation point before anyone has announced it.
+                self.release_known_to(from);
                 let (epoch, truncation_point) =
                     (feed.through.epoch, self.log_history.head().truncation_point);
                 assert!(
