@@ -43,6 +43,9 @@ The stories of the message path found two more:
 | A planned handover made gateways resubmit requests. They took it for a lost leader, or sent to another lane that was handing over too, and the old leader dropped the batches that awaited its tick. | `a_slow_lane_leader_…`, `a_slow_member_of_each_lane_…` | The leader appends those batches first. Its lane's gateways wait for the successor, and trust it to have the log. |
 | With all sequencers stuttering alike, the lead moved six times in ten seconds, because some rival always looked quicker for a moment. | `leadership_stays_put_…` | A machine advertises its worst recent latency, and a leader must be outrun for half a second. |
 
+Still open: seeds 4716 and 4926 do not commit their last reads within 30 s. Their share for the sent log, 4 and 8 KiB, is about the
+size of one loan, so a lender runs about one epoch for each watermark, and the seed's own load keeps it throttled.
+
 ## Found around real processes
 
 | Bug | What found it | Fix |

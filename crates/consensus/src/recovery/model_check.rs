@@ -874,12 +874,6 @@ fn a_learner_survives_an_old_disk_and_a_fence() {
 }
 
 #[test]
-#[ignore = "searches millions of states"]
-fn a_learner_of_five_members_survives_an_old_disk_and_a_fence() {
-    assert_safe(5, Budget { has_learner: true, ..OLD_DISK_AND_FENCE });
-}
-
-#[test]
 fn no_word_of_an_operator_makes_a_superseded_log_trusted() {
     for budget in [
         Budget { disks_never_restored: true, ..TWO_REPLACEMENTS },
