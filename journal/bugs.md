@@ -44,7 +44,8 @@ The stories of the message path found two more:
 | With all sequencers stuttering alike, the lead moved six times in ten seconds, because some rival always looked quicker for a moment. | `leadership_stays_put_…` | A machine advertises its worst recent latency, and a leader must be outrun for half a second. |
 
 Still open: seeds 4716 and 4926 do not commit their last reads within 30 s. Their share for the sent log, 4 and 8 KiB, is about the
-size of one loan, so a lender runs about one epoch for each watermark, and the seed's own load keeps it throttled.
+size of one loan, so a lender runs about one epoch for each watermark, and the seed's own load keeps it throttled. Seed 7182 misses the same
+demand while its tokens are throttled for their shares, and has not been examined.
 
 ## Found around real processes
 

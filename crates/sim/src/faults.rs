@@ -36,6 +36,8 @@ impl World {
     /// Ends a node's process. Of its unsynced writes, a random prefix survives.
     pub fn kill(&mut self, node: NodeId, down_us: Micros) {
         let (now, down_us) = (self.now, if self.healed { MS } else { down_us });
+        // It may have trimmed its log for an epoch that it learnt of and has told nobody.
+        self.release_known_to(node);
         self.inspect_node(node);
         let _tracing = self.tracing_as(node);
         info!("crashes for {} ms", down_us / MS);

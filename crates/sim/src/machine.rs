@@ -200,7 +200,8 @@ impl Machine {
             ),
             _ => "down".into(),
         };
-        format!("{}: {state}", self.id)
+        let damage = self.damage.map(|damage| format!(", damage {damage:?}")).unwrap_or_default();
+        format!("{}: {state}{damage}", self.id)
     }
 }
 

@@ -49,6 +49,8 @@ impl World {
                     "{from} feeds {epoch} with no hash"
                 );
             }
+            // These say how far the sender has trimmed its log, which it may have learnt by itself.
+            Message::Order(Order::Parts { .. }) => self.release_known_to(from),
             Message::Down(Down::Slices(feed)) => self.release(feed.through),
             Message::Down(Down::Forked) => panic!("{from} tells {to} that their histories differ"),
             Message::Sibling(Sibling::Hash(epoch, hash)) => self.check_hash(from, *epoch, *hash),
@@ -88,7 +90,7 @@ impl World {
     }
 
     /// Releases all that a sequencer takes to be committed.
-    fn release_known_to(&mut self, node: NodeId) {
+    pub(crate) fn release_known_to(&mut self, node: NodeId) {
         if let Some(Core::Sequencer(core)) = self.machine(node).process.as_ref().map(|it| &it.core)
         {
             self.release(core.evidence().committed.stamp());
