@@ -10,7 +10,7 @@ use bytes::Bytes;
 use lockstep_executor::{Done, Job, Replica, Urgency};
 use lockstep_model::{
     Event as Counted, NodeId, Time, codec,
-    message::Message,
+    message::{Consensus, Message},
     store::{Fault, LogId, LogWrite, Promises, StateStore},
 };
 use lockstep_sequencer::{Answer, Boot, Sequencer, SubmissionId};
@@ -117,6 +117,7 @@ impl World {
 
     pub(crate) fn wake(&mut self, node: NodeId) {
         let now = self.now;
+        self.stutter(node);
         let paused = now < self.machine(node).paused_until;
         let process = self.process(node);
         process.alarms.pop();
@@ -169,6 +170,7 @@ impl World {
             let delay_us = self.job_delay(node, job.urgency());
             self.after_on(delay_us, node, Local::RunJob(job.into()));
         }
+        self.count_traffic(node, &turn.messages);
         for (to, message, bytes) in turn.messages {
             self.send(node, to, message, &bytes);
         }
@@ -273,6 +275,11 @@ impl World {
     fn send(&mut self, from: NodeId, to: NodeId, mut message: Message, bytes: &[u8]) {
         trace!("to {to}: {message:?}");
         self.check_message(from, to, &message);
+        if let Message::Consensus(_, Consensus::Resign { successor: Some(_), .. }) = message
+            && self.scenario.storm_us > 0
+        {
+            self.notice_handover(from, to);
+        }
         let link = (self.index(from), self.index(to));
         self.digest
             .update(&[self.now, link.0 as u64, link.1 as u64].map(u64::to_le_bytes).concat());
@@ -283,8 +290,9 @@ impl World {
         if self.dice.percent(10) {
             message = codec::decode(bytes).expect("what was encoded decodes");
         }
+        let load = (bytes.len(), self.extra_link_us(from) + self.extra_link_us(to));
         let [first, second] =
-            self.network.arrivals(self.now, link, bytes.len(), &mut self.dice, &mut self.tally);
+            self.network.arrivals(self.now, link, load, &mut self.dice, &mut self.tally);
         let copies = [second.map(|at| (at, message.clone())), first.map(|at| (at, message))];
         for (at, message) in copies.into_iter().flatten() {
             let (envelope, message) = (self.envelope(from, to), message.into());
@@ -352,6 +360,7 @@ impl World {
             return self.dice.spread(10 * MS, 400 * MS);
         }
         self.dice.between(self.scenario.disk_us / 4, self.scenario.disk_us)
+            + self.extra_disk_us(node)
     }
 
     fn spring_ambush(&mut self, node: NodeId) {

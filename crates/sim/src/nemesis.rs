@@ -46,6 +46,10 @@ pub enum Incident {
     /// Links at random, so that two nodes that both reach a third may not reach each other.
     CutLinks,
     SlowLinks,
+    /// For seconds, every round trip is several times what the timers assume.
+    LongRoundTrip,
+    /// For seconds, a machine is slow and never silent. A leader then hands over.
+    SlowMachine,
 
     SlowDisk,
     DiskFailure,
@@ -91,8 +95,24 @@ impl World {
             | Incident::Meddling
             | Incident::LaneDown
             | Incident::Unread => self.any_sequencer(),
+            Incident::SlowMachine if self.dice.percent(75) => self.any_sequencer(),
             _ => self.any_victim(),
         };
+        self.strike_if_allowed(incident, node);
+    }
+
+    /// A handover lasts a few hops, so a fault at a random time would seldom meet one.
+    pub(crate) fn notice_handover(&mut self, from: NodeId, to: NodeId) {
+        use Incident::*;
+        let kinds = [Crash, Drain, Pause, Isolation, OneWay, EmptyDisk, OldDisk, LiveReplacement];
+        let (incident, node) = (self.dice.pick(&kinds), self.dice.pick(&[from, to]));
+        if self.scenario.incidents[incident] > 0 && self.dice.percent(50) {
+            let delay_us = self.dice.spread(10, 4 * self.scenario.link_us + self.scenario.disk_us);
+            self.after(delay_us, Event::Strike(incident, node));
+        }
+    }
+
+    pub(crate) fn strike_if_allowed(&mut self, incident: Incident, node: NodeId) {
         let destroys = matches!(
             incident,
             Incident::EmptyDisk
@@ -194,6 +214,15 @@ impl World {
                         self.network.link(from, to).slow_until = until;
                     }
                 }
+            }
+
+            Incident::LongRoundTrip => {
+                let extra_us = self.dice.spread(4 * MS, 20 * MS);
+                self.lengthen_links(extra_us, 2 * SECOND + span_us);
+            }
+            Incident::SlowMachine => {
+                let slowness = self.any_slowness();
+                self.slow_down(node, slowness, 3 * SECOND + span_us);
             }
 
             Incident::SlowDisk => self.machine_mut(node).disk_slow_until = until,

@@ -40,6 +40,8 @@ impl World {
             }
             // A feed from a copy-forward names an epoch behind the truncation point, whose hash its sender lacks.
             Message::Down(Down::Slices(feed)) if feed.through.hash == Digest::default() => {
+                // The sender may have learnt of a new truncation point before anyone has announced it.
+                self.release_known_to(from);
                 let (epoch, truncation_point) =
                     (feed.through.epoch, self.log_history.head().truncation_point);
                 assert!(
@@ -47,6 +49,8 @@ impl World {
                     "{from} feeds {epoch} with no hash"
                 );
             }
+            // These say how far the sender has trimmed its log, which it may have learnt by itself.
+            Message::Order(Order::Parts { .. }) => self.release_known_to(from),
             Message::Down(Down::Slices(feed)) => self.release(feed.through),
             Message::Down(Down::Forked) => panic!("{from} tells {to} that their histories differ"),
             Message::Sibling(Sibling::Hash(epoch, hash)) => self.check_hash(from, *epoch, *hash),
@@ -86,7 +90,7 @@ impl World {
     }
 
     /// Releases all that a sequencer takes to be committed.
-    fn release_known_to(&mut self, node: NodeId) {
+    pub(crate) fn release_known_to(&mut self, node: NodeId) {
         if let Some(Core::Sequencer(core)) = self.machine(node).process.as_ref().map(|it| &it.core)
         {
             self.release(core.evidence().committed.stamp());
