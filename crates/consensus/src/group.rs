@@ -161,8 +161,8 @@ impl Group {
         self.retired = true;
     }
 
-    /// Gives the lead to another member, unless that member lags or the lead has moved too often
-    /// lately. Returns whether it did.
+    /// Gives the lead to another member, unless that member lags or this one has only just been
+    /// elected. Returns whether it did.
     pub fn hand_over(&mut self, successor: NodeId, env: &mut impl Environment) -> bool {
         let now = env.now();
         let index = self.raft.members.iter().position(|&it| it == successor).expect("a member");
@@ -174,7 +174,6 @@ impl Group {
         if hands_over {
             tracing::info!(log = ?self.raft.id, term = self.term(), "handing over to {successor}");
             env.counters().count(Event::HandedOver);
-            self.timer.record_handover(now);
             self.handed_over_in = Some((self.term(), now + self.timer.timeout(now)));
             self.resign(Some(index as u8), env);
         }
@@ -291,7 +290,6 @@ impl Group {
     /// members give it a whole timeout.
     fn hear_resignation(&mut self, successor: Option<u8>, env: &mut impl Environment) {
         let Some(successor) = successor else { return self.timer.leader_lost(env.now()) };
-        self.timer.record_handover(env.now());
         self.handed_over_in = Some((self.term(), env.now() + self.timer.timeout(env.now())));
         let follows = self.raft.node.raft.state == StateRole::Follower;
         if usize::from(successor) == self.member_index

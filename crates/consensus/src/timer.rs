@@ -35,7 +35,6 @@ pub struct ElectionTimer {
     backoff_ends_at: Time,
     silence_fades_at: Time,
     leading_since: Time,
-    handovers_fade_at: Time,
 }
 
 impl ElectionTimer {
@@ -59,7 +58,6 @@ impl ElectionTimer {
             backoff_ends_at: now,
             silence_fades_at: now,
             leading_since: now,
-            handovers_fade_at: now,
         }
     }
 
@@ -120,17 +118,9 @@ impl ElectionTimer {
         (self.leader, self.leading_since) = (self.member_index, now);
     }
 
-    /// Whether a leader has led for long enough to hand over by choice. Leading is work, and can
-    /// itself make a member look slow, so each handover makes the next one wait twice as long.
+    /// Whether a leader has led for long enough to hand over by choice.
     pub fn has_served_tenure(&self, now: Time) -> bool {
-        let recent = (self.handovers_fade_at - now).div_duration_f32(self.tuning.handover_memory);
-        now - self.leading_since >= self.tuning.min_tenure * (1 << recent.ceil() as u32)
-    }
-
-    pub fn record_handover(&mut self, now: Time) {
-        let memory = self.tuning.handover_memory;
-        let max = now + memory * self.tuning.max_timeout_doublings;
-        self.handovers_fade_at = (self.handovers_fade_at.max(now) + memory).min(max);
+        now - self.leading_since >= self.tuning.min_tenure
     }
 
     pub fn record_election(&mut self, now: Time) {

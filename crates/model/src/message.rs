@@ -257,6 +257,7 @@ pub struct Standing {
     /// What it would add to a commit. `None` until that is measured, and while it could not lead.
     pub latency: Option<Duration>,
     pub round_trip: Option<Duration>,
+    pub sync_time: Option<Duration>,
 }
 
 /// A tenant's cheap requests, or its expensive ones. Admission shares the cluster between flows.

@@ -16,7 +16,7 @@ use lockstep_model::{
 #[test]
 fn a_change_to_any_format_comes_with_a_new_version() {
     assert_formats! {
-        (7, "d5801f5ba1fe9e01"),
+        (7, "75596f611523fc45"),
         [
             NodeId, LogId, RaftKind, Leg, HealthIssue, LaneEntry, Consensus, Order, Down, Up, Relayed,
             Sibling, Tokens, Message, Condition, Mutation, Revision, Op, Txn, Lend, Borrowing,

@@ -115,11 +115,11 @@ impl Lane {
     }
 
     /// The batches that wait for the tick are appended first, so that the successor has them.
-    pub fn hand_over(&mut self, successor: NodeId, context: &mut Context) {
+    pub fn hand_over(&mut self, successor: NodeId, context: &mut Context) -> bool {
         if self.group.is_leader() && self.group.term() == self.taken_term {
             self.append_now(context);
         }
-        self.group.hand_over(successor, context);
+        self.group.hand_over(successor, context)
     }
 
     /// Only a leader may.

@@ -464,11 +464,14 @@ impl Sequencer {
         if let Some(member) = epoch_member
             && let rival = quickest(&context.topology.epoch_members(), context)
             && let Some(successor) = speed.successor(LogId::Epochs, rival, now, &path)
+            && member.group.hand_over(successor, context)
         {
-            member.group.hand_over(successor, context);
+            speed.gave_way(now, &path);
         }
-        if let Some(successor) = speed.successor(LogId::Lane, sibling, now, &path) {
-            lane.hand_over(successor, context);
+        if let Some(successor) = speed.successor(LogId::Lane, sibling, now, &path)
+            && lane.hand_over(successor, context)
+        {
+            speed.gave_way(now, &path);
         }
     }
 
@@ -502,6 +505,7 @@ impl Sequencer {
                 .advertised_latency(now, &tuning.path)
                 .filter(|_| is_voter && !self.gateway.draining),
             round_trip: self.speed.round_trip(now, &tuning.path),
+            sync_time: self.speed.sync_time(),
         }
     }
 

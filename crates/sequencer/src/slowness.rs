@@ -15,8 +15,8 @@ struct Waits {
 }
 
 impl Waits {
-    fn of(latency: Option<Duration>, round_trip: Option<Duration>) -> Option<Waits> {
-        Some(Waits { sync: latency?.saturating_sub(round_trip?), round_trip: round_trip? })
+    fn of(sync: Option<Duration>, round_trip: Option<Duration>) -> Option<Waits> {
+        Some(Waits { sync: sync?, round_trip: round_trip? })
     }
 
     fn latency(self) -> Duration {
@@ -36,11 +36,11 @@ pub fn note(speed: &Speed, context: &Context, now: Time) -> Option<String> {
         .filter(|&node| node != context.me)
         .filter_map(|node| {
             let standing = context.routes.standing(node, now, status)?;
-            Some((node, Waits::of(standing.latency, standing.round_trip)?))
+            Some((node, Waits::of(standing.sync_time, standing.round_trip)?))
         })
         .min_by_key(|(_, waits)| waits.latency())
         .filter(|(_, waits)| speed.is_outrun_by(waits.latency(), now, path));
-    Some(match Waits::of(speed.latency(now, path), speed.round_trip(now, path)).zip(quickest) {
+    Some(match Waits::of(speed.sync_time(), speed.round_trip(now, path)).zip(quickest) {
         Some((mine, (sibling, theirs))) => compare(mine, sibling, theirs),
         None => "slow: it was much slower than a sibling within the last few seconds".into(),
     })

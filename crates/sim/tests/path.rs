@@ -207,16 +207,16 @@ fn leadership_stays_put_while_all_members_are_equally_slow() {
     }
 }
 
-/// Whoever leads becomes the slowest, so no handover helps. Each doubles the wait for the next.
+/// Whoever leads becomes the slowest, so no handover helps. Each member finds that out once.
 #[test]
-fn a_slowness_that_follows_the_leader_moves_the_lead_ever_more_rarely() {
+fn a_slowness_that_follows_the_leader_moves_the_lead_only_twice() {
     let (mut market, mut handovers) = (Market::open(scenario()), 0);
     for _ in 0..100 {
         let leader = market.leader(1);
         market.world.slow_down(leader, Slowness::Disk(10 * MS), 200 * MS);
         handovers += market.trade(200 * MS).count(Event::HandedOver);
     }
-    assert!((2..=4).contains(&handovers), "{handovers} handovers in 20 s");
+    assert_eq!(handovers, 2);
 }
 
 #[test]

@@ -26,10 +26,8 @@ pub struct ConsensusTuning {
     /// A leader resigns when a write has waited this long for its disk. A leader can commit without
     /// its own disk, so nothing else stops its writes from piling up.
     pub max_disk_delay: Duration,
-    /// A leader hands over by choice only after leading for this long. Each recent handover doubles
-    /// that time, up to `max_timeout_doublings` times, and counts as recent for `handover_memory`.
+    /// A leader hands over by choice only after leading for this long.
     pub min_tenure: Duration,
-    pub handover_memory: Duration,
     /// How often a recovering member repeats its probe.
     pub probe_interval: Duration,
     /// How long a recovering member waits for slow peers before it asks for a fence, which costs
@@ -56,7 +54,6 @@ impl ConsensusTuning {
             max_stretched_timeout: base.election_timeout * 8,
             max_disk_delay: base.report_interval * 10,
             min_tenure: base.report_interval * 20,
-            handover_memory: base.report_interval * 600,
             probe_interval: base.round_trip * 5,
             fence_after: base.report_interval * 5,
             max_append_bytes: base.limit(32 << 10, 1 << 10),

@@ -34,6 +34,8 @@ pub struct PathTuning {
     pub slow_margin: Duration,
     /// How long a machine still counts as slow after it last was.
     pub slow_for: Duration,
+    /// How long a member that has given way remembers what leading cost it.
+    pub cost_of_leading_lasts: Duration,
     /// A leader hands over once it has been slow for this long without a break.
     pub hand_over_after: Duration,
 }
@@ -56,6 +58,7 @@ impl PathTuning {
             ping_interval: base.report_interval / 2,
             slow_margin: Duration::from_millis(1),
             slow_for: base.report_interval * 30,
+            cost_of_leading_lasts: base.report_interval * 3000,
             hand_over_after: base.report_interval * 5,
         }
     }

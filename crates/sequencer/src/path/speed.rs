@@ -8,6 +8,11 @@
 //!
 //! A machine cannot time its own stalls, so its siblings ping it and tell it what they found. The
 //! better of their two figures counts, because a sibling with a slow network finds everyone slow.
+//!
+//! Leading is work, so under load a leader looks slower than its followers, and the lead would go
+//! round for ever. A member that gives way therefore notes how much quicker it then becomes, and
+//! adds that *cost of leading* to what it advertises. The lead comes to rest within two handovers.
+//! A machine that was slow for another reason becomes no quicker, and so has no cost to add.
 
 use std::{collections::VecDeque, time::Duration};
 
@@ -28,6 +33,10 @@ pub struct Speed {
     slow_until: Time,
     /// By log: since when another member of its group has been much quicker, without a break.
     outrun_since: [Option<Time>; 2],
+    /// When it last gave way, and its latency then, until the samples of that time have gone.
+    gave_way: Option<(Time, Duration)>,
+    /// The cost of leading, and until when it counts.
+    cost_of_leading: (Duration, Time),
 }
 
 #[derive(Default)]
@@ -58,6 +67,8 @@ impl Speed {
             next_ping: now,
             slow_until: now,
             outrun_since,
+            gave_way: None,
+            cost_of_leading: (Duration::ZERO, now),
         }
     }
 
@@ -74,7 +85,23 @@ impl Speed {
     /// The latency that others compare theirs with. It is the worst of late, so that a noisy machine
     /// does not win the lead in a lucky moment.
     pub fn advertised_latency(&self, now: Time, tuning: &PathTuning) -> Option<Duration> {
-        Some(self.latencies.0.iter().copied().fold(self.latency(now, tuning)?, Duration::max))
+        let worst =
+            self.latencies.0.iter().copied().fold(self.latency(now, tuning)?, Duration::max);
+        let (cost, until) = self.cost_of_leading;
+        Some(if now < until { worst + cost } else { worst })
+    }
+
+    /// Notes that this sequencer has handed over the lead of a group.
+    pub fn gave_way(&mut self, now: Time, tuning: &PathTuning) {
+        self.gave_way = self.latency(now, tuning).map(|latency| (now, latency));
+    }
+
+    fn measure_cost_of_leading(&mut self, latency: Duration, now: Time, tuning: &PathTuning) {
+        let window = tuning.ping_interval * SAMPLES as u32;
+        if let Some((_, before)) = self.gave_way.take_if(|(at, _)| now - *at >= window) {
+            let until = now + tuning.cost_of_leading_lasts;
+            self.cost_of_leading = (before.saturating_sub(latency), until);
+        }
     }
 
     /// Whether this sequencer has lately been much slower than its quickest sibling.
@@ -83,7 +110,7 @@ impl Speed {
     }
 
     /// Whether a machine with the latency `other` is enough quicker to be worth a change of leader.
-    fn is_outrun_by(&self, other: Duration, now: Time, tuning: &PathTuning) -> bool {
+    pub fn is_outrun_by(&self, other: Duration, now: Time, tuning: &PathTuning) -> bool {
         self.latency(now, tuning).is_some_and(|mine| mine > other * 3 / 2 + tuning.slow_margin)
     }
 
@@ -135,6 +162,7 @@ impl Speed {
         context.wake_by(self.next_ping);
         if let Some(latency) = self.latency(context.now, &context.tuning.path) {
             self.latencies.add(latency);
+            self.measure_cost_of_leading(latency, context.now, &context.tuning.path);
         }
         for sibling in [1, 2].map(|steps| context.me.zone().plus(steps)) {
             let found = self.round_trips[sibling.index()].upper_quartile();
@@ -188,6 +216,25 @@ mod tests {
         speed.compare_with_sibling(2 * MS, at(0), &tuning);
         speed.compare_with_sibling(10 * MS, at(1), &tuning);
         assert!(speed.is_slow(at(1)) && !speed.is_slow(at(0) + tuning.slow_for));
+    }
+
+    #[test]
+    fn only_a_member_that_gets_quicker_after_giving_way_advertises_a_cost_of_leading() {
+        let tuning = tuning().path;
+        let later = at(0) + tuning.ping_interval * SAMPLES as u32;
+        for (sync_after, advertised) in [(MS, 10 * MS), (9 * MS, 10 * MS), (20 * MS, 21 * MS)] {
+            let mut speed = speed(9 * MS, at(0));
+            speed.gave_way(at(0), &tuning);
+            (0..SAMPLES).for_each(|_| speed.synced(sync_after));
+            speed.measure_cost_of_leading(MS + sync_after, later, &tuning);
+            speed.hear_ping(Zone(1), Some(MS), later);
+            assert_eq!(speed.advertised_latency(later, &tuning), Some(advertised));
+
+            // A machine that was slow by itself is a candidate again as soon as it has recovered.
+            (0..SAMPLES).for_each(|_| speed.synced(MS));
+            let recovered = if sync_after == MS { 10 * MS } else { 2 * MS };
+            assert_eq!(speed.advertised_latency(later, &tuning), Some(recovered));
+        }
     }
 
     #[test]
