@@ -22,7 +22,7 @@
 //! - On arrival, if the sequencer is draining (`Draining`), if the request's flow has its share of
 //!   the memory for pending requests (`Overloaded`), or if the request may already have waited for
 //!   longer than a copy may live (`Late`).
-//! - When it would be throttled and that queue is full. The queue for a missing leader has no bound
+//! - When it is new, would be throttled, and that queue is full. The queue for a missing leader has no bound
 //!   but the memory for pending requests.
 //! - When it is still throttled after [`ThrottleReason::max_wait`], by default 400 ms for most
 //!   reasons. In this case and the one before, [`ThrottleReason::refusal`] says what it is told.
@@ -327,10 +327,9 @@ impl Gateway {
             // The wait counts from the first reason, so that alternating reasons cannot prolong it.
             let since = blocked.map_or(context.now, |(_, since)| since);
             request.stage = Stage::Waiting(Some((throttle_reason, since)));
-            if request.live_copies == 0
-                && context.now - since
-                    > throttle_reason.max_wait(&context.tuning.sequencer.admission)
-            {
+            let max_wait =
+                throttle_reason.max_wait(request.copies > 0, &context.tuning.sequencer.admission);
+            if request.live_copies == 0 && context.now - since > max_wait {
                 self.throttle_queue.outwaited(self.throttle_queue.queue_for(
                     throttle_reason,
                     &request.submission,
@@ -360,9 +359,9 @@ impl Gateway {
                 self.proposals.propose(std::mem::take(builder), lane, &outlook.leaders, context);
             }
         }
-        let refusable = request.live_copies == 0;
+        let is_new = request.copies == 0;
         throttle_reason
-            .map(|it| self.throttle_queue.queue_for(it, &request.submission, flow, refusable))
+            .map(|it| self.throttle_queue.queue_for(it, &request.submission, flow, is_new))
     }
 
     fn throttle(&mut self, handle: Handle, queue: Option<Queue>, context: &mut Context) {
