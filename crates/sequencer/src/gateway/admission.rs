@@ -485,10 +485,8 @@ impl ThrottleReason {
     }
 
     /// How long a request waits for this reason to clear: enough to sit out a failover or a rest.
-    pub fn max_wait(self, has_run: bool, tuning: &AdmissionTuning) -> Duration {
+    pub fn max_wait(self, tuning: &AdmissionTuning) -> Duration {
         match self {
-            // A request is not refused for the rest that its own last run has caused.
-            _ if has_run => tuning.max_rest + tuning.max_throttle_wait,
             ThrottleReason::NoLeader => tuning.max_leader_wait,
             // A caller who sends huge requests one at a time is not refused for its own rest.
             ThrottleReason::Share(Class::Huge) => tuning.max_rest + tuning.max_throttle_wait,

@@ -143,24 +143,24 @@ impl Gateway {
             ExecResult::IdReused => self.finish(slot, Answer::Refused(Refusal::IdReused), context),
             ExecResult::Expired => {
                 context.counters.count(Event::ExpiredCopy);
-                request.live_copies -= 1;
+                request.forget_copy(context.now);
                 self.retry(handle, number, context);
             }
             ExecResult::OverAllowance | ExecResult::Stale(_) if !is_latest_copy => {
-                request.live_copies -= 1
+                request.forget_copy(context.now)
             }
             ExecResult::OverAllowance | ExecResult::Stale(_) if request.submission_id.is_none() => {
                 self.finish(slot, Answer::Unknown, context)
             }
             ExecResult::OverAllowance => {
                 context.counters.count(Event::AllowanceRaised);
-                request.live_copies -= 1;
+                request.forget_copy(context.now);
                 request.min_allowance = raised.max(cost);
                 self.start_recon_or_enqueue(slot, context);
             }
             ExecResult::Stale(wanted) => {
                 context.counters.count(Event::StaleRun);
-                request.live_copies -= 1;
+                request.forget_copy(context.now);
                 let recon = request.recon.as_mut().expect("only reconnaissance goes stale");
                 if !recon.went_stale(wanted, context) && request.live_copies == 0 {
                     return self.finish(slot, Answer::Refused(Refusal::Stale), context);

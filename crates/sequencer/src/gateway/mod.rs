@@ -22,7 +22,7 @@
 //! - On arrival, if the sequencer is draining (`Draining`), if the request's flow has its share of
 //!   the memory for pending requests (`Overloaded`), or if the request may already have waited for
 //!   longer than a copy may live (`Late`).
-//! - When it is new, would be throttled, and that queue is full. The queue for a missing leader has no bound
+//! - When it would be throttled and that queue is full. The queue for a missing leader has no bound
 //!   but the memory for pending requests.
 //! - When it is still throttled after [`ThrottleReason::max_wait`], by default 400 ms for most
 //!   reasons. In this case and the one before, [`ThrottleReason::refusal`] says what it is told.
@@ -75,7 +75,7 @@ use recon::Next;
 use request::{Handle, Request, Requests, Stage};
 pub use shedding::LoadShedder;
 pub use submission::{Answer, Caller, Refusal, Submission, SubmissionId, Wait};
-use throttle_queue::{Queue, ThrottleQueue};
+use throttle_queue::{Queue, Seniority, ThrottleQueue};
 
 use crate::context::Context;
 
@@ -186,7 +186,8 @@ impl Gateway {
         if !self.throttle_queue.is_empty()
             && !submission.runs_anywhere
             && let Some(throttle_reason) = self.admission.throttle_reason(&submission, &charge)
-            && let queue = self.throttle_queue.queue_for(throttle_reason, &submission, flow, true)
+            && let queue =
+                self.throttle_queue.queue_for(throttle_reason, &submission, flow, Seniority::New)
             && self.throttle_queue.turns_away(
                 queue,
                 self.admission.throttle_queue_room(),
@@ -325,16 +326,24 @@ impl Gateway {
         let mut gives_up = outlook.log_time > Some(request.deadline);
         if let Some(throttle_reason) = throttle_reason {
             // The wait counts from the first reason, so that alternating reasons cannot prolong it.
-            let since = blocked.map_or(context.now, |(_, since)| since);
+            let since = match (blocked, self.admission.tenants.find(flow.tenant)) {
+                (Some((_, since)), _) => since,
+                // A request is not refused for the rest that its own last run may have caused.
+                (None, Some(account)) if request.copies > 0 && flow.heavy => {
+                    account.rests_until().max(context.now)
+                }
+                (None, _) => context.now,
+            };
             request.stage = Stage::Waiting(Some((throttle_reason, since)));
-            let max_wait =
-                throttle_reason.max_wait(request.copies > 0, &context.tuning.sequencer.admission);
-            if request.live_copies == 0 && context.now - since > max_wait {
+            if request.live_copies == 0
+                && context.now - since
+                    > throttle_reason.max_wait(&context.tuning.sequencer.admission)
+            {
                 self.throttle_queue.outwaited(self.throttle_queue.queue_for(
                     throttle_reason,
                     &request.submission,
                     flow,
-                    true,
+                    request.seniority(),
                 ));
                 context.counters.count(Event::ThrottledTooLong);
                 gives_up = true;
@@ -359,9 +368,9 @@ impl Gateway {
                 self.proposals.propose(std::mem::take(builder), lane, &outlook.leaders, context);
             }
         }
-        let is_new = request.copies == 0;
-        throttle_reason
-            .map(|it| self.throttle_queue.queue_for(it, &request.submission, flow, is_new))
+        throttle_reason.map(|it| {
+            self.throttle_queue.queue_for(it, &request.submission, flow, request.seniority())
+        })
     }
 
     fn throttle(&mut self, handle: Handle, queue: Option<Queue>, context: &mut Context) {

@@ -297,6 +297,10 @@ impl Account {
             && (!self.has_neighbours() || carries_it_alone || turns.is_ours(self.tenant, weight))
     }
 
+    pub fn rests_until(&self) -> Time {
+        self.heavy.rests_until.max(self.huge.rests_until)
+    }
+
     /// Whether one more request may have the full allowance without being charged for it.
     #[inline]
     pub fn has_credit(&self, now: Time) -> bool {

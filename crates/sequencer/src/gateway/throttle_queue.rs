@@ -7,7 +7,7 @@
 //! A queue is meant to bridge a burst or a failover. One that stays full only adds delay before the
 //! same refusals, so a queue that has long been standing and has cost a refusal shrinks.
 //!
-//! Invariants: no queue is empty, and a request that has been admitted before is never turned away.
+//! Invariants: no queue is empty, and a request that has a live copy is never turned away.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -22,11 +22,19 @@ pub struct Queue {
     pub throttle_reason: ThrottleReason,
     /// Each flow queues apart, so that no other can take its room.
     flow: Flow,
-    /// Requests that have been admitted before queue apart, and go first. One that needs several
-    /// admissions would otherwise have to win each of them, and in an overload it never would.
-    is_new: bool,
+    seniority: Seniority,
     /// A flood on a key queues apart too, whatever holds it up, or it would leave others no room.
     flood: bool,
+}
+
+/// Requests of each seniority queue apart, and are considered in this order.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Seniority {
+    /// A copy may still run, so the request cannot be refused, and may stay much longer than others.
+    HasLiveCopy,
+    /// The request needs another run. If it had to win each admission anew, it could starve.
+    HasRun,
+    New,
 }
 
 impl Queue {
@@ -85,16 +93,17 @@ impl ThrottleQueue {
         throttle_reason: ThrottleReason,
         submission: &Submission,
         flow: Flow,
-        is_new: bool,
+        seniority: Seniority,
     ) -> Queue {
         let flood = matches!(throttle_reason, ThrottleReason::HotKey(_))
             || submission.written.iter().any(|key| self.floods.contains_key(key));
-        Queue { throttle_reason, flow, is_new, flood }
+        Queue { throttle_reason, flow, seniority, flood }
     }
 
     /// Whether one more is refused, given `room` for so many in each queue.
     pub fn turns_away(&mut self, queue: Queue, room: usize, now: Time) -> bool {
-        let is_bounded = queue.is_new && queue.throttle_reason != ThrottleReason::NoLeader;
+        let is_bounded = queue.seniority != Seniority::HasLiveCopy
+            && queue.throttle_reason != ThrottleReason::NoLeader;
         self.queues.get_mut(&queue).filter(|_| is_bounded).is_some_and(|throttled| {
             let standing =
                 throttled.overflowed && now - throttled.since > self.tuning.max_throttle_wait;
@@ -194,7 +203,7 @@ mod tests {
                 by,
                 &write,
                 Flow { tenant: Default::default(), heavy: false },
-                true,
+                Seniority::New,
             );
             if !throttle_queue.turns_away(queue, ROOM, now) {
                 throttle_queue.enter(queue, Handle::default(), &write, now);
