@@ -44,11 +44,24 @@
 //! The script [`tests/scripts/loan`](../../tests/scripts/loan) plays this trade between real
 //! replicas and shows every message, and then a lost loan, a renewal and a replay.
 //!
+//! # Why there is no deadlock
+//!
+//! Take the oldest epoch that is unfinished on any partition, and suppose that all partitions are
+//! up. Each thing that a task of that epoch can wait for comes without the help of a later epoch:
+//!
+//! - **Admission to the task queue.** Tasks are admitted in log order, so only earlier tasks fill it.
+//! - **Locks and row sets.** Every partition locks for an epoch's loans before its hosted
+//!   transactions, and a key is lent for writing to one host only. So loans go out first, hosted
+//!   transactions then run in log order, and returns follow.
+//! - **Room in the sent log.** A task waits only while an earlier epoch is kept for its receiver.
+//!   Those epochs are finished, so the receiver's next checkpoints free them.
+//! - **Room in the inbox.** A later task may hold the booking, but never while it waits for any of
+//!   the above. Bookings therefore end, and the oldest task is the next to get one.
+//! - **Cold rows, stored arguments, code and room in the write buffer.** These wait only for the
+//!   replica's own disk.
+//!
 //! # Invariants
 //!
-//! - There is no deadlock. In each epoch every partition locks for its loans before its hosted
-//!   transactions, and a key is lent for writing to one host only. So a loan waits only for earlier
-//!   epochs. The same holds for a task that waits for room in the sent log.
 //! - A row set is a function of the log. Any copy from any replica will do, and repeats are
 //!   dropped.
 //! - A host returns a loan once, after its last user, and a home applies the return once.

@@ -5,7 +5,8 @@
 //! the replica would then admit nothing. But a waiting task needs only its keys, which are its
 //! locks. So once the arguments of [stuck](super::stuck) tasks take a quarter of that memory, a
 //! checkpoint stores them under keys of their own and the tasks give them up. A task reads its
-//! arguments back when it has its locks and its loans.
+//! arguments back when it has its locks and its loans. If it must then wait for another partition
+//! after all, it can give them up again.
 //!
 //! Invariants:
 //!
@@ -24,7 +25,7 @@ use lockstep_model::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::{Scheduler, Task, TaskId, task::Duty};
+use super::{Queued, Scheduler, TaskId, task::Duty};
 use crate::state::layout;
 
 /// Smaller arguments take no more memory than the locks of a trade.
@@ -92,9 +93,15 @@ impl ArgumentChanges {
     }
 }
 
-/// The memory that a task would free by giving up its arguments.
-pub fn storable_bytes(task: &Task) -> usize {
-    Some(task.argument_bytes()).filter(|&bytes| bytes >= MIN_STORED_BYTES).unwrap_or(0)
+impl Arguments {
+    /// Counts the memory that a stuck task would free by giving up its arguments.
+    pub(super) fn count_as_storable(&mut self, queued: &mut Queued) {
+        let bytes = queued.task.argument_bytes();
+        if bytes >= MIN_STORED_BYTES && queued.storable_bytes == 0 {
+            queued.storable_bytes = bytes;
+            self.storable_bytes += bytes;
+        }
+    }
 }
 
 impl Scheduler {
@@ -115,8 +122,7 @@ impl Scheduler {
                     StoredArguments { position, bytes: op.len(), fingerprint: fingerprint(&op) };
                 run.stored_arguments = Some(Box::new(stored));
                 added.push((stored, op));
-                // They may have been read back just after a restart, and be stored for a second
-                // time.
+                // They may have been read back since the last checkpoint.
                 deleted.retain(|it| it.position != position);
                 let freed = std::mem::take(&mut queued.storable_bytes);
                 queued.bytes -= freed;
@@ -131,6 +137,15 @@ impl Scheduler {
     /// Notes that the last checkpoint has been stored.
     pub fn arguments_stored(&mut self) {
         self.arguments.is_storing = false;
+    }
+
+    /// Notes that a task waits for another partition. It may have read its arguments back.
+    #[inline]
+    pub(super) fn let_arguments_be_stored(&mut self, id: TaskId) {
+        let queued = &mut self.tasks[id.0];
+        if queued.stuck {
+            self.arguments.count_as_storable(queued);
+        }
     }
 
     pub(super) fn request_arguments(&mut self, id: TaskId) {

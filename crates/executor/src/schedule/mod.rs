@@ -317,12 +317,16 @@ impl Scheduler {
                 Ok(change) => self.finish(id, change, turn.now),
                 Err(Need::RowSet(row_set)) => {
                     self.performer.stopwatch.awaits_loan(task);
-                    self.performer.exchange.inbox.wake_when_here(row_set, id)
+                    self.performer.exchange.inbox.wake_when_here(row_set, id);
+                    self.let_arguments_be_stored(id);
                 }
                 Err(Need::Load(loads)) => self.request(loads, Some(id)),
                 Err(Need::SentLogRoom) => {
                     turn.counters.count(Event::AwaitedSentLog);
+                    // The room may depend on an older task that needs the booking.
+                    self.performer.exchange.inbox.end_booking(id);
                     self.awaiting_room.push(id);
+                    self.let_arguments_be_stored(id);
                 }
                 Err(Need::Arguments) => self.request_arguments(id),
                 Err(Need::Code) => self.loads.awaiting_code.push(id),

@@ -13,7 +13,7 @@ use std::{cmp::Reverse, collections::VecDeque};
 use indexmap::IndexMap;
 use lockstep_model::{Time, message::fingerprint, tag_of, tuning::ExecutorTuning};
 
-use super::{Scheduler, Task, TaskId, arguments::storable_bytes};
+use super::{Scheduler, Task, TaskId};
 
 #[derive(Default)]
 pub struct Stuck {
@@ -55,8 +55,7 @@ impl Scheduler {
             // Task ids are reused, so the order tells whether this is still the same task.
             if let Some(queued) = self.tasks.get_mut(id.0).filter(|queued| queued.order == order) {
                 queued.stuck = true;
-                queued.storable_bytes = storable_bytes(&queued.task);
-                self.arguments.storable_bytes += queued.storable_bytes;
+                self.arguments.count_as_storable(queued);
                 written_tags(&queued.task).for_each(|tag| *writers.entry(tag).or_default() += 1);
             }
         }

@@ -10,11 +10,13 @@
 //! so room for the whole is reserved before the rest is asked for.
 //!
 //! The second pool is for *bookings*. A task can book room once it holds all its locks, and each of
-//! its row sets is here or on offer. Such a task waits for no other task, on any partition, so it
-//! finishes and gives the room back. It gets room for all its row sets at once or for none, oldest
+//! its row sets is here or on offer. It gets room for all its row sets at once or for none, oldest
 //! task first, and a task that needs more than the pool gets the pool to itself. A task that waits
-//! for a dead partition lacks an offer, and so cannot book. If a sender dies after making its
-//! offer, the booking lapses.
+//! for a dead partition lacks an offer, and so cannot book.
+//!
+//! A booking is never held while its task waits for another task, on any partition. The task
+//! finishes, or it gives the booking up because the sent log has no room for its return, or the
+//! booking lapses because a sender has died since its offer. So the room always comes back.
 //!
 //! Invariants:
 //!
@@ -127,7 +129,7 @@ impl Inbox {
         }
     }
 
-    /// Notes that a task has finished.
+    /// Notes that a task has finished, or has begun to wait for room in the sent log.
     #[inline]
     pub fn end_booking(&mut self, task: TaskId) {
         self.has_news |= self.bookings.remove(&task).is_some();
@@ -196,7 +198,7 @@ impl Inbox {
     }
 
     /// Drops what ended bookings have left behind: shared loans that have further users, and
-    /// whatever a task had received when its booking lapsed.
+    /// whatever a task had received when it lost its booking.
     fn drop_booked_except(&mut self, needs: &Needs) {
         let ids = self.here.keys().chain(self.awaited.keys());
         let is_left = |id: &&LoanId| self.pool_of(id) == Some(Pool::Booked) && !needs.contains(id);
