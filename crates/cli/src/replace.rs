@@ -65,11 +65,33 @@ pub fn run(args: Args) -> anyhow::Result<Exit> {
     let node =
         NodeEntry { name, api: format!("{host}:{port}"), peer: format!("{host}:{}", port + 1) };
 
-    if claimed_address(&options)?.as_ref() != Some(&node) {
+    // A folder that was itself replaced while it was down does not know that.
+    let is_restart = match claimed_address(&options)? {
+        Some((claimed, number)) if claimed == node => {
+            crate::block_on(count_replacements(&file, name))? <= number
+        }
+        _ => false,
+    };
+    if !is_restart {
         let earlier = crate::block_on(await_replaceable(&file, name, accept_data_loss))?;
         claim_name(&file, &options, node, earlier)?;
     }
     home.serve(&file, &options)
+}
+
+async fn connect(file: &ClusterFile) -> anyhow::Result<Client> {
+    let endpoints: Vec<&str> = file.nodes.iter().map(|node| node.api.as_str()).collect();
+    let client = Client::connect(&endpoints.join(",")).await?;
+    ensure!(client.cluster().id == file.id, "another cluster runs at this file's addresses");
+    Ok(client)
+}
+
+/// How often the cluster says that the node has been replaced. It is zero if the cluster does not
+/// answer, since a replacement must be able to restart before its peers do.
+async fn count_replacements(file: &ClusterFile, name: NodeId) -> anyhow::Result<u32> {
+    let Ok(Ok(client)) = tokio::time::timeout(TIMEOUT, connect(file)).await else { return Ok(0) };
+    let nodes = &client.cluster().nodes;
+    Ok(nodes.iter().find(|node| node.name == name.to_string()).map_or(0, |node| node.replacements))
 }
 
 /// Waits until the node may be replaced, and returns how often it has been replaced before. Fails
@@ -79,10 +101,7 @@ async fn await_replaceable(
     name: NodeId,
     accept_data_loss: bool,
 ) -> anyhow::Result<u32> {
-    let endpoints: Vec<&str> = file.nodes.iter().map(|node| node.api.as_str()).collect();
-    let client = Client::connect(&endpoints.join(",")).await?;
-    ensure!(client.cluster().id == file.id, "another cluster runs at this file's addresses");
-
+    let client = connect(file).await?;
     let mut explained = None;
     loop {
         let reports = client.statuses(TIMEOUT).await;

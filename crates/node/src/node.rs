@@ -189,13 +189,14 @@ pub fn claim_name(
     Ok(Membership::load(&options.folder, options.name)?.claim(node, earlier)?)
 }
 
-/// The addresses that the folder was given by [`claim_name`], unless it knows of a later claim.
-pub fn claimed_address(options: &NodeOptions) -> Result<Option<NodeEntry>, NodeError> {
+/// The addresses that the folder was given by [`claim_name`], and which replacement of its node
+/// that was, counting from one. `None` if the folder knows of a later claim.
+pub fn claimed_address(options: &NodeOptions) -> Result<Option<(NodeEntry, u32)>, NodeError> {
     let membership = Membership::load(&options.folder, options.name)?;
     let latest = membership.known.of(options.name);
     Ok(latest
         .filter(|latest| latest.incarnation == membership.fence.mine())
-        .map(|latest| latest.node))
+        .map(|latest| (latest.node, latest.incarnation.number)))
 }
 
 /// Looks at the folder first: if the node is running already, that gives the clearer error.

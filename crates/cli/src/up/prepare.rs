@@ -52,7 +52,7 @@ pub fn prepare(args: &Args) -> anyhow::Result<Prepared> {
         Certs::beside(&path).issue(&file, &[])?;
     }
     for node in &mut file.nodes {
-        if let Some(moved) = claimed_address(&options(node.name))? {
+        if let Some((moved, _)) = claimed_address(&options(node.name))? {
             *node = moved;
         }
     }

@@ -81,6 +81,20 @@ fn a_replica_is_replaced() {
 }
 
 #[test]
+fn a_name_returns_to_a_former_replacement_that_never_heard_of_its_successor() {
+    let (site, name) = (Site::new(), "rep-0-1");
+    let _up = site.up(UP);
+    site.await_serving(name);
+    site.signal(name, Signal::KILL);
+    eventually(|| site.node(name)["serving"] != true);
+    for (dir, spare) in [("first", 0), ("second", 1), ("first", 0)] {
+        let new = site.spawn(&replace(&site, name, dir, spare));
+        site.await_serving(name);
+        new.stop(Signal::KILL);
+    }
+}
+
+#[test]
 fn a_lane_leader_is_replaced() {
     replace_the_first_that(|node| node["lane_leader"] == true);
 }
