@@ -64,8 +64,10 @@ pub struct Inbox {
     pub renewals: Renewals,
     /// Tasks whose row set has come.
     pub woken: Vec<TaskId>,
-    /// Of the row sets used since the last checkpoint. Their senders keep them until the next.
+    /// Of the row sets that their senders keep only until this partition's next checkpoint.
     pub used_bytes: usize,
+    /// Of the used row sets of unfinished epochs, which a checkpoint would not yet free.
+    used_in_open_epochs: BTreeMap<Epoch, usize>,
 }
 
 struct Awaited {
@@ -239,8 +241,13 @@ impl Inbox {
     fn remove(&mut self, id: LoanId) -> Holding {
         let holding = self.here.swap_remove(&id).expect("the row set is here");
         self.bytes[holding.pool() as usize] -= holding.arrived_bytes;
-        self.used_bytes += bytes_of(&holding.row_set);
+        *self.used_in_open_epochs.entry(id.epoch).or_default() += bytes_of(&holding.row_set);
         holding
+    }
+
+    /// Notes that all the tasks of an epoch have finished.
+    pub fn close_epoch(&mut self, epoch: Epoch) {
+        self.used_bytes += self.used_in_open_epochs.remove(&epoch).unwrap_or(0);
     }
 
     #[inline]

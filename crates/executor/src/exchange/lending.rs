@@ -7,10 +7,12 @@
 use lockstep_model::{
     Allowance, Counters, Event, PartitionId, Size, StateHash, Tenant, Workspace,
     codec::{self, Raw},
+    message::Flow,
     slice::{Lend, LoanId, LoanUse, RowSet},
 };
+use smallvec::SmallVec;
 
-use super::Exchange;
+use super::{Exchange, sent_log::flow_of};
 use crate::{
     schedule::{Need, Outgoing, Task},
     state::{LoadGroup, State},
@@ -20,12 +22,22 @@ use crate::{
 pub const ROW_SET_OVERHEAD_BYTES: usize = 16;
 
 impl Exchange {
-    /// Whether the sent log can take a row set that `task` would send on behalf of `tenant`.
+    /// Whether the sent log can take `bytes` that `task` would send on behalf of `tenant`.
     #[inline]
-    pub fn need_room(&self, task: &Task, to: PartitionId, tenant: Tenant) -> Result<(), Need> {
-        let has_room =
-            self.sent_log.has_room(to, tenant, task.epoch, self.sent_log_bytes, &self.tuning);
-        if has_room { Ok(()) } else { Err(Need::SentLogRoom) }
+    pub fn need_room(
+        &self,
+        task: &Task,
+        to: PartitionId,
+        tenant: Tenant,
+        bytes: usize,
+    ) -> Result<(), Need> {
+        let flow = flow_of(tenant, bytes);
+        if self.has_room(task, to, flow) { Ok(()) } else { Err(Need::SentLogRoom(to, flow)) }
+    }
+
+    #[inline]
+    pub fn has_room(&self, task: &Task, to: PartitionId, flow: Flow) -> bool {
+        self.sent_log.has_room(to, flow, task.epoch, self.sent_log_bytes, &self.tuning)
     }
 
     /// At the home: reads the rows of a loan whose locks are held, and sends them to the host.
@@ -38,9 +50,7 @@ impl Exchange {
         outgoing: &mut Outgoing,
         counters: &mut Counters,
     ) -> Result<(), Need> {
-        self.need_room(task, lend.host, lend.tenant)?;
-        lend.portions.iter().try_for_each(|it| self.need_room(task, lend.host, it.tenant))?;
-        let (mut row_set, mut portion_bytes) = (RowSet::default(), 0);
+        let (mut row_set, mut portion_bytes) = (RowSet::default(), Vec::new());
         if lend.portions.is_empty() {
             workspace.reset(lend.allowance);
             if let Err(load) = lend.accesses.iter().try_for_each(|it| state.gather(it, workspace)) {
@@ -57,22 +67,24 @@ impl Exchange {
                     .extend(workspace.rows().into_iter().map(|(key, value)| (key, Some(value))));
             }
         } else {
-            let added_bytes;
-            (row_set, added_bytes) = state.gather_portions(&lend.portions)?;
-            for (portion, bytes) in lend.portions.iter().zip(added_bytes) {
-                self.sent_log.bill(lend.host, portion.tenant, bytes);
-                portion_bytes += bytes;
-            }
+            (row_set, portion_bytes) = state.gather_portions(&lend.portions)?;
         }
         row_set.record = lend.request.and_then(|id| state.records.get(id, task.time));
-        counters.add(Event::PortionLeftOut, row_set.left_out.len());
         if !row_set.left_out.is_empty() {
             // Rows that were left out cost time to read, though the row set does not show it.
             outgoing.charge(lend.allowance);
         }
-        let sent_bytes = self.send(lend.host, task.row_set(lend.loan), &row_set, outgoing);
-        let other_bytes = sent_bytes.saturating_sub(portion_bytes) + ROW_SET_OVERHEAD_BYTES;
-        self.sent_log.bill(lend.host, lend.tenant, other_bytes);
+        let other_bytes =
+            self.encode(&row_set, outgoing).saturating_sub(portion_bytes.iter().sum());
+        let portions = lend.portions.iter().map(|portion| portion.tenant).zip(portion_bytes);
+        let bills = portions.chain([(lend.tenant, other_bytes + ROW_SET_OVERHEAD_BYTES)]);
+        let bills = SmallVec::<[_; 2]>::from_iter(bills);
+        bills
+            .iter()
+            .try_for_each(|&(tenant, bytes)| self.need_room(task, lend.host, tenant, bytes))?;
+        bills.iter().for_each(|&(tenant, bytes)| self.sent_log.bill(lend.host, tenant, bytes));
+        counters.add(Event::PortionLeftOut, row_set.left_out.len());
+        self.send_encoded(lend.host, task.row_set(lend.loan), outgoing);
         Ok(())
     }
 
@@ -81,7 +93,8 @@ impl Exchange {
     #[inline]
     pub fn finish_use(&mut self, id: LoanId, used: &LoanUse, outgoing: &mut Outgoing) {
         if let Some(row_set) = self.inbox.finish_use(id, used, self.tuning.max_renewed_bytes) {
-            self.send(used.home, id, &row_set, outgoing);
+            self.encode(&row_set, outgoing);
+            self.send_encoded(used.home, id, outgoing);
         }
     }
 
@@ -114,17 +127,15 @@ impl Exchange {
     }
 
     /// Returns the size of the row set.
-    fn send(
-        &mut self,
-        to: PartitionId,
-        id: LoanId,
-        row_set: &RowSet,
-        outgoing: &mut Outgoing,
-    ) -> usize {
+    fn encode(&mut self, row_set: &RowSet, outgoing: &mut Outgoing) -> usize {
         self.encoded.clear();
         codec::append(&mut self.encoded, row_set);
         let size = Size { rows: row_set.rows.len(), bytes: self.encoded.len() };
         outgoing.charge(Allowance::covering(size, 0));
+        size.bytes
+    }
+
+    fn send_encoded(&mut self, to: PartitionId, id: LoanId, outgoing: &mut Outgoing) {
         if self.goes_whole(&self.encoded) {
             self.sent_log.keep(to, id, &self.encoded, &self.tuning);
             codec::append(outgoing.row_sets.entry(to).or_default(), &(id, Raw(&self.encoded)));
@@ -132,7 +143,6 @@ impl Exchange {
             // The receiver will find it late, and ask for it in fragments.
             self.sent_log.keep_large(to, id, std::mem::take(&mut self.encoded).into());
         }
-        size.bytes
     }
 
     #[inline]

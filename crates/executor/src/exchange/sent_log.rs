@@ -7,17 +7,19 @@
 //!
 //! A receiver that has used many row sets takes its checkpoint early, so the log usually stays far
 //! below its share of memory. It fills when a receiver cannot checkpoint, or in a burst of large
-//! loans. The bytes are therefore billed to *accounts*, one for each receiver and tenant, and the
-//! accounts that fill the log are stopped while the others go on:
+//! loans. The bytes are therefore billed to *accounts*, one for each receiver and [`Flow`], and the
+//! accounts that fill the log are stopped while the others go on. Rows count as heavy by their
+//! size, if they are more than a light request may move.
 //!
-//! 1. An account that holds more than is still free is reported to the sequencers, which throttle
-//!    its tenant's heavy requests that name both partitions. At twice as much, they throttle the
-//!    light ones too. See [`SentLog::full`].
+//! 1. A tenant that holds more for a receiver than is still free is reported to the sequencers,
+//!    which throttle its heavy requests that name both partitions. They throttle its light ones
+//!    only once its light rows alone take twice what is free. See [`SentLog::full`].
 //! 2. Reports come late, and a bundle can take a loan to a host that its transaction does not name.
 //!    So once nothing is free, the account's tasks wait for a watermark. See [`SentLog::has_room`].
 //!
-//! A part of the share never counts as free. It is divided evenly between the accounts, so that a
-//! burst in one account does not stop the small ones.
+//! A part of the share never counts as free. This *reserve* is divided evenly between the accounts,
+//! so that a burst in one account does not stop the small ones. As much again is free only to light
+//! rows, however many heavy rows are kept.
 //!
 //! A shared loan can be as large as all its users' allowances together, and so can its return. So a
 //! large row set is only kept and not sent, and its receiver asks for it a fragment at a time.
@@ -40,6 +42,17 @@ use lockstep_model::{
 };
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
+/// The largest allowance of a request that admission counts as light.
+const MAX_LIGHT_BYTES: usize = 64 << 10;
+
+/// The flow that is billed when one transaction of `tenant` puts `bytes` in a row set.
+///
+/// The transaction's allowance would not tell, since a trade on credit has the full one.
+#[inline]
+pub fn flow_of(tenant: Tenant, bytes: usize) -> Flow {
+    Flow { tenant, heavy: bytes > MAX_LIGHT_BYTES }
+}
+
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct SentLog {
     piles: BTreeMap<PartitionId, Pile>,
@@ -54,9 +67,9 @@ struct Pile {
     /// With their fingerprints.
     large: BTreeMap<LoanId, (u64, Bytes)>,
     dropped: Watermark,
-    /// The accounts. Row sets are dropped by the chunk, so a tenant's part of what is kept is
-    /// estimated from its part of what was sent.
-    billed_bytes: BTreeMap<Tenant, usize>,
+    /// The accounts. Row sets are dropped by the chunk, so a tenant's part of the light or
+    /// heavy bytes that are kept is estimated from its part of those that were sent.
+    billed_bytes: BTreeMap<Flow, usize>,
 }
 
 /// A run of row sets, in no particular order, and the span of their epochs.
@@ -65,6 +78,8 @@ struct Pile {
 struct Chunk<B> {
     first: Epoch,
     last: Epoch,
+    /// Of those row sets that are too large to be light.
+    heavy_bytes: usize,
     #[serde(serialize_with = "as_bytes", deserialize_with = "from_bytes")]
     row_sets: B,
 }
@@ -99,7 +114,8 @@ impl SentLog {
     /// Notes that `bytes` of the row sets for a partition are sent on behalf of `tenant`.
     #[inline]
     pub fn bill(&mut self, to: PartitionId, tenant: Tenant, bytes: usize) {
-        *self.piles.entry(to).or_default().billed_bytes.entry(tenant).or_default() += bytes;
+        let accounts = &mut self.piles.entry(to).or_default().billed_bytes;
+        *accounts.entry(flow_of(tenant, bytes)).or_default() += bytes;
     }
 
     /// A fragment of the first large row set among the `wanted`.
@@ -169,24 +185,30 @@ impl SentLog {
     }
 
     /// The flows that should send no more to a partition, ascending, given the log's `share` of
-    /// memory. A lone account's heavy flow stops at half of the room, and its light flow at two
+    /// memory. A lone tenant's heavy flow stops at half of the room, and its light flow at two
     /// thirds.
     pub fn full(&self, share: usize, tuning: &ExecutorTuning) -> Vec<(PartitionId, Flow)> {
         // An account is reported before its tasks would have to wait.
-        let heavy_limit =
-            self.free_bytes(share, tuning).max(self.reserved_bytes(share, tuning) / 4);
+        let limit = |heavy| {
+            self.free_bytes(heavy, share, tuning).max(self.reserved_bytes(share, tuning) / 4)
+        };
+        let (light_limit, heavy_limit) = (2 * limit(false), limit(true));
         let mut full = Vec::new();
         for (&to, pile) in &self.piles {
-            for (&tenant, &bytes) in &pile.billed_bytes {
-                let limits = [(false, 2 * heavy_limit), (true, heavy_limit)];
-                let passed = limits.into_iter().filter(|&(_, limit)| bytes > limit);
-                full.extend(passed.map(|(heavy, _)| (to, Flow { tenant, heavy })));
+            for &Flow { tenant, .. } in pile.billed_bytes.keys() {
+                let [light, heavy] = [false, true].map(|heavy| Flow { tenant, heavy });
+                // A heavy request may send light rows, so it is stopped for both kinds.
+                let all_bytes = pile.billed(light) + pile.billed(heavy);
+                full.extend((pile.billed(light) > light_limit).then_some((to, light)));
+                full.extend((all_bytes > heavy_limit).then_some((to, heavy)));
             }
         }
+        full.sort_unstable();
+        full.dedup();
         full
     }
 
-    /// Whether a task of `epoch` may add a row set for a partition on behalf of `tenant`.
+    /// Whether a task of `epoch` may add a row set for a partition on behalf of `flow`.
     ///
     /// A watermark covers only epochs that its partition has finished, which takes all their row
     /// sets. So a task waits only while an earlier epoch is kept, or it could wait for itself.
@@ -194,21 +216,30 @@ impl SentLog {
     pub fn has_room(
         &self,
         to: PartitionId,
-        tenant: Tenant,
+        flow: Flow,
         epoch: Epoch,
         share: usize,
         tuning: &ExecutorTuning,
     ) -> bool {
-        self.free_bytes(share, tuning) > 0
+        self.free_bytes(flow.heavy, share, tuning) > 0
             || self.piles.get(&to).is_none_or(|pile| {
-                let billed_bytes = pile.billed_bytes.get(&tenant).copied().unwrap_or(0);
-                billed_bytes <= self.reserved_bytes(share, tuning) || !pile.keeps_before(epoch)
+                pile.billed(flow) <= self.reserved_bytes(share, tuning) || !pile.keeps_before(epoch)
             })
     }
 
     #[inline]
-    fn free_bytes(&self, share: usize, tuning: &ExecutorTuning) -> usize {
-        (share - share / tuning.sent_log_reserve_divisor).saturating_sub(self.bytes)
+    fn free_bytes(&self, heavy: bool, share: usize, tuning: &ExecutorTuning) -> usize {
+        let reserve = share / tuning.sent_log_reserve_divisor;
+        let (room, max_heavy_bytes) = (share - reserve, share - 2 * reserve);
+        if self.bytes < max_heavy_bytes {
+            return room - self.bytes;
+        }
+        let heavy_bytes: usize = self.piles.values().map(|pile| pile.all_billed(true)).sum();
+        // Heavy rows can pass their limit by a whole epoch's, which light rows must not pay for.
+        match heavy_bytes.min(self.bytes).checked_sub(max_heavy_bytes) {
+            Some(_) if heavy => 0,
+            excess_bytes => room.saturating_sub(self.bytes - excess_bytes.unwrap_or(0)),
+        }
     }
 
     /// Each account's part of the reserve.
@@ -238,12 +269,31 @@ impl Pile {
         })
     }
 
-    /// Forgets the oldest bills, in proportion, down to what is still kept.
+    fn heavy_bytes(&self) -> usize {
+        let sealed = self.sealed.iter().map(|chunk| chunk.heavy_bytes);
+        let open = self.open.iter().map(|chunk| chunk.heavy_bytes);
+        let large = self.large.values().map(|(_, row_set)| row_set.len());
+        sealed.chain(open).chain(large.filter(|&bytes| bytes > MAX_LIGHT_BYTES)).sum()
+    }
+
+    fn billed(&self, flow: Flow) -> usize {
+        self.billed_bytes.get(&flow).copied().unwrap_or(0)
+    }
+
+    fn all_billed(&self, heavy: bool) -> usize {
+        self.billed_bytes.iter().filter(|(flow, _)| flow.heavy == heavy).map(|it| it.1).sum()
+    }
+
+    /// Forgets the oldest bills, in proportion, down to what is still kept. Light and heavy bills
+    /// are scaled apart, or a large row set that stays would in time be billed to light flows.
     fn scale_accounts_to(&mut self, kept_bytes: usize) {
-        let sent_bytes: usize = self.billed_bytes.values().sum();
-        self.billed_bytes.retain(|_, bytes| {
-            *bytes = (*bytes as u128 * kept_bytes.min(sent_bytes) as u128
-                / sent_bytes.max(1) as u128) as usize;
+        let sent = [false, true].map(|heavy| self.all_billed(heavy));
+        // A shared row set can be large though each of its users was billed as light.
+        let heavy_bytes = self.heavy_bytes().min(sent[1]);
+        let kept = [(kept_bytes - heavy_bytes).min(sent[0]), heavy_bytes];
+        self.billed_bytes.retain(|flow, bytes| {
+            let kind = usize::from(flow.heavy);
+            *bytes = (*bytes as u128 * kept[kind] as u128 / sent[kind].max(1) as u128) as usize;
             *bytes > 0
         });
     }
@@ -251,12 +301,16 @@ impl Pile {
     /// Returns the bytes that this adds.
     #[inline]
     fn keep(&mut self, id: LoanId, row_set: &[u8], tuning: &ExecutorTuning) -> usize {
-        let new = || Chunk { first: id.epoch, last: id.epoch, row_sets: Vec::new() };
+        let new =
+            || Chunk { first: id.epoch, last: id.epoch, heavy_bytes: 0, row_sets: Vec::new() };
         let open = self.open.get_or_insert_with(new);
         (open.first, open.last) = (open.first.min(id.epoch), open.last.max(id.epoch));
         let before = open.row_sets.len();
         codec::append(&mut open.row_sets, &(id, Raw(row_set)));
         let added_bytes = open.row_sets.len() - before;
+        if row_set.len() > MAX_LIGHT_BYTES {
+            open.heavy_bytes += added_bytes;
+        }
         if open.row_sets.len() >= tuning.sent_log_chunk_bytes {
             self.seal();
         }
@@ -264,10 +318,11 @@ impl Pile {
     }
 
     fn seal(&mut self) {
-        if let Some(Chunk { first, last, row_sets }) = self.open.take() {
+        if let Some(Chunk { first, last, heavy_bytes, row_sets }) = self.open.take() {
             self.sealed.push_back(Chunk {
                 first,
                 last,
+                heavy_bytes,
                 row_sets: Bytes::copy_from_slice(&row_sets),
             });
         }
@@ -322,7 +377,8 @@ mod tests {
     }
 
     fn has_room(sent_log: &SentLog, to: u16, tenant: Tenant, epoch: u64) -> bool {
-        sent_log.has_room(PartitionId(to), tenant, Epoch(epoch), SHARE, &default_tuning())
+        let flow = Flow { tenant, heavy: false };
+        sent_log.has_room(PartitionId(to), flow, Epoch(epoch), SHARE, &default_tuning())
     }
 
     fn trim(sent_log: &mut SentLog, through: u64, open: &[u64]) {
@@ -347,7 +403,7 @@ mod tests {
     fn a_burst_that_takes_all_the_room_stops_only_its_own_account() {
         let log = &mut SentLog::default();
         send(log, 0, GAME, 1, 1000);
-        send(log, 0, DASHBOARD, 2, 3 * SHARE);
+        (0..6).for_each(|_| send(log, 0, DASHBOARD, 2, SHARE / 2));
         assert_eq!(full(log), [(0, DASHBOARD, false), (0, DASHBOARD, true)]);
         assert!(!has_room(log, 0, DASHBOARD, 3));
         assert!(has_room(log, 0, GAME, 3) && has_room(log, 1, DASHBOARD, 3));
@@ -356,10 +412,29 @@ mod tests {
     }
 
     #[test]
+    fn heavy_rows_that_stay_never_stop_the_same_tenants_light_ones() {
+        let log = &mut SentLog::default();
+        send(log, 0, GAME, 1, 3 * SHARE);
+        // Epoch 1 is stuck, while checkout goes on through many checkpoints.
+        for epoch in 2..200 {
+            send(log, 0, GAME, epoch, SHARE / 16);
+            assert_eq!(full(log), [(0, GAME, true)]);
+            assert!(has_room(log, 0, GAME, epoch + 1));
+            trim(log, epoch - 1, &[1]);
+            trim(log, epoch, &[1]);
+        }
+        let heavy = Flow { tenant: GAME, heavy: true };
+        assert!(!log.has_room(PartitionId(0), heavy, Epoch(200), SHARE, &default_tuning()));
+        send(log, 0, GAME, 200, SHARE / 4);
+        assert_eq!(full(log), [(0, GAME, false), (0, GAME, true)]);
+        assert!(!has_room(log, 0, GAME, 201), "light rows are bounded too");
+    }
+
+    #[test]
     fn a_task_never_waits_for_room_that_only_its_own_epoch_can_free() {
         let log = &mut SentLog::default();
         [3, 5, 7].into_iter().for_each(|epoch| send(log, 0, GAME, epoch, 10));
-        send(log, 0, GAME, 9, SHARE);
+        (0..2).for_each(|_| send(log, 0, GAME, 9, SHARE / 2));
         let oldest_that_waits = |log: &SentLog| (1..).find(|&it| !has_room(log, 0, GAME, it));
         assert_eq!(oldest_that_waits(log), Some(4));
         trim(log, 6, &[5]);

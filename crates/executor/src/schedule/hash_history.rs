@@ -102,12 +102,14 @@ impl HashHistory {
         self.sums.tallies.insert(epoch, Tally { since: epoch, time, unfinished, change });
     }
 
+    /// Returns whether the epoch has no unfinished task left.
     #[inline]
-    pub fn finish_tasks(&mut self, epoch: Epoch, count: u32, change: StateHash) {
+    pub fn finish_tasks(&mut self, epoch: Epoch, count: u32, change: StateHash) -> bool {
         let tally = self.sums.tallies.get_mut(&epoch).expect("the epoch was admitted");
         assert!(count <= tally.unfinished, "each task of epoch {epoch} finishes once");
         tally.change += change;
         tally.unfinished -= count;
+        tally.unfinished == 0
     }
 
     /// Completes the epochs that it can, up to `admitted`.

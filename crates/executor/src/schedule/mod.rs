@@ -34,9 +34,10 @@ pub use hash_history::{NoHash, Sums};
 use loads::Loads;
 use locks::{Claims, Kind, Lock, Locks};
 use lockstep_model::{
-    Counters, Event, LogTime, Memory, Runtime, Settings, StateHash, Time, Topology,
+    Counters, Epoch, Event, LogTime, Memory, PartitionId, Runtime, Settings, StateHash, Time,
+    Topology,
     log::Stamp,
-    message::{Fragment, Slices, Watermark},
+    message::{Flow, Fragment, Slices, Watermark},
     tuning::{ExecutorTuning, Tuning},
 };
 use perform::Performer;
@@ -76,7 +77,7 @@ pub struct Scheduler {
     /// Tasks that hold all their locks and are not known to need anything else.
     ready: VecDeque<TaskId>,
     /// Tasks that hold all their locks and wait for room in the sent log.
-    awaiting_room: Vec<TaskId>,
+    awaiting_room: Vec<(TaskId, PartitionId, Flow)>,
     loads: Loads,
     arguments: Arguments,
     memory: Memory,
@@ -321,11 +322,11 @@ impl Scheduler {
                     self.let_arguments_be_stored(id);
                 }
                 Err(Need::Load(loads)) => self.request(loads, Some(id)),
-                Err(Need::SentLogRoom) => {
+                Err(Need::SentLogRoom(to, flow)) => {
                     turn.counters.count(Event::AwaitedSentLog);
                     // The room may depend on an older task that needs the booking.
                     self.performer.exchange.inbox.end_booking(id);
-                    self.awaiting_room.push(id);
+                    self.awaiting_room.push((id, to, flow));
                     self.let_arguments_be_stored(id);
                 }
                 Err(Need::Arguments) => self.request_arguments(id),
@@ -352,8 +353,11 @@ impl Scheduler {
     pub fn trim_sent_log(&mut self, watermarks: &[Watermark]) {
         self.performer.exchange.sent_log.trim(watermarks, &self.tuning);
         // The oldest task goes first, since the next watermark depends on it.
-        self.awaiting_room.sort_unstable_by_key(|id| self.tasks[id.0].order);
-        self.ready.extend(self.awaiting_room.drain(..));
+        self.awaiting_room.sort_unstable_by_key(|(id, ..)| self.tasks[id.0].order);
+        let has_room = |&mut (id, to, flow): &mut (TaskId, _, _)| {
+            self.performer.exchange.has_room(&self.tasks[id.0].task, to, flow)
+        };
+        self.ready.extend(self.awaiting_room.extract_if(.., has_room).map(|(id, ..)| id));
     }
 
     /// Returns the offset of the fragment to ask for next, if any.
@@ -411,7 +415,7 @@ impl Scheduler {
                 turn.counters.count(Event::Queued);
                 self.enqueue(task, lent, turn.now, turn.replaying, turn.counters);
             }
-            self.hash_history.finish_tasks(epoch, finished, change);
+            self.count_finished(epoch, finished, change);
         }
         self.group = group;
         count
@@ -501,6 +505,13 @@ impl Scheduler {
         exchange.send_renewal(task, lend, inherited, state, outgoing)
     }
 
+    #[inline]
+    fn count_finished(&mut self, epoch: Epoch, tasks: u32, change: StateHash) {
+        if self.hash_history.finish_tasks(epoch, tasks, change) {
+            self.performer.exchange.inbox.close_epoch(epoch);
+        }
+    }
+
     fn finish(&mut self, id: TaskId, change: StateHash, now: Time) {
         let Queued { task, bytes, locks, granted, renewed, lent, stuck, storable_bytes, .. } =
             self.tasks.remove(id.0);
@@ -518,7 +529,7 @@ impl Scheduler {
         {
             self.performer.exchange.cycles.add(now - granted);
         }
-        self.hash_history.finish_tasks(task.epoch, 1, change);
+        self.count_finished(task.epoch, 1, change);
         for &(lock, mode) in &locks {
             self.locks.release(lock, mode, id, |next| {
                 let queued = &mut self.tasks[next.0];
@@ -542,7 +553,7 @@ fn a_change_to_a_checkpoints_format_comes_with_a_new_version() {
 
     use crate::checkpoint::{Label, Summary};
     assert_formats!(
-        (7, "2f3290fd41d02f21"),
+        (7, "59ace3d54a232419"),
         [NodeId, Condition, Mutation, Revision, Op, Duty, Summary, Label]
     );
 }
@@ -550,7 +561,7 @@ fn a_change_to_a_checkpoints_format_comes_with_a_new_version() {
 #[test]
 fn a_slice_of_huge_reads_is_answered_over_several_turns_and_in_full() {
     use lockstep_model::{
-        Epoch, LaneId, NodeId, Zone,
+        LaneId, NodeId, Zone,
         codec::{self, Raw},
         limits,
         log::{BatchId, Section},

@@ -5,8 +5,7 @@
 //! and from loans into a workspace, evaluates the transaction, and writes each change back to where
 //! the row came from. For a loan, it calls on the [`exchange`](crate::exchange).
 //!
-//! An attempt can fail only while it gathers rows, before it has changed any. It then says what it
-//! [`Need`]s.
+//! An attempt can fail only before it has changed any row. It then says what it [`Need`]s.
 
 use std::collections::BTreeMap;
 
@@ -15,9 +14,11 @@ use lockstep_model::{
     Topology, Workspace,
     codec::{self, Raw},
     evaluate,
-    message::Addressed,
-    slice::{Envelope, LoanId},
+    message::{Addressed, Flow},
+    slice::{Envelope, LoanId, LoanUse},
+    txn::IdempotencyRecord,
 };
+use smallvec::{SmallVec, smallvec};
 
 use super::{
     stopwatch::Stopwatch,
@@ -32,7 +33,8 @@ use crate::{
 pub enum Need {
     Load(LoadGroup),
     RowSet(LoanId),
-    SentLogRoom,
+    /// For a row set to this partition, which would be billed to this flow.
+    SentLogRoom(PartitionId, Flow),
     /// Its own [`arguments`](super::arguments), which are on disk.
     Arguments,
     /// The code of its module, which a roll-back has restored and which is being loaded.
@@ -122,10 +124,8 @@ impl Performer {
         runtime: &mut dyn Runtime,
     ) -> Result<StateHash, Need> {
         let Run { envelope, borrowing, txn, stored_arguments } = run;
-        let tenant = txn.read_write_set.tenant;
-        let returned = || borrowing.loans.iter().filter(|used| used.returns);
-        returned().try_for_each(|used| self.exchange.need_room(task, used.home, tenant))?;
-        let Performer { state, exchange: Exchange { inbox, sent_log, .. }, workspace, .. } = self;
+        let Performer { state, exchange, workspace, outgoing, .. } = self;
+        let inbox = &mut exchange.inbox;
         let position = Position { epoch: task.epoch, index: envelope.index };
         let loan = |index: usize| task.row_set(borrowing.loans[index].loan);
         let mut change = StateHash::default();
@@ -168,30 +168,36 @@ impl Performer {
             None => state.records.get(request.id, task.time),
         });
 
-        // From here on the task finishes, whether the transaction commits or aborts.
         let (exec_result, record) =
             evaluate(txn, position, envelope.expired, prior, workspace, &state.catalog, runtime);
 
-        // A return may hold the writes of several tenants, so each is billed as it writes.
-        returned().for_each(|used| sent_log.bill(used.home, tenant, ROW_SET_OVERHEAD_BYTES));
-        let mut bill = |source: usize, bytes| {
-            sent_log.bill(borrowing.loans[source].home, tenant, bytes);
-        };
+        // A return may hold the writes of several tenants, so each is billed for its own.
+        if borrowing.loans.iter().any(|used| used.returns) {
+            let tenant = txn.read_write_set.tenant;
+            let bytes = returned_bytes(run, workspace, record.as_ref());
+            let bills = borrowing.loans.iter().zip(&bytes).filter(|(used, _)| used.returns);
+            let need_room =
+                |(used, &bytes): (&LoanUse, _)| exchange.need_room(task, used.home, tenant, bytes);
+            bills
+                .clone()
+                .try_for_each(need_room)
+                .inspect_err(|_| outgoing.charge(workspace.cost()))?;
+            for (used, &bytes) in bills {
+                exchange.sent_log.bill(used.home, tenant, bytes);
+            }
+        }
+
+        // From here on the task finishes, whether the transaction commits or aborts.
+        let inbox = &mut exchange.inbox;
         let mut passed = 0;
         for (key, value) in workspace.changes() {
             match run.source_of(key, &mut passed) {
-                Some(source) => {
-                    bill(source, key.len() + value.map_or(0, |value| value.len()));
-                    inbox.get(loan(source)).expect(HERE).write(key, value)
-                }
+                Some(source) => inbox.get(loan(source)).expect(HERE).write(key, value),
                 None => state.cache.write(key, value, &mut change),
             }
         }
         match (record, run.request_source()) {
-            (Some(record), Some(source)) => {
-                bill(source, codec::encoded_len(&record));
-                inbox.get(loan(source)).expect(HERE).set_record(record)
-            }
+            (Some(record), Some(source)) => inbox.get(loan(source)).expect(HERE).set_record(record),
             (Some(record), None) => change += state.records.insert(&record, task.time),
             (None, _) => {}
         }
@@ -225,4 +231,23 @@ impl Performer {
         };
         codec::append(self.outgoing.exec_results.entry(envelope.batch.origin).or_default(), &item);
     }
+}
+
+/// For each of a transaction's loans, about what the transaction adds to the loan's return.
+#[inline]
+fn returned_bytes(
+    run: &Run,
+    workspace: &mut Workspace,
+    record: Option<&IdempotencyRecord>,
+) -> SmallVec<[usize; 4]> {
+    let (mut bytes, mut passed) = (smallvec![ROW_SET_OVERHEAD_BYTES; run.borrowing.loans.len()], 0);
+    for (key, value) in workspace.changes() {
+        if let Some(source) = run.source_of(key, &mut passed) {
+            bytes[source] += key.len() + value.map_or(0, |value| value.len());
+        }
+    }
+    if let (Some(record), Some(source)) = (record, run.request_source()) {
+        bytes[source] += codec::encoded_len(record);
+    }
+    bytes
 }

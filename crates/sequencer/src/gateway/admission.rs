@@ -308,7 +308,9 @@ impl Admission {
     /// otherwise given the outcome instead.
     #[inline]
     pub fn raise_if_free(&mut self, submission: &Submission, charge: &mut Charge) {
-        if charge.allowance == Allowance::FULL {
+        // With the full allowance, a light request could send the rows of a heavy one.
+        let heavy = Flow { tenant: submission.caller.tenant, heavy: true };
+        if charge.allowance == Allowance::FULL || self.health_issue(submission, heavy).is_some() {
             return;
         }
         let account = self.tenants.account(submission.caller.tenant);
