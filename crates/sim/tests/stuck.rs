@@ -1,9 +1,11 @@
 //! Large requests that wait, for a dead partition or for each other, on replicas with the least
 //! memory budget. They must neither stop other requests nor take more than their share.
 
+use std::time::Duration;
+
 use lockstep_model::{
     Event, LaneId, Memory, NodeId, Output, PartitionId, Tenant, Topology, Zone,
-    txn::{Access, Draft, Mutation, Op},
+    txn::{Access, Check, Condition, Draft, Mutation, Op},
 };
 use lockstep_sequencer::{Answer, SubmissionId, Wait};
 use lockstep_sim::{Backup, MS, Micros, SECOND, Scenario, World};
@@ -21,6 +23,22 @@ fn running(partitions: u16, distance_us: Micros) -> World {
     scenario.distance_us = distance_us;
     let Memory { inbox_bytes, task_bytes, .. } = memory();
     scenario.settings.memory = Memory { inbox_bytes, task_bytes, ..scenario.settings.memory };
+    started(scenario)
+}
+
+/// The sent log has its least share too, and only bytes bring a checkpoint soon.
+fn running_with_small_sent_logs(distance_us: Micros) -> World {
+    let mut scenario = Scenario::calm(1, Topology { lanes: 3, partitions: 3 });
+    let Memory { inbox_bytes, task_bytes, sent_log_bytes, checkpoint_bytes, .. } = memory();
+    let settings = &mut scenario.settings;
+    settings.memory =
+        Memory { inbox_bytes, task_bytes, sent_log_bytes, checkpoint_bytes, ..settings.memory };
+    settings.checkpoint_interval = Duration::from_secs(10);
+    (scenario.distance_us, scenario.request_gap_us) = (distance_us, 500 * MS);
+    started(scenario)
+}
+
+fn started(scenario: Scenario) -> World {
     let mut world = World::new(scenario);
     world.demand_serving();
     world.run_for(SECOND);
@@ -103,14 +121,29 @@ fn large_reads_that_wait_for_a_dead_partition_hold_up_no_other_loan() {
         let mut world = running(3, 0);
         let guilds: Vec<_> =
             (0..=reads).map(|at| fill(&mut world, 1, &format!("guild{at}"), rows)).collect();
-        pause(&mut world, 2);
         let read = |(at, guild): (usize, &String)| {
             let tags = [guild.clone(), tag(&world, 2, &format!("index{at}"))];
             let draft = export(&world, &format!("own{at}"), &tags);
-            send(&mut world, draft)
+            (Tenant(10 + at as u32), world.seal(draft))
         };
-        let stuck: Vec<_> = guilds[1..].iter().enumerate().map(read).collect();
+        let txns: Vec<_> = guilds[1..].iter().enumerate().map(read).collect();
+        let send_all = |world: &mut World| {
+            let send = |(tenant, txn): &(Tenant, _)| {
+                world.submit_as(*tenant, VIA, txn, Wait::Outcome, 60 * SECOND)
+            };
+            txns.iter().map(send).collect::<Vec<_>>()
+        };
+        // A read of three partitions gets a large allowance only once the sequencer knows its cost.
+        for _ in 0..20 {
+            let sent = send_all(&mut world);
+            world
+                .demand("the reads end", |world| sent.iter().all(|&id| world.answer(id).is_some()));
+        }
         world.run_for(3 * SECOND);
+        pause(&mut world, 2);
+        let stuck = send_all(&mut world);
+        world.run_for(3 * SECOND);
+        assert!(lent_bytes(&world) >= reads * rows * ROW_BYTES, "the loans are not stuck");
 
         trades_commit(&mut world, [0, 1]);
         let healthy = export(&world, "other", &guilds[..1]);
@@ -171,4 +204,149 @@ fn wide_reads_take_turns_to_fetch_their_loans() {
     let read_bytes = lenders.len() * ROWS * ROW_BYTES;
     assert!((read_bytes..read_bytes + memory().inbox_bytes).contains(&peak_bytes), "{peak_bytes}");
     world.settle();
+}
+
+fn small_puts(tag: &str, rows: usize) -> impl Iterator<Item = Mutation> {
+    (0..rows).map(move |row| Mutation::Put(format!("{tag}small{row}").into(), "1".into()))
+}
+
+#[test]
+fn a_task_that_waits_for_room_in_the_sent_log_leaves_the_inbox_to_the_older_task_that_frees_it() {
+    const ROWS: usize = 31;
+    // On faster links, a large loan would arrive before anything else could happen.
+    let mut world = running_with_small_sent_logs(3 * MS);
+    let [older_rows, younger_rows] = ["a", "b"].map(|name| fill(&mut world, 1, name, ROWS));
+    let audited = ["c", "d", "e", "f"].map(|name| fill(&mut world, 0, name, ROWS));
+    // Checks a tag's rows, and runs on the partition of the tag `own`, which has more of its keys.
+    let audit = |rows: &str, own: &str, abroad: Vec<Mutation>| {
+        let check =
+            |row| Check { key: format!("{rows}{row}").into(), condition: Condition::Exists };
+        let mutations = small_puts(own, 2 * ROWS).chain(abroad);
+        let op =
+            Op::Update { checks: (0..ROWS).map(check).collect(), mutations: mutations.collect() };
+        Draft { id: None, accesses: Vec::new(), op }
+    };
+    let [first, second] = ["first", "second"].map(|name| tag(&world, 0, name));
+    let abroad = [0, 1, 2, 3, 4].map(|at| tag(&world, 1, &format!("abroad{at}")));
+
+    // The older task waits behind a trade with partition 2. The four audits wait behind that task,
+    // and their loans fill partition 0's sent log just after the younger task has booked there.
+    let trade = update(small_puts(&first, 3).chain(small_puts(&tag(&world, 2, "wallet"), 1)));
+    let older =
+        audit(&older_rows, &first, abroad[..4].iter().flat_map(|it| small_puts(it, 1)).collect());
+    let filler = |at: usize| audit(&audited[at], &abroad[at], Vec::new());
+    // Its return is too large for the room that is kept for light rows.
+    let large = Mutation::Put(abroad[4].clone().into(), vec![b'x'; 70_000].into());
+    let younger = audit(&younger_rows, &second, vec![large]);
+    let drafts = [trade, older, filler(0), younger, filler(1), filler(2), filler(3)];
+    let txns = drafts.map(|draft| world.seal(draft));
+    for zone in Zone::ALL {
+        world.pause(NodeId::Replica(PartitionId(2), zone), 3 * SECOND);
+    }
+    // One token sends them all. Each sequencer gives its first request the full allowance.
+    let sent = txns.iter().zip(0..).map(|(txn, at)| {
+        let via = NodeId::Sequencer(LaneId((at / 3).into()), Zone(at % 3));
+        let id = world.submit_as(Tenant(100), via, txn, Wait::Outcome, 60 * SECOND);
+        world.run_for(if at < 3 { 20 * MS } else { 5 * MS });
+        id
+    });
+    let sent: Vec<_> = sent.collect();
+    world.run_for(40 * SECOND);
+    assert!(world.tally().counters.get(Event::AwaitedSentLog) > 0);
+    for answer in sent.iter().map(|&id| world.answer(id)) {
+        assert!(matches!(answer, Some(Answer::Decided(_, Ok(_)))), "{answer:?}");
+    }
+    world.settle();
+}
+
+/// Sends a trade between partitions 0 and 1 every 50 ms, and demands that each commits.
+fn check_out_as(world: &mut World, tenant: Tenant, span_us: Micros) {
+    let trade = |number| {
+        let wallets = [0, 1].map(|at| tag(world, at, &format!("wallet{number}")));
+        let txn = world.seal(update(wallets.map(|it| Mutation::Add(it.into(), 1))));
+        let id = world.submit_as(tenant, VIA, &txn, Wait::Outcome, SECOND);
+        world.run_for(50 * MS);
+        id
+    };
+    let trades: Vec<_> = (0..span_us / (50 * MS)).map(trade).collect();
+    world.run_for(SECOND);
+    for answer in trades.iter().map(|&id| world.answer(id)) {
+        assert!(matches!(answer, Some(Answer::Decided(_, Ok(_)))), "{answer:?}");
+    }
+}
+
+/// Sends a read of each guild at once, through sequencers that have no other request.
+fn export_as(world: &mut World, tenant: Tenant, guilds: &[String]) -> Vec<SubmissionId> {
+    let send = |(guild, at): (&String, u8)| {
+        let txn = world.seal(export(world, "own", std::slice::from_ref(guild)));
+        let via = NodeId::Sequencer(LaneId((at / 3).into()), Zone(at % 3));
+        world.submit_as(tenant, via, &txn, Wait::Outcome, 60 * SECOND)
+    };
+    guilds.iter().zip(3..).map(send).collect()
+}
+
+fn lent_bytes(world: &World) -> usize {
+    world.replica_status(NodeId::Replica(PartitionId(1), Zone(0))).unwrap().sent_log_bytes as usize
+}
+
+#[test]
+fn large_loans_that_are_stuck_in_the_sent_log_do_not_stop_the_same_tokens_checkout() {
+    let (mut world, game) = (running_with_small_sent_logs(0), Tenant(10));
+    let guilds = ["a", "b", "c", "d"].map(|name| fill(&mut world, 1, name, 28));
+    pause(&mut world, 2);
+    let own = tag(&world, 0, "own");
+    let keys = (0..3).map(|row| format!("{own}{row}")).chain([tag(&world, 2, "wallet")]);
+    send(&mut world, update(keys.map(|key| Mutation::Add(key.into(), 1))));
+    world.run_for(20 * MS);
+    export_as(&mut world, game, &guilds);
+    check_out_as(&mut world, game, 15 * SECOND);
+    assert!(lent_bytes(&world) > memory().sent_log_bytes / 4 * 3, "the loans are not stuck");
+    world.heal();
+    world.settle();
+}
+
+#[test]
+fn a_host_checkpoints_once_an_epoch_of_large_loans_has_finished() {
+    let (mut world, game) = (running_with_small_sent_logs(0), Tenant(10));
+    let guilds = ["a", "b", "c"].map(|name| fill(&mut world, 1, name, 28));
+    for _ in 0..3 {
+        let reads = export_as(&mut world, game, &guilds);
+        world.demand("the reads end", |world| reads.iter().all(|&id| world.answer(id).is_some()));
+        // Long enough for a watermark to travel, and well short of the checkpoint interval.
+        world.run_for(3 * SECOND);
+        assert!(lent_bytes(&world) < memory().checkpoint_bytes, "{} bytes", lent_bytes(&world));
+    }
+}
+
+#[test]
+fn arguments_that_were_read_back_return_to_disk_if_their_task_must_wait_for_the_sent_log() {
+    let (mut world, game) = (running_with_small_sent_logs(0), Tenant(10));
+    let guild = fill(&mut world, 0, "guild", 28);
+    // With one replica, partition 1 lets partition 0 forget nothing that it has lent.
+    for zone in [Zone(1), Zone(2)] {
+        world.pause(NodeId::Replica(PartitionId(1), zone), 600 * SECOND);
+    }
+    let borrow = |world: &mut World, tenant| {
+        let own = (0..3).map(|row| Access::read(format!("{}{row}", tag(world, 1, "own"))));
+        let accesses = own.chain([Access::read(guild.clone()).as_prefix()]).collect();
+        let txn = world.seal(Draft { id: None, accesses, op: Op::Read });
+        world.submit_as(tenant, VIA, &txn, Wait::Outcome, 60 * SECOND);
+        world.run_for(SECOND);
+    };
+    borrow(&mut world, game);
+
+    for zone in Zone::ALL {
+        world.pause(NodeId::Replica(PartitionId(2), zone), 6 * SECOND);
+    }
+    let [own, copy, index] = [0, 1, 2].map(|on| tag(&world, on, "import"));
+    let txn = world.seal(update(puts(&own, 24).chain(puts(&copy, 1)).chain(small_puts(&index, 1))));
+    let via = NodeId::Sequencer(LaneId(1), Zone(0));
+    let import = world.submit_as(game, via, &txn, Wait::Outcome, 60 * SECOND);
+    (20..23).for_each(|tenant| borrow(&mut world, Tenant(tenant)));
+    world.run_for(8 * SECOND);
+
+    let host = world.replica_status(HOST).unwrap();
+    assert!(host.counters.get(Event::AwaitedSentLog) > 0);
+    assert!((host.task_bytes as usize) < ROW_BYTES, "{} bytes of tasks", host.task_bytes);
+    all_commit_once_healed(&mut world, &[import]);
 }
