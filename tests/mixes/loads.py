@@ -10,8 +10,10 @@ import math
 import random
 from collections import Counter
 from collections.abc import Awaitable, Callable, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 from dataclasses import dataclass
+from functools import partial
 from http.client import HTTPConnection
 from itertools import count, islice
 from time import monotonic, sleep
@@ -82,24 +84,26 @@ class Steady:
 
 @dataclass(frozen=True)
 class InFlight:
-    """One large request through each sequencer, which arrives just as the outage begins.
+    """Large requests that arrive at set moments, each through the next sequencer.
 
-    A sequencer soon notices the outage and refuses such a request, sooner than megabytes can be
+    A sequencer soon notices an outage and refuses such a request, sooner than megabytes can be
     sent. So all but the last byte is sent beforehand, which only plain HTTP allows.
     """
 
     name: str
     path: str
     make: Callable[[int], Json]
-    """The body for the sequencer of this number."""
+    """The body of the request of this number."""
+    after_s: Sequence[float]
+    """For each request, how long after `OUTAGE_AT_S` it arrives."""
     setup: Sequence[Update] = ()
-    lead_s: float = 0
-    """How long before the outage it arrives."""
 
     async def send(self, sequencers: Sequence[str]) -> Figures:
-        due = monotonic() + OUTAGE_AT_S - self.lead_s
+        dues = [monotonic() + OUTAGE_AT_S + after_s for after_s in self.after_s]
 
-        def request(number: int, address: str) -> str:
+        def request(number: int) -> str:
+            due, address = dues[number], sequencers[number % len(sequencers)]
+            sleep(max(0, due - OUTAGE_AT_S - monotonic()))
             body = json.dumps(self.make(number) | {"timeout_ms": 1000 * TIMEOUT_S}).encode()
             try:
                 with closing(HTTPConnection(address, timeout=2 * TIMEOUT_S)) as link:
@@ -112,7 +116,9 @@ class InFlight:
             code = answer.get("reason", {}).get("code")
             return f"{answer['status']}: {code}" if code else str(answer["status"])
 
-        return await tally([(due, asyncio.to_thread(request, *it)) for it in enumerate(sequencers)])
+        with ThreadPoolExecutor(len(dues)) as pool:
+            start = partial(asyncio.get_running_loop().run_in_executor, pool, request)
+            return await tally([(due, start(number)) for number, due in enumerate(dues)])
 
 
 def tags(stem: str, partition: int, wanted: int = 1) -> list[str]:
@@ -179,16 +185,55 @@ def discovery(keys: int, per_s: float) -> Steady:
     return Steady(f"discover_{keys}", per_s, lambda: swap, setup=[wallets(players)])
 
 
-def exports(sequencers: int) -> InFlight:
-    """Reads of 7 MB. Partition 0 has most of their keys, so it borrows from partitions 1 and 2."""
-    host, lender, last = (tags("export", partition, sequencers) for partition in range(PARTITIONS))
+def large_rows(guilds: Sequence[str], rows: int) -> list[Update]:
+    return [puts([key(tag, row)], b"x" * 250_000) for tag in guilds for row in range(rows)]
+
+
+def exports(after_s: Sequence[float], *, stuck: bool = False, names_last: bool = False) -> InFlight:
+    """Reads of 7 MB from partition 1. Partition 0 has most of their keys, and so runs them."""
+    (host,), guilds, (last,) = tags("export", 0), tags("export", 1, 3), tags("export", 2)
 
     def make(number: int) -> Json:
-        prefixes = [key(lender[number], ""), key(last[number], "")]
-        return {"keys": [key(host[number], row) for row in range(3)], "prefixes": prefixes}
+        prefixes = [key(guilds[number % len(guilds)], "")] + [key(last, "")] * names_last
+        keys = [key(host, row) for row in range(3)]
+        # `saved_only` asks for the full allowance. With less, a stuck read would be lent nothing.
+        return {"keys": keys, "prefixes": prefixes, "saved_only": stuck}
 
-    rows = [puts([key(tag, row)], b"x" * 250_000) for tag in lender for row in range(28)]
-    return InFlight("export", "/v1/read", make, rows)
+    return InFlight("export", "/v1/read", make, after_s, large_rows(guilds, 28))
+
+
+def adds(tag: str, rows: int) -> list[Json]:
+    return [{"key": key(tag, row), "add": 1} for row in range(rows)]
+
+
+def blocker() -> InFlight:
+    """A small update with partition 2, which locks the keys of partition 0 that `exports` read."""
+    mutations = adds(*tags("export", 0), 3) + adds(*tags("export", 2), 1)
+    return InFlight("blocker", "/v1/update", lambda _: {"mutations": mutations}, [0.02])
+
+
+def audits() -> InFlight:
+    """Updates that each check 7.75 MB on one partition, and run on the other.
+
+    The first waits behind a small update with partition 2, and four wait behind the first. Their
+    loans then fill partition 0's sent log, just as an unrelated audit has booked its inbox.
+    """
+    on_0, on_1 = tags("audit", 0, 6), tags("audit", 1, 7)
+
+    def audit(checked: str, own: str, *written: str) -> Json:
+        checks = [{"key": key(checked, row), "exists": True} for row in range(31)]
+        mutations = adds(own, 62) + [add for tag in written for add in adds(tag, 1)]
+        return {"checks": checks, "mutations": mutations, "saved_only": True}
+
+    trade = {"mutations": adds(on_0[4], 3) + adds(*tags("audit", 2), 1)}
+    first, unrelated = audit(on_1[5], on_0[4], *on_1[:4]), audit(on_1[6], on_0[5])
+    # Too large a return for the room that the sent log keeps for light requests.
+    unrelated["mutations"].append({"key": key(on_1[4], "report"), "put": "x" * 70_000})
+    behind = [audit(on_0[number], on_1[number]) for number in range(4)]
+    bodies = [trade, first, behind[0], unrelated, *behind[1:]]
+    after_s = [0.02, 0.04, 0.06, 0.08, 0.09, 0.09, 0.09]
+    rows = large_rows(on_0[:4] + on_1[5:], 31)
+    return InFlight("audit", "/v1/update", bodies.__getitem__, after_s, rows)
 
 
 def imports(sequencers: int) -> InFlight:
@@ -200,4 +245,4 @@ def imports(sequencers: int) -> InFlight:
         return {"mutations": [*rows, {"key": key(counters[number], "rows"), "add": 24}]}
 
     # The lead is time enough to parse and admit megabytes, and too little to order and run them.
-    return InFlight("import", "/v1/update", make, lead_s=0.06)
+    return InFlight("import", "/v1/update", make, [-0.06] * sequencers)

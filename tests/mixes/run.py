@@ -13,6 +13,7 @@ from contextlib import AsyncExitStack, suppress
 from dataclasses import dataclass, field, fields
 from functools import partial
 from pathlib import Path
+from urllib.request import urlopen
 
 from cluster import BLOCKS, LOCKSTEP, PORTS, Cluster, running
 from loads import OUTAGE_AT_S, TIMEOUT_S, Figures, InFlight, Steady
@@ -32,6 +33,7 @@ class Result:
     problems: list[str] = field(default_factory=list)
     """What the benchmark's final check found."""
     note: str = ""
+    evidence: str = ""
 
     def misses(self) -> list[str]:
         misses = [f"the final check: {problem}" for problem in self.problems]
@@ -59,12 +61,22 @@ def bench_flags(mix: Mix, seed: int) -> list[str]:
     return f"{flags} {mix.bench}".split()
 
 
-async def outage(cluster: Cluster, mix: Mix) -> None:
+async def outage(cluster: Cluster, mix: Mix) -> str:
+    """Lasts as long as the mix, and returns its evidence."""
     await asyncio.sleep(OUTAGE_AT_S)
     for zone in range(mix.down):
         cluster.pause(f"rep-{mix.partitions - 1}-{zone}")
+    if mix.outage_s:
+        asyncio.get_running_loop().call_later(mix.outage_s, cluster.resume)
     await asyncio.sleep(mix.seconds - OUTAGE_AT_S)
+    evidence = await asyncio.to_thread(read_counter, cluster, *mix.evidence) if mix.evidence else ""
     cluster.resume()
+    return evidence
+
+
+def read_counter(cluster: Cluster, node: str, name: str) -> str:
+    with urlopen(f"http://{cluster.nodes[node]['address']}/v1/status", timeout=TIMEOUT_S) as answer:
+        return f"{name} of {node} was {json.load(answer)['counters'].get(name, 0)} at the end"
 
 
 async def insist(client: Client, update: Update) -> None:
@@ -106,7 +118,7 @@ async def measure(cluster: Cluster, mix: Mix, seed: int) -> Result:
         except asyncio.IncompleteReadError as error:
             return Result(problems=[error.partial.decode().strip()])
         sending = asyncio.gather(*(send() for send in senders))
-        await outage(cluster, mix)
+        evidence = await outage(cluster, mix)
         figures = await sending
         output, errors = await bench.communicate()
 
@@ -119,7 +131,8 @@ async def measure(cluster: Cluster, mix: Mix, seed: int) -> Result:
         if it["sent"]
     }
     classes |= {load.name: it for load, it in zip(mix.loads, figures, strict=True)}
-    return Result(classes, [] if report["checked"] else [str(report["check"]["problems"])])
+    problems = [] if report["checked"] else [str(report["check"]["problems"])]
+    return Result(classes, problems, evidence=evidence)
 
 
 def run(program: Path, mix: Mix, seed: int, blocks: range) -> Result:
@@ -154,7 +167,7 @@ def show(mix: Mix, results: dict[str, Result]) -> None:
                 rate = f"{it.committed / mix.seconds:.1f}"
                 row(name, build, it.sent, it.failed, refused, *waits, rate, rest=why)
     for build, result in results.items():
-        for remark in filter(None, [result.note, *result.misses()]):
+        for remark in filter(None, [result.note, result.evidence, *result.misses()]):
             print(f"  {build} build: {remark}", flush=True)
 
 

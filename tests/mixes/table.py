@@ -7,6 +7,8 @@ from loads import (
     PARTITIONS,
     InFlight,
     Steady,
+    audits,
+    blocker,
     bulk_load,
     dashboard,
     discovery,
@@ -26,6 +28,10 @@ class Mix:
     """Flags for `lockstep up`."""
     down: int = 0
     """How many replicas of the last partition are paused, from `OUTAGE_AT_S` to the end."""
+    outage_s: float | None = None
+    """How long they stay paused, if not to the end."""
+    evidence: tuple[str, str] | None = None
+    """A node and its counter that is printed, to show that the mix has met its case."""
     partitions: int = PARTITIONS
     lanes: int = 2
     trades_per_s: int = 2000
@@ -38,6 +44,8 @@ FLOOD = "--drop-rate 250000"
 DELAY = "--secure --delay-ms 3"
 # The least budget, which a few large requests can fill. With no tokens, no quota acts before that.
 SMALL = "--memory-mb 512"
+
+LENT = ("rep-1-0", "sent_log_bytes")
 
 MIXES = {
     "swaps": Mix(SWAPS, partitions=2, seconds=6),
@@ -57,6 +65,42 @@ MIXES = {
     "swaps-delay": Mix(SWAPS, [], DELAY, partitions=2, seconds=6),
     # An outage must outlast the timeout, or a trade that it stops would only be late.
     "reads-replicas-down": Mix("", [profile_reads(0, 2)], down=2, seconds=8),
-    "exports-partition-down": Mix("", [exports(3), transfers()], SMALL, down=3, lanes=1, seconds=8),
-    "imports-partition-down": Mix("", [imports(6), transfers()], SMALL, down=3, seconds=8),
+    "exports": Mix(
+        "", [exports([0, 0, 0, 3, 3, 3, 6, 6, 6]), transfers()], SMALL, lanes=1, seconds=10
+    ),
+    "exports-partition-down": Mix(
+        "",
+        [exports([0] * 3, stuck=True, names_last=True), transfers()],
+        SMALL,
+        down=3,
+        evidence=LENT,
+        lanes=1,
+        seconds=8,
+    ),
+    "exports-behind-a-trade": Mix(
+        "",
+        [blocker(), exports([0.05] * 6, stuck=True), transfers()],
+        SMALL,
+        down=3,
+        evidence=LENT,
+        seconds=8,
+    ),
+    "imports-partition-down": Mix(
+        "",
+        [imports(6), transfers()],
+        SMALL,
+        down=3,
+        evidence=("rep-0-0", "arguments_stored"),
+        seconds=8,
+    ),
+    "audits-partition-paused": Mix(
+        "",
+        [audits(), transfers()],
+        SMALL,
+        down=3,
+        outage_s=3,
+        evidence=("rep-0-0", "awaited_sent_log"),
+        lanes=3,
+        seconds=12,
+    ),
 }
