@@ -155,6 +155,18 @@ shared machine.
 Seen and left: the Rust client's `Request::deploy` takes version 0, which is not safe to hedge, and says so. Any local user can keep a sequencer that is not root from starting, by making a file with its note's name. A
 process that is killed while it is still catching up needs recovery peers at its next start, though its disk is good.
 
+## Found in a review of the sent log and the inbox
+
+Each was reproduced on real processes, except the third, which was found by reading. Each fix has a test that fails without it.
+
+| Bug | Fix |
+|---|---|
+| **Two partitions deadlocked for good** after a third was paused for 3 s. A task kept its booking of the inbox while it waited for room in the sent log, and only an older task that needed the booking could free that room. | A task that waits for the sent log [gives up its booking](stuck-work.md#bookings-and-the-sent-log). |
+| Three reads of 7 MB got 68 to 86% of the same token's checkout refused with no fault, and all of it while they were stuck behind a dead partition. | [Light and heavy rows are billed apart](sent-log.md#light-and-heavy-rows). |
+| Arguments that had been read back from disk stayed in memory if their task then waited for the sent log. | The next checkpoint can store them again. |
+| A host's early checkpoint fell in the middle of an epoch of large loans. It freed none of them, and no second checkpoint followed. | Loans count towards a checkpoint once their epoch has finished. |
+| `lockstep replace` onto the folder and address of a former replacement took itself for a restart, and its peers stopped it. | It compares the folder's claim with the cluster's count of replacements. |
+
 ## Changed tests, checked by someone who did not write the change
 
 | Change | Verdict |

@@ -20,3 +20,17 @@ These are single runs of `c5c4c04`, on 32 cores that other work kept fully busy.
 | Discovery was always stale | `first-discovery` | the call never committed | Beside other requests some calls committed, so this one mix has no checkout |
 
 With 200,000 players a partition the whole took nearly six minutes, mostly for loading and checking, so the mixes use 20,000.
+
+## Mixes for the sent log
+
+Three more mixes came from [a review of the sent log](sent-log.md#light-and-heavy-rows). These are single runs on a shared machine, of `1c2c753` and of the fixes.
+
+| Defect | Mix | Transfers that failed before | After |
+|---|---|---|---|
+| Large loans counted against the token's checkout | `exports` | 34% | none |
+| The same, while the loans were stuck | `exports-behind-a-trade` | 86% | none |
+| A booking and the sent log deadlocked | `audits-partition-paused` | 90%, and the final check failed | none |
+
+A read of three partitions no longer gets the full allowance on credit, so a stuck read in `exports-partition-down` would be lent nothing. The reads now set `saved_only`. The lender then keeps 21 MB, and 86% of
+transfers fail on `1c2c753`. The mixes with stuck requests now print a counter that shows whether they met their case. `imports-partition-down` had all six updates stored in two of four runs, three in one,
+and none in one that ran beside a build. Beside a build on the same cores, `audits-partition-paused` also had 125 of 16,194 trades refused as `partition_unavailable`, with waits of over a second.

@@ -18,6 +18,27 @@ stop at 1.75 times the amount for a checkpoint. Accounts are stored in the check
 
 The separate refusal for loans is gone: the code is `overloaded`, and `over_quota` now concerns only idempotency records.
 
+## Light and heavy rows
+
+At first a token had one account for each receiver, so its large loans counted against its own checkout. A further review showed the cost on a cluster without tokens. Three reads of 7 MB every 3 s
+got 68 to 86% of checkout refused. Three such reads that were stuck behind a dead partition got all of it refused for the whole outage.
+
+A token now has a light and a heavy account, and only the light account can stop light requests. Four details were needed.
+
+- **Rows are heavy by their size,** above 64 KiB. The allowance does not tell, because a trade on credit and a read of 7 MB on credit both have the full one. So room is now tested once the size is known,
+  and a waiting task is attempted again only when its account has room. Admission gives no credit while the token's heavy flow is stopped, or light requests would go on sending heavy rows.
+- **Heavy rows stop at three quarters of the share,** and what they add beyond that does not count against light rows. Otherwise a burst would leave checkout only its part of the reserve.
+  Lowering the heavy flow's threshold for reports as well was a wrong guess: a token that borrowed steadily was then refused.
+- **The two kinds of bill are scaled apart** when row sets are dropped. With one factor, a stuck loan's bytes would drift into the light account a little at each checkpoint.
+- **A host counts used loans towards an early checkpoint only once their epoch has finished.** Before, the checkpoint fell in the middle of the epoch, freed nothing, and reset the count.
+
+| Checkout that failed, in single runs of the mixes on a shared machine | Before | After |
+|---|---|---|
+| `exports`: transfers beside three reads every 3 s | 684 of 2,000 | none |
+| `exports-behind-a-trade`: transfers beside stuck reads | 1,382 of 1,600 | none |
+
+Large reads are still refused while the log is full of them. A token's light requests are still refused once its own light rows fill the log, as they do when the receiver cannot checkpoint.
+
 ## What enforces the bound
 
 | Option | Verdict |
@@ -29,7 +50,7 @@ The separate refusal for loans is gone: the code is `overloaded`, and `over_quot
 | A task waits for room | Chosen. Only the tasks of an account that has used its part of the reserve wait. They keep their locks, like tasks that wait for a loan. |
 
 The wait needs one exception. A watermark covers whole epochs, so a receiver frees nothing of an epoch until it has all of that epoch's row sets. A task therefore waits only while an earlier epoch is kept for
-its receiver. Room is also tested before a row set's size is known. So the log can pass its share by one epoch's row sets for each receiver, and by one row set for each account. Only admission's windows bound
+its receiver. A row set is also taken whole if any room is free. So the log can pass its share by one epoch's row sets for each receiver, and by one row set for each account. Only admission's windows bound
 one epoch. The excess no longer grows with the delay of a report, the length of a backlog, or a replay.
 
 ## Results

@@ -18,7 +18,7 @@ The review also sent twelve reads of eight partitions each. The host fetched all
 | **Reserve room for a task once all its row sets are known to exist** | Chosen. |
 
 A row set that finds no room, or the first fragment of a large one, tells the host that the row set exists and how large it is. A task that holds its locks and has such an
-*offer* for each row set depends on no other task, so the room that it *books* always comes back. Bookings have a pool of their own, which stuck work cannot enter.
+*offer* for each row set needs no other task for its rows, so the room that it *books* comes back. Bookings have a pool of their own, which stuck work cannot enter.
 The essay in `executor/src/exchange/inbox/room.rs` has the rules. Three cases needed more:
 
 - A sender can die between its offer and the fetch. The booking lapses after three of the longest timeouts, 1.2 s by default, and other large loans wait for that long.
@@ -28,11 +28,26 @@ The essay in `executor/src/exchange/inbox/room.rs` has the rules. Three cases ne
 Stuck tasks keep what they hold in the first pool for the whole outage. Row sets over 8 KiB may fill only half of that pool, so they never displace a trade's.
 A row set that finds no room there needs a booking, which costs at least one more round trip.
 
+## Bookings and the sent log
+
+The first argument for bookings said that a booked task waits for no other task. That was false once a task could also wait for room in [the sent log](sent-log.md). A review made a younger task book the
+inbox and then wait for the sent log, which only an older task could free. The older task could not book, and both partitions stayed stuck after every node was back.
+
+| Option | Verdict |
+|---|---|
+| Let a booked task pass the sent log's bound | Any number of tasks could book in turn, so the bound would be gone. |
+| Let an older task take a younger task's booking | It ends the deadlock, but a task that waits for a dead receiver would still hold up all later large loans. |
+| **Give up the booking while waiting for the sent log** | Chosen. The task's loans may be dropped, and are then fetched again. |
+
+The essay in `executor/src/exchange/mod.rs` now argues freedom from deadlock for all the resources together. The seeds draw small shares for both the inbox and the sent log, but had not met this order of events,
+so a story in `stuck.rs` plays it.
+
 ## Arguments
 
 A separate share for stuck tasks would only move the limit, because admission bounds each sequencer's and each token's requests, and not their sum. So a checkpoint now
 stores the arguments of stuck transactions under keys of their own, and each task reads its arguments back when it can run. Keeping them in the checkpoint's summary would not do,
 since every checkpoint writes the summary again. Arguments move only once they take a quarter of the share for tasks, so an ordinary backlog does not touch the disk.
+A task that has read its arguments back and must then wait for another partition can give them up again.
 
 ## Measured
 
