@@ -13,7 +13,6 @@ from collections.abc import Awaitable, Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 from dataclasses import dataclass
-from functools import partial
 from http.client import HTTPConnection
 from itertools import count, islice
 from time import monotonic, sleep
@@ -117,8 +116,8 @@ class InFlight:
             return f"{answer['status']}: {code}" if code else str(answer["status"])
 
         with ThreadPoolExecutor(len(dues)) as pool:
-            start = partial(asyncio.get_running_loop().run_in_executor, pool, request)
-            return await tally([(due, start(number)) for number, due in enumerate(dues)])
+            answers = (asyncio.wrap_future(pool.submit(request, at)) for at in range(len(dues)))
+            return await tally(list(zip(dues, answers, strict=True)))
 
 
 def tags(stem: str, partition: int, wanted: int = 1) -> list[str]:
@@ -208,7 +207,7 @@ def adds(tag: str, rows: int) -> list[Json]:
 
 def blocker() -> InFlight:
     """A small update with partition 2, which locks the keys of partition 0 that `exports` read."""
-    mutations = adds(*tags("export", 0), 3) + adds(*tags("export", 2), 1)
+    mutations = adds(tags("export", 0)[0], 3) + adds(tags("export", 2)[0], 1)
     return InFlight("blocker", "/v1/update", lambda _: {"mutations": mutations}, [0.02])
 
 
@@ -225,7 +224,7 @@ def audits() -> InFlight:
         mutations = adds(own, 62) + [add for tag in written for add in adds(tag, 1)]
         return {"checks": checks, "mutations": mutations, "saved_only": True}
 
-    trade = {"mutations": adds(on_0[4], 3) + adds(*tags("audit", 2), 1)}
+    trade = {"mutations": adds(on_0[4], 3) + adds(tags("audit", 2)[0], 1)}
     first, unrelated = audit(on_1[5], on_0[4], *on_1[:4]), audit(on_1[6], on_0[5])
     # Too large a return for the room that the sent log keeps for light requests.
     unrelated["mutations"].append({"key": key(on_1[4], "report"), "put": "x" * 70_000})
