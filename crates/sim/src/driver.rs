@@ -317,9 +317,12 @@ impl World {
         let result = job.run(&(disk.clone() as Arc<dyn StateStore>));
         let bytes = disk.moved_bytes.take();
         self.tally.seen[Seen::StoreByteMoved] += bytes;
-        let delay_us =
+        let mut delay_us =
             self.job_delay(node, urgency) + bytes / self.scenario.costs.disk_bytes_per_us;
         let loaded_bytes = if urgency == Urgency::Load { bytes } else { 0 };
+        if loaded_bytes > 0 && self.scenario.stale_loads && !self.healed {
+            delay_us += self.load_stall(node);
+        }
         self.process(node).loading_bytes += loaded_bytes;
         self.after_on(delay_us, node, Local::JobDone(result.into(), loaded_bytes));
     }
@@ -335,6 +338,15 @@ impl World {
             Ok(done) => self.give(node, Input::Finished(done)),
             Err(fault) => self.failed(node, fault),
         }
+    }
+
+    /// Every load is a little slow, so that loads overlap. One that has read while another was under
+    /// way may be far slower, since the other may serve the transactions that both were meant for.
+    fn load_stall(&mut self, node: NodeId) -> Micros {
+        if self.process(node).loading_bytes > 0 && self.dice.percent(40) {
+            return self.dice.spread(200 * MS, 800 * MS);
+        }
+        self.dice.between(0, self.scenario.request_gap_us)
     }
 
     fn job_delay(&mut self, node: NodeId, urgency: Urgency) -> Micros {

@@ -25,6 +25,9 @@ pub struct Scenario {
     pub disk_us: Micros,
     /// The share of a replica's jobs that stall while the others go on.
     pub stalled_jobs_percent: u64,
+    /// Whether a load that reads while another is under way may stall before it hands its rows over,
+    /// for long enough that those rows are overwritten, stored and evicted.
+    pub stale_loads: bool,
     /// The longest that an input waits for its node's next turn. Inputs that wait together are
     /// handled together.
     pub turn_us: Micros,
@@ -90,11 +93,21 @@ impl Scenario {
             settings.memory.inbox_bytes = service::INBOX_BYTES;
             settings.memory.task_bytes = service::TASK_BYTES;
         }
+        // A stale load matters only if loads of one tag overlap, and written rows are soon evicted.
+        let stale_loads = !owes_service && dice.percent(15);
+        kinds[Kind::Ballast] = 0;
+        if stale_loads {
+            settings.memory.cache_bytes = dice.spread(256, 2 << 10) as usize;
+            for kind in [Kind::Ballast, Kind::ReadPrefix, Kind::Transfer] {
+                kinds[kind] += 4;
+            }
+        }
 
         Scenario {
             seed,
             topology,
             settings,
+            stale_loads,
             owes_service,
             costs: Costs::draw(dice),
             distance_us: 0,
@@ -113,7 +126,7 @@ impl Scenario {
             storm_us: dice.between(2 * SECOND, 8 * SECOND),
             incidents,
             incident_gap_us: dice.spread(150 * MS, 1500 * MS),
-            tags: dice.spread(2, 16),
+            tags: if stale_loads { 2 } else { dice.spread(2, 16) },
             tenants: dice.pick(&[0, 0, 1, 2, 3]),
             kinds,
             request_gap_us: dice.spread(3 * MS, 40 * MS),
@@ -138,6 +151,7 @@ impl Scenario {
             frame_bytes: 1 << 30,
             disk_us: MS,
             stalled_jobs_percent: 0,
+            stale_loads: false,
             turn_us: 100,
             by_sender_percent: 50,
             weather: Weather::default(),
@@ -148,7 +162,7 @@ impl Scenario {
             tenants: 0,
             kinds: EnumMap::from_fn(|kind| {
                 let is_large = matches!(kind, Kind::Hoard | Kind::Bulk | Kind::Spin | Kind::Wide);
-                u64::from(!is_large && !matches!(kind, Kind::Gaps | Kind::Walk))
+                u64::from(!is_large && !matches!(kind, Kind::Gaps | Kind::Walk | Kind::Ballast))
             }),
             request_gap_us: 5 * MS,
             pipelines: true,

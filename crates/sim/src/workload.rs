@@ -41,6 +41,9 @@ pub enum Kind {
     Gaps,
     /// A call that discovers up to dozens of keys, one at a time.
     Walk,
+    /// A large row at the start of a tag. The tag's first load stops there, so each key and prefix
+    /// needs a load of its own, and two loads can hold the same row.
+    Ballast,
 }
 
 pub const MODULE: &str = "shop";
@@ -174,6 +177,10 @@ impl Workload {
             Kind::Walk => {
                 let steps = self.dice.spread(1, 40).to_string().into();
                 call("walk", vec![self.tags.to_string().into(), steps], vec![], true)
+            }
+            Kind::Ballast => {
+                let key = format!("{{t{}}}!ballast", self.tag()).into();
+                update(vec![Mutation::Put(key, vec![b'x'; 5000].into())])
             }
             Kind::Bulk if self.bulk_left == 0 => self.anonymous(Kind::Update, version),
             Kind::Bulk => self.bulk(),
