@@ -79,6 +79,11 @@ impl Deputy {
         self.trimmed
     }
 
+    /// The lowest index that the copy holds.
+    pub fn first_index(&self) -> Option<u64> {
+        self.copy.first_key_value().map(|(&(index, _), _)| index)
+    }
+
     /// The ward's entries from `first` on, up to the first gap in the copy.
     pub fn entries_from(&self, first: u64) -> impl Iterator<Item = Part> {
         let mut next = first;

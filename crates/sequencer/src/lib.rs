@@ -85,6 +85,8 @@ pub struct Status {
     pub ward_log_bytes: u64,
     /// The index up to which that copy has dropped entries.
     pub ward_log_trimmed: u64,
+    /// The lowest index that the copy holds.
+    pub ward_log_first: Option<u64>,
     /// Submissions that await their answer.
     pub pending: u64,
     /// Those among them that admission is holding back.

@@ -269,6 +269,7 @@ impl Sequencer {
             log_bytes: self.lane.group.log().bytes() as u64,
             ward_log_bytes: self.deputy.as_ref().map_or(0, Deputy::copy_bytes) as u64,
             ward_log_trimmed: self.deputy.as_ref().map_or(0, Deputy::trimmed),
+            ward_log_first: self.deputy.as_ref().and_then(Deputy::first_index),
             pending: self.gateway.pending() as u64,
             throttled: self.gateway.throttle_queue.total() as u64,
             busiest_keys: self.gateway.busiest.keys(now),

@@ -193,6 +193,7 @@ impl World {
             let machine = self.machine_mut(node);
             (machine.down_until, machine.paused_until, machine.disk_slow_until) = (0, 0, 0);
             machine.state_disk.state().defect.take_if(|defect| *defect != Defect::Corrupt);
+            machine.flag.take_if(|it| *it == Flag::TrustDisk);
             machine.process.iter_mut().for_each(|process| process.ambush = None);
             self.start(node);
             self.wake_by(node, Micros::MAX);

@@ -42,15 +42,21 @@ impl World {
         }
     }
 
-    /// A deputy must not meet its bound by dropping entries that could still be needed.
-    pub(crate) fn check_ward_log(&self, node: NodeId) {
+    /// A deputy must not meet its bound by dropping entries that could still be needed. The check
+    /// watches what the copy holds, as well as what the deputy says it has trimmed.
+    pub(crate) fn check_ward_log(&mut self, node: NodeId) {
         if let (Some(status), NodeId::Sequencer(lane, _)) = (self.sequencer_status(node), node)
             && let Some(ward) = self.scenario.topology.ward_of(lane)
         {
             // An epoch leader knows of a new truncation point before it has told anyone.
             let point = self.log_history.head().truncation_point.max(status.truncation_point);
-            let (dropped, trimmable) =
-                (status.ward_log_trimmed, self.log_history.cut_at(point, ward));
+            let trimmable = self.log_history.cut_at(point, ward);
+            let process = self.machine_mut(node).process.as_mut().expect("it has a status");
+            let first = status.ward_log_first;
+            // A copy may have gaps, so only the former first entry is known to have been dropped.
+            let gone = std::mem::replace(&mut process.ward_log_first, first)
+                .filter(|&former| first.is_none_or(|first| first > former));
+            let dropped = status.ward_log_trimmed.max(gone.unwrap_or(0));
             assert!(
                 dropped <= trimmable,
                 "{node} has dropped entry {dropped} of its ward, whose log is needed after {trimmable}"

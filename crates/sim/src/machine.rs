@@ -37,7 +37,8 @@ pub struct Machine {
     pub former: Vec<Backup>,
     /// The logs of the machine that this one has replaced, until they are brought back.
     pub predecessor: Option<Image>,
-    /// The operator's flag for the machine's starts, until it gets another disk.
+    /// The operator's flag for the machine's starts, until it gets another disk. Healing the world
+    /// takes `--trust-disk` away.
     pub flag: Option<Flag>,
 
     pub down_until: Micros,
@@ -100,6 +101,8 @@ pub struct Process {
     pub down_once_drained: Option<Micros>,
     /// Its hashes have been checked up to here.
     pub hashed: Epoch,
+    /// The lowest index in its copy of its ward's log, at the last inspection.
+    pub ward_log_first: Option<u64>,
 }
 
 pub enum Core {
@@ -214,6 +217,7 @@ impl Process {
             ambush: None,
             down_once_drained: None,
             hashed: Epoch(0),
+            ward_log_first: None,
         }
     }
 
