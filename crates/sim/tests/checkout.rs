@@ -108,8 +108,8 @@ fn endless_loops_through_every_sequencer_at_once_do_not_add_up() {
 }
 
 /// The floods fill the windows that all tenants share, and checkout passes those within its floor.
-/// The eight floors hold 60 ms of work. A trade may wait for that twice: for the turn that a
-/// replica is taking when the trade arrives, and for the turn that runs the trade.
+/// The eight floors hold 60 ms of work, which a trade may find ahead of it. Floors are counts, so
+/// the wait grows with the cost of a transaction.
 #[test]
 fn floods_from_many_tokens_do_not_shut_checkout_out() {
     let mut world = running(TOPOLOGY, Costs { transaction_ns: 15_000, ..Costs::REALISTIC });
@@ -118,7 +118,7 @@ fn floods_from_many_tokens_do_not_shut_checkout_out() {
             send(world, Tenant(tenant), VIA, read(vec![Access::read("{shelf}")]));
         }
     };
-    assert!(checkout(&mut world, 1000, floods) < 200 * MS);
+    assert!(checkout(&mut world, 1000, floods) < 100 * MS);
     assert!(world.tally().counters.get(Event::ThrottledBusyPartition) > 0);
 }
 

@@ -680,6 +680,7 @@ fn a_lender_that_keeps_too_much_lends_no_more_to_that_host_and_serves_everyone_e
     }
     assert!(sent_log_bytes(&world) < 11 << 20, "{} bytes", sent_log_bytes(&world));
     assert_eq!(world.answer(last.unwrap()), Some(&Answer::Refused(Refusal::Overloaded)));
+    assert!(world.tally().counters.get(Event::ThrottledSentLogFull) > 0);
     for partition in [0, 1] {
         assert!(committed(&ask(&mut world, via, put(&key_on(SMALL, partition), "1"), 100 * MS)));
     }

@@ -167,6 +167,7 @@ fn a_token_that_has_too_much_lent_is_refused_while_another_still_crosses() {
     let hoard = || borrow(Access::read(&*home).as_prefix());
     let refusal = (0..6).map(|_| ask(&mut world, HOSTILE, hoard())).find(|it| !committed(it));
     assert_eq!(refusal, Some(Answer::Refused(Refusal::Overloaded)));
+    assert!(world.tally().counters.get(Event::ThrottledSentLogFull) > 0);
     assert!(committed(&ask(&mut world, GAME, borrow(Access::read(format!("{home}/coins"))))));
 }
 
@@ -227,6 +228,7 @@ fn loans_to_a_partition_that_cannot_checkpoint_do_not_stop_checkout_between_othe
     }
     let reads = check_out_beside_reads(&mut world, GAME, 2, 300);
     assert_eq!(reads.last(), Some(&Answer::Refused(Refusal::Overloaded)));
+    assert!(world.tally().counters.get(Event::ThrottledSentLogFull) > 0);
 }
 
 /// The world's own checks hold the sent log to its share throughout.

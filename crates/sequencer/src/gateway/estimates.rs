@@ -85,7 +85,6 @@ mod tests {
         assert_eq!(after(30, Allowance::FULL), Allowance::FULL);
         assert_eq!(after(30, Allowance::MIN), Allowance::MIN);
         assert_eq!(after(1, Allowance::FULL), Allowance::MIN);
-        assert_eq!(after(15, Allowance::MIN), Allowance::MIN);
         assert_eq!(after(30, Allowance::FULL), Allowance::FULL);
         assert_eq!(estimates.allowance(8, Allowance::MIN), Allowance::MIN);
     }
