@@ -51,6 +51,7 @@ chaos: build checker model-check
 	bin/checker run --seed 7 --lanes 3 --partitions 2
 	@$(MAKE) --no-print-directory mixes
 	@$(MAKE) --no-print-directory hostile SECONDS=128
+	@$(MAKE) --no-print-directory hostile-wide
 
 # Honest loads, beside which checkout must never be refused. MIX names some, and OTHER is a program to compare with.
 mixes: build

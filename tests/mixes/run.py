@@ -20,6 +20,7 @@ from lockstep import Client, Refused, Update, connect
 from table import MIXES, SMALL, Mix
 
 CHECKOUT = ("trade", "transfer")
+NOT_ADMITTED = ("refused", "unknown: disconnected")
 # A tenth of the usual number, since loading and checking those would take longer than the mixes.
 PLAYERS_PER_PARTITION = 20_000
 # How the benchmark writes an infinite wait.
@@ -33,9 +34,15 @@ class Result:
     """What the benchmark's final check found."""
     note: str = ""
 
-    def misses(self) -> list[str]:
+    def misses(self, mix: Mix) -> list[str]:
         misses = [f"the final check: {problem}" for problem in self.problems]
+        if mix.trades_per_s and "trade" not in self.classes:
+            misses.append("no trade was sent")
+        in_flight = [load.name for load in mix.loads if isinstance(load, InFlight)]
         for name, it in self.classes.items():
+            kept_out = sum(n for why, n in it.reasons.items() if why.startswith(NOT_ADMITTED))
+            if name in in_flight and kept_out == it.sent:
+                misses.append(f"no {name} was admitted, so the outage held none up")
             if name in CHECKOUT and (it.failed or it.committed < 0.99 * it.sent):
                 misses.append(f"{it.sent - it.committed} of {it.sent} {name}s did not commit")
             if name.startswith("discover") and not it.committed:
@@ -154,7 +161,7 @@ def show(mix: Mix, results: dict[str, Result]) -> None:
                 rate = f"{it.committed / mix.seconds:.1f}"
                 row(name, build, it.sent, it.failed, refused, *waits, rate, rest=why)
     for build, result in results.items():
-        for remark in filter(None, [result.note, *result.misses()]):
+        for remark in filter(None, [result.note, *result.misses(mix)]):
             print(f"  {build} build: {remark}", flush=True)
 
 
@@ -179,7 +186,7 @@ def main() -> None:
         mix = MIXES[name]
         results = {b: run(path.resolve(), mix, options.seed, blocks) for b, path in builds.items()}
         show(mix, results)
-        misses += [f"MISSED {name}: {miss}" for miss in results["this"].misses()]
+        misses += [f"MISSED {name}: {miss}" for miss in results["this"].misses(mix)]
     print("", *misses or ["passed"], f"The seed was {options.seed}.", sep="\n")
     sys.exit(1 if misses else 0)
 
