@@ -13,6 +13,7 @@ from contextlib import AsyncExitStack, suppress
 from dataclasses import dataclass, field, fields
 from functools import partial
 from pathlib import Path
+from urllib.request import urlopen
 
 from cluster import BLOCKS, LOCKSTEP, PORTS, Cluster, running
 from loads import OUTAGE_AT_S, TIMEOUT_S, Figures, InFlight, Steady
@@ -20,6 +21,7 @@ from lockstep import Client, Refused, Update, connect
 from table import MIXES, SMALL, Mix
 
 CHECKOUT = ("trade", "transfer")
+NOT_ADMITTED = ("refused", "unknown: disconnected")
 # A tenth of the usual number, since loading and checking those would take longer than the mixes.
 PLAYERS_PER_PARTITION = 20_000
 # How the benchmark writes an infinite wait.
@@ -32,10 +34,17 @@ class Result:
     problems: list[str] = field(default_factory=list)
     """What the benchmark's final check found."""
     note: str = ""
+    evidence: str = ""
 
-    def misses(self) -> list[str]:
+    def misses(self, mix: Mix) -> list[str]:
         misses = [f"the final check: {problem}" for problem in self.problems]
+        if mix.trades_per_s and "trade" not in self.classes:
+            misses.append("no trade was sent")
+        in_flight = [load.name for load in mix.loads if isinstance(load, InFlight)]
         for name, it in self.classes.items():
+            kept_out = sum(n for why, n in it.reasons.items() if why.startswith(NOT_ADMITTED))
+            if name in in_flight and kept_out == it.sent:
+                misses.append(f"no {name} was admitted, so the outage held none up")
             if name in CHECKOUT and (it.failed or it.committed < 0.99 * it.sent):
                 misses.append(f"{it.sent - it.committed} of {it.sent} {name}s did not commit")
             if name.startswith("discover") and not it.committed:
@@ -59,12 +68,22 @@ def bench_flags(mix: Mix, seed: int) -> list[str]:
     return f"{flags} {mix.bench}".split()
 
 
-async def outage(cluster: Cluster, mix: Mix) -> None:
+async def outage(cluster: Cluster, mix: Mix) -> str:
+    """Lasts as long as the mix, and returns its evidence."""
     await asyncio.sleep(OUTAGE_AT_S)
     for zone in range(mix.down):
         cluster.pause(f"rep-{mix.partitions - 1}-{zone}")
+    if mix.outage_s:
+        asyncio.get_running_loop().call_later(mix.outage_s, cluster.resume)
     await asyncio.sleep(mix.seconds - OUTAGE_AT_S)
+    evidence = await asyncio.to_thread(read_counter, cluster, *mix.evidence) if mix.evidence else ""
     cluster.resume()
+    return evidence
+
+
+def read_counter(cluster: Cluster, node: str, name: str) -> str:
+    with urlopen(f"http://{cluster.nodes[node]['address']}/v1/status", timeout=TIMEOUT_S) as answer:
+        return f"{name} of {node} was {json.load(answer)['counters'].get(name, 0)} at the end"
 
 
 async def insist(client: Client, update: Update) -> None:
@@ -106,7 +125,7 @@ async def measure(cluster: Cluster, mix: Mix, seed: int) -> Result:
         except asyncio.IncompleteReadError as error:
             return Result(problems=[error.partial.decode().strip()])
         sending = asyncio.gather(*(send() for send in senders))
-        await outage(cluster, mix)
+        evidence = await outage(cluster, mix)
         figures = await sending
         output, errors = await bench.communicate()
 
@@ -119,7 +138,8 @@ async def measure(cluster: Cluster, mix: Mix, seed: int) -> Result:
         if it["sent"]
     }
     classes |= {load.name: it for load, it in zip(mix.loads, figures, strict=True)}
-    return Result(classes, [] if report["checked"] else [str(report["check"]["problems"])])
+    problems = [] if report["checked"] else [str(report["check"]["problems"])]
+    return Result(classes, problems, evidence=evidence)
 
 
 def run(program: Path, mix: Mix, seed: int, blocks: range) -> Result:
@@ -154,7 +174,7 @@ def show(mix: Mix, results: dict[str, Result]) -> None:
                 rate = f"{it.committed / mix.seconds:.1f}"
                 row(name, build, it.sent, it.failed, refused, *waits, rate, rest=why)
     for build, result in results.items():
-        for remark in filter(None, [result.note, *result.misses()]):
+        for remark in filter(None, [result.note, result.evidence, *result.misses(mix)]):
             print(f"  {build} build: {remark}", flush=True)
 
 
@@ -179,7 +199,7 @@ def main() -> None:
         mix = MIXES[name]
         results = {b: run(path.resolve(), mix, options.seed, blocks) for b, path in builds.items()}
         show(mix, results)
-        misses += [f"MISSED {name}: {miss}" for miss in results["this"].misses()]
+        misses += [f"MISSED {name}: {miss}" for miss in results["this"].misses(mix)]
     print("", *misses or ["passed"], f"The seed was {options.seed}.", sep="\n")
     sys.exit(1 if misses else 0)
 

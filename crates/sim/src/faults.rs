@@ -196,6 +196,7 @@ impl World {
             (machine.down_until, machine.paused_until, machine.disk_slow_until) = (0, 0, 0);
             machine.slowness = None;
             machine.state_disk.state().defect.take_if(|defect| *defect != Defect::Corrupt);
+            machine.flag.take_if(|it| *it == Flag::TrustDisk);
             machine.process.iter_mut().for_each(|process| process.ambush = None);
             self.start(node);
             self.wake_by(node, Micros::MAX);
