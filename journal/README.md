@@ -35,6 +35,7 @@ One file for each decision: the problem, the options with their numbers, the cho
 | [timers and limits](tuning.md) | one validated place for them, and what seeds found when they shrank the limits |
 | [speed](speed.md) | each bottleneck, epochs and lanes, and where the design ends |
 | [the fleet](fleet.md) | 630 processes on real machines, where messages cost more than trades; three sizes, and the relevance filter |
+| [the message path](message-path.md) | a common tick, one frame a phase, learners, and routing around slow machines |
 | [words, layout and the edit loop](renovation.md) | the rename, the crates, and `make quick` |
 | [delays and stages](stages.md) | a delay on every link, and timing requests without comparing clocks |
 | [security](security.md), [on call](on-call.md), [building on it](building-on-it.md) | tokens, the console, the clients |

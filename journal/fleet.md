@@ -1,5 +1,7 @@
 # The fleet
 
+The router's pauses, which this entry tunes, have since been replaced by [a new message path](message-path.md).
+
 200 partitions, 10 lanes, 40M players and 400,000 trades/s, of which 15% cross. We could not get 638 machines, so the 630
 processes ran on 60 with eight cores each, beside 8 generators. [The runs](../docs/figures/fleet.csv) are single ones.
 

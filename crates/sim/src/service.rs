@@ -47,7 +47,7 @@ const WARM_UP_US: Micros = 300 * MS;
 /// How long requests are judged for, after the takeover.
 const JUDGED_US: Micros = 1500 * MS;
 const REQUEST_GAP_US: Micros = 10 * MS;
-/// A request across partitions makes at most twelve hops, and waits for two syncs, two loads and two
+/// A request across partitions makes at most twelve hops if it is misrouted, and waits for two syncs, two loads and two
 /// epochs. With the slowest links, disks and epochs that a seed draws, that is about 120 ms. The
 /// timeout is too short to hide a gateway's resend, which comes after 500 ms.
 const TIMEOUT_US: Micros = 400 * MS;

@@ -25,7 +25,7 @@
 //!    slice gets the transaction with a `Borrowing` that says which loan holds each key.
 //! 2. **Loan.** A `Lend` queues for its locks like any task. Once it holds them, the home sends the
 //!    rows ([`lending`]) and keeps the locks. All three replicas of the home send the same bytes,
-//!    and the dispatchers pass on the first copy (`sequencer/src/dispatch/router.rs`). A loan that
+//!    each to the host's replica in its own pipeline (`sequencer/src/dispatch/router.rs`). A loan that
 //!    is only read is a copy: the home unlocks at once, and there is no return.
 //! 3. **Run.** The loan waits in the host's [`inbox`] until the trade holds its own locks. The
 //!    trade reads and writes Bob's wallet in the inbox, never in the host's state, and the client
