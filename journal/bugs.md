@@ -208,11 +208,27 @@ Each was reproduced on real processes, except the third, which was found by read
 | A script for separate machines syncs the old disk that it restores. | The test was wrong: without Lockstep too, a power cut emptied the copy. As strict, since the node is dead meanwhile. |
 | Schedule 1824 demands an epoch leader only once a majority is back. | The test was wrong: it had stopped three of five. Same seed, load and limits. |
 | `pipelines_that_read_nothing_…` demands that the budget stays spent for 25 probes, and not at one instant. | The test was wrong, and failed 14 times in 120 under load: an answer is uncharged while it is encoded. By reading, the new one fails if either mailboxes or frames go uncharged. |
+| The story of the crowd sends single calls, and not pipelines. | As strict. But its near half no longer showed that a healthy crowd is not shed. That gap is closed: the near half uses pipelines again. |
+| The story of a full sent log expects `overloaded`. | As strict. But other limits give the same refusal. That gap is closed: each such story also demands that a full sent log was counted. |
+| The simulator's demand for service is changed. | Stricter. The old test was wrong to fail seed 1011, whose state transfer was 91% done, in tiny chunks. |
+| The simulator checks what a deputy has dropped. | Stricter, **but blind** to entries that left the copy without a call of `trim`: a deputy that evicted above 64 KiB passed 400 seeds. That gap is closed: the check also watches the lowest index held, and that bug is planted. |
+| The test of estimates follows their new rule. | As strict. One step had become redundant, and is gone. |
+| A story floods a partition from eight tokens. | It can fail. But it allowed a wait of 200 ms, where the longest is about 74. That gap is closed: it allows 100 ms. |
+| The tests of reconnaissance are changed. | As strict. |
+| The simulator's operator uses `--adopt-log`. After `recover`, a founder's empty, unmarked log counts as lost. A guard was added after seed 3058. | All three are as strict, and the rule for founders applies in 2 of 600 seeds. But `--trust-disk` outlived the healing of the world, which was **weaker**: a node could restart with an override while the cluster had to come back unaided. That gap is closed: healing takes the flag away. |
+| The model check and some planted bugs are changed. | As strict. |
+| The planted bug of the slow load is unchanged, but the seeds are not. | **Weaker.** Seed 960 caught it on `c5c4c04`, and then none of 3,000 did. That gap is closed: see [below](#planted-to-test-the-simulator). |
+| The mixes judge checkout beside honest loads. | A mix passed if checkout sent nothing, or if every export or import was refused before the outage could hold it up. That gap is closed: both now fail the run. |
 
 ## Planted, to test the simulator
 
-`make planted` plants 25 bugs. One survived 3,000 seeds at first: a slow load that brings back an old value.
+`make planted` plants each bug that [its script](../tools/planted-bugs) lists. One survived 3,000 seeds at first: a slow load that brings back an old value.
 It needs one read to outlast a whole checkpoint, and a slow disk slowed both alike. So single jobs now stall.
+
+That caught the bug only by luck, and it later survived 3,000 seeds again. A transaction that waits for a load keeps its tag in the cache, so the
+bug needs a second load of the same row, which serves the transaction while the first load stalls. Two such loads exist only in a tag too large
+to be loaded whole. About one seed in eight now has two such tags and a cache of at most 2 KiB, and stalls loads that overlap another for up to
+0.8 s. The bug is now caught by about 3 seeds in 100.
 
 ## 100,000 seeds
 

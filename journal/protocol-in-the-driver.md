@@ -48,9 +48,9 @@ seed 0, and a story catches the pair. The world does fail, within 100 seeds, if 
 The planted bug in which a pause does not age a request survived 600 seeds, since pauses seldom outlasted an id's record. With
 longer pauses it is caught within about 200.
 
-An unread time is measured on the sequencer's clock and taken off a lifetime in the log's time. By reading, the margin for a difference in
-their rates is one look, or 5%. That is ample for real clocks, and is within what promise 6 assumes. Simulated clocks differ by up to half, so
-the audit allows for the difference, for requests on a stalled connection only.
+An unread time is measured on the sequencer's clock and taken off a lifetime in the log's time. The two clocks may run at different
+rates, in the simulator by up to half, so the gateway takes off one and a half times the wait. The audit makes no allowance for the difference,
+though [it did at first](#a-fix-that-the-review-led-to).
 
 ## Not done
 
