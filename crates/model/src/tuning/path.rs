@@ -29,7 +29,6 @@ pub struct PathTuning {
     /// The row sets that a new subscriber is sent at once.
     pub resend: Retention,
 
-    pub pipelines_by_zone: bool,
     pub ping_interval: Duration,
     /// A machine is slow if its latency is half as much again as another's, and this much more.
     pub slow_margin: Duration,
@@ -39,11 +38,6 @@ pub struct PathTuning {
     pub cost_of_leading_lasts: Duration,
     /// A leader hands over once it has been slow for this long without a break.
     pub hand_over_after: Duration,
-}
-
-/// For comparing variants. The commit that follows removes it.
-fn switch(name: &str) -> bool {
-    std::env::var_os(name).is_some()
 }
 
 impl PathTuning {
@@ -62,12 +56,7 @@ impl PathTuning {
             lease: base.report_interval * 7 / 2,
             resend: Retention { max_age: silent_after * 4, max_bytes: base.limit(2 << 20, 1024) },
             ping_interval: base.report_interval / 2,
-            slow_margin: Duration::from_millis(if switch("LOCKSTEP_NO_RANKS") {
-                10_000
-            } else {
-                1
-            }),
-            pipelines_by_zone: switch("LOCKSTEP_BY_ZONE"),
+            slow_margin: Duration::from_millis(1),
             slow_for: base.report_interval * 30,
             cost_of_leading_lasts: base.report_interval * 3000,
             hand_over_after: base.report_interval * 5,

@@ -115,8 +115,7 @@ impl Routes {
                 route.members[route.source.index()].is_silent = true;
             }
             let ranked = route.ranked(now, status);
-            let own_zone = ranked.iter().find(|&&it| it == self.zone && path.pipelines_by_zone);
-            if let Some(&best) = own_zone.or(ranked.get(rank)).or(ranked.last())
+            if let Some(&best) = ranked.get(rank).or(ranked.last())
                 && lane != self.lane
                 && best != route.source
             {
