@@ -1,9 +1,9 @@
 //! Which sequencer gets a request.
 //!
 //! A new request goes to the leader of the lane that feeds its home partition, where its result will
-//! turn up. Any other sequencer gives the same answer a little later, so if that leader is not fit, the
-//! request goes to the lane leader that owes the fewest answers. Leaders are known from statuses,
-//! and sooner from the answers of a sequencer that has handed over.
+//! turn up. Any other sequencer gives the same answer a little later, so if that leader is not fit,
+//! or is far behind the others, the request goes to the lane leader that owes the fewest answers.
+//! Leaders are known from statuses, and sooner from the answers of a sequencer that has handed over.
 //!
 //! A sequencer that owes answers and has sent nothing at all for a while is *quiet*, and is used
 //! only as a last resort until it speaks again.
@@ -19,6 +19,10 @@ use crate::{Request, link::Frame};
 const FRAME_BYTES: usize = 64 << 10;
 /// A route whose stream is this far behind takes nothing more.
 const BACKLOG_BYTES: usize = 4 << 20;
+
+/// A request leaves its home lane only if that leader owes this many answers more than twice what
+/// another does. Otherwise the slowest machine would set the highest rate of the whole cluster.
+const DETOUR_REQUESTS: usize = 256;
 
 pub(crate) struct Route {
     pub name: String,
@@ -125,8 +129,9 @@ pub(crate) fn follow_leader(routes: &mut [Route], from: usize, zone: u32) {
 /// The best route for the first copy of a request whose home this lane feeds.
 pub(crate) fn first(routes: &[Route], lane: Option<LaneId>) -> Option<usize> {
     best(routes, &[], |route| {
-        let is_elsewhere = lane.is_some_and(|lane| u32::from(lane.0) != route.lane);
-        (route.quiet, !route.serving, !route.leader, is_elsewhere, route.owed)
+        let is_home = lane.is_none_or(|lane| u32::from(lane.0) == route.lane);
+        let backlog = if is_home { route.owed } else { 2 * route.owed + DETOUR_REQUESTS };
+        (route.quiet, !route.serving, !route.leader, backlog)
     })
 }
 
