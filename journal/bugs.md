@@ -22,7 +22,7 @@ failed on every seed.
 | **A partition was lost with one disk.** Dispatchers work out watermarks apart. One let a row set go that replica A lacked; another, not knowing, counted A towards its majority and left B behind. Only C could replay, and then its disk was destroyed. | 6457, 30570, of some 40,000 | A replica is left behind only as far as the other two have both finished. One that is left behind neither serves nor donates. |
 | A replica with a full inbox fell further behind for ever. It asked again for the row sets that it had dropped only at each watch interval, and so completed about one epoch an interval. Only a replay asked sooner. | 671, once seeds shrank the task queue: never serving | A replica that has deferred row sets asks whenever it completes an epoch. |
 | The epoch log never elected a leader. Two recovering members fenced it every 500 ms, while its elections had backed off to a second, so each fence cancelled the election that the one before had caused. | 9159: no recovery | A member waits for a whole election before it fences again. |
-| A wide read never committed while its token's heavy flow was overloaded. It needed several admissions, each with a larger allowance, and had to win each anew. It was then refused for the rest that its own last run had caused. | 4926 and 7182, with the new message path: fresh requests do not commit | A request that has run goes before new ones, and its wait counts from the end of the rest. A first fix let all such requests wait 4.4 s in an unbounded queue, and a story of prompt refusals caught that. Two attempts at a story with ordinary limits passed without the fix, so only the seeds guard it. |
+| A wide read never committed while its token's heavy flow was overloaded. The flow could rest for 4 s, though a heavy request waits only 400 ms, so the flow served one request in each rest and refused all the others. | 4716, 4926 and 7182 with the new message path, and later 2465, 2812 and 7568: fresh requests do not commit | A heavy flow rests for 100 ms at most. Two earlier fixes put requests that need another run before new ones. They starved the new ones instead, and were removed. |
 
 The last fix left a narrow case that no seed reached, in which dispatchers that cannot hear each other still
 rely on different pairs. So it was replaced: a lane's leader now works out the watermarks and writes them to the

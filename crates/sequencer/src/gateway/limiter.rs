@@ -21,7 +21,7 @@ pub struct Limiter {
     in_flight: u32,
     /// The weight that has been answered, fading over the target delay.
     answered: u32,
-    pub rests_until: Time,
+    rests_until: Time,
     max_window: u32,
     max_rest: Duration,
 }

@@ -75,7 +75,7 @@ use recon::Next;
 use request::{Handle, Request, Requests, Stage};
 pub use shedding::LoadShedder;
 pub use submission::{Answer, Caller, Refusal, Submission, SubmissionId, Wait};
-use throttle_queue::{Queue, Seniority, ThrottleQueue};
+use throttle_queue::{Queue, ThrottleQueue};
 
 use crate::context::Context;
 
@@ -199,8 +199,7 @@ impl Gateway {
         if !self.throttle_queue.is_empty()
             && !submission.runs_anywhere
             && let Some(throttle_reason) = self.admission.throttle_reason(&submission, &charge)
-            && let queue =
-                self.throttle_queue.queue_for(throttle_reason, &submission, flow, Seniority::New)
+            && let queue = self.throttle_queue.queue_for(throttle_reason, &submission, flow, true)
             && self.throttle_queue.turns_away(
                 queue,
                 self.admission.throttle_queue_room(),
@@ -354,14 +353,7 @@ impl Gateway {
         let mut gives_up = outlook.log_time > Some(request.deadline);
         if let Some(throttle_reason) = throttle_reason {
             // The wait counts from the first reason, so that alternating reasons cannot prolong it.
-            let since = match (blocked, self.admission.tenants.find(flow.tenant)) {
-                (Some((_, since)), _) => since,
-                // A request is not refused for the rest that its own last run may have caused.
-                (None, Some(account)) if request.copies > 0 && flow.heavy => {
-                    account.rests_until().max(context.now)
-                }
-                (None, _) => context.now,
-            };
+            let since = blocked.map_or(context.now, |(_, since)| since);
             request.stage = Stage::Waiting(Some((throttle_reason, since)));
             if request.live_copies == 0
                 && context.now - since
@@ -371,7 +363,7 @@ impl Gateway {
                     throttle_reason,
                     &request.submission,
                     flow,
-                    request.seniority(),
+                    true,
                 ));
                 context.counters.count(Event::ThrottledTooLong);
                 gives_up = true;
@@ -396,9 +388,9 @@ impl Gateway {
                 self.proposals.propose(std::mem::take(builder), lane, &outlook.leaders, context);
             }
         }
-        throttle_reason.map(|it| {
-            self.throttle_queue.queue_for(it, &request.submission, flow, request.seniority())
-        })
+        let refusable = request.live_copies == 0;
+        throttle_reason
+            .map(|it| self.throttle_queue.queue_for(it, &request.submission, flow, refusable))
     }
 
     fn throttle(&mut self, handle: Handle, queue: Option<Queue>, context: &mut Context) {

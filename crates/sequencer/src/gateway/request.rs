@@ -18,10 +18,7 @@ use std::{
 use lockstep_model::{Allowance, LogTime, Position, Time, message::Flow};
 use slab::Slab;
 
-use super::{
-    Answer, Charge, Refusal, Submission, SubmissionId, ThrottleReason, recon::Recon,
-    throttle_queue::Seniority,
-};
+use super::{Answer, Charge, Refusal, Submission, SubmissionId, ThrottleReason, recon::Recon};
 
 /// What a request takes beside its encoded transaction, here and in the driver.
 const OVERHEAD_BYTES: usize = 1024;
@@ -209,14 +206,6 @@ impl Request {
     pub fn hold(&mut self, charge: Charge, stage: Stage) {
         assert!(self.charge.is_none(), "a request is charged twice");
         (self.charge, self.stage) = (Some(charge), stage);
-    }
-
-    pub fn seniority(&self) -> Seniority {
-        match (self.live_copies, self.copies) {
-            (1.., _) => Seniority::HasLiveCopy,
-            (0, 1..) => Seniority::HasRun,
-            (0, 0) => Seniority::New,
-        }
     }
 
     /// Notes that a copy has done nothing. If the request is throttled, its wait starts afresh:

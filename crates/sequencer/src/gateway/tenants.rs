@@ -261,7 +261,11 @@ impl Account {
             estimates: Estimates::new(tuning.traffic_memory),
             light: vec![Limiter::new(tuning); topology.partitions.into()],
             light_in_flight: 0,
-            heavy: Limiter::new(tuning),
+            // A heavy request waits only briefly, so it must be able to sit out several rests.
+            heavy: Limiter::new(&AdmissionTuning {
+                max_rest: tuning.max_throttle_wait / 4,
+                ..*tuning
+            }),
             huge: Limiter::new(tuning),
             has_credit_out: false,
             usage: [0.0; 2],
@@ -295,10 +299,6 @@ impl Account {
         let carries_it_alone = self.has_finished_huge && !self.is_heavy_elsewhere;
         self.huge.has_room(self.heavy_floor(), now)
             && (!self.has_neighbours() || carries_it_alone || turns.is_ours(self.tenant, weight))
-    }
-
-    pub fn rests_until(&self) -> Time {
-        self.heavy.rests_until.max(self.huge.rests_until)
     }
 
     /// Whether one more request may have the full allowance without being charged for it.

@@ -22,19 +22,10 @@ pub struct Queue {
     pub throttle_reason: ThrottleReason,
     /// Each flow queues apart, so that no other can take its room.
     flow: Flow,
-    seniority: Seniority,
+    /// Those who may be refused queue apart from those who may not, who stay much longer.
+    refusable: bool,
     /// A flood on a key queues apart too, whatever holds it up, or it would leave others no room.
     flood: bool,
-}
-
-/// Requests of each seniority queue apart, and are considered in this order.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Seniority {
-    /// A copy may still run, so the request cannot be refused, and may stay much longer than others.
-    HasLiveCopy,
-    /// The request needs another run. If it had to win each admission anew, it could starve.
-    HasRun,
-    New,
 }
 
 impl Queue {
@@ -93,17 +84,16 @@ impl ThrottleQueue {
         throttle_reason: ThrottleReason,
         submission: &Submission,
         flow: Flow,
-        seniority: Seniority,
+        refusable: bool,
     ) -> Queue {
         let flood = matches!(throttle_reason, ThrottleReason::HotKey(_))
             || submission.written.iter().any(|key| self.floods.contains_key(key));
-        Queue { throttle_reason, flow, seniority, flood }
+        Queue { throttle_reason, flow, refusable, flood }
     }
 
     /// Whether one more is refused, given `room` for so many in each queue.
     pub fn turns_away(&mut self, queue: Queue, room: usize, now: Time) -> bool {
-        let is_bounded = queue.seniority != Seniority::HasLiveCopy
-            && queue.throttle_reason != ThrottleReason::NoLeader;
+        let is_bounded = queue.refusable && queue.throttle_reason != ThrottleReason::NoLeader;
         self.queues.get_mut(&queue).filter(|_| is_bounded).is_some_and(|throttled| {
             let standing =
                 throttled.overflowed && now - throttled.since > self.tuning.max_throttle_wait;
@@ -203,7 +193,7 @@ mod tests {
                 by,
                 &write,
                 Flow { tenant: Default::default(), heavy: false },
-                Seniority::New,
+                true,
             );
             if !throttle_queue.turns_away(queue, ROOM, now) {
                 throttle_queue.enter(queue, Handle::default(), &write, now);
