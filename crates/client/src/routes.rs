@@ -149,3 +149,25 @@ fn best<R: Ord>(routes: &[Route], except: &[usize], rank: impl Fn(&Route) -> R) 
     let usable = |index: &usize| routes[*index].is_usable() && !except.contains(index);
     (0..routes.len()).filter(usable).min_by_key(|&index| rank(&routes[index]))
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_request_leaves_its_home_lane_only_for_a_much_shorter_queue() {
+        let first = |owed: [usize; 3], home| {
+            let leader = |(lane, owed)| Route {
+                stream: Some(mpsc::channel(1).0),
+                leader: true,
+                owed,
+                ..Route::new(String::new(), lane, 0)
+            };
+            first(&(0..).zip(owed).map(leader).collect::<Vec<_>>(), home)
+        };
+        assert_eq!(first([200, 0, 0], Some(LaneId(0))), Some(0));
+        assert_eq!(first([2000, 1000, 1000], Some(LaneId(0))), Some(0));
+        assert_eq!(first([2000, 700, 600], Some(LaneId(0))), Some(2));
+        assert_eq!(first([5, 3, 4], None), Some(1));
+    }
+}

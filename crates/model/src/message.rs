@@ -373,8 +373,17 @@ pub struct ReconQuery {
     pub touched: Vec<Access>,
     /// Whether the last hop stopped because it passed the allowance.
     pub ran_out: bool,
-    /// Whether the trip ends here. `known` is then empty.
-    pub is_over: bool,
+    pub trip: Trip,
+}
+
+/// Whether a reconnaissance query goes on. One that has ended carries no rows.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Trip {
+    #[default]
+    WithSmallValues,
+    WithAnyValues,
+    EndedComplete,
+    EndedAtLargeValue,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -459,18 +468,20 @@ impl ReconQuery {
     /// How often one hop may run the procedure. Admission charges for them all.
     pub const RUNS_PER_HOP: u32 = 4;
 
-    /// A larger value is not carried from partition to partition.
+    /// A larger value is not carried from partition to partition, unless a stale run shows the need.
     pub const MAX_CARRIED_VALUE_BYTES: usize = 4 << 10;
 
     /// Ends the trip if nothing is missing, or if going on would mean carrying a large value to
-    /// three replicas at each hop. Stale runs then find any further keys.
+    /// three replicas at each hop. The keys that have been touched by then are usually all.
     pub fn end_hop(&mut self) {
         let mut rows = self.known.iter().flat_map(|(_, rows)| rows);
-        self.is_over = rows.any(|(_, value)| value.len() > ReconQuery::MAX_CARRIED_VALUE_BYTES)
-            || (!self.ran_out && self.missing().next().is_none());
-        if self.is_over {
-            (self.known, self.args) = Default::default();
-        }
+        let has_large = rows.any(|(_, value)| value.len() > ReconQuery::MAX_CARRIED_VALUE_BYTES);
+        self.trip = match self.trip {
+            _ if !self.ran_out && self.missing().next().is_none() => Trip::EndedComplete,
+            Trip::WithSmallValues if has_large => Trip::EndedAtLargeValue,
+            _ => return,
+        };
+        (self.known, self.args) = Default::default();
     }
 
     /// What the latest run touched that has not been read yet.

@@ -6,7 +6,7 @@ use lockstep_model::{
     log::LaneEntry,
     message::{
         Addressed, Consensus, Down, HealthIssue, Leg, Message, Order, RaftKind, Relayed, Sibling,
-        Tokens, Up,
+        Tokens, Trip, Up,
     },
     slice::{Borrowing, Lend, Renewal},
     store::LogId,
@@ -16,9 +16,9 @@ use lockstep_model::{
 #[test]
 fn a_change_to_any_format_comes_with_a_new_version() {
     assert_formats! {
-        (7, "75596f611523fc45"),
+        (7, "ae63676203e09118"),
         [
-            NodeId, LogId, RaftKind, Leg, HealthIssue, LaneEntry, Consensus, Order, Down, Up, Relayed,
+            NodeId, LogId, RaftKind, Leg, Trip, HealthIssue, LaneEntry, Consensus, Order, Down, Up, Relayed,
             Sibling, Tokens, Message, Condition, Mutation, Revision, Op, Txn, Lend, Borrowing,
             Renewal, AbortCode, Output, Outcome, ExecResult, Addressed
         ]

@@ -98,17 +98,31 @@ fn a_call_whose_keys_keep_changing_is_refused_after_a_bounded_number_of_runs() {
     assert_eq!(count(&world, Event::StaleRun), 25);
 }
 
-#[test]
-fn a_query_does_not_carry_a_large_value_and_the_call_still_commits() {
+/// Walks a trail with one large value. Gives the size of the largest query, and the stale runs.
+fn walk_past_a_large_value(large_step: u64, steps: u64) -> (usize, u64) {
     let mut world = running();
     let large = "x".repeat(4 * ReconQuery::MAX_CARRIED_VALUE_BYTES);
-    let value = |step| if step == 2 { large.clone() } else { "1".into() };
-    let trail = (0..8).map(|step| (format!("{{t{}}}/trail/{step}", step % TAGS), value(step)));
+    let value = |step| if step == large_step { large.clone() } else { "1".into() };
+    let trail = (0..steps).map(|step| (format!("{{t{}}}/trail/{step}", step % TAGS), value(step)));
     assert!(matches!(ask(&mut world, put(trail)), Answer::Decided(_, Ok(_))));
 
-    let answer = ask(&mut world, discover("walk", [TAGS, 8].map(|number| number.to_string())));
-    assert!(matches!(&answer, Answer::Decided(_, Ok(Output::Value(it))) if it.ends_with(b":8")));
+    let answer = ask(&mut world, discover("walk", [TAGS, steps].map(|number| number.to_string())));
+    let end = format!(":{steps}");
+    assert!(
+        matches!(&answer, Answer::Decided(_, Ok(Output::Value(it))) if it.ends_with(end.as_bytes()))
+    );
     let largest = world.take_traffic().values().map(|it| it.max_query_bytes).max().unwrap();
+    (largest, count(&world, Event::StaleRun))
+}
+
+#[test]
+fn a_query_does_not_carry_a_large_value_if_the_call_can_do_without() {
+    let (largest, stale_runs) = walk_past_a_large_value(7, 8);
     assert!((1..ReconQuery::MAX_CARRIED_VALUE_BYTES).contains(&largest), "{largest} bytes");
-    assert!(count(&world, Event::StaleRun) > 0, "stale runs find the rest of the trail");
+    assert_eq!(stale_runs, 0);
+}
+
+#[test]
+fn a_long_trail_behind_a_large_value_costs_one_stale_run() {
+    assert_eq!(walk_past_a_large_value(2, 60).1, 1);
 }

@@ -220,6 +220,21 @@ fn a_slowness_that_follows_the_leader_moves_the_lead_only_twice() {
 }
 
 #[test]
+fn a_slow_leader_gives_way_though_both_its_siblings_have_had_hiccups() {
+    let mut market = Market::open(scenario());
+    let healthy = market.trade(SECOND);
+    for _ in 0..2 {
+        market.world.slow_down(market.leader(1), Slowness::Disk(40 * MS), 1500 * MS);
+        assert!(market.trade(6 * SECOND).count(Event::HandedOver) > 0);
+    }
+    let slow = market.leader(1);
+    market.world.slow_down(slow, Slowness::Disk(40 * MS), FOR_GOOD);
+    market.trade(3 * SECOND);
+    assert_ne!(market.leader(1), slow);
+    market.trade(SECOND).assert_as_quick_as(&healthy);
+}
+
+#[test]
 fn a_trade_across_lanes_makes_nine_hops() {
     let median_us = |distance_us| {
         let mut market = Market::open(Scenario { distance_us, ..scenario() });
@@ -298,15 +313,21 @@ fn a_dead_source_is_made_up_for_by_one_change_of_route_at_each_subscriber() {
     let followers = [1, 2].map(|it| NodeId::Sequencer(LaneId(1), market.leader(1).zone().plus(it)));
     let source = followers.into_iter().filter(|&it| Some(it) != market.world.epoch_leader()).min();
     let source = source.unwrap();
+    let wanted_by_orphans = |market: &Market| -> u64 {
+        let orphans = TOPOLOGY.fed_by(LaneId(1)).map(|it| NodeId::Replica(it, source.zone()));
+        let counters = orphans.map(|node| market.world.replica_status(node).unwrap().counters);
+        counters.map(|it| it.get(Event::RowSetsWanted)).sum()
+    };
+    let wanted_before = wanted_by_orphans(&market);
     market.world.kill(source, FOR_GOOD);
     let repair = market.trade(SECOND);
     // The dead member's sibling may move up a rank, and then changes its own sources too.
     let other_lanes = u64::from(TOPOLOGY.lanes) - 1;
     assert!((1..=2 * other_lanes).contains(&repair.count(Event::SourceChanged)), "{repair}");
-    // Only the replicas that the dead member fed have a backlog to ask for.
-    let orphans = TOPOLOGY.fed_by(LaneId(1)).map(|it| NodeId::Replica(it, source.zone()));
-    let counters = orphans.map(|node| market.world.replica_status(node).unwrap().counters);
-    let backlog: u64 = counters.map(|it| it.get(Event::RowSetsWanted)).sum();
+    // Only the replicas that the dead member fed have a backlog to ask for. They turn to another
+    // dispatcher after 220 ms, and each trade of that time has a loan and a return.
+    let backlog = wanted_by_orphans(&market) - wanted_before;
+    assert!(backlog <= repair.waits_us.len() as u64 * 2 * 220 / 1000, "{backlog} by orphans");
     assert!(repair.count(Event::RowSetsWanted) <= backlog + 10, "{repair}; {backlog} by orphans");
     repair.assert_as_quick_as(&healthy);
     let after = market.trade(SECOND);

@@ -58,7 +58,7 @@ impl PathTuning {
             ping_interval: base.report_interval / 2,
             slow_margin: Duration::from_millis(1),
             slow_for: base.report_interval * 30,
-            cost_of_leading_lasts: base.report_interval * 3000,
+            cost_of_leading_lasts: base.report_interval * 600,
             hand_over_after: base.report_interval * 5,
         }
     }

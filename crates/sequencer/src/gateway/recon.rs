@@ -9,9 +9,12 @@
 //! reconnaissance, so the call is submitted again at once with all the keys seen so far.
 //!
 //! A query is admitted like other work, and carries an allowance. If it runs out of that, it is
-//! admitted again with more, and goes on from where it was. If it would be too expensive, would
-//! have to carry a large value, cannot be admitted at once or takes too long, the call is submitted with the keys found so far and stale
+//! admitted again with more, and goes on from where it was. If it would be too expensive, cannot be
+//! admitted at once or takes too long, the call is submitted with the keys found so far and stale
 //! runs find the rest. A query that was not admitted is offered again after each stale run.
+//!
+//! A query carries the rows that it has read to three replicas at each hop, so the first one stops
+//! at a large value. Only if the call then goes stale does a second query carry such values.
 //!
 //! A call whose keys keep changing is refused in the end. But a stale run that gets further than
 //! every run before it does not count towards that, since it may just be finding the next key. Each
@@ -21,7 +24,7 @@
 
 use lockstep_model::{
     Allowance, Event, NodeId, PartitionId, Time, Wanted, Zone, limits,
-    message::{Message, ReconQuery, Relayed},
+    message::{Message, ReconQuery, Relayed, Trip},
     txn::{Access, Op},
 };
 
@@ -38,7 +41,9 @@ pub struct Recon {
     /// A query that has run out of its allowance, for the next to go on from.
     ran_out: Option<ReconQuery>,
     hops: u32,
-    /// Whether a query has been admitted, and has not asked for more since.
+    /// Whether a query has stopped at a large value, so that the next must carry it.
+    met_large_value: bool,
+    /// Whether a query has been admitted, and another would find nothing more.
     pub has_had_query: bool,
     /// The hop that is under way.
     pub hop: Option<Hop>,
@@ -75,7 +80,9 @@ impl Recon {
                 let Op::Call { module, procedure, args, .. } = submission.txn().op else {
                     unreachable!("only calls discover")
                 };
-                let (hop, known, touched, ran_out, is_over) = Default::default();
+                let (hop, known, touched, ran_out) = Default::default();
+                let trip =
+                    if self.met_large_value { Trip::WithAnyValues } else { Trip::WithSmallValues };
                 ReconQuery {
                     hop,
                     allowance,
@@ -85,7 +92,7 @@ impl Recon {
                     known,
                     touched,
                     ran_out,
-                    is_over,
+                    trip,
                 }
             }
         };
@@ -104,7 +111,13 @@ impl Recon {
         // These are declared even if a later hop is lost.
         self.found.clone_from(&recon_query.touched);
         self.hop = None;
-        if recon_query.is_over || self.hops >= context.tuning.sequencer.gateway.max_recon_hops {
+        if recon_query.trip == Trip::EndedAtLargeValue {
+            (self.met_large_value, self.has_had_query) = (true, false);
+            return Next::Submit;
+        }
+        if recon_query.trip == Trip::EndedComplete
+            || self.hops >= context.tuning.sequencer.gateway.max_recon_hops
+        {
             return Next::Submit;
         }
         match (recon_query.ran_out, next_partition(&recon_query, context)) {

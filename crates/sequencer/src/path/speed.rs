@@ -10,9 +10,10 @@
 //! better of their two figures counts, because a sibling with a slow network finds everyone slow.
 //!
 //! Leading is work, so under load a leader looks slower than its followers, and the lead would go
-//! round for ever. A member that gives way therefore notes how much quicker it then becomes, and
-//! adds that *cost of leading* to what it advertises. The lead comes to rest within two handovers.
-//! A machine that was slow for another reason becomes no quicker, and so has no cost to add.
+//! round for ever. A member that gives way therefore notes by what factor it then becomes quicker,
+//! and multiplies what it advertises by that *cost of leading*. The lead usually comes to rest within
+//! two handovers. A hiccup that ends by itself looks like a great cost, so the factor is capped, and
+//! only repeated evidence raises the cap. A leader that is far slower than that always gives way.
 
 use std::{collections::VecDeque, time::Duration};
 
@@ -21,6 +22,8 @@ use lockstep_model::{NodeId, Time, Zone, message::Order, store::LogId, tuning::P
 use crate::context::Context;
 
 const SAMPLES: usize = 32;
+/// One handover can raise the cost of leading by at most this factor.
+const MAX_COST_STEP: f32 = 8.0;
 
 pub struct Speed {
     /// By zone: the round trips to that sibling, and what it last found of this sequencer, and when.
@@ -36,7 +39,7 @@ pub struct Speed {
     /// When it last gave way, and its latency then, until the samples of that time have gone.
     gave_way: Option<(Time, Duration)>,
     /// The cost of leading, and until when it counts.
-    cost_of_leading: (Duration, Time),
+    cost_of_leading: (f32, Time),
 }
 
 #[derive(Default)]
@@ -68,7 +71,7 @@ impl Speed {
             slow_until: now,
             outrun_since,
             gave_way: None,
-            cost_of_leading: (Duration::ZERO, now),
+            cost_of_leading: (1.0, now),
         }
     }
 
@@ -87,8 +90,12 @@ impl Speed {
     pub fn advertised_latency(&self, now: Time, tuning: &PathTuning) -> Option<Duration> {
         let worst =
             self.latencies.0.iter().copied().fold(self.latency(now, tuning)?, Duration::max);
+        Some(worst.mul_f64(self.cost_of_leading(now).into()))
+    }
+
+    fn cost_of_leading(&self, now: Time) -> f32 {
         let (cost, until) = self.cost_of_leading;
-        Some(if now < until { worst + cost } else { worst })
+        if now < until { cost } else { 1.0 }
     }
 
     /// Notes that this sequencer has handed over the lead of a group.
@@ -99,8 +106,10 @@ impl Speed {
     fn measure_cost_of_leading(&mut self, latency: Duration, now: Time, tuning: &PathTuning) {
         let window = tuning.ping_interval * SAMPLES as u32;
         if let Some((_, before)) = self.gave_way.take_if(|(at, _)| now - *at >= window) {
-            let until = now + tuning.cost_of_leading_lasts;
-            self.cost_of_leading = (before.saturating_sub(latency), until);
+            let max = self.cost_of_leading(now) * MAX_COST_STEP;
+            // Zero divided by zero is not a number, and counts as 1.
+            let cost = before.div_duration_f32(latency).max(1.0).min(max);
+            self.cost_of_leading = (cost, now + tuning.cost_of_leading_lasts);
         }
     }
 
@@ -218,23 +227,37 @@ mod tests {
         assert!(speed.is_slow(at(1)) && !speed.is_slow(at(0) + tuning.slow_for));
     }
 
+    /// Gives way with one sync time, and then has another. Returns the time at the end.
+    fn give_way(speed: &mut Speed, [before, after]: [Duration; 2], now: Time) -> Time {
+        let tuning = tuning().path;
+        let later = now + tuning.ping_interval * SAMPLES as u32;
+        (0..SAMPLES).for_each(|_| speed.synced(before));
+        speed.hear_ping(Zone(1), Some(MS), now);
+        speed.gave_way(now, &tuning);
+        (0..SAMPLES).for_each(|_| speed.synced(after));
+        speed.hear_ping(Zone(1), Some(MS), later);
+        speed.measure_cost_of_leading(MS + after, later, &tuning);
+        later
+    }
+
     #[test]
     fn only_a_member_that_gets_quicker_after_giving_way_advertises_a_cost_of_leading() {
-        let tuning = tuning().path;
-        let later = at(0) + tuning.ping_interval * SAMPLES as u32;
-        for (sync_after, advertised) in [(MS, 10 * MS), (9 * MS, 10 * MS), (20 * MS, 21 * MS)] {
-            let mut speed = speed(9 * MS, at(0));
-            speed.gave_way(at(0), &tuning);
-            (0..SAMPLES).for_each(|_| speed.synced(sync_after));
-            speed.measure_cost_of_leading(MS + sync_after, later, &tuning);
-            speed.hear_ping(Zone(1), Some(MS), later);
-            assert_eq!(speed.advertised_latency(later, &tuning), Some(advertised));
-
-            // A machine that was slow by itself is a candidate again as soon as it has recovered.
+        for (sync_after, when_quick) in [(3 * MS, 4 * MS), (7 * MS, 2 * MS), (20 * MS, 2 * MS)] {
+            let mut speed = speed(MS, at(0));
+            let now = give_way(&mut speed, [7 * MS, sync_after], at(0));
             (0..SAMPLES).for_each(|_| speed.synced(MS));
-            let recovered = if sync_after == MS { 10 * MS } else { 2 * MS };
-            assert_eq!(speed.advertised_latency(later, &tuning), Some(recovered));
+            assert_eq!(speed.advertised_latency(now, &tuning().path), Some(when_quick));
         }
+    }
+
+    #[test]
+    fn one_hiccup_counts_for_little_and_only_repeats_raise_the_cost() {
+        let (mut speed, mut now, tuning) = (speed(MS, at(0)), at(0), tuning().path);
+        for advertised in [16 * MS, 128 * MS] {
+            now = give_way(&mut speed, [900 * MS, MS], now);
+            assert_eq!(speed.advertised_latency(now, &tuning), Some(advertised));
+        }
+        assert_eq!(speed.cost_of_leading(now + tuning.cost_of_leading_lasts), 1.0);
     }
 
     #[test]
