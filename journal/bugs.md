@@ -230,6 +230,11 @@ Each was reproduced on real processes, except the third, which was found by read
 | The model check and some planted bugs are changed. | As strict. |
 | The planted bug of the slow load is unchanged, but the seeds are not. | **Weaker.** Seed 960 caught it on `c5c4c04`, and then none of 3,000 did. That gap is closed: see [below](#planted-to-test-the-simulator). |
 | The mixes judge checkout beside honest loads. | A mix passed if checkout sent nothing, or if every export or import was refused before the outage could hold it up. That gap is closed: both now fail the run. |
+| With the new message path, the simulator releases every epoch that a sequencer has learnt by itself. | Stricter, by reading. Such epochs now pass the checks of durability and forks, and the deputy's check no longer trusts the node's own truncation point. |
+| The client's story of spreading load checks each request's home lane. | As strict, by reading. No test was left for the choice of the least busy leader, and one has been added. |
+| The tests of `plan` and of the checker's hands follow the new layouts and faults. | As strict or stricter, by reading. The old hands are dealt as before. |
+| The path's stories stutter at random, and their client keeps its last leader during a handover. | Sound, by reading. The stutter is slightly milder, with the same bounds. |
+| The story of a dead source excuses the requests of the replicas that it fed. | **Weaker,** since those requests had no bound. They now have one. |
 
 ## Planted, to test the simulator
 
