@@ -246,6 +246,9 @@ bug needs a second load of the same row, which serves the transaction while the 
 to be loaded whole. About one seed in eight now has two such tags and a cache of at most 2 KiB, and stalls loads that overlap another for up to
 0.8 s. The bug is now caught by about 3 seeds in 100.
 
+With the new message path, a deputy that copies forward too early survived 3,000 seeds, since the harm shows only if its ward then needs the missing slices.
+The sequencer now asserts that a copy-forward is complete, and seed 15 catches the bug.
+
 ## 100,000 seeds
 
 `lockstep-sim --seeds 1000000..1100000`, on `5dcdadf`, since when the cores have not changed. Other ranges passed on earlier code, after three sweeps that failed: 5 of

@@ -78,7 +78,20 @@ The cost is the gateway's work for each request, and each sequencer's for each c
 
 Neither matters on even machines, and each gave about 5 ms on uneven ones. That is no more than the next set of machines differed by, so it is weak evidence.
 
-ONE_MACHINE
+## Results on one machine
+
+[These runs](../docs/figures/message-path-one-machine.txt) have 12 partitions, 4 lanes and 24,000 trades/s, and none had a refusal. The slope is nine hops, and there is no slack: three runs of twelve pass the limit, by 0.4 ms at most.
+
+| `--delay-ms` | Limit: 10 + 9 × delay | p99 in three runs | `c5c4c04` |
+|---|---|---|---|
+| 0 | 10 | **10.1**, **10.4**, 9.8 | |
+| 1.5 | 23.5 | 23.3, 23.5, 23.1 | |
+| 3 | 37 | 36.4, **37.4**, 36.5 | 48.6, 47.0, 47.1 |
+| 6 | 64 | 64.0, 63.9, 63.6 | |
+
+With a lane's leader, the epoch leader or one member of each lane stopped half of the time, p99 was 8 to 9 ms, against 8 when all were healthy.
+On 8 cores a million trades took 38 to 40 CPU-seconds, against 39 to 48 on `c5c4c04` and 37 to 41 on `bfe7069`. During a drop the median trade took 8 ms, against 9 to 10.5 on `bfe7069`.
+Its p99 was 15, 18 and 29 ms, against 16 to 20. We did not find the cause of the third run's tail.
 
 ## Wrong guesses
 
