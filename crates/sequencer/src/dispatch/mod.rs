@@ -302,8 +302,13 @@ impl Dispatcher {
             let laggard =
                 self.partitions.iter().min_by_key(|&(&partition, _)| self.released_by(partition));
             let laggard = laggard.filter(|&(&partition, _)| self.released_by(partition) < overdue);
-            self.pass = laggard
-                .map(|(&partition, fed)| fed.slice_buffer.start_pass(partition, assembled, term));
+            self.pass = laggard.map(|(&partition, fed)| {
+                assert!(
+                    fed.slice_buffer.base() <= self.watermarks[partition.index()].through,
+                    "a copy-forward would lack slices that partition {partition} still needs"
+                );
+                fed.slice_buffer.start_pass(partition, assembled, term)
+            });
         }
         // A pass frees nothing until it is complete, so it goes on only while the rest of it fits.
         // Otherwise the log stays untrimmed, and requests are refused, until the partition is back.
