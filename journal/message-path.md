@@ -90,6 +90,7 @@ Neither matters on even machines, and each gave about 5 ms on uneven ones. That 
 | 6 | 64 | 64.0, 63.9, 63.6 | |
 
 With a lane's leader, the epoch leader or one member of each lane stopped half of the time, p99 was 8 to 9 ms, against 8 when all were healthy.
+On noisier machines of eight cores, 12 of 13 runs stayed within 1.25 times the healthy p99 plus 2 ms. The other went from 12 to 21 ms with the epoch leader slow, and we do not know why.
 On 8 cores a million trades took 38 to 40 CPU-seconds, against 39 to 48 on `c5c4c04` and 37 to 41 on `bfe7069`. During a drop the median trade took 8 ms, against 9 to 10.5 on `bfe7069`.
 Its p99 was 15, 18 and 29 ms, against 16 to 20. We did not find the cause of the third run's tail.
 
@@ -107,6 +108,7 @@ Its p99 was 15, 18 and 29 ms, against 16 to 20. We did not find the cause of the
 ## Left
 
 - In a deep overload on one machine, the review saw 16 to 31% refused, against 9 to 15% on the old path. Leaders still hand over then, about once a second across the fleet. The cause was not isolated.
+  That was before the client's detour and the cap on the cost of leading. Since then, the mix `flood` has refused 13, 16 and 2% of its claims, against 10, 9 and 8% on the old path, run alternately.
 - A slow source makes its pipeline ask for parts in every tick, and not once. With six slow machines that was 3,000 requests a second across the fleet, against 1,000 on the old path, and 7% more frames.
 - A lone request can wait for its lane's tick and then for the epoch leader's. With ticks of 200 ms, half of them took over 250 ms.
 - A one-way cut between two leaders costs no latency, but their sources change about 19 times a second.
