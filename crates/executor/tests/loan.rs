@@ -20,7 +20,7 @@ use lockstep_model::{
     message::{Addressed, Down, Message, Relayed, RowSets, Slices},
     slice::{
         Borrowing, EncodedHosted, EncodedLends, Envelope, Lend, LoanId, LoanNumber, LoanUse,
-        Renewal, RowSet, Slice,
+        Renewal, Round, RowSet, Slice,
     },
     store::{Fault, StateStore, View, Write},
     txn::{Access, Draft, Mutation, Op, Txn},
@@ -157,9 +157,9 @@ impl Cluster {
 
     /// An empty slice of the next epoch.
     fn next_slice(&self) -> Slice {
-        let (epoch, (lends, hosted, locals)) = (self.logs[0].len() as u64 + 1, Default::default());
+        let (epoch, (rounds, locals)) = (self.logs[0].len() as u64 + 1, Default::default());
         let time = LogTime { millis: epoch };
-        Slice { epoch: Epoch(epoch), time, lends, hosted, cross_partition: 0, locals }
+        Slice { epoch: Epoch(epoch), time, rounds, cross_partition: 0, locals }
     }
 
     fn order_locals(&mut self, txns: [Txn; 2]) {
@@ -190,11 +190,15 @@ impl Cluster {
         let (mut hosted, mut lends) = (Vec::new(), Vec::new());
         EncodedHosted::append(&mut hosted, envelope(0), &borrowing, &codec::encode(&txn));
         EncodedLends::append(&mut lends, &lend);
-        let slice = Slice { cross_partition: 1, ..self.next_slice() };
-        self.order([
-            Slice { hosted: hosted.into_boxed_slice().into(), ..slice.clone() },
-            Slice { lends: lends.into_boxed_slice().into(), ..slice },
-        ]);
+        let rounds = [
+            Round { hosted: hosted.into_boxed_slice().into(), ..Round::default() },
+            Round { lends: lends.into_boxed_slice().into(), ..Round::default() },
+        ];
+        self.order(rounds.map(|main| Slice {
+            rounds: [Round::default(), main],
+            cross_partition: 1,
+            ..self.next_slice()
+        }));
     }
 
     fn order(&mut self, slices: [Slice; 2]) {

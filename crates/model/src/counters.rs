@@ -25,6 +25,18 @@ pub enum Event {
     /// A flow was made to rest after a request that was larger than its window.
     FlowRested,
     ExpiredCopy,
+    /// A copy entered the log with the host of a contended set as its hint.
+    Hinted,
+    /// One of those names a single partition, and was sent away from it.
+    HintedAwayFromHome,
+    /// A copy was put in the early round, to keep it out of the contended sets' bundles.
+    SentEarly,
+    /// A copy was given to a cadence, because it makes a contended key travel.
+    Paced,
+    /// A lane's leader held a cadence's batches back for at least a tick.
+    CadenceWaited,
+    /// A contended set was given another host.
+    HostChanged,
     /// Two replicas gave different execution results or row sets. Never expected.
     CopiesDiffered,
 
@@ -99,6 +111,8 @@ pub enum Event {
     /// A portion of a loan was left out, because it was larger than its allowance.
     PortionLeftOut,
     Renewed,
+    /// One of those renewals looked past a reader, or a scan, that was queued at the home.
+    RenewedPastReader,
     Hosted,
     Loaded,
     /// A roll-back needed code that was on disk only.

@@ -22,15 +22,28 @@ pub enum LaneEntry {
     Watermarks(Vec<(PartitionId, Watermark)>),
 }
 
+/// An epoch's cross-partition transactions are ordered and planned in this many *rounds*, one after
+/// the other. Bundles form only within a round. So a transaction that touches two contended sets goes
+/// in the [early one](EARLY_ROUND), where it does not drag both sets onto one host.
+pub const ROUNDS: usize = 2;
+pub const EARLY_ROUND: usize = 0;
+pub const MAIN_ROUND: usize = 1;
+
 /// Transactions that one sequencer accepted together. Their *ordinals* count from 0 through the
-/// cross-partition ones and on through the local ones.
+/// cross-partition ones, round by round, and on through the local ones.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Batch {
     pub id: BatchId,
     /// In an epoch later than this, the transactions run as no-ops.
     pub deadline: LogTime,
-    /// Those that touch several partitions.
-    pub cross_partition: Section,
+    /// By round: those that touch several partitions, or that are to run away from their only one.
+    pub cross_partition: [Section; ROUNDS],
+    /// By ordinal, as far as there are any: the host that the gateway asks for. No outcome depends
+    /// on these, nor on the sample.
+    pub hints: Vec<Option<PartitionId>>,
+    /// The tags that a sample of the local ones write, as short fingerprints. Other lanes do not
+    /// see those transactions, and would otherwise take a busy tag for a quiet one.
+    pub local_sample: Vec<u32>,
     /// Those that touch one, by partition. A [`Part`] has only some of the sections.
     pub locals: Vec<(PartitionId, Section)>,
     /// How many local ones the whole batch has.
@@ -111,12 +124,26 @@ pub struct Stamp {
     pub hash: Digest,
 }
 
-/// The indexes of a batch's first cross-partition and first local transaction within its epoch.
+/// For each of a batch's rounds, and then for its local transactions: how many there are, and the
+/// index of the first within its epoch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Offsets {
-    cross_partition_count: u32,
-    cross_partition: u32,
-    local: u32,
+pub struct Offsets([(u32, u32); ROUNDS + 1]);
+
+impl Batch {
+    /// How many transactions it has in each round, and how many local ones.
+    pub fn counts(&self) -> [u32; ROUNDS + 1] {
+        let [early, main] = &self.cross_partition;
+        [early.count, main.count, self.local_count]
+    }
+
+    /// A round's encoded transactions, each with its ordinal and its hint.
+    pub fn round(&self, round: usize) -> impl Iterator<Item = (u32, Option<PartitionId>, &[u8])> {
+        let section = &self.cross_partition[round];
+        let hint = |ordinal: u32| self.hints.get(ordinal as usize).copied().flatten();
+        (section.first_ordinal..)
+            .zip(section.encoded_txns())
+            .map(move |(at, txn)| (at, hint(at), txn))
+    }
 }
 
 impl Section {
@@ -142,7 +169,9 @@ impl Part {
         let content = match &self.content {
             Some(LaneEntry::Batch(batch)) => {
                 let locals = batch.locals.iter().map(|(_, section)| section.txns.len() + 64);
-                batch.cross_partition.txns.len() + locals.sum::<usize>()
+                let rounds = batch.cross_partition.iter().map(|section| section.txns.len());
+                let advice = size_of_val(&batch.hints[..]) + size_of_val(&batch.local_sample[..]);
+                rounds.chain(locals).sum::<usize>() + advice
             }
             Some(LaneEntry::CopyForward(copy_forward)) => {
                 copy_forward.slices.iter().map(Slice::bytes).sum()
@@ -211,24 +240,29 @@ impl EpochRecord {
     }
 }
 
-/// Places an epoch's batches, given lane by lane: all cross-partition transactions, then all local ones.
+/// Places an epoch's batches, given lane by lane: the cross-partition transactions of all of them,
+/// round by round, and then all the local ones.
 pub fn order(batches: &[Batch]) -> impl Iterator<Item = (&Batch, Offsets)> {
-    let mut cross_partition = 0;
-    let mut local = batches.iter().map(|batch| batch.cross_partition.count).sum();
+    let before =
+        |kind| batches.iter().map(|batch| batch.counts()[..kind].iter().sum::<u32>()).sum();
+    let mut next: [u32; ROUNDS + 1] = std::array::from_fn(before);
     batches.iter().map(move |batch| {
-        let offsets =
-            Offsets { cross_partition_count: batch.cross_partition.count, cross_partition, local };
-        cross_partition += batch.cross_partition.count;
-        local += batch.local_count;
+        let counts = batch.counts();
+        let offsets = Offsets(std::array::from_fn(|kind| (counts[kind], next[kind])));
+        next = std::array::from_fn(|kind| next[kind] + counts[kind]);
         (batch, offsets)
     })
 }
 
 impl Offsets {
-    pub fn index_of(self, ordinal: u32) -> u32 {
-        match ordinal.checked_sub(self.cross_partition_count) {
-            None => self.cross_partition + ordinal,
-            Some(local) => self.local + local,
+    pub fn index_of(self, mut ordinal: u32) -> u32 {
+        let [rounds @ .., (_, first_local)] = self.0;
+        for (count, first) in rounds {
+            if ordinal < count {
+                return first + ordinal;
+            }
+            ordinal -= count;
         }
+        first_local + ordinal
     }
 }

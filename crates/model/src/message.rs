@@ -147,10 +147,16 @@ pub struct RecoveryResponse {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Order {
-    /// To the lane's leader in `term`. Any other drops it.
+    /// To the lane's leader in `term`. Any other drops it. A batch with a cadence waits at that
+    /// leader until the cadence's previous batches have run.
     Propose {
         term: u64,
         batch: Batch,
+        cadence: Option<Cadence>,
+    },
+    /// From the origin of such a batch to that leader: all of the batch has run.
+    Ran {
+        batch: BatchId,
     },
     /// What `reader` needs of some entries of `lane`. The reader is the receiver's lane, or the
     /// ward that the receiver stands in for.
@@ -212,8 +218,6 @@ pub enum Order {
         after: Epoch,
     },
     StatusBroadcast(StatusBroadcast),
-    /// To the epoch leader: the longest [`Up::Cycle`] that the sender has heard lately.
-    Cycle(Duration),
     /// From a lane's leader to the origin of a batch that holds a sampled request: the batch has
     /// committed, `took` after it arrived. It serves only to [time the stages](crate::stages).
     Committed {
@@ -221,6 +225,10 @@ pub enum Order {
         took: Duration,
     },
 }
+
+/// Names the contended sets whose keys take turns to travel, by the host of the busiest of them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Cadence(pub PartitionId);
 
 /// Asks for what `reader` needs of the entries `first..=last` of `lane`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -320,8 +328,6 @@ pub struct Slices {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Up {
-    /// How long contended loans take to come back. Epochs should be no shorter.
-    Cycle(Duration),
     /// Subscribes to slices, or keeps the subscription alive and makes room for more.
     Pull { received: Stamp, admitted: Epoch, rewind: bool, health_issue: Option<HealthIssue> },
     /// The replica's checkpoint, or with `durable` unset the one that it is fetching.

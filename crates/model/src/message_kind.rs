@@ -46,7 +46,7 @@ impl Message {
                 _ => Kind::Election,
             },
             Message::Consensus(..) | Message::Order(Order::Fence { .. }) => Kind::Election,
-            Message::Order(Order::Propose { .. }) => Kind::Propose,
+            Message::Order(Order::Propose { .. } | Order::Ran { .. }) => Kind::Propose,
             Message::Order(Order::Parts { .. }) => Kind::Parts,
             Message::Order(Order::Cut { .. } | Order::SyncedEntry { .. }) => Kind::Cut,
             Message::Order(Order::Epochs { .. } | Order::SyncedEpochs { .. }) => Kind::Epochs,
@@ -54,9 +54,9 @@ impl Message {
             | Message::Order(Order::Ping { .. } | Order::Pong { .. }) => Kind::Timing,
             Message::Order(Order::WantParts(_) | Order::WantEpochs { .. })
             | Message::Down(Down::Gone(_) | Down::Forked) => Kind::CatchUp,
-            Message::Order(Order::StatusBroadcast(_) | Order::Cycle(_) | Order::Subscribe)
+            Message::Order(Order::StatusBroadcast(_) | Order::Subscribe)
             | Message::Down(Down::Watermarks(_) | Down::Mirror | Down::RoundTrip(_))
-            | Message::Up(Up::Cycle(_) | Up::Checkpoint { .. })
+            | Message::Up(Up::Checkpoint { .. })
             | Message::Tokens(_) => Kind::Status,
             Message::Down(Down::Slices(_)) => Kind::Slices,
             Message::Up(Up::Pull { .. }) => Kind::Pull,

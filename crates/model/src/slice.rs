@@ -15,7 +15,7 @@ use smallvec::SmallVec;
 use crate::{
     Allowance, Blob, Change, Digest, Epoch, LogTime, PartitionId, Tenant,
     codec::{self, Raw},
-    log::{BatchId, Section},
+    log::{BatchId, EARLY_ROUND, ROUNDS, Section},
     txn::{Access, IdempotencyRecord},
 };
 
@@ -23,14 +23,20 @@ use crate::{
 pub struct Slice {
     pub epoch: Epoch,
     pub time: LogTime,
-    /// The loans that this partition makes. They take their locks first.
-    pub lends: EncodedLends,
-    /// The cross-partition transactions that this partition runs. They take their locks next.
-    pub hosted: EncodedHosted,
+    /// The cross-partition work, which takes its locks first, round by round.
+    pub rounds: [Round; ROUNDS],
     /// How many loans and hosted transactions there are together.
     pub cross_partition: u32,
     /// The local transactions, with the envelope of each section's first.
     pub locals: Vec<(Envelope, Section)>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Round {
+    /// The loans that this partition makes. They take their locks first.
+    pub lends: EncodedLends,
+    /// The cross-partition transactions that this partition runs. They take their locks next.
+    pub hosted: EncodedHosted,
 }
 
 /// A sequence of [`Lend`]s. A sequencer encodes it once, and only replicas decode it.
@@ -176,6 +182,20 @@ impl From<Box<[u8]>> for EncodedHosted {
     }
 }
 
+impl LoanNumber {
+    const EARLY: u32 = 1 << 30;
+
+    /// The number from which a round's loans count.
+    pub fn first_of(round: usize) -> LoanNumber {
+        LoanNumber(if round == EARLY_ROUND { LoanNumber::EARLY } else { 0 })
+    }
+
+    /// Whether it is of the early round, so that the main round may be waiting for its return.
+    pub fn is_early(self) -> bool {
+        self.0 & LoanNumber::EARLY != 0
+    }
+}
+
 impl LoanId {
     const RENEWAL: u32 = 1 << 31;
 
@@ -198,7 +218,8 @@ impl Slice {
 
     pub fn bytes(&self) -> usize {
         let locals: usize = self.locals.iter().map(|(_, section)| section.txns.len() + 64).sum();
-        self.lends.0.len() + self.hosted.0.len() + locals + 64
+        let rounds = self.rounds.iter().map(|round| round.lends.0.len() + round.hosted.0.len());
+        rounds.sum::<usize>() + locals + 64
     }
 }
 

@@ -112,7 +112,7 @@ impl Envelope {
 
 impl Batch {
     pub fn has_sampled_request(&self) -> bool {
-        let count = u64::from(self.cross_partition.count) + u64::from(self.local_count);
+        let count = self.counts().into_iter().map(u64::from).sum();
         first_sampled_ordinal(self.id.number) < count
     }
 }

@@ -141,7 +141,7 @@ impl Deputy {
             }
         });
         // The sequencer's own assembler has already told the gateway of these epochs.
-        dispatcher.assemble(assembler, chain, context, |_, _, _, _| {});
+        dispatcher.assemble(assembler, chain, context, |_, _| {});
         // Unlike the ward's own leader, a stand-in does not wait until it has assembled the newest
         // epoch. It has to ask for every part, so under load it never quite gets there.
         dispatcher.release_log(lane, assembler, chain, context);

@@ -26,12 +26,13 @@ use lockstep_consensus::{Group, first_term_of};
 use lockstep_model::{
     Event, HashMap, LaneId, NodeId, Time, Topology, Zone, codec,
     log::{Batch, Cut, EpochRecord, LaneEntry, Part},
-    message::{Order, WantParts},
+    message::{Cadence, Order, WantParts},
     store::{Entry, EntryId, LogId, RecoveryBound, StoredLog},
 };
 
 use crate::{
-    commit_timer::CommitTimer, context::Context, deputy::Deputy, epochs::Chain, path::Urgency,
+    commit_timer::CommitTimer, contention::Cadences, context::Context, deputy::Deputy,
+    epochs::Chain, path::Urgency,
 };
 
 pub struct Lane {
@@ -41,6 +42,8 @@ pub struct Lane {
     taken_term: u64,
     /// Batches that have been taken in `taken_term`, and wait for the tick.
     waiting: Vec<Batch>,
+    /// Those that wait for their cadence as well.
+    pub cadences: Cadences,
     commit_timer: CommitTimer,
     /// The last entry that was reported as synced, and to which epoch leader.
     reported_synced: Option<(EntryId, NodeId)>,
@@ -63,6 +66,7 @@ impl Lane {
             taken: HashMap::default(),
             taken_term: 0,
             waiting: Vec::new(),
+            cadences: Cadences::default(),
             commit_timer: CommitTimer::default(),
             reported_synced: None,
             reported: EntryId::default(),
@@ -79,27 +83,42 @@ impl Lane {
     }
 
     /// Takes a batch for the next tick, at most once: only one leader has `term`, and it takes each number once.
-    pub fn propose(&mut self, term: u64, batch: Batch, context: &mut Context) {
+    pub fn propose(
+        &mut self,
+        term: u64,
+        batch: Batch,
+        cadence: Option<Cadence>,
+        context: &mut Context,
+    ) {
         if !self.group.is_leader() || term != self.group.term() || self.is_full(context) {
             return;
         }
         if std::mem::replace(&mut self.taken_term, term) != term {
             self.taken.clear();
-            self.waiting.clear();
+            self.drop_waiting();
         }
         let taken = self.taken.entry((batch.id.origin, batch.id.boot)).or_default();
         if batch.id.number > *taken {
             *taken = batch.id.number;
             self.group.set_busy(context.now);
-            self.waiting.push(batch);
+            match cadence {
+                Some(cadence) => self.cadences.hold(cadence, batch),
+                None => self.waiting.push(batch),
+            }
         }
+    }
+
+    fn drop_waiting(&mut self) {
+        (self.waiting, self.cadences) = Default::default();
     }
 
     fn append_waiting(&mut self, context: &mut Context) {
         if !self.group.is_leader() || self.group.term() != self.taken_term {
-            self.waiting.clear();
+            self.drop_waiting();
         }
-        if !self.waiting.is_empty() && context.is_due(context.tick.next()) {
+        let has_batches = !self.waiting.is_empty() || self.cadences.is_holding();
+        if has_batches && context.is_due(context.tick.next()) {
+            self.waiting.extend(self.cadences.take_due(context));
             context.tick.note_append(context.now);
             self.append_now(context);
         }
@@ -117,6 +136,7 @@ impl Lane {
     /// The batches that wait for the tick are appended first, so that the successor has them.
     pub fn hand_over(&mut self, successor: NodeId, context: &mut Context) -> bool {
         if self.group.is_leader() && self.group.term() == self.taken_term {
+            self.waiting.extend(self.cadences.take_all());
             self.append_now(context);
         }
         self.group.hand_over(successor, context)
@@ -280,6 +300,8 @@ fn part_for(reader: LaneId, lane: LaneId, whole: &Part, topology: Topology) -> P
             Some(LaneEntry::Batch(Batch {
                 locals,
                 cross_partition: batch.cross_partition.clone(),
+                hints: batch.hints.clone(),
+                local_sample: batch.local_sample.clone(),
                 ..*batch
             }))
         }

@@ -15,6 +15,7 @@
 //! 4. `assemble` turns the epoch into *slices*, one for each partition that has work in it.
 //! 5. `dispatch` sends the slices to the replicas, and decides when the logs can be trimmed.
 //!
+//! `contention` keeps the keys that are wanted in epoch after epoch on one partition.
 //! While a whole lane is down, its `deputy` keeps the logs trimmed. [`recovery`] serves an operator
 //! who must restart a cluster without some of its disks. The timers and limits of all these are in
 //! [`lockstep_model::tuning`].
@@ -24,6 +25,8 @@
 
 mod assemble;
 mod commit_timer;
+mod components;
+mod contention;
 mod context;
 mod deputy;
 mod dispatch;
@@ -35,6 +38,7 @@ pub mod recovery;
 mod sequencer;
 mod slowness;
 
+pub use contention::ContendedSet;
 pub use gateway::{Answer, Caller, LoadShedder, Refusal, Submission, SubmissionId, Wait};
 pub use lockstep_consensus::Provenance;
 use std::time::Duration;
@@ -97,6 +101,8 @@ pub struct Status {
     pub throttled: u64,
     /// The keys written most through this sequencer, with their writes a second.
     pub busiest_keys: Vec<(Blob, u32)>,
+    /// The busiest of the contended sets that this sequencer has found in the log.
+    pub contended_sets: Vec<ContendedSet>,
     /// Whether it has lately been much slower than another member of its lane. It still serves.
     pub slow: bool,
     /// The upper quartiles of its log's recent syncs, and of the round trips to it, once measured.

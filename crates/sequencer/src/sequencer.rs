@@ -21,7 +21,7 @@ use lockstep_model::{
 
 use crate::{
     Boot, Effects, Status,
-    assemble::Assembler,
+    assemble::{Assembled, Assembler},
     context::Context,
     deputy::Deputy,
     dispatch::{Dispatcher, Router},
@@ -297,6 +297,7 @@ impl Sequencer {
             pending: self.gateway.pending() as u64,
             throttled: self.gateway.throttle_queue.total() as u64,
             busiest_keys: self.gateway.busiest.keys(now),
+            contended_sets: self.gateway.contention.sets().to_vec(),
             slow: self.speed.is_slow(now),
             sync_time: self.speed.sync_time(),
             round_trip: self.speed.round_trip(now, &self.context.tuning.path),
@@ -315,7 +316,10 @@ impl Sequencer {
     fn receive_order(&mut self, from: NodeId, from_lane: LaneId, message: Order) {
         let context = &mut self.context;
         match (message, &mut self.epoch_member) {
-            (Order::Propose { term, batch }, _) => self.lane.propose(term, batch, context),
+            (Order::Propose { term, batch, cadence }, _) => {
+                self.lane.propose(term, batch, cadence, context)
+            }
+            (Order::Ran { batch }, _) => self.lane.cadences.hear_ran(batch),
             (Order::Parts { lane, reader, parts, trimmed }, _) if reader == context.lane => {
                 if let Some(deputy) = self.deputy.as_mut().filter(|deputy| deputy.ward == lane) {
                     deputy.keep(&parts, trimmed);
@@ -339,9 +343,7 @@ impl Sequencer {
             (Order::Fence { nonce }, Some(epoch_member)) => {
                 epoch_member.hear_fence(from_lane, nonce)
             }
-            (Order::Cycle(cycle), Some(epoch_member)) => epoch_member.hear_cycle(cycle, context),
-            (Order::Cut { .. } | Order::SyncedEntry { .. }, None) => {}
-            (Order::Fence { .. } | Order::Cycle(_), None) => {}
+            (Order::Cut { .. } | Order::SyncedEntry { .. } | Order::Fence { .. }, None) => {}
             (Order::SyncedEpochs { term, leader, records }, _) => {
                 let records = self.chain.learn(from, term, records);
                 context.counters.add(Event::EpochLearnt, records.len());
@@ -401,15 +403,12 @@ impl Sequencer {
             epoch_member.poll(chain, context);
         }
 
-        dispatcher.assemble(
-            assembler,
-            chain,
-            context,
-            |epoch, loan_counts, own_batches, context| {
-                self.router.plan(epoch, &loan_counts, context);
-                self.gateway.hear_epoch(epoch, own_batches, context)
-            },
-        );
+        dispatcher.assemble(assembler, chain, context, |assembled, context| {
+            let Assembled { epoch, time, loan_counts, batches, own_batches, .. } = assembled;
+            self.router.plan(epoch, &loan_counts, context);
+            self.gateway.hear_epoch(epoch, own_batches, context);
+            self.gateway.observe(time, &batches, epoch == chain.head().epoch, context);
+        });
         let in_touch = chain.is_in_touch(context.now) && !assembler.is_stalled(context.now);
         let head = in_touch.then(|| chain.head().epoch);
         dispatcher.feed(chain, assembler.done(), head, context);
@@ -555,9 +554,6 @@ impl Sequencer {
         }
         self.next_health_issue_check =
             context.now + context.tuning.sequencer.status.health_check_interval;
-        if let Some((cycle, leader)) = self.dispatcher.max_cycle.take().zip(self.chain.leader()) {
-            context.send(leader, Order::Cycle(cycle));
-        }
         // While assembly is stalled the replicas get no slices, so they look idle and healthy. They
         // would take seconds to notice, and meanwhile requests for them would fill the windows.
         let health_issues = if self.assembler.is_stalled(context.now) {

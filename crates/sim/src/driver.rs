@@ -10,7 +10,7 @@ use bytes::Bytes;
 use lockstep_executor::{Done, Job, Replica, Urgency};
 use lockstep_model::{
     Event as Counted, NodeId, Time, codec,
-    message::{Consensus, Message},
+    message::{Consensus, Message, Order},
     store::{Fault, LogId, LogWrite, Promises, StateStore},
 };
 use lockstep_sequencer::{Answer, Boot, Sequencer, SubmissionId};
@@ -289,6 +289,14 @@ impl World {
         }
         if self.dice.percent(10) {
             message = codec::decode(bytes).expect("what was encoded decodes");
+        }
+        if let Message::Order(Order::Propose { batch, .. }) = &mut message {
+            self.network.spoil_hints(
+                batch,
+                self.scenario.topology,
+                &mut self.dice,
+                &mut self.tally,
+            );
         }
         let load = (bytes.len(), self.extra_link_us(from) + self.extra_link_us(to));
         let [first, second] =

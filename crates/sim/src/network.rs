@@ -2,6 +2,8 @@
 //! one-way. A link sends one message at a time, at its bandwidth, so a large message holds up
 //! those behind it.
 
+use lockstep_model::{PartitionId, Topology, log::Batch};
+
 use crate::{MS, Micros, SECOND, Scenario, Seen, Tally, dice::Dice, scenario::Weather};
 
 pub struct Network {
@@ -80,6 +82,27 @@ impl Network {
             arrival + dice.spread(10, SECOND)
         });
         [Some(arrival), again]
+    }
+
+    /// No link could do this. It stands for a gateway whose idea of the contended sets is wrong, and
+    /// may name a host that is dead or does not exist.
+    pub fn spoil_hints(
+        &self,
+        batch: &mut Batch,
+        topology: Topology,
+        dice: &mut Dice,
+        tally: &mut Tally,
+    ) {
+        let [early, main, _] = batch.counts();
+        let percent = self.weather.wrong_hints_percent;
+        if early + main > 0 && percent > 0 && dice.percent(percent) {
+            tally.saw(Seen::HintsSpoiled);
+            let mut hint = || {
+                let host = PartitionId(dice.between(0, topology.partitions.into()) as u16);
+                dice.percent(70).then_some(host)
+            };
+            batch.hints = (0..early + main).map(|_| hint()).collect();
+        }
     }
 
     pub fn heal(&mut self) {

@@ -73,7 +73,7 @@ impl Oracle {
         let mut envelopes = Vec::new();
         for (batch, offsets) in log::order(batches) {
             let locals = batch.locals.iter().map(|(_, section)| section);
-            for section in [&batch.cross_partition].into_iter().chain(locals) {
+            for section in batch.cross_partition.iter().chain(locals) {
                 for (ordinal, txn) in (section.first_ordinal..).zip(section.encoded_txns()) {
                     envelopes.push((offsets.index_of(ordinal), batch, ordinal, txn));
                 }

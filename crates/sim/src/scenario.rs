@@ -59,6 +59,8 @@ pub struct Weather {
     /// Held for up to seconds, so that they reach a later term or a later process.
     pub held_per_mille: u64,
     pub reorders: bool,
+    /// The share of batches whose hints are replaced at random on their way to the lane's leader.
+    pub wrong_hints_percent: u64,
 }
 
 impl Scenario {
@@ -125,6 +127,7 @@ impl Scenario {
                 repeated_per_mille: dice.pick(&[0, 0, 5, 50]),
                 held_per_mille: dice.pick(&[0, 0, 2, 20]),
                 reorders: dice.percent(50),
+                wrong_hints_percent: [0, 0, 10, 100][(seed % 4) as usize],
             },
             storm_us: dice.between(2 * SECOND, 8 * SECOND) + for_handovers_us,
             incidents,

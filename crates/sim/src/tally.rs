@@ -22,6 +22,7 @@ pub enum Seen {
     MessageLost,
     MessageRepeated,
     MessageHeld,
+    HintsSpoiled,
     TornTail,
     DiskFailed,
     CorruptionFound,

@@ -38,8 +38,8 @@
 //!    late, so a lost message and a replay are repaired in the same way.
 //!
 //! If Bob trades in every epoch, each of his loans waits for the return of the one before. While
-//! the host stays the same, [`renewals`] skip that round trip. Otherwise [`cycles`] measures the
-//! trip, so that epochs can be stretched to fit.
+//! the host stays the same, [`renewals`] skip that round trip. The gateways see to it that the host
+//! does stay the same (`sequencer/src/contention`).
 //!
 //! The script [`tests/scripts/loan`](../../tests/scripts/loan) plays this trade between real
 //! replicas and shows every message, and then a lost loan, a renewal and a replay.
@@ -50,9 +50,10 @@
 //! up. Each thing that a task of that epoch can wait for comes without the help of a later epoch:
 //!
 //! - **Admission to the task queue.** Tasks are admitted in log order, so only earlier tasks fill it.
-//! - **Locks and row sets.** Every partition locks for an epoch's loans before its hosted
-//!   transactions, and a key is lent for writing to one host only. So loans go out first, hosted
-//!   transactions then run in log order, and returns follow.
+//! - **Locks and row sets.** An epoch has two rounds, and the first never waits for the second. In
+//!   each, every partition locks for its loans before its hosted transactions, and a key is lent for
+//!   writing to one host only. So loans go out first, hosted transactions then run in log order,
+//!   and returns follow.
 //! - **Room in the sent log.** A task waits only while an earlier epoch is kept for its receiver.
 //!   Those epochs are finished, so the receiver's next checkpoints free them.
 //! - **Room in the inbox.** A later task may hold the booking, but never while it waits for any of
@@ -67,13 +68,11 @@
 //! - A host returns a loan once, after its last user, and a home applies the return once.
 //! - A row set is kept by its sender until the receiver's watermark covers its epoch.
 
-mod cycles;
 mod inbox;
 mod lending;
 mod renewals;
 mod sent_log;
 
-use cycles::Cycles;
 use inbox::Inbox;
 pub use inbox::{Holding, Needs, Wanted};
 pub use lending::ROW_SET_OVERHEAD_BYTES;
@@ -88,7 +87,6 @@ pub use sent_log::SentLog;
 pub struct Exchange {
     pub inbox: Inbox,
     pub sent_log: SentLog,
-    pub cycles: Cycles,
     /// The sent log's share of memory.
     sent_log_bytes: usize,
     /// A larger row set is sent only on request, in fragments.
@@ -109,7 +107,6 @@ impl Exchange {
         Exchange {
             inbox: Inbox::restore(holdings, settings.memory.inbox_bytes, tuning.pull.row_sets),
             sent_log,
-            cycles: Cycles::default(),
             sent_log_bytes: settings.memory.sent_log_bytes,
             max_whole_bytes: tuning
                 .executor

@@ -2,8 +2,8 @@
 //!
 //! Suppose that a bot's wallet is lent to the same host in every epoch. Going home in between takes
 //! six network hops, during which every transaction behind the wallet waits. So when a home sees a
-//! loan queue right behind an earlier loan to the same host, the home sends a *renewal* at once. A
-//! renewal says: "these keys are as you leave them in the earlier loan, and here are the other
+//! loan queue behind an earlier loan to the same host, with only readers in between, the home sends
+//! a *renewal* at once. A renewal says: "these keys are as you leave them in the earlier loan, and here are the other
 //! rows". The host remembers the final rows of the loans that it has just returned, and can put the
 //! later loan together by itself.
 //!
@@ -87,7 +87,8 @@ impl Renewals {
 
 /// The home's side.
 impl Exchange {
-    /// Tells the host of a loan that only waits for `inherited` keys, which that host has. Returns
+    /// Tells the host of a loan that waits only for readers, and for `inherited` keys, which that
+    /// host has. Returns
     /// whether it could, for which the other rows must be in the cache, and not too large.
     pub fn send_renewal(
         &self,
@@ -100,8 +101,8 @@ impl Exchange {
         let record = lend.request.and_then(|id| state.records.get(id, task.time));
         let mut row_set = RowSet { record, ..RowSet::default() };
         let mut bytes = 0;
-        // The task already holds the locks on these keys, so their values cannot change before
-        // the loan itself is sent.
+        // No writer is ahead of the task on these keys, so their values cannot change before the
+        // loan itself is sent.
         let is_at_home = |access: &&Access| inherited.iter().all(|(key, _)| *key != access.key);
         for Access { key, .. } in lend.accesses.iter().filter(is_at_home) {
             let Ok(value) = state.cache.get(key) else { return false };

@@ -15,7 +15,7 @@ use std::collections::VecDeque;
 
 use lockstep_model::{
     Epoch, Event, NodeId, Pull, Time, Zone,
-    message::{HealthIssue, Leg, Message, ReconQuery, Relayed, RowSets, Up, Watermark},
+    message::{Leg, Message, ReconQuery, Relayed, RowSets, Watermark},
     slice::LoanId,
     store::Fault,
 };
@@ -305,21 +305,12 @@ impl Running {
         }
     }
 
-    /// Reports the replica's health and its loans' trips, and drops what has expired.
+    /// Reports the replica's health, and drops what has expired.
     fn watch(&mut self, context: &mut Context) {
         let now = context.now;
         if now >= self.next_watch {
             self.next_watch = now + context.tuning.executor.watch_interval;
             let health_issue = self.health_issue(context);
-            if let Some(cycle) = self
-                .scheduler
-                .exchange_mut()
-                .cycles
-                .take(now, &context.tuning.executor)
-                .filter(|_| health_issue != Some(HealthIssue::Unavailable))
-            {
-                context.send(self.subscription.dispatcher(), Up::Cycle(cycle));
-            }
             self.subscription.set_health_issue(health_issue);
             self.scheduler.expire(&mut context.counters);
             self.scheduler.exchange_mut().inbox.renewals.forget_old(now, &context.tuning.executor);

@@ -49,6 +49,13 @@ pub enum Mode {
     Exclusive,
 }
 
+/// What a task that has to wait for a lock finds ahead of it.
+pub struct Blocked {
+    pub lock: Lock,
+    pub last_writer: Option<TaskId>,
+    pub is_behind_reader: bool,
+}
+
 /// The index is kept apart from the queues so that it stays in the processor's cache, even once a
 /// backlog has made it large.
 #[derive(Default)]
@@ -67,8 +74,10 @@ struct Queue {
     /// The holders' ids, combined by exclusive or. It is zero again once each has released its own.
     holders: usize,
     waiting: VecDeque<(TaskId, Mode)>,
-    /// The last task to join, if it asked for the lock exclusively.
+    /// The last task to ask for the lock exclusively, until that task releases it.
     last_writer: Option<TaskId>,
+    /// Whether the last task to join asked for something else.
+    ends_with_reader: bool,
     /// Where it stands among the claims of the last task to claim it.
     claimed_at: usize,
 }
@@ -152,19 +161,21 @@ impl Locks {
         }
     }
 
-    /// Joins the queue. Unless the lock is granted at once, gives the task just ahead, if that
-    /// writes.
+    /// Joins the queue, and fails unless the lock is granted at once.
     #[inline]
-    pub fn acquire(&mut self, lock: Lock, mode: Mode, task: TaskId) -> Result<(), Option<TaskId>> {
+    pub fn acquire(&mut self, lock: Lock, mode: Mode, task: TaskId) -> Result<(), Blocked> {
         let queue = &mut self.queues[lock.index()];
-        let ahead =
-            std::mem::replace(&mut queue.last_writer, (mode == Mode::Exclusive).then_some(task));
+        let (last_writer, is_behind_reader) = (queue.last_writer, queue.ends_with_reader);
+        queue.ends_with_reader = mode != Mode::Exclusive;
+        if mode == Mode::Exclusive {
+            queue.last_writer = Some(task);
+        }
         if queue.is_open_to(mode) {
             queue.grant(task, mode);
             return Ok(());
         }
         queue.waiting.push_back((task, mode));
-        Err(ahead)
+        Err(Blocked { lock, last_writer, is_behind_reader })
     }
 
     /// Gives up a lock, and tells `grant` of each task that now gets it.
@@ -180,6 +191,7 @@ impl Locks {
         assert!(queue.held[mode as usize] > 0, "a lock is released in the mode that it is held in");
         queue.held[mode as usize] -= 1;
         queue.holders ^= holder.0;
+        queue.last_writer.take_if(|writer| *writer == holder);
         assert!(queue.holders == 0 || queue.held != [0; 4], "only its holder releases a lock");
         while let Some(&(task, mode)) = queue.waiting.front().filter(|next| queue.allows(next.1)) {
             queue.waiting.pop_front();
@@ -235,6 +247,7 @@ impl Locks {
             holders: 0,
             waiting: VecDeque::new(),
             last_writer: None,
+            ends_with_reader: false,
             claimed_at: usize::MAX,
         });
         let lock = Lock(u32::try_from(at).expect("admission bounds the tasks"));

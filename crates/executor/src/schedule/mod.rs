@@ -32,7 +32,7 @@ pub use arguments::{ArgumentChanges, StoredArguments};
 use hash_history::HashHistory;
 pub use hash_history::{NoHash, Sums};
 use loads::Loads;
-use locks::{Claims, Kind, Lock, Locks};
+use locks::{Blocked, Claims, Kind, Locks};
 use lockstep_model::{
     Counters, Epoch, Event, LogTime, Memory, PartitionId, Runtime, Settings, StateHash, Time,
     Topology,
@@ -95,8 +95,6 @@ struct Queued {
     ungranted: usize,
     /// When it got its last lock, if it had to wait for that.
     granted: Option<Time>,
-    /// Whether its host was told not to wait for it.
-    renewed: bool,
     lent: bool,
     stuck: bool,
     /// Once it is stuck, how many of its `bytes` a checkpoint could move to disk.
@@ -463,14 +461,14 @@ impl Scheduler {
 
         let (id, mut locks) = (TaskId(self.tasks.vacant_key()), Claims::new());
         task.for_each_lock(|name, mode| self.locks.claim(name, mode, &mut locks));
-        let mut blocked = SmallVec::<[(Lock, Option<TaskId>); 4]>::new();
-        for &(lock, mode) in &locks {
-            if let Err(ahead) = self.locks.acquire(lock, mode, id) {
-                blocked.push((lock, ahead));
-            }
+        let acquired = locks.iter().map(|&(lock, mode)| self.locks.acquire(lock, mode, id));
+        let blocked: SmallVec<[Blocked; 4]> = acquired.filter_map(Result::err).collect();
+        let ungranted = blocked.len();
+        if self.renew(&task, &blocked) {
+            counters.count(Event::Renewed);
+            let passes_reader = blocked.iter().any(|blocked| blocked.is_behind_reader);
+            counters.add(Event::RenewedPastReader, usize::from(passes_reader));
         }
-        let (ungranted, renewed) = (blocked.len(), self.renew(&task, &blocked));
-        counters.add(Event::Renewed, usize::from(renewed));
         self.queued_so_far += 1;
         self.stuck.watch(id, self.queued_so_far, now);
         self.performer.stopwatch.queued(&task, now);
@@ -483,7 +481,6 @@ impl Scheduler {
             locks,
             ungranted,
             granted: None,
-            renewed,
             lent,
             stuck: false,
             storable_bytes: 0,
@@ -496,12 +493,13 @@ impl Scheduler {
         }
     }
 
-    /// Renews a loan if all that it waits for are keys that are lent to the same host just before
-    /// it.
-    fn renew(&mut self, task: &Task, blocked: &[(Lock, Option<TaskId>)]) -> bool {
+    /// Renews a loan that has to wait, if the last writer ahead of it on each of its locks is a loan
+    /// of that key to the same host. Readers in between change nothing.
+    fn renew(&mut self, task: &Task, blocked: &[Blocked]) -> bool {
         let Some(lend) = task.renewable().filter(|_| !blocked.is_empty()) else { return false };
-        let inherited = blocked.iter().map(|&(lock, ahead)| {
-            let (key, ahead) = (self.locks.key_of(lock)?, &self.tasks[ahead?.0].task);
+        let written = blocked.iter().filter_map(|it| Some((it.lock, it.last_writer?)));
+        let inherited = written.map(|(lock, writer)| {
+            let (key, ahead) = (self.locks.key_of(lock)?, &self.tasks[writer.0].task);
             let earlier = ahead.renewable().filter(|earlier| earlier.host == lend.host)?;
             Some((key.clone(), ahead.row_set(earlier.loan)))
         });
@@ -518,7 +516,7 @@ impl Scheduler {
     }
 
     fn finish(&mut self, id: TaskId, change: StateHash, now: Time) {
-        let Queued { task, bytes, locks, granted, renewed, lent, stuck, storable_bytes, .. } =
+        let Queued { task, bytes, locks, lent, stuck, storable_bytes, .. } =
             self.tasks.remove(id.0);
         assert_eq!(lent, matches!(task.duty, Duty::Lend(_)), "a loan is sent before it ends");
         self.task_bytes -= bytes;
@@ -526,13 +524,6 @@ impl Scheduler {
         if stuck {
             self.stuck.freed(&task);
             self.arguments.storable_bytes -= storable_bytes;
-        }
-        // Only a loan that had to queue, and whose host had to wait for it, limits the epoch rate.
-        if let (Duty::Lend(lend), Some(granted)) = (&task.duty, granted)
-            && lend.returns()
-            && !renewed
-        {
-            self.performer.exchange.cycles.add(now - granted);
         }
         self.count_finished(task.epoch, 1, change);
         for &(lock, mode) in &locks {
@@ -612,8 +603,8 @@ fn a_slice_of_huge_reads_is_answered_over_several_turns_and_in_full() {
         expired: false,
     };
     let locals = vec![(envelope, Section { first_ordinal: 0, count: 81, txns: txns.into() })];
-    let (epoch, (time, lends, hosted)) = (Epoch(1), Default::default());
-    let slices = vec![Slice { epoch, time, lends, hosted, cross_partition: 0, locals }];
+    let (epoch, (time, rounds)) = (Epoch(1), Default::default());
+    let slices = vec![Slice { epoch, time, rounds, cross_partition: 0, locals }];
     let through = Stamp { epoch, ..Stamp::default() };
 
     let counters = &mut Counters::default();

@@ -14,7 +14,7 @@ use bytes::Buf;
 use lockstep_model::{
     Allowance, Blob, Digest, Epoch, LogTime, blob, codec, limits,
     log::Section,
-    slice::{Borrowing, Envelope, Lend, LoanId, LoanNumber, LoanUse, Slice},
+    slice::{Borrowing, Envelope, Lend, LoanId, LoanNumber, LoanUse, Round, Slice},
     tag_of,
     txn::{Access, Op, Txn},
 };
@@ -60,13 +60,14 @@ pub struct Locals {
 }
 
 impl Task {
-    /// A slice's loans and hosted transactions, which take their locks in this order, and before
-    /// its [`Locals`].
+    /// Each round's loans and hosted transactions, which take their locks in this order, and before
+    /// the slice's [`Locals`].
     pub fn cross_partition(slice: &Slice) -> impl Iterator<Item = Task> {
-        let lends = slice.lends.iter().map(Duty::Lend);
-        let hosted =
-            slice.hosted.iter().map(|(envelope, from, txn)| Duty::run(envelope, from, txn));
-        lends.chain(hosted).map(|duty| Task { epoch: slice.epoch, time: slice.time, duty })
+        let duties = slice.rounds.iter().flat_map(|Round { lends, hosted }| {
+            let hosted = hosted.iter().map(|(envelope, from, txn)| Duty::run(envelope, from, txn));
+            lends.iter().map(Duty::Lend).chain(hosted)
+        });
+        duties.map(|duty| Task { epoch: slice.epoch, time: slice.time, duty })
     }
 
     /// The name of one of its loans, and of that loan's return.

@@ -74,10 +74,6 @@ pub struct ExecutorTuning {
     /// How long a host keeps a renewal whose earlier loan is still in use. Under a backlog that
     /// takes long, just when falling back on the round trip hurts most.
     pub pending_renewal_retention: Duration,
-    /// The trips of contended loans are averaged over this period.
-    pub cycle_period: Duration,
-    /// Fewer trips than this in a period are chance meetings, and not a queue.
-    pub min_cycle_trips: u32,
 
     // Checkpoints.
     /// How often a replica repeats its watermark to the dispatchers, if it has not changed.
@@ -149,8 +145,6 @@ impl ExecutorTuning {
             max_renewed_bytes: base.limit(64 << 10, 256),
             returned_loan_retention: 10 * round_trip + 2 * epoch_interval,
             pending_renewal_retention: 200 * round_trip + 2 * epoch_interval,
-            cycle_period: 8 * round_trip,
-            min_cycle_trips: 3,
 
             checkpoint_report_interval: 10 * report_interval,
             checkpoint_sixteenths: [16, 13, 10],
@@ -194,10 +188,6 @@ pub(super) fn check(tuning: &Tuning, base: &Base) -> Result<(), Inconsistent> {
     require(
         executor.pending_renewal_retention > executor.stuck_after,
         "a renewal must outlast a backlog that is too short to be throttled",
-    )?;
-    require(
-        executor.watch_interval <= executor.cycle_period.min(executor.returned_loan_retention),
-        "a replica must look at its loans at least once in each period that it measures",
     )?;
     require(
         (1..=executor.max_fragment_bytes).contains(&executor.min_fragment_bytes),

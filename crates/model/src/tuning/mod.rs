@@ -14,6 +14,7 @@
 //! No outcome depends on anything here. What does affect outcomes is in [`limits`](crate::limits).
 
 mod consensus;
+mod contention;
 mod executor;
 mod gossip;
 mod intake;
@@ -24,6 +25,7 @@ mod sequencer;
 use std::time::Duration;
 
 pub use consensus::*;
+pub use contention::*;
 pub use executor::*;
 pub use gossip::*;
 pub use intake::*;
@@ -40,6 +42,7 @@ pub struct Tuning {
     pub consensus: ConsensusTuning,
     pub sequencer: SequencerTuning,
     pub path: PathTuning,
+    pub contention: ContentionTuning,
     pub executor: ExecutorTuning,
     pub pull: PullTuning,
     pub gossip: GossipTuning,
@@ -85,6 +88,7 @@ impl Tuning {
             consensus: ConsensusTuning::derive(&base),
             sequencer: SequencerTuning::derive(&base),
             path: PathTuning::derive(&base),
+            contention: ContentionTuning::derive(&base),
             executor: ExecutorTuning::derive(&base),
             pull: PullTuning::derive(&base),
             gossip: GossipTuning::derive(&base),
@@ -93,6 +97,7 @@ impl Tuning {
         consensus::check(&tuning, &base)?;
         sequencer::check(&tuning, &base)?;
         path::check(&tuning, &base)?;
+        contention::check(&tuning)?;
         executor::check(&tuning, &base)?;
         pull::check(&tuning, &base)?;
         gossip::check(&tuning, &base)?;

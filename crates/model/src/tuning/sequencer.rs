@@ -74,9 +74,10 @@ pub struct GatewayTuning {
 /// The windows that bound the work in flight, and the queues in front of them.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct AdmissionTuning {
-    /// The weight in flight on one written key, divided among the lanes: about 25 ms of what one
-    /// partition can run.
+    /// The weight that may be queued on one written key, divided among the lanes, and about how long
+    /// one partition takes to run that much.
     pub key_window: u32,
+    pub key_queue_delay: Duration,
     /// The least part of `key_window` that a lane gets. With many lanes a request takes longer, so
     /// more requests must be in flight to keep a hot key busy.
     pub min_key_window: u32,
@@ -158,10 +159,6 @@ pub struct OrderingTuning {
     /// The most that log time moves in one epoch, whatever the leader's clock does. With epochs as
     /// long as this, log time runs slightly slow, which only makes request ids last longer.
     pub max_time_step: Duration,
-    /// The most that an epoch is stretched so that a contended loan can return within it, and how
-    /// long such a stretch takes to fade.
-    pub max_stretch: Duration,
-    pub stretch_fades_in: Duration,
     /// The epoch leader stops cutting epochs while this many are not committed.
     pub max_uncommitted_epochs: u64,
     /// After a takeover only the newest epochs are announced. A sequencer that lacks more asks.
@@ -254,6 +251,7 @@ impl AdmissionTuning {
         let max_shared_delay = base.report_interval * 2;
         AdmissionTuning {
             key_window: base.limit(4096, 2) as u32,
+            key_queue_delay: Duration::from_millis(25),
             min_key_window: base.limit(1024, 2) as u32,
             key_windows_per_partition: 3,
             min_shared_window: base.limit(2048, 4) as u32,
@@ -293,8 +291,6 @@ impl OrderingTuning {
             large_reply_bytes: base.limit(64 << 10, 1024),
             repeat_reply_after: base.round_trip * 20,
             max_time_step: Duration::from_secs(1),
-            max_stretch: base.report_interval / 10,
-            stretch_fades_in: base.report_interval * 10,
             max_uncommitted_epochs: base.limit(16, 4) as u64,
             max_announced_epochs: base.limit(32, 4),
             epochs_per_turn: base.limit(16, 2),

@@ -4,13 +4,12 @@
 //! (`parts`), puts their batches in order, and gives each partition its *slice*: its own
 //! transactions and its share of the cross-partition ones. For those it finds the ones that concern
 //! this lane (`relevance`), and decides which partition runs each and which partitions lend it rows
-//! (`plan`).
+//! (`plan`). It does that for each of the epoch's two [rounds](ROUNDS).
 //!
 //! Invariants: epochs are assembled one after another, except for a skip forward to the truncation
 //! point. The slices are a pure function of the log, so the three sequencers of a lane make the
 //! same slices without talking to each other, and a restarted sequencer makes them again.
 
-mod components;
 mod parts;
 mod plan;
 mod relevance;
@@ -21,10 +20,12 @@ use std::{
 };
 
 use lockstep_model::{
-    Epoch, Event, LaneId, NodeId, PartitionId, Time, Topology,
-    log::{self, Batch, BatchId, CopyForward, EpochRecord, LaneEntry, Offsets, Part, Section},
+    Epoch, Event, LaneId, LogTime, NodeId, PartitionId, Time, Topology,
+    log::{
+        self, Batch, BatchId, CopyForward, EpochRecord, LaneEntry, Offsets, Part, ROUNDS, Section,
+    },
     message::Watermark,
-    slice::{Borrowing, EncodedHosted, EncodedLends, Envelope, Lend, Slice},
+    slice::{Borrowing, EncodedHosted, EncodedLends, Envelope, Lend, Round, Slice},
 };
 use parts::Parts;
 use plan::CrossPartition;
@@ -48,6 +49,9 @@ pub struct Assembler {
 /// An epoch's contents, as far as one lane is concerned.
 pub struct Assembled {
     pub epoch: Epoch,
+    pub time: LogTime,
+    /// With all their cross-partition transactions.
+    pub batches: Vec<Batch>,
     pub slices: Vec<(PartitionId, Slice)>,
     pub loan_counts: LoanCounts,
     /// The batches that this sequencer sent and that have not missed their deadline.
@@ -69,21 +73,30 @@ pub struct LoanCounts {
 
 #[derive(Default)]
 struct Draft {
-    lends: Vec<u8>,
-    hosted: Vec<u8>,
+    /// By round: the loans, and the hosted transactions.
+    rounds: [(Vec<u8>, Vec<u8>); ROUNDS],
     cross_partition: u32,
     locals: Vec<(Envelope, Section)>,
 }
 
 impl Draft {
-    fn lend(&mut self, lend: &Lend) {
-        EncodedLends::append(&mut self.lends, lend);
+    fn lend(&mut self, round: usize, lend: &Lend) {
+        EncodedLends::append(&mut self.rounds[round].0, lend);
         self.cross_partition += 1;
     }
 
-    fn host(&mut self, envelope: Envelope, borrowing: &Borrowing, txn: &[u8]) {
-        EncodedHosted::append(&mut self.hosted, envelope, borrowing, txn);
+    fn host(&mut self, round: usize, envelope: Envelope, borrowing: &Borrowing, txn: &[u8]) {
+        EncodedHosted::append(&mut self.rounds[round].1, envelope, borrowing, txn);
         self.cross_partition += 1;
+    }
+
+    fn finish(self, record: &EpochRecord) -> Slice {
+        let Draft { rounds, cross_partition, locals } = self;
+        let rounds = rounds.map(|(lends, hosted)| Round {
+            lends: lends.into_boxed_slice().into(),
+            hosted: hosted.into_boxed_slice().into(),
+        });
+        Slice { epoch: record.epoch, time: record.time, rounds, cross_partition, locals }
     }
 }
 
@@ -175,12 +188,15 @@ impl Assembler {
         (self.done, self.unblocked_at) = (record.epoch, context.now);
         let own = |batch: &Batch| batch.id.origin == context.me && record.time <= batch.deadline;
         let own_batches = log::order(&batches).filter(|(batch, _)| own(batch));
+        let own_batches = own_batches.map(|(batch, offsets)| (batch.id, offsets)).collect();
         let (slices, loan_counts) = slice(record, &batches, context.topology, self.reader);
         Some(Assembled {
             epoch: record.epoch,
+            time: record.time,
+            batches,
             slices,
             loan_counts,
-            own_batches: own_batches.map(|(batch, offsets)| (batch.id, offsets)).collect(),
+            own_batches,
             copy_forwards,
             watermarks,
         })
@@ -195,74 +211,67 @@ fn slice(
     lane: LaneId,
 ) -> (Vec<(PartitionId, Slice)>, LoanCounts) {
     let mut drafts = BTreeMap::<PartitionId, Draft>::new();
-    let (mut envelopes, mut txns) = (Vec::new(), Vec::new());
+    let envelope = |batch: &Batch, offsets: Offsets, ordinal| Envelope {
+        index: offsets.index_of(ordinal),
+        batch: batch.id,
+        ordinal,
+        expired: record.time > batch.deadline,
+    };
     for (batch, offsets) in log::order(batches) {
-        let expired = record.time > batch.deadline;
-        let envelope = |ordinal| Envelope {
-            index: offsets.index_of(ordinal),
-            batch: batch.id,
-            ordinal,
-            expired,
-        };
-        envelopes.extend((0..batch.cross_partition.count).map(envelope));
-        txns.extend(batch.cross_partition.encoded_txns());
         let fed = batch.locals.iter().filter(|(home, _)| topology.dispatcher_of(*home) == lane);
         for (partition, section) in fed {
-            drafts
-                .entry(*partition)
-                .or_default()
-                .locals
-                .push((envelope(section.first_ordinal), section.clone()));
+            let first = envelope(batch, offsets, section.first_ordinal);
+            drafts.entry(*partition).or_default().locals.push((first, section.clone()));
         }
     }
 
-    let mut cross_partition = relevance::sift(&txns, lane, topology);
-    // A deploy takes no locks and counts from its position, so it can go ahead of the rest.
-    for CrossPartition { index, .. } in
-        cross_partition.extract_if(.., |txn| txn.read_write_set.everywhere)
-    {
-        for partition in topology.fed_by(lane) {
-            let draft = drafts.entry(partition).or_default();
-            draft.host(envelopes[index], &Borrowing::default(), txns[index]);
-        }
-    }
-    let plan = plan::plan(&cross_partition, topology);
     let mut counts = LoanCounts::default();
-    for (home, lend) in &plan.lends {
-        let [from, to] = [*home, lend.host].map(|partition| topology.dispatcher_of(partition));
-        if from == lane {
-            drafts.entry(*home).or_default().lend(lend);
+    for round in 0..ROUNDS {
+        let (mut envelopes, mut txns) = (Vec::new(), Vec::new());
+        for (batch, offsets) in log::order(batches) {
+            for (ordinal, hint, txn) in batch.round(round) {
+                envelopes.push(envelope(batch, offsets, ordinal));
+                txns.push((txn, hint.filter(|host| host.0 < topology.partitions)));
+            }
         }
-        if to == lane {
-            *counts.to_hosts.entry(lend.host).or_default() += 1;
-            counts.from_lanes.insert(from);
-        } else if from == lane {
-            *counts.to_lanes.entry(to).or_default() += 1;
+        let mut cross_partition = relevance::sift(&txns, round, lane, topology);
+        // A deploy takes no locks and counts from its position, so it can go ahead of the rest.
+        for CrossPartition { index, .. } in
+            cross_partition.extract_if(.., |txn| txn.read_write_set.everywhere)
+        {
+            for partition in topology.fed_by(lane) {
+                let draft = drafts.entry(partition).or_default();
+                draft.host(round, envelopes[index], &Borrowing::default(), txns[index].0);
+            }
+        }
+        let plan = plan::plan(&cross_partition, topology);
+        for (home, lend) in &plan.lends {
+            counts.add(*home, lend, lane, topology);
+            if topology.dispatcher_of(*home) == lane {
+                drafts.entry(*home).or_default().lend(round, lend);
+            }
+        }
+        for (&CrossPartition { index, .. }, (host, borrowing)) in
+            cross_partition.iter().zip(&plan.hosts)
+        {
+            if topology.dispatcher_of(*host) == lane {
+                let draft = drafts.entry(*host).or_default();
+                draft.host(round, envelopes[index], borrowing, txns[index].0);
+            }
         }
     }
-    for (&CrossPartition { index, .. }, (host, borrowing)) in
-        cross_partition.iter().zip(&plan.hosts)
-    {
-        if topology.dispatcher_of(*host) == lane {
-            drafts.entry(*host).or_default().host(envelopes[index], borrowing, txns[index]);
-        }
-    }
-
-    let slices =
-        drafts.into_iter().map(|(partition, Draft { lends, hosted, cross_partition, locals })| {
-            let (lends, hosted) =
-                (lends.into_boxed_slice().into(), hosted.into_boxed_slice().into());
-            (
-                partition,
-                Slice {
-                    epoch: record.epoch,
-                    time: record.time,
-                    lends,
-                    hosted,
-                    cross_partition,
-                    locals,
-                },
-            )
-        });
+    let slices = drafts.into_iter().map(|(partition, draft)| (partition, draft.finish(record)));
     (slices.collect(), counts)
+}
+
+impl LoanCounts {
+    fn add(&mut self, home: PartitionId, lend: &Lend, lane: LaneId, topology: Topology) {
+        let [from, to] = [home, lend.host].map(|partition| topology.dispatcher_of(partition));
+        if to == lane {
+            *self.to_hosts.entry(lend.host).or_default() += 1;
+            self.from_lanes.insert(from);
+        } else if from == lane {
+            *self.to_lanes.entry(to).or_default() += 1;
+        }
+    }
 }

@@ -1,8 +1,11 @@
-//! Bundles: who hosts each of an epoch's cross-partition transactions, and who lends what to whom.
+//! Bundles: who hosts each of a round's cross-partition transactions, and who lends what to whom.
 //!
 //! Transactions that share a written key form a bundle, and one partition hosts all of it. So a key
 //! makes one trip an epoch however many transactions want it, and a hot key makes none, because its
 //! partition is the host. A key that is only read is copied, and joins nothing.
+//!
+//! A plan knows nothing of the epochs before it. To keep a key on one host from epoch to epoch,
+//! gateways give [hints](crate::contention), and a bundle that has any goes where most of them say.
 //!
 //! Transactions that share no tag and no request id have no effect on each other's plan. So lanes
 //! that plan different parts of an epoch agree where those overlap.
@@ -15,15 +18,16 @@ use lockstep_model::{
 };
 use smallvec::SmallVec;
 
-use super::components::Components;
+use crate::components::Components;
 
 /// A transaction with more accesses than this is *wide*. A loan of one key may be as large as its
 /// user's whole allowance, so the keys that a wide transaction shares are lent together.
 const MAX_NARROW_ACCESSES: usize = 16;
 
 pub struct CrossPartition {
-    /// Among all the cross-partition transactions of its epoch.
+    /// Among all the cross-partition transactions of its round.
     pub index: usize,
+    pub hint: Option<PartitionId>,
     /// The loans that it opens are numbered from here. There is room for one for each access, and
     /// one for the request.
     pub first_loan: u32,
@@ -116,8 +120,8 @@ fn find_units(txns: &[CrossPartition], topology: Topology) -> (Vec<Unit>, Vec<Us
     (units, uses)
 }
 
-/// A bundle's host is the home of its busiest written unit. A lone transaction goes where most of
-/// its units are.
+/// A bundle's host is its most common hint, or else the home of its busiest written unit. A lone
+/// transaction without a hint goes where most of its units are.
 fn choose_hosts(txns: &[CrossPartition], units: &[Unit], uses: &[Uses]) -> Vec<PartitionId> {
     let mut bundles = Components::new(uses.len());
     for (user, used) in uses.iter().enumerate() {
@@ -132,8 +136,17 @@ fn choose_hosts(txns: &[CrossPartition], units: &[Unit], uses: &[Uses]) -> Vec<P
             *best = Some(unit);
         }
     }
-    let hosts = uses.iter().enumerate().map(|(user, used)| match busiest[bundles.first(user)] {
-        Some(unit) => unit.home,
+    let mut chosen: Vec<_> = busiest.iter().map(|unit| unit.map(|unit| unit.home)).collect();
+    let hinted = txns.iter().enumerate().filter_map(|(user, txn)| Some((user, txn.hint?)));
+    let mut hints: Vec<_> = hinted.map(|(user, hint)| (bundles.first(user), hint)).collect();
+    hints.sort_unstable();
+    for of_bundle in hints.chunk_by(|a, b| a.0 == b.0) {
+        let alike = of_bundle.chunk_by(|a, b| a == b).max_by_key(|alike| alike.len());
+        let (bundle, hint) = alike.expect("no chunk is empty")[0];
+        chosen[bundle] = Some(hint);
+    }
+    let hosts = uses.iter().enumerate().map(|(user, used)| match chosen[bundles.first(user)] {
+        Some(host) => host,
         None => {
             let mut homes: SmallVec<[PartitionId; 8]> =
                 used.iter().map(|&index| units[index].home).collect();
@@ -141,7 +154,7 @@ fn choose_hosts(txns: &[CrossPartition], units: &[Unit], uses: &[Uses]) -> Vec<P
             let runs = homes.chunk_by(|a, b| a == b);
             // Ties go by the transaction's place, so that no partition always gets the work.
             let turn = |home: PartitionId| (home.index() + txns[user].index) % 2;
-            runs.max_by_key(|run| (run.len(), turn(run[0]))).expect("it crosses")[0]
+            runs.max_by_key(|run| (run.len(), turn(run[0]))).expect("it names a key")[0]
         }
     });
     hosts.collect()
@@ -264,7 +277,7 @@ mod tests {
         let cross_partition = |(index, mut accesses)| {
             Access::normalize(&mut accesses);
             let read_write_set = ReadWriteSet { accesses, ..ReadWriteSet::default() };
-            CrossPartition { index, first_loan: 5000 * index as u32, read_write_set }
+            CrossPartition { index, hint: None, first_loan: 5000 * index as u32, read_write_set }
         };
         txns.into_iter().enumerate().map(cross_partition).collect()
     }
@@ -282,6 +295,20 @@ mod tests {
         assert_eq!(plan.lends.len(), 2);
         let bot = plan.hosts[0].1.loans[0];
         assert_eq!((bot.home, bot.users, bot.returns), (TOPOLOGY.partition_of(b"{bot}"), 3, true));
+    }
+
+    #[test]
+    fn a_bundle_goes_where_most_of_its_hints_say_even_if_it_has_no_key_there() {
+        let pay = |from: &str, to: &str| vec![Access::write(from), Access::write(to)];
+        let pairs =
+            [("{a}", "{b}"), ("{b}", "{c}"), ("{c}", "{d}"), ("{d}", "{e}"), ("{x}", "{y}")];
+        let mut epoch = epoch_of(pairs.map(|(from, to)| pay(from, to)).into());
+        for (txn, hint) in epoch.iter_mut().zip([9, 7, 7]) {
+            txn.hint = Some(PartitionId(hint));
+        }
+        let Plan { hosts, lends } = plan(&epoch, TOPOLOGY);
+        assert!(hosts[..4].iter().all(|(host, _)| host.0 == 7) && hosts[4].0.0 != 7);
+        assert_eq!(lends.iter().filter(|(_, lend)| lend.host.0 == 7).count(), 5);
     }
 
     #[test]

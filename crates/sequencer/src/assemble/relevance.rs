@@ -6,23 +6,32 @@
 //! hash of each tag, and no key is copied. Two hashes that collide only make a component larger.
 
 use lockstep_model::{
-    HashMap, LaneId, Slot, Topology, codec, message::fingerprint, tag_of, txn::Outline,
+    HashMap, LaneId, PartitionId, Slot, Topology, codec, message::fingerprint, slice::LoanNumber,
+    tag_of, txn::Outline,
 };
 
-use super::{components::Components, plan::CrossPartition};
+use super::plan::CrossPartition;
+use crate::components::Components;
 
-/// Of the encoded `txns`, those that run everywhere, and those whose component names a partition
-/// that `lane` feeds.
-pub fn sift(txns: &[&[u8]], lane: LaneId, topology: Topology) -> Vec<CrossPartition> {
+/// Of a round's encoded transactions, each with its hint: those that run everywhere, and those whose
+/// component names a partition that `lane` feeds, as a home or in a hint.
+pub fn sift(
+    txns: &[(&[u8], Option<PartitionId>)],
+    round: usize,
+    lane: LaneId,
+    topology: Topology,
+) -> Vec<CrossPartition> {
     let mut first_users = HashMap::with_capacity_and_hasher(3 * txns.len(), Default::default());
     let mut components = Components::new(txns.len());
     let mut concerned = vec![false; txns.len()];
-    let (mut first_loans, mut next_loan) = (Vec::with_capacity(txns.len()), 0);
-    for (index, txn) in txns.iter().enumerate() {
+    let (mut first_loans, mut next_loan) =
+        (Vec::with_capacity(txns.len()), LoanNumber::first_of(round).0);
+    for (index, (txn, hint)) in txns.iter().enumerate() {
         let outline: Outline = codec::decode(txn).expect("a sequencer encoded this");
         first_loans.push(next_loan);
         next_loan += outline.accesses.len() as u32 + 1;
-        concerned[index] = outline.everywhere;
+        concerned[index] =
+            outline.everywhere || hint.is_some_and(|host| topology.dispatcher_of(host) == lane);
 
         let mut meet = |name: &[u8], slot| {
             components.join(index, *first_users.entry(fingerprint(name)).or_insert(index));
@@ -46,7 +55,8 @@ pub fn sift(txns: &[&[u8]], lane: LaneId, topology: Topology) -> Vec<CrossPartit
     kept.map(|index| CrossPartition {
         index,
         first_loan: first_loans[index],
-        read_write_set: codec::decode(txns[index]).expect("it has an outline"),
+        hint: txns[index].1,
+        read_write_set: codec::decode(txns[index].0).expect("it has an outline"),
     })
     .collect()
 }
@@ -54,7 +64,7 @@ pub fn sift(txns: &[&[u8]], lane: LaneId, topology: Topology) -> Vec<CrossPartit
 #[cfg(test)]
 mod tests {
     use lockstep_model::{
-        PartitionId,
+        log::MAIN_ROUND,
         txn::{Access, Draft, Op},
     };
 
@@ -82,7 +92,11 @@ mod tests {
     fn a_deploy_concerns_every_lane() {
         let op = Op::Deploy { name: "shop".into(), version: 1, code: Default::default() };
         let deploy = codec::encode(&Draft { id: None, accesses: Vec::new(), op }.seal(0).unwrap());
-        assert!(TOPOLOGY.all_lanes().all(|lane| sift(&[&deploy], lane, TOPOLOGY).len() == 1));
+        assert!(
+            TOPOLOGY
+                .all_lanes()
+                .all(|lane| sift(&[(&deploy, None)], MAIN_ROUND, lane, TOPOLOGY).len() == 1)
+        );
     }
 
     #[test]
@@ -90,8 +104,9 @@ mod tests {
         let mut random = fastrand::Rng::with_seed(1);
         for players in [10, 300, 600, 1000, 3000, 1_000_000] {
             let epoch = random_epoch(players, &mut random);
-            let txns: Vec<&[u8]> = epoch.iter().map(|txn| &txn[..]).collect();
-            let all = sift(&txns, LaneId(0), Topology { lanes: 1, ..TOPOLOGY });
+            let mut hint = || (random.u8(..10) == 0).then(|| PartitionId(random.u16(..40)));
+            let txns: Vec<_> = epoch.iter().map(|txn| (&txn[..], hint())).collect();
+            let all = sift(&txns, MAIN_ROUND, LaneId(0), Topology { lanes: 1, ..TOPOLOGY });
             assert_eq!(all.len(), txns.len());
             let lends = plan(&all, TOPOLOGY).lends;
             assert!(lends.is_sorted_by(|(_, one), (_, next)| one.loan < next.loan));
@@ -103,7 +118,7 @@ mod tests {
                     let hosts = txns.iter().map(|txn| txn.index).zip(plan.hosts);
                     (plan.lends, hosts.filter(|(_, (host, _))| is_fed(*host)).collect::<Vec<_>>())
                 };
-                let some = sift(&txns, lane, TOPOLOGY);
+                let some = sift(&txns, MAIN_ROUND, lane, TOPOLOGY);
                 assert_eq!(own_share(&some), own_share(&all));
                 assert!(players < 1_000_000 || some.len() < txns.len() / 2);
             }

@@ -19,11 +19,11 @@ mod slice_buffer;
 mod subscriber;
 mod watermarks;
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, mem::take, time::Duration};
 
 use lockstep_model::{
     Epoch, Event, LaneId, NodeId, PartitionId, Time, Zone,
-    log::{BatchId, CopyForward, LaneEntry, Offsets},
+    log::{CopyForward, LaneEntry},
     message::{Down, HealthIssue, Up, Watermark},
     slice::Slice,
     store::EntryId,
@@ -34,7 +34,7 @@ use subscriber::Subscriber;
 use watermarks::Reports;
 
 use crate::{
-    assemble::{Assembler, LoanCounts},
+    assemble::{Assembled, Assembler},
     context::Context,
     epochs::Chain,
     lane::Lane,
@@ -49,8 +49,6 @@ pub struct Dispatcher {
     next_watermarks: Time,
     /// For a leader: the entry in which it last proposed watermarks, and when it may again.
     proposed_watermarks: (EntryId, Time),
-    /// Since the epoch leader was last told.
-    pub max_cycle: Option<Duration>,
     /// For a leader: the pass that it is writing or waiting to see assembled.
     pass: Option<Pass>,
 }
@@ -82,30 +80,29 @@ impl Dispatcher {
             watermarks: vec![Watermark::default(); context.topology.partitions.into()],
             next_watermarks: context.now,
             proposed_watermarks: (EntryId::default(), context.now),
-            max_cycle: None,
             pass: None,
         }
     }
 
-    /// Takes in the epochs that `assembler` has ready, up to a turn's worth. `on_epoch` is told of
-    /// each epoch, of its loans, and of the batches in it that this sequencer's gateway proposed.
+    /// Takes in the epochs that `assembler` has ready, up to a turn's worth. `on_epoch` is given
+    /// what is left of each.
     pub fn assemble(
         &mut self,
         assembler: &mut Assembler,
         chain: &Chain,
         context: &mut Context,
-        mut on_epoch: impl FnMut(Epoch, LoanCounts, Vec<(BatchId, Offsets)>, &mut Context),
+        mut on_epoch: impl FnMut(Assembled, &mut Context),
     ) {
         if assembler.skip_trimmed(chain, context) {
             self.restart_after(assembler.done());
         }
         for _ in 0..context.tuning.sequencer.ordering.epochs_per_turn {
-            let Some(assembled) = assembler.next(chain, context) else { return };
+            let Some(mut assembled) = assembler.next(chain, context) else { return };
             assert_eq!(assembled.epoch, self.assembled.next(), "epochs are dispatched in order");
             self.assembled = assembled.epoch;
-            self.buffer(assembled.slices, assembled.copy_forwards, context);
-            self.apply_watermarks(assembled.epoch, assembled.watermarks, context);
-            on_epoch(assembled.epoch, assembled.loan_counts, assembled.own_batches, context);
+            self.buffer(take(&mut assembled.slices), take(&mut assembled.copy_forwards), context);
+            self.apply_watermarks(assembled.epoch, take(&mut assembled.watermarks), context);
+            on_epoch(assembled, context);
         }
         // More epochs may be ready. They wait until the sequencer has read its messages.
         context.wake_by(context.now);
@@ -165,7 +162,6 @@ impl Dispatcher {
                     .get_or_insert_with(|| Subscriber::new(NodeId::Replica(partition, zone)));
                 subscriber.pulled(received, admitted, health_issue, context.now);
             }
-            Up::Cycle(cycle) => self.max_cycle = self.max_cycle.max(Some(cycle)),
             Up::Checkpoint { watermark, durable } => {
                 fed.reports.hear(zone, watermark, durable, context.now)
             }
@@ -376,8 +372,7 @@ mod tests {
         let slice = Slice {
             epoch: Epoch(epoch),
             time: LogTime::default(),
-            lends: Default::default(),
-            hosted: Default::default(),
+            rounds: Default::default(),
             cross_partition: 0,
             locals: Vec::new(),
         };

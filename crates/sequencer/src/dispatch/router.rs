@@ -8,7 +8,7 @@
 //! in a frame of its own.
 //!
 //! Nobody waits for a return unless its keys are wanted again, so on a busy sequencer returns ride
-//! in the next tick's frames.
+//! in the next tick's frames. Those of the early round are the exception: its keys are contended.
 //!
 //! While a route is being changed, a row set comes from several replicas. The first copy is passed
 //! on, and the others are compared with it.
@@ -70,6 +70,15 @@ impl Phases {
             self.0.remove(&epoch);
         } else if self.0.len() > MAX_OPEN_PHASES {
             self.0.pop_first();
+        }
+    }
+
+    /// Gives `None` for a row set that nobody is likely to wait for.
+    #[inline]
+    fn note(&mut self, id: LoanId, leg: Leg, planned: Epoch) -> Option<Progress> {
+        match leg {
+            Leg::Loans => Some(self.arrived(id.epoch, planned)),
+            Leg::Returns => id.loan.is_early().then_some(Progress::Late),
         }
     }
 
@@ -144,9 +153,8 @@ impl Router {
     /// Passes a replica's row sets on to another lane.
     fn forward(&mut self, lane: LaneId, row_sets: RowSets, context: &mut Context) {
         let (phases, planned) = (self.to_lanes.entry(lane).or_default(), self.planned);
-        let loans = row_sets.runs.iter().filter(|_| row_sets.leg == Leg::Loans);
-        let loans = loans.flat_map(|(_, run)| codec::each::<(LoanId, &[u8])>(run));
-        let progress = loans.map(|(id, _)| phases.arrived(id.epoch, planned)).max();
+        let all = row_sets.runs.iter().flat_map(|(_, run)| codec::each::<(LoanId, &[u8])>(run));
+        let progress = all.filter_map(|(id, _)| phases.note(id, row_sets.leg, planned)).max();
         // A sibling's replica is ahead of this sequencer, and no frame of this one is sure to follow.
         let progress = progress.map(|progress| progress.max(Progress::Open));
         for to in context.routes.subscribers(lane, context.now) {
@@ -175,8 +183,8 @@ impl Router {
             }
             codec::append(&mut news, &(id, Raw(row_set)));
             // A renewal stands for its loan, so the host does not wait for the loan itself.
-            if leg == Leg::Loans && !was_renewed {
-                progress = progress.max(Some(phases.arrived(id.epoch, self.planned)));
+            if leg == Leg::Returns || !was_renewed {
+                progress = progress.max(phases.note(id, leg, self.planned));
             }
         }
         if !news.is_empty() {

@@ -36,8 +36,6 @@ pub struct EpochMember {
     reported: EntryId,
     fences: Vec<(LaneId, u64)>,
     leader_state: Option<LeaderState>,
-    /// When epochs will be back to their usual length.
-    stretched_until: Time,
     /// The truncation point that the log has been trimmed to.
     trimmed: Epoch,
 }
@@ -65,7 +63,6 @@ impl EpochMember {
             reported: EntryId::default(),
             fences: Vec::new(),
             leader_state: None,
-            stretched_until: context.now,
             trimmed: Epoch(0),
         })
     }
@@ -116,15 +113,6 @@ impl EpochMember {
 
     pub fn hear_releasable(&mut self, lane: LaneId, epoch: Epoch) {
         self.releasable[lane.index()] = self.releasable[lane.index()].max(epoch);
-    }
-
-    /// Stretches epochs to the time that a contended loan takes to come back.
-    pub fn hear_cycle(&mut self, cycle: Duration, context: &Context) {
-        let tuning = &context.tuning.sequencer.ordering;
-        let stretch = cycle.saturating_sub(context.settings.epoch_interval).min(tuning.max_stretch);
-        let fades_in =
-            tuning.stretch_fades_in.mul_f64(stretch.div_duration_f64(tuning.max_stretch));
-        self.stretched_until = self.stretched_until.max(context.now + fades_in);
     }
 
     pub fn hear_fence(&mut self, lane: LaneId, nonce: u64) {
@@ -197,9 +185,6 @@ impl EpochMember {
             generation_of(cut.term) == last.generations[lane] && cut.index > old.index
         };
         let has_news = (0..self.cuts.len()).any(moves) || !self.fences.is_empty();
-        let stretch = tuning
-            .max_stretch
-            .mul_f64((self.stretched_until - now).div_duration_f64(tuning.stretch_fades_in));
         let idle_at = leader_state.cut_at + context.settings.idle_epoch_interval();
         let due = if has_news { self.pacer.due(now, &context.tuning.path) } else { idle_at };
         // A new leader cuts its first epoch whatever the backlog, most of which it has inherited.
@@ -232,7 +217,7 @@ impl EpochMember {
         }
         assert!(record.follows(last), "the epoch log would move back, from {last:?} to {record:?}");
         context.counters.count(Event::EpochCut);
-        self.pacer.cut(stretch, &context.tuning.path);
+        self.pacer.cut(&context.tuning.path);
         self.group.propose(codec::encode(&record).into(), context);
         (leader_state.last, leader_state.cut_at, leader_state.clock) =
             (record, now, leader_state.clock + elapsed);

@@ -72,7 +72,7 @@ const SKETCH_WIDTH: usize = 4096;
 pub struct Admission {
     topology: Topology,
     tuning: AdmissionTuning,
-    /// This lane's part of each key's window.
+    /// This lane's part of each key's window. It grows with the network's delay.
     key_window: u32,
     /// A count-min sketch of the weight in flight on each written key.
     keys: Vec<[u32; 2]>,
@@ -152,7 +152,7 @@ impl Admission {
         Admission {
             topology,
             tuning,
-            key_window: (tuning.key_window / u32::from(topology.lanes)).max(tuning.min_key_window),
+            key_window: key_window(topology, Duration::ZERO, &tuning),
             keys: vec![[0; 2]; SKETCH_WIDTH],
             partitions: vec![0; topology.partitions.into()],
             clients: HashMap::default(),
@@ -196,7 +196,7 @@ impl Admission {
         context.random.choice(healthy).unwrap_or_default()
     }
 
-    fn is_down(&self, partition: PartitionId) -> bool {
+    pub fn is_down(&self, partition: PartitionId) -> bool {
         self.health.health_issue(partition) == Some(&HealthIssue::Unavailable)
     }
 
@@ -288,8 +288,8 @@ impl Admission {
             else {
                 return Some(ThrottleReason::Unavailable(partition));
             };
-            if let Some(&tag) = submission.tags.iter().find(|tag| stuck.binary_search(tag).is_ok())
-            {
+            let mut tags = submission.tags.iter().map(|used| used.fingerprint);
+            if let Some(tag) = tags.find(|tag| stuck.binary_search(tag).is_ok()) {
                 return Some(ThrottleReason::Stuck(partition, tag));
             }
             let mut others = submission.partitions.iter().filter(|&&to| to != partition);
@@ -406,6 +406,7 @@ impl Admission {
             .clamp(tuning.min_shared_delay, tuning.max_shared_delay);
         let elapsed = now - std::mem::replace(&mut self.faded, now);
         self.shared.fade(kept_after(elapsed, wait));
+        self.key_window = key_window(self.topology, delay.min, tuning);
         // A flood also slows the ordering, so if a tenant's target followed the usual delay, the
         // flood would widen its own window. The least delay is not affected.
         let target_delay = (tuning.target_ordering_delays * delay.min)
@@ -548,6 +549,14 @@ impl ThrottleReason {
             ThrottleReason::NoLeader => "no lane or no epoch leader is in touch".into(),
         }
     }
+}
+
+/// A key's window holds a short queue at its partition, and whatever is on its way there and back,
+/// which takes about twice the ordering delay. Otherwise the network would limit a hot key's rate.
+fn key_window(topology: Topology, ordering_delay: Duration, tuning: &AdmissionTuning) -> u32 {
+    let queue = (tuning.key_window / u32::from(topology.lanes)).max(tuning.min_key_window);
+    let on_the_way = queue as f32 * (2 * ordering_delay).div_duration_f32(tuning.key_queue_delay);
+    (queue + on_the_way as u32).min(tuning.max_window / 2)
 }
 
 #[inline]

@@ -90,8 +90,8 @@ impl Gateway {
                 }
                 None => {
                     *first_exec_result = Some(copy);
-                    proposal.unanswered -= 1;
                     let (handle, raised) = (*handle, allowance.raised_by(LEVELS_PER_RAISE));
+                    proposal.note_result(number, context);
                     let exec_result = codec::decode(exec_result).expect("a replica encoded this");
                     if let (Some(times), ExecResult::Decided(..)) = (times, &exec_result) {
                         let timeline = proposal.timeline;

@@ -66,18 +66,22 @@ use busiest::Busiest;
 use health::Health;
 use lockstep_model::{
     Epoch, Event, LaneId, LogTime, NodeId, Time,
+    log::Batch,
     message::{Flow, ReconQuery, StatusBroadcast},
     tuning::{GatewayTuning, SequencerTuning},
 };
 pub use proposals::Leader;
-use proposals::{Builder, Proposals};
+use proposals::{Builders, Proposals};
 use recon::Next;
 use request::{Handle, Request, Requests, Stage};
 pub use shedding::LoadShedder;
 pub use submission::{Answer, Caller, Refusal, Submission, SubmissionId, Wait};
 use throttle_queue::{Queue, ThrottleQueue};
 
-use crate::context::Context;
+use crate::{
+    contention::{Contention, Route},
+    context::Context,
+};
 
 pub struct Gateway {
     requests: Requests,
@@ -91,6 +95,7 @@ pub struct Gateway {
     next_sweep: Time,
     next_expiry: Time,
     pub busiest: Busiest,
+    pub contention: Contention,
     /// Whether new submissions are refused.
     pub draining: bool,
     /// Whether this sequencer leads its lane.
@@ -138,6 +143,7 @@ impl Gateway {
             next_sweep: context.now,
             next_expiry: context.now,
             busiest: Busiest::new(context.boot, context.now),
+            contention: Contention::new(context),
             draining: false,
         }
     }
@@ -222,6 +228,18 @@ impl Gateway {
         self.admission.hear(from, broadcast, context);
     }
 
+    /// Looks for contention in an epoch's batches.
+    pub fn observe(
+        &mut self,
+        time: LogTime,
+        batches: &[Batch],
+        is_newest: bool,
+        context: &mut Context,
+    ) {
+        let is_down = |partition| self.admission.is_down(partition);
+        self.contention.observe(time, batches, is_newest, is_down, context);
+    }
+
     pub fn hear_recon_query(&mut self, recon_query: ReconQuery, context: &mut Context) {
         let slot = recon_query.hop as u32;
         let recon = self.requests.get_mut(slot as usize).and_then(|request| request.recon.as_mut());
@@ -259,7 +277,7 @@ impl Gateway {
             self.next_sweep = now + context.tuning.sequencer.gateway.sweep_interval;
             self.admission.fade(self.proposals.delay, outlook.truncation_point, now);
             self.throttle_queue.forget_old_floods(now);
-            for (handle, number) in self.proposals.write_off(outlook, now) {
+            for (handle, number) in self.proposals.write_off(outlook, context) {
                 self.retry(handle, number, context);
             }
         }
@@ -295,16 +313,12 @@ impl Gateway {
 
     /// Admits what can be admitted, the throttled first, and throttles or refuses the rest.
     fn send_batches(&mut self, outlook: &Outlook, context: &mut Context) {
-        let lane = self
-            .proposals
-            .choose_lane(&outlook.leaders, context)
-            .filter(|_| outlook.log_time.is_some());
         self.admission.turns.log_time = outlook.log_time.unwrap_or_default();
-        let mut builder = Builder::default();
+        let mut builders = Builders::default();
         for queue in self.throttle_queue.queues() {
             // While the head of a queue is still held up by that queue's reason, so is the rest.
             while let Some(handle) = self.throttle_queue.first(queue) {
-                let held_by = self.consider(handle, lane, outlook, &mut builder, context);
+                let held_by = self.consider(handle, outlook, &mut builders, context);
                 if held_by.is_some_and(|it| it.is_like(queue)) {
                     break;
                 }
@@ -313,13 +327,11 @@ impl Gateway {
             }
         }
         for handle in std::mem::take(&mut self.arrivals) {
-            let held_by = self.consider(handle, lane, outlook, &mut builder, context);
+            let held_by = self.consider(handle, outlook, &mut builders, context);
             context.counters.add(Event::Throttled, usize::from(held_by.is_some()));
             self.throttle(handle, held_by, context);
         }
-        if let Some(lane) = lane.filter(|_| !builder.is_empty()) {
-            self.proposals.propose(builder, lane, &outlook.leaders, context);
-        }
+        self.proposals.propose(builders, &outlook.leaders, context);
     }
 
     /// Admits a request, or answers it if it has waited long enough, or says where it must wait.
@@ -327,9 +339,8 @@ impl Gateway {
     fn consider(
         &mut self,
         handle: Handle,
-        lane: Option<LaneId>,
         outlook: &Outlook,
-        builder: &mut Builder,
+        builders: &mut Builders,
         context: &mut Context,
     ) -> Option<Queue> {
         let request = self.requests.find(handle)?;
@@ -338,17 +349,21 @@ impl Gateway {
         if submission.runs_anywhere {
             submission.partitions[0] = self.admission.any_healthy_partition(context);
         }
+        let is_down = |partition| self.admission.is_down(partition);
+        let route = self.contention.route(&submission.tags, submission.only_partition(), is_down);
+        submission.set_hint(if let Route::Planned { hint, .. } = route { hint } else { None });
         let min_allowance = request.min_allowance.max(submission.min_allowance);
         let mut charge = self.admission.quote(submission, min_allowance, context.now);
         let flow = charge.flow(submission);
         let log_room = context.settings.memory.log_bytes;
-        let throttle_reason = match lane {
-            None => Some(ThrottleReason::NoLeader),
-            Some(_) if self.admission.log_is_full(submission, outlook, log_room) => {
+        let throttle_reason =
+            if outlook.log_time.is_none() || !outlook.leaders.iter().any(Option::is_some) {
+                Some(ThrottleReason::NoLeader)
+            } else if self.admission.log_is_full(submission, outlook, log_room) {
                 Some(ThrottleReason::LogFull)
-            }
-            Some(_) => self.admission.throttle_reason(submission, &charge),
-        };
+            } else {
+                self.admission.throttle_reason(submission, &charge)
+            };
         // A copy sent after the deadline would only expire in the log.
         let mut gives_up = outlook.log_time > Some(request.deadline);
         if let Some(throttle_reason) = throttle_reason {
@@ -374,18 +389,18 @@ impl Gateway {
             self.finish(handle.slot as usize, answer, context);
             return None;
         }
-        if let (None, Some(lane)) = (throttle_reason, lane) {
-            let Request { submission, deadline, live_copies, .. } = request;
+        if throttle_reason.is_none() {
+            let submission = &request.submission;
             self.admission.raise_if_free(submission, &mut charge);
             self.admission.enter(submission, &charge);
             if let Some(account) = self.admission.tenants.find_mut(flow.tenant) {
                 account.note_logged(submission.encoded.len(), outlook.head);
             }
-            builder.add(handle, submission, charge.allowance, *deadline, *live_copies);
-            request.hold(charge, Stage::Sent(self.proposals.next_number()));
+            let ahead = builders.add(handle, request, charge.allowance, route, context);
+            request.hold(charge, Stage::Sent(self.proposals.next_number() + ahead));
             (request.copies, request.live_copies) = (request.copies + 1, request.live_copies + 1);
-            if builder.is_full(context) {
-                self.proposals.propose(std::mem::take(builder), lane, &outlook.leaders, context);
+            if builders.is_any_full(context) {
+                self.proposals.propose(std::mem::take(builders), &outlook.leaders, context);
             }
         }
         let refusable = request.live_copies == 0;

@@ -16,16 +16,19 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use lockstep_model::{
-    Allowance, LaneId, LogTime, NodeId, PartitionId, Time,
+    Allowance, Event, LaneId, LogTime, NodeId, PartitionId, Time,
     codec::{self, Raw},
-    log::{Batch, BatchId, Section},
-    message::Order,
+    log::{Batch, BatchId, EARLY_ROUND, ROUNDS, Section},
+    message::{Cadence, Order},
     tuning::GatewayTuning,
     txn::Txn,
 };
 
-use super::{Handle, Outlook, Submission, timeline::Timeline};
-use crate::context::Context;
+use super::{Handle, Outlook, Request, timeline::Timeline};
+use crate::{
+    contention::{LOCAL_SAMPLE_ONE_IN, MAX_OBSERVED_KEYS, Route},
+    context::Context,
+};
 
 /// A lane's leader.
 #[derive(Clone, Copy)]
@@ -63,15 +66,17 @@ impl OrderingDelay {
 
 pub struct Proposal {
     lane: LaneId,
-    term: u64,
+    leader: Leader,
     sent: Time,
+    /// Whether its lane's leader holds it for a cadence, and must be told when it has run.
+    is_paced: bool,
     /// Whether its unanswered requests have been handed back to be sent again.
     written_off: bool,
     /// The most times that any of its requests has been sent before.
     retries: u32,
     /// By ordinal.
     pub members: Vec<Member>,
-    pub unanswered: usize,
+    unanswered: usize,
     pub timeline: Timeline,
 }
 
@@ -82,44 +87,123 @@ pub struct Member {
     pub first_exec_result: Option<u64>,
 }
 
-/// A batch that is being filled.
+/// The batches that are being filled, in the order of their numbers: at most one for each cadence,
+/// and one for all other requests.
 #[derive(Default)]
-pub struct Builder {
-    /// By partition, with cross-partition transactions under `None`, which sorts first.
-    sections: BTreeMap<Option<PartitionId>, (Vec<u8>, Vec<Member>)>,
+pub struct Builders(Vec<Builder>);
+
+#[derive(Default)]
+struct Builder {
+    cadence: Option<Cadence>,
+    rounds: [Draft; ROUNDS],
+    locals: BTreeMap<PartitionId, Draft>,
+    local_sample: Vec<u32>,
     bytes: usize,
     /// The earliest of its requests'.
     deadline: Option<LogTime>,
     retries: u32,
 }
 
-impl Builder {
+/// A section that is being filled.
+#[derive(Default)]
+struct Draft {
+    txns: Vec<u8>,
+    members: Vec<Member>,
+    hints: Vec<Option<PartitionId>>,
+}
+
+impl Builders {
+    /// Adds a request's next copy, and returns how many batches come before the one that has it.
     #[inline]
     pub fn add(
         &mut self,
         handle: Handle,
-        submission: &Submission,
+        request: &Request,
         allowance: Allowance,
-        deadline: LogTime,
-        retries: u32,
-    ) {
-        let only = if let [only] = submission.partitions[..] { Some(only) } else { None };
-        let (txns, members) = self.sections.entry(only).or_default();
-        codec::append(txns, &Raw(&submission.encoded));
-        let start = txns.len() - submission.encoded.len();
-        Txn::set_allowance(&mut txns[start..], allowance);
-        members.push(Member { handle, allowance, first_exec_result: None });
-        self.bytes += submission.encoded.len();
-        self.deadline = Some(self.deadline.map_or(deadline, |other| other.min(deadline)));
-        self.retries = self.retries.max(retries);
+        route: Route,
+        context: &mut Context,
+    ) -> u64 {
+        let Request { submission, deadline, live_copies, .. } = request;
+        let cadence = if let Route::Planned { cadence, .. } = route { cadence } else { None };
+        let place = self.0.iter().position(|builder| builder.cadence == cadence);
+        let place = place.unwrap_or_else(|| {
+            self.0.push(Builder { cadence, ..Builder::default() });
+            self.0.len() - 1
+        });
+        let builder = &mut self.0[place];
+        let draft = match route {
+            Route::Local(partition) => {
+                if submission.written.len() <= MAX_OBSERVED_KEYS
+                    && context.random.u32(..LOCAL_SAMPLE_ONE_IN) == 0
+                {
+                    let written = submission.tags.iter().filter(|used| used.writes);
+                    builder.local_sample.extend(written.map(|used| used.fingerprint as u32));
+                }
+                builder.locals.entry(partition).or_default()
+            }
+            Route::Planned { round, hint, .. } => {
+                let counters = &mut context.counters;
+                let is_local = submission.only_partition().is_some();
+                counters.add(Event::Hinted, usize::from(hint.is_some()));
+                counters.add(Event::HintedAwayFromHome, usize::from(is_local));
+                counters.add(Event::SentEarly, usize::from(round == EARLY_ROUND));
+                counters.add(Event::Paced, usize::from(cadence.is_some()));
+                builder.rounds[round].hints.push(hint);
+                &mut builder.rounds[round]
+            }
+        };
+        codec::append(&mut draft.txns, &Raw(&submission.encoded));
+        let start = draft.txns.len() - submission.encoded.len();
+        Txn::set_allowance(&mut draft.txns[start..], allowance);
+        draft.members.push(Member { handle, allowance, first_exec_result: None });
+        builder.bytes += submission.encoded.len();
+        builder.deadline = Some(builder.deadline.map_or(*deadline, |other| other.min(*deadline)));
+        builder.retries = builder.retries.max(*live_copies);
+        place as u64
     }
 
-    pub fn is_empty(&self) -> bool {
-        self.sections.is_empty()
+    #[inline]
+    pub fn is_any_full(&self, context: &Context) -> bool {
+        self.0.iter().any(|builder| builder.bytes >= context.tuning.sequencer.gateway.batch_bytes)
     }
+}
 
-    pub fn is_full(&self, context: &Context) -> bool {
-        self.bytes >= context.tuning.sequencer.gateway.batch_bytes
+impl Builder {
+    /// The batch, and its members by ordinal.
+    fn finish(self, id: BatchId) -> (Batch, Vec<Member>) {
+        let (mut members, mut hints) = (Vec::new(), Vec::new());
+        let mut section = |draft: Draft| {
+            let (first_ordinal, count) = (members.len() as u32, draft.members.len() as u32);
+            members.extend(draft.members);
+            hints.extend(draft.hints);
+            Section { first_ordinal, count, txns: draft.txns.into() }
+        };
+        let cross_partition = self.rounds.map(&mut section);
+        let locals: Vec<_> =
+            self.locals.into_iter().map(|(at, draft)| (at, section(draft))).collect();
+        hints.truncate(hints.iter().rposition(Option::is_some).map_or(0, |last| last + 1));
+        let batch = Batch {
+            id,
+            deadline: self.deadline.expect("a batch is not empty"),
+            cross_partition,
+            hints,
+            local_sample: self.local_sample,
+            local_count: locals.iter().map(|(_, section)| section.count).sum(),
+            locals,
+        };
+        (batch, members)
+    }
+}
+
+impl Proposal {
+    /// Notes the first result for one of its members.
+    #[inline]
+    pub fn note_result(&mut self, number: u64, context: &mut Context) {
+        self.unanswered -= 1;
+        if self.unanswered == 0 && self.is_paced {
+            let batch = BatchId { origin: context.me, boot: context.boot, number };
+            context.send(self.leader.node, Order::Ran { batch });
+        }
     }
 }
 
@@ -140,61 +224,49 @@ impl Proposals {
         self.last_number + 1
     }
 
-    /// This sequencer's own lane if all is well with it, or else the next of which that is true.
-    pub fn choose_lane(&self, leaders: &[Option<Leader>], context: &Context) -> Option<LaneId> {
+    /// The `preferred` lane if all is well with it, or else the next of which that is true.
+    fn choose_lane(
+        &self,
+        preferred: LaneId,
+        leaders: &[Option<Leader>],
+        context: &Context,
+    ) -> Option<LaneId> {
         let lanes = (0..context.topology.lanes)
-            .map(|step| LaneId((context.lane.0 + step) % context.topology.lanes));
+            .map(|step| LaneId((preferred.0 + step) % context.topology.lanes));
         let led = lanes.filter(|lane| leaders[lane.index()].is_some());
         led.min_by_key(|lane| self.suspect_until[lane.index()].max(context.now))
     }
 
+    /// Sends each batch to this sequencer's lane, or to the lane of its cadence.
     pub fn propose(
         &mut self,
-        builder: Builder,
-        lane: LaneId,
+        builders: Builders,
         leaders: &[Option<Leader>],
         context: &mut Context,
     ) {
-        self.last_number += 1;
-        let id = BatchId { origin: context.me, boot: context.boot, number: self.last_number };
-        let mut batch = Batch {
-            id,
-            deadline: builder.deadline.expect("a batch is not empty"),
-            cross_partition: Section::default(),
-            locals: Vec::new(),
-            local_count: 0,
-        };
-        let mut members = Vec::new();
-        for (partition, (txns, of_section)) in builder.sections {
-            let section = Section {
-                first_ordinal: members.len() as u32,
-                count: of_section.len() as u32,
-                txns: txns.into(),
+        for builder in builders.0 {
+            let Builder { cadence, retries, .. } = builder;
+            let preferred = cadence.map_or(context.lane, |it| context.topology.dispatcher_of(it.0));
+            let lane =
+                self.choose_lane(preferred, leaders, context).expect("some lane has a leader");
+            let leader = leaders[lane.index()].expect("the lane was chosen for having a leader");
+            self.last_number += 1;
+            let id = BatchId { origin: context.me, boot: context.boot, number: self.last_number };
+            let (batch, members) = builder.finish(id);
+            context.send(leader.node, Order::Propose { term: leader.term, batch, cadence });
+            let proposal = Proposal {
+                lane,
+                leader,
+                sent: context.now,
+                is_paced: cadence.is_some(),
+                written_off: false,
+                retries,
+                unanswered: members.len(),
+                members,
+                timeline: Timeline::new(context.now),
             };
-            members.extend(of_section);
-            match partition {
-                None => batch.cross_partition = section,
-                Some(partition) => {
-                    batch.local_count += section.count;
-                    batch.locals.push((partition, section));
-                }
-            }
+            self.by_number.insert(self.last_number, proposal);
         }
-        let Leader { node, term } =
-            leaders[lane.index()].expect("the lane was chosen for having a leader");
-        context.send(node, Order::Propose { term, batch });
-        let (sent, retries, unanswered) = (context.now, builder.retries, members.len());
-        let proposal = Proposal {
-            lane,
-            term,
-            sent,
-            written_off: false,
-            retries,
-            members,
-            unanswered,
-            timeline: Timeline::new(sent),
-        };
-        self.by_number.insert(self.last_number, proposal);
     }
 
     pub fn note_epoch(&mut self, now: Time) {
@@ -205,7 +277,9 @@ impl Proposals {
     pub fn cover(&mut self, number: u64, now: Time) -> Option<&Proposal> {
         let proposal = self.by_number.get_mut(&number)?;
         proposal.timeline.ordered = Some(now);
-        self.delay.observe((now - proposal.sent).min(self.tuning.result_timeout));
+        if !proposal.is_paced {
+            self.delay.observe((now - proposal.sent).min(self.tuning.result_timeout));
+        }
         Some(proposal)
     }
 
@@ -216,8 +290,8 @@ impl Proposals {
 
     /// The unanswered requests of batches that seem to be lost, each with its batch's number. Such
     /// a batch may still turn up, which the request's record makes harmless.
-    pub fn write_off(&mut self, outlook: &Outlook, now: Time) -> Vec<(Handle, u64)> {
-        let tuning = &self.tuning;
+    pub fn write_off(&mut self, outlook: &Outlook, context: &Context) -> Vec<(Handle, u64)> {
+        let (now, tuning) = (context.now, &self.tuning);
         self.by_number.retain(|_, proposal| match proposal.unanswered {
             0 => now - proposal.sent < tuning.compare_for,
             _ => !proposal.written_off || now - proposal.sent < tuning.forget_after,
@@ -230,15 +304,16 @@ impl Proposals {
         {
             let backoff = 1 << proposal.retries.min(tuning.max_backoff_doublings);
             let deposed = outlook.leaders[proposal.lane.index()]
-                .is_none_or(|leader| leader.term != proposal.term);
+                .is_none_or(|leader| leader.term != proposal.leader.term);
             // A new leader usually has the batch. One more copy is worth the time that it may save,
             // but a copy for every election would swamp a lane that is overloaded already.
             // After a planned handover the successor has the batch, unless it was still on its way.
             let is_in_doubt =
-                deposed && outlook.handed_over != Some((proposal.lane, proposal.term));
-            let lost = outlook.assembled_terms[proposal.lane.index()] > proposal.term;
+                deposed && outlook.handed_over != Some((proposal.lane, proposal.leader.term));
+            let lost = outlook.assembled_terms[proposal.lane.index()] > proposal.leader.term;
             // Measured up to the last epoch and not up to now: without epochs, no lane is to blame.
-            let overdue = self.progress_at - proposal.sent > ordering_timeout * backoff;
+            let held = context.tuning.contention.max_cadence_wait * u32::from(proposal.is_paced);
+            let overdue = self.progress_at - proposal.sent > ordering_timeout * backoff + held;
             proposal.written_off = match proposal.timeline.ordered {
                 Some(ordered) => now - ordered > tuning.result_timeout * backoff,
                 None => lost || overdue || (is_in_doubt && proposal.retries == 0),

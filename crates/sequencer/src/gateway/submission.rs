@@ -17,6 +17,8 @@ use lockstep_model::{
 };
 use smallvec::SmallVec;
 
+use crate::contention::TagUse;
+
 /// A request weighs one more for each of these that it carries. Its bytes are written to three
 /// logs, and each of its keys is planned, locked and perhaps read from disk.
 const BYTES_PER_WEIGHT: usize = 1024;
@@ -49,11 +51,13 @@ pub enum Wait {
 #[derive(Clone, Debug)]
 pub struct Submission {
     pub(super) encoded: Vec<u8>,
-    /// Empty if it runs on every partition.
+    /// Those that it names, and then its hinted host if that is another. Empty if it runs on every
+    /// partition.
     pub(super) partitions: SmallVec<[PartitionId; 4]>,
-    /// The fingerprints of the keys that it writes, and of the tags that it touches.
+    named_partitions: u16,
+    /// The fingerprints of the keys that it writes.
     pub(super) written: SmallVec<[u64; 4]>,
-    pub(super) tags: SmallVec<[u64; 2]>,
+    pub(super) tags: SmallVec<[TagUse; 2]>,
     /// The partition on which it would leave an idempotency record.
     pub(super) recorded_on: Option<PartitionId>,
     /// A hash of its procedure, or else of its kind of operation, by which costs are estimated.
@@ -138,11 +142,15 @@ impl Submission {
         let read_write_set = &txn.read_write_set;
         let mut encoded = Vec::with_capacity(192);
         txn.encode_for(caller.tenant, &mut encoded);
-        let mut tags = SmallVec::new();
-        for tag in read_write_set.accesses.iter().map(|access| fingerprint(tag_of(&access.key))) {
-            if tags.last() != Some(&tag) {
-                tags.push(tag);
+        let mut tags = SmallVec::<[TagUse; 2]>::new();
+        for access in &read_write_set.accesses {
+            let fingerprint = fingerprint(tag_of(&access.key));
+            if tags.last().is_none_or(|last| last.fingerprint != fingerprint) {
+                tags.push(TagUse { fingerprint, ..TagUse::default() });
             }
+            let used = tags.last_mut().expect("it has been pushed");
+            used.writes |= access.write;
+            used.has_prefix |= access.prefix;
         }
         let written = read_write_set.accesses.iter().filter(|access| access.write);
         let partitions = if read_write_set.everywhere {
@@ -183,6 +191,7 @@ impl Submission {
                 op => op.changes_catalog(),
             },
             is_urgent: is_on_catalog && caller.is_admin,
+            named_partitions: partitions.len() as u16,
             partitions,
             written: written.map(|access| fingerprint(&access.key)).collect(),
             tags,
@@ -195,6 +204,19 @@ impl Submission {
 
     pub(super) fn txn(&self) -> Txn {
         codec::decode(&self.encoded).expect("encoded here")
+    }
+
+    /// Its partition, if it names just one.
+    #[inline]
+    pub(super) fn only_partition(&self) -> Option<PartitionId> {
+        (self.named_partitions == 1).then(|| self.partitions[0])
+    }
+
+    /// Makes admission count the hinted host among its partitions. It must hold no charge.
+    #[inline]
+    pub(super) fn set_hint(&mut self, hint: Option<PartitionId>) {
+        self.partitions.truncate(self.named_partitions.into());
+        self.partitions.extend(hint.filter(|host| !self.partitions.contains(host)));
     }
 
     /// What a copy with this allowance counts for in admission: about how many trades it costs.
@@ -212,8 +234,9 @@ impl Submission {
     /// be more than the allowance, since only the host finds out that the sum is too large.
     #[inline]
     pub(super) fn max_lent_bytes(&self, allowance: Allowance) -> usize {
-        let each = allowance.per_partition(self.partitions.len()).bytes();
-        (usize::from(self.lenders) * each).min(self.max_read_bytes)
+        let named = usize::from(self.named_partitions);
+        let lenders = usize::from(self.lenders) + self.partitions.len() - named;
+        (lenders * allowance.per_partition(named).bytes()).min(self.max_read_bytes)
     }
 }
 

@@ -9,8 +9,6 @@
 //! A quiet cluster waits for no tick: a batch leaves at once if the last tick had none, and its
 //! epoch waits only for the lanes that have been busy.
 
-use std::time::Duration;
-
 use lockstep_model::{LaneId, Time, tuning::PathTuning};
 
 /// A correction takes a few ticks to show, so a lane that applied all of each would oscillate.
@@ -61,14 +59,12 @@ pub struct Pacer {
     first_news: Option<Time>,
     /// The first tick that may still have an epoch.
     next_tick: u64,
-    /// How much longer than their ticks the epochs so far should have been.
-    owed_stretch: Duration,
 }
 
 impl Pacer {
     pub fn new(lanes: usize) -> Pacer {
         let reported = vec![(0, false); lanes];
-        Pacer { reported, first_news: None, next_tick: 0, owed_stretch: Duration::ZERO }
+        Pacer { reported, first_news: None, next_tick: 0 }
     }
 
     /// Notes that a lane has committed more. If the lane is busy, returns how late it was.
@@ -96,14 +92,10 @@ impl Pacer {
         }
     }
 
-    /// Notes that an epoch has been cut. Epochs are stretched by leaving ticks out.
-    pub fn cut(&mut self, stretch: Duration, tuning: &PathTuning) {
+    /// Notes that an epoch has been cut.
+    pub fn cut(&mut self, tuning: &PathTuning) {
         let Some(first_news) = self.first_news.take() else { return };
         self.next_tick = self.next_tick.max(tick_at(first_news, tuning)) + 1;
-        self.owed_stretch += stretch;
-        while let Some(rest) = self.owed_stretch.checked_sub(tuning.tick) {
-            (self.owed_stretch, self.next_tick) = (rest, self.next_tick + 1);
-        }
     }
 }
 
@@ -117,6 +109,8 @@ fn centre_of(tick: u64, tuning: &PathTuning) -> Time {
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
     use super::*;
     use crate::path::testing::{at, tuning};
 
@@ -131,7 +125,7 @@ mod tests {
         let mut pacer = Pacer::new(2);
         for now in [at(0), at(5000)] {
             (0..2).for_each(|lane| _ = pacer.hear(LaneId(lane), now, tuning));
-            pacer.cut(Duration::ZERO, tuning);
+            pacer.cut(tuning);
         }
         pacer
     }
@@ -177,14 +171,12 @@ mod tests {
     }
 
     #[test]
-    fn a_tick_has_one_epoch_and_a_stretch_leaves_ticks_out() {
+    fn a_tick_has_one_epoch() {
         let tuning = tuning().path;
-        for (stretch, not_before) in [(Duration::ZERO, 12_500), (tuning.tick * 2, 22_500)] {
-            let mut pacer = busy_pacer(&tuning);
-            pacer.hear(LaneId(0), at(10_000), &tuning);
-            pacer.cut(stretch, &tuning);
-            pacer.hear(LaneId(1), at(10_100), &tuning);
-            assert!(pacer.due(at(10_100), &tuning) >= at(not_before));
-        }
+        let mut pacer = busy_pacer(&tuning);
+        pacer.hear(LaneId(0), at(10_000), &tuning);
+        pacer.cut(&tuning);
+        pacer.hear(LaneId(1), at(10_100), &tuning);
+        assert!(pacer.due(at(10_100), &tuning) >= at(12_500));
     }
 }

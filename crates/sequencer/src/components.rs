@@ -1,7 +1,7 @@
-//! Union-find over an epoch's transactions, by their indexes.
+//! Union-find over things that are known by their indexes.
 //!
 //! Planning has to group the transactions that are linked, directly or through others, by something
-//! that they share. Each link joins two groups, and a group is known by one of its members.
+//! that they share, and contended sets are groups of tags. Each link joins two groups, and a group is known by one of its members.
 
 pub struct Components {
     /// An earlier member of the same component, or itself for the first.

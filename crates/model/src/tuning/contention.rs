@@ -1,0 +1,41 @@
+//! The limits by which gateways find contended sets, and the timer of a cadence.
+
+use std::time::Duration;
+
+use super::{Base, Inconsistent, Tuning, require};
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct ContentionTuning {
+    /// How much of the log's past is looked at, unless that would be more than `max_sightings`.
+    pub window: Duration,
+    pub max_sightings: usize,
+    /// The size of the table by which a key that is written again is recognised.
+    pub remembered_keys: usize,
+    /// Sets are formed again this often, and sooner when many tags have just become hot.
+    pub regroup_interval: Duration,
+    /// The transactions a second that one host is trusted to run: about two thirds of a core, if
+    /// they cost what a trade does. It decides only whether loosely linked sets share a host.
+    pub host_capacity: u32,
+    /// The longest that a cadence waits for its previous batches to run.
+    pub max_cadence_wait: Duration,
+}
+
+impl ContentionTuning {
+    pub(super) fn derive(base: &Base) -> ContentionTuning {
+        ContentionTuning {
+            window: base.report_interval * 10,
+            max_sightings: base.limit(1 << 17, 256),
+            remembered_keys: base.limit(1 << 16, 256),
+            regroup_interval: base.report_interval * 2,
+            host_capacity: base.limit(75_000, 100) as u32,
+            max_cadence_wait: base.round_trip * 12 + base.epoch_interval * 3,
+        }
+    }
+}
+
+pub(super) fn check(tuning: &Tuning) -> Result<(), Inconsistent> {
+    require(
+        tuning.contention.regroup_interval < tuning.contention.window,
+        "a tag must be remembered until contended sets are formed again",
+    )
+}

@@ -1,0 +1,248 @@
+//! Which tags have lately been written again and again, and with which others.
+//!
+//! Almost all keys are written once and then left alone, so they must cost next to nothing. Each
+//! gets only a place in a small table that later keys overwrite. A tag is tracked from the moment
+//! that one of its keys is found there. It takes a repeated key, and not just a repeated tag, since
+//! writers of different keys under one tag do not wait for each other.
+//!
+//! Each write to a tracked tag is a *sighting*. The sightings of the last second are kept in order,
+//! and every count here is a sum over them.
+//!
+//! Invariant: a tag is tracked for exactly as long as it has a sighting, and a sighting's partner
+//! has a later one.
+
+use std::{collections::VecDeque, time::Duration};
+
+use lockstep_model::{
+    Blob, HashMap, LogTime, PartitionId, Slot, Topology, codec,
+    log::{Batch, MAIN_ROUND, ROUNDS},
+    message::fingerprint,
+    tag_of,
+    tuning::ContentionTuning,
+    txn::Outline,
+};
+use slab::Slab;
+use smallvec::SmallVec;
+
+use super::{Seat, sets::Set};
+
+/// One local transaction in this many is named in its batch's sample.
+pub const LOCAL_SAMPLE_ONE_IN: u32 = 8;
+/// Wider transactions teach nothing: a bulk load that runs twice would look like a crowd.
+pub const MAX_OBSERVED_KEYS: usize = 16;
+const MAX_NAME_BYTES: usize = 48;
+
+/// A tag's place among those that are tracked.
+pub type TagId = u32;
+
+pub struct Heat {
+    pub topology: Topology,
+    pub tuning: ContentionTuning,
+    /// By a hash of the key: more of that hash, and the log time of its last write, cut short.
+    last_writes: Vec<(u32, u32)>,
+    tags: Slab<Tag>,
+    by_fingerprint: HashMap<u32, TagId>,
+    sightings: VecDeque<Sighting>,
+    /// Each epoch's time, and the number of its sightings.
+    epochs: VecDeque<(LogTime, usize)>,
+    /// Everything since this time is counted.
+    since: LogTime,
+}
+
+pub struct Tag {
+    pub name: Blob,
+    fingerprint: u32,
+    pub home: PartitionId,
+    /// The key that was last seen to repeat, which `last_writes` may lose.
+    key: u64,
+    sightings: u32,
+    /// Its writes by transactions that name several partitions.
+    pub writes: u32,
+    /// The transactions, local ones too, in which it was the busiest tag.
+    pub work: u32,
+    /// The hint of its last transaction in a main round.
+    pub hint: Option<PartitionId>,
+    pub seat: Option<Seat>,
+}
+
+struct Sighting {
+    tag: TagId,
+    /// The transaction's busiest tag, which may be this one.
+    partner: TagId,
+    work: u8,
+    crosses: bool,
+}
+
+impl Heat {
+    pub fn new(topology: Topology, tuning: ContentionTuning) -> Heat {
+        let (tags, by_fingerprint, sightings, epochs, since) = Default::default();
+        let last_writes = vec![(0, 0); tuning.remembered_keys];
+        Heat { topology, tuning, last_writes, tags, by_fingerprint, sightings, epochs, since }
+    }
+
+    #[inline]
+    pub fn find(&self, fingerprint: u64) -> Option<&Tag> {
+        Some(self.tag(*self.by_fingerprint.get(&(fingerprint as u32))?))
+    }
+
+    #[inline]
+    pub fn tag(&self, id: TagId) -> &Tag {
+        &self.tags[id as usize]
+    }
+
+    pub fn tags(&self) -> impl Iterator<Item = (TagId, &Tag)> {
+        self.tags.iter().map(|(id, tag)| (id as TagId, tag))
+    }
+
+    pub fn sighting_count(&self) -> usize {
+        self.sightings.len()
+    }
+
+    /// For each time that two tags were written together: the quieter one, and the busier.
+    pub fn pairs(&self) -> impl Iterator<Item = (TagId, TagId)> {
+        self.sightings.iter().map(|it| (it.tag, it.partner)).filter(|(tag, other)| tag != other)
+    }
+
+    /// The time that the counts cover.
+    pub fn span(&self) -> Duration {
+        let newest = self.epochs.back().map_or(self.since, |&(time, _)| time);
+        Duration::from_millis(newest.millis - self.since.millis).max(Duration::from_millis(1))
+    }
+
+    pub fn per_second(&self, count: u32) -> u32 {
+        (count as f32 / self.span().as_secs_f32()) as u32
+    }
+
+    /// Gives the members of these sets their seats, and takes away all others.
+    pub fn seat(&mut self, sets: &[Set], now: LogTime) {
+        let mut seats = vec![None; self.tags.capacity()];
+        for set in sets {
+            set.members.iter().for_each(|&id| seats[id as usize] = Some((set.host, set.cadence)));
+        }
+        for (id, tag) in &mut self.tags {
+            tag.seat = seats[id].map(|(host, cadence)| {
+                let since = tag.seat.filter(|old| old.host == host).map_or(now, |old| old.since);
+                Seat { host, cadence, since }
+            });
+        }
+    }
+
+    /// Takes in an epoch. Returns how many tags without a seat have reached `min_writes` in it.
+    pub fn observe(&mut self, time: LogTime, batches: &[Batch], min_writes: u32) -> usize {
+        let (before, mut new_tags) = (self.sightings.len(), 0);
+        for batch in batches {
+            for round in 0..ROUNDS {
+                for (_, hint, txn) in batch.round(round) {
+                    let outline: Outline = codec::decode(txn).expect("a sequencer encoded this");
+                    for id in self.observe_txn(&outline, time) {
+                        let tag = &mut self.tags[id as usize];
+                        tag.hint = if round == MAIN_ROUND { hint } else { tag.hint };
+                        new_tags += usize::from(tag.writes == min_writes && tag.seat.is_none());
+                    }
+                }
+            }
+            for fingerprint in &batch.local_sample {
+                let id = self.by_fingerprint.get(fingerprint).copied();
+                if let Some(tag) = id.filter(|&id| self.tag(id).writes > 0) {
+                    let work = LOCAL_SAMPLE_ONE_IN as u8;
+                    self.push(Sighting { tag, partner: tag, work, crosses: false });
+                }
+            }
+        }
+        self.epochs.push_back((time, self.sightings.len() - before));
+        self.forget_old(time);
+        new_tags
+    }
+
+    /// Returns the tracked tags that the transaction writes.
+    #[inline]
+    fn observe_txn(&mut self, outline: &Outline, time: LogTime) -> SmallVec<[TagId; 4]> {
+        let mut written = SmallVec::<[TagId; 4]>::new();
+        if outline.accesses.len() > MAX_OBSERVED_KEYS {
+            return written;
+        }
+        for &(key, ..) in outline.accesses.iter().filter(|(_, _, write)| *write) {
+            if let Some(id) = self.observe_key(key, time).filter(|id| !written.contains(id)) {
+                written.push(id);
+            }
+        }
+        written.sort_by_key(|&id| self.tag(id).writes);
+        let Some(&partner) = written.last() else { return written };
+        // A local transaction that a hint has sent here must not keep its tag hot.
+        let home = self.tag(partner).home;
+        let slots = outline.accesses.iter().map(|(key, ..)| Slot::of_key(key));
+        let mut slots = slots.chain(outline.request.map(|request| request.slot));
+        let crosses = slots.any(|slot| self.topology.partition_of_slot(slot) != home);
+        for &tag in &written {
+            self.push(Sighting { tag, partner, work: u8::from(tag == partner), crosses });
+        }
+        written
+    }
+
+    /// Notes a write, and gives the key's tag if the key has been written before.
+    #[inline]
+    fn observe_key(&mut self, key: &[u8], time: LogTime) -> Option<TagId> {
+        let (name, hash) = (tag_of(key), fingerprint(key));
+        let (check, now_ms) = ((hash >> 32) as u32, time.millis as u32);
+        let place = (u64::from(hash as u32) * self.last_writes.len() as u64) >> 32;
+        let last = std::mem::replace(&mut self.last_writes[place as usize], (check, now_ms));
+        let repeats = last.0 == check
+            && u128::from(now_ms.wrapping_sub(last.1)) <= self.tuning.window.as_millis();
+        let fingerprint = fingerprint(name) as u32;
+        match self.by_fingerprint.get(&fingerprint) {
+            Some(&id) if repeats => self.tags[id as usize].key = hash,
+            Some(&id) => return (self.tag(id).key == hash).then_some(id),
+            None if repeats => {
+                let id = self.tags.insert(Tag {
+                    name: name[..name.len().min(MAX_NAME_BYTES)].into(),
+                    fingerprint,
+                    home: self.topology.partition_of(key),
+                    key: hash,
+                    sightings: 0,
+                    writes: 0,
+                    work: 0,
+                    hint: None,
+                    seat: None,
+                });
+                self.by_fingerprint.insert(fingerprint, id as TagId);
+            }
+            None => return None,
+        }
+        Some(self.by_fingerprint[&fingerprint])
+    }
+
+    #[inline]
+    fn push(&mut self, sighting: Sighting) {
+        let tag = &mut self.tags[sighting.tag as usize];
+        tag.sightings += 1;
+        tag.writes += u32::from(sighting.crosses);
+        tag.work += u32::from(sighting.work);
+        self.sightings.push_back(sighting);
+    }
+
+    fn forget_old(&mut self, now: LogTime) {
+        let ContentionTuning { window, max_sightings, .. } = self.tuning;
+        self.since.millis =
+            self.since.millis.max(now.millis.saturating_sub(window.as_millis() as u64));
+        while let Some((time, count)) = self
+            .epochs
+            .pop_front_if(|(time, _)| *time <= self.since || self.sightings.len() > max_sightings)
+        {
+            self.since = self.since.max(time);
+            for Sighting { tag: id, work, crosses, .. } in self.sightings.drain(..count) {
+                let tag = &mut self.tags[id as usize];
+                tag.sightings -= 1;
+                tag.writes -= u32::from(crosses);
+                tag.work -= u32::from(work);
+                if tag.sightings == 0 {
+                    self.by_fingerprint.remove(&self.tags.remove(id as usize).fingerprint);
+                }
+            }
+        }
+        if self.sightings.is_empty() {
+            assert!(self.tags.is_empty(), "a tag has outlived its sightings");
+            // Iterating visits vacant places too, and a crowd leaves many.
+            self.tags = Slab::new();
+        }
+    }
+}

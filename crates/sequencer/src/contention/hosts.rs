@@ -1,0 +1,73 @@
+//! Chooses the host of each contended set.
+//!
+//! A change of host makes all of a set's keys travel, and gateways that name different hosts make
+//! them travel in every epoch. So the choice must be stable, and must converge without any message:
+//!
+//! - A set is *anchored* if one tag is in most of its transactions, as in a drop. It runs at that
+//!   tag's home, so that the tag is never lent.
+//! - Any other set goes where most of its members already are. Once a member's own hints have had
+//!   time to come back through the log, it counts for the hint that the log shows. Every sequencer
+//!   reads the same hints there, so a disagreement ends in favour of the majority.
+//! - Such a set moves on to the least loaded partition if its host is down, or has other sets.
+//!
+//! A host that dies keeps the keys that it has borrowed. So a set's host is always the home of one of
+//! its members, and the set comes to depend on no partition that it could have done without.
+
+use std::{cmp::Reverse, collections::BTreeMap};
+
+use lockstep_model::{LogTime, PartitionId, message::Cadence};
+
+use super::{heat::Heat, sets::Set};
+
+/// A set does not move to get away from others that have less than this part of its work.
+const NEGLIGIBLE_WORK_DIVISOR: u32 = 8;
+
+/// Fills in the hosts and cadences of sets that come busiest first. Seats that were given by
+/// `settled` are old enough to show in the log. Returns how many sets have changed their host.
+pub fn choose(
+    sets: &mut [Set],
+    heat: &Heat,
+    settled: LogTime,
+    is_down: impl Fn(PartitionId) -> bool,
+) -> usize {
+    let busiest = |set: &Set| heat.tag(set.members[0]);
+    let is_anchored = |set: &Set| 2 * busiest(set).work >= set.work;
+    let mut loads = vec![0; heat.topology.partitions.into()];
+    for set in sets.iter_mut().filter(|set| is_anchored(set)) {
+        set.host = busiest(set).home;
+        loads[set.host.index()] += set.work;
+    }
+    for set in sets.iter_mut().filter(|set| !is_anchored(set)) {
+        let present = present_host(set, heat, settled).unwrap_or(busiest(set).home);
+        // Partitions with a negligible load count as equal, and are tried in a fixed order. Gateways
+        // whose counts differ a little then still move the set to the same one.
+        let negligible = (set.work / NEGLIGIBLE_WORK_DIVISOR).max(1);
+        let partitions = heat.topology.partitions;
+        let in_turn =
+            (0..partitions).map(|step| PartitionId((present.0 % partitions + step) % partitions));
+        let mut is_home = vec![false; loads.len()];
+        set.members.iter().for_each(|&id| is_home[heat.tag(id).home.index()] = true);
+        let homes = in_turn.filter(|host| is_home[host.index()]);
+        let best = homes.min_by_key(|&host| (is_down(host), loads[host.index()] / negligible));
+        set.host = best.expect("a set has a member");
+        loads[set.host.index()] += set.work;
+    }
+
+    let mut cadences = BTreeMap::new();
+    for set in sets.iter_mut() {
+        set.cadence = *cadences.entry(set.family).or_insert(Cadence(set.host));
+    }
+    sets.iter().filter(|set| busiest(set).seat.is_some_and(|old| old.host != set.host)).count()
+}
+
+fn present_host(set: &Set, heat: &Heat, settled: LogTime) -> Option<PartitionId> {
+    let mut votes = BTreeMap::<PartitionId, u32>::new();
+    for tag in set.members.iter().map(|&id| heat.tag(id)) {
+        let own = tag.seat.map(|seat| seat.host);
+        let is_new = tag.seat.is_some_and(|seat| seat.since > settled);
+        if let Some(host) = if is_new { own } else { tag.hint.or(own) } {
+            *votes.entry(host).or_default() += tag.writes;
+        }
+    }
+    votes.into_iter().min_by_key(|&(_, votes)| Reverse(votes)).map(|(host, _)| host)
+}
