@@ -548,6 +548,8 @@ fn a_shared_loan_that_fits_in_no_frame_arrives_though_its_senders_die_in_turn() 
     let txns = halves.clone().map(|half| world.seal(half));
     SMALL.sequencers().skip(1).for_each(|via| world.reserve(via, SECOND + 10 * MS));
     world.run_for(SECOND);
+    // The lane's leader finds both batches when it wakes, and so appends them in the same tick.
+    world.pause(via, 5 * MS);
     let submit = |(txn, via)| world.submit(via, txn, Wait::Saved, 20 * SECOND);
     let submission_ids: Vec<_> = txns.iter().zip(SMALL.sequencers().skip(1)).map(submit).collect();
     for zone in Zone::ALL {

@@ -556,7 +556,7 @@ impl ThrottleReason {
 fn key_window(topology: Topology, ordering_delay: Duration, tuning: &AdmissionTuning) -> u32 {
     let queue = (tuning.key_window / u32::from(topology.lanes)).max(tuning.min_key_window);
     let on_the_way = queue as f32 * (2 * ordering_delay).div_duration_f32(tuning.key_queue_delay);
-    (queue + on_the_way as u32).min(tuning.max_window / 2)
+    (queue + on_the_way as u32).min(tuning.max_window / 4).max(queue)
 }
 
 #[inline]
@@ -631,13 +631,20 @@ mod tests {
     }
 
     #[test]
+    fn a_keys_window_holds_the_same_queue_however_long_the_way_to_it_is() {
+        let (topology, tuning) = (Topology { partitions: 8, lanes: 4 }, default_tuning().admission);
+        let window = |millis| key_window(topology, Duration::from_millis(millis), &tuning);
+        assert_eq!([0, 25, 50, 500].map(window), [1024, 3072, 5120, 8192]);
+    }
+
+    #[test]
     fn the_shared_window_holds_a_longer_stretch_of_answers_where_ordering_is_slow() {
         let stretch_ms = |ordering_ms| {
             let mut admission = admission(Topology { partitions: 8, lanes: 4 });
             for millis in 0..3000 {
                 let now = Time { micros: 1000 * millis };
                 let usual = Duration::from_millis(ordering_ms);
-                admission.fade(OrderingDelay { usual, min: usual }, Epoch(0), now);
+                admission.fade(OrderingDelay { usual, min: Duration::ZERO }, Epoch(0), now);
                 admission.shared.enter(100);
                 admission.shared.leave(100, 100);
             }

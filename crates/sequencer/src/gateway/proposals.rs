@@ -134,7 +134,7 @@ impl Builders {
         let draft = match route {
             Route::Local(partition) => {
                 if submission.written.len() <= MAX_OBSERVED_KEYS
-                    && context.random.u32(..LOCAL_SAMPLE_ONE_IN) == 0
+                    && handle.is_one_in(LOCAL_SAMPLE_ONE_IN)
                 {
                     let written = submission.tags.iter().filter(|used| used.writes);
                     builder.local_sample.extend(written.map(|used| used.fingerprint as u32));

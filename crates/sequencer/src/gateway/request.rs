@@ -74,6 +74,14 @@ pub enum Stage {
     Sent(u64),
 }
 
+impl Handle {
+    /// Whether it is in a sample of this size. The serial is mixed, because traffic can be periodic.
+    #[inline]
+    pub fn is_one_in(self, count: u32) -> bool {
+        self.serial.wrapping_mul(0x9E37_79B9) <= u32::MAX / count
+    }
+}
+
 impl Requests {
     /// Memory that is never touched costs nothing, and growing in a burst would stall a turn.
     pub fn new(max_bytes: usize, max_requests: usize) -> Requests {
