@@ -62,9 +62,15 @@ pub struct Args {
     /// The share of trades that pay a fee to one wallet, which is also read and emptied.
     #[arg(long, default_value_t = 0.0, value_parser = share, help_heading = REALISM)]
     pub fee: f64,
+    /// More trades a second that all pay that fee, as the class `fee`.
+    #[arg(long, default_value_t = 0.0, value_parser = rate, help_heading = REALISM)]
+    pub fee_rate: f64,
     /// Reads for each trade. Real traffic has 2.4.
     #[arg(long, default_value_t = 0.0, value_parser = |text: &str| within(text, 0.0..=1000.0), help_heading = REALISM)]
     pub reads: f64,
+    /// Reads a second of the 100 wallets of `--drop-bots`.
+    #[arg(long, default_value_t = 0.0, value_parser = rate, help_heading = REALISM)]
+    pub bot_reads: f64,
     /// Attempts a second to buy a listing, through reconnaissance.
     #[arg(long, default_value_t = 0.0, value_parser = rate, help_heading = REALISM)]
     pub buy_rate: f64,
@@ -80,9 +86,27 @@ pub struct Args {
     /// How many more players trade only with each other, as the class `crowd`.
     #[arg(long, default_value_t = 0, value_parser = clap::value_parser!(u32).range(..=1_000_000), help_heading = REALISM)]
     pub crowd: u32,
-    /// Trades a second among the crowd.
+    /// Trades a second among the crowd, or shared evenly by the crowds.
     #[arg(long, default_value_t = 0.0, value_parser = rate, help_heading = REALISM)]
     pub crowd_rate: f64,
+    /// How many separate crowds there are, each of `--crowd` players.
+    #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u32).range(1..=1000), help_heading = REALISM)]
+    pub crowds: u32,
+    /// Trades a second between members of two different crowds.
+    #[arg(long, default_value_t = 0.0, value_parser = rate, help_heading = REALISM)]
+    pub stray_rate: f64,
+    /// Replace all members of the crowds this often. Their first second is the class `new_crowd`.
+    #[arg(long, value_name = "SECONDS", value_parser = clap::value_parser!(u32).range(1..=86_400), help_heading = REALISM)]
+    pub crowd_replaced_every: Option<u32>,
+    /// Each trade of a crowd also declares a read prefix that covers four of its buyer's items.
+    #[arg(long, help_heading = REALISM)]
+    pub crowd_prefix: bool,
+    /// Scans a second of one crowd member's inventory.
+    #[arg(long, default_value_t = 0.0, value_parser = rate, help_heading = REALISM)]
+    pub crowd_scans: f64,
+    /// Reads a second of four balances at once, of members of any crowds.
+    #[arg(long, default_value_t = 0.0, value_parser = rate, help_heading = REALISM)]
+    pub crowd_views: f64,
     /// Swaps a second among many players.
     #[arg(long, default_value_t = 0.0, value_parser = rate, help_heading = REALISM)]
     pub swap_rate: f64,

@@ -173,7 +173,7 @@ mod tests {
     use super::*;
     use crate::{
         ledger::Ledger,
-        market::{Deal, Item, Op},
+        market::{Deal, Item, Known, Op},
         shares::Share,
     };
 
@@ -273,15 +273,40 @@ mod tests {
     }
 
     #[test]
+    fn a_read_may_differ_from_the_acks_only_by_what_was_in_flight() {
+        let ledger = Ledger::new(Names::new("t", 0), 2, Share::WHOLE, 1);
+        (0..2).for_each(|player| *ledger.account(player) = Census::default().count_seeded(player));
+        // One operation on player 1 is in flight when the reads are sent, and another follows them.
+        ledger.account(1).hold();
+        let (calm, busy) = (ledger.known(0), ledger.known(1));
+        ledger.account(1).hold();
+        let view = Op::View([calm, busy][..].into());
+        for (op, result, right) in [
+            (&view, "1000000000 999999800", true),
+            (&view, "1000000000 999999799", false),
+            (&view, "1000000000 1000000201", false),
+            (&view, "1000000001 1000000000", false),
+            (&view, "1000000000", false),
+            (&Op::Scan(calm), "0-0 0-1 0-2 0-3", true),
+            (&Op::Scan(calm), "0-0 0-1 0-2", false),
+            (&Op::Scan(busy), "1-0 1-1 1-2", true),
+        ] {
+            let mut books = Books::default();
+            ledger.settle(op, 0, &committed(result), &mut books);
+            assert_eq!(books.problems.count == 0, right, "{result}");
+        }
+    }
+
+    #[test]
     fn impossible_answers_are_caught() {
-        let calm = crate::ledger::Account::default().calm();
+        let known = Known { player: 0, coins: 1_000_000_014, released: 0 };
         let cases = [
             (trade(1, 9), committed(""), "player 0 has 1000000014 coins"),
             (trade(1, 9), aborted("no such item"), "rule out"),
             (trade(1, market::RUINOUS_PRICE), committed(""), "rule out"),
             (Op::Claim { buyer: 0, drop: 0 }, committed("2"), "a gap or a repeat"),
             (Op::Claim { buyer: 0, drop: 0 }, aborted("sold out"), "with 98 left"),
-            (Op::View { player: 0, calm }, committed("1000000000"), "rule out"),
+            (Op::View([known].into()), committed("1000000000"), "rule out"),
             (Op::ViewFees { at_least: 1 }, committed("0"), "rule out"),
             (Op::Sweep { payee: 0, amount: 1 }, aborted("not enough coins"), "rule out"),
         ];

@@ -18,7 +18,7 @@ use slab::Slab;
 use smallvec::SmallVec;
 
 use crate::{
-    Args,
+    Args, crowd,
     ledger::{Books, Ledger, SetSum, lock},
     market::Op,
     population::Population,
@@ -184,7 +184,8 @@ impl Stage<'_> {
                 deals.iter().flat_map(|deal| [player(deal.seller), player(deal.buyer)]).collect()
             }
             Op::Claim { buyer, drop } => [player(buyer), key(&names.drop_key(drop))][..].into(),
-            Op::View { player: viewed, .. } => [player(viewed)][..].into(),
+            Op::View(ref wallets) => wallets.iter().map(|known| player(known.player)).collect(),
+            Op::Scan(known) => [player(known.player)][..].into(),
             Op::ViewFees { .. } => [fees()][..].into(),
             Op::Sweep { payee, .. } => [player(payee), fees()][..].into(),
             Op::List { seller: who, listing, .. }
@@ -201,7 +202,10 @@ impl Stage<'_> {
 
 impl Generator<'_> {
     fn launch(&mut self, class: Class, intended: Instant) {
-        let Some(op) = self.drawer.draw(class, &mut self.books) else {
+        let at = intended - self.stage.start;
+        let new = class == Class::Crowd && crowd::generation(self.stage.args, at).1;
+        let class = if new { Class::NewCrowd } else { class };
+        let Some(op) = self.drawer.draw(class, at, &mut self.books) else {
             let reason = Some("unsent: every item is tied up".into());
             self.samples.extend(self.stage.second_of(intended).map(|second| Sample {
                 class,
@@ -266,7 +270,8 @@ impl Generator<'_> {
             Answer::Aborted(_, why) => Some(SetSum::of_pair(b"abort", why.message.as_bytes())),
             Answer::Refused(_) => None,
             Answer::Saved(_) | Answer::Unknown(_) => {
-                flight.in_doubt |= !matches!(flight.op, Op::View { .. } | Op::ViewFees { .. });
+                flight.in_doubt |=
+                    !matches!(flight.op, Op::View(_) | Op::Scan(_) | Op::ViewFees { .. });
                 None
             }
         };

@@ -6,6 +6,7 @@
 //!
 //! An operation *holds* the players whose coins it may change, from when it is drawn until its fate
 //! is certain. A read of a wallet that nobody held meanwhile has exactly one right answer.
+//! Otherwise each hold widens the range of right answers by the highest price.
 
 use std::{
     collections::BTreeMap,
@@ -19,7 +20,7 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::{
     check::Problems,
-    market::{self, Calm, Deal, Item, Names, Op, Player, parse, words},
+    market::{self, Deal, Item, Known, Names, Op, Player, parse, words},
     shares::Share,
 };
 
@@ -55,6 +56,8 @@ pub struct Account {
     holds: u32,
     /// Counts holds taken.
     version: u32,
+    /// All the fees that were ever sent to the player. Only a sweep moves more than a price.
+    pub swept: i64,
 }
 
 impl Account {
@@ -63,8 +66,9 @@ impl Account {
         self.version = self.version.wrapping_add(1);
     }
 
-    pub fn calm(&self) -> Option<Calm> {
-        (self.holds == 0).then_some(Calm { version: self.version })
+    /// How many operations have held the player at any time since a read was sent.
+    fn holds_since(&self, known: Known) -> u32 {
+        self.version.wrapping_sub(known.released)
     }
 }
 
@@ -145,8 +149,7 @@ impl Ledger {
 
     /// Adds this share's part of a crowd of that many players.
     pub fn with_crowd(mut self, members: u32) -> Ledger {
-        let own_members =
-            self.share.players(self.all_players + members).count() - self.accounts.len();
+        let own_members = self.share.player_count(self.all_players + members) - self.accounts.len();
         self.accounts.resize_with(self.accounts.len() + own_members, Mutex::default);
         self.crowd_items.resize_with(own_members, Mutex::default);
         self
@@ -156,7 +159,7 @@ impl Ledger {
         (0..self.crowd_items.len()).map(|index| self.crowd_member(index))
     }
 
-    pub fn crowd_member(&self, index: usize) -> Player {
+    fn crowd_member(&self, index: usize) -> Player {
         self.nth_player(self.player_count() + index)
     }
 
@@ -166,6 +169,15 @@ impl Ledger {
 
     pub fn account(&self, player: Player) -> MutexGuard<'_, Account> {
         lock(&self.accounts[(player / self.share.count) as usize])
+    }
+
+    pub fn known(&self, player: Player) -> Known {
+        let account = self.account(player);
+        Known {
+            player,
+            coins: account.coins,
+            released: account.version.wrapping_sub(account.holds),
+        }
     }
 
     pub fn large(&self) -> MutexGuard<'_, Vec<(Player, u32)>> {
@@ -238,11 +250,22 @@ impl Ledger {
                 claimed.copy_numbers.add(SetSum::of(&number.to_le_bytes()));
                 books.made.add(SetSum::of_pair(&name, &self.names.copy_data(drop, number)));
             }
-            Op::View { player, calm } => {
-                let (seen, account) = (parse::<i64>(result)?, self.account(player));
-                if calm.is_some_and(|calm| calm.version == account.version) {
+            Op::View(ref wallets) => {
+                let mut balances = words(result);
+                for &known in wallets {
+                    self.check_balance(known, parse(balances.next()?)?, books)?;
+                }
+                return balances.next().is_none().then_some(());
+            }
+            Op::Scan(known) => {
+                let mut seen = SetSum::default();
+                words(result)
+                    .filter(|name| !name.is_empty())
+                    .for_each(|name| seen.add(SetSum::of(name)));
+                let account = self.account(known.player);
+                if account.holds_since(known) == 0 {
                     books.reads_checked += 1;
-                    return (seen == account.coins).then_some(());
+                    return (seen == account.items).then_some(());
                 }
             }
             Op::ViewFees { at_least } => {
@@ -274,6 +297,15 @@ impl Ledger {
         Some(())
     }
 
+    fn check_balance(&self, known: Known, seen: i64, books: &mut Books) -> Option<()> {
+        let account = self.account(known.player);
+        let holds = account.holds_since(known);
+        books.reads_checked += u64::from(holds == 0);
+        let prices = i64::from(holds) * market::MAX_PRICE;
+        let swept = if holds == 0 { 0 } else { account.swept };
+        (known.coins - prices..=known.coins + prices + swept).contains(&seen).then_some(())
+    }
+
     fn undo(&self, op: &Op, books: &mut Books) {
         let undo_deal = |deal: &Deal| {
             drop(self.release(deal.buyer, 0));
@@ -284,7 +316,7 @@ impl Ledger {
             Op::Trade { ref deal, .. } => undo_deal(deal),
             Op::Swap(ref deals) => deals.iter().for_each(undo_deal),
             Op::Claim { buyer, .. } | Op::Buy { buyer, .. } => drop(self.release(buyer, 0)),
-            Op::View { .. } | Op::Cancel { .. } => {}
+            Op::View(_) | Op::Scan(_) | Op::Cancel { .. } => {}
             Op::ViewFees { at_least } => books.fees_free += at_least,
             Op::Sweep { payee, amount } => {
                 drop(self.release(payee, 0));
@@ -341,7 +373,7 @@ fn may_abort(op: &Op, message: &str) -> bool {
     let allowed: &[&str] = match op {
         Op::Trade { .. } | Op::Swap(_) => &["not enough coins"],
         Op::Claim { .. } => &["sold out", "not enough coins"],
-        Op::View { .. } | Op::ViewFees { .. } | Op::Sweep { .. } => &[],
+        Op::View(_) | Op::Scan(_) | Op::ViewFees { .. } | Op::Sweep { .. } => &[],
         Op::List { .. } => &["listing is open"],
         Op::Cancel { .. } => &["listing is not open", "not the seller"],
         Op::Buy { .. } => &["listing is not open", "same player", "not enough coins"],

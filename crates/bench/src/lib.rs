@@ -59,26 +59,19 @@ pub async fn run(client: &Client, args: Args, json: bool) -> Result<bool> {
 pub async fn measure(client: &Client, args: Args) -> Result<Report> {
     let share = args.my_share();
     ensure!(args.players >= 2 * share.count, "each share needs two players; raise --players");
-    ensure!(
-        args.crowd_rate == 0.0 || args.crowd >= 2 * share.count,
-        "--crowd-rate needs a crowd of two players for each share; raise --crowd"
-    );
+    let members = crowd::members(&args)?;
     let fresh_name = || std::iter::repeat_with(fastrand::alphanumeric).take(8).collect();
     let names = Names::new(&args.run.clone().unwrap_or_else(fresh_name), share.index);
-    let names = names.with_drops(args.drops, client.topology());
+    let names =
+        names.with_drops(args.drops, client.topology()).with_crowd_prefix(args.crowd_prefix);
     let total_rate: f64 = traffic::rates(&args).iter().map(|(_, rate)| rate).sum();
     let peak_rate = total_rate * if args.burst_at.is_empty() { 1.0 } else { args.burst };
     let threads = (peak_rate / f64::from(share.count) / REQUESTS_PER_THREAD).ceil() as u32;
     let run = Arc::new(Run {
         client: client.clone(),
         population: Population::new(client.topology(), 0..args.players, share, args.zipf),
-        crowd: Population::new(
-            client.topology(),
-            args.players..args.players + args.crowd,
-            share,
-            0.0,
-        ),
-        ledger: Ledger::new(names, args.players, share, args.listings).with_crowd(args.crowd),
+        crowd: Population::new(client.topology(), args.players..args.players + members, share, 0.0),
+        ledger: Ledger::new(names, args.players, share, args.listings).with_crowd(members),
         tally: Mutex::default(),
         threads: args.threads.unwrap_or(threads.clamp(1, 256)),
         args,
@@ -94,7 +87,7 @@ pub async fn measure(client: &Client, args: Args) -> Result<Report> {
 
     let closing = async {
         let after = census::close(run.cluster(), [population, crowd], ledger).await?;
-        crowd::clear(run.cluster(), ledger).await?;
+        crowd::clear(run.cluster(), crowd, ledger).await?;
         anyhow::Ok((
             after,
             check::read_listings(run.cluster(), &ledger.names, args.listings).await?,
@@ -179,7 +172,7 @@ impl Run {
             self.ledger.large().push((owner, number));
             books.made.add(SetSum::of_pair(&name, &data));
         }
-        crowd::stock(self.cluster(), args, &self.ledger, &mut books).await?;
+        crowd::stock(self.cluster(), args, &self.crowd, &self.ledger, &mut books).await?;
         Ok(books)
     }
 

@@ -41,10 +41,13 @@ pub struct Deal {
     pub price: i64,
 }
 
-/// A wallet in which nothing was happening when a read of it was sent.
+/// What the ledger knew of a player when a read was sent.
 #[derive(Clone, Copy, Debug)]
-pub struct Calm {
-    pub version: u32,
+pub struct Known {
+    pub player: Player,
+    pub coins: i64,
+    /// How many of the holds on the player had ended.
+    pub released: u32,
 }
 
 #[derive(Clone, Debug)]
@@ -52,7 +55,8 @@ pub enum Op {
     Trade { deal: Deal, fee: bool },
     Swap(Vec<Deal>),
     Claim { buyer: Player, drop: usize },
-    View { player: Player, calm: Option<Calm> },
+    View(SmallVec<[Known; 1]>),
+    Scan(Known),
     ViewFees { at_least: i64 },
     Sweep { payee: Player, amount: i64 },
     List { seller: Player, listing: u32, item: Item, price: i64 },
@@ -109,11 +113,18 @@ pub struct Names {
     pub drops: Vec<Text>,
     /// The run and the share.
     own: String,
+    crowd_prefix: bool,
 }
 
 impl Names {
     pub fn new(run: &str, share: u32) -> Names {
-        Names { run: run.into(), drops: vec![run.as_bytes().into()], own: format!("{run}.{share}") }
+        let (drops, own) = (vec![run.as_bytes().into()], format!("{run}.{share}"));
+        Names { run: run.into(), drops, own, crowd_prefix: false }
+    }
+
+    /// Whether a crowd's trade also declares the items that its buyer was seeded with, as a prefix.
+    pub fn with_crowd_prefix(self, crowd_prefix: bool) -> Names {
+        Names { crowd_prefix, ..self }
     }
 
     /// Names that many drops, so that no partition has two before every partition has one.
@@ -168,8 +179,19 @@ impl Names {
     /// The same operation and serial number always make the same request, id included.
     pub fn request(&self, op: &Op, serial: u64) -> Request {
         let (home, call) = match *op {
-            Op::View { player, .. } => return view(&decimal(player)),
-            Op::ViewFees { .. } => return view(&self.fee_wallet()),
+            Op::View(ref wallets) => return view(wallets.iter().map(|it| decimal(it.player))),
+            Op::ViewFees { .. } => return view([self.fee_wallet()]),
+            Op::Scan(Known { player, .. }) => {
+                let call = Call::new("marketplace.inventory").number(player);
+                return call.read_prefix(item_key(&decimal(player), b"")).into();
+            }
+            Op::Trade { deal: deal @ Deal { item: Some(Item::Crowd(_)), .. }, fee }
+                if self.crowd_prefix =>
+            {
+                let buyer = decimal(deal.buyer);
+                let seeded = item_key(&buyer, &join(&[&buyer, b"-"]));
+                (deal.seller, self.trade(deal, fee).read_prefix(seeded))
+            }
             Op::Trade { deal, fee } => (deal.seller, self.trade(deal, fee)),
             Op::Swap(ref deals) => {
                 let call = Call::new("marketplace.swap");
@@ -239,8 +261,9 @@ impl Names {
     }
 }
 
-fn view(player: &[u8]) -> Request {
-    Call::new("marketplace.view").arg(player).read(coins_key(player)).into()
+fn view(players: impl IntoIterator<Item = Text>) -> Request {
+    let add = |call: Call, player: Text| call.arg(&player).read(coins_key(&player));
+    players.into_iter().fold(Call::new("marketplace.view"), add).into()
 }
 
 #[cfg(test)]

@@ -214,10 +214,10 @@ impl fmt::Display for Ms {
 
 impl fmt::Display for Report {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        writeln!(f, "{:<48} {:<31} worst p99 of a", "", "wait in ms")?;
+        writeln!(f, "{:<50} {:<31} worst p99 of a", "", "wait in ms")?;
         write!(
             f,
-            "{:<8} {:>10} {:>10} {:>8} {:>8}",
+            "{:<10} {:>10} {:>10} {:>8} {:>8}",
             "class", "sent", "committed", "aborted", "failed"
         )?;
         writeln!(
@@ -229,7 +229,7 @@ impl fmt::Display for Report {
             let Summary {
                 sent, committed, aborted, failed, p50_ms, p99_ms, p999_ms, max_ms, ..
             } = report.all;
-            write!(f, "{class:<8} {sent:>10} {committed:>10} {aborted:>8} {failed:>8}")?;
+            write!(f, "{class:<10} {sent:>10} {committed:>10} {aborted:>8} {failed:>8}")?;
             for wait in [p50_ms, p99_ms, p999_ms, max_ms, report.worst_second_p99_ms] {
                 write!(f, " {:>7}", Ms(wait))?;
             }

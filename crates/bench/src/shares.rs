@@ -34,6 +34,11 @@ impl Share {
         (self.index..all).step_by(self.count as usize)
     }
 
+    /// How many of the first `all` players are this share's.
+    pub(crate) fn player_count(self, all: u32) -> usize {
+        all.saturating_sub(self.index).div_ceil(self.count) as usize
+    }
+
     /// Posts this share's note under a topic, and gives the other shares'.
     pub(crate) async fn meet<T: Serialize + DeserializeOwned>(
         self,

@@ -6,9 +6,9 @@ use fastrand::Rng;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Args,
+    Args, crowd,
     ledger::{Books, Ledger},
-    market::{self, Deal, Item, Op, Player},
+    market::{self, Deal, Item, Known, Op, Player},
     population::{Population, draw, running_total},
 };
 
@@ -16,6 +16,7 @@ const DROP_BOTS: usize = 100;
 const BUY_BOTS: usize = 500;
 /// The fee wallet is read this often a second, and emptied a tenth as often.
 const FEE_READ_RATE: f64 = 100.0;
+const CROWD_VIEW_WALLETS: usize = 4;
 /// Pairs tried in search of one with something to sell.
 const PAIR_TRIES: usize = 100;
 /// A buyer with this many items sells instead, or a hot player's hoard would grow without end.
@@ -44,11 +45,20 @@ pub enum Class {
     Crowd,
     /// A trade that names the partition of `--apart`.
     Apart,
+    /// A trade of `--fee-rate`.
+    Fee,
+    BotRead,
+    /// A crowd's trade in the first second after its members were replaced.
+    NewCrowd,
+    /// A trade between two crowds.
+    Stray,
+    CrowdScan,
+    CrowdView,
 }
 
 /// Each class's rate for the whole run.
-pub fn rates(args: &Args) -> [(Class, f64); 11] {
-    let fee_read_rate = if args.fee > 0.0 { FEE_READ_RATE } else { 0.0 };
+pub fn rates(args: &Args) -> [(Class, f64); 16] {
+    let fee_read_rate = if args.fee + args.fee_rate > 0.0 { FEE_READ_RATE } else { 0.0 };
     [
         (Class::Trade, args.rate),
         (Class::Claim, args.drop_rate),
@@ -61,6 +71,11 @@ pub fn rates(args: &Args) -> [(Class, f64); 11] {
         (Class::Swap, args.swap_rate),
         (Class::Large, args.large_rate),
         (Class::Crowd, args.crowd_rate),
+        (Class::Fee, args.fee_rate),
+        (Class::BotRead, args.bot_reads),
+        (Class::Stray, args.stray_rate),
+        (Class::CrowdScan, args.crowd_scans),
+        (Class::CrowdView, args.crowd_views),
     ]
 }
 
@@ -120,10 +135,12 @@ impl Drawer<'_> {
         share > 0.0 && self.rng.f64() < share
     }
 
-    /// Gives `None` if all that could be used is tied up in unanswered requests.
-    pub fn draw(&mut self, class: Class, books: &mut Books) -> Option<Op> {
+    /// Gives `None` if all that could be used is tied up in unanswered requests. The operation is
+    /// due `at` this time since the start of the warm-up.
+    pub fn draw(&mut self, class: Class, at: Duration, books: &mut Books) -> Option<Op> {
         Some(match class {
             Class::Trade => Op::Trade { deal: self.sale()?, fee: self.chance(self.args.fee) },
+            Class::Fee => Op::Trade { deal: self.sale()?, fee: true },
             Class::Broke => Op::Trade {
                 deal: Deal { price: market::RUINOUS_PRICE, ..self.sale()? },
                 fee: false,
@@ -134,14 +151,20 @@ impl Drawer<'_> {
             }
             Class::Read => {
                 let player = self.population.one(&mut self.rng);
-                Op::View { player, calm: self.ledger.account(player).calm() }
+                Op::View([self.ledger.known(player)].into())
+            }
+            Class::BotRead => {
+                let bot = self.any(self.own_bots(DROP_BOTS));
+                Op::View([self.ledger.known(bot)].into())
             }
             // Setting the fees aside keeps this generator from sweeping them under the read.
             Class::FeeRead => Op::ViewFees { at_least: take_fees(books, books.fees_free / 2) },
             Class::Sweep if books.fees_free == 0 => Op::ViewFees { at_least: 0 },
             Class::Sweep => {
                 let amount = take_fees(books, books.fees_free);
-                Op::Sweep { payee: self.hold_any(usize::MAX), amount }
+                let payee = self.hold_any(usize::MAX);
+                self.ledger.account(payee).swept += amount;
+                Op::Sweep { payee, amount }
             }
             Class::Buy => {
                 let listing = self.rng.u32(..self.args.listings);
@@ -150,7 +173,22 @@ impl Drawer<'_> {
             Class::List => self.relist()?,
             Class::Swap => Op::Swap((0..self.args.swap_legs).map(|_| self.leg()).collect()),
             Class::Large => Op::Trade { deal: self.large_sale()?, fee: false },
-            Class::Crowd => Op::Trade { deal: self.crowd_sale()?, fee: false },
+            Class::Crowd | Class::NewCrowd => {
+                let crowd = self.rng.u32(..self.args.crowds);
+                Op::Trade { deal: self.crowd_sale([crowd, crowd], at)?, fee: false }
+            }
+            Class::Stray => {
+                let crowds = self.args.crowds;
+                let (crowd, step) = (self.rng.u32(..crowds), self.rng.u32(1..crowds));
+                Op::Trade {
+                    deal: self.crowd_sale([crowd, (crowd + step) % crowds], at)?,
+                    fee: false,
+                }
+            }
+            Class::CrowdScan => Op::Scan(self.known_member(at)),
+            Class::CrowdView => {
+                Op::View((0..CROWD_VIEW_WALLETS).map(|_| self.known_member(at)).collect())
+            }
             Class::Repeat | Class::Apart => unreachable!("these are drawn as other classes"),
         })
     }
@@ -172,16 +210,28 @@ impl Drawer<'_> {
 
     /// One of the first `bots` players of the whole run for a `share` of the calls, and else anyone.
     fn hold_buyer(&mut self, bots: usize, share: f64) -> Player {
-        let own_bots = bots.div_ceil(self.args.my_share().count as usize);
-        let among = if self.chance(share) { own_bots } else { usize::MAX };
+        let among = if self.chance(share) { self.own_bots(bots) } else { usize::MAX };
         self.hold_any(among)
     }
 
-    fn crowd_sale(&mut self) -> Option<Deal> {
+    fn own_bots(&self, bots: usize) -> usize {
+        bots.div_ceil(self.args.my_share().count as usize)
+    }
+
+    fn member(&mut self, crowd: u32, at: Duration) -> Player {
+        self.ledger.nth_player(self.rng.usize(crowd::places(self.args, crowd, at)))
+    }
+
+    /// A member of any crowd, who is about to be read.
+    fn known_member(&mut self, at: Duration) -> Known {
+        let crowd = self.rng.u32(..self.args.crowds);
+        self.ledger.known(self.member(crowd, at))
+    }
+
+    fn crowd_sale(&mut self, crowds: [u32; 2], at: Duration) -> Option<Deal> {
         let ledger = self.ledger;
         (0..PAIR_TRIES).find_map(|_| {
-            let [a, b] =
-                [(); 2].map(|()| ledger.crowd_member(self.rng.usize(..ledger.crowd().len())));
+            let [a, b] = crowds.map(|crowd| self.member(crowd, at));
             if a == b {
                 return None;
             }
@@ -266,7 +316,7 @@ fn take_fees(books: &mut Books, amount: i64) -> i64 {
 
 #[cfg(test)]
 mod tests {
-    use std::collections::VecDeque;
+    use std::collections::{BTreeSet, VecDeque};
 
     use lockstep_client::{Answer, Committed};
     use lockstep_model::Topology;
@@ -301,14 +351,47 @@ mod tests {
 
         let (mut by_bots, books) = (0, &mut Books::default());
         for _ in 0..10_000 {
-            let Some(Op::Buy { buyer, .. }) = drawer.draw(Class::Buy, books) else { panic!() };
+            let Some(Op::Buy { buyer, .. }) = drawer.draw(Class::Buy, Duration::ZERO, books) else {
+                panic!()
+            };
             assert!(buyer < 10_000);
             by_bots += u32::from(buyer < 500);
-            let Some(Op::Trade { deal, .. }) = drawer.draw(Class::Crowd, books) else { panic!() };
+            let Some(Op::Trade { deal, .. }) = drawer.draw(Class::Crowd, Duration::ZERO, books)
+            else {
+                panic!()
+            };
             assert!(deal.seller != deal.buyer && deal.seller.min(deal.buyer) >= 10_000);
         }
         // The bots are also 5% of everyone.
         assert!((7900..8300).contains(&by_bots), "{by_bots}");
+    }
+
+    #[test]
+    fn only_strays_leave_their_crowd_and_a_replacement_keeps_no_member() {
+        let flags = "--players 101 --crowd 11 --crowds 3 --crowd-replaced-every 2 --seconds 3";
+        let args = args(&format!("{flags} --warmup 1 --run t --share 1/2"));
+        let (share, topology) = (args.my_share(), Topology { partitions: 4, lanes: 1 });
+        let population = Population::new(topology, 0..args.players, share, 0.0);
+        let ledger = Ledger::new(Names::new("t", 1), args.players, share, 1);
+        let ledger = ledger.with_crowd(crowd::members(&args).unwrap());
+        ledger.crowd().for_each(|member| ledger.crowd_items(member).extend(0..2000));
+        let rng = Rng::with_seed(1);
+        let mut drawer = Drawer { args: &args, population: &population, ledger: &ledger, rng };
+
+        let mut traders = BTreeSet::new();
+        for (second, (generation, new)) in (0..).zip([(0, false), (1, true), (1, false), (2, true)])
+        {
+            let at = Duration::from_secs(second);
+            assert_eq!(crowd::generation(&args, at), (generation, new));
+            for class in [Class::Crowd, Class::Stray].repeat(200) {
+                let op = drawer.draw(class, at, &mut Books::default());
+                let Some(Op::Trade { deal, .. }) = op else { panic!("{op:?}") };
+                let [a, b] = [deal.seller, deal.buyer].map(|player| (player - 101) / 11);
+                assert_eq!((a / 3, b / 3, a != b), (generation, generation, class == Class::Stray));
+                traders.extend([deal.seller, deal.buyer]);
+            }
+        }
+        assert_eq!(traders, ledger.crowd().collect());
     }
 
     #[test]
@@ -324,7 +407,8 @@ mod tests {
 
         let (mut in_flight, mut books, mut hottest) = (VecDeque::new(), Books::default(), 0);
         for _ in 0..500_000 {
-            let op = drawer.draw(Class::Trade, &mut books).expect("someone has an item");
+            let op =
+                drawer.draw(Class::Trade, Duration::ZERO, &mut books).expect("someone has an item");
             let Op::Trade { deal, .. } = op else { panic!("{op:?}") };
             hottest += u32::from(deal.seller == 0 || deal.buyer == 0);
             in_flight.push_back(op);

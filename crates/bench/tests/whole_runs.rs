@@ -64,6 +64,26 @@ async fn a_crowd_returning_buyers_and_several_drops_pass_when_shared_and_when_re
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn crowds_that_are_replaced_and_read_pass_beside_fees_and_read_bots_when_shared() {
+    let database = OneMap::start(Fault::None).await;
+    let flags = |share| {
+        format!(
+            "--players 3001 --run a --share {share}/2 --rate 100 --fee-rate 300 --drop-rate 300 \
+             --drop-bots 0.9 --bot-reads 100 --crowd 21 --crowds 3 --crowd-rate 500 --crowd-prefix \
+             --stray-rate 100 --crowd-replaced-every 2 --crowd-scans 100 --crowd-views 100"
+        )
+    };
+    let (first, second) = (flags(0), flags(1));
+    let (report, _) = tokio::join!(bench(&database, &first), bench(&database, &second));
+    assert_eq!(report["checked"], true, "{}", report["check"]);
+    for class in "fee fee_read bot_read crowd new_crowd stray crowd_scan crowd_view".split(' ') {
+        assert!(count(&report, class, "committed") > 0, "{class}");
+    }
+    assert_eq!(report["classes"]["crowd"]["per_second"][0]["sent"], 0);
+    assert_eq!(report["classes"]["new_crowd"]["per_second"][1]["sent"], 0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn refusals_and_lost_answers_count_as_failures_but_the_books_still_balance() {
     let report =
         bench(&OneMap::start(Fault::Flaky).await, &format!("--players 3000 {EVERYTHING}")).await;

@@ -120,6 +120,7 @@ fn transaction(request: api::Request) -> Txn {
         Operation::Call(call) => {
             declare(blobs(&call.reads), false, false);
             declare(blobs(&call.writes), false, true);
+            declare(blobs(&call.read_prefixes), true, false);
             declare(blobs(&call.write_prefixes), true, true);
             let (module, procedure) = call.procedure.split_once('.').unwrap();
             let (module, procedure) = (module.into(), procedure.into());
