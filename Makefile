@@ -5,7 +5,7 @@ export PATH := $(PATH):$(HOME)/.cargo/bin
 SELECT := --release --workspace --locked
 PYTHON := target/python/bin/python -m
 
-.PHONY: build quick checker test test-clients chaos mixes hostile hostile-wide fuzz demo compare sim model-check planted
+.PHONY: build quick checker test test-clients chaos mixes contention hostile hostile-wide fuzz demo compare sim model-check planted
 
 build:
 	@tools/setup.sh
@@ -57,6 +57,10 @@ chaos: build checker model-check
 mixes: build
 	@tools/setup.sh python
 	PYTHONPATH=clients/python/src:tests/end-to-end target/python/bin/python tests/mixes/run.py $(MIX) $(FLAGS) $(if $(OTHER),--other $(OTHER))
+
+# Contended loads beside ordinary trades. It judges latency, so it needs an idle machine of about 32 cores.
+contention: build
+	tests/contention/run.py $(FLAGS)
 
 # Two tokens do their worst beside checkout. It judges latency, so it needs an idle machine of about 32 cores.
 SECONDS ?= 600
