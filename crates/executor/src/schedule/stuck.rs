@@ -1,9 +1,10 @@
 //! Finds the tags whose lock queues are not moving, so that sequencers can throttle requests for
 //! them.
 //!
-//! Once a request is in the log it cannot be refused, and behind a flooded key or a dead partition
-//! it would only lengthen a queue. So a task that has been queued for long counts as *stuck*, and
-//! the replica reports the tags that stuck tasks write.
+//! Once a request is in the log it cannot be refused, and behind a dead partition it would only
+//! lengthen a queue. So a task that has been queued for long counts as *stuck*, and the replica
+//! reports the tags that stuck tasks write. It reports none while it goes on completing epochs. The
+//! queues are then only long, as those of a new crowd are until the gateways have found it.
 //!
 //! A task is counted once as it becomes stuck, and once more as it finishes. Looking through all
 //! the tasks instead would take longest just when there is a backlog to work off.
@@ -11,7 +12,7 @@
 use std::{cmp::Reverse, collections::VecDeque};
 
 use indexmap::IndexMap;
-use lockstep_model::{Time, message::fingerprint, tag_of, tuning::ExecutorTuning};
+use lockstep_model::{Epoch, Time, message::fingerprint, tag_of, tuning::ExecutorTuning};
 
 use super::{Scheduler, Task, TaskId};
 
@@ -19,6 +20,8 @@ use super::{Scheduler, Task, TaskId};
 pub struct Stuck {
     /// Tasks that were queued too recently to be stuck, with their order. Most have finished.
     young: VecDeque<(Time, TaskId, u64)>,
+    /// The oldest open epoch, and when it was first seen to be that.
+    oldest_open: Option<(Epoch, Time)>,
     /// How many stuck tasks write each tag, by its fingerprint.
     writers: IndexMap<u64, u32, foldhash::fast::RandomState>,
 }
@@ -48,7 +51,7 @@ impl Scheduler {
     /// Sorted fingerprints. If there are too many, those with the longest queues.
     pub fn stuck_tags(&mut self, now: Time) -> Vec<u64> {
         let ExecutorTuning { stuck_after, max_stuck_tags, .. } = self.tuning;
-        let Stuck { young, writers } = &mut self.stuck;
+        let Stuck { young, oldest_open, writers } = &mut self.stuck;
         while let Some((_, id, order)) =
             young.pop_front_if(|(since, ..)| now - *since > stuck_after)
         {
@@ -58,6 +61,13 @@ impl Scheduler {
                 self.arguments.count_as_storable(queued);
                 written_tags(&queued.task).for_each(|tag| *writers.entry(tag).or_default() += 1);
             }
+        }
+        let open = self.hash_history.sums().open().next().map(|(epoch, _)| epoch);
+        if oldest_open.map(|(epoch, _)| epoch) != open {
+            *oldest_open = open.map(|epoch| (epoch, now));
+        }
+        if oldest_open.is_none_or(|(_, since)| now - since <= stuck_after) {
+            return Vec::new();
         }
         let mut ranked: Vec<_> =
             writers.iter().map(|(&tag, &count)| (Reverse(count), tag)).collect();

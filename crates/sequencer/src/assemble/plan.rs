@@ -11,7 +11,7 @@
 //! that plan different parts of an epoch agree where those overlap.
 
 use lockstep_model::{
-    Digest, HashMap, PartitionId, Topology,
+    Digest, HashMap, PartitionId, Slot, Topology,
     slice::{Borrowing, Lend, LoanNumber, LoanUse, Portion},
     tag_of,
     txn::{Access, ReadWriteSet},
@@ -51,6 +51,7 @@ enum Name<'a> {
 }
 
 struct Unit {
+    slot: Slot,
     home: PartitionId,
     is_tag: bool,
     written: bool,
@@ -89,14 +90,14 @@ fn find_units(txns: &[CrossPartition], topology: Topology) -> (Vec<Unit>, Vec<Us
             let tag = tag_of(&access.key);
             let name =
                 if scanned.contains_key(tag) { Name::Tag(tag) } else { Name::Key(&access.key) };
-            (name, topology.partition_of(&access.key), access.write)
+            (name, Slot::of_tag(tag), access.write)
         });
-        let request =
-            txn.request.map(|r| (Name::Request(r.id), topology.partition_of_slot(r.slot), true));
-        let indexes = keys.chain(request).map(|(name, home, write)| {
+        let request = txn.request.map(|r| (Name::Request(r.id), r.slot, true));
+        let indexes = keys.chain(request).map(|(name, slot, write)| {
             let index = *by_name.entry(name).or_insert_with(|| {
                 units.push(Unit {
-                    home,
+                    slot,
+                    home: topology.partition_of_slot(slot),
                     is_tag: matches!(name, Name::Tag(_)),
                     written: false,
                     users: 1,
@@ -120,7 +121,7 @@ fn find_units(txns: &[CrossPartition], topology: Topology) -> (Vec<Unit>, Vec<Us
     (units, uses)
 }
 
-/// A bundle's host is its most common hint, or else the home of its busiest written unit. A lone
+/// A bundle's host is its most common hint, or else the home of one of its busiest written units. A lone
 /// transaction without a hint goes where most of its units are.
 fn choose_hosts(txns: &[CrossPartition], units: &[Unit], uses: &[Uses]) -> Vec<PartitionId> {
     let mut bundles = Components::new(uses.len());
@@ -129,14 +130,23 @@ fn choose_hosts(txns: &[CrossPartition], units: &[Unit], uses: &[Uses]) -> Vec<P
             bundles.join(user, unit.first_user);
         }
     }
-    let mut busiest: Vec<Option<&Unit>> = vec![None; uses.len()];
-    for unit in units.iter().filter(|unit| unit.written && unit.users > 1) {
-        let best = &mut busiest[bundles.first(unit.first_user)];
-        if best.is_none_or(|best| unit.users > best.users) {
-            *best = Some(unit);
+    let shared = || units.iter().filter(|unit| unit.written && unit.users > 1);
+    let mut most_users = vec![0; uses.len()];
+    for unit in shared() {
+        let most = &mut most_users[bundles.first(unit.first_user)];
+        *most = unit.users.max(*most);
+    }
+    // Which of several busy units is the busiest changes from epoch to epoch, and the host must not.
+    let mut anchors: Vec<Option<&Unit>> = vec![None; uses.len()];
+    for unit in shared() {
+        let bundle = bundles.first(unit.first_user);
+        if 2 * unit.users > most_users[bundle]
+            && anchors[bundle].is_none_or(|it| unit.slot < it.slot)
+        {
+            anchors[bundle] = Some(unit);
         }
     }
-    let mut chosen: Vec<_> = busiest.iter().map(|unit| unit.map(|unit| unit.home)).collect();
+    let mut chosen: Vec<_> = anchors.iter().map(|unit| unit.map(|unit| unit.home)).collect();
     let hinted = txns.iter().enumerate().filter_map(|(user, txn)| Some((user, txn.hint?)));
     let mut hints: Vec<_> = hinted.map(|(user, hint)| (bundles.first(user), hint)).collect();
     hints.sort_unstable();
