@@ -99,7 +99,9 @@ Its p99 was 15, 18 and 29 ms, against 16 to 20. We did not find the cause of the
 - **That a growing tenure would stop flapping.** Each handover doubled the wait for the next. But leading is work, so during a drop seven of ten leaders counted as slow, and 0.8 handovers a second went on.
   Meanwhile the checker saw a leader that really was slow keep its lead for 52 s. Members now advertise what leading cost them, and the same drop had no handover once it had settled.
 - **That this cost could be a fixed time, kept for five minutes.** A review showed that any hiccup or passing overload was booked as a cost, after which a slow leader stayed for minutes. It is now a
-  factor, capped at 8 for one handover, and kept for a minute. A cap of 4 took five handovers to come to rest in the simulator's story. Within that minute, a leader up to twelve times slower than its siblings can still stay.
+  factor, capped at 8 for one handover, and kept for a minute. A cap of 4 took five handovers to come to rest in the simulator's story.
+- **That the cap made hiccups harmless.** After one hiccup of each sibling, a leader up to twelve times slower kept the lead for 51 s. A member now forgets its cost once another has led for about
+  three seconds without being slow. The cap and the minute stay, because slow leaders that follow each other without a break still look like a cost of leading.
 - **That routing by placement had no cost.** At 1.5M/s the slowest leader held up its lane's share of the load, and the median wait was 586 ms against the old path's 154. With a detour to a leader that owes
   less than half as much, it was 170. The Go and Python clients make no such detour.
 - **That stale runs could find whatever lies behind a large value.** Each finds one more key, so a swap among 300 players with one item of 5 KB timed out. A second query now carries the value.
@@ -109,6 +111,9 @@ Its p99 was 15, 18 and 29 ms, against 16 to 20. We did not find the cause of the
 
 - In a deep overload on one machine, the review saw 16 to 31% refused, against 9 to 15% on the old path. Leaders still hand over then, about once a second across the fleet. The cause was not isolated.
   That was before the client's detour and the cap on the cost of leading. Since then, the mix `flood` has refused 13, 16 and 2% of its claims, against 10, 9 and 8% on the old path, run alternately.
+- If leading makes a member over twelve times slower, the cap costs further handovers. The story of the slowness that follows the leader lies on that edge, at about thirteen times.
+  Of its seeds 1 to 20, ten have two handovers, eight have three and two have four, whether or not costs are forgotten. The third is the last member giving way to a sibling whose cost was capped.
+  With a cap of 16, all twenty have two, but a leader up to 24 times slower could then stay.
 - A slow source makes its pipeline ask for parts in every tick, and not once. With six slow machines that was 3,000 requests a second across the fleet, against 1,000 on the old path, and 7% more frames.
 - A lone request can wait for its lane's tick and then for the epoch leader's. With ticks of 200 ms, half of them took over 250 ms.
 - A one-way cut between two leaders costs no latency, but their sources change about 19 times a second.

@@ -461,17 +461,27 @@ impl Sequencer {
         if let Some((latency, _)) = sibling {
             speed.compare_with_sibling(latency, now, &path);
         }
+        // A leader's `is_slow` would not do here, since the costs that others advertise excuse it.
+        let measured_latency = |leader: Option<NodeId>| {
+            let leader = leader.filter(|&node| node != context.me)?;
+            let standing = context.routes.standing(leader, now, &status)?;
+            Some(standing.round_trip? + standing.sync_time?)
+        };
+        let epoch_leader = epoch_member.as_ref().and_then(|member| member.group.leader());
+        for (log, leader) in [(LogId::Lane, lane.group.leader()), (LogId::Epochs, epoch_leader)] {
+            speed.compare_with_leader(log, measured_latency(leader), now, &path);
+        }
         if let Some(member) = epoch_member
             && let rival = quickest(&context.topology.epoch_members(), context)
             && let Some(successor) = speed.successor(LogId::Epochs, rival, now, &path)
             && member.group.hand_over(successor, context)
         {
-            speed.gave_way(now, &path);
+            speed.gave_way(LogId::Epochs, now, &path);
         }
         if let Some(successor) = speed.successor(LogId::Lane, sibling, now, &path)
             && lane.hand_over(successor, context)
         {
-            speed.gave_way(now, &path);
+            speed.gave_way(LogId::Lane, now, &path);
         }
     }
 

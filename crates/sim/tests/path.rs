@@ -221,17 +221,19 @@ fn a_slowness_that_follows_the_leader_moves_the_lead_only_twice() {
 
 #[test]
 fn a_slow_leader_gives_way_though_both_its_siblings_have_had_hiccups() {
-    let mut market = Market::open(scenario());
-    let healthy = market.trade(SECOND);
-    for _ in 0..2 {
-        market.world.slow_down(market.leader(1), Slowness::Disk(40 * MS), 1500 * MS);
-        assert!(market.trade(6 * SECOND).count(Event::HandedOver) > 0);
+    for slowness in SLOWNESSES {
+        let mut market = Market::open(scenario());
+        let healthy = market.trade(SECOND);
+        for _ in 0..2 {
+            market.world.slow_down(market.leader(1), Slowness::Disk(40 * MS), 1500 * MS);
+            assert!(market.trade(6 * SECOND).count(Event::HandedOver) > 0);
+        }
+        let slow = market.leader(1);
+        market.world.slow_down(slow, slowness, FOR_GOOD);
+        market.trade(3 * SECOND);
+        assert_ne!(market.leader(1), slow, "{slowness:?}");
+        market.trade(SECOND).assert_as_quick_as(&healthy);
     }
-    let slow = market.leader(1);
-    market.world.slow_down(slow, Slowness::Disk(40 * MS), FOR_GOOD);
-    market.trade(3 * SECOND);
-    assert_ne!(market.leader(1), slow);
-    market.trade(SECOND).assert_as_quick_as(&healthy);
 }
 
 #[test]

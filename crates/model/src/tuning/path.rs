@@ -34,7 +34,7 @@ pub struct PathTuning {
     pub slow_margin: Duration,
     /// How long a machine still counts as slow after it last was.
     pub slow_for: Duration,
-    /// How long a member that has given way remembers what leading cost it.
+    /// How long a member that has given way remembers what leading cost it, at most.
     pub cost_of_leading_lasts: Duration,
     /// A leader hands over once it has been slow for this long without a break.
     pub hand_over_after: Duration,

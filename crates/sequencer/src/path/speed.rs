@@ -12,8 +12,12 @@
 //! Leading is work, so under load a leader looks slower than its followers, and the lead would go
 //! round for ever. A member that gives way therefore notes by what factor it then becomes quicker,
 //! and multiplies what it advertises by that *cost of leading*. The lead usually comes to rest within
-//! two handovers. A hiccup that ends by itself looks like a great cost, so the factor is capped, and
-//! only repeated evidence raises the cap. A leader that is far slower than that always gives way.
+//! two handovers.
+//!
+//! A hiccup that ends by itself looks like a great cost too. So the member forgets the cost once
+//! another has led for a while without being slow, which shows that leading was not the cause. If each
+//! new leader is slow from the start, nothing tells the two apart. For that case the cost expires and
+//! is capped, and only repeated evidence raises the cap.
 
 use std::{collections::VecDeque, time::Duration};
 
@@ -38,8 +42,12 @@ pub struct Speed {
     outrun_since: [Option<Time>; 2],
     /// When it last gave way, and its latency then, until the samples of that time have gone.
     gave_way: Option<(Time, Duration)>,
+    /// The log whose lead it last gave up.
+    given_up: LogId,
     /// The cost of leading, and until when it counts.
     cost_of_leading: (f32, Time),
+    /// Since when that log's leader has not been slow, counting from when the cost was measured.
+    leader_quick_since: Time,
 }
 
 #[derive(Default)]
@@ -59,6 +67,15 @@ impl Samples {
     }
 }
 
+/// How long it takes until all the samples of a round trip are new.
+fn sample_window(tuning: &PathTuning) -> Duration {
+    tuning.ping_interval * SAMPLES as u32
+}
+
+fn is_much_slower(latency: Duration, than: Duration, tuning: &PathTuning) -> bool {
+    latency > than * 3 / 2 + tuning.slow_margin
+}
+
 impl Speed {
     pub fn new(now: Time) -> Speed {
         let (round_trips, found, syncs, latencies, outrun_since) = Default::default();
@@ -71,7 +88,9 @@ impl Speed {
             slow_until: now,
             outrun_since,
             gave_way: None,
+            given_up: LogId::Lane,
             cost_of_leading: (1.0, now),
+            leader_quick_since: now,
         }
     }
 
@@ -99,17 +118,42 @@ impl Speed {
     }
 
     /// Notes that this sequencer has handed over the lead of a group.
-    pub fn gave_way(&mut self, now: Time, tuning: &PathTuning) {
+    pub fn gave_way(&mut self, log: LogId, now: Time, tuning: &PathTuning) {
+        self.given_up = log;
         self.gave_way = self.latency(now, tuning).map(|latency| (now, latency));
     }
 
     fn measure_cost_of_leading(&mut self, latency: Duration, now: Time, tuning: &PathTuning) {
-        let window = tuning.ping_interval * SAMPLES as u32;
+        let window = sample_window(tuning);
         if let Some((_, before)) = self.gave_way.take_if(|(at, _)| now - *at >= window) {
             let max = self.cost_of_leading(now) * MAX_COST_STEP;
             // Zero divided by zero is not a number, and counts as 1.
             let cost = before.div_duration_f32(latency).max(1.0).min(max);
             self.cost_of_leading = (cost, now + tuning.cost_of_leading_lasts);
+            self.leader_quick_since = now;
+        }
+    }
+
+    /// Takes in the measured latency of a log's leader, if another member is known to lead. Forgets
+    /// the cost of leading once that leader has shown that there is none.
+    pub fn compare_with_leader(
+        &mut self,
+        log: LogId,
+        leader: Option<Duration>,
+        now: Time,
+        tuning: &PathTuning,
+    ) {
+        if log != self.given_up {
+            return;
+        }
+        let latencies = leader.zip(self.latency(now, tuning));
+        // Until the next cost is measured, this sequencer's samples are those of a leader.
+        if self.gave_way.is_some()
+            || latencies.is_none_or(|(leader, mine)| is_much_slower(leader, mine, tuning))
+        {
+            self.leader_quick_since = now;
+        } else if now - self.leader_quick_since >= sample_window(tuning) {
+            self.cost_of_leading = (1.0, now);
         }
     }
 
@@ -120,7 +164,7 @@ impl Speed {
 
     /// Whether a machine with the latency `other` is enough quicker to be worth a change of leader.
     pub fn is_outrun_by(&self, other: Duration, now: Time, tuning: &PathTuning) -> bool {
-        self.latency(now, tuning).is_some_and(|mine| mine > other * 3 / 2 + tuning.slow_margin)
+        self.latency(now, tuning).is_some_and(|mine| is_much_slower(mine, other, tuning))
     }
 
     /// Takes in the quickest other member of a log's group, and returns that member once it should
@@ -233,7 +277,7 @@ mod tests {
         let later = now + tuning.ping_interval * SAMPLES as u32;
         (0..SAMPLES).for_each(|_| speed.synced(before));
         speed.hear_ping(Zone(1), Some(MS), now);
-        speed.gave_way(now, &tuning);
+        speed.gave_way(LogId::Lane, now, &tuning);
         (0..SAMPLES).for_each(|_| speed.synced(after));
         speed.hear_ping(Zone(1), Some(MS), later);
         speed.measure_cost_of_leading(MS + after, later, &tuning);
@@ -258,6 +302,21 @@ mod tests {
             assert_eq!(speed.advertised_latency(now, &tuning), Some(advertised));
         }
         assert_eq!(speed.cost_of_leading(now + tuning.cost_of_leading_lasts), 1.0);
+    }
+
+    #[test]
+    fn the_cost_is_forgotten_once_the_same_logs_leader_has_been_quick_without_a_break() {
+        let (mut speed, tuning) = (speed(MS, at(0)), tuning().path);
+        let mut now = give_way(&mut speed, [7 * MS, MS], at(0));
+        let (quick, slow) = (Some(2 * MS), Some(8 * MS));
+        let costs = [quick, slow, quick, None, quick, quick].map(|leader| {
+            now = now + sample_window(&tuning) / 2;
+            speed.hear_ping(Zone(1), Some(MS), now);
+            speed.compare_with_leader(LogId::Epochs, quick, now, &tuning);
+            speed.compare_with_leader(LogId::Lane, leader, now, &tuning);
+            speed.cost_of_leading(now)
+        });
+        assert_eq!(costs, [4.0, 4.0, 4.0, 4.0, 4.0, 1.0]);
     }
 
     #[test]
