@@ -34,12 +34,21 @@ class Result:
     problems: list[str] = field(default_factory=list)
     """What the benchmark's final check found."""
     note: str = ""
-    evidence: str = ""
+    evidence: int | None = None
+    """The last value of the counter that the mix names."""
+
+    def describe_evidence(self, mix: Mix) -> str:
+        if mix.evidence is None or self.evidence is None:
+            return ""
+        node, name = mix.evidence
+        return f"{name} of {node} was {self.evidence} at the end"
 
     def misses(self, mix: Mix) -> list[str]:
         misses = [f"the final check: {problem}" for problem in self.problems]
         if mix.trades_per_s and "trade" not in self.classes:
             misses.append("no trade was sent")
+        if self.evidence is not None and self.evidence < mix.min_evidence:
+            misses.append(f"the mix did not meet its case, which takes {mix.min_evidence} or more")
         in_flight = [load.name for load in mix.loads if isinstance(load, InFlight)]
         for name, it in self.classes.items():
             kept_out = sum(n for why, n in it.reasons.items() if why.startswith(NOT_ADMITTED))
@@ -68,7 +77,7 @@ def bench_flags(mix: Mix, seed: int) -> list[str]:
     return f"{flags} {mix.bench}".split()
 
 
-async def outage(cluster: Cluster, mix: Mix) -> str:
+async def outage(cluster: Cluster, mix: Mix) -> int | None:
     """Lasts as long as the mix, and returns its evidence."""
     await asyncio.sleep(OUTAGE_AT_S)
     for zone in range(mix.down):
@@ -76,14 +85,14 @@ async def outage(cluster: Cluster, mix: Mix) -> str:
     if mix.outage_s:
         asyncio.get_running_loop().call_later(mix.outage_s, cluster.resume)
     await asyncio.sleep(mix.seconds - OUTAGE_AT_S)
-    evidence = await asyncio.to_thread(read_counter, cluster, *mix.evidence) if mix.evidence else ""
+    count = await asyncio.to_thread(read_counter, cluster, *mix.evidence) if mix.evidence else None
     cluster.resume()
-    return evidence
+    return count
 
 
-def read_counter(cluster: Cluster, node: str, name: str) -> str:
+def read_counter(cluster: Cluster, node: str, name: str) -> int:
     with urlopen(f"http://{cluster.nodes[node]['address']}/v1/status", timeout=TIMEOUT_S) as answer:
-        return f"{name} of {node} was {json.load(answer)['counters'].get(name, 0)} at the end"
+        return int(json.load(answer)["counters"].get(name, 0))
 
 
 async def insist(client: Client, update: Update) -> None:
@@ -174,7 +183,8 @@ def show(mix: Mix, results: dict[str, Result]) -> None:
                 rate = f"{it.committed / mix.seconds:.1f}"
                 row(name, build, it.sent, it.failed, refused, *waits, rate, rest=why)
     for build, result in results.items():
-        for remark in filter(None, [result.note, result.evidence, *result.misses(mix)]):
+        remarks = [result.note, result.describe_evidence(mix), *result.misses(mix)]
+        for remark in filter(None, remarks):
             print(f"  {build} build: {remark}", flush=True)
 
 

@@ -32,6 +32,8 @@ class Mix:
     """How long they stay paused, if not to the end."""
     evidence: tuple[str, str] | None = None
     """A node and its counter that is printed, to show that the mix has met its case."""
+    min_evidence: int = 0
+    """The mix fails if that counter ends below this."""
     partitions: int = PARTITIONS
     lanes: int = 2
     trades_per_s: int = 2000
@@ -74,6 +76,7 @@ MIXES = {
         SMALL,
         down=3,
         evidence=LENT,
+        min_evidence=21_000_000,
         lanes=1,
         seconds=8,
     ),

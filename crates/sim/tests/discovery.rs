@@ -117,9 +117,12 @@ fn walk_past_a_large_value(large_step: u64, steps: u64) -> (usize, u64) {
 
 #[test]
 fn a_query_does_not_carry_a_large_value_if_the_call_can_do_without() {
-    let (largest, stale_runs) = walk_past_a_large_value(7, 8);
-    assert!((1..ReconQuery::MAX_CARRIED_VALUE_BYTES).contains(&largest), "{largest} bytes");
-    assert_eq!(stale_runs, 0);
+    // The shorter trail ends with the large value. On the longer one, the query stops early at it.
+    for steps in [8, 9] {
+        let (largest, stale_runs) = walk_past_a_large_value(7, steps);
+        assert!((1..ReconQuery::MAX_CARRIED_VALUE_BYTES).contains(&largest), "{largest} bytes");
+        assert_eq!(stale_runs, 0, "{steps} steps");
+    }
 }
 
 #[test]

@@ -381,6 +381,11 @@ mod tests {
         sent_log.has_room(PartitionId(to), flow, Epoch(epoch), SHARE, &default_tuning())
     }
 
+    fn has_heavy_room(sent_log: &SentLog, to: u16, tenant: Tenant, epoch: u64) -> bool {
+        let flow = Flow { tenant, heavy: true };
+        sent_log.has_room(PartitionId(to), flow, Epoch(epoch), SHARE, &default_tuning())
+    }
+
     fn trim(sent_log: &mut SentLog, through: u64, open: &[u64]) {
         let open = open.iter().copied().map(Epoch).collect();
         sent_log.trim(&[Watermark { through: Epoch(through), open }], &default_tuning());
@@ -412,6 +417,15 @@ mod tests {
     }
 
     #[test]
+    fn a_heavy_burst_leaves_another_account_its_reserve_for_heavy_rows_too() {
+        let log = &mut SentLog::default();
+        send(log, 0, GAME, 1, 1000);
+        send(log, 0, DASHBOARD, 2, 3 * SHARE);
+        assert!(!has_heavy_room(log, 0, DASHBOARD, 3));
+        assert!(has_heavy_room(log, 0, GAME, 3) && has_room(log, 0, GAME, 3));
+    }
+
+    #[test]
     fn heavy_rows_that_stay_never_stop_the_same_tenants_light_ones() {
         let log = &mut SentLog::default();
         send(log, 0, GAME, 1, 3 * SHARE);
@@ -423,8 +437,7 @@ mod tests {
             trim(log, epoch - 1, &[1]);
             trim(log, epoch, &[1]);
         }
-        let heavy = Flow { tenant: GAME, heavy: true };
-        assert!(!log.has_room(PartitionId(0), heavy, Epoch(200), SHARE, &default_tuning()));
+        assert!(!has_heavy_room(log, 0, GAME, 200));
         send(log, 0, GAME, 200, SHARE / 4);
         assert_eq!(full(log), [(0, GAME, false), (0, GAME, true)]);
         assert!(!has_room(log, 0, GAME, 201), "light rows are bounded too");
@@ -441,6 +454,14 @@ mod tests {
         assert_eq!(oldest_that_waits(log), Some(6));
         trim(log, 6, &[]);
         assert_eq!(oldest_that_waits(log), Some(8));
+    }
+
+    #[test]
+    fn a_heavy_task_never_waits_for_room_that_only_its_own_epoch_can_free() {
+        let log = &mut SentLog::default();
+        [3, 5, 7].into_iter().for_each(|epoch| send(log, 0, GAME, epoch, 10));
+        send(log, 0, GAME, 9, SHARE);
+        assert_eq!((1..).find(|&it| !has_heavy_room(log, 0, GAME, it)), Some(4));
     }
 
     #[test]
