@@ -179,6 +179,12 @@ Each was reproduced on real processes, except the third, which was found by read
 | A host's early checkpoint fell in the middle of an epoch of large loans. It freed none of them, and no second checkpoint followed. | Loans count towards a checkpoint once their epoch has finished. |
 | `lockstep replace` onto the folder and address of a former replacement took itself for a restart, and its peers stopped it. | It compares the folder's claim with the cluster's count of replacements. |
 
+## Found in a check of the message path
+
+| Bug | Fix |
+|---|---|
+| A slow leader kept the lead for 51 s, and not 1 or 2, if each of its siblings had had a hiccup. Both took the hiccup for a cost of leading, and advertised it for a minute. The story had tried only a slowness beyond the cap on that cost. | [A member forgets the cost](message-path.md) once another has led for a while without being slow. The story tries all three kinds of slowness, and passes on seeds 1 to 20. |
+
 ## Changed tests, checked by someone who did not write the change
 
 | Change | Verdict |
@@ -235,6 +241,12 @@ Each was reproduced on real processes, except the third, which was found by read
 | The tests of `plan` and of the checker's hands follow the new layouts and faults. | As strict or stricter, by reading. The old hands are dealt as before. |
 | The path's stories stutter at random, and their client keeps its last leader during a handover. | Sound, by reading. The stutter is slightly milder, with the same bounds. |
 | The story of a dead source excuses the requests of the replicas that it fed. | **Weaker,** since those requests had no bound. They now have one. |
+| The story of a large value walks a shorter trail. | **Weaker,** since its query never stopped at the large value. That gap is closed: it also walks a trail one step longer. The largest query there has 376 bytes, and 16,807 if the rows are kept at that stop. |
+| The unit tests in `speed.rs` are changed. | As strict. |
+| The story of a dead source bounds the requests of the replicas that it fed. | Stricter, though the bound is loose. |
+| `large_reads_that_wait_for_a_dead_partition_…` is changed. | Stricter. |
+| Two unit tests of the sent log are changed. | **Weaker,** since they asked only about light flows. That gap is closed: two more ask the same of heavy flows. |
+| The mix `exports-partition-down` is changed. | Stricter, but it only printed its evidence. It now fails unless the lender keeps 21 MB or more. |
 
 ## Planted, to test the simulator
 

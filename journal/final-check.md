@@ -1,7 +1,7 @@
 # The last check from outside
 
 People who had not read the source listed what the documents promise, recorded what clients sent and got back while nodes failed under load, and checked the
-record against each promise. Every seed was run once on each build, and these are all the runs. The last pass was on `e6a0982`, the last change to the program.
+record against each promise. Every seed was run once on each build, and these are all the runs. The last full pass was on `e6a0982`, and [a shorter one](#repeated-on-f631419) on `f631419`.
 **No run in the two tables below lost an acknowledged write or gave a wrong answer.**
 
 ## The promises
@@ -46,6 +46,22 @@ passes added full disks and lossy links, and the two oldest replaced a destroyed
 | `efb1c76` | 16 | 925220, 870916, 889831 | 980,853 | 29 to 33% | 870916 **failed,** since its script did not sync an old disk that it restored. It passed once that was mended and reviewed |
 
 The passes shrank as our time on those machines ran out. The builds after `14af20e` differ from it only in the timer of a new connection.
+
+## Repeated on `f631419`
+
+The independent check was repeated with `checker run`. It did not cover memory or real power cuts.
+
+| Seed | Lanes, partitions | Added delay | Attempts | Result |
+|---|---|---|---|---|
+| 92411 | 2, 3 | | 272,629 | passed |
+| 92412 | 3, 3 | 3 ms | 202,287 | passed |
+| 92413 | 1, 2 | 3 ms | 152,407 | passed |
+| 92414 | 2, 2 | | 182,303 | 6 of 7 hands passed, and **one is void** |
+
+In the void hand, the exit of the shell that had launched the run sent SIGHUP to two paused replicas, so the fault never restored their disks. The first two hands were then repeated, and passed.
+
+A slow leader after an overload gave no wrong answer in 221,561 attempts, but **kept the lead for the whole 14 s in 2 of 8 rounds.** The simulator showed
+[a defect that has this effect](bugs.md#found-in-a-check-of-the-message-path), which has since been fixed. These rounds have not been repeated with the fix.
 
 ## Service that was lost, and still is
 
