@@ -343,6 +343,7 @@ impl Frontend {
             lag_epochs: report.lag_epochs,
             load: report.load,
             busiest_keys: report.busiest_keys.iter().map(busy_key).collect(),
+            contended_sets: Vec::new(),
         }
     }
 
