@@ -120,6 +120,9 @@ function fleetLike(overview) {
     traffic: { committed: 459_200, aborted: 800, refused: 0, unknown: 0, p50_ms: 12, p99_ms: 21 },
     hashes: { agreeing: 200, differing: [], repaired: [] },
     hot_keys: [{ key: "<img src=x>", partition: 42, writes_per_second: 60_000 }],
+    contended_sets: [
+      { busiest_tag: "<img src=y>", tags: 20, host: 42, host_busy_percent: 88, writes_per_second: 60_000, bridges_per_second: 5, trivial: false },
+    ],
     notes: [{ nodes: ["rep-88-2"], text: "fetching state from rep-88-0: 41% done, 4198 MiB received" }],
   };
 }
@@ -131,6 +134,8 @@ test("200 partitions fit on a laptop's screen, and a key's name is never taken f
   await page.goto(`http://${cluster.node}/`);
   await shows("#partitions-margin", "partition 88, 173: survives 1 more failure");
   await shows("#hot-keys", "<img src=x>");
+  await shows("#contended-sets", "{<img src=y>}");
+  await shows("#contended-sets", "host partition 42, 88% busy");
   await page.click("[data-name=rep-88-2]");
   await shows("#selected", "41% done");
   await photograph("fleet");

@@ -47,6 +47,21 @@ function drawHotKeys(keys) {
   drawList("hot-keys", keys.map(item), "No key stands out.");
 }
 
+function drawContendedSets(sets) {
+  const item = ({ busiest_tag, tags, host, host_busy_percent, writes_per_second, bridges_per_second }) => {
+    const bar = element("div", "bar");
+    bar.style.width = `${Math.max(1, host_busy_percent ?? 0)}%`;
+    const load = host_busy_percent === null ? "stopped" : `${host_busy_percent}% busy`;
+    const others = element("small", "", tags > 1 ? `and ${whole(tags - 1)} more` : "");
+    const cells = [element("code", "", `{${busiest_tag}}`), others, element("strong", "", whole(writes_per_second))];
+    const detail = element("small", "", `host partition ${host}, ${load} · ${whole(bridges_per_second)} bridges a second`);
+    return element("li", "", element("div", "row", ...cells), detail, bar);
+  };
+  const notable = sets.filter((set) => !set.trivial);
+  $("contention").hidden = !notable.length;
+  $("contended-sets").replaceChildren(...notable.map(item));
+}
+
 function drawHashes({ agreeing, differing, repaired }, partitions) {
   const verdict = differing.length
     ? element("strong", "bad", `Replicas differ in partition ${differing.join(", ")}. `)
@@ -73,6 +88,7 @@ function draw(overview) {
   drawTraffic(overview.traffic);
   drawMap(overview);
   drawHotKeys(overview.hot_keys);
+  drawContendedSets(overview.contended_sets);
   drawHashes(overview.hashes, overview.partitions.length);
   drawNotes(overview.notes, overview.throttled);
 }

@@ -14,6 +14,7 @@ use serde::Serialize;
 
 use crate::{
     Group, Member, State,
+    contention::{ContendedSet, contended_sets},
     groups::{Kind, counter},
     limit::limit,
     traffic::{self, HotKey, Traffic, rate},
@@ -36,6 +37,7 @@ pub struct Overview {
     pub traffic: Traffic,
     pub limit: String,
     pub hot_keys: Vec<HotKey>,
+    pub contended_sets: Vec<ContendedSet>,
     /// Requests held back by admission. The notes say why.
     pub throttled: u64,
     /// Sequencers that are much slower than a sibling. The cluster routes around them, so they do
@@ -91,6 +93,7 @@ impl Overview {
         let groups = |kind, members: &Members| {
             members.iter().map(|(&number, reports)| Group::of(kind, number, reports)).collect()
         };
+        let partition_groups: Vec<_> = groups(Kind::Partition, &partitions);
         let seats: Vec<_> = topology.epoch_members().iter().map(ToString::to_string).collect();
         let seated: Vec<_> = reports.iter().filter(|r| seats.contains(&r.node.name)).collect();
         let statuses: Vec<_> = reports.iter().flat_map(|report| &report.status).collect();
@@ -111,6 +114,7 @@ impl Overview {
             traffic: Traffic::of(&statuses),
             limit: limit(reports, &hot_keys),
             hot_keys,
+            contended_sets: contended_sets(reports, &partition_groups),
             throttled: statuses.iter().map(|status| counter(status, "throttled_requests")).sum(),
             slow: reports
                 .iter()
@@ -120,7 +124,7 @@ impl Overview {
             hashes: hashes(&partitions),
             epoch_log: Group::of(Kind::EpochLog, 0, &seated),
             lanes: groups(Kind::Lane, &lanes),
-            partitions: groups(Kind::Partition, &partitions),
+            partitions: partition_groups,
             notes: notes(reports),
         };
         if let Some(outage) = overview.outage() {

@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Instant};
 use lockstep_api as api;
 use lockstep_executor::NoHash;
 use lockstep_model::{Blob, Epoch, StateHash, message_kind::SentByKind};
-use lockstep_sequencer::{Submission, recovery::Voucher};
+use lockstep_sequencer::{ContendedSet, Submission, recovery::Voucher};
 use tokio::sync::oneshot;
 
 use crate::vitals::Totals;
@@ -102,6 +102,7 @@ pub struct Report {
     pub counts: Vec<(&'static str, u64)>,
     pub sizes: Vec<(&'static str, u64)>,
     pub busiest_keys: Vec<(Blob, u32)>,
+    pub contended_sets: Vec<ContendedSet>,
     pub sent_by_kind: SentByKind,
     pub load: Option<api::Load>,
     /// `None` if the core did not answer.

@@ -13,7 +13,7 @@ use lockstep_executor::NoHash;
 use lockstep_model::{
     Blob, Epoch, Memory, NodeId, Tenant, Zone, limits, tuning::IntakeTuning, txn::Txn,
 };
-use lockstep_sequencer::{Answer, Caller, Submission, Wait};
+use lockstep_sequencer::{Answer, Caller, ContendedSet, Submission, Wait};
 use prost::Message;
 use tokio::{sync::oneshot, time};
 use tokio_rustls::TlsAcceptor;
@@ -343,7 +343,7 @@ impl Frontend {
             lag_epochs: report.lag_epochs,
             load: report.load,
             busiest_keys: report.busiest_keys.iter().map(busy_key).collect(),
-            contended_sets: Vec::new(),
+            contended_sets: report.contended_sets.iter().map(contended_set).collect(),
         }
     }
 
@@ -434,6 +434,16 @@ fn api_bytes(name: NodeId, memory: &Memory) -> usize {
 
 fn busy_key((key, writes_per_second): &(Blob, u32)) -> api::BusyKey {
     api::BusyKey { key: key.to_vec().into(), writes_per_second: *writes_per_second }
+}
+
+fn contended_set(set: &ContendedSet) -> api::ContendedSet {
+    api::ContendedSet {
+        busiest_tag: set.busiest_tag.to_vec().into(),
+        tags: set.tags,
+        host: set.host.0.into(),
+        writes_per_second: set.writes_per_second,
+        bridges_per_second: set.bridges_per_second,
+    }
 }
 
 fn node(entry: &NodeEntry, replacements: u32) -> api::Node {

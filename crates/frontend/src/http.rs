@@ -397,7 +397,9 @@ async fn ready(frontend: Shared, known: Option<Extension<Client>>) -> (StatusCod
 }
 
 async fn scrape(Caller { frontend, client }: Caller) -> impl IntoResponse {
-    let text = metrics::render(frontend.report(&client.tenancy).await, frontend.is_sequencer());
+    let report = frontend.report(&client.tenancy).await;
+    let text =
+        metrics::render(report, frontend.is_sequencer(), frontend.cluster.topology().partitions);
     ([(CONTENT_TYPE, "application/openmetrics-text; version=1.0.0; charset=utf-8")], text)
 }
 

@@ -313,6 +313,16 @@ fn busy_key(busy: &api::BusyKey) -> Value {
     json!({"key": data(&busy.key), "writes_per_second": busy.writes_per_second})
 }
 
+fn contended_set(set: &api::ContendedSet) -> Value {
+    json!({
+        "busiest_tag": data(&set.busiest_tag),
+        "tags": set.tags,
+        "host": set.host,
+        "writes_per_second": set.writes_per_second,
+        "bridges_per_second": set.bridges_per_second,
+    })
+}
+
 fn stage_times(times: &api::StageTimes) -> Value {
     fn group(api::StageGroup { up_to_us, count, stage_us }: &api::StageGroup) -> Value {
         json!({"up_to_us": up_to_us, "count": count, "stage_us": stage_us})
@@ -338,6 +348,7 @@ pub fn status(status: &api::NodeStatus) -> Value {
         "lag_epochs": status.lag_epochs,
         "load": status.load.as_ref().map(load),
         "busiest_keys": status.busiest_keys.iter().map(busy_key).collect::<Value>(),
+        "contended_sets": status.contended_sets.iter().map(contended_set).collect::<Value>(),
         "replacements": status.replacements,
         "stage_times": status.stage_times.as_ref().map(stage_times),
     })

@@ -3,9 +3,10 @@
 //! Whatever an alert may count is there from the start, at zero: `increase` does not see a series
 //! being born. If the core does not answer, its numbers are left out, so that none seems to reset.
 
-use std::fmt;
+use std::{collections::BTreeMap, fmt};
 
 use lockstep_model::stages::Stage;
+use lockstep_sequencer::ContendedSet;
 use prometheus_client::{
     collector::Collector,
     encoding::{DescriptorEncoder, EncodeMetric, NoLabelSet, text},
@@ -88,9 +89,9 @@ const REFUSALS: [&str; 8] = [
     "id_reused",
 ];
 
-pub fn render(report: Report, is_sequencer: bool) -> String {
+pub fn render(report: Report, is_sequencer: bool, partitions: u16) -> String {
     let (mut registry, mut text) = (Registry::default(), String::new());
-    registry.register_collector(Box::new(Scrape { report, is_sequencer }));
+    registry.register_collector(Box::new(Scrape { report, is_sequencer, partitions }));
     text::encode(&mut text, &registry).expect("a string takes any text");
     text
 }
@@ -98,6 +99,7 @@ pub fn render(report: Report, is_sequencer: bool) -> String {
 struct Scrape {
     report: Report,
     is_sequencer: bool,
+    partitions: u16,
 }
 
 impl fmt::Debug for Scrape {
@@ -149,6 +151,27 @@ impl Scrape {
         find(&self.report.counts, name).expect("a report has every count")
     }
 
+    /// A tag's name is user data, so the sets are labelled by host, and added up if they share one.
+    fn encode_contention(&self, page: &mut Page) -> fmt::Result {
+        let by_host = |figure: fn(&ContendedSet) -> u32| {
+            let mut sums = BTreeMap::<u16, u64>::new();
+            for set in &self.report.contended_sets {
+                *sums.entry(set.host.0).or_default() += u64::from(figure(set));
+            }
+            sums
+        };
+        let help = "The busiest contended sets of the whole cluster. `lockstep status` names them";
+        page.host_gauges("contended_sets", help, by_host(|_| 1))?;
+        page.host_gauges("contended_tags", "The tags in those sets", by_host(|set| set.tags))?;
+        // An alert averages this over time, so a partition that hosts nothing must count as zero.
+        let mut writes = by_host(|set| set.writes_per_second);
+        (0..self.partitions).for_each(|partition| _ = writes.entry(partition).or_default());
+        let help = "Transactions a second that write to those sets, through all sequencers";
+        page.host_gauges("contended_write_rate", help, writes)?;
+        let help = "Those of the transactions that also write to another set";
+        page.host_gauges("contended_bridge_rate", help, by_host(|set| set.bridges_per_second))
+    }
+
     fn encode_sequencer(&self, totals: &Totals, page: &mut Page) -> fmt::Result {
         let report = &self.report;
         page.gauge("lane_leader", "1 if the node leads its lane", report.lane_leader)?;
@@ -158,6 +181,7 @@ impl Scrape {
         let busiest = report.busiest_keys.first().map_or(0, |&(_, rate)| rate);
         let help = "Writes a second to one key through this node. `lockstep status` names the key";
         page.gauge("busiest_key_rate", help, busiest)?;
+        self.encode_contention(page)?;
         page.counter("log_syncs", "Writes to the log, each with one fsync", totals.syncs as f64)?;
         page.counter("log_sync_seconds", "Time spent in them", totals.syncing.as_secs_f64())?;
         for (name, size, help) in TIMES {
@@ -216,6 +240,15 @@ impl Page<'_> {
 
     fn counter(&mut self, name: &str, help: &str, value: f64) -> fmt::Result {
         self.put(&format!("lockstep_{name}"), help, ConstCounter::new(value))
+    }
+
+    /// Gauges that differ in the label `host`, which is a partition.
+    fn host_gauges(&mut self, name: &str, help: &str, values: BTreeMap<u16, u64>) -> fmt::Result {
+        let name = format!("lockstep_{name}");
+        let mut family = self.0.encode_descriptor(&name, help, None, MetricType::Gauge)?;
+        values.into_iter().try_for_each(|(host, value)| {
+            ConstGauge::new(value).encode(family.encode_family(&[("host", host)])?)
+        })
     }
 
     /// Counters that differ in one label.

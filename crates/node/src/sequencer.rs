@@ -99,6 +99,8 @@ fn report(status: Status) -> Report {
         epoch: status.epoch,
         lag_epochs: status.lag_epochs,
         busiest_keys: status.busiest_keys,
+        // Only epochs refresh the sets, so a sequencer that is cut off would show old ones for ever.
+        contended_sets: if status.serving { status.contended_sets } else { Vec::new() },
         durable_epoch: status.truncation_point,
         notes: status.notes,
         counts: status.counters.iter().collect(),

@@ -2,10 +2,11 @@
 
 use std::cmp::Reverse;
 
-use lockstep_console::{Group, Health, Member, Overview, State};
+use lockstep_console::{ContendedSet, Group, Health, Member, Overview, State};
 
 use crate::output::at_most;
 
+const SCREEN_LINES: usize = 40;
 const LANE_LINES: usize = 6;
 const PARTITION_LINES: usize = 9;
 const NOTE_LINES: usize = 7;
@@ -38,6 +39,7 @@ pub fn screen(overview: &Overview) -> Vec<String> {
         format!("slow\t{}", few(overview.slow.iter().cloned())),
         format!("hashes\t{}", hashes(overview)),
     ];
+    let summary_lines = lines.len();
     for (title, groups, limit) in [
         ("LANE", &overview.lanes, LANE_LINES),
         ("PARTITION", &overview.partitions, PARTITION_LINES),
@@ -55,6 +57,10 @@ pub fn screen(overview: &Overview) -> Vec<String> {
         let notes = overview.notes.iter().map(|note| format!("{}: {}", note.sayers(), note.text));
         lines.extend(at_most(NOTE_LINES, notes.collect()));
     }
+    // The sets get the lines that are left, so that they never push a failure off the screen.
+    let notable = overview.contended_sets.iter().filter(|set| !set.trivial);
+    let sets = at_most(SCREEN_LINES - lines.len(), notable.map(contended).collect());
+    lines.splice(summary_lines..summary_lines, sets);
     lines
 }
 
@@ -87,6 +93,16 @@ fn hot_keys(overview: &Overview) -> String {
     few(overview.hot_keys.iter().map(|hot| {
         format!("{:.40} ({}/s, partition {})", hot.key, hot.writes_per_second, hot.partition)
     }))
+}
+
+fn contended(set: &ContendedSet) -> String {
+    let ContendedSet { busiest_tag, tags, host, writes_per_second, bridges_per_second, .. } = set;
+    let others = if *tags > 1 { format!(" and {} more", tags - 1) } else { String::new() };
+    let load = set.host_busy_percent.map_or("STOPPED".into(), |percent| format!("{percent}% busy"));
+    format!(
+        "contended\t{{{busiest_tag:.40}}}{others}: {writes_per_second} writes/s, \
+         {bridges_per_second} bridges/s; host partition {host}, {load}"
+    )
 }
 
 fn laggards(overview: &Overview) -> String {

@@ -1,6 +1,6 @@
 //! What the screen says of a fleet of 630 nodes on its bad days.
 
-use lockstep_client::api::{BusyKey, Cluster, Load, Node, NodeStatus, WaitRange};
+use lockstep_client::api::{BusyKey, Cluster, ContendedSet, Load, Node, NodeStatus, WaitRange};
 use lockstep_model::{NodeId, Topology};
 
 use super::*;
@@ -45,10 +45,21 @@ impl Fleet {
         self.node(name).load.as_mut().unwrap()
     }
 
+    /// Every sequencer reads the same log, and so finds the same sets.
+    fn contending(mut self, sets: &[ContendedSet]) -> Fleet {
+        for report in self.0.iter_mut().filter(|report| report.node.name.starts_with("seq")) {
+            report.status.as_mut().unwrap().contended_sets = sets.to_vec();
+        }
+        self
+    }
+
+    fn overview(&self) -> Overview {
+        Overview::of(&Cluster { partitions: 200, lanes: 10, ..Default::default() }, &self.0)
+    }
+
     #[track_caller]
     fn shows(&self, phrases: &[&str]) {
-        let cluster = Cluster { partitions: 200, lanes: 10, ..Default::default() };
-        let lines = screen::screen(&Overview::of(&cluster, &self.0));
+        let lines = screen::screen(&self.overview());
         let text = lines.join("\n");
         assert!(lines.len() <= 40, "{text}");
         phrases
@@ -124,6 +135,51 @@ fn the_limit_is_traced_to_admission_a_disk_a_partition_a_key_or_a_crowded_machin
 
     fleet.node(&replica).counters.insert("starved_percent".into(), 45);
     fleet.shows(&[&format!("the machine of {replica}")]);
+}
+
+fn set(tag: &'static str, host: u32, writes_per_second: u32) -> ContendedSet {
+    let busiest_tag = tag.into();
+    ContendedSet { busiest_tag, tags: 20, host, writes_per_second, bridges_per_second: 7 }
+}
+
+#[test]
+fn a_contended_set_is_shown_once_with_the_load_of_its_hosts_busiest_serving_replica() {
+    let mut fleet = Fleet::healthy().contending(&[set("ann\x1b", 42, 9000)]);
+    fleet.load("rep-42-1").busy_share = 0.64;
+    fleet.load("rep-42-2").busy_share = 1.0;
+    fleet.node("rep-42-2").serving = false;
+    fleet.shows(&[
+        "contended\t{ann\\x1b} and 19 more: 9000 writes/s, 7 bridges/s; host partition 42, 64% busy",
+    ]);
+    assert_eq!(fleet.overview().contended_sets.len(), 1);
+    fleet.without(|name| name.starts_with("rep-42-")).shows(&["host partition 42, STOPPED"]);
+}
+
+#[test]
+fn the_contended_sets_come_from_the_serving_sequencer_that_is_furthest_on() {
+    let mut fleet = Fleet::healthy().contending(&[set("old", 1, 9000)]);
+    fleet.node("seq-3-1").epoch = 500;
+    fleet.node("seq-3-1").contended_sets = vec![set("new", 2, 9000)];
+    (fleet.node("seq-4-0").epoch, fleet.node("seq-4-0").lag_epochs) = (501, 300);
+    (fleet.node("seq-5-0").epoch, fleet.node("seq-5-0").serving) = (502, false);
+    fleet.node("rep-0-0").epoch = 503;
+    fleet.shows(&["{new}"]);
+}
+
+#[test]
+fn a_trivial_set_is_only_in_json() {
+    let overview = Fleet::healthy().contending(&[set("ann", 42, 99)]).overview();
+    assert_eq!(screen::screen(&overview), screen::screen(&Fleet::healthy().overview()));
+    assert_eq!(json!(overview)["contended_sets"][0]["host"], 42);
+}
+
+#[test]
+fn eight_contended_sets_fit_on_the_screen_but_give_way_to_notes() {
+    let sets = Vec::from_iter((0..8).map(|host| set("ann", host, 9000)));
+    let mut fleet = Fleet::healthy().contending(&sets);
+    fleet.shows(&["host partition 0,", "host partition 7,"]);
+    fleet.node("seq-0-0").notes = (0..20).map(|number| format!("worry {number}")).collect();
+    fleet.shows(&["host partition 0,", "worry 0"]);
 }
 
 #[test]

@@ -94,6 +94,37 @@ fn prometheus_scrapes_a_cluster_fills_every_panel_and_notices_a_dead_node() {
 }
 
 #[test]
+fn a_crowd_shows_as_a_contended_set_with_its_host_until_it_stops_trading() {
+    let site = Site::new();
+    let _up = site.up("up --dir shop --port PORT --partitions 2");
+    let sets = || site.json(0, "status")["overview"]["contended_sets"].as_array().unwrap().clone();
+    let metrics = || get(site.port, "/metrics").unwrap();
+    let write_rate = |page: &str, host: u64| -> u64 {
+        let series = format!("lockstep_contended_write_rate{{host=\"{host}\"}} ");
+        page.lines().find_map(|line| line.strip_prefix(&series)).unwrap().parse().unwrap()
+    };
+
+    // The benchmark outlasts the test, so a slow machine cannot miss the crowd.
+    let crowd = "--crowd 8 --crowd-rate 500 --timeout-ms 2000";
+    let bench = site.spawn(&format!("bench --players 100 --rate 10 --seconds 300 {crowd}"));
+    eventually(|| {
+        let (sets, page) = (sets(), metrics());
+        let Some(set) = sets.iter().find(|set| set["tags"] == 8) else { return false };
+        let (host, tag) = (set["host"].as_u64().unwrap(), set["busiest_tag"].as_str().unwrap());
+        assert!(!page.contains(&format!("\"{tag}\"")), "a label names the tag {tag}");
+        set["host_busy_percent"].is_u64()
+            && write_rate(&page, host) > 0
+            && page.contains(&format!("lockstep_contended_tags{{host=\"{host}\"}} "))
+    });
+
+    drop(bench);
+    eventually(|| {
+        let page = metrics();
+        sets().is_empty() && write_rate(&page, 0) + write_rate(&page, 1) == 0
+    });
+}
+
+#[test]
 fn a_log_in_json_is_one_object_a_line() {
     let site = Site::new();
     let up = site.up("up --dir shop --port PORT");
