@@ -222,3 +222,28 @@ tests:
       - eval_time: 20m
         alertname: LockstepSlowMachine
         exp_alerts: []
+
+  - name: a busy host is named, but not for a trivial set or a replica that is catching up
+    interval: 30s
+    input_series:
+      - {series: 'lockstep_loop_busy_seconds_total{role="replica", partition="1", node="rep-1-0"}', values: 0+27x20}
+      - {series: 'lockstep_serving{role="replica", partition="1", node="rep-1-0"}', values: 1x20}
+      - {series: 'lockstep_contended_write_rate{node="seq-0-0", host="1"}', values: 50000x5 0 50000x13}
+      - {series: 'lockstep_loop_busy_seconds_total{role="replica", partition="2", node="rep-2-0"}', values: 0+27x20}
+      - {series: 'lockstep_serving{role="replica", partition="2", node="rep-2-0"}', values: 1x20}
+      - {series: 'lockstep_contended_write_rate{node="seq-0-0", host="2"}', values: 60x20}
+      - {series: 'lockstep_contended_write_rate{node="seq-0-1", host="2"}', values: 60x20}
+      - {series: 'lockstep_loop_busy_seconds_total{role="replica", partition="3", node="rep-3-0"}', values: 0+9x20}
+      - {series: 'lockstep_serving{role="replica", partition="3", node="rep-3-0"}', values: 1x20}
+      - {series: 'lockstep_loop_busy_seconds_total{role="replica", partition="3", node="rep-3-1"}', values: 0+30x20}
+      - {series: 'lockstep_serving{role="replica", partition="3", node="rep-3-1"}', values: 0x20}
+      - {series: 'lockstep_contended_write_rate{node="seq-0-0", host="3"}', values: 50000x20}
+    alert_rule_test:
+      - eval_time: 4m
+        alertname: LockstepContendedHostBusy
+        exp_alerts: []
+      - eval_time: 7m
+        alertname: LockstepContendedHostBusy
+        exp_alerts:
+          - exp_labels: {partition: "1", severity: ticket, runbook: busy-host}
+            exp_annotations: {summary: 'Partition 1 hosts a contended set and is 90% busy. `lockstep status` names the set.'}

@@ -121,3 +121,15 @@ groups:
         labels: {severity: ticket, runbook: hot-key}
         annotations:
           summary: One key gets more requests than it can take. `lockstep status` names it.
+
+      # Every sequencer reports the whole cluster's sets, so `max` and not `sum`. A set may dissolve
+      # and form again, which must not restart the wait.
+      - alert: LockstepContendedHostBusy
+        expr: |
+          max by (cluster, partition) (rate(lockstep_loop_busy_seconds_total{role="replica"}[1m]) and lockstep_serving == 1) > 0.8
+            and on (cluster, partition)
+          label_replace(max by (cluster, host) (avg_over_time(lockstep_contended_write_rate[1m])) >= 100, "partition", "$1", "host", "(.+)")
+        for: 5m
+        labels: {severity: ticket, runbook: busy-host}
+        annotations:
+          summary: Partition {{ $labels.partition }} hosts a contended set and is {{ $value | humanizePercentage }} busy. `lockstep status` names the set.
