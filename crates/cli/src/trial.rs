@@ -11,7 +11,7 @@ use lockstep_frontend::data_json;
 use lockstep_model::{
     Abort, Blob, Halt, Runtime, Workspace,
     catalog::Module,
-    txn::{Access, Draft, Op},
+    txn::{Access, AccessKind, Draft, Op},
 };
 use lockstep_procedure::{Sandbox, limits::CALL_FUEL};
 use serde_json::{Value, json};
@@ -105,7 +105,7 @@ impl Trial {
             }
         }
         let (outcome, changes) = match sandbox.call(module, procedure, args, &mut declared) {
-            Ok(result) => (Ok(result), declared.take_changes()),
+            Ok(result) => (Ok(result), declared.take_changes_to(rows)),
             Err(Halt::Abort(abort)) => (Err(abort), Vec::new()),
             Err(Halt::Undeclared(Access { key, .. })) => {
                 bail!("it touches too many rows to follow, `{key}` among them: try a smaller call")
@@ -123,7 +123,11 @@ impl Trial {
             }
         };
         let flag = |access: &Access| {
-            let verb = if access.write { "write" } else { "read" };
+            let verb = match access.kind {
+                AccessKind::Read => "read",
+                AccessKind::Write => "write",
+                AccessKind::Deposit => "deposit",
+            };
             let suffix = if access.prefix { "-prefix" } else { "" };
             format!("--{verb}{suffix} '{}'", legible(&access.key).replace('\'', r"'\''"))
         };
@@ -151,14 +155,15 @@ impl Trial {
                 json!({"status": "aborted", "reason": reason})
             }
         };
-        let keys = |write, prefix| -> Value {
-            let alike = |access: &&Access| (access.write, access.prefix) == (write, prefix);
+        let keys = |kind, prefix| -> Value {
+            let alike = |access: &&Access| (access.kind, access.prefix) == (kind, prefix);
             self.touched.iter().filter(alike).map(|access| data_json(&access.key)).collect()
         };
         object["declare"] = json!({
-            "reads": keys(false, false),
-            "writes": keys(true, false),
-            "read_prefixes": keys(false, true),
+            "reads": keys(AccessKind::Read, false),
+            "writes": keys(AccessKind::Write, false),
+            "read_prefixes": keys(AccessKind::Read, true),
+            "deposits": keys(AccessKind::Deposit, false),
         });
         let mutation = |(key, value): &(Blob, Option<Blob>)| match value {
             Some(value) => json!({"key": data_json(key), "put": data_json(value)}),

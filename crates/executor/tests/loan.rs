@@ -19,8 +19,8 @@ use lockstep_model::{
     log::{BatchId, Section, Stamp},
     message::{Addressed, Down, Message, Relayed, RowSets, Slices},
     slice::{
-        Borrowing, EncodedHosted, EncodedLends, Envelope, Lend, LoanId, LoanNumber, LoanUse,
-        Renewal, RowSet, Slice,
+        Borrowing, EncodedHosted, EncodedLends, Envelope, Lend, LoanId, LoanKind, LoanNumber,
+        LoanUse, Renewal, RowSet, Slice,
     },
     store::{Fault, StateStore, View, Write},
     txn::{Access, Draft, Mutation, Op, Txn},
@@ -182,7 +182,14 @@ impl Cluster {
             tenant: txn.read_write_set.tenant,
             portions: Vec::new(),
         };
-        let used = LoanUse { loan, home: HOME, write: true, returns: true, users: 1, portion: 0 };
+        let used = LoanUse {
+            loan,
+            home: HOME,
+            write: true,
+            kind: LoanKind::Returned,
+            users: 1,
+            portion: 0,
+        };
         let accesses = txn.read_write_set.accesses.iter();
         let sources = accesses.map(|access| access.covers(BOB.as_bytes()).then_some(0)).collect();
         let borrowing = Borrowing { loans: [used].into_iter().collect(), sources };

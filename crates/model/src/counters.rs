@@ -100,6 +100,12 @@ pub enum Event {
     PortionLeftOut,
     Renewed,
     Hosted,
+    /// A home applied the sum of one host's deposits into a key, for one epoch.
+    DepositsCollected,
+    /// A queued transaction ran while a key that it deposits into was still locked.
+    DepositDeferred,
+    /// A deposit went into a borrowed row, because the epoch also reads or writes that key.
+    DepositBundled,
     Loaded,
     /// A roll-back needed code that was on disk only.
     BuildLoaded,

@@ -4,7 +4,7 @@ use crate::{
     Abort, AbortCode, Blob, ExecResult, Halt, Outcome, Output, Position, Wanted, Workspace,
     catalog::{Catalog, Module},
     codec, limits,
-    txn::{Check, Condition, IdempotencyRecord, Mutation, Op, ReadWriteSet, Txn},
+    txn::{AccessKind, Check, Condition, IdempotencyRecord, Mutation, Op, ReadWriteSet, Txn},
 };
 
 /// Runs users' procedures.
@@ -25,7 +25,7 @@ pub trait Runtime: Send {
 /// Runs a transaction, other than a change to the catalog, at `position`.
 ///
 /// `prior` is the live record of its request id, if any, and `expired` says whether this copy
-/// missed its deadline. Afterwards the workspace holds the changes to apply, and the record to
+/// missed its deadline. Afterwards the workspace holds the changes and deposits to apply, and the record to
 /// store is returned beside the execution result.
 pub fn evaluate(
     txn: &Txn,
@@ -71,7 +71,11 @@ pub fn evaluate(
         Ok(output) => Ok(output),
         Err(Halt::Abort(abort)) => Err(abort),
         Err(Halt::Undeclared(access)) => {
-            let verb = if access.write { "wrote" } else { "read" };
+            let verb = match access.kind {
+                AccessKind::Read => "read",
+                AccessKind::Write => "wrote",
+                AccessKind::Deposit => "deposited into",
+            };
             let noun = if access.prefix { "prefix" } else { "key" };
             let culprit = match &txn.op {
                 Op::Call { module, procedure, .. } => format!("`{module}.{procedure}`"),
@@ -142,6 +146,7 @@ fn run(
                     Mutation::Put(key, value) => workspace.set(key, Some(value.clone()))?,
                     Mutation::Delete(key) => workspace.set(key, None)?,
                     Mutation::Add(key, amount) => _ = workspace.add(key, *amount)?,
+                    Mutation::Deposit(key, amount) => workspace.deposit(key, *amount)?,
                 }
             }
             Ok(Output::Value(Blob::default()))

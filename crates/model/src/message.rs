@@ -484,12 +484,12 @@ impl ReconQuery {
         (self.known, self.args) = Default::default();
     }
 
-    /// What the latest run touched that has not been read yet.
+    /// What the latest run touched that has not been read yet. A deposit needs no read.
     pub fn missing(&self) -> impl Iterator<Item = &Access> {
         let (prefixes, mut keys): (Vec<&Access>, Vec<&Access>) =
             self.known.iter().map(|(known, _)| known).partition(|known| known.prefix);
         keys.sort_unstable();
-        self.touched.iter().filter(move |access| {
+        self.touched.iter().filter(|access| !access.is_deposit()).filter(move |access| {
             let named = keys.binary_search_by(|known| known.key.cmp(&access.key)).is_ok();
             (access.prefix || !named) && !prefixes.iter().any(|known| known.covers(&access.key))
         })
@@ -500,6 +500,12 @@ impl ReconQuery {
 #[inline]
 pub fn fingerprint(bytes: &[u8]) -> u64 {
     xxhash_rust::xxh3::xxh3_64(bytes)
+}
+
+/// What a replica reports as stuck, in addition to a tag's fingerprint, to stop deposits too.
+#[inline]
+pub fn for_deposits(tag_fingerprint: u64) -> u64 {
+    !tag_fingerprint
 }
 
 macro_rules! wrap {

@@ -7,6 +7,9 @@
 //! [`Lend`] for the home, and a [`Borrowing`] for the host. No partition votes, and every wait
 //! points backwards in the order, so there is no deadlock. The essay in
 //! `executor/src/exchange/mod.rs` follows one such transaction from start to end.
+//!
+//! A key that only gets [deposits](crate::deposit()) is not lent. Its [`Lend`] is a *collection*: a
+//! return with no loan before it, which holds the sum of one host's deposits.
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -62,7 +65,7 @@ pub struct LoanNumber(pub u32);
 pub struct Lend {
     pub loan: LoanNumber,
     pub host: PartitionId,
-    /// Sorted, and with no key or prefix twice.
+    /// Sorted, and with no key or prefix twice. Only a collection has a deposit, and nothing else.
     pub accesses: Vec<Access>,
     /// The id of a request whose record goes along.
     pub request: Option<Digest>,
@@ -78,7 +81,7 @@ pub struct Lend {
 /// Rows are lent portion by portion, and a portion that adds more rows than its allowance is left
 /// out. Earlier transactions have not declared those rows and cannot shrink them, so its own
 /// transaction would certainly pass its allowance. No loan is thus larger than its users'
-/// allowances.
+/// allowances, apart from the rows of their deposits, which do not count.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Portion {
     pub allowance: Allowance,
@@ -102,12 +105,20 @@ pub struct LoanUse {
     pub home: PartitionId,
     /// Whether this transaction may change the loan.
     pub write: bool,
-    /// Whether any may, so that its home awaits a return.
-    pub returns: bool,
+    pub kind: LoanKind,
     /// How many transactions use it. It goes back after the last.
     pub users: u32,
     /// Which of the loan's portions this transaction reads.
     pub portion: u32,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum LoanKind {
+    /// No user may change it, so its rows come and nothing goes back.
+    Copy,
+    Returned,
+    /// No rows come, and the sum of its users' deposits goes back.
+    Collection,
 }
 
 /// Names a row set at its receiver: the loan at the host, the return at home.
@@ -212,11 +223,45 @@ impl Envelope {
 impl Lend {
     /// Whether the keys stay locked until the host returns them. Otherwise they are only copied.
     pub fn returns(&self) -> bool {
-        self.request.is_some() || self.accesses.iter().any(|access| access.write)
+        self.request.is_some() || self.accesses.iter().any(Access::may_change)
+    }
+
+    /// Whether the home sends nothing, and only awaits the sum of the host's deposits.
+    #[inline]
+    pub fn is_collection(&self) -> bool {
+        self.accesses.first().is_some_and(Access::is_deposit)
+    }
+
+    #[inline]
+    pub fn kind(&self) -> LoanKind {
+        match (self.is_collection(), self.returns()) {
+            (true, _) => LoanKind::Collection,
+            (false, true) => LoanKind::Returned,
+            (false, false) => LoanKind::Copy,
+        }
+    }
+}
+
+impl LoanUse {
+    /// Whether its home awaits a return.
+    #[inline]
+    pub fn returns(&self) -> bool {
+        self.kind != LoanKind::Copy
+    }
+
+    #[inline]
+    pub fn is_collection(&self) -> bool {
+        self.kind == LoanKind::Collection
     }
 }
 
 impl Borrowing {
+    /// The loans whose rows the transaction must wait for.
+    #[inline]
+    pub fn awaited(&self) -> impl Iterator<Item = &LoanUse> {
+        self.loans.iter().filter(|used| !used.is_collection())
+    }
+
     /// The loan that holds the access with this index, if any does.
     #[inline]
     pub fn source(&self, access: usize) -> Option<usize> {

@@ -42,7 +42,7 @@ pub struct Outline<'a> {
     pub request: Option<Request>,
     /// The fields of each [`Access`].
     #[serde(borrow)]
-    pub accesses: SmallVec<[(&'a [u8], bool, bool); 8]>,
+    pub accesses: SmallVec<[(&'a [u8], bool, AccessKind); 8]>,
     pub everywhere: bool,
 }
 
@@ -52,7 +52,17 @@ pub struct Access {
     pub key: Blob,
     /// A prefix contains a whole `{tag}`, so all its keys are in one partition.
     pub prefix: bool,
-    pub write: bool,
+    pub kind: AccessKind,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum AccessKind {
+    Read,
+    /// Allows reads and deposits too.
+    Write,
+    /// Allows only [deposits](crate::deposit()). It is never of a prefix, and no other access of the
+    /// same transaction covers its key.
+    Deposit,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -115,6 +125,8 @@ pub enum Mutation {
     Delete(Blob),
     /// Aborts on overflow.
     Add(Blob, i64),
+    /// Adds without reading, and never aborts.
+    Deposit(Blob, i64),
 }
 
 /// A request id, reduced to a fixed size.
@@ -157,15 +169,36 @@ pub struct Invalid(pub String);
 
 impl Access {
     pub fn read(key: impl Into<Blob>) -> Access {
-        Access { key: key.into(), prefix: false, write: false }
+        Access { key: key.into(), prefix: false, kind: AccessKind::Read }
     }
 
     pub fn write(key: impl Into<Blob>) -> Access {
-        Access { key: key.into(), prefix: false, write: true }
+        Access { key: key.into(), prefix: false, kind: AccessKind::Write }
+    }
+
+    pub fn deposit(key: impl Into<Blob>) -> Access {
+        Access { key: key.into(), prefix: false, kind: AccessKind::Deposit }
+    }
+
+    #[inline]
+    pub fn is_write(&self) -> bool {
+        self.kind == AccessKind::Write
+    }
+
+    #[inline]
+    pub fn is_deposit(&self) -> bool {
+        self.kind == AccessKind::Deposit
+    }
+
+    /// Whether it is a write or a deposit.
+    #[inline]
+    pub fn may_change(&self) -> bool {
+        self.kind != AccessKind::Read
     }
 
     /// The same access, to every key that starts with this one.
     pub fn as_prefix(self) -> Access {
+        assert!(!self.is_deposit(), "a deposit names one key");
         Access { prefix: true, ..self }
     }
 
@@ -188,14 +221,27 @@ impl Access {
         Ok(())
     }
 
-    /// Sorts accesses and merges those to the same key or prefix.
+    /// Sorts accesses and merges those to the same key or prefix. A deposit becomes a write if
+    /// another access covers its key, or if there are too many.
     pub fn normalize(accesses: &mut Vec<Access>) {
         accesses.sort_unstable();
         accesses.dedup_by(|next, kept| {
             let same = (&next.key, next.prefix) == (&kept.key, kept.prefix);
-            kept.write |= same && next.write;
+            if same && next.kind != kept.kind {
+                kept.kind = AccessKind::Write;
+            }
             same
         });
+        let mut deposits = 0;
+        for at in 0..accesses.len() {
+            if accesses[at].is_deposit() {
+                deposits += 1;
+                let covers = |other: &Access| other.prefix && other.covers(&accesses[at].key);
+                if deposits > limits::DEPOSIT_KEYS || accesses.iter().any(covers) {
+                    accesses[at].kind = AccessKind::Write;
+                }
+            }
+        }
     }
 }
 
@@ -276,9 +322,12 @@ impl Op {
             Op::Update { checks, mutations } => {
                 accesses.extend(checks.iter().map(|check| Access::read(check.key.clone())));
                 for mutation in mutations {
-                    let (Mutation::Put(key, _) | Mutation::Delete(key) | Mutation::Add(key, _)) =
-                        mutation;
-                    accesses.push(Access::write(key.clone()));
+                    accesses.push(match mutation {
+                        Mutation::Put(key, _) | Mutation::Delete(key) | Mutation::Add(key, _) => {
+                            Access::write(key.clone())
+                        }
+                        Mutation::Deposit(key, _) => Access::deposit(key.clone()),
+                    });
                     if let Mutation::Put(_, value) = mutation {
                         within("a value", value.len(), limits::VALUE_BYTES, "bytes")?;
                     }
@@ -334,7 +383,7 @@ impl Draft {
                 Some(Request { slot: Slot::of_key(&id), id: Digest::of(&[&id]), fingerprint })
             }
             None if op == Op::LookUp => return Err(Invalid("give the id to look up".into())),
-            None if op.discovers() || accesses.iter().any(|access| access.write) => {
+            None if op.discovers() || accesses.iter().any(Access::may_change) => {
                 let id = nonce.to_le_bytes();
                 let slot = first_slot.unwrap_or_else(|| Slot::of_tag(&id));
                 Some(Request { slot, id: Digest(id), fingerprint })

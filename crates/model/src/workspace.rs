@@ -3,11 +3,14 @@
 //! The rows are gathered before it starts, so it never waits. Its writes stay here until it
 //! commits, so an abort has nothing to undo. Finding a key takes logarithmic time however many
 //! were declared or created, which is what lets fuel bound a procedure's running time.
+//!
+//! A key that is declared only for deposits has no row here, even if its value is at hand. So
+//! nothing that a transaction does, not even passing a limit, depends on that value.
 
 use std::{collections::BTreeMap, ops::Bound};
 
 use crate::{
-    Abort, AbortCode, Allowance, Blob, Row, Size, Topology, blob, limits,
+    Abort, AbortCode, Allowance, Amount, Blob, Row, Size, Topology, blob, deposit, limits,
     txn::{Access, ReadWriteSet},
 };
 
@@ -32,10 +35,12 @@ pub type Change = (Blob, Option<Blob>);
 
 #[derive(Debug, Default)]
 pub struct Workspace {
-    /// Sorted by key. Every declared key has one, whether it exists or not.
+    /// Sorted by key. Every key that may be read has one, whether it exists or not.
     cells: Vec<Cell>,
     /// Written keys that have no cell, which a prefix or reconnaissance allows.
     created: BTreeMap<Blob, Option<Blob>>,
+    /// The keys that are declared only for deposits, each with its sum if it has had any.
+    deposits: Vec<(Blob, Option<Amount>)>,
     readable: Prefixes,
     writable: Prefixes,
     allowance: Allowance,
@@ -152,18 +157,23 @@ impl Workspace {
     /// Declares one key and gives its value. Returns whether the key is new here.
     #[inline]
     pub fn declare_key(&mut self, access: &Access, value: Option<Blob>) -> bool {
+        if access.is_deposit() {
+            self.deposits.push((access.key.clone(), None));
+            return true;
+        }
         let at = match self.cells.last() {
             Some(last) if last.key >= access.key => self.search(&access.key),
             _ => Err(self.cells.len()),
         };
         match at {
-            Ok(at) => self.cells[at].writable |= access.write,
+            Ok(at) => self.cells[at].writable |= access.is_write(),
             Err(at) => {
                 if let Some(value) = &value {
                     self.read.add(&access.key, value);
                 }
                 let key = access.key.clone();
-                self.cells.insert(at, Cell { key, value, writable: access.write, changed: false });
+                self.cells
+                    .insert(at, Cell { key, value, writable: access.is_write(), changed: false });
             }
         }
         at.is_err()
@@ -172,7 +182,7 @@ impl Workspace {
     /// Declares a prefix and gives its rows, or some of them.
     pub fn declare_prefix(&mut self, access: &Access, rows: impl IntoIterator<Item = Row>) {
         self.readable.insert(&access.key);
-        if access.write {
+        if access.is_write() {
             self.writable.insert(&access.key);
         }
         for (key, value) in rows {
@@ -202,10 +212,15 @@ impl Workspace {
         let found = self.find(key);
         let allowed = found.is_some() || self.readable.covers(key);
         self.touch(allowed, || Access::read(key))?;
-        Ok(match found {
+        Ok(self.value_at(found, key))
+    }
+
+    #[inline]
+    fn value_at(&self, found: Option<usize>, key: &[u8]) -> Option<&Blob> {
+        match found {
             Some(at) => self.cells[at].value.as_ref(),
             None => self.created.get(key).and_then(Option::as_ref),
-        })
+        }
     }
 
     /// The number under `key`, if the key exists.
@@ -232,14 +247,36 @@ impl Workspace {
         Ok(sum)
     }
 
+    /// Makes a [`deposit()`] into a key that is declared for that, or as written.
+    #[inline]
+    pub fn deposit(&mut self, key: &[u8], amount: i64) -> Result<(), Halt> {
+        let Some(at) = self.deposits.iter().position(|(other, _)| blob::equal(other, key)) else {
+            let found = self.find(key);
+            self.touch(self.may_write(found, key), || Access::deposit(key))?;
+            let sum = deposit(self.value_at(found, key).map(|value| &value[..]), amount.into());
+            return self.store(found, key, Some(sum));
+        };
+        self.touch(true, || Access::deposit(key))?;
+        self.count_write(key, &[])?;
+        *self.deposits[at].1.get_or_insert(0) += Amount::from(amount);
+        Ok(())
+    }
+
     /// Puts a value, or with `None` deletes the key.
     #[inline]
     pub fn set(&mut self, key: &[u8], value: Option<Blob>) -> Result<(), Halt> {
         let found = self.find(key);
-        let allowed = found.is_some_and(|at| self.cells[at].writable) || self.writable.covers(key);
-        self.touch(allowed, || Access::write(key))?;
+        self.touch(self.may_write(found, key), || Access::write(key))?;
+        self.store(found, key, value)
+    }
 
-        let bytes = value.as_deref().unwrap_or_default();
+    #[inline]
+    fn may_write(&self, found: Option<usize>, key: &[u8]) -> bool {
+        found.is_some_and(|at| self.cells[at].writable) || self.writable.covers(key)
+    }
+
+    #[inline]
+    fn count_write(&mut self, key: &[u8], bytes: &[u8]) -> Result<(), Halt> {
         self.written.add(key, bytes);
         if key.len() > limits::KEY_BYTES || bytes.len() > limits::VALUE_BYTES {
             let message = format!("the key or value of `{}` is over the limit", Blob::from(key));
@@ -248,6 +285,12 @@ impl Workspace {
         if self.written.exceeds(self.allowance) {
             return Err(too_large("writes", ""));
         }
+        Ok(())
+    }
+
+    #[inline]
+    fn store(&mut self, found: Option<usize>, key: &[u8], value: Option<Blob>) -> Result<(), Halt> {
+        self.count_write(key, value.as_deref().unwrap_or_default())?;
         match found {
             Some(at) => (self.cells[at].value, self.cells[at].changed) = (value, true),
             None => _ = self.created.insert(key.into(), value),
@@ -288,6 +331,22 @@ impl Workspace {
         self.changes().map(|(key, value)| (key.clone(), value.cloned())).collect()
     }
 
+    /// What a transaction that committed adds to the keys that it declared only for deposits, in
+    /// key order. These are not among its changes.
+    #[inline]
+    pub fn deposits(&self) -> impl Iterator<Item = (&Blob, Amount)> {
+        self.deposits.iter().filter_map(|(key, sum)| Some((key, (*sum)?)))
+    }
+
+    /// Its changes, and then its deposits as changes to `rows`, which is a whole database.
+    pub fn take_changes_to(&mut self, rows: &BTreeMap<Blob, Blob>) -> Vec<Change> {
+        let mut changes = self.take_changes();
+        changes.extend(self.deposits().map(|(key, amount)| {
+            (key.clone(), Some(deposit(rows.get(key).map(|value| &value[..]), amount)))
+        }));
+        changes
+    }
+
     /// The accesses that were noted.
     pub fn take_touched(&mut self) -> Vec<Access> {
         let mut touched = self.touched.take().unwrap_or_default();
@@ -302,6 +361,7 @@ impl Workspace {
     pub(crate) fn discard_changes(&mut self) {
         self.cells.clear();
         self.created.clear();
+        self.deposits.clear();
     }
 
     pub(crate) fn check_size(&self) -> Result<(), Halt> {
@@ -405,6 +465,44 @@ mod tests {
             assert_eq!(writable, [false, false, true, false, false]);
             prefixes.reverse();
         }
+    }
+
+    #[test]
+    fn a_key_that_is_declared_for_deposits_shows_nothing_of_its_value() {
+        let mut workspace = Workspace::default();
+        workspace.reset(Allowance::MIN);
+        workspace.declare_key(&Access::deposit("fees"), Some(vec![b'x'; 100_000].into()));
+        workspace.declare_key(&Access::read("price"), None);
+        workspace.declare_key(&Access::write("wallet"), Some("1".into()));
+        for key in ["fees", "fees", "wallet"] {
+            workspace.deposit(key.as_bytes(), i64::MAX).unwrap();
+        }
+        assert_eq!(workspace.get(b"fees"), Err(Halt::Undeclared(Access::read("fees"))));
+        assert_eq!(workspace.set(b"fees", None), Err(Halt::Undeclared(Access::write("fees"))));
+        assert_eq!(workspace.deposit(b"price", 1), Err(Halt::Undeclared(Access::deposit("price"))));
+        assert_eq!(workspace.get(b"wallet"), Ok(Some(&"9223372036854775808".into())));
+        assert!(workspace.deposits().eq([(&"fees".into(), 2 * Amount::from(i64::MAX))]));
+        assert!(!workspace.is_over_allowance());
+    }
+
+    #[test]
+    fn a_deposit_becomes_a_write_if_its_key_can_be_seen_or_it_is_one_too_many() {
+        let is_deposit = |other: Access| {
+            let mut accesses = vec![Access::deposit("{a}/fees"), other];
+            Access::normalize(&mut accesses);
+            let fees = accesses.iter().find(|it| !it.prefix && *it.key == *b"{a}/fees").unwrap();
+            assert!(fees.may_change());
+            fees.is_deposit()
+        };
+        assert!(is_deposit(Access::deposit("{a}/fees")));
+        assert!(is_deposit(Access::write("{a}/i/").as_prefix()));
+        assert!(!is_deposit(Access::read("{a}/fees")));
+        assert!(!is_deposit(Access::read("{a}/").as_prefix()));
+        assert!(!is_deposit(Access::read("{a}/fees").as_prefix()));
+
+        let mut many = (0..20).map(|number| Access::deposit(number.to_string())).collect();
+        Access::normalize(&mut many);
+        assert_eq!(many.iter().filter(|it| it.is_write()).count(), 20 - limits::DEPOSIT_KEYS);
     }
 
     #[test]

@@ -8,18 +8,18 @@ use lockstep_model::{
         Addressed, Consensus, Down, HealthIssue, Leg, Message, Order, RaftKind, Relayed, Sibling,
         Tokens, Trip, Up,
     },
-    slice::{Borrowing, Lend, Renewal},
+    slice::{Borrowing, Lend, LoanKind, Renewal},
     store::LogId,
-    txn::{Condition, IdempotencyRecord, Mutation, Op, Txn},
+    txn::{AccessKind, Condition, IdempotencyRecord, Mutation, Op, Txn},
 };
 
 #[test]
 fn a_change_to_any_format_comes_with_a_new_version() {
     assert_formats! {
-        (7, "ae63676203e09118"),
+        (8, "e53952ad0e13c25f"),
         [
             NodeId, LogId, RaftKind, Leg, Trip, HealthIssue, LaneEntry, Consensus, Order, Down, Up, Relayed,
-            Sibling, Tokens, Message, Condition, Mutation, Revision, Op, Txn, Lend, Borrowing,
+            Sibling, Tokens, Message, AccessKind, Condition, Mutation, Revision, Op, Txn, Lend, LoanKind, Borrowing,
             Renewal, AbortCode, Output, Outcome, ExecResult, Addressed
         ]
     }
@@ -27,5 +27,5 @@ fn a_change_to_any_format_comes_with_a_new_version() {
 
 #[test]
 fn so_does_a_change_to_what_is_encoded_inside_a_row() {
-    assert_formats!((7, "2df102213c94713e"), [AbortCode, Output, Outcome, IdempotencyRecord]);
+    assert_formats!((8, "2df102213c94713e"), [AbortCode, Output, Outcome, IdempotencyRecord]);
 }

@@ -63,7 +63,7 @@ fn a_result_too_large_for_its_record_aborts_changes_nothing_and_is_recorded_as_t
         (None, Access::write(KEY), call("take", false), RECORDED_BYTES),
     ] {
         let (outcome, _, changed) = run(id, access.clone(), op.clone(), max);
-        assert!(outcome.is_ok() && changed == usize::from(access.write), "{op:?}");
+        assert!(outcome.is_ok() && changed == usize::from(access.is_write()), "{op:?}");
 
         let (outcome, record, changed) = run(id, access, op, max + 1);
         assert_eq!(record.unwrap().outcome, codec::encode_blob(&outcome));

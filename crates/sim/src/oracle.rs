@@ -123,7 +123,7 @@ impl Oracle {
             evaluate(txn, at, expired, prior, &mut workspace, &self.catalog, &mut Procedures);
 
         let mut took_effect = false;
-        for (key, value) in workspace.take_changes() {
+        for (key, value) in workspace.take_changes_to(&self.rows) {
             took_effect = true;
             let hash = &mut self.current[self.topology.partition_of(&key).index()];
             if let Some(old) = self.rows.remove(&key) {

@@ -39,7 +39,7 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
         });
         for (key, _) in rows.take_changes() {
             let mut declared = txn.read_write_set.accesses.iter();
-            assert!(declared.any(|access| access.write && access.covers(&key)), "wrote {key}");
+            assert!(declared.any(|access| access.is_write() && access.covers(&key)), "wrote {key}");
         }
     }
 });

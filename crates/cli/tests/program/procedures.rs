@@ -18,7 +18,7 @@ fn trying_a_call_finds_keys_that_depend_on_rows_and_an_abort_changes_nothing() {
     assert_eq!(listed["result"], "axe bow");
     assert_eq!(
         listed["declare"],
-        json!({"reads": [], "writes": [], "read_prefixes": ["{ann}/i/"]})
+        json!({"reads": [], "writes": [], "read_prefixes": ["{ann}/i/"], "deposits": []})
     );
 
     let sold = site.json(0, &format!("try shop.wasm trade ann bob axe 1 {rows}"));

@@ -23,7 +23,7 @@ use std::collections::BTreeMap;
 
 use indexmap::IndexMap;
 use lockstep_model::{
-    Blob, Change, Epoch, PartitionId, Pull, PullTimers, Time, Workspace, codec,
+    Amount, Blob, Change, Epoch, PartitionId, Pull, PullTimers, Time, Workspace, codec, deposit,
     message::Fragment,
     slice::{LoanId, LoanUse, RowSet},
     txn::{Access, IdempotencyRecord},
@@ -255,6 +255,15 @@ impl Inbox {
         self.here.get_mut(&id)
     }
 
+    /// Makes sure that a collection is here. It starts as a loan with no rows, so that its return
+    /// holds the sum of the deposits, or nothing if none committed.
+    #[inline]
+    pub fn open_collection(&mut self, id: LoanId) {
+        if !self.here.contains_key(&id) {
+            self.deliver(id, RowSet::default());
+        }
+    }
+
     pub fn discard(&mut self, id: LoanId) -> RowSet {
         self.remove(id).row_set
     }
@@ -274,7 +283,7 @@ impl Inbox {
             return None;
         }
         let Holding { mut row_set, changed_keys, changed_record, .. } = self.remove(id);
-        if !used.returns {
+        if !used.returns() {
             return None;
         }
         for (heir, renewal) in self.renewals.note_return(id, &row_set, max_renewed_bytes) {
@@ -420,6 +429,14 @@ impl Holding {
             Ok(at) => self.row_set.rows[at].1 = value.cloned(),
             Err(at) => self.row_set.rows.insert(at, (key.clone(), value.cloned())),
         }
+    }
+
+    #[inline]
+    pub fn deposit(&mut self, key: &Blob, amount: Amount) {
+        let rows = self.rows();
+        let found = rows.binary_search_by(|(other, _)| other.cmp(key)).ok();
+        let value = deposit(found.and_then(|at| rows[at].1.as_deref()), amount);
+        self.write(key, Some(&value));
     }
 
     pub fn rows(&self) -> &[Change] {

@@ -14,7 +14,7 @@ use smallvec::SmallVec;
 
 use super::{Exchange, sent_log::flow_of};
 use crate::{
-    schedule::{Need, Outgoing, Task},
+    schedule::{Deposits, Need, Outgoing, Task},
     state::{LoadGroup, State},
 };
 
@@ -123,6 +123,23 @@ impl Exchange {
         if let Some(record) = record {
             change += state.records.insert(&record, task.time);
         }
+        Ok(change)
+    }
+
+    /// At the home: adds a host's sum to its key, and gives the change to the state hash.
+    pub fn collect(
+        &mut self,
+        id: LoanId,
+        state: &mut State,
+        outgoing: &mut Outgoing,
+    ) -> Result<StateHash, Need> {
+        let mut deposits = Deposits::default();
+        for (key, sum) in self.inbox.get(id).ok_or(Need::RowSet(id))?.rows() {
+            let amount = sum.as_ref().and_then(|sum| str::from_utf8(sum).ok()?.parse().ok());
+            deposits.push(key, amount.expect("a host sends a sum in decimal"));
+        }
+        let change = deposits.apply(state, outgoing)?;
+        self.inbox.discard(id);
         Ok(change)
     }
 

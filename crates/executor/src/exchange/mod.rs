@@ -44,6 +44,15 @@
 //! The script [`tests/scripts/loan`](../../tests/scripts/loan) plays this trade between real
 //! replicas and shows every message, and then a lost loan, a renewal and a replay.
 //!
+//! # Deposits
+//!
+//! A key that an epoch's cross-partition transactions only [deposit](lockstep_model::deposit())
+//! into is not lent. For each host, the home's slice gets a *collection*: a `Lend` that skips step
+//! 2. The host starts from an empty row set, its transactions add to that in any order, and the
+//! return is their sum. The collection holds the key's lock until it has added the sum, so a reader
+//! sees every earlier deposit. No depositor waits for that lock, on the host or at the home
+//! (`schedule/deposits.rs`).
+//!
 //! # Why there is no deadlock
 //!
 //! Take the oldest epoch that is unfinished on any partition, and suppose that all partitions are
@@ -52,7 +61,8 @@
 //! - **Admission to the task queue.** Tasks are admitted in log order, so only earlier tasks fill it.
 //! - **Locks and row sets.** Every partition locks for an epoch's loans before its hosted
 //!   transactions, and a key is lent for writing to one host only. So loans go out first, hosted
-//!   transactions then run in log order, and returns follow.
+//!   transactions then run in log order, and returns follow. Several collections may queue for one
+//!   key, but no loan or hosted transaction of their epoch waits for that key.
 //! - **Room in the sent log.** A task waits only while an earlier epoch is kept for its receiver.
 //!   Those epochs are finished, so the receiver's next checkpoints free them.
 //! - **Room in the inbox.** A later task may hold the booking, but never while it waits for any of

@@ -198,6 +198,12 @@ impl Locks {
         (queue.kind == Kind::Key).then_some(&queue.name)
     }
 
+    /// The tag that a lock is on, if it is on a tag.
+    pub fn tag_of(&self, lock: Lock) -> Option<&Blob> {
+        let queue = &self.queues[lock.index()];
+        (queue.kind == Kind::Tag).then_some(&queue.name)
+    }
+
     pub fn pin_of(&self, tag: &[u8]) -> Pin {
         match self.queue_of((Kind::Tag, tag)) {
             None => Pin::Nothing,

@@ -11,12 +11,14 @@
 //!
 //! - Tasks that conflict run in log order, so the state is that of the serial run.
 //! - A task changes the state in one step, as it finishes. A failed attempt changes no row.
+//!   A transaction's [`deposits`] follow in a step of their own.
 //! - A queued task is waiting for exactly one thing: its locks, a load, a row set, room in the sent
 //!   log, its stored arguments, its module's code, or its turn in the ready queue.
 //! - When no task is queued, no lock is held, no row set is awaited, and no bytes are charged to
 //!   tasks.
 
 mod arguments;
+mod deposits;
 mod hash_history;
 mod loads;
 mod locks;
@@ -29,6 +31,7 @@ use std::collections::VecDeque;
 
 use arguments::Arguments;
 pub use arguments::{ArgumentChanges, StoredArguments};
+pub use deposits::Deposits;
 use hash_history::HashHistory;
 pub use hash_history::{NoHash, Sums};
 use loads::Loads;
@@ -92,7 +95,10 @@ struct Queued {
     bytes: usize,
     order: u64,
     locks: Claims,
+    /// How many of `locks` it needs to run. The rest are deferred: only its [`deposits`] need them.
+    needed_locks: usize,
     ungranted: usize,
+    ungranted_deferred: usize,
     /// When it got its last lock, if it had to wait for that.
     granted: Option<Time>,
     /// Whether its host was told not to wait for it.
@@ -316,10 +322,12 @@ impl Scheduler {
             }
             let can_run = self.can_run();
             let Some(id) = self.ready.pop_front_if(|_| can_run) else { break };
-            let Queued { task, lent, ungranted, granted, .. } = &mut self.tasks[id.0];
+            let Queued { task, lent, locks, needed_locks, ungranted, granted, .. } =
+                &mut self.tasks[id.0];
             assert_eq!(*ungranted, 0, "a task runs only while it holds all its locks");
             self.performer.stopwatch.attempting(task, *granted);
             match self.performer.attempt(task, lent, turn.runtime, turn.counters) {
+                Ok(change) if *needed_locks < locks.len() => self.keep_deposits(id, change, turn),
                 Ok(change) => self.finish(id, change, turn.now),
                 Err(Need::RowSet(row_set)) => {
                     self.performer.stopwatch.awaits_loan(task);
@@ -405,7 +413,8 @@ impl Scheduler {
             count += group.len();
             self.warm(group.iter());
             let (mut change, mut finished) = (StateHash::default(), 0);
-            for task in group.drain(..) {
+            let (mut rest, mut group_tasks) = (None, group.drain(..));
+            while let Some(task) = rest.take().or_else(|| group_tasks.next()) {
                 let mut lent = false;
                 // Changes to the catalog take no locks, so only running them at once keeps them in
                 // order. Reads of it must not wait for a checkpoint either: an operator needs them.
@@ -414,7 +423,8 @@ impl Scheduler {
                     && let Ok(done) =
                         self.performer.attempt(&task, &mut lent, turn.runtime, turn.counters)
                 {
-                    (change, finished) = (change + done, finished + 1);
+                    rest = self.performer.deposits.take_after(&task);
+                    (change, finished) = (change + done, finished + u32::from(rest.is_none()));
                     continue;
                 }
                 turn.counters.count(Event::Queued);
@@ -454,17 +464,20 @@ impl Scheduler {
         let inbox = &mut self.performer.exchange.inbox;
         let mut expect = |loan, from| inbox.expect(task.row_set(loan), from, now, replaying);
         match &task.duty {
-            Duty::Run(run) => {
-                run.borrowing.loans.iter().for_each(|used| expect(used.loan, used.home))
-            }
+            Duty::Run(run) => run.borrowing.awaited().for_each(|used| expect(used.loan, used.home)),
             Duty::Lend(lend) if lend.returns() => expect(lend.loan, lend.host),
-            Duty::Lend(_) => {}
+            Duty::Lend(_) | Duty::Deposit(_) => {}
         }
 
         let (id, mut locks) = (TaskId(self.tasks.vacant_key()), Claims::new());
         task.for_each_lock(|name, mode| self.locks.claim(name, mode, &mut locks));
+        let needed_locks = locks.len();
+        task.for_each_deferred_lock(|name, mode| self.locks.claim(name, mode, &mut locks));
+        let deferred = locks[needed_locks..].iter();
+        let ungranted_deferred =
+            deferred.filter(|&&(lock, mode)| self.locks.acquire(lock, mode, id).is_err()).count();
         let mut blocked = SmallVec::<[(Lock, Option<TaskId>); 4]>::new();
-        for &(lock, mode) in &locks {
+        for &(lock, mode) in &locks[..needed_locks] {
             if let Err(ahead) = self.locks.acquire(lock, mode, id) {
                 blocked.push((lock, ahead));
             }
@@ -481,7 +494,9 @@ impl Scheduler {
             bytes,
             order: self.queued_so_far,
             locks,
+            needed_locks,
             ungranted,
+            ungranted_deferred,
             granted: None,
             renewed,
             lent,
@@ -531,13 +546,23 @@ impl Scheduler {
         if let (Duty::Lend(lend), Some(granted)) = (&task.duty, granted)
             && lend.returns()
             && !renewed
+            && !lend.is_collection()
         {
             self.performer.exchange.cycles.add(now - granted);
         }
         self.count_finished(task.epoch, 1, change);
-        for &(lock, mode) in &locks {
+        self.release(id, &locks, now);
+    }
+
+    #[inline]
+    fn release(&mut self, id: TaskId, locks: &Claims, now: Time) {
+        for &(lock, mode) in locks {
             self.locks.release(lock, mode, id, |next| {
                 let queued = &mut self.tasks[next.0];
+                if queued.locks[queued.needed_locks..].iter().any(|claim| claim.0 == lock) {
+                    queued.ungranted_deferred -= 1;
+                    return;
+                }
                 queued.ungranted -= 1;
                 if queued.ungranted == 0 {
                     queued.granted = Some(now);
@@ -553,13 +578,14 @@ fn a_change_to_a_checkpoints_format_comes_with_a_new_version() {
     use lockstep_model::{
         NodeId, assert_formats,
         catalog::Revision,
-        txn::{Condition, Mutation, Op},
+        slice::LoanKind,
+        txn::{AccessKind, Condition, Mutation, Op},
     };
 
     use crate::checkpoint::{Label, Summary};
     assert_formats!(
-        (7, "59ace3d54a232419"),
-        [NodeId, Condition, Mutation, Revision, Op, Duty, Summary, Label]
+        (8, "a6c0dbad7c7ddae2"),
+        [NodeId, AccessKind, LoanKind, Condition, Mutation, Revision, Op, Duty, Summary, Label]
     );
 }
 

@@ -21,6 +21,7 @@ use lockstep_model::{
 use smallvec::{SmallVec, smallvec};
 
 use super::{
+    Deposits,
     stopwatch::Stopwatch,
     task::{Duty, Run, Task},
 };
@@ -77,6 +78,8 @@ pub struct Performer {
     pub exchange: Exchange,
     pub outgoing: Outgoing,
     pub stopwatch: Stopwatch,
+    /// Those of the transaction that has just run into this partition's keys, for the scheduler.
+    pub deposits: Deposits,
     topology: Topology,
     workspace: Workspace,
     encoded: Vec<u8>,
@@ -84,8 +87,8 @@ pub struct Performer {
 
 impl Performer {
     pub fn new(state: State, exchange: Exchange, topology: Topology) -> Performer {
-        let (outgoing, stopwatch, workspace, encoded) = Default::default();
-        Performer { state, exchange, outgoing, stopwatch, topology, workspace, encoded }
+        let (outgoing, stopwatch, deposits, workspace, encoded) = Default::default();
+        Performer { state, exchange, outgoing, stopwatch, deposits, topology, workspace, encoded }
     }
 
     /// Finishes the task and gives its change to the state hash, or changes no state and says what
@@ -100,9 +103,17 @@ impl Performer {
     ) -> Result<StateHash, Need> {
         match &task.duty {
             Duty::Run(run) => {
-                let change = self.run(task, run, runtime)?;
+                let change = self.run(task, run, runtime, counters)?;
                 counters.count(Event::Executed);
                 counters.add(Event::Hosted, usize::from(!run.borrowing.loans.is_empty()));
+                Ok(change)
+            }
+            Duty::Deposit(deposits) => deposits.apply(&mut self.state, &mut self.outgoing),
+            Duty::Lend(lend) if lend.is_collection() => {
+                *lent = true;
+                let id = task.row_set(lend.loan);
+                let change = self.exchange.collect(id, &mut self.state, &mut self.outgoing)?;
+                counters.count(Event::DepositsCollected);
                 Ok(change)
             }
             Duty::Lend(lend) => {
@@ -123,6 +134,7 @@ impl Performer {
         task: &Task,
         run: &Run,
         runtime: &mut dyn Runtime,
+        counters: &mut Counters,
     ) -> Result<StateHash, Need> {
         let Run { envelope, borrowing, txn, stored_arguments } = run;
         let Performer { state, exchange, workspace, outgoing, .. } = self;
@@ -141,14 +153,16 @@ impl Performer {
         if state.catalog.lacks_code_for(&txn.op, position) {
             return Err(Need::Code);
         }
-        if let Some(late) = (0..borrowing.loans.len()).map(loan).find(|&id| inbox.get(id).is_none())
-        {
+        let mut awaited = borrowing.awaited().map(|used| task.row_set(used.loan));
+        if let Some(late) = awaited.find(|&id| inbox.get(id).is_none()) {
             return Err(Need::RowSet(late));
         }
         const HERE: &str = "all its loans are here";
         workspace.reset(txn.read_write_set.allowance);
         for (index, access) in txn.read_write_set.accesses.iter().enumerate() {
-            if let Some(source) = borrowing.source(index) {
+            if access.is_deposit() {
+                workspace.declare_key(access, None);
+            } else if let Some(source) = borrowing.source(index) {
                 let portion = borrowing.loans[source].portion;
                 inbox.get(loan(source)).expect(HERE).gather(access, portion, workspace);
             } else if let Err(load) = state.gather(access, workspace) {
@@ -173,10 +187,10 @@ impl Performer {
             evaluate(txn, position, envelope.expired, prior, workspace, &state.catalog, runtime);
 
         // A return may hold the writes of several tenants, so each is billed for its own.
-        if borrowing.loans.iter().any(|used| used.returns) {
+        if borrowing.loans.iter().any(|used| used.returns()) {
             let tenant = txn.read_write_set.tenant;
             let bytes = returned_bytes(run, workspace, record.as_ref());
-            let bills = borrowing.loans.iter().zip(&bytes).filter(|(used, _)| used.returns);
+            let bills = borrowing.loans.iter().zip(&bytes).filter(|(used, _)| used.returns());
             let need_room =
                 |(used, &bytes): (&LoanUse, _)| exchange.need_room(task, used.home, tenant, bytes);
             bills
@@ -196,6 +210,18 @@ impl Performer {
                 Some(source) => inbox.get(loan(source)).expect(HERE).write(key, value),
                 None => state.cache.write(key, value, &mut change),
             }
+        }
+        for used in borrowing.loans.iter().filter(|used| used.is_collection()) {
+            inbox.open_collection(task.row_set(used.loan));
+        }
+        for (key, amount) in workspace.deposits() {
+            let Some(source) = run.source_of(key, &mut 0) else {
+                self.deposits.push(key, amount);
+                continue;
+            };
+            inbox.get(loan(source)).expect(HERE).deposit(key, amount);
+            counters
+                .add(Event::DepositBundled, usize::from(!borrowing.loans[source].is_collection()));
         }
         match (record, run.request_source()) {
             (Some(record), Some(source)) => inbox.get(loan(source)).expect(HERE).set_record(record),
@@ -245,6 +271,11 @@ fn returned_bytes(
     for (key, value) in workspace.changes() {
         if let Some(source) = run.source_of(key, &mut passed) {
             bytes[source] += key.len() + value.map_or(0, |value| value.len());
+        }
+    }
+    for (key, amount) in workspace.deposits() {
+        if let Some(source) = run.source_of(key, &mut 0) {
+            bytes[source] += key.len() + size_of_val(&amount);
         }
     }
     if let (Some(record), Some(source)) = (record, run.request_source()) {

@@ -5,13 +5,22 @@
 //! it would only lengthen a queue. So a task that has been queued for long counts as *stuck*, and
 //! the replica reports the tags that stuck tasks write.
 //!
+//! A depositor does not wait in such a queue, and one slow trade must not stop all that pay the same
+//! fee wallet. But each amount that waits keeps its epoch unfinished, and other partitions keep
+//! their row sets for that epoch. So deposits are throttled too, once many epochs are unfinished.
+//!
 //! A task is counted once as it becomes stuck, and once more as it finishes. Looking through all
 //! the tasks instead would take longest just when there is a backlog to work off.
 
 use std::{cmp::Reverse, collections::VecDeque};
 
 use indexmap::IndexMap;
-use lockstep_model::{Time, message::fingerprint, tag_of, tuning::ExecutorTuning};
+use lockstep_model::{
+    Time,
+    message::{fingerprint, for_deposits},
+    tag_of,
+    tuning::ExecutorTuning,
+};
 
 use super::{Scheduler, Task, TaskId};
 
@@ -65,6 +74,10 @@ impl Scheduler {
             ranked.select_nth_unstable(max_stuck_tags);
         }
         let mut tags: Vec<u64> = ranked.iter().take(max_stuck_tags).map(|&(_, tag)| tag).collect();
+        let mut open = self.hash_history.sums().open();
+        if !tags.is_empty() && open.nth(self.tuning.max_open_epochs_for_deposits).is_some() {
+            tags.extend(tags.clone().into_iter().map(for_deposits));
+        }
         tags.sort_unstable();
         tags
     }
@@ -72,7 +85,7 @@ impl Scheduler {
 
 fn written_tags(task: &Task) -> impl Iterator<Item = u64> {
     let mut last = None;
-    let written = task.own_accesses().filter(|access| access.write);
+    let written = task.own_accesses().filter(|access| access.may_change());
     let tags = written.map(|access| fingerprint(tag_of(&access.key)));
     tags.filter(move |&tag| last.replace(tag) != Some(tag))
 }

@@ -5,7 +5,7 @@
 //! locks only this partition's own keys. A borrowed key is locked at its home, and if several
 //! transactions share the loan, they take turns through a lock on the loan itself.
 //!
-//! A task changes the state in a single step, as it finishes. So a checkpoint can hold unfinished
+//! A task changes the state in a single step, as it finishes or is reduced to its [`Deposits`]. So a checkpoint can hold unfinished
 //! tasks as they were admitted, and a restart simply admits them again.
 
 use std::collections::VecDeque;
@@ -21,7 +21,7 @@ use lockstep_model::{
 use serde::{Deserialize, Serialize};
 
 use super::{
-    StoredArguments,
+    Deposits, StoredArguments,
     locks::{Kind, Mode, Name},
 };
 use crate::exchange::Needs;
@@ -39,6 +39,8 @@ pub struct Task {
 pub enum Duty {
     Run(Run),
     Lend(Lend),
+    /// What is left of a transaction that has run. No slice holds this.
+    Deposit(Deposits),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -78,7 +80,8 @@ impl Task {
     /// The row sets without which it cannot finish.
     pub fn needs(&self) -> Needs {
         match &self.duty {
-            Duty::Run(run) => run.borrowing.loans.iter().map(|it| self.row_set(it.loan)).collect(),
+            Duty::Run(run) => run.borrowing.awaited().map(|it| self.row_set(it.loan)).collect(),
+            Duty::Deposit(_) => Needs::new(),
             Duty::Lend(lend) => {
                 lend.returns().then(|| self.row_set(lend.loan)).into_iter().collect()
             }
@@ -91,6 +94,7 @@ impl Task {
         let (accesses, borrowing) = match &self.duty {
             Duty::Run(run) => (&run.txn.read_write_set.accesses, Some(&run.borrowing)),
             Duty::Lend(lend) => (&lend.accesses, None),
+            Duty::Deposit(deposits) => (&deposits.accesses, None),
         };
         let own = move |index| borrowing.is_none_or(|borrowing| borrowing.source(index).is_none());
         accesses.iter().enumerate().filter(move |&(index, _)| own(index)).map(|(_, access)| access)
@@ -104,13 +108,29 @@ impl Task {
         tags.filter(move |&tag| last.replace(tag).is_none_or(|last| !blob::equal(last, tag)))
     }
 
-    /// Visits each lock that it needs. A tag may come more than once.
+    /// Whether it can run without the locks of this access, and needs them only afterwards.
+    #[inline]
+    fn defers(&self, access: &Access) -> bool {
+        access.is_deposit() && matches!(self.duty, Duty::Run(_))
+    }
+
+    /// Visits the locks that a transaction's deposits need once it has run.
+    #[inline]
+    pub fn for_each_deferred_lock(&self, mut visit: impl FnMut(Name, Mode)) {
+        for Access { key, .. } in self.own_accesses().filter(|access| self.defers(access)) {
+            visit((Kind::Tag, tag_of(key)), Mode::IntendExclusive);
+            visit((Kind::Key, key), Mode::Exclusive);
+        }
+    }
+
+    /// Visits each lock that it needs to run. A tag may come more than once.
     #[inline]
     pub fn for_each_lock(&self, mut visit: impl FnMut(Name, Mode)) {
         let mut last: Option<(&[u8], Mode)> = None;
-        for Access { key, prefix, write } in self.own_accesses() {
+        for access in self.own_accesses().filter(|access| !self.defers(access)) {
+            let (Access { key, prefix, .. }, write) = (access, access.may_change());
             let (tag, mode) =
-                (tag_of(key), if *prefix { Mode::of } else { Mode::intending }(*write));
+                (tag_of(key), if *prefix { Mode::of } else { Mode::intending }(write));
             if last
                 .replace((tag, mode))
                 .is_none_or(|last| last.1 != mode || !blob::equal(last.0, tag))
@@ -118,7 +138,7 @@ impl Task {
                 visit((Kind::Tag, tag), mode);
             }
             if !prefix {
-                visit((Kind::Key, key), Mode::of(*write));
+                visit((Kind::Key, key), Mode::of(write));
             }
         }
         if let Some(id) = self.own_request() {
@@ -134,7 +154,7 @@ impl Task {
     #[inline]
     pub fn shared_loans(&self) -> impl Iterator<Item = &LoanUse> {
         let loans = if let Duty::Run(run) = &self.duty { &run.borrowing.loans[..] } else { &[] };
-        loans.iter().filter(|used| used.users > 1)
+        loans.iter().filter(|used| used.users > 1 && !used.is_collection())
     }
 
     #[inline]
@@ -142,6 +162,7 @@ impl Task {
         match &self.duty {
             Duty::Run(run) => run.txn.read_write_set.allowance,
             Duty::Lend(lend) => lend.allowance,
+            Duty::Deposit(_) => Allowance::MIN,
         }
     }
 
@@ -155,6 +176,7 @@ impl Task {
                 lend.accesses.iter().chain(portions).map(key).sum()
             }
             Duty::Run(Run { txn, .. }) => txn.read_write_set.accesses.iter().map(key).sum(),
+            Duty::Deposit(deposits) => deposits.accesses.iter().map(key).sum(),
         };
         size_of::<Task>() + keys + self.argument_bytes()
     }
@@ -174,12 +196,12 @@ impl Task {
         matches!(&self.duty, Duty::Run(run) if run.txn.op.is_on_catalog())
     }
 
-    /// Its loan, if that names few keys and no prefix.
+    /// Its loan, if that names few keys and no prefix, and is no collection.
     pub fn renewable(&self) -> Option<&Lend> {
         const MAX_KEYS: usize = limits::TXN_BYTES / limits::VALUE_BYTES / 2;
         let Duty::Lend(lend) = &self.duty else { return None };
-        (lend.accesses.len() <= MAX_KEYS && lend.accesses.iter().all(|access| !access.prefix))
-            .then_some(lend)
+        let is_lent_key = |access: &Access| !access.prefix && !access.is_deposit();
+        (lend.accesses.len() <= MAX_KEYS && lend.accesses.iter().all(is_lent_key)).then_some(lend)
     }
 
     pub fn own_request(&self) -> Option<Digest> {
@@ -187,6 +209,7 @@ impl Task {
             Duty::Run(run) if run.request_source().is_some() => None,
             Duty::Run(run) => run.txn.read_write_set.request.map(|request| request.id),
             Duty::Lend(lend) => lend.request,
+            Duty::Deposit(_) => None,
         }
     }
 }
@@ -258,13 +281,15 @@ impl Run {
 
 #[test]
 fn the_loans_of_keys_written_under_prefixes_are_found_in_one_pass_over_the_accesses() {
-    use lockstep_model::{LaneId, NodeId, PartitionId, Zone, log::BatchId, txn::Draft};
+    use lockstep_model::{
+        LaneId, NodeId, PartitionId, Zone, log::BatchId, slice::LoanKind, txn::Draft,
+    };
 
     let origin = NodeId::Sequencer(LaneId(0), Zone(0));
     let batch = BatchId { origin, boot: 1, number: 1 };
     let envelope = Envelope { index: 0, batch, ordinal: 0, expired: false };
     let (loan, home) = (LoanNumber(0), PartitionId(1));
-    let used = LoanUse { loan, home, write: true, returns: true, users: 1, portion: 0 };
+    let used = LoanUse { loan, home, write: true, kind: LoanKind::Returned, users: 1, portion: 0 };
     let [few, many] = [8, limits::KEYS].map(|prefixes| {
         let accesses = (0..prefixes).map(|at| Access::write(format!("{{{at:04}}}")).as_prefix());
         let txn = Draft { id: None, accesses: accesses.collect(), op: Op::Read }.seal(0).unwrap();

@@ -105,13 +105,20 @@ impl State {
     /// The portion's rows that are not lent yet, or `None` if those pass its allowance.
     fn rows_beyond(&mut self, lent: &Lent, portion: &Portion) -> Result<Option<Rows>, Load> {
         let (mut rows, mut size) = (Rows::new(), Size::default());
+        // A deposit's row is lent for later readers, and is no part of what this portion reads.
+        let (deposits, read): (Vec<_>, Vec<_>) =
+            portion.accesses.iter().partition(|it| it.is_deposit());
+        for Access { key, .. } in deposits.into_iter().filter(|it| !lent.rows.contains_key(&it.key))
+        {
+            rows.extend(self.cache.get(key)?.map(|value| (key.clone(), value.into())));
+        }
         let mut take = |key: &[u8], value: &[u8]| {
             if !lent.rows.contains_key(key) && rows.insert(key.into(), value.into()).is_none() {
                 size.add(key, value);
             }
             !size.exceeds(portion.allowance)
         };
-        for Access { key, prefix, .. } in outermost(portion.accesses.iter()) {
+        for Access { key, prefix, .. } in outermost(read.into_iter()) {
             let mut fits = true;
             if lent.covers(key) {
                 continue;

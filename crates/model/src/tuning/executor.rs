@@ -42,6 +42,8 @@ pub struct ExecutorTuning {
     pub crowded_locks: usize,
     /// A task that has been queued for this long is stuck, and requests for its tags are throttled.
     pub stuck_after: Duration,
+    /// Deposits into a stuck tag are throttled only while more epochs than this are unfinished.
+    pub max_open_epochs_for_deposits: usize,
     /// The most tags that a replica reports as stuck.
     pub max_stuck_tags: usize,
     /// Loads that one job runs, one after another.
@@ -135,6 +137,7 @@ impl ExecutorTuning {
             catching_up_tasks: max_unfinished_tasks / 4,
             crowded_locks: base.limit(1024, 4),
             stuck_after: 8 * round_trip + 2 * epoch_interval,
+            max_open_epochs_for_deposits: base.limit(128, 4),
             max_stuck_tags: base.limit(256, 2),
             loads_per_job: base.limit(16, 1),
             max_eviction_steps: base.limit(2048, 16),

@@ -2,7 +2,11 @@
 
 use std::collections::BTreeMap;
 
-use lockstep_model::{AbortCode, Blob, Halt, Runtime, Workspace, catalog::Module, txn::Access};
+use lockstep_model::{
+    AbortCode, Blob, Halt, Runtime, Workspace,
+    catalog::Module,
+    txn::{Access, AccessKind},
+};
 use lockstep_procedure::Sandbox;
 
 pub const MARKETPLACE: &[u8] = include_bytes!("../../../../examples/marketplace/marketplace.wasm");
@@ -14,6 +18,7 @@ pub fn assemble(fields: &str) -> Vec<u8> {
         ("put", "i32 i32", ""),
         ("get_number", "i32 i64", "i64"),
         ("add", "i32 i64", "i64"),
+        ("deposit", "i32 i64", ""),
         ("scan", "i32", "i32"),
         ("reject", "i32", ""),
         ("overflow", "", ""),
@@ -66,7 +71,7 @@ impl World {
         let mut workspace = Workspace::default();
         self.declare(&mut workspace, &accesses(keys));
         let result = self.call(call, &mut workspace)?;
-        for (key, value) in workspace.take_changes() {
+        for (key, value) in workspace.take_changes_to(&self.rows) {
             match value {
                 Some(value) => self.rows.insert(key, value),
                 None => self.rows.remove(&key),
@@ -128,9 +133,13 @@ impl World {
 
 pub fn accesses(keys: &str) -> Vec<Access> {
     let access = |word: &str| Access {
-        key: word.trim_start_matches('?').trim_end_matches('*').into(),
+        key: word.trim_start_matches(['?', '+']).trim_end_matches('*').into(),
         prefix: word.ends_with('*'),
-        write: !word.starts_with('?'),
+        kind: match word.as_bytes()[0] {
+            b'?' => AccessKind::Read,
+            b'+' => AccessKind::Deposit,
+            _ => AccessKind::Write,
+        },
     };
     let mut accesses = keys.split_whitespace().map(access).collect();
     Access::normalize(&mut accesses);

@@ -233,6 +233,9 @@ fn slice(
         if from == lane {
             drafts.entry(*home).or_default().lend(lend);
         }
+        if lend.is_collection() {
+            continue;
+        }
         if to == lane {
             *counts.to_hosts.entry(lend.host).or_default() += 1;
             counts.from_lanes.insert(from);

@@ -4,14 +4,18 @@
 //! makes one trip an epoch however many transactions want it, and a hot key makes none, because its
 //! partition is the host. A key that is only read is copied, and joins nothing.
 //!
+//! A key that only gets deposits joins nothing either, attracts no host and is not lent. Its home
+//! collects one sum from each host. If the epoch also reads or writes that key, the order of its
+//! deposits matters, and they count as writes.
+//!
 //! Transactions that share no tag and no request id have no effect on each other's plan. So lanes
 //! that plan different parts of an epoch agree where those overlap.
 
 use lockstep_model::{
     Digest, HashMap, PartitionId, Topology,
-    slice::{Borrowing, Lend, LoanNumber, LoanUse, Portion},
+    slice::{Borrowing, Lend, LoanKind, LoanNumber, LoanUse, Portion},
     tag_of,
-    txn::{Access, ReadWriteSet},
+    txn::{Access, AccessKind, ReadWriteSet},
 };
 use smallvec::SmallVec;
 
@@ -24,8 +28,8 @@ const MAX_NARROW_ACCESSES: usize = 16;
 pub struct CrossPartition {
     /// Among all the cross-partition transactions of its epoch.
     pub index: usize,
-    /// The loans that it opens are numbered from here. There is room for one for each access, and
-    /// one for the request.
+    /// A loan is numbered from here by the place of the access that opens it, or of the request.
+    /// So its number does not depend on whether another transaction has opened a collection.
     pub first_loan: u32,
     pub read_write_set: ReadWriteSet,
 }
@@ -50,6 +54,9 @@ struct Unit {
     home: PartitionId,
     is_tag: bool,
     written: bool,
+    /// Whether any user reads or writes it, and whether any deposits into it.
+    seen: bool,
+    deposited: bool,
     users: u32,
     first_wide_user: Option<usize>,
     first_user: usize,
@@ -85,16 +92,19 @@ fn find_units(txns: &[CrossPartition], topology: Topology) -> (Vec<Unit>, Vec<Us
             let tag = tag_of(&access.key);
             let name =
                 if scanned.contains_key(tag) { Name::Tag(tag) } else { Name::Key(&access.key) };
-            (name, topology.partition_of(&access.key), access.write)
+            (name, topology.partition_of(&access.key), access.kind)
         });
-        let request =
-            txn.request.map(|r| (Name::Request(r.id), topology.partition_of_slot(r.slot), true));
-        let indexes = keys.chain(request).map(|(name, home, write)| {
+        let request = txn
+            .request
+            .map(|r| (Name::Request(r.id), topology.partition_of_slot(r.slot), AccessKind::Write));
+        let indexes = keys.chain(request).map(|(name, home, kind)| {
             let index = *by_name.entry(name).or_insert_with(|| {
                 units.push(Unit {
                     home,
                     is_tag: matches!(name, Name::Tag(_)),
                     written: false,
+                    seen: false,
+                    deposited: false,
                     users: 1,
                     first_wide_user: None,
                     first_user: user,
@@ -104,7 +114,9 @@ fn find_units(txns: &[CrossPartition], topology: Topology) -> (Vec<Unit>, Vec<Us
             });
             let unit = &mut units[index];
             unit.users += u32::from(std::mem::replace(&mut unit.last_user, user) != user);
-            unit.written |= write;
+            unit.seen |= kind != AccessKind::Deposit;
+            unit.deposited |= kind == AccessKind::Deposit;
+            unit.written |= kind == AccessKind::Write || (unit.seen && unit.deposited);
             if txn.accesses.len() > MAX_NARROW_ACCESSES {
                 unit.first_wide_user.get_or_insert(user);
             }
@@ -136,12 +148,12 @@ fn choose_hosts(txns: &[CrossPartition], units: &[Unit], uses: &[Uses]) -> Vec<P
         Some(unit) => unit.home,
         None => {
             let mut homes: SmallVec<[PartitionId; 8]> =
-                used.iter().map(|&index| units[index].home).collect();
+                used.iter().filter(|&&at| units[at].seen).map(|&at| units[at].home).collect();
             homes.sort_unstable();
             let runs = homes.chunk_by(|a, b| a == b);
             // Ties go by the transaction's place, so that no partition always gets the work.
             let turn = |home: PartitionId| (home.index() + txns[user].index) % 2;
-            runs.max_by_key(|run| (run.len(), turn(run[0]))).expect("it crosses")[0]
+            runs.max_by_key(|run| (run.len(), turn(run[0]))).expect("a depositor has a request")[0]
         }
     });
     hosts.collect()
@@ -174,15 +186,15 @@ fn arrange_loans(
         let mut borrowing = Borrowing::default();
         let first_new = lends.len();
         for (place, &index) in used.iter().enumerate() {
-            let Unit { home, is_tag, first_wide_user, .. } = units[index];
-            let sole = units[index].users == 1;
+            let Unit { home, is_tag, first_wide_user, seen, deposited, .. } = units[index];
+            let sole = units[index].users == 1 && !deposited;
             if home == host {
                 borrowing.sources.push(None);
                 continue;
             }
             let access = txn.accesses.get(place);
             // A loan holds one request's record at most, so shared ones are never grouped.
-            let wide_user = first_wide_user.filter(|_| access.is_some());
+            let wide_user = first_wide_user.filter(|_| access.is_some() && seen);
             let number = match sole {
                 true => {
                     newest_sole.resize(newest_sole.len().max(home.index() + 1), None);
@@ -197,7 +209,7 @@ fn arrange_loans(
                 }
             };
             if number == lends.len() {
-                let loan = LoanNumber(first_loan + (number - first_new) as u32);
+                let loan = LoanNumber(first_loan + place as u32);
                 let (accesses, portions) = (Vec::new(), Vec::new());
                 let lend =
                     Lend { loan, host, accesses, request: None, allowance, tenant, portions };
@@ -210,15 +222,15 @@ fn arrange_loans(
             let loan = lend.loan;
             if borrowing.loans.get(places[number]).is_none_or(|used| used.loan != loan) {
                 let portion = lend.portions.len() as u32;
-                if !sole && (is_tag || wide_user.is_some()) {
+                if !sole && (is_tag || wide_user.is_some() || (seen && deposited)) {
                     lend.portions.push(Portion { allowance, tenant, accesses: Vec::new() });
                 }
                 if allowance > lend.allowance {
                     (lend.allowance, lend.tenant) = (allowance, tenant);
                 }
                 places[number] = borrowing.loans.len();
-                let (write, returns) = (false, false);
-                borrowing.loans.push(LoanUse { loan, home, write, returns, users: 0, portion });
+                let (write, kind) = (false, LoanKind::Copy);
+                borrowing.loans.push(LoanUse { loan, home, write, kind, users: 0, portion });
                 users[number] += 1;
                 used_lends.push(number);
             }
@@ -227,7 +239,7 @@ fn arrange_loans(
                 None => lend.request = txn.request.map(|request| request.id),
             }
             let source = places[number];
-            borrowing.loans[source].write |= access.is_none_or(|access| access.write);
+            borrowing.loans[source].write |= access.is_none_or(Access::may_change);
             borrowing.sources.push(Some(source as u16));
         }
         placed.push((host, borrowing));
@@ -238,7 +250,7 @@ fn arrange_loans(
     }
     let loan_uses = placed.iter_mut().flat_map(|(_, borrowing)| &mut borrowing.loans);
     for (used, number) in loan_uses.zip(used_lends) {
-        (used.returns, used.users) = (lends[number].1.returns(), users[number]);
+        (used.kind, used.users) = (lends[number].1.kind(), users[number]);
     }
     Plan { hosts: placed, lends }
 }
@@ -248,6 +260,9 @@ fn arrange_loans(
 fn add_access(lend: &mut Lend, access: &Access) {
     if let Some(portion) = lend.portions.last_mut() {
         portion.accesses.push(access.clone());
+        if access.is_deposit() {
+            return lend.accesses.push(Access::write(access.key.clone()));
+        }
     }
     if lend.accesses.last() != Some(access) {
         lend.accesses.push(access.clone());
@@ -281,7 +296,10 @@ mod tests {
         assert!(plan.hosts.iter().all(|(host, _)| *host == TOPOLOGY.partition_of(b"{drop}")));
         assert_eq!(plan.lends.len(), 2);
         let bot = plan.hosts[0].1.loans[0];
-        assert_eq!((bot.home, bot.users, bot.returns), (TOPOLOGY.partition_of(b"{bot}"), 3, true));
+        assert_eq!(
+            (bot.home, bot.users, bot.returns()),
+            (TOPOLOGY.partition_of(b"{bot}"), 3, true)
+        );
     }
 
     #[test]
@@ -295,6 +313,30 @@ mod tests {
         assert_eq!(plan.hosts[0].0, TOPOLOGY.partition_of(b"{alice}"));
         assert_eq!(plan.hosts[1].0, TOPOLOGY.partition_of(b"{bob}"));
         assert!(plan.lends.iter().all(|(_, lend)| !lend.returns()));
+    }
+
+    fn pay_fee(payer: &str) -> Vec<Access> {
+        vec![Access::write(payer), Access::deposit("{fees}/a"), Access::deposit("{fees}/b")]
+    }
+
+    #[test]
+    fn a_key_that_only_gets_deposits_attracts_nobody_and_is_collected_once_from_each_host() {
+        let payers = ["{alice}/1", "{bob}", "{alice}/2"];
+        let plan = plan_of(payers.map(pay_fee).into());
+
+        let homes = payers.map(|payer| TOPOLOGY.partition_of(payer.as_bytes()));
+        assert!(plan.hosts.iter().map(|(host, _)| *host).eq(homes));
+        assert!(plan.hosts.iter().all(|(_, borrowing)| borrowing.awaited().next().is_none()));
+        assert!(plan.hosts.iter().map(|(_, borrowing)| borrowing.loans[0].users).eq([2, 1, 2]));
+        assert!(plan.lends.iter().all(|(_, lend)| lend.is_collection() && lend.returns()));
+        assert_eq!(plan.lends.len(), 2 * 2);
+    }
+
+    #[test]
+    fn a_reader_in_the_same_epoch_makes_deposits_count_as_writes() {
+        let audit = vec![Access::read("{fees}/a"), Access::read("{carol}")];
+        let plan = plan_of(vec![pay_fee("{alice}"), audit, pay_fee("{bob}")]);
+        assert!(plan.hosts.iter().all(|(host, _)| *host == TOPOLOGY.partition_of(b"{fees}")));
     }
 
     #[test]

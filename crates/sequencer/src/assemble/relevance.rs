@@ -4,9 +4,15 @@
 //! transaction's plan depends only on its *component*, those that a chain of shared tags or request
 //! ids links it to, and concerns only the partitions that they name. Finding the components takes a
 //! hash of each tag, and no key is copied. Two hashes that collide only make a component larger.
+//!
+//! A tag that only gets deposits links nothing. The lane of its home plans all the depositors, to
+//! learn their hosts, and a host's lane plans those that it hosts anyway.
 
 use lockstep_model::{
-    HashMap, LaneId, Slot, Topology, codec, message::fingerprint, tag_of, txn::Outline,
+    HashMap, LaneId, Slot, Topology, codec,
+    message::fingerprint,
+    tag_of,
+    txn::{AccessKind, Outline},
 };
 
 use super::{components::Components, plan::CrossPartition};
@@ -18,6 +24,7 @@ pub fn sift(txns: &[&[u8]], lane: LaneId, topology: Topology) -> Vec<CrossPartit
     let mut components = Components::new(txns.len());
     let mut concerned = vec![false; txns.len()];
     let (mut first_loans, mut next_loan) = (Vec::with_capacity(txns.len()), 0);
+    let mut deposits = Vec::new();
     for (index, txn) in txns.iter().enumerate() {
         let outline: Outline = codec::decode(txn).expect("a sequencer encoded this");
         first_loans.push(next_loan);
@@ -29,8 +36,10 @@ pub fn sift(txns: &[&[u8]], lane: LaneId, topology: Topology) -> Vec<CrossPartit
             concerned[index] |= topology.dispatcher_of(topology.partition_of_slot(slot)) == lane;
         };
         let mut last_tag = None;
-        for tag in outline.accesses.iter().map(|(key, ..)| tag_of(key)) {
-            if last_tag.replace(tag) != Some(tag) {
+        for (tag, kind) in outline.accesses.iter().map(|&(key, _, kind)| (tag_of(key), kind)) {
+            if kind == AccessKind::Deposit {
+                deposits.push((index, tag));
+            } else if last_tag.replace(tag) != Some(tag) {
                 meet(tag, Slot::of_tag(tag));
             }
         }
@@ -39,6 +48,11 @@ pub fn sift(txns: &[&[u8]], lane: LaneId, topology: Topology) -> Vec<CrossPartit
         }
     }
 
+    for (index, tag) in deposits {
+        components.join(index, first_users.get(&fingerprint(tag)).copied().unwrap_or(index));
+        let home = topology.partition_of_slot(Slot::of_tag(tag));
+        concerned[index] |= topology.dispatcher_of(home) == lane;
+    }
     for index in 0..txns.len() {
         concerned[components.first(index)] |= concerned[index];
     }
@@ -69,7 +83,10 @@ mod tests {
                 let access = if random.bool() { Access::read(key) } else { Access::write(key) };
                 if random.u8(..10) == 0 { access.as_prefix() } else { access }
             };
-            let accesses = (0..3).map(access).collect();
+            let mut accesses: Vec<_> = (0..3).map(access).collect();
+            let wallet = format!("{{{}}}/{}", random.u32(..players), random.u8(..2));
+            accesses.extend(random.bool().then(|| Access::deposit(wallet)));
+            accesses.push(Access::deposit("{-fees}"));
             let id = random.bool().then(|| random.u32(..players).to_string().into());
             let (module, procedure) = ("shop".into(), "trade".into());
             let op = Op::Call { module, procedure, args: Vec::new(), discover: false };
@@ -105,7 +122,8 @@ mod tests {
                 };
                 let some = sift(&txns, lane, TOPOLOGY);
                 assert_eq!(own_share(&some), own_share(&all));
-                assert!(players < 1_000_000 || some.len() < txns.len() / 2);
+                let collects = is_fed(TOPOLOGY.partition_of(b"{-fees}"));
+                assert!(players < 1_000_000 || collects || some.len() < txns.len() * 2 / 3);
             }
         }
     }

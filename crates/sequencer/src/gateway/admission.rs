@@ -502,7 +502,10 @@ impl ThrottleReason {
 
     /// For a person. `submission` is one that it holds up.
     pub fn describe(self, submission: &Submission) -> String {
-        use lockstep_model::{message::fingerprint, tag_of};
+        use lockstep_model::{
+            message::{fingerprint, for_deposits},
+            tag_of,
+        };
         let key_with = |is_it: &dyn Fn(&[u8]) -> bool| {
             let keys =
                 submission.txn().read_write_set.accesses.into_iter().map(|access| access.key);
@@ -519,7 +522,7 @@ impl ThrottleReason {
             ThrottleReason::Stuck(_, tag) => {
                 format!(
                     "`{}` is stuck behind another partition",
-                    key_with(&|key| fingerprint(tag_of(key)) == tag)
+                    key_with(&|key| [tag, for_deposits(tag)].contains(&fingerprint(tag_of(key))))
                 )
             }
             ThrottleReason::SentLogFull(partition, to) => {

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use lockstep_model::{
     Allowance, Outcome, PartitionId, Position, Size, Tenant, Topology, catalog, codec, limits,
-    message::fingerprint,
+    message::{fingerprint, for_deposits},
     tag_of,
     txn::{Op, Txn},
 };
@@ -139,12 +139,14 @@ impl Submission {
         let mut encoded = Vec::with_capacity(192);
         txn.encode_for(caller.tenant, &mut encoded);
         let mut tags = SmallVec::new();
-        for tag in read_write_set.accesses.iter().map(|access| fingerprint(tag_of(&access.key))) {
+        for access in &read_write_set.accesses {
+            let tag = fingerprint(tag_of(&access.key));
+            let tag = if access.is_deposit() { for_deposits(tag) } else { tag };
             if tags.last() != Some(&tag) {
                 tags.push(tag);
             }
         }
-        let written = read_write_set.accesses.iter().filter(|access| access.write);
+        let written = read_write_set.accesses.iter().filter(|access| access.is_write());
         let partitions = if read_write_set.everywhere {
             SmallVec::new()
         } else {

@@ -248,7 +248,7 @@ mod tests {
     use lockstep_model::{
         PartitionId, PullTimers,
         codec::{self, Raw},
-        slice::{LoanNumber, LoanUse, RowSet},
+        slice::{LoanKind, LoanNumber, LoanUse, RowSet},
     };
 
     use super::*;
@@ -303,8 +303,14 @@ mod tests {
         fn finish(&mut self, task: usize, users: u32) -> Option<RowSet> {
             let id = std::mem::take(&mut self.tasks[task])[0];
             let home = PartitionId(0);
-            let used =
-                LoanUse { loan: id.loan, home, write: true, returns: true, users, portion: 0 };
+            let used = LoanUse {
+                loan: id.loan,
+                home,
+                write: true,
+                kind: LoanKind::Returned,
+                users,
+                portion: 0,
+            };
             self.inbox.end_booking(TaskId(task));
             self.inbox.finish_use(id, &used, 0)
         }
