@@ -53,6 +53,7 @@ impl Runtime for Procedures {
         let salt = fingerprint(&module.code) % 1000;
         let result = match (&procedure[..], args) {
             (b"transfer", [from, to, amount]) => transfer(rows, from, to, number(amount))?,
+            (b"pay", [from, amount, wallets @ ..]) => pay(rows, from, number(amount), wallets)?,
             (b"claim", [stock, items]) => claim(rows, stock, items)?,
             (b"stir", [read, written @ ..]) => stir(rows, salt, read, written)?,
             (b"hand_over", [from, to]) => hand_over(rows, salt, from, to)?,
@@ -82,7 +83,16 @@ fn mix(sum: u64, bytes: &[u8]) -> u64 {
 fn transfer(rows: &mut Workspace, from: &[u8], to: &[u8], amount: u64) -> Result<u64, Halt> {
     rows.add(to, amount as i64)?;
     let left = rows.add(from, -(amount as i64))?;
-    u64::try_from(left + 20).map_err(|_| Halt::abort(AbortCode::Rejected, "short of coins"))
+    u64::try_from(left.saturating_add(20))
+        .map_err(|_| Halt::abort(AbortCode::Rejected, "short of coins"))
+}
+
+/// Deposits before it checks, so that an abort has something to undo.
+fn pay(rows: &mut Workspace, from: &[u8], amount: u64, wallets: &[Blob]) -> Result<u64, Halt> {
+    wallets.iter().try_for_each(|wallet| rows.deposit(wallet, amount as i64))?;
+    let left = rows.add(from, -(amount as i64))?;
+    u64::try_from(left.saturating_add(40))
+        .map_err(|_| Halt::abort(AbortCode::Rejected, "short of coins"))
 }
 
 /// Takes the next number from a hot key, and makes a key that depends on it.

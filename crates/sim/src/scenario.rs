@@ -165,7 +165,9 @@ impl Scenario {
             tenants: 0,
             kinds: EnumMap::from_fn(|kind| {
                 let is_large = matches!(kind, Kind::Hoard | Kind::Bulk | Kind::Spin | Kind::Wide);
-                u64::from(!is_large && !matches!(kind, Kind::Gaps | Kind::Walk | Kind::Ballast))
+                let is_on_fees = matches!(kind, Kind::Pay | Kind::Deposit | Kind::Sweep);
+                let is_special = matches!(kind, Kind::Gaps | Kind::Walk | Kind::Ballast);
+                u64::from(!is_large && !is_on_fees && !is_special)
             }),
             request_gap_us: 5 * MS,
             pipelines: true,

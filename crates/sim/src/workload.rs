@@ -16,6 +16,12 @@ pub enum Kind {
     ReadPrefix,
     Update,
     Transfer,
+    /// A call that deposits: mostly into one fee wallet, and also into keys that others use.
+    Pay,
+    /// An update that deposits, beside other mutations and perhaps a check.
+    Deposit,
+    /// Reads, scans, empties, deletes or spoils the fee wallet, alone or beside another key.
+    Sweep,
     /// A drop: every one of these writes the same key.
     Claim,
     Stir,
@@ -47,6 +53,7 @@ pub enum Kind {
 }
 
 pub const MODULE: &str = "shop";
+const FEES: &str = "{t1}/fees";
 
 pub struct Workload {
     pub dice: Dice,
@@ -122,6 +129,13 @@ impl Workload {
                 let accesses = vec![Access::write(from.clone()), Access::write(to.clone())];
                 call("transfer", vec![from, to, self.number()], accesses, false)
             }
+            Kind::Pay => self.pay(),
+            Kind::Deposit => {
+                let checks = (0..self.dice.pick(&[0, 0, 1])).map(|_| self.check()).collect();
+                let op = Op::Update { checks, mutations: self.several(Self::deposit_or_other) };
+                Draft { id: None, accesses: Vec::new(), op }
+            }
+            Kind::Sweep => self.sweep(),
             Kind::Claim => {
                 let (stock, items) = (Blob::from("{t0}/stock"), self.under("item/"));
                 let accesses =
@@ -185,6 +199,44 @@ impl Workload {
             Kind::Bulk if self.bulk_left == 0 => self.anonymous(Kind::Update, version),
             Kind::Bulk => self.bulk(),
         }
+    }
+
+    fn pay(&mut self) -> Draft {
+        let mut args = vec![self.under("coins"), self.number()];
+        args.extend(
+            self.several(|this| if this.dice.percent(70) { FEES.into() } else { this.key() }),
+        );
+        let mut accesses = vec![Access::write(args[0].clone())];
+        let declared = args[2..].iter().cloned();
+        match self.dice.between(0, 19) {
+            0..2 => return call("pay", args, accesses, self.dice.percent(80)),
+            2 => accesses.extend(declared.map(Access::write)),
+            _ => accesses.extend(declared.map(Access::deposit)),
+        }
+        match self.dice.between(0, 19) {
+            0..6 => accesses.push(Access::write(self.under("coins"))),
+            6 => accesses.push(Access::read(self.prefix()).as_prefix()),
+            7 => accesses.extend((0..16).map(|_| Access::read(self.key()))),
+            _ => {}
+        }
+        call("pay", args, accesses, false)
+    }
+
+    fn sweep(&mut self) -> Draft {
+        let mut draft = match self.dice.between(0, 9) {
+            0..4 => read(vec![Access::read(FEES)]),
+            4 => read(vec![Access::read("{t1}/f").as_prefix()]),
+            5..7 => update(vec![Mutation::Put(FEES.into(), "0".into())]),
+            7 => update(vec![Mutation::Delete(FEES.into())]),
+            8 => update(vec![Mutation::Add(FEES.into(), -5)]),
+            // A deposit keeps the first value, and shrinks the second to less than any allowance.
+            _ => {
+                let value = vec![self.dice.pick(b"z0"); self.dice.spread(1, 40_000) as usize];
+                update(vec![Mutation::Put(FEES.into(), value.into())])
+            }
+        };
+        draft.accesses.extend(self.dice.percent(40).then(|| Access::write(self.key())));
+        draft
     }
 
     /// There are more builds than the catalog keeps, so that some roll-backs come too late.
@@ -290,6 +342,15 @@ impl Workload {
             _ => Condition::AtMost(10),
         };
         Check { key: self.key(), condition }
+    }
+
+    fn deposit_or_other(&mut self) -> Mutation {
+        let key = if self.dice.percent(30) { FEES.into() } else { self.key() };
+        match self.dice.between(0, 19) {
+            0 => Mutation::Deposit(key, self.dice.pick(&[i64::MAX, i64::MIN])),
+            1..14 => Mutation::Deposit(key, self.dice.pick(&[-3, 0, 1, 7])),
+            _ => self.mutation(),
+        }
     }
 
     fn mutation(&mut self) -> Mutation {
