@@ -40,6 +40,8 @@ type Call struct {
 	// What it may touch. What is written may also be read. The first written key places the
 	// request's id, so do not start with a hot one.
 	Writes, WritePrefixes, Reads, ReadPrefixes []string
+	// Deposits are keys that it only deposits into, and never reads. Such a key does not become hot.
+	Deposits []string
 	// Discover lets reconnaissance add to the declared keys.
 	Discover bool
 }
@@ -90,6 +92,11 @@ func Add(key string, n int64) Mutation {
 	return Mutation{&pb.Mutation{Key: []byte(key), Change: &pb.Mutation_Add{Add: n}}}
 }
 
+// Deposit adds without reading the key, so it never aborts, and waits for no other deposit.
+func Deposit(key string, n int64) Mutation {
+	return Mutation{&pb.Mutation{Key: []byte(key), Change: &pb.Mutation_Deposit{Deposit: n}}}
+}
+
 func (r Read) encode() (*pb.Request, bool) {
 	read := &pb.Read{Keys: asBytes(r.Keys), Prefixes: asBytes(r.Prefixes)}
 	return &pb.Request{Operation: &pb.Request_Read{Read: read}}, false
@@ -116,9 +123,10 @@ func (c Call) encode() (*pb.Request, bool) {
 		Writes:        asBytes(c.Writes),
 		ReadPrefixes:  asBytes(c.ReadPrefixes),
 		WritePrefixes: asBytes(c.WritePrefixes),
+		Deposits:      asBytes(c.Deposits),
 		Discover:      c.Discover,
 	}
-	readsOnly := !c.Discover && len(c.Writes)+len(c.WritePrefixes) == 0 &&
+	readsOnly := !c.Discover && len(c.Writes)+len(c.WritePrefixes)+len(c.Deposits) == 0 &&
 		len(c.Reads)+len(c.ReadPrefixes) > 0
 	return &pb.Request{Operation: &pb.Request_Call{Call: call}}, !readsOnly
 }

@@ -42,7 +42,7 @@ func firstKey(request *pb.Request) []byte {
 	}
 	for _, list := range [...][][]byte{
 		read.GetKeys(), read.GetPrefixes(),
-		call.GetWrites(), call.GetWritePrefixes(), call.GetReads(), call.GetReadPrefixes(),
+		call.GetWrites(), call.GetWritePrefixes(), call.GetReads(), call.GetReadPrefixes(), call.GetDeposits(),
 	} {
 		if len(list) > 0 {
 			return list[0]

@@ -22,6 +22,7 @@ func TestRequestsArePlacedAsTheSharedVectorsSay(t *testing.T) {
 		Request struct {
 			Op, ID                                           string
 			Keys, Prefixes, Checks, Mutations, Writes, Reads []string
+			Deposits                                         []string
 			WritePrefixes                                    []string `json:"write_prefixes"`
 			ReadPrefixes                                     []string `json:"read_prefixes"`
 		}
@@ -51,7 +52,7 @@ func TestRequestsArePlacedAsTheSharedVectorsSay(t *testing.T) {
 			request, _ = update.encode()
 		case "call":
 			request, _ = Call{Writes: fields.Writes, WritePrefixes: fields.WritePrefixes,
-				Reads: fields.Reads, ReadPrefixes: fields.ReadPrefixes}.encode()
+				Reads: fields.Reads, ReadPrefixes: fields.ReadPrefixes, Deposits: fields.Deposits}.encode()
 		}
 		request.Id = []byte(fields.ID)
 		want := anyLane

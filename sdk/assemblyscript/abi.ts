@@ -14,6 +14,9 @@ export declare function get_number(key: Bytes, absent: i64): i64;
 @external("lockstep", "add")
 export declare function add(key: Bytes, amount: i64): i64;
 
+@external("lockstep", "deposit")
+export declare function deposit(key: Bytes, amount: i64): void;
+
 @external("lockstep", "scan")
 export declare function scan(prefix: Bytes): Rows;
 

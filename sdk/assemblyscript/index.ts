@@ -162,6 +162,14 @@ export namespace db {
     return abi.add(key, amount);
   }
 
+  /**
+   * Adds to a key without reading it, so the call may declare the key under `deposits`, and then
+   * waits for nobody. The sum may pass 64 bits, and is kept behind a value that is not a number.
+   */
+  @inline export function deposit(key: Bytes, amount: i64): void {
+    abi.deposit(key, amount);
+  }
+
   @inline export function scan(prefix: Bytes): Rows {
     return abi.scan(prefix);
   }

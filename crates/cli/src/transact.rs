@@ -74,6 +74,9 @@ pub struct Call {
     /// A prefix that it may read and write, containing a whole {tag}
     #[arg(long, value_name = "PREFIX")]
     write_prefix: Vec<OsString>,
+    /// A key that it only deposits into, without reading it
+    #[arg(long, value_name = "KEY")]
+    deposit: Vec<OsString>,
     /// Find the keys that are not declared by reconnaissance
     #[arg(long)]
     discover: bool,
@@ -89,6 +92,7 @@ impl Call {
         call = bytes(&self.write_prefix).fold(call, client::Call::write_prefix);
         call = bytes(&self.read).fold(call, client::Call::read);
         call = bytes(&self.read_prefix).fold(call, client::Call::read_prefix);
+        call = bytes(&self.deposit).fold(call, client::Call::deposit);
         self.once.run(if self.discover { call.discover() } else { call }).await
     }
 }

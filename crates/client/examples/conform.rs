@@ -42,6 +42,7 @@ async fn run(client: &Client, fields: &Value) -> Value {
             call = texts("write_prefixes").fold(call, Call::write_prefix);
             call = texts("reads").fold(call, Call::read);
             call = texts("read_prefixes").fold(call, Call::read_prefix);
+            call = texts("deposits").fold(call, Call::deposit);
             if fields["discover"] == true { call.discover() } else { call }.into()
         }
     };
@@ -69,6 +70,7 @@ fn extend(update: Update, step: &Value) -> Update {
         "at_most" => update.at_most(key, number()),
         "put" => update.put(key, text(&step[2])),
         "delete" => update.delete(key),
+        "deposit" => update.deposit(key, number()),
         _ => update.add(key, number()),
     }
 }

@@ -241,6 +241,11 @@ impl Update {
         self.mutate(owned(key), Change::Add(number))
     }
 
+    /// Adds without reading the key, so it never aborts, and waits for no other deposit.
+    pub fn deposit(self, key: impl AsRef<[u8]>, number: i64) -> Update {
+        self.mutate(owned(key), Change::Deposit(number))
+    }
+
     fn check(mut self, key: Bytes, condition: Condition) -> Update {
         self.0.touch(&key, false, 0);
         let check = api::Check { key, condition: Some(condition) };
@@ -288,6 +293,11 @@ impl Call {
 
     pub fn write_prefix(self, prefix: impl AsRef<[u8]>) -> Call {
         self.declare(6, prefix.as_ref(), true, 1)
+    }
+
+    /// Declares a key that the procedure only deposits into. Such a key does not become hot.
+    pub fn deposit(self, key: impl AsRef<[u8]>) -> Call {
+        self.declare(8, key.as_ref(), true, 4)
     }
 
     /// Lets reconnaissance add to the declared keys.
@@ -368,7 +378,8 @@ mod tests {
                     keys("checks").into_iter().fold(update, Update::exists).into()
                 }
                 "call" => {
-                    let lists: [(_, Declare); 4] = [
+                    let lists: [(_, Declare); 5] = [
+                        ("deposits", Call::deposit),
                         ("read_prefixes", Call::read_prefix),
                         ("reads", Call::read),
                         ("write_prefixes", Call::write_prefix),
@@ -399,6 +410,7 @@ mod tests {
             read_prefixes: list("{r}"),
             write_prefixes: list("{w}"),
             discover: true,
+            deposits: list("d"),
         });
         let read = Operation::Read(api::Read { keys: list("k"), prefixes: list("{p}") });
         let update = Operation::Update(api::Update {
@@ -409,7 +421,7 @@ mod tests {
         let roll_back = api::RollBack { name: "m".into(), to: 1, version: 3 };
         let switch = api::ProcedureSwitch { procedure: "m.p".into(), version: 4 };
         let built_call = Call::new("m.p").arg("a").write("w").write_prefix("{w}");
-        let built_call = built_call.read("r").read_prefix("{r}").discover();
+        let built_call = built_call.read("r").read_prefix("{r}").deposit("d").discover();
 
         for (request, operation) in [
             (built_call.into(), call),

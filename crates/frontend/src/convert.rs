@@ -51,6 +51,7 @@ pub fn transaction(request: &api::Request) -> Result<Txn, Invalid> {
             declare(&call.reads, Access::read);
             declare(&call.write_prefixes, |prefix| Access::write(prefix).as_prefix());
             declare(&call.read_prefixes, |prefix| Access::read(prefix).as_prefix());
+            declare(&call.deposits, Access::deposit);
             Op::Call {
                 module,
                 procedure,
@@ -113,8 +114,9 @@ fn mutation(mutation: &api::Mutation) -> Result<Mutation, Invalid> {
         Some(mutation::Change::Put(value)) => Ok(Mutation::Put(key, blob(value))),
         Some(mutation::Change::Delete(true)) => Ok(Mutation::Delete(key)),
         Some(mutation::Change::Add(amount)) => Ok(Mutation::Add(key, *amount)),
+        Some(mutation::Change::Deposit(amount)) => Ok(Mutation::Deposit(key, *amount)),
         Some(mutation::Change::Delete(false)) | None => {
-            let needs = "exactly one of `put`, `add` and `delete`, which must be true";
+            let needs = "exactly one of `put`, `add`, `deposit` and `delete`, which must be true";
             Err(Invalid(format!("the mutation of `{key}` needs {needs}")))
         }
     }

@@ -166,6 +166,7 @@ body! {
         writes: List<Data>,
         read_prefixes: List<Data>,
         write_prefixes: List<Data>,
+        deposits: List<Data>,
         discover: bool
     } => Operation::Call(api::Call {
         procedure,
@@ -174,6 +175,7 @@ body! {
         writes: list(writes),
         read_prefixes: list(read_prefixes),
         write_prefixes: list(write_prefixes),
+        deposits: list(deposits),
         discover,
     })
 }
@@ -207,6 +209,7 @@ struct Mutation {
     put: Option<Data>,
     delete: Option<bool>,
     add: Option<i64>,
+    deposit: Option<i64>,
 }
 
 impl From<Mutation> for api::Mutation {
@@ -215,6 +218,7 @@ impl From<Mutation> for api::Mutation {
             mutation.put.map(|value| Change::Put(value.0)),
             mutation.delete.map(Change::Delete),
             mutation.add.map(Change::Add),
+            mutation.deposit.map(Change::Deposit),
         ]);
         api::Mutation { key: mutation.key.0, change }
     }

@@ -48,6 +48,7 @@ pub fn linker(engine: &Engine) -> Linker<Host> {
         put(key: Handle, value: Handle);
         get_number(key: Handle, absent: i64);
         add(key: Handle, amount: i64);
+        deposit(key: Handle, amount: i64);
         scan(prefix: Handle);
         reject(message: Handle);
         overflow();
@@ -132,6 +133,11 @@ impl Guest<'_> {
     fn add(&mut self, key: Handle, amount: i64) -> Result<i64> {
         let Call { workspace, strings, owed_fuel, .. } = self.at(key);
         Ok(workspace.add(row_key(strings.get(key)?, owed_fuel), amount)?)
+    }
+
+    fn deposit(&mut self, key: Handle, amount: i64) -> Result<()> {
+        let Call { workspace, strings, owed_fuel, .. } = self.at(key);
+        Ok(workspace.deposit(row_key(strings.get(key)?, owed_fuel), amount)?)
     }
 
     /// Returns the handle of the number of rows. Each row's key and value have the next two.

@@ -24,6 +24,7 @@ type request struct {
 	Keys, Prefixes, Args, Reads, Writes []string
 	ReadPrefixes                        []string `json:"read_prefixes"`
 	WritePrefixes                       []string `json:"write_prefixes"`
+	Deposits                            []string
 	Discover                            bool
 	Checks, Mutations                   [][3]json.RawMessage
 }
@@ -94,7 +95,7 @@ func (r request) operation() lockstep.Operation {
 	case "call":
 		return lockstep.Call{
 			Procedure: r.Procedure, Args: r.Args, Discover: r.Discover, Reads: r.Reads, Writes: r.Writes,
-			ReadPrefixes: r.ReadPrefixes, WritePrefixes: r.WritePrefixes,
+			ReadPrefixes: r.ReadPrefixes, WritePrefixes: r.WritePrefixes, Deposits: r.Deposits,
 		}
 	}
 	var update lockstep.Update
@@ -109,6 +110,7 @@ func (r request) operation() lockstep.Operation {
 		verb, key, value, n := parts(step)
 		update.Mutations = append(update.Mutations, map[string]lockstep.Mutation{
 			"put": lockstep.Put(key, value), "delete": lockstep.Delete(key), "add": lockstep.Add(key, n),
+			"deposit": lockstep.Deposit(key, n),
 		}[verb])
 	}
 	return update

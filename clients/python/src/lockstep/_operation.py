@@ -40,6 +40,8 @@ class Call:
     write_prefixes: DataList = ()
     reads: DataList = ()
     read_prefixes: DataList = ()
+    deposits: DataList = ()
+    """Keys that it only deposits into, and never reads. Such a key does not become hot."""
     discover: bool = False
     """Lets reconnaissance add to the declared keys."""
 
@@ -77,6 +79,10 @@ class Update:
     def add(self, key: Data, number: int) -> Self:
         return self._mutate(pb.Mutation(key=encode(key), add=number))
 
+    def deposit(self, key: Data, number: int) -> Self:
+        """Adds without reading the key, so it never aborts, and waits for no other deposit."""
+        return self._mutate(pb.Mutation(key=encode(key), deposit=number))
+
     def _check(self, check: pb.Check) -> Self:
         self._message.checks.append(check)
         return self
@@ -112,11 +118,13 @@ def build(operation: Operation, id: Data | None) -> pb.Request:
                 write_prefixes=each(operation.write_prefixes),
                 reads=each(operation.reads),
                 read_prefixes=each(operation.read_prefixes),
+                deposits=each(operation.deposits),
                 discover=operation.discover,
             )
             request = pb.Request(call=call)
             reads = call.reads or call.read_prefixes
-            writes = bool(call.writes or call.write_prefixes or call.discover or not reads)
+            changes = call.writes or call.write_prefixes or call.deposits
+            writes = bool(changes or call.discover or not reads)
         case _:
             raise TypeError(f"give a Read, an Update or a Call, not {type(operation).__name__}")
     request.id = b"" if id is None else encode(id)

@@ -22,6 +22,7 @@ def first_key(request: pb.Request) -> bytes:
         case "call":
             call = request.call
             keys = call.writes or call.write_prefixes or call.reads or call.read_prefixes
+            keys = keys or call.deposits
         case "update":
             steps = request.update.checks or request.update.mutations
             return steps[0].key if steps else b""

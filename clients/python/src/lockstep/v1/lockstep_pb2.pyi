@@ -93,19 +93,21 @@ class Check(_message.Message):
     def __init__(self, key: _Optional[bytes] = ..., exists: _Optional[bool] = ..., equals: _Optional[bytes] = ..., at_least: _Optional[int] = ..., at_most: _Optional[int] = ...) -> None: ...
 
 class Mutation(_message.Message):
-    __slots__ = ("key", "put", "delete", "add")
+    __slots__ = ("key", "put", "delete", "add", "deposit")
     KEY_FIELD_NUMBER: _ClassVar[int]
     PUT_FIELD_NUMBER: _ClassVar[int]
     DELETE_FIELD_NUMBER: _ClassVar[int]
     ADD_FIELD_NUMBER: _ClassVar[int]
+    DEPOSIT_FIELD_NUMBER: _ClassVar[int]
     key: bytes
     put: bytes
     delete: bool
     add: int
-    def __init__(self, key: _Optional[bytes] = ..., put: _Optional[bytes] = ..., delete: _Optional[bool] = ..., add: _Optional[int] = ...) -> None: ...
+    deposit: int
+    def __init__(self, key: _Optional[bytes] = ..., put: _Optional[bytes] = ..., delete: _Optional[bool] = ..., add: _Optional[int] = ..., deposit: _Optional[int] = ...) -> None: ...
 
 class Call(_message.Message):
-    __slots__ = ("procedure", "args", "reads", "writes", "read_prefixes", "write_prefixes", "discover")
+    __slots__ = ("procedure", "args", "reads", "writes", "read_prefixes", "write_prefixes", "discover", "deposits")
     PROCEDURE_FIELD_NUMBER: _ClassVar[int]
     ARGS_FIELD_NUMBER: _ClassVar[int]
     READS_FIELD_NUMBER: _ClassVar[int]
@@ -113,6 +115,7 @@ class Call(_message.Message):
     READ_PREFIXES_FIELD_NUMBER: _ClassVar[int]
     WRITE_PREFIXES_FIELD_NUMBER: _ClassVar[int]
     DISCOVER_FIELD_NUMBER: _ClassVar[int]
+    DEPOSITS_FIELD_NUMBER: _ClassVar[int]
     procedure: str
     args: _containers.RepeatedScalarFieldContainer[bytes]
     reads: _containers.RepeatedScalarFieldContainer[bytes]
@@ -120,7 +123,8 @@ class Call(_message.Message):
     read_prefixes: _containers.RepeatedScalarFieldContainer[bytes]
     write_prefixes: _containers.RepeatedScalarFieldContainer[bytes]
     discover: bool
-    def __init__(self, procedure: _Optional[str] = ..., args: _Optional[_Iterable[bytes]] = ..., reads: _Optional[_Iterable[bytes]] = ..., writes: _Optional[_Iterable[bytes]] = ..., read_prefixes: _Optional[_Iterable[bytes]] = ..., write_prefixes: _Optional[_Iterable[bytes]] = ..., discover: _Optional[bool] = ...) -> None: ...
+    deposits: _containers.RepeatedScalarFieldContainer[bytes]
+    def __init__(self, procedure: _Optional[str] = ..., args: _Optional[_Iterable[bytes]] = ..., reads: _Optional[_Iterable[bytes]] = ..., writes: _Optional[_Iterable[bytes]] = ..., read_prefixes: _Optional[_Iterable[bytes]] = ..., write_prefixes: _Optional[_Iterable[bytes]] = ..., discover: _Optional[bool] = ..., deposits: _Optional[_Iterable[bytes]] = ...) -> None: ...
 
 class Deploy(_message.Message):
     __slots__ = ("name", "code", "version")
