@@ -219,7 +219,7 @@ impl Names {
             return call;
         }
         let wallet = self.fee_wallet();
-        call.arg(&wallet).number(FEE).write(coins_key(&wallet))
+        call.arg(&wallet).number(FEE).deposit(coins_key(&wallet))
     }
 
     /// A leg of a swap moves either its item or its price.

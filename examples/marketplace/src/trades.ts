@@ -17,7 +17,8 @@ export function trade(args: Args): void {
   giveItem(buyer, item, takeItem(seller, item));
   debit(buyer, price);
   credit(seller, price - fee);
-  if (hasFee) credit(name(args[4]), fee);
+  // Every trade may pay this wallet, so none looks at it, not even to see that it exists.
+  if (hasFee) db.deposit(walletKey(name(args[4])), fee);
 }
 
 /** PAYER PAYEE AMOUNT */

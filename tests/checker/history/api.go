@@ -54,12 +54,13 @@ type Body struct {
 	Reads        []string   `json:"reads,omitempty"`
 	Writes       []string   `json:"writes,omitempty"`
 	ReadPrefixes []string   `json:"read_prefixes,omitempty"`
+	Deposits     []string   `json:"deposits,omitempty"`
 	Discover     bool       `json:"discover,omitempty"`
 }
 
 // Discovers tells whether the request is a call that needs reconnaissance.
 func (r Request) Discovers() bool {
-	return r.Kind == Call && (r.Discover || len(r.Reads)+len(r.Writes)+len(r.ReadPrefixes) == 0)
+	return r.Kind == Call && (r.Discover || len(r.Reads)+len(r.Writes)+len(r.ReadPrefixes)+len(r.Deposits) == 0)
 }
 
 type Check struct {
@@ -71,10 +72,11 @@ type Check struct {
 }
 
 type Mutation struct {
-	Key    string  `json:"key"`
-	Put    *string `json:"put,omitempty"`
-	Delete bool    `json:"delete,omitempty"`
-	Add    *int64  `json:"add,omitempty"`
+	Key     string  `json:"key"`
+	Put     *string `json:"put,omitempty"`
+	Delete  bool    `json:"delete,omitempty"`
+	Add     *int64  `json:"add,omitempty"`
+	Deposit *int64  `json:"deposit,omitempty"`
 }
 
 type Status string

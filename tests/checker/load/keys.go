@@ -69,6 +69,8 @@ func (c *client) mutation(key string) Mutation {
 		return Mutation{Key: key, Delete: true}
 	case roll < 64:
 		return Mutation{Key: key, Add: Ptr[int64](math.MaxInt64 - 1)}
+	case roll < 76:
+		return Mutation{Key: key, Deposit: Ptr(pick(c, 1, -7, 30, c.Int63n(200), math.MaxInt64))}
 	default:
 		return Mutation{Key: key, Add: Ptr(c.Int63n(200) - 100)}
 	}
@@ -84,6 +86,23 @@ func watchStep(c *client, w *world, index int) {
 	}
 	key := c.key(w, 1)
 	c.write(w, key, update(Mutation{Key: key, Put: Ptr(fmt.Sprint(c.load.unique()))}))
+}
+
+// feesStep has all clients deposit into one key, from whichever partition, while that key is read
+// and emptied. A read that misses an acknowledged deposit, or sees one without its payment, shows here.
+func feesStep(c *client, w *world, _ int) {
+	fees, payer := prefix(w.Name, 0)+"fees", c.key(w, 2)
+	switch roll := c.Intn(100); {
+	case roll < 20:
+		c.read(w, "", Request{Kind: Read, Body: Body{Keys: []string{fees}}})
+	case roll < 25:
+		c.read(w, Audit, w.audit)
+	case roll < 30:
+		c.write(w, payer, update(Mutation{Key: fees, Delete: true}, Mutation{Key: payer, Put: Ptr("0")}))
+	default:
+		fee := 1 + c.Int63n(1000)
+		c.write(w, payer, update(Mutation{Key: payer, Add: Ptr(-fee)}, Mutation{Key: fees, Deposit: &fee}))
+	}
 }
 
 // bulkStep writes about a megabyte a second, so that logs are trimmed and caches evict.

@@ -67,7 +67,8 @@ func (m market) step(c *client, w *world, _ int) {
 		request = call("trade", []string{ann, bob, item, price}, CoinsKey(ann), CoinsKey(bob), ItemKey(ann, item), ItemKey(bob, item))
 		if c.chance(40) {
 			request.Args = append(request.Args, cat, "1")
-			request.Writes = append(request.Writes, CoinsKey(cat))
+			declared := pick(c, &request.Writes, &request.Deposits, &request.Deposits)
+			*declared = append(*declared, CoinsKey(cat))
 		}
 	case roll < 38:
 		payee := pick(c, bob, bob, bob, nobody)

@@ -42,7 +42,7 @@ func encodeRequest(sequence uint64, r Request) message {
 		return m.nested(6, encodeUpdate(padded(r.Body)))
 	case Call:
 		call := message{}.text(1, r.Procedure).text(2, r.Args...).text(3, r.Reads...).text(4, r.Writes...)
-		return m.nested(7, call.text(5, r.ReadPrefixes...).flag(7, r.Discover))
+		return m.nested(7, call.text(5, r.ReadPrefixes...).flag(7, r.Discover).text(8, r.Deposits...))
 	case Deploy:
 		return m.nested(8, message{}.text(1, r.Module).nested(2, stampModule(r.Stamp)).number(3, uint64(r.Version)))
 	case RollBack:
@@ -80,6 +80,8 @@ func encodeUpdate(body Body) (update message) {
 			m = m.text(2, *mutation.Put)
 		case mutation.Add != nil:
 			m = m.signed(4, *mutation.Add)
+		case mutation.Deposit != nil:
+			m = m.signed(5, *mutation.Deposit)
 		default:
 			m = m.flag(3, true)
 		}

@@ -39,6 +39,7 @@ func workloads(sequencers int) []workload {
 	return []workload{
 		{"keys", Few, false, 5, 15 * ms, 1000, keysLayout, keysStep},
 		{"watch", Few, false, sequencers + 2, 40 * ms, 1000, keysLayout, watchStep},
+		{"fees", Few, false, 4, 15 * ms, 1000, keysLayout, feesStep},
 		{"bulk", Few, false, 2, 40 * ms, 300, keysLayout, bulkStep},
 		{"modules", Few, false, 3, 60 * ms, 300, keysLayout, modulesStep},
 		{"tally", Tally, false, sequencers, 60 * ms, 1000, keysLayout, tallyStep},

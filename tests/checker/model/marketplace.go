@@ -49,7 +49,8 @@ func (t *transaction) marketplace(procedure string, args []string) {
 		t.pay(args[1], args[0], Amount(args[3]))
 		t.give(args[0], args[1], args[2])
 		if len(args) > 4 {
-			t.pay(args[0], args[4], Amount(args[5]))
+			t.charge(args[0], Amount(args[5]))
+			t.deposit(CoinsKey(args[4]), Amount(args[5]))
 		}
 	case "transfer":
 		t.pay(args[0], args[1], Amount(args[2]))

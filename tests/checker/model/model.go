@@ -7,6 +7,7 @@ package model
 import (
 	"fmt"
 	"math/big"
+	"regexp"
 	"sort"
 	"strconv"
 	"strings"
@@ -44,7 +45,7 @@ func Run(state State, request Request) Effect {
 	default:
 		panic("no model of " + request.Kind)
 	}
-	if !t.aborted() && (request.ID != "" || request.Discovers() || len(request.Writes) > 0) {
+	if !t.aborted() && (request.ID != "" || request.Discovers() || len(request.Writes)+len(request.Deposits) > 0) {
 		t.require(t.returnedBytes() <= recordedBytes, "too_large")
 	}
 	if t.aborted() {
@@ -176,6 +177,21 @@ func (t *transaction) add(key string, amount int64) {
 	t.put(key, sum.String())
 }
 
+// endsInSum matches a number of any length, alone or behind a value that is not a number.
+var endsInSum = regexp.MustCompile(`(?s)^(|.* \+ )([+-]?[0-9]+)$`)
+
+func (t *transaction) deposit(key string, amount int64) {
+	text, sum := "", new(big.Int)
+	if value, exists := t.get(key); exists {
+		text = value + " + "
+		if parts := endsInSum.FindStringSubmatch(value); parts != nil {
+			text = parts[1]
+			sum.SetString(parts[2], 10)
+		}
+	}
+	t.put(key, text+sum.Add(sum, big.NewInt(amount)).String())
+}
+
 // scan is only for transactions that write nothing.
 func (t *transaction) scan(keys, prefixes []string) []Row {
 	var rows []Row
@@ -223,6 +239,8 @@ func (t *transaction) update(request Request) {
 			t.put(mutation.Key, *mutation.Put)
 		case mutation.Add != nil:
 			t.add(mutation.Key, *mutation.Add)
+		case mutation.Deposit != nil:
+			t.deposit(mutation.Key, *mutation.Deposit)
 		default:
 			t.remove(mutation.Key)
 		}

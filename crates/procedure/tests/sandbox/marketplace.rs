@@ -42,13 +42,22 @@ fn a_trade_moves_the_item_one_way_and_the_price_the_other() {
 }
 
 #[test]
+fn a_trade_only_deposits_its_fee() {
+    let (mut world, trade) = (market(), "trade ann bob axe 50 eve 3");
+    let keys = "{ann}/coins {bob}/coins {ann}/i/axe {bob}/i/axe";
+    assert!(world.recon_query(trade, keys).contains(&Access::deposit("{eve}/coins")));
+    assert_eq!(world.run(trade, keys), Err(Halt::Undeclared(Access::deposit("{eve}/coins"))));
+    world.commits(trade, &format!("{keys} +{{eve}}/coins"));
+    assert_eq!(world.commits("view ann bob eve", ALL), "147 0 3");
+}
+
+#[test]
 fn a_trade_cannot_make_or_lose_anything() {
     let mut world = market();
     for (call, message) in [
         ("trade ann bob axe 51", "not enough coins"),
         ("trade bob ann axe 1", "no such item"),
         ("trade ann eve axe 1", "unknown player"),
-        ("trade ann bob axe 2 eve 1", "unknown player"),
         ("trade ann ann axe 1", "same player"),
         ("trade ann bob axe 0", "bad amount"),
         ("trade ann bob axe -1", "bad amount"),
