@@ -1,0 +1,42 @@
+# Adds that commute
+
+## The problem
+
+If every trade pays a fee into one wallet, all trades of an epoch form one bundle. They run on one partition, every player's keys
+are lent to it, and admission treats the wallet as a hot key. Yet no trade needs to know what the wallet holds.
+
+## The choice
+
+A third kind of access, the [deposit](../docs/api.md#deposits). It has a name of its own because `add` already returns the sum and aborts on overflow,
+and must go on doing so.
+
+- **The meaning is in the workspace** (`model/workspace.rs`, `model/deposit.rs`). A depositor never has the key's value, even where that is at hand. So
+  its outcome and its allowance cannot depend on where it ran.
+- **Each host sends one sum home for each key and epoch.** This *collection* is a loan that starts empty at the host. The inbox, the sent log,
+  checkpoints and replay treat it as they do any return.
+- **A depositor on the key's own partition does not wait for the key either** (`executor/schedule/deposits.rs`). It runs, and leaves its amount in the key's queue.
+- **If a cross-partition transaction of the epoch reads or writes the key, or scans its tag,** that epoch's deposits are bundled like writes.
+
+## Options
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| a sum past 64 bits | it grows to any length | Saturating is not commutative, and loses money. Wrapping loses money, at 128 bits too, since anyone can put a 39-digit value. |
+| a value that is no number | it is kept, with the sum behind it | Counting it as 0 loses the value, and skipping the deposit loses the amount. A second key for the amount would need a lock that nobody declared. |
+| the home's lock | exclusive, so sums are applied in log order | A shared mode for deposits would apply them as they come. But the hash of an epoch is a function of the value after exactly that epoch, and any reader ends the sharing anyway. No depositor waits for the lock, so the order costs nothing. |
+| a stuck wallet | deposits go on for 128 epochs | Throttling them at once lets one slow trade stop all that pay the fee. Never throttling them leaves every epoch of the home unfinished, and so fills its queue and the other partitions' sent logs. |
+
+## What did not work
+
+These were found on paper, before they were built.
+
+- **Lending a bundled deposit's key like a written one.** A large value would pass the depositor's allowance and be left out, though the serial run never
+  looks at it. Leaving the row to a later reader's portion fails too, because a deposit can shrink a value. So the row is lent with the depositor's portion, and not counted.
+- **Numbering a transaction's loans in the order in which it opens them.** Only the wallet's lane plans all the depositors, so the other lanes cannot know
+  which of them opens a collection. A loan is now numbered by the place of its access.
+
+## What is left
+
+- The lane that feeds the wallet still plans every depositor, and each of them counts against the window of the wallet's partition.
+- A partition that stops while it owes a sum stops the wallet's readers, and after 128 epochs its depositors.
+- No allowance covers the size of the value. A deposit into a value of 256 KiB rewrites all of it, and only the limit of eight such keys bounds that work.
