@@ -52,6 +52,7 @@ pub struct Submission {
     /// Empty if it runs on every partition.
     pub(super) partitions: SmallVec<[PartitionId; 4]>,
     /// The fingerprints of the keys that it writes, and of the tags that it touches.
+    /// A deposit is no write, and its tag is [marked](for_deposits).
     pub(super) written: SmallVec<[u64; 4]>,
     pub(super) tags: SmallVec<[u64; 2]>,
     /// The partition on which it would leave an idempotency record.
