@@ -16,7 +16,7 @@ use lockstep_model::{
     Blob, Digest, Epoch, ExecResult, Output, Position, StateHash, Workspace,
     catalog::Catalog,
     evaluate,
-    txn::{Access, Draft, IdempotencyRecord, Mutation, Op, Txn},
+    txn::{Access, AccessKind, Draft, IdempotencyRecord, Mutation, Op, Txn},
 };
 use lockstep_procedure::Sandbox;
 use tokio::net::TcpListener;
@@ -107,7 +107,8 @@ impl OneMap {
 fn transaction(request: api::Request) -> Txn {
     let mut accesses = Vec::new();
     let mut declare = |keys: Vec<_>, prefix, write| {
-        let access = |key: Blob| Access { key, prefix, write };
+        let kind = if write { AccessKind::Write } else { AccessKind::Read };
+        let access = |key: Blob| Access { key, prefix, kind };
         accesses.extend(keys.into_iter().map(access));
     };
     let blobs = |list: &[tonic::codegen::Bytes]| list.iter().map(|it| it[..].into()).collect();
@@ -122,6 +123,7 @@ fn transaction(request: api::Request) -> Txn {
             declare(blobs(&call.writes), false, true);
             declare(blobs(&call.read_prefixes), true, false);
             declare(blobs(&call.write_prefixes), true, true);
+            accesses.extend(call.deposits.iter().map(|key| Access::deposit(&key[..])));
             let (module, procedure) = call.procedure.split_once('.').unwrap();
             let (module, procedure) = (module.into(), procedure.into());
             Op::Call { module, procedure, args: blobs(&call.args), discover: call.discover }
@@ -192,7 +194,7 @@ impl State {
             self.records.extend(record.map(|record| (record.id, record)));
         }
         if !(is_trade && self.fault == Fault::LosesTrades && self.epoch.is_multiple_of(100)) {
-            for (key, value) in workspace.take_changes() {
+            for (key, value) in workspace.take_changes_to(&self.rows) {
                 match value {
                     Some(value) => self.rows.insert(key, value),
                     None => self.rows.remove(&key),

@@ -246,7 +246,9 @@ fn slice(
         }
         let plan = plan::plan(&cross_partition, topology);
         for (home, lend) in &plan.lends {
-            counts.add(*home, lend, lane, topology);
+            if !lend.is_collection() {
+                counts.add(*home, lend, lane, topology);
+            }
             if topology.dispatcher_of(*home) == lane {
                 drafts.entry(*home).or_default().lend(round, lend);
             }

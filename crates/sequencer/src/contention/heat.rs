@@ -19,7 +19,7 @@ use lockstep_model::{
     message::fingerprint,
     tag_of,
     tuning::ContentionTuning,
-    txn::Outline,
+    txn::{AccessKind, Outline},
 };
 use slab::Slab;
 use smallvec::SmallVec;
@@ -30,6 +30,8 @@ use super::{Seat, sets::Set};
 pub const LOCAL_SAMPLE_ONE_IN: u32 = 8;
 /// Wider transactions teach nothing: a bulk load that runs twice would look like a crowd.
 pub const MAX_OBSERVED_KEYS: usize = 16;
+/// A collector has more than this many deposits for each write.
+const DEPOSITS_PER_WRITE: u32 = 8;
 const MAX_NAME_BYTES: usize = 48;
 
 /// A tag's place among those that are tracked.
@@ -56,8 +58,9 @@ pub struct Tag {
     /// The key that was last seen to repeat, which `last_writes` may lose.
     key: u64,
     sightings: u32,
-    /// Its writes by transactions that name several partitions.
+    /// Its writes and its deposits by transactions that name several partitions.
     pub writes: u32,
+    deposits: u32,
     /// The transactions, local ones too, in which it was the busiest tag.
     pub work: u32,
     /// The hint of its last transaction in a main round.
@@ -70,7 +73,25 @@ struct Sighting {
     /// The transaction's busiest tag, which may be this one.
     partner: TagId,
     work: u8,
-    crosses: bool,
+    /// Unset for a transaction that names one partition.
+    kind: Option<AccessKind>,
+}
+
+impl Tag {
+    #[inline]
+    pub fn is_collector(&self) -> bool {
+        self.deposits > DEPOSITS_PER_WRITE * self.writes.max(1)
+    }
+
+    /// Adds a sighting to the counts, or with a `sign` of -1 takes it away.
+    #[inline]
+    fn count(&mut self, sighting: &Sighting, sign: i32) {
+        let add = |count: &mut u32, amount: i32| *count = count.strict_add_signed(sign * amount);
+        add(&mut self.sightings, 1);
+        add(&mut self.work, sighting.work.into());
+        add(&mut self.writes, (sighting.kind == Some(AccessKind::Write)).into());
+        add(&mut self.deposits, (sighting.kind == Some(AccessKind::Deposit)).into());
+    }
 }
 
 impl Heat {
@@ -134,7 +155,7 @@ impl Heat {
             for round in 0..ROUNDS {
                 for (_, hint, txn) in batch.round(round) {
                     let outline: Outline = codec::decode(txn).expect("a sequencer encoded this");
-                    for id in self.observe_txn(&outline, time) {
+                    for (id, _) in self.observe_txn(&outline, time) {
                         let tag = &mut self.tags[id as usize];
                         tag.hint = if round == MAIN_ROUND { hint } else { tag.hint };
                         new_tags += usize::from(tag.writes == min_writes && tag.seat.is_none());
@@ -145,7 +166,7 @@ impl Heat {
                 let id = self.by_fingerprint.get(fingerprint).copied();
                 if let Some(tag) = id.filter(|&id| self.tag(id).writes > 0) {
                     let work = LOCAL_SAMPLE_ONE_IN as u8;
-                    self.push(Sighting { tag, partner: tag, work, crosses: false });
+                    self.push(Sighting { tag, partner: tag, work, kind: None });
                 }
             }
         }
@@ -154,27 +175,35 @@ impl Heat {
         new_tags
     }
 
-    /// Returns the tracked tags that the transaction writes.
+    /// Returns the tracked tags that the transaction writes, other than collectors.
     #[inline]
-    fn observe_txn(&mut self, outline: &Outline, time: LogTime) -> SmallVec<[TagId; 4]> {
-        let mut written = SmallVec::<[TagId; 4]>::new();
+    fn observe_txn(
+        &mut self,
+        outline: &Outline,
+        time: LogTime,
+    ) -> SmallVec<[(TagId, AccessKind); 4]> {
+        let mut written = SmallVec::<[(TagId, AccessKind); 4]>::new();
         if outline.accesses.len() > MAX_OBSERVED_KEYS {
             return written;
         }
-        for &(key, ..) in outline.accesses.iter().filter(|(_, _, write)| *write) {
-            if let Some(id) = self.observe_key(key, time).filter(|id| !written.contains(id)) {
-                written.push(id);
+        for &(key, _, kind) in outline.accesses.iter().filter(|it| it.2 != AccessKind::Read) {
+            let Some(tag) = self.observe_key(key, time) else { continue };
+            if kind == AccessKind::Deposit && self.tag(tag).is_collector() {
+                self.push(Sighting { tag, partner: tag, work: 0, kind: Some(kind) });
+            } else if written.iter().all(|&(other, _)| other != tag) {
+                written.push((tag, kind));
             }
         }
-        written.sort_by_key(|&id| self.tag(id).writes);
-        let Some(&partner) = written.last() else { return written };
+        written.sort_by_key(|&(id, _)| self.tag(id).writes);
+        let Some(&(partner, _)) = written.last() else { return written };
         // A local transaction that a hint has sent here must not keep its tag hot.
         let home = self.tag(partner).home;
         let slots = outline.accesses.iter().map(|(key, ..)| Slot::of_key(key));
         let mut slots = slots.chain(outline.request.map(|request| request.slot));
         let crosses = slots.any(|slot| self.topology.partition_of_slot(slot) != home);
-        for &tag in &written {
-            self.push(Sighting { tag, partner, work: u8::from(tag == partner), crosses });
+        for &(tag, kind) in &written {
+            let (work, kind) = (u8::from(tag == partner), crosses.then_some(kind));
+            self.push(Sighting { tag, partner, work, kind });
         }
         written
     }
@@ -200,6 +229,7 @@ impl Heat {
                     key: hash,
                     sightings: 0,
                     writes: 0,
+                    deposits: 0,
                     work: 0,
                     hint: None,
                     seat: None,
@@ -213,10 +243,7 @@ impl Heat {
 
     #[inline]
     fn push(&mut self, sighting: Sighting) {
-        let tag = &mut self.tags[sighting.tag as usize];
-        tag.sightings += 1;
-        tag.writes += u32::from(sighting.crosses);
-        tag.work += u32::from(sighting.work);
+        self.tags[sighting.tag as usize].count(&sighting, 1);
         self.sightings.push_back(sighting);
     }
 
@@ -229,13 +256,11 @@ impl Heat {
             .pop_front_if(|(time, _)| *time <= self.since || self.sightings.len() > max_sightings)
         {
             self.since = self.since.max(time);
-            for Sighting { tag: id, work, crosses, .. } in self.sightings.drain(..count) {
-                let tag = &mut self.tags[id as usize];
-                tag.sightings -= 1;
-                tag.writes -= u32::from(crosses);
-                tag.work -= u32::from(work);
-                if tag.sightings == 0 {
-                    self.by_fingerprint.remove(&self.tags.remove(id as usize).fingerprint);
+            for sighting in self.sightings.drain(..count) {
+                let id = sighting.tag as usize;
+                self.tags[id].count(&sighting, -1);
+                if self.tags[id].sightings == 0 {
+                    self.by_fingerprint.remove(&self.tags.remove(id).fingerprint);
                 }
             }
         }

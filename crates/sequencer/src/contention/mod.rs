@@ -20,6 +20,9 @@
 //! That also covers a load that is too much for one core, such as a skew over all players. Its hot
 //! tags stay in many small sets, each at its own home, and only the bridges between them wait.
 //!
+//! A *collector* is a tag that gets little but deposits, as a fee wallet does. It is in no set. A
+//! transaction that reads it would turn its round's deposits into writes, and so goes early too.
+//!
 //! Invariant: nothing here affects an outcome. A wrong or stale hint costs time. Sequencers read the
 //! same log and so mostly find the same sets, but they need not, and a restart forgets them all.
 
@@ -38,6 +41,7 @@ use lockstep_model::{
     log::{Batch, EARLY_ROUND, MAIN_ROUND},
     message::Cadence,
 };
+use smallvec::SmallVec;
 
 use crate::context::Context;
 
@@ -53,6 +57,7 @@ const MAX_REPORTED: usize = 8;
 pub struct Contention {
     heat: Heat,
     sets: Vec<ContendedSet>,
+    has_collectors: bool,
     regrouped_at: LogTime,
     /// The tags that have become hot since then.
     new_tags: usize,
@@ -86,6 +91,8 @@ struct Seat {
 pub struct TagUse {
     pub fingerprint: u64,
     pub writes: bool,
+    /// Whether its only writes are deposits.
+    pub is_deposit: bool,
     pub has_prefix: bool,
 }
 
@@ -101,6 +108,7 @@ impl Contention {
         Contention {
             heat: Heat::new(context.topology, context.tuning.contention),
             sets: Vec::new(),
+            has_collectors: false,
             regrouped_at: LogTime::default(),
             new_tags: 0,
             paces: false,
@@ -151,6 +159,7 @@ impl Contention {
         let moved = hosts::choose(&mut sets, &self.heat, settled, is_down);
         context.counters.add(Event::HostChanged, moved);
         self.heat.seat(&sets, time);
+        self.has_collectors = self.heat.tags().any(|(_, tag)| tag.is_collector());
         self.sets = sets.iter().take(MAX_REPORTED).map(|set| set.report(&self.heat)).collect();
     }
 
@@ -162,35 +171,36 @@ impl Contention {
         only: Option<PartitionId>,
         is_down: impl Fn(PartitionId) -> bool,
     ) -> Route {
-        let unplanned = || {
-            let planned = Route::Planned { round: MAIN_ROUND, hint: None, cadence: None };
-            only.map_or(planned, Route::Local)
-        };
-        if self.sets.is_empty() {
-            return unplanned();
+        let unplanned =
+            |round| only.map_or(Route::Planned { round, hint: None, cadence: None }, Route::Local);
+        if self.sets.is_empty() && !self.has_collectors {
+            return unplanned(MAIN_ROUND);
         }
-        let seated = |used: &TagUse| {
-            let tag = self.heat.find(used.fingerprint)?;
-            Some((*used, tag, tag.seat.filter(|seat| !is_down(seat.host))?))
-        };
-        let hot: smallvec::SmallVec<[_; 4]> = tags.iter().filter_map(seated).collect();
+        let (mut hot, mut reads_collector) = (SmallVec::<[_; 4]>::new(), false);
+        for (used, tag) in tags.iter().filter_map(|it| Some((it, self.heat.find(it.fingerprint)?)))
+        {
+            reads_collector |= tag.is_collector() && !used.is_deposit;
+            hot.extend(tag.seat.filter(|seat| !is_down(seat.host)).map(|seat| (used, tag, seat)));
+        }
         let written = || hot.iter().filter(|(used, ..)| used.writes);
         // Reads of one partition wait at home for the key's return, and renewals look past them.
         let is_at_home = only.is_some_and(|only| written().all(|(.., seat)| seat.host == only));
         if hot.is_empty() || is_at_home {
-            return unplanned();
+            return unplanned(if reads_collector { EARLY_ROUND } else { MAIN_ROUND });
         }
         let hint = written().max_by_key(|(_, tag, _)| tag.writes).map(|(.., seat)| seat.host);
         let is_bridge = written().any(|(.., seat)| Some(seat.host) != hint);
-        // A loan of a prefix is never renewed, so it travels like the key of a bridge.
-        let lends_prefix =
-            hot.iter().any(|(used, tag, seat)| used.has_prefix && tag.home != seat.host);
-        let is_apart = lends_prefix || hot.iter().any(|(.., seat)| Some(seat.host) != hint);
+        // No loan for a prefix or a deposit is renewed, so its keys travel like those of a bridge.
+        let is_unrenewable = hot
+            .iter()
+            .any(|(used, tag, seat)| (used.has_prefix || used.is_deposit) && tag.home != seat.host);
+        let reads_elsewhere = hot.iter().any(|(.., seat)| Some(seat.host) != hint);
+        let is_apart = is_bridge || is_unrenewable || reads_elsewhere || reads_collector;
         let cadence = written().map(|(.., seat)| seat.cadence).min();
         Route::Planned {
             round: if is_apart { EARLY_ROUND } else { MAIN_ROUND },
             hint,
-            cadence: cadence.filter(|_| self.paces && (is_bridge || lends_prefix)),
+            cadence: cadence.filter(|_| self.paces && (is_bridge || is_unrenewable)),
         }
     }
 }

@@ -70,7 +70,7 @@ struct Tally {
 pub fn find(heat: &Heat, min_writes: u32, trip: Duration) -> Vec<Set> {
     let hot =
         heat.tags().filter(|(_, tag)| tag.writes << u32::from(tag.seat.is_some()) >= min_writes);
-    let hot: Vec<_> = hot.collect();
+    let hot: Vec<_> = hot.filter(|(_, tag)| !tag.is_collector()).collect();
     let mut numbers = vec![None; hot.last().map_or(0, |&(id, _)| id as usize + 1)];
     hot.iter()
         .enumerate()

@@ -52,7 +52,7 @@ use std::time::Duration;
 use lockstep_model::{
     Allowance, Counters, Epoch, Event, HashMap, Memory, NodeId, PartitionId, Tenant, Time,
     Topology,
-    message::{Flow, HealthIssue, ReconQuery, StatusBroadcast},
+    message::{Flow, HealthIssue, ReconQuery, StatusBroadcast, for_deposits},
     tuning::{AdmissionTuning, SequencerTuning},
 };
 
@@ -288,7 +288,10 @@ impl Admission {
             else {
                 return Some(ThrottleReason::Unavailable(partition));
             };
-            let mut tags = submission.tags.iter().map(|used| used.fingerprint);
+            let mut tags = submission.tags.iter().map(|used| match used.is_deposit {
+                true => for_deposits(used.fingerprint),
+                false => used.fingerprint,
+            });
             if let Some(tag) = tags.find(|tag| stuck.binary_search(tag).is_ok()) {
                 return Some(ThrottleReason::Stuck(partition, tag));
             }
@@ -503,7 +506,10 @@ impl ThrottleReason {
 
     /// For a person. `submission` is one that it holds up.
     pub fn describe(self, submission: &Submission) -> String {
-        use lockstep_model::{message::fingerprint, tag_of};
+        use lockstep_model::{
+            message::{fingerprint, for_deposits},
+            tag_of,
+        };
         let key_with = |is_it: &dyn Fn(&[u8]) -> bool| {
             let keys =
                 submission.txn().read_write_set.accesses.into_iter().map(|access| access.key);
@@ -520,7 +526,7 @@ impl ThrottleReason {
             ThrottleReason::Stuck(_, tag) => {
                 format!(
                     "`{}` is stuck behind another partition",
-                    key_with(&|key| fingerprint(tag_of(key)) == tag)
+                    key_with(&|key| [tag, for_deposits(tag)].contains(&fingerprint(tag_of(key))))
                 )
             }
             ThrottleReason::SentLogFull(partition, to) => {

@@ -55,7 +55,7 @@ pub struct Submission {
     /// partition.
     pub(super) partitions: SmallVec<[PartitionId; 4]>,
     named_partitions: u16,
-    /// The fingerprints of the keys that it writes.
+    /// The fingerprints of the keys that it writes. A deposit is no write.
     pub(super) written: SmallVec<[u64; 4]>,
     pub(super) tags: SmallVec<[TagUse; 2]>,
     /// The partition on which it would leave an idempotency record.
@@ -144,15 +144,18 @@ impl Submission {
         txn.encode_for(caller.tenant, &mut encoded);
         let mut tags = SmallVec::<[TagUse; 2]>::new();
         for access in &read_write_set.accesses {
-            let fingerprint = fingerprint(tag_of(&access.key));
-            if tags.last().is_none_or(|last| last.fingerprint != fingerprint) {
-                tags.push(TagUse { fingerprint, ..TagUse::default() });
+            let (fingerprint, is_deposit) = (fingerprint(tag_of(&access.key)), access.is_deposit());
+            if tags
+                .last()
+                .is_none_or(|it| (it.fingerprint, it.is_deposit) != (fingerprint, is_deposit))
+            {
+                tags.push(TagUse { fingerprint, is_deposit, ..TagUse::default() });
             }
             let used = tags.last_mut().expect("it has been pushed");
-            used.writes |= access.write;
+            used.writes |= access.may_change();
             used.has_prefix |= access.prefix;
         }
-        let written = read_write_set.accesses.iter().filter(|access| access.write);
+        let written = read_write_set.accesses.iter().filter(|access| access.is_write());
         let partitions = if read_write_set.everywhere {
             SmallVec::new()
         } else {
