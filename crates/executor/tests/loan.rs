@@ -19,8 +19,8 @@ use lockstep_model::{
     log::{BatchId, Section, Stamp},
     message::{Addressed, Down, Message, Relayed, RowSets, Slices},
     slice::{
-        Borrowing, EncodedHosted, EncodedLends, Envelope, Lend, LoanId, LoanKind, LoanNumber,
-        LoanUse, Renewal, Round, RowSet, Slice,
+        Borrowing, EncodedHosted, EncodedLends, Envelope, Inherited, Lend, LoanId, LoanKind,
+        LoanNumber, LoanUse, Renewal, Round, RowSet, Slice,
     },
     store::{Fault, StateStore, View, Write},
     txn::{Access, Draft, Mutation, Op, Txn},
@@ -311,7 +311,9 @@ fn show_row_sets(from: PartitionId, row_sets: &[u8]) -> Vec<String> {
     let show = |(id, bytes): (LoanId, &[u8])| {
         if id.renewed().is_some() {
             let Renewal { inherited, .. } = codec::decode(bytes).unwrap();
-            let [(key, earlier)] = &inherited[..] else { panic!("only Bob's wallet is lent") };
+            let [(Inherited::Key(key), earlier)] = &inherited[..] else {
+                panic!("only Bob's wallet is lent")
+            };
             return format!(
                 "renewal for epoch {}: {key} is as you leave it in epoch {}",
                 id.epoch, earlier.epoch

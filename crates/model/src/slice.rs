@@ -150,7 +150,14 @@ pub struct RowSet {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Renewal {
     pub row_set: RowSet,
-    pub inherited: Vec<(Blob, LoanId)>,
+    pub inherited: Vec<(Inherited, LoanId)>,
+}
+
+/// What a renewal takes over from an earlier loan, as that loan's last user leaves it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Inherited {
+    Key(Blob),
+    Record,
 }
 
 impl EncodedLends {

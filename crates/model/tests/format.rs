@@ -8,7 +8,7 @@ use lockstep_model::{
         Addressed, Consensus, Down, HealthIssue, Leg, Message, Order, RaftKind, Relayed, Sibling,
         Tokens, Trip, Up,
     },
-    slice::{Borrowing, Lend, LoanKind, Renewal},
+    slice::{Borrowing, Inherited, Lend, LoanKind, Renewal},
     store::LogId,
     txn::{AccessKind, Condition, IdempotencyRecord, Mutation, Op, Txn},
 };
@@ -20,7 +20,7 @@ fn a_change_to_any_format_comes_with_a_new_version() {
         [
             NodeId, LogId, RaftKind, Leg, Trip, HealthIssue, LaneEntry, Consensus, Order, Down, Up, Relayed,
             Sibling, Tokens, Message, AccessKind, Condition, Mutation, Revision, Op, Txn, Lend, LoanKind, Borrowing,
-            Renewal, AbortCode, Output, Outcome, ExecResult, Addressed
+            Inherited, Renewal, AbortCode, Output, Outcome, ExecResult, Addressed
         ]
     }
 }

@@ -7,13 +7,16 @@
 //! rows". The host remembers the final rows of the loans that it has just returned, and can put the
 //! later loan together by itself.
 //!
+//! The same goes for a request's record, or each repeat of a request would hold up a whole crowd for
+//! a trip. That matters most under a backlog, which is when requests are sent again.
+//!
 //! A renewal is only a short cut. The loan itself still follows, and leads to the same outcomes. So
 //! a renewal may be lost or forgotten, and neither checkpoints nor replays know of renewals.
 
 use lockstep_model::{
-    Blob, ByLoan, Change, Time,
+    ByLoan, Change, Time,
     codec::{self, Raw},
-    slice::{Lend, LoanId, Renewal, RowSet},
+    slice::{Inherited, Lend, LoanId, Renewal, RowSet},
     tuning::ExecutorTuning,
     txn::Access,
 };
@@ -25,8 +28,8 @@ use crate::{
     state::State,
 };
 
-/// A returned loan's encoded rows. Few are ever looked at, and most need no allocation.
-type FinalRows = SmallVec<[u8; 80]>;
+/// A returned loan's encoded record and rows. Few are ever looked at, and most need no allocation.
+type FinalRows = SmallVec<[u8; 112]>;
 
 /// The host's side.
 #[derive(Default)]
@@ -41,15 +44,22 @@ pub struct Renewals {
 impl Renewals {
     /// The loan that a renewal stands for, if all that it inherits from have finished.
     pub fn resolve(&mut self, id: LoanId, mut renewal: Renewal) -> Option<RowSet> {
-        while let Some((key, earlier)) = renewal.inherited.last() {
-            let Some(left) = self.returned.get(*earlier) else {
-                self.waiting.place(*earlier).push((id, renewal));
-                return None;
-            };
-            // A key that the earlier loan deleted, or never had, is absent from the new loan too.
-            let row = codec::each::<Change>(left).find(|row| row.0 == *key && row.1.is_some());
-            renewal.row_set.rows.extend(row);
-            renewal.inherited.pop();
+        let Renewal { row_set, inherited } = &mut renewal;
+        inherited.retain(|(what, earlier)| {
+            let Some(mut left) = self.returned.get(*earlier).map(|it| &it[..]) else { return true };
+            let record = codec::take(&mut left).expect("it was encoded here");
+            match what {
+                // A key that the earlier loan deleted, or never had, is absent from this one too.
+                Inherited::Key(key) => row_set.rows.extend(
+                    codec::each::<Change>(left).find(|row| row.0 == *key && row.1.is_some()),
+                ),
+                Inherited::Record => row_set.record = record,
+            }
+            false
+        });
+        if let Some(&(_, oldest)) = inherited.iter().min_by_key(|(_, earlier)| *earlier) {
+            self.waiting.place(oldest).push((id, renewal));
+            return None;
         }
         renewal.row_set.rows.sort_unstable_by(|a, b| a.0.cmp(&b.0));
         Some(renewal.row_set)
@@ -63,14 +73,16 @@ impl Renewals {
         loan: &RowSet,
         max_bytes: usize,
     ) -> Vec<(LoanId, Renewal)> {
-        let RowSet { rows, left_out, .. } = loan;
+        let RowSet { rows, record, left_out } = loan;
         let bytes =
             rows.iter().map(|(key, value)| key.len() + value.as_ref().map_or(0, |it| it.len()));
+        let bytes = bytes.chain(record.iter().map(|record| record.outcome.len()));
         // A row that was left out would pass for one that does not exist.
         if bytes.sum::<usize>() > max_bytes || !left_out.is_empty() {
             return Vec::new();
         }
         self.encoded.clear();
+        codec::append(&mut self.encoded, record);
         rows.iter().for_each(|row| codec::append(&mut self.encoded, row));
         *self.returned.place(id) = FinalRows::from_slice(&self.encoded);
         match self.waiting.get(id) {
@@ -87,14 +99,14 @@ impl Renewals {
 
 /// The home's side.
 impl Exchange {
-    /// Tells the host of a loan that waits only for readers, and for `inherited` keys, which that
-    /// host has. Returns
-    /// whether it could, for which the other rows must be in the cache, and not too large.
+    /// Tells the host of a loan that waits only for readers, and for what it `inherited` from loans
+    /// to that host. Returns whether it could, for which the other rows must be in the cache, and
+    /// not too large.
     pub fn send_renewal(
         &self,
         task: &Task,
         lend: &Lend,
-        inherited: Vec<(Blob, LoanId)>,
+        inherited: Vec<(Inherited, LoanId)>,
         state: &mut State,
         outgoing: &mut Outgoing,
     ) -> bool {
@@ -103,7 +115,11 @@ impl Exchange {
         let mut bytes = 0;
         // No writer is ahead of the task on these keys, so their values cannot change before the
         // loan itself is sent.
-        let is_at_home = |access: &&Access| inherited.iter().all(|(key, _)| *key != access.key);
+        let is_at_home = |access: &&Access| {
+            !inherited
+                .iter()
+                .any(|(what, _)| matches!(what, Inherited::Key(key) if *key == access.key))
+        };
         for Access { key, .. } in lend.accesses.iter().filter(is_at_home) {
             let Ok(value) = state.cache.get(key) else { return false };
             bytes += value.map_or(0, <[u8]>::len);

@@ -204,10 +204,9 @@ impl Locks {
         }
     }
 
-    /// The key that a lock is on, if it is on a key.
-    pub fn key_of(&self, lock: Lock) -> Option<&Blob> {
+    pub fn name_of(&self, lock: Lock) -> (Kind, &Blob) {
         let queue = &self.queues[lock.index()];
-        (queue.kind == Kind::Key).then_some(&queue.name)
+        (queue.kind, &queue.name)
     }
 
     /// The tag that a lock is on, if it is on a tag.

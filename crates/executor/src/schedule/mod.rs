@@ -37,10 +37,11 @@ pub use hash_history::{NoHash, Sums};
 use loads::Loads;
 use locks::{Blocked, Claims, Kind, Locks};
 use lockstep_model::{
-    Counters, Epoch, Event, LogTime, Memory, PartitionId, Runtime, Settings, StateHash, Time,
-    Topology,
+    Counters, Digest, Epoch, Event, LogTime, Memory, PartitionId, Runtime, Settings, StateHash,
+    Time, Topology,
     log::Stamp,
     message::{Flow, Fragment, Slices, Watermark},
+    slice::Inherited,
     tuning::{ExecutorTuning, Tuning},
 };
 use perform::Performer;
@@ -515,13 +516,26 @@ impl Scheduler {
         let Some(lend) = task.renewable().filter(|_| !blocked.is_empty()) else { return false };
         let written = blocked.iter().filter_map(|it| Some((it.lock, it.last_writer?)));
         let inherited = written.map(|(lock, writer)| {
-            let (key, ahead) = (self.locks.key_of(lock)?, &self.tasks[writer.0].task);
+            let ahead = &self.tasks[writer.0].task;
             let earlier = ahead.renewable().filter(|earlier| earlier.host == lend.host)?;
-            Some((key.clone(), ahead.row_set(earlier.loan)))
+            let what = match self.locks.name_of(lock) {
+                (Kind::Key, key) => Inherited::Key(key.clone()),
+                (Kind::Request, _) if self.keeps_record(lend.request?, task.time) => {
+                    Inherited::Record
+                }
+                _ => return None,
+            };
+            Some((what, ahead.row_set(earlier.loan)))
         });
         let Some(inherited) = inherited.collect() else { return false };
         let Performer { state, exchange, outgoing, .. } = &mut self.performer;
         exchange.send_renewal(task, lend, inherited, state, outgoing)
+    }
+
+    /// Whether any record of this id that an unfinished task has, or makes, is still live at `time`.
+    fn keeps_record(&self, id: Digest, time: LogTime) -> bool {
+        let (_, oldest) = self.hash_history.sums().open().next().expect("a task is unfinished");
+        self.performer.state.records.lasts(id, oldest, time)
     }
 
     #[inline]

@@ -128,6 +128,12 @@ impl Records {
         live.then(|| codec::decode(self.at(place)).expect("records are encoded here"))
     }
 
+    /// Whether no record of this id can expire between the two times, even one that is yet to be made.
+    pub fn lasts(&self, id: Digest, from: LogTime, to: LogTime) -> bool {
+        self.settings.record_expiry(from) > to
+            && self.get(id, from).is_some() == self.get(id, to).is_some()
+    }
+
     /// Adds a record made at `time`, and returns its hash.
     #[inline]
     pub fn insert(&mut self, record: &IdempotencyRecord, time: LogTime) -> StateHash {

@@ -151,7 +151,7 @@ fn choose_hosts(txns: &[CrossPartition], units: &[Unit], uses: &[Uses]) -> Vec<P
     let mut anchors: Vec<Option<&Unit>> = vec![None; uses.len()];
     for unit in shared() {
         let bundle = bundles.first(unit.first_user);
-        if 2 * unit.users > most_users[bundle]
+        if 8 * unit.users > most_users[bundle]
             && anchors[bundle].is_none_or(|it| unit.slot < it.slot)
         {
             anchors[bundle] = Some(unit);

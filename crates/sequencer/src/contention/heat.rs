@@ -14,7 +14,7 @@
 use std::{collections::VecDeque, time::Duration};
 
 use lockstep_model::{
-    Blob, HashMap, LogTime, PartitionId, Slot, Topology, codec,
+    Blob, HashMap, LogTime, PartitionId, Topology, codec,
     log::{Batch, MAIN_ROUND, ROUNDS},
     message::fingerprint,
     tag_of,
@@ -26,6 +26,13 @@ use smallvec::SmallVec;
 
 use super::{Seat, sets::Set};
 
+/// A tag is hot if it is written once in this many trips. Chains of waits then begin to form.
+const HOT_WITHIN_TRIPS: u32 = 8;
+/// Fewer writes than this in the window may be chance.
+const MIN_HOT_WRITES: u32 = 3;
+/// A new crowd's queues grow until it is found. So a tag is also hot for this many trips after a
+/// write that came within one trip of the last, and therefore had to wait.
+const HOT_FOR_TRIPS: u32 = 4;
 /// One local transaction in this many is named in its batch's sample.
 pub const LOCAL_SAMPLE_ONE_IN: u32 = 8;
 /// Wider transactions teach nothing: a bulk load that runs twice would look like a crowd.
@@ -49,6 +56,10 @@ pub struct Heat {
     epochs: VecDeque<(LogTime, usize)>,
     /// Everything since this time is counted.
     since: LogTime,
+    now: LogTime,
+    /// About how long a loan takes to go out and come back.
+    pub trip: Duration,
+    min_hot_writes: u32,
 }
 
 pub struct Tag {
@@ -57,8 +68,9 @@ pub struct Tag {
     pub home: PartitionId,
     /// The key that was last seen to repeat, which `last_writes` may lose.
     key: u64,
+    hot_until: LogTime,
     sightings: u32,
-    /// Its writes and its deposits by transactions that name several partitions.
+    /// Its writes and its deposits in the rounds, which include the local ones that a hint sent there.
     pub writes: u32,
     deposits: u32,
     /// The transactions, local ones too, in which it was the busiest tag.
@@ -73,7 +85,7 @@ struct Sighting {
     /// The transaction's busiest tag, which may be this one.
     partner: TagId,
     work: u8,
-    /// Unset for a transaction that names one partition.
+    /// Unset if it comes from a sample of local transactions.
     kind: Option<AccessKind>,
 }
 
@@ -96,9 +108,21 @@ impl Tag {
 
 impl Heat {
     pub fn new(topology: Topology, tuning: ContentionTuning) -> Heat {
-        let (tags, by_fingerprint, sightings, epochs, since) = Default::default();
+        let (tags, by_fingerprint, sightings, epochs, since, now, trip) = Default::default();
         let last_writes = vec![(0, 0); tuning.remembered_keys];
-        Heat { topology, tuning, last_writes, tags, by_fingerprint, sightings, epochs, since }
+        Heat {
+            topology,
+            tuning,
+            last_writes,
+            tags,
+            by_fingerprint,
+            sightings,
+            epochs,
+            since,
+            now,
+            trip,
+            min_hot_writes: MIN_HOT_WRITES,
+        }
     }
 
     #[inline]
@@ -115,6 +139,14 @@ impl Heat {
         self.tags.iter().map(|(id, tag)| (id as TagId, tag))
     }
 
+    /// A tag that has a seat keeps it until it is half as hot.
+    #[inline]
+    pub fn is_hot(&self, tag: &Tag) -> bool {
+        let writes = tag.writes << u32::from(tag.seat.is_some());
+        (writes >= self.min_hot_writes || (writes > 0 && tag.hot_until > self.now))
+            && !tag.is_collector()
+    }
+
     pub fn sighting_count(&self) -> usize {
         self.sightings.len()
     }
@@ -126,8 +158,7 @@ impl Heat {
 
     /// The time that the counts cover.
     pub fn span(&self) -> Duration {
-        let newest = self.epochs.back().map_or(self.since, |&(time, _)| time);
-        Duration::from_millis(newest.millis - self.since.millis).max(Duration::from_millis(1))
+        Duration::from_millis((self.now.millis - self.since.millis).max(1))
     }
 
     pub fn per_second(&self, count: u32) -> u32 {
@@ -135,7 +166,8 @@ impl Heat {
     }
 
     /// Gives the members of these sets their seats, and takes away all others.
-    pub fn seat(&mut self, sets: &[Set], now: LogTime) {
+    pub fn seat(&mut self, sets: &[Set]) {
+        let now = self.now;
         let mut seats = vec![None; self.tags.capacity()];
         for set in sets {
             set.members.iter().for_each(|&id| seats[id as usize] = Some((set.host, set.cadence)));
@@ -148,17 +180,20 @@ impl Heat {
         }
     }
 
-    /// Takes in an epoch. Returns how many tags without a seat have reached `min_writes` in it.
-    pub fn observe(&mut self, time: LogTime, batches: &[Batch], min_writes: u32) -> usize {
-        let (before, mut new_tags) = (self.sightings.len(), 0);
+    /// Takes in an epoch. Returns how many of its writes were to hot tags without a seat.
+    pub fn observe(&mut self, time: LogTime, batches: &[Batch], trip: Duration) -> usize {
+        let min_writes = self.tuning.window.div_duration_f32(HOT_WITHIN_TRIPS * trip) as u32;
+        (self.now, self.trip, self.min_hot_writes) = (time, trip, min_writes.max(MIN_HOT_WRITES));
+        let (before, mut unseated) = (self.sightings.len(), 0);
         for batch in batches {
             for round in 0..ROUNDS {
                 for (_, hint, txn) in batch.round(round) {
                     let outline: Outline = codec::decode(txn).expect("a sequencer encoded this");
-                    for (id, _) in self.observe_txn(&outline, time) {
+                    for (id, _) in self.observe_txn(&outline) {
                         let tag = &mut self.tags[id as usize];
                         tag.hint = if round == MAIN_ROUND { hint } else { tag.hint };
-                        new_tags += usize::from(tag.writes == min_writes && tag.seat.is_none());
+                        let tag = self.tag(id);
+                        unseated += usize::from(tag.seat.is_none() && self.is_hot(tag));
                     }
                 }
             }
@@ -171,23 +206,19 @@ impl Heat {
             }
         }
         self.epochs.push_back((time, self.sightings.len() - before));
-        self.forget_old(time);
-        new_tags
+        self.forget_old();
+        unseated
     }
 
     /// Returns the tracked tags that the transaction writes, other than collectors.
     #[inline]
-    fn observe_txn(
-        &mut self,
-        outline: &Outline,
-        time: LogTime,
-    ) -> SmallVec<[(TagId, AccessKind); 4]> {
+    fn observe_txn(&mut self, outline: &Outline) -> SmallVec<[(TagId, AccessKind); 4]> {
         let mut written = SmallVec::<[(TagId, AccessKind); 4]>::new();
         if outline.accesses.len() > MAX_OBSERVED_KEYS {
             return written;
         }
         for &(key, _, kind) in outline.accesses.iter().filter(|it| it.2 != AccessKind::Read) {
-            let Some(tag) = self.observe_key(key, time) else { continue };
+            let Some(tag) = self.observe_key(key) else { continue };
             if kind == AccessKind::Deposit && self.tag(tag).is_collector() {
                 self.push(Sighting { tag, partner: tag, work: 0, kind: Some(kind) });
             } else if written.iter().all(|&(other, _)| other != tag) {
@@ -196,13 +227,8 @@ impl Heat {
         }
         written.sort_by_key(|&(id, _)| self.tag(id).writes);
         let Some(&(partner, _)) = written.last() else { return written };
-        // A local transaction that a hint has sent here must not keep its tag hot.
-        let home = self.tag(partner).home;
-        let slots = outline.accesses.iter().map(|(key, ..)| Slot::of_key(key));
-        let mut slots = slots.chain(outline.request.map(|request| request.slot));
-        let crosses = slots.any(|slot| self.topology.partition_of_slot(slot) != home);
         for &(tag, kind) in &written {
-            let (work, kind) = (u8::from(tag == partner), crosses.then_some(kind));
+            let (work, kind) = (u8::from(tag == partner), Some(kind));
             self.push(Sighting { tag, partner, work, kind });
         }
         written
@@ -210,13 +236,13 @@ impl Heat {
 
     /// Notes a write, and gives the key's tag if the key has been written before.
     #[inline]
-    fn observe_key(&mut self, key: &[u8], time: LogTime) -> Option<TagId> {
+    fn observe_key(&mut self, key: &[u8]) -> Option<TagId> {
         let (name, hash) = (tag_of(key), fingerprint(key));
-        let (check, now_ms) = ((hash >> 32) as u32, time.millis as u32);
+        let (check, now_ms) = ((hash >> 32) as u32, self.now.millis as u32);
         let place = (u64::from(hash as u32) * self.last_writes.len() as u64) >> 32;
         let last = std::mem::replace(&mut self.last_writes[place as usize], (check, now_ms));
-        let repeats = last.0 == check
-            && u128::from(now_ms.wrapping_sub(last.1)) <= self.tuning.window.as_millis();
+        let gap = Duration::from_millis(now_ms.wrapping_sub(last.1).into());
+        let repeats = last.0 == check && gap <= self.tuning.window;
         let fingerprint = fingerprint(name) as u32;
         match self.by_fingerprint.get(&fingerprint) {
             Some(&id) if repeats => self.tags[id as usize].key = hash,
@@ -227,6 +253,7 @@ impl Heat {
                     fingerprint,
                     home: self.topology.partition_of(key),
                     key: hash,
+                    hot_until: LogTime::default(),
                     sightings: 0,
                     writes: 0,
                     deposits: 0,
@@ -238,7 +265,12 @@ impl Heat {
             }
             None => return None,
         }
-        Some(self.by_fingerprint[&fingerprint])
+        let id = self.by_fingerprint[&fingerprint];
+        // Writes in one epoch share a loan.
+        if !gap.is_zero() && gap < self.trip {
+            self.tags[id as usize].hot_until = self.now + HOT_FOR_TRIPS * self.trip;
+        }
+        Some(id)
     }
 
     #[inline]
@@ -247,7 +279,8 @@ impl Heat {
         self.sightings.push_back(sighting);
     }
 
-    fn forget_old(&mut self, now: LogTime) {
+    fn forget_old(&mut self) {
+        let now = self.now;
         let ContentionTuning { window, max_sightings, .. } = self.tuning;
         self.since.millis =
             self.since.millis.max(now.millis.saturating_sub(window.as_millis() as u64));

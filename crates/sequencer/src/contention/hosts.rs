@@ -23,7 +23,7 @@ use super::{heat::Heat, sets::Set};
 const NEGLIGIBLE_WORK_DIVISOR: u32 = 8;
 
 /// Fills in the hosts and cadences of sets that come busiest first. Seats that were given by
-/// `settled` are old enough to show in the log. Returns how many sets have changed their host.
+/// `settled` are old enough to show in the log. Returns how many sets have left such a seat.
 pub fn choose(
     sets: &mut [Set],
     heat: &Heat,
@@ -57,7 +57,10 @@ pub fn choose(
     for set in sets.iter_mut() {
         set.cadence = *cadences.entry(set.family).or_insert(Cadence(set.host));
     }
-    sets.iter().filter(|set| busiest(set).seat.is_some_and(|old| old.host != set.host)).count()
+    let has_moved = |set: &&Set| {
+        busiest(set).seat.is_some_and(|old| old.host != set.host && old.since <= settled)
+    };
+    sets.iter().filter(|set| set.members.len() > 1).filter(has_moved).count()
 }
 
 fn present_host(set: &Set, heat: &Heat, settled: LogTime) -> Option<PartitionId> {

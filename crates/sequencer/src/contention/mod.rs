@@ -21,7 +21,8 @@
 //! tags stay in many small sets, each at its own home, and only the bridges between them wait.
 //!
 //! A *collector* is a tag that gets little but deposits, as a fee wallet does. It is in no set. A
-//! transaction that reads it would turn its round's deposits into writes, and so goes early too.
+//! transaction that reads it would turn its round's deposits into writes, and so goes early too. It
+//! runs at the collector's home, where the amounts are.
 //!
 //! Invariant: nothing here affects an outcome. A wrong or stale hint costs time. Sequencers read the
 //! same log and so mostly find the same sets, but they need not, and a restart forgets them all.
@@ -30,8 +31,6 @@ mod cadence;
 mod heat;
 mod hosts;
 mod sets;
-
-use std::time::Duration;
 
 pub use cadence::Cadences;
 use heat::Heat;
@@ -45,12 +44,9 @@ use smallvec::SmallVec;
 
 use crate::context::Context;
 
-/// A tag is hot if it is written once in this many trips. Chains of waits then begin to form.
-const HOT_WITHIN_TRIPS: u32 = 8;
-/// Fewer writes than this in the window may be chance.
-const MIN_HOT_WRITES: u32 = 3;
-/// Regrouping reads every sighting, so it comes early only for one new hot tag in this many.
-const SIGHTINGS_PER_NEW_TAG: usize = 512;
+/// Regrouping reads every sighting. So it comes early only once hot tags without a seat have had one
+/// write for this many sightings.
+const SIGHTINGS_PER_UNSEATED_WRITE: usize = 256;
 /// The sets that an operator is shown.
 const MAX_REPORTED: usize = 8;
 
@@ -59,8 +55,8 @@ pub struct Contention {
     sets: Vec<ContendedSet>,
     has_collectors: bool,
     regrouped_at: LogTime,
-    /// The tags that have become hot since then.
-    new_tags: usize,
+    /// The writes since then to hot tags without a seat.
+    unseated: usize,
     /// Whether a trip may outlast an epoch. If not, bridges need no cadence.
     paces: bool,
 }
@@ -110,7 +106,7 @@ impl Contention {
             sets: Vec::new(),
             has_collectors: false,
             regrouped_at: LogTime::default(),
-            new_tags: 0,
+            unseated: 0,
             paces: false,
         }
     }
@@ -132,33 +128,21 @@ impl Contention {
         let (tuning, tick) = (context.tuning.contention, context.tuning.path.tick);
         // A loan and its return make three hops each, and may wait for frames on their way.
         let trip = 3 * context.measured_round_trip + tick;
-        let min_writes = tuning.window.div_duration_f32(HOT_WITHIN_TRIPS * trip) as u32;
-        let min_writes = min_writes.max(MIN_HOT_WRITES);
-        self.new_tags += self.heat.observe(time, batches, min_writes);
+        self.unseated += self.heat.observe(time, batches, trip);
         self.paces = 10 * context.measured_round_trip > tick;
 
-        let has_news = self.new_tags > self.heat.sighting_count() / SIGHTINGS_PER_NEW_TAG;
-        let interval = if has_news { 2 * tick } else { tuning.regroup_interval };
-        if is_newest && time >= self.regrouped_at + interval {
-            (self.regrouped_at, self.new_tags) = (time, 0);
-            self.regroup(time, min_writes, trip, is_down, context);
+        let has_news = self.unseated > self.heat.sighting_count() / SIGHTINGS_PER_UNSEATED_WRITE;
+        let interval = if has_news { tick } else { tuning.regroup_interval };
+        if !is_newest || time < self.regrouped_at + interval {
+            return;
         }
-    }
-
-    fn regroup(
-        &mut self,
-        time: LogTime,
-        min_writes: u32,
-        trip: Duration,
-        is_down: impl Fn(PartitionId) -> bool,
-        context: &mut Context,
-    ) {
-        let mut sets = sets::find(&self.heat, min_writes, trip);
+        (self.regrouped_at, self.unseated) = (time, 0);
+        let mut sets = sets::find(&self.heat);
         // A hint takes about two trips to come back through the log.
         let settled = LogTime { millis: time.millis.saturating_sub(4 * trip.as_millis() as u64) };
         let moved = hosts::choose(&mut sets, &self.heat, settled, is_down);
         context.counters.add(Event::HostChanged, moved);
-        self.heat.seat(&sets, time);
+        self.heat.seat(&sets);
         self.has_collectors = self.heat.tags().any(|(_, tag)| tag.is_collector());
         self.sets = sets.iter().take(MAX_REPORTED).map(|set| set.report(&self.heat)).collect();
     }
@@ -171,22 +155,22 @@ impl Contention {
         only: Option<PartitionId>,
         is_down: impl Fn(PartitionId) -> bool,
     ) -> Route {
-        let unplanned =
-            |round| only.map_or(Route::Planned { round, hint: None, cadence: None }, Route::Local);
+        let unseated =
+            |round, hint| only.map_or(Route::Planned { round, hint, cadence: None }, Route::Local);
         if self.sets.is_empty() && !self.has_collectors {
-            return unplanned(MAIN_ROUND);
+            return unseated(MAIN_ROUND, None);
         }
-        let (mut hot, mut reads_collector) = (SmallVec::<[_; 4]>::new(), false);
+        let (mut hot, mut collector) = (SmallVec::<[_; 4]>::new(), None);
         for (used, tag) in tags.iter().filter_map(|it| Some((it, self.heat.find(it.fingerprint)?)))
         {
-            reads_collector |= tag.is_collector() && !used.is_deposit;
+            collector = collector.or((tag.is_collector() && !used.is_deposit).then_some(tag.home));
             hot.extend(tag.seat.filter(|seat| !is_down(seat.host)).map(|seat| (used, tag, seat)));
         }
         let written = || hot.iter().filter(|(used, ..)| used.writes);
         // Reads of one partition wait at home for the key's return, and renewals look past them.
         let is_at_home = only.is_some_and(|only| written().all(|(.., seat)| seat.host == only));
         if hot.is_empty() || is_at_home {
-            return unplanned(if reads_collector { EARLY_ROUND } else { MAIN_ROUND });
+            return unseated(if collector.is_some() { EARLY_ROUND } else { MAIN_ROUND }, collector);
         }
         let hint = written().max_by_key(|(_, tag, _)| tag.writes).map(|(.., seat)| seat.host);
         let is_bridge = written().any(|(.., seat)| Some(seat.host) != hint);
@@ -195,7 +179,7 @@ impl Contention {
             .iter()
             .any(|(used, tag, seat)| (used.has_prefix || used.is_deposit) && tag.home != seat.host);
         let reads_elsewhere = hot.iter().any(|(.., seat)| Some(seat.host) != hint);
-        let is_apart = is_bridge || is_unrenewable || reads_elsewhere || reads_collector;
+        let is_apart = is_bridge || is_unrenewable || reads_elsewhere || collector.is_some();
         let cadence = written().map(|(.., seat)| seat.cadence).min();
         Route::Planned {
             round: if is_apart { EARLY_ROUND } else { MAIN_ROUND },

@@ -18,7 +18,7 @@
 //! A load that is too much for one host, and whose tags are only just hot, is left alone. Its waits
 //! form short chains and no queue, so it is better off on many cores.
 
-use std::{cmp::Reverse, time::Duration};
+use std::cmp::Reverse;
 
 use lockstep_model::{PartitionId, message::Cadence};
 
@@ -66,11 +66,9 @@ struct Tally {
     lead: u32,
 }
 
-/// The sets, busiest first. A tag that has a seat keeps it until it is half as hot.
-pub fn find(heat: &Heat, min_writes: u32, trip: Duration) -> Vec<Set> {
-    let hot =
-        heat.tags().filter(|(_, tag)| tag.writes << u32::from(tag.seat.is_some()) >= min_writes);
-    let hot: Vec<_> = hot.filter(|(_, tag)| !tag.is_collector()).collect();
+/// The sets, busiest first.
+pub fn find(heat: &Heat) -> Vec<Set> {
+    let hot: Vec<_> = heat.tags().filter(|(_, tag)| heat.is_hot(tag)).collect();
     let mut numbers = vec![None; hot.last().map_or(0, |&(id, _)| id as usize + 1)];
     hot.iter()
         .enumerate()
@@ -101,7 +99,7 @@ pub fn find(heat: &Heat, min_writes: u32, trip: Duration) -> Vec<Set> {
         *writes += tag.writes as f32;
         *squares += (tag.writes as f32).powi(2);
     }
-    let harmless = MAX_HARMLESS_WRITES_PER_TRIP * heat.span().div_duration_f32(trip);
+    let harmless = MAX_HARMLESS_WRITES_PER_TRIP * heat.span().div_duration_f32(heat.trip);
     let is_left_alone = |(work, writes, squares): (f32, f32, f32)| {
         work > 0.6 * capacity && squares < harmless * writes
     };

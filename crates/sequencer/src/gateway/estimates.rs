@@ -8,6 +8,8 @@
 //! both, the ordinary trades would count as heavy, and be refused along with the large ones. So
 //! cheap and expensive runs are averaged apart, and while cheap runs keep coming, each request is
 //! taken to be cheap until it proves otherwise.
+//!
+//! The table also says whether a procedure's calls usually need keys that they did not declare.
 
 use std::time::Duration;
 
@@ -35,6 +37,8 @@ struct Estimate {
     cheap_until: Time,
     /// Whether the latest run was expensive, and no cheap one was remembered by then.
     is_expensive: bool,
+    /// A moving average of the share of discovering calls that needed only their declared keys.
+    declared_enough: f32,
 }
 
 impl Estimates {
@@ -51,6 +55,16 @@ impl Estimates {
             level if level < NEGLIGIBLE_LEVEL => min,
             level => Allowance::at_level(level.round() as u8 + 1).max(min),
         }
+    }
+
+    pub fn usually_declares_enough(&self, kind: u64) -> bool {
+        self.slots[kind as usize % SLOTS].declared_enough > 0.5
+    }
+
+    pub fn learn_discovery(&mut self, kind: u64, found_keys: bool) {
+        let share = &mut self.slots[kind as usize % SLOTS].declared_enough;
+        // More slowly than costs, so that a few calls in a row do not turn the estimate round.
+        *share = (*share + SMOOTHING / 4.0 * (f32::from(!found_keys) - *share)).max(f32::EPSILON);
     }
 
     #[inline]

@@ -19,7 +19,7 @@ use lockstep_model::{
     message::{Addressed, fingerprint},
 };
 
-use super::{Answer, Gateway, Handle, Refusal, Stage, Wait, proposals::Member, reply};
+use super::{Answer, Gateway, Handle, Refusal, Request, Stage, Wait, proposals::Member, reply};
 use crate::context::Context;
 
 /// A copy that passes its allowance gets eight times as much. So a request runs five times at most,
@@ -134,6 +134,12 @@ impl Gateway {
         }
         match exec_result {
             ExecResult::Decided(position, outcome) => {
+                let Request { recon, submission, .. } = request;
+                if let Some(recon) = recon
+                    && let Some(account) = self.admission.tenants.find_mut(submission.caller.tenant)
+                {
+                    account.estimates.learn_discovery(submission.kind, recon.has_found_keys);
+                }
                 self.finish(slot, Answer::Decided(position, outcome), context)
             }
             // Another copy could still run, once the other request's record has expired.

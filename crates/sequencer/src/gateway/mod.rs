@@ -221,6 +221,12 @@ impl Gateway {
             self.busiest.see(&submission, context.now);
         }
         let slot = self.requests.insert(submission_id, submission, flow, deadline, context.now);
+        let Request { recon, submission, .. } = &mut self.requests[slot];
+        if let Some(recon) = recon
+            && let Some(account) = self.admission.tenants.find(flow.tenant)
+        {
+            recon.is_optimistic = account.estimates.usually_declares_enough(submission.kind);
+        }
         self.start_recon_or_enqueue(slot, context);
     }
 
@@ -494,6 +500,9 @@ impl Gateway {
         let request = &mut self.requests[slot];
         let Request { submission, recon, min_allowance, .. } = request;
         let recon = recon.as_mut().expect("the request discovers its keys");
+        if recon.is_optimistic {
+            return false;
+        }
         let quote = self.admission.quote(submission, *min_allowance, context.now);
         let quote = quote.for_recon(submission);
         if quote.allowance < *min_allowance

@@ -13,6 +13,10 @@
 //! admitted at once or takes too long, the call is submitted with the keys found so far and stale
 //! runs find the rest. A query that was not admitted is offered again after each stale run.
 //!
+//! Most buyers who race for a listing find it gone, and need no key beyond those that they declared.
+//! A query would only delay them, and would be out of date for the winner. So a procedure whose
+//! calls usually declare enough gets no query until a call has gone stale twice.
+//!
 //! A query carries the rows that it has read to three replicas at each hop, so the first one stops
 //! at a large value. Only if the call then goes stale does a second query carry such values.
 //!
@@ -45,6 +49,10 @@ pub struct Recon {
     met_large_value: bool,
     /// Whether a query has been admitted, and another would find nothing more.
     pub has_had_query: bool,
+    /// Whether the call is expected to need no query.
+    pub is_optimistic: bool,
+    /// Whether the submission has come to declare more than its caller did.
+    pub has_found_keys: bool,
     /// The hop that is under way.
     pub hop: Option<Hop>,
 }
@@ -137,6 +145,7 @@ impl Recon {
     /// Notes a stale run, and returns whether to try again.
     pub fn went_stale(&mut self, Wanted { accesses, depth }: Wanted, context: &Context) -> bool {
         self.found = accesses;
+        self.is_optimistic &= self.depth.is_none();
         self.stale_runs += u32::from(Some(depth) <= self.depth);
         self.depth = self.depth.max(Some(depth));
         self.stale_runs < context.tuning.sequencer.gateway.max_stale_runs
@@ -148,6 +157,7 @@ impl Recon {
         let (mut txn, mut accesses) = (old.txn(), std::mem::take(&mut self.found));
         accesses.extend_from_slice(&txn.read_write_set.accesses);
         Access::normalize(&mut accesses);
+        self.has_found_keys |= accesses != txn.read_write_set.accesses;
         if accesses.len() <= limits::KEYS {
             txn.read_write_set.accesses = accesses;
         }
