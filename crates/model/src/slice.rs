@@ -18,7 +18,7 @@ use smallvec::SmallVec;
 use crate::{
     Allowance, Blob, Change, Digest, Epoch, LogTime, PartitionId, Tenant,
     codec::{self, Raw},
-    log::{BatchId, EARLY_ROUND, ROUNDS, Section},
+    log::{BatchId, ROUNDS, Section},
     txn::{Access, IdempotencyRecord},
 };
 
@@ -201,16 +201,16 @@ impl From<Box<[u8]>> for EncodedHosted {
 }
 
 impl LoanNumber {
-    const EARLY: u32 = 1 << 30;
-
-    /// The number from which a round's loans count.
-    pub fn first_of(round: usize) -> LoanNumber {
-        LoanNumber(if round == EARLY_ROUND { LoanNumber::EARLY } else { 0 })
+    /// `place` is that of the access that opens it, among all those of its epoch.
+    #[inline]
+    pub fn new(place: u32, is_contended: bool) -> LoanNumber {
+        LoanNumber(place << 1 | u32::from(is_contended))
     }
 
-    /// Whether it is of the early round, so that the main round may be waiting for its return.
-    pub fn is_early(self) -> bool {
-        self.0 & LoanNumber::EARLY != 0
+    /// Whether its keys are likely to be wanted again, so that its return should not be held back.
+    #[inline]
+    pub fn is_contended(self) -> bool {
+        self.0 & 1 == 1
     }
 }
 

@@ -225,7 +225,7 @@ fn slice(
         }
     }
 
-    let mut counts = LoanCounts::default();
+    let (mut counts, mut next_loan) = (LoanCounts::default(), 0);
     for round in 0..ROUNDS {
         let (mut envelopes, mut txns) = (Vec::new(), Vec::new());
         for (batch, offsets) in log::order(batches) {
@@ -234,7 +234,7 @@ fn slice(
                 txns.push((txn, hint.filter(|host| host.0 < topology.partitions)));
             }
         }
-        let mut cross_partition = relevance::sift(&txns, round, lane, topology);
+        let mut cross_partition = relevance::sift(&txns, &mut next_loan, lane, topology);
         // A deploy takes no locks and counts from its position, so it can go ahead of the rest.
         for CrossPartition { index, .. } in
             cross_partition.extract_if(.., |txn| txn.read_write_set.everywhere)
@@ -244,7 +244,7 @@ fn slice(
                 draft.host(round, envelopes[index], &Borrowing::default(), txns[index].0);
             }
         }
-        let plan = plan::plan(&cross_partition, topology);
+        let plan = plan::plan(&cross_partition, round, topology);
         for (home, lend) in &plan.lends {
             if !lend.is_collection() {
                 counts.add(*home, lend, lane, topology);

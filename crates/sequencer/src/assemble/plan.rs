@@ -16,6 +16,7 @@
 
 use lockstep_model::{
     Digest, HashMap, PartitionId, Slot, Topology,
+    log::EARLY_ROUND,
     slice::{Borrowing, Lend, LoanKind, LoanNumber, LoanUse, Portion},
     tag_of,
     txn::{Access, AccessKind, ReadWriteSet},
@@ -79,10 +80,10 @@ enum Group {
 /// For each of a transaction's accesses, and then its request, the unit's index.
 type Uses = SmallVec<[usize; 8]>;
 
-pub fn plan(txns: &[CrossPartition], topology: Topology) -> Plan {
+pub fn plan(txns: &[CrossPartition], round: usize, topology: Topology) -> Plan {
     let (units, uses) = find_units(txns, topology);
     let hosts = choose_hosts(txns, &units, &uses);
-    arrange_loans(txns, &units, &uses, hosts, topology)
+    arrange_loans(txns, &units, &uses, hosts, round, topology)
 }
 
 fn find_units(txns: &[CrossPartition], topology: Topology) -> (Vec<Unit>, Vec<Uses>) {
@@ -188,6 +189,7 @@ fn arrange_loans(
     units: &[Unit],
     uses: &[Uses],
     hosts: Vec<PartitionId>,
+    round: usize,
     topology: Topology,
 ) -> Plan {
     let mut lends: Vec<(PartitionId, Lend)> = Vec::new();
@@ -231,7 +233,8 @@ fn arrange_loans(
                 }
             };
             if number == lends.len() {
-                let loan = LoanNumber(first_loan + place as u32);
+                let loan =
+                    LoanNumber::new(first_loan + place as u32, !sole || round == EARLY_ROUND);
                 let (accesses, portions) = (Vec::new(), Vec::new());
                 let lend =
                     Lend { loan, host, accesses, request: None, allowance, tenant, portions };
@@ -293,6 +296,8 @@ fn add_access(lend: &mut Lend, access: &Access) {
 
 #[cfg(test)]
 mod tests {
+    use lockstep_model::log::MAIN_ROUND;
+
     use super::*;
 
     const TOPOLOGY: Topology = Topology { partitions: 200, lanes: 1 };
@@ -307,7 +312,7 @@ mod tests {
     }
 
     fn plan_of(txns: Vec<Vec<Access>>) -> Plan {
-        plan(&epoch_of(txns), TOPOLOGY)
+        plan(&epoch_of(txns), MAIN_ROUND, TOPOLOGY)
     }
 
     #[test]
@@ -333,7 +338,7 @@ mod tests {
         for (txn, hint) in epoch.iter_mut().zip([9, 7, 7]) {
             txn.hint = Some(PartitionId(hint));
         }
-        let Plan { hosts, lends } = plan(&epoch, TOPOLOGY);
+        let Plan { hosts, lends } = plan(&epoch, MAIN_ROUND, TOPOLOGY);
         assert!(hosts[..4].iter().all(|(host, _)| host.0 == 7) && hosts[4].0.0 != 7);
         assert_eq!(lends.iter().filter(|(_, lend)| lend.host.0 == 7).count(), 5);
     }
@@ -408,7 +413,7 @@ mod tests {
             let epoch = epoch_of(vec![accesses; txns]);
             let time = |_| {
                 let start = cpu_time::ThreadTime::now();
-                std::hint::black_box(plan(&epoch, TOPOLOGY));
+                std::hint::black_box(plan(&epoch, MAIN_ROUND, TOPOLOGY));
                 start.elapsed()
             };
             (0..5).map(time).min().unwrap()

@@ -11,7 +11,6 @@
 use lockstep_model::{
     HashMap, LaneId, PartitionId, Slot, Topology, codec,
     message::fingerprint,
-    slice::LoanNumber,
     tag_of,
     txn::{AccessKind, Outline},
 };
@@ -20,10 +19,11 @@ use super::plan::CrossPartition;
 use crate::components::Components;
 
 /// Of a round's encoded transactions, each with its hint: those that run everywhere, and those whose
-/// component names a partition that `lane` feeds, as a home or in a hint.
+/// component names a partition that `lane` feeds, as a home or in a hint. `next_loan` counts the
+/// epoch's accesses and requests.
 pub fn sift(
     txns: &[(&[u8], Option<PartitionId>)],
-    round: usize,
+    next_loan: &mut u32,
     lane: LaneId,
     topology: Topology,
 ) -> Vec<CrossPartition> {
@@ -31,12 +31,11 @@ pub fn sift(
     let mut components = Components::new(txns.len());
     let mut concerned = vec![false; txns.len()];
     let mut deposits = Vec::new();
-    let (mut first_loans, mut next_loan) =
-        (Vec::with_capacity(txns.len()), LoanNumber::first_of(round).0);
+    let mut first_loans = Vec::with_capacity(txns.len());
     for (index, (txn, hint)) in txns.iter().enumerate() {
         let outline: Outline = codec::decode(txn).expect("a sequencer encoded this");
-        first_loans.push(next_loan);
-        next_loan += outline.accesses.len() as u32 + 1;
+        first_loans.push(*next_loan);
+        *next_loan += outline.accesses.len() as u32 + 1;
         concerned[index] =
             outline.everywhere || hint.is_some_and(|host| topology.dispatcher_of(host) == lane);
 
@@ -112,7 +111,7 @@ mod tests {
         assert!(
             TOPOLOGY
                 .all_lanes()
-                .all(|lane| sift(&[(&deploy, None)], MAIN_ROUND, lane, TOPOLOGY).len() == 1)
+                .all(|lane| sift(&[(&deploy, None)], &mut 0, lane, TOPOLOGY).len() == 1)
         );
     }
 
@@ -123,19 +122,19 @@ mod tests {
             let epoch = random_epoch(players, &mut random);
             let mut hint = || (random.u8(..10) == 0).then(|| PartitionId(random.u16(..40)));
             let txns: Vec<_> = epoch.iter().map(|txn| (&txn[..], hint())).collect();
-            let all = sift(&txns, MAIN_ROUND, LaneId(0), Topology { lanes: 1, ..TOPOLOGY });
+            let all = sift(&txns, &mut 0, LaneId(0), Topology { lanes: 1, ..TOPOLOGY });
             assert_eq!(all.len(), txns.len());
-            let lends = plan(&all, TOPOLOGY).lends;
+            let lends = plan(&all, MAIN_ROUND, TOPOLOGY).lends;
             assert!(lends.is_sorted_by(|(_, one), (_, next)| one.loan < next.loan));
             for lane in TOPOLOGY.all_lanes() {
                 let is_fed = |partition: PartitionId| TOPOLOGY.dispatcher_of(partition) == lane;
                 let own_share = |txns: &[CrossPartition]| {
-                    let mut plan = plan(txns, TOPOLOGY);
+                    let mut plan = plan(txns, MAIN_ROUND, TOPOLOGY);
                     plan.lends.retain(|(home, _)| is_fed(*home));
                     let hosts = txns.iter().map(|txn| txn.index).zip(plan.hosts);
                     (plan.lends, hosts.filter(|(_, (host, _))| is_fed(*host)).collect::<Vec<_>>())
                 };
-                let some = sift(&txns, MAIN_ROUND, lane, TOPOLOGY);
+                let some = sift(&txns, &mut 0, lane, TOPOLOGY);
                 assert_eq!(own_share(&some), own_share(&all));
                 let collects = is_fed(TOPOLOGY.partition_of(b"{-fees}"));
                 assert!(players < 1_000_000 || collects || some.len() < txns.len() * 2 / 3);

@@ -54,6 +54,8 @@ pub struct Contention {
     heat: Heat,
     sets: Vec<ContendedSet>,
     has_collectors: bool,
+    /// Seats that had been given by this time have come back through the log as hints.
+    settled: LogTime,
     regrouped_at: LogTime,
     /// The writes since then to hot tags without a seat.
     unseated: usize,
@@ -105,6 +107,7 @@ impl Contention {
             heat: Heat::new(context.topology, context.tuning.contention),
             sets: Vec::new(),
             has_collectors: false,
+            settled: LogTime::default(),
             regrouped_at: LogTime::default(),
             unseated: 0,
             paces: false,
@@ -139,8 +142,8 @@ impl Contention {
         (self.regrouped_at, self.unseated) = (time, 0);
         let mut sets = sets::find(&self.heat);
         // A hint takes about two trips to come back through the log.
-        let settled = LogTime { millis: time.millis.saturating_sub(4 * trip.as_millis() as u64) };
-        let moved = hosts::choose(&mut sets, &self.heat, settled, is_down);
+        self.settled = LogTime { millis: time.millis.saturating_sub(4 * trip.as_millis() as u64) };
+        let moved = hosts::choose(&mut sets, &self.heat, self.settled, is_down);
         context.counters.add(Event::HostChanged, moved);
         self.heat.seat(&sets);
         self.has_collectors = self.heat.tags().any(|(_, tag)| tag.is_collector());
@@ -172,14 +175,18 @@ impl Contention {
         if hot.is_empty() || is_at_home {
             return unseated(if collector.is_some() { EARLY_ROUND } else { MAIN_ROUND }, collector);
         }
-        let hint = written().max_by_key(|(_, tag, _)| tag.writes).map(|(.., seat)| seat.host);
-        let is_bridge = written().any(|(.., seat)| Some(seat.host) != hint);
+        // While a crowd is being found it is many small sets. Keeping those apart would only add trips.
+        let is_settled = |seat: &Seat| seat.since <= self.settled;
+        let busiest = written().max_by_key(|(_, tag, seat)| (is_settled(seat), tag.writes));
+        let hint = busiest.map(|(.., seat)| seat.host);
+        let elsewhere =
+            || hot.iter().filter(|(.., seat)| is_settled(seat) && Some(seat.host) != hint);
+        let is_bridge = elsewhere().any(|(used, ..)| used.writes);
         // No loan for a prefix or a deposit is renewed, so its keys travel like those of a bridge.
         let is_unrenewable = hot
             .iter()
             .any(|(used, tag, seat)| (used.has_prefix || used.is_deposit) && tag.home != seat.host);
-        let reads_elsewhere = hot.iter().any(|(.., seat)| Some(seat.host) != hint);
-        let is_apart = is_bridge || is_unrenewable || reads_elsewhere || collector.is_some();
+        let is_apart = elsewhere().next().is_some() || is_unrenewable || collector.is_some();
         let cadence = written().map(|(.., seat)| seat.cadence).min();
         Route::Planned {
             round: if is_apart { EARLY_ROUND } else { MAIN_ROUND },

@@ -8,7 +8,8 @@
 //! in a frame of its own.
 //!
 //! Nobody waits for a return unless its keys are wanted again, so on a busy sequencer returns ride
-//! in the next tick's frames. Those of the early round are the exception: its keys are contended.
+//! in the next tick's frames. The exceptions are loans with several users, and those of the
+//! early round.
 //!
 //! While a route is being changed, a row set comes from several replicas. The first copy is passed
 //! on, and the others are compared with it.
@@ -78,7 +79,7 @@ impl Phases {
     fn note(&mut self, id: LoanId, leg: Leg, planned: Epoch) -> Option<Progress> {
         match leg {
             Leg::Loans => Some(self.arrived(id.epoch, planned)),
-            Leg::Returns => id.loan.is_early().then_some(Progress::Late),
+            Leg::Returns => id.loan.is_contended().then_some(Progress::Late),
         }
     }
 
