@@ -192,7 +192,8 @@ impl Cluster {
         };
         let accesses = txn.read_write_set.accesses.iter();
         let sources = accesses.map(|access| access.covers(BOB.as_bytes()).then_some(0)).collect();
-        let borrowing = Borrowing { loans: [used].into_iter().collect(), sources };
+        let borrowing =
+            Borrowing { loans: [used].into_iter().collect(), sources, is_hinted: false };
 
         let (mut hosted, mut lends) = (Vec::new(), Vec::new());
         EncodedHosted::append(&mut hosted, envelope(0), &borrowing, &codec::encode(&txn));

@@ -103,6 +103,8 @@ pub struct Borrowing {
     /// For each access and then the request: an index into `loans`, or `None` if it is the host's
     /// own. Empty if all are.
     pub sources: SmallVec<[Option<u16>; 8]>,
+    /// Whether it is here because of a hint. Other transactions that are ready go before it.
+    pub is_hinted: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -14,7 +14,8 @@
 use std::time::Duration;
 
 use lockstep_model::{
-    Event, LaneId, NodeId, PartitionId, Settings, Time, Topology, Zone,
+    Event, LaneId, LogTime, NodeId, PartitionId, Settings, Time, Topology, Zone,
+    log::Batch,
     message::{Flow, HealthIssue, Message, Order, Relayed, Standing, StatusBroadcast},
     store::{Fault, LogId, Promises},
 };
@@ -44,6 +45,9 @@ pub struct Sequencer {
     deputy: Option<Deputy>,
     router: Router,
     speed: Speed,
+    /// Epochs whose slices are on their way. Looking for contention in them waits for the next poll,
+    /// so that it does not delay those.
+    unobserved: Vec<(LogTime, Vec<Batch>)>,
     /// Submissions whose answer has not been handed to the driver yet.
     unanswered: usize,
     next_broadcast: Time,
@@ -76,6 +80,7 @@ impl Sequencer {
             deputy: Deputy::new(&context),
             router: Router::default(),
             speed: Speed::new(now),
+            unobserved: Vec::new(),
             unanswered: 0,
             next_broadcast: now,
             next_health_issue_check: now,
@@ -206,6 +211,9 @@ impl Sequencer {
     pub fn poll(&mut self, now: Time, effects: &mut Effects) -> Result<Time, Fault> {
         (self.context.now, self.context.wake) =
             (now, now + self.context.tuning.sequencer.status.heartbeat_interval);
+        for (time, batches) in std::mem::take(&mut self.unobserved) {
+            self.gateway.observe(time, &batches, &mut self.context);
+        }
         loop {
             while let Some(message) = self.context.loopback.pop_front() {
                 self.receive(now, self.context.me, message);
@@ -220,6 +228,9 @@ impl Sequencer {
         }
         self.gateway.arrival.end_turn(self.chain.head().time, now);
         self.context.end_turn();
+        if self.unobserved.iter().any(|(_, batches)| !batches.is_empty()) {
+            self.context.wake_by(now);
+        }
         let unanswered = self.unanswered.checked_sub(self.context.effects.answers.len());
         self.unanswered = unanswered.expect("a submission is answered only once");
         assert!(self.unanswered <= self.gateway.pending(), "a submission is dropped unanswered");
@@ -407,7 +418,7 @@ impl Sequencer {
             let Assembled { epoch, time, loan_counts, batches, own_batches, .. } = assembled;
             self.router.plan(epoch, &loan_counts, context);
             self.gateway.hear_epoch(epoch, own_batches, context);
-            self.gateway.observe(time, &batches, epoch == chain.head().epoch, context);
+            self.unobserved.push((time, batches));
         });
         let in_touch = chain.is_in_touch(context.now) && !assembler.is_stalled(context.now);
         let head = in_touch.then(|| chain.head().epoch);

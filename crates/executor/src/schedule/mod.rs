@@ -314,7 +314,10 @@ impl Scheduler {
     /// Attempts up to `max` of the tasks that hold their locks.
     pub fn run_ready(&mut self, max: usize, turn: &mut Turn) {
         for attempts in 0..max {
-            self.ready.extend(self.performer.exchange.inbox.woken.drain(..));
+            // A crowd's loans arrive together, and its neighbours must not wait for all of it.
+            let woken = &mut self.performer.exchange.inbox.woken;
+            woken.sort_by_key(|id| self.tasks[id.0].task.is_hinted());
+            self.ready.extend(woken.drain(..));
             if attempts % WARMED_TOGETHER == 0 {
                 let next = self.ready.iter().take(WARMED_TOGETHER);
                 self.warm(next.map(|id| &self.tasks[id.0].task));

@@ -193,6 +193,11 @@ impl Task {
         }
     }
 
+    #[inline]
+    pub fn is_hinted(&self) -> bool {
+        matches!(&self.duty, Duty::Run(run) if run.borrowing.is_hinted)
+    }
+
     pub fn is_on_catalog(&self) -> bool {
         matches!(&self.duty, Duty::Run(run) if run.txn.op.is_on_catalog())
     }
@@ -298,7 +303,7 @@ fn the_loans_of_keys_written_under_prefixes_are_found_in_one_pass_over_the_acces
         let sources = (0..prefixes).map(source).collect();
         let run = Run {
             envelope,
-            borrowing: Borrowing { loans: vec![used].into(), sources },
+            borrowing: Borrowing { loans: vec![used].into(), sources, is_hinted: false },
             txn,
             stored_arguments: None,
         };

@@ -116,12 +116,11 @@ pub struct ExecutorTuning {
 impl ExecutorTuning {
     pub(super) fn derive(base: &Base) -> ExecutorTuning {
         let Base { round_trip, report_interval, epoch_interval, .. } = *base;
-        let (max_run_per_turn, max_unfinished_tasks) =
-            (base.limit(256, 4), base.limit(100_000, 64));
+        let (max_run_per_turn, max_unfinished_tasks) = (base.limit(64, 4), base.limit(100_000, 64));
         ExecutorTuning {
             max_admitted_per_turn: base.limit(128, 2),
             max_run_per_turn,
-            max_run_per_busy_turn: max_run_per_turn / 4,
+            max_run_per_busy_turn: max_run_per_turn,
             max_locals_before_loans: base.limit(32, 1),
             watch_interval: 3 * round_trip,
             max_recon_queries: base.limit(1024, 2),

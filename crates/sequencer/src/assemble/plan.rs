@@ -203,11 +203,11 @@ fn arrange_loans(
     // For each use of a loan, in order, its index in `lends`.
     let mut used_lends = Vec::with_capacity(txns.len());
 
-    for ((CrossPartition { first_loan, read_write_set: txn, .. }, used), host) in
+    for ((CrossPartition { first_loan, hint, read_write_set: txn, .. }, used), host) in
         txns.iter().zip(uses).zip(hosts)
     {
         let (allowance, tenant) = (txn.allowance_per_partition(topology), txn.tenant);
-        let mut borrowing = Borrowing::default();
+        let mut borrowing = Borrowing { is_hinted: hint.is_some(), ..Borrowing::default() };
         let first_new = lends.len();
         for (place, &index) in used.iter().enumerate() {
             let Unit { home, is_tag, first_wide_user, seen, deposited, .. } = units[index];

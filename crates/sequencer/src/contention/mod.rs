@@ -36,7 +36,7 @@ pub use cadence::Cadences;
 use heat::Heat;
 pub use heat::{LOCAL_SAMPLE_ONE_IN, MAX_OBSERVED_KEYS};
 use lockstep_model::{
-    Blob, Event, LogTime, PartitionId,
+    Blob, Event, LogTime, PartitionId, Time,
     log::{Batch, EARLY_ROUND, MAIN_ROUND},
     message::Cadence,
 };
@@ -44,9 +44,9 @@ use smallvec::SmallVec;
 
 use crate::context::Context;
 
-/// Regrouping reads every sighting. So it comes early only once hot tags without a seat have had one
-/// write for this many sightings.
-const SIGHTINGS_PER_UNSEATED_WRITE: usize = 256;
+/// Regrouping reads every sighting. So it comes early only while hot tags without a seat get one
+/// write in two epochs for this many sightings.
+const SIGHTINGS_PER_UNSEATED_WRITE: usize = 2048;
 /// The sets that an operator is shown.
 const MAX_REPORTED: usize = 8;
 
@@ -56,8 +56,8 @@ pub struct Contention {
     has_collectors: bool,
     /// Seats that had been given by this time have come back through the log as hints.
     settled: LogTime,
-    regrouped_at: LogTime,
-    /// The writes since then to hot tags without a seat.
+    regrouped_at: (LogTime, Time),
+    /// The recent writes to hot tags without a seat, halved with each epoch.
     unseated: usize,
     /// Whether a trip may outlast an epoch. If not, bridges need no cadence.
     paces: bool,
@@ -108,7 +108,7 @@ impl Contention {
             sets: Vec::new(),
             has_collectors: false,
             settled: LogTime::default(),
-            regrouped_at: LogTime::default(),
+            regrouped_at: Default::default(),
             unseated: 0,
             paces: false,
         }
@@ -119,27 +119,26 @@ impl Contention {
         &self.sets
     }
 
-    /// Takes in an epoch. Sets are formed only at the newest one, so that a replay stays cheap.
+    /// Takes in an epoch. A replay takes in many at once, and sets are formed at most twice a tick.
     pub fn observe(
         &mut self,
         time: LogTime,
         batches: &[Batch],
-        is_newest: bool,
         is_down: impl Fn(PartitionId) -> bool,
         context: &mut Context,
     ) {
         let (tuning, tick) = (context.tuning.contention, context.tuning.path.tick);
         // A loan and its return make three hops each, and may wait for frames on their way.
         let trip = 3 * context.measured_round_trip + tick;
-        self.unseated += self.heat.observe(time, batches, trip);
+        self.unseated = self.unseated / 2 + self.heat.observe(time, batches, trip);
         self.paces = 10 * context.measured_round_trip > tick;
 
         let has_news = self.unseated > self.heat.sighting_count() / SIGHTINGS_PER_UNSEATED_WRITE;
         let interval = if has_news { tick } else { tuning.regroup_interval };
-        if !is_newest || time < self.regrouped_at + interval {
+        if time < self.regrouped_at.0 + interval || context.now < self.regrouped_at.1 + tick / 2 {
             return;
         }
-        (self.regrouped_at, self.unseated) = (time, 0);
+        (self.regrouped_at, self.unseated) = ((time, context.now), 0);
         let mut sets = sets::find(&self.heat);
         // A hint takes about two trips to come back through the log.
         self.settled = LogTime { millis: time.millis.saturating_sub(4 * trip.as_millis() as u64) };

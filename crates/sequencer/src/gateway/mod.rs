@@ -235,15 +235,9 @@ impl Gateway {
     }
 
     /// Looks for contention in an epoch's batches.
-    pub fn observe(
-        &mut self,
-        time: LogTime,
-        batches: &[Batch],
-        is_newest: bool,
-        context: &mut Context,
-    ) {
+    pub fn observe(&mut self, time: LogTime, batches: &[Batch], context: &mut Context) {
         let is_down = |partition| self.admission.is_down(partition);
-        self.contention.observe(time, batches, is_newest, is_down, context);
+        self.contention.observe(time, batches, is_down, context);
     }
 
     pub fn hear_recon_query(&mut self, recon_query: ReconQuery, context: &mut Context) {
