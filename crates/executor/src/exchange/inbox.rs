@@ -10,6 +10,10 @@
 //! asked for, from each of the sender's replicas and over each path in turn. A large one comes only
 //! when asked for, and each of its fragments prompts the request for the next.
 //!
+//! A sender that is working off a backlog has not lost anything, and thousands of requests would
+//! only slow it further. So while late row sets keep coming from it unasked, it is asked for those
+//! of the oldest unfinished epoch alone.
+//!
 //! Since a row set can always be asked for again, the inbox drops those for which it has no room,
 //! and remembers only their size. [`room`] says which it takes, and why that cannot deadlock.
 //!
@@ -57,6 +61,8 @@ pub struct Inbox {
     remnants: Map<Holding>,
     /// The tasks that have been given room for all their row sets, and have not finished.
     bookings: BTreeMap<TaskId, Needs>,
+    /// When each sender last delivered a late row set unasked.
+    came_late: BTreeMap<PartitionId, Time>,
     /// Whether a row set may be waiting for room.
     has_deferred: bool,
     /// Whether a task may have become able to book room, since room was last handed out.
@@ -138,8 +144,14 @@ impl Inbox {
         self.has_news |= awaited.is_deferred();
     }
 
-    /// Takes in a run of row sets.
-    pub fn receive(&mut self, row_sets: &[u8], oldest_open: Epoch, admitted: Epoch) {
+    /// Takes in a run of row sets. `unasked_at` is the time, unless they answer a request.
+    pub fn receive(
+        &mut self,
+        row_sets: &[u8],
+        unasked_at: Option<Time>,
+        oldest_open: Epoch,
+        admitted: Epoch,
+    ) {
         for (sent_as, bytes) in codec::each::<(LoanId, &[u8])>(row_sets) {
             let id = sent_as.renewed().unwrap_or(sent_as);
             if id.epoch > admitted {
@@ -149,6 +161,11 @@ impl Inbox {
             } else {
                 let has_room = self.has_room(id, bytes.len(), oldest_open);
                 let Some(awaited) = self.awaited.get_mut(&id) else { continue };
+                if let Some(now) = unasked_at
+                    && (awaited.pull.has_asked() || awaited.pull.due() <= now)
+                {
+                    self.came_late.insert(awaited.from, now);
+                }
                 if !has_room && awaited.pool().is_none() {
                     // A renewal does not show that the loan itself can be had yet.
                     if id == sent_as {
@@ -345,8 +362,14 @@ impl Inbox {
         needs_of: impl Fn(TaskId) -> Needs,
     ) -> Wanted {
         self.hand_out_room(oldest_open, now, needs_of);
+        self.came_late.retain(|_, at| now - *at < self.timers.timeout);
+        let may_be_lost = |id: &LoanId, awaited: &Awaited| {
+            id.epoch <= oldest_open
+                || awaited.offer.is_some()
+                || !self.came_late.contains_key(&awaited.from)
+        };
         let mut overdue: Vec<_> = (self.awaited.iter_mut())
-            .filter(|(_, awaited)| awaited.pull.due() <= now && !awaited.is_deferred())
+            .filter(|(id, it)| it.pull.due() <= now && !it.is_deferred() && may_be_lost(id, it))
             .collect();
         overdue.sort_unstable_by_key(|(id, _)| **id);
         let mut wanted = Wanted::new();

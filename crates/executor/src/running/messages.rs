@@ -49,7 +49,11 @@ impl Running {
                 return Err(Fault::Fork(format!("{from} has another history than this replica")));
             }
             Message::RowSets(row_sets) => {
-                row_sets.runs.iter().for_each(|(_, run)| self.scheduler.receive_row_sets(run));
+                // A replay needs old row sets, which its senders' new ones say nothing about.
+                let unasked_at = self.subscription.is_current(self.admitted(), now).then_some(now);
+                for (_, run) in &row_sets.runs {
+                    self.scheduler.receive_row_sets(run, unasked_at);
+                }
             }
             Message::Relay { from, via, body, .. } => {
                 self.receive_relayed(from, via, *body, context)
@@ -93,7 +97,7 @@ impl Running {
     fn receive_relayed(&mut self, from: NodeId, via: Zone, body: Relayed, context: &mut Context) {
         match (body, from) {
             (Relayed::RowSets { row_sets, fragment, gone }, _) => {
-                self.scheduler.receive_row_sets(&row_sets);
+                self.scheduler.receive_row_sets(&row_sets, None);
                 if let Some(fragment) = fragment {
                     context.counters.count(Event::RowSetFragments);
                     let wanted = vec![fragment.id];

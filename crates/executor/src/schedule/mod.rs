@@ -356,9 +356,10 @@ impl Scheduler {
         self.hash_history.settle(self.admitted.epoch, &self.tuning);
     }
 
-    pub fn receive_row_sets(&mut self, row_sets: &[u8]) {
+    pub fn receive_row_sets(&mut self, row_sets: &[u8], unasked_at: Option<Time>) {
         self.performer.exchange.inbox.receive(
             row_sets,
+            unasked_at,
             self.hash_history.complete().next(),
             self.admitted.epoch,
         );

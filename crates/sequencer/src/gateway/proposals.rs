@@ -4,7 +4,8 @@
 //! the batch, and has to infer failure: the lane has moved on to a later term, or epochs keep
 //! coming without the batch, or the execution results do not come. The batch is then *written off*,
 //! and its unanswered requests go through admission again. The timeouts double with each retry, so
-//! that an overloaded lane is not sent ever more copies.
+//! that an overloaded lane is not sent ever more copies. Results are not overdue while those of
+//! earlier batches are still coming: a partition is then working off a backlog.
 //!
 //! Writing off is only a guess, and is safe when wrong: a second copy of a write finds the
 //! idempotency record of the first. A batch that is written off is remembered for a while, because
@@ -68,6 +69,8 @@ pub struct Proposal {
     lane: LaneId,
     leader: Leader,
     sent: Time,
+    /// When it was sent, or last had a first result for one of its requests.
+    heard: Time,
     /// Whether its lane's leader holds it for a cadence, and must be told when it has run.
     is_paced: bool,
     /// Whether its unanswered requests have been handed back to be sent again.
@@ -199,7 +202,7 @@ impl Proposal {
     /// Notes the first result for one of its members.
     #[inline]
     pub fn note_result(&mut self, number: u64, context: &mut Context) {
-        self.unanswered -= 1;
+        (self.unanswered, self.heard) = (self.unanswered - 1, context.now);
         if self.unanswered == 0 && self.is_paced {
             let batch = BatchId { origin: context.me, boot: context.boot, number };
             context.send(self.leader.node, Order::Ran { batch });
@@ -258,6 +261,7 @@ impl Proposals {
                 lane,
                 leader,
                 sent: context.now,
+                heard: context.now,
                 is_paced: cadence.is_some(),
                 written_off: false,
                 retries,
@@ -293,15 +297,17 @@ impl Proposals {
     pub fn write_off(&mut self, outlook: &Outlook, context: &Context) -> Vec<(Handle, u64)> {
         let (now, tuning) = (context.now, &self.tuning);
         self.by_number.retain(|_, proposal| match proposal.unanswered {
-            0 => now - proposal.sent < tuning.compare_for,
+            0 => now - proposal.heard < tuning.compare_for,
             _ => !proposal.written_off || now - proposal.sent < tuning.forget_after,
         });
         let ordering_timeout =
             tuning.min_ordering_timeout.max(tuning.ordering_timeout_delays * self.delay.usual);
-        let mut unanswered = Vec::new();
-        for (&number, proposal) in
-            self.by_number.iter_mut().filter(|(_, f)| f.unanswered > 0 && !f.written_off)
-        {
+        let (mut unanswered, mut heard) = (Vec::new(), Time::default());
+        for (&number, proposal) in &mut self.by_number {
+            heard = heard.max(proposal.heard);
+            if proposal.unanswered == 0 || proposal.written_off {
+                continue;
+            }
             let backoff = 1 << proposal.retries.min(tuning.max_backoff_doublings);
             let deposed = outlook.leaders[proposal.lane.index()]
                 .is_none_or(|leader| leader.term != proposal.leader.term);
@@ -315,7 +321,7 @@ impl Proposals {
             let held = context.tuning.contention.max_cadence_wait * u32::from(proposal.is_paced);
             let overdue = self.progress_at - proposal.sent > ordering_timeout * backoff + held;
             proposal.written_off = match proposal.timeline.ordered {
-                Some(ordered) => now - ordered > tuning.result_timeout * backoff,
+                Some(ordered) => now - ordered.max(heard) > tuning.result_timeout * backoff,
                 None => lost || overdue || (is_in_doubt && proposal.retries == 0),
             };
             if proposal.written_off {

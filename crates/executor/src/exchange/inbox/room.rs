@@ -293,7 +293,7 @@ mod tests {
             for id in wanted.into_values().flatten().filter(|id| alive.contains(&id.loan.0)) {
                 let rows = ["a", "b"].map(|key| (key.into(), Some(vec![0; LOAN_BYTES / 2].into())));
                 let row_set = codec::encode(&RowSet { rows: rows.into(), ..RowSet::default() });
-                self.inbox.receive(&codec::encode(&(id, Raw(&row_set))), Epoch(1), Epoch(1));
+                self.inbox.receive(&codec::encode(&(id, Raw(&row_set))), None, Epoch(1), Epoch(1));
             }
             self.inbox.assert_consistent(Epoch(0));
             (0..9).filter(|&number| self.inbox.get(loan(number)).is_some()).collect()
