@@ -170,12 +170,12 @@ impl Heat {
         let now = self.now;
         let mut seats = vec![None; self.tags.capacity()];
         for set in sets {
-            set.members.iter().for_each(|&id| seats[id as usize] = Some((set.host, set.cadence)));
+            set.members.iter().for_each(|&id| seats[id as usize] = Some(set));
         }
         for (id, tag) in &mut self.tags {
-            tag.seat = seats[id].map(|(host, cadence)| {
+            tag.seat = seats[id].map(|&Set { host, cadence, split_at, work, .. }| {
                 let since = tag.seat.filter(|old| old.host == host).map_or(now, |old| old.since);
-                Seat { host, cadence, since }
+                Seat { host, cadence, magnitude: (work + 1).ilog(8) as u8, split_at, since }
             });
         }
     }

@@ -32,6 +32,8 @@ mod heat;
 mod hosts;
 mod sets;
 
+use std::cmp::Reverse;
+
 pub use cadence::Cadences;
 use heat::Heat;
 pub use heat::{LOCAL_SAMPLE_ONE_IN, MAX_OBSERVED_KEYS};
@@ -80,6 +82,10 @@ pub struct ContendedSet {
 struct Seat {
     host: PartitionId,
     cadence: Cadence,
+    /// The order of magnitude of its set's work.
+    magnitude: u8,
+    /// See [`sets::Set::split_at`].
+    split_at: Option<u8>,
     /// When the host last changed.
     since: LogTime,
 }
@@ -186,11 +192,12 @@ impl Contention {
             .iter()
             .any(|(used, tag, seat)| (used.has_prefix || used.is_deposit) && tag.home != seat.host);
         let is_apart = elsewhere().next().is_some() || is_unrenewable || collector.is_some();
-        let cadence = written().map(|(.., seat)| seat.cadence).min();
+        // All the bridges of a busy set must keep to one cadence, whatever lies at their other end.
+        let cadence = written().map(|(.., seat)| (Reverse(seat.magnitude), seat.cadence)).min();
         Route::Planned {
             round: if is_apart { EARLY_ROUND } else { MAIN_ROUND },
             hint,
-            cadence: cadence.filter(|_| self.paces && (is_bridge || is_unrenewable)),
+            cadence: cadence.filter(|_| self.paces && (is_bridge || is_unrenewable)).map(|it| it.1),
         }
     }
 }

@@ -1,13 +1,13 @@
 //! Groups hot tags into contended sets.
 //!
 //! Every bridge between two sets has to wait for a cadence, so linked tags should share a set. But
-//! a set has one core, and a single stray trade must not join two crowds. So tags are clustered as in
-//! Borůvka's algorithm: in each step, every group whose bridges are a large enough share of its
-//! transactions joins the group that most of them lead to.
+//! a set has one core, and a stray trade must not join two crowds. So tags are clustered much as in
+//! Borůvka's algorithm. A group is *loose* while its bridges are a certain share of its transactions,
+//! and in each step loose groups join the neighbour that most of their bridges lead to.
 //!
-//! That share is lowered in stages, which gives three nested groupings. The weaker the links that
-//! hold a group together, the less work it may have. Each tag's set is the largest of its three
-//! groups that keeps to that bound:
+//! That share is lowered in stages, which gives nested groupings. The weaker the links that hold a
+//! group together, the less work it may have. Each tag's set is the largest of its groups that keeps
+//! to that bound:
 //!
 //! | Share of bridges | May have | For example |
 //! |---|---|---|
@@ -24,36 +24,51 @@ use lockstep_model::{PartitionId, message::Cadence};
 
 use super::{
     ContendedSet,
-    heat::{Heat, TagId},
+    heat::{Heat, Tag, TagId},
 };
 use crate::components::Components;
 
 /// For each stage: one over its share of bridges, and the work that its groups may have, as a part
 /// of a host's capacity.
 const STAGES: [(u32, f32); 3] = [(2, f32::INFINITY), (8, 1.0), (64, 0.5)];
+/// A group that had too much work must fall to this part of its bound before it is formed again.
+const HYSTERESIS: f32 = 0.8;
 /// Each wait holds up a transaction's other key too. So chains of waits die out only while a tag is
 /// written less than about once in two trips.
 const MAX_HARMLESS_WRITES_PER_TRIP: f32 = 0.4;
+/// The part of a host's capacity above which a load whose waits are harmless is left alone.
+const MAX_HARMLESS_WORK: f32 = 0.7;
 
 pub struct Set {
     /// The busiest is first.
     pub members: Vec<TagId>,
     pub work: u32,
     bridges: u32,
+    /// The first stage that would have put it in a group with too much work.
+    pub split_at: Option<u8>,
     /// Sets that are linked at all closely have the same.
     pub family: usize,
-    /// Both are for [`hosts`](super::hosts) to fill in.
+    /// These are for [`hosts`](super::hosts) to fill in.
     pub host: PartitionId,
     pub cadence: Cadence,
 }
 
 /// The hot tags are numbered from 0 here, and a group is known by its first member.
-struct Clustering {
+struct Clustering<'a> {
+    tags: Vec<&'a Tag>,
     groups: Components,
-    /// By tag.
-    work: Vec<u32>,
     /// The pairs of groups that have been written together: the quieter tag's, and the busier's.
-    bridges: Vec<(usize, usize)>,
+    bridges: Vec<(u32, u32)>,
+    /// By tag.
+    choices: Vec<Choice>,
+}
+
+/// The largest group of a tag that has kept to its bound.
+#[derive(Clone, Copy, Default)]
+struct Choice {
+    group: usize,
+    bridges: u32,
+    split_at: Option<u8>,
 }
 
 /// One group, as a step sees it.
@@ -61,58 +76,48 @@ struct Clustering {
 struct Tally {
     transactions: u32,
     bridges: u32,
-    /// The Boyer-Moore vote for the group that its bridges lead to.
-    neighbour: usize,
+    is_loose: bool,
+    to_firm: Vote,
+    to_loose: Vote,
+}
+
+/// A Boyer-Moore vote for the group that some bridges lead to.
+#[derive(Clone, Copy, Default)]
+struct Vote {
+    count: u32,
+    leader: u32,
     lead: u32,
 }
 
 /// The sets, busiest first.
 pub fn find(heat: &Heat) -> Vec<Set> {
-    let hot: Vec<_> = heat.tags().filter(|(_, tag)| heat.is_hot(tag)).collect();
-    let mut numbers = vec![None; hot.last().map_or(0, |&(id, _)| id as usize + 1)];
-    hot.iter()
-        .enumerate()
-        .for_each(|(number, &(id, _))| numbers[id as usize] = Some(number as u32));
-    let number = |id: TagId| Some(numbers.get(id as usize).copied()?? as usize);
-    let pairs: Vec<_> = heat.pairs().filter_map(|(a, b)| number(a).zip(number(b))).collect();
-
-    let work = hot.iter().map(|(_, tag)| tag.work).collect();
-    let mut clustering = Clustering { groups: Components::new(hot.len()), work, bridges: pairs };
-    let capacity = heat.tuning.host_capacity as f32 * heat.span().as_secs_f32();
-    // By tag: the first member of its set, and that set's bridges.
-    let mut chosen = vec![(0, 0); hot.len()];
-    for (divisor, part) in STAGES {
-        let tallies = clustering.merge_while_bridges_exceed(divisor);
-        for (tag, chosen) in chosen.iter_mut().enumerate() {
-            let group = clustering.groups.first(tag);
-            if tallies[group].transactions as f32 <= part * capacity {
-                *chosen = (group, tallies[group].bridges);
-            }
-        }
-    }
-
-    // By family: its work, its writes, and the sum of each write's tag's writes.
-    let mut families = vec![(0.0, 0.0, 0.0); hot.len()];
-    for (number, (_, tag)) in hot.iter().enumerate() {
-        let (work, writes, squares) = &mut families[clustering.groups.first(number)];
-        *work += tag.work as f32;
-        *writes += tag.writes as f32;
-        *squares += (tag.writes as f32).powi(2);
-    }
-    let harmless = MAX_HARMLESS_WRITES_PER_TRIP * heat.span().div_duration_f32(heat.trip);
-    let is_left_alone = |(work, writes, squares): (f32, f32, f32)| {
-        work > 0.6 * capacity && squares < harmless * writes
+    let (ids, tags): (Vec<_>, Vec<_>) = heat.tags().filter(|(_, tag)| heat.is_hot(tag)).unzip();
+    let mut numbers = vec![None; ids.last().map_or(0, |&id| id as usize + 1)];
+    (0..).zip(&ids).for_each(|(number, &id)| numbers[id as usize] = Some(number));
+    let number = |id: TagId| numbers.get(id as usize).copied().flatten();
+    let mut clustering = Clustering {
+        groups: Components::new(tags.len()),
+        bridges: heat.pairs().filter_map(|(a, b)| number(a).zip(number(b))).collect(),
+        choices: vec![Choice::default(); tags.len()],
+        tags,
     };
+    let capacity = heat.tuning.host_capacity as f32 * heat.span().as_secs_f32();
+    for (stage, (divisor, part)) in (0..).zip(STAGES) {
+        clustering.run_stage(stage, divisor, part * capacity);
+    }
+    let trips = heat.span().div_duration_f32(heat.trip);
+    let is_left_alone = clustering.harmless_families(capacity, trips);
 
-    let (mut sets, mut places) = (Vec::<Set>::new(), vec![None; hot.len()]);
-    for (number, &(id, tag)) in hot.iter().enumerate() {
-        let ((first, bridges), family) = (chosen[number], clustering.groups.first(number));
-        if is_left_alone(families[family]) {
+    let (mut sets, mut places) = (Vec::<Set>::new(), vec![None; ids.len()]);
+    for (number, (&id, tag)) in ids.iter().zip(&clustering.tags).enumerate() {
+        let Choice { group, bridges, split_at } = clustering.choices[number];
+        let family = clustering.groups.first(number);
+        if is_left_alone[family] {
             continue;
         }
-        let place = *places[first].get_or_insert_with(|| {
-            let (host, cadence) = (tag.home, Cadence(tag.home));
-            sets.push(Set { members: Vec::new(), work: 0, bridges, family, host, cadence });
+        let place = *places[group].get_or_insert_with(|| {
+            let (members, host, cadence) = (Vec::new(), tag.home, Cadence(tag.home));
+            sets.push(Set { members, work: 0, bridges, split_at, family, host, cadence });
             sets.len() - 1
         });
         let Set { members, work, .. } = &mut sets[place];
@@ -127,54 +132,107 @@ pub fn find(heat: &Heat) -> Vec<Set> {
     sets
 }
 
-impl Clustering {
-    /// Takes steps until no group's bridges are one in `divisor` of its transactions. Each step at
-    /// least halves the number of groups that are still merging.
-    fn merge_while_bridges_exceed(&mut self, divisor: u32) -> Vec<Tally> {
+impl Clustering<'_> {
+    /// Takes steps until no group is loose.
+    ///
+    /// A firm group takes in only those whose bridges mostly lead to firm groups. The other loose
+    /// groups join each other. Otherwise a drop would swallow, piece by piece, a market that its bots
+    /// also visit, and there would never be a moment at which that market is a group of its own.
+    fn run_stage(&mut self, stage: u8, divisor: u32, max_work: f32) {
         loop {
-            let tallies = self.tally();
-            let mut has_merged = false;
-            for (group, tally) in tallies.iter().enumerate() {
-                if tally.bridges > 0 && tally.bridges * divisor >= tally.transactions {
-                    self.groups.join(group, tally.neighbour);
-                    has_merged = true;
-                }
+            let tallies = self.tally(divisor);
+            let loose = || tallies.iter().enumerate().filter(|(_, tally)| tally.is_loose);
+            let mut joins: Vec<_> = loose()
+                .filter(|(_, tally)| tally.to_firm.count > tally.to_loose.count)
+                .map(|(group, tally)| (group, tally.to_firm.leader))
+                .collect();
+            if joins.is_empty() {
+                joins.extend(loose().map(|(group, tally)| (group, tally.to_loose.leader)));
             }
-            if !has_merged {
-                return tallies;
+            // Groups that are still joining their like are fragments, and no set.
+            if joins.iter().all(|&(_, to)| !tallies[to as usize].is_loose) {
+                self.choose(&tallies, stage, max_work);
+            }
+            if joins.is_empty() {
+                return;
+            }
+            joins.into_iter().for_each(|(group, to)| self.groups.join(group, to as usize));
+        }
+    }
+
+    fn tally(&mut self, divisor: u32) -> Vec<Tally> {
+        let firsts: Vec<_> =
+            (0..self.tags.len()).map(|tag| self.groups.first(tag) as u32).collect();
+        let mut tallies = vec![Tally::default(); firsts.len()];
+        for (&group, tag) in firsts.iter().zip(&self.tags) {
+            tallies[group as usize].transactions += tag.work;
+        }
+        self.bridges.retain_mut(|(quieter, busier)| {
+            (*quieter, *busier) = (firsts[*quieter as usize], firsts[*busier as usize]);
+            quieter != busier
+        });
+        for &(quieter, busier) in &self.bridges {
+            // The busier tag's work has counted this transaction already.
+            tallies[quieter as usize].transactions += 1;
+            tallies[quieter as usize].bridges += 1;
+            tallies[busier as usize].bridges += 1;
+        }
+        for tally in &mut tallies {
+            tally.is_loose = tally.bridges > 0 && tally.bridges * divisor >= tally.transactions;
+        }
+        for (from, to) in self.bridges.iter().flat_map(|&(a, b)| [(a, b), (b, a)]) {
+            let is_loose = tallies[to as usize].is_loose;
+            let Tally { to_loose, to_firm, .. } = &mut tallies[from as usize];
+            if is_loose { to_loose } else { to_firm }.add(to);
+        }
+        tallies
+    }
+
+    /// Gives each tag its present group, unless that has too much work.
+    fn choose(&mut self, tallies: &[Tally], stage: u8, max_work: f32) {
+        let mut bounds = vec![max_work; tallies.len()];
+        for (number, tag) in self.tags.iter().enumerate() {
+            if tag.seat.is_some_and(|seat| seat.split_at == Some(stage)) {
+                bounds[self.groups.first(number)] = HYSTERESIS * max_work;
+            }
+        }
+        for (number, choice) in self.choices.iter_mut().enumerate() {
+            let group = self.groups.first(number);
+            let Tally { transactions, bridges, .. } = tallies[group];
+            if choice.split_at.is_none() && transactions as f32 <= bounds[group] {
+                *choice = Choice { group, bridges, split_at: None };
+            } else {
+                choice.split_at.get_or_insert(stage);
             }
         }
     }
 
-    fn tally(&mut self) -> Vec<Tally> {
-        let firsts: Vec<_> = (0..self.work.len()).map(|tag| self.groups.first(tag)).collect();
-        let mut tallies = vec![Tally::default(); firsts.len()];
-        firsts
-            .iter()
-            .zip(&self.work)
-            .for_each(|(&group, work)| tallies[group].transactions += work);
-        self.bridges.retain_mut(|(quieter, busier)| {
-            (*quieter, *busier) = (firsts[*quieter], firsts[*busier]);
-            if quieter != busier {
-                // The busier tag's work has counted this transaction already.
-                tallies[*quieter].transactions += 1;
-                tallies[*quieter].add_bridge(*busier);
-                tallies[*busier].add_bridge(*quieter);
-            }
-            quieter != busier
-        });
-        tallies
+    /// By the final groups, which are the families: whether to leave its tags without a set.
+    fn harmless_families(&mut self, capacity: f32, trips: f32) -> Vec<bool> {
+        let mut sums = vec![[0.0; 3]; self.tags.len()];
+        for (number, tag) in self.tags.iter().enumerate() {
+            let [work, writes, squares] = &mut sums[self.groups.first(number)];
+            *work += tag.work as f32;
+            *writes += tag.writes as f32;
+            *squares += (tag.writes as f32).powi(2);
+        }
+        // The sum of squares weighs each tag by its writes, so that one very hot tag is not missed.
+        let is_harmless = |[work, writes, squares]: [f32; 3]| {
+            work > MAX_HARMLESS_WORK * capacity
+                && squares < MAX_HARMLESS_WRITES_PER_TRIP * trips * writes
+        };
+        sums.into_iter().map(is_harmless).collect()
     }
 }
 
-impl Tally {
+impl Vote {
     #[inline]
-    fn add_bridge(&mut self, to: usize) {
-        self.bridges += 1;
+    fn add(&mut self, group: u32) {
+        self.count += 1;
         if self.lead == 0 {
-            self.neighbour = to;
+            self.leader = group;
         }
-        self.lead = if self.neighbour == to { self.lead + 1 } else { self.lead - 1 };
+        self.lead = if self.leader == group { self.lead + 1 } else { self.lead - 1 };
     }
 }
 
