@@ -14,7 +14,7 @@
 use std::time::Duration;
 
 use lockstep_model::{
-    Event, LaneId, LogTime, NodeId, PartitionId, Settings, Time, Topology, Zone,
+    Event, LaneId, NodeId, PartitionId, Settings, Time, Topology, Zone,
     log::Batch,
     message::{Flow, HealthIssue, Message, Order, Relayed, Standing, StatusBroadcast},
     store::{Fault, LogId, Promises},
@@ -45,9 +45,10 @@ pub struct Sequencer {
     deputy: Option<Deputy>,
     router: Router,
     speed: Speed,
-    /// Epochs whose slices are on their way. Looking for contention in them waits for the next poll,
-    /// so that it does not delay those.
-    unobserved: Vec<(LogTime, Vec<Batch>)>,
+    /// Batches that have arrived since the last poll, and in the one before. Looking for contention
+    /// in them waits for a poll of its own, so that it does not delay an acknowledgement.
+    arrived: Vec<Batch>,
+    unobserved: Vec<Batch>,
     /// Submissions whose answer has not been handed to the driver yet.
     unanswered: usize,
     next_broadcast: Time,
@@ -80,6 +81,7 @@ impl Sequencer {
             deputy: Deputy::new(&context),
             router: Router::default(),
             speed: Speed::new(now),
+            arrived: Vec::new(),
             unobserved: Vec::new(),
             unanswered: 0,
             next_broadcast: now,
@@ -211,9 +213,7 @@ impl Sequencer {
     pub fn poll(&mut self, now: Time, effects: &mut Effects) -> Result<Time, Fault> {
         (self.context.now, self.context.wake) =
             (now, now + self.context.tuning.sequencer.status.heartbeat_interval);
-        for (time, batches) in std::mem::take(&mut self.unobserved) {
-            self.gateway.observe(time, &batches, &mut self.context);
-        }
+        self.gateway.observe(self.chain.head().time, &self.unobserved, &mut self.context);
         loop {
             while let Some(message) = self.context.loopback.pop_front() {
                 self.receive(now, self.context.me, message);
@@ -228,7 +228,8 @@ impl Sequencer {
         }
         self.gateway.arrival.end_turn(self.chain.head().time, now);
         self.context.end_turn();
-        if self.unobserved.iter().any(|(_, batches)| !batches.is_empty()) {
+        self.unobserved = std::mem::take(&mut self.arrived);
+        if !self.unobserved.is_empty() {
             self.context.wake_by(now);
         }
         let unanswered = self.unanswered.checked_sub(self.context.effects.answers.len());
@@ -335,7 +336,11 @@ impl Sequencer {
                 if let Some(deputy) = self.deputy.as_mut().filter(|deputy| deputy.ward == lane) {
                     deputy.keep(&parts, trimmed);
                 }
-                self.assembler.receive(from, lane, parts)
+                let batches = self.assembler.receive(from, lane, parts);
+                // A replay would squeeze minutes of traffic into a moment.
+                if !self.is_replaying() {
+                    self.arrived.extend(batches);
+                }
             }
             (Order::Parts { lane, reader, parts, .. }, _) => {
                 if let Some(deputy) = self.deputy.as_mut().filter(|deputy| deputy.ward == reader) {
@@ -415,10 +420,9 @@ impl Sequencer {
         }
 
         dispatcher.assemble(assembler, chain, context, |assembled, context| {
-            let Assembled { epoch, time, loan_counts, batches, own_batches, .. } = assembled;
+            let Assembled { epoch, loan_counts, own_batches, .. } = assembled;
             self.router.plan(epoch, &loan_counts, context);
             self.gateway.hear_epoch(epoch, own_batches, context);
-            self.unobserved.push((time, batches));
         });
         let in_touch = chain.is_in_touch(context.now) && !assembler.is_stalled(context.now);
         let head = in_touch.then(|| chain.head().epoch);

@@ -52,11 +52,11 @@ pub struct Heat {
     tags: Slab<Tag>,
     by_fingerprint: HashMap<u32, TagId>,
     sightings: VecDeque<Sighting>,
-    /// Each epoch's time, and the number of its sightings.
+    /// When sightings were made, and how many each time.
     epochs: VecDeque<(LogTime, usize)>,
     /// Everything since this time is counted.
     since: LogTime,
-    now: LogTime,
+    pub now: LogTime,
     /// About how long a loan takes to go out and come back.
     pub trip: Duration,
     min_hot_writes: u32,
@@ -180,7 +180,7 @@ impl Heat {
         }
     }
 
-    /// Takes in an epoch. Returns how many of its writes were to hot tags without a seat.
+    /// Takes in some batches. Returns how many of their writes were to hot tags without a seat.
     pub fn observe(&mut self, time: LogTime, batches: &[Batch], trip: Duration) -> usize {
         let min_writes = self.tuning.window.div_duration_f32(HOT_WITHIN_TRIPS * trip) as u32;
         (self.now, self.trip, self.min_hot_writes) = (time, trip, min_writes.max(MIN_HOT_WRITES));

@@ -6,8 +6,8 @@
 //! (`executor/src/exchange/renewals.rs`). The planner cannot arrange that, since it sees only one
 //! epoch. So the gateways do.
 //!
-//! 1. Every sequencer assembles every cross-partition transaction, and notes the tags whose keys
-//!    keep being written (`heat`). A tag that is written again within a few trips is *hot*.
+//! 1. Every sequencer is sent every cross-partition transaction, even before it commits, and notes
+//!    the tags whose keys keep being written (`heat`). A tag that is written again within a few trips is *hot*.
 //! 2. Hot tags that are mostly written together form a *contended set* (`sets`), and each set gets a
 //!    host (`hosts`). A crowd is a set, and so is a drop with its bots. So is one busy wallet.
 //! 3. A gateway gives a transaction that writes to a set the set's host as a *hint*, even if the
@@ -38,7 +38,7 @@ pub use cadence::Cadences;
 use heat::Heat;
 pub use heat::{LOCAL_SAMPLE_ONE_IN, MAX_OBSERVED_KEYS};
 use lockstep_model::{
-    Blob, Event, LogTime, PartitionId, Time,
+    Blob, Event, LogTime, PartitionId,
     log::{Batch, EARLY_ROUND, MAIN_ROUND},
     message::Cadence,
 };
@@ -49,6 +49,8 @@ use crate::context::Context;
 /// Regrouping reads every sighting. So it comes early only while hot tags without a seat get one
 /// write in two epochs for this many sightings.
 const SIGHTINGS_PER_UNSEATED_WRITE: usize = 2048;
+/// A new set of a smaller magnitude, with under 64 transactions, may be a fragment of a crowd.
+const MIN_SETTLED_MAGNITUDE: u8 = 2;
 /// The sets that an operator is shown.
 const MAX_REPORTED: usize = 8;
 
@@ -58,7 +60,7 @@ pub struct Contention {
     has_collectors: bool,
     /// Seats that had been given by this time have come back through the log as hints.
     settled: LogTime,
-    regrouped_at: (LogTime, Time),
+    regrouped_at: LogTime,
     /// The recent writes to hot tags without a seat, halved with each epoch.
     unseated: usize,
     /// Whether a trip may outlast an epoch. If not, bridges need no cadence.
@@ -82,7 +84,7 @@ pub struct ContendedSet {
 struct Seat {
     host: PartitionId,
     cadence: Cadence,
-    /// The order of magnitude of its set's work.
+    /// The logarithm of its set's work, to the base 8.
     magnitude: u8,
     /// See [`sets::Set::split_at`].
     split_at: Option<u8>,
@@ -125,7 +127,7 @@ impl Contention {
         &self.sets
     }
 
-    /// Takes in an epoch. A replay takes in many at once, and sets are formed at most twice a tick.
+    /// Takes in batches that have just arrived. `time` is the newest epoch's.
     pub fn observe(
         &mut self,
         time: LogTime,
@@ -133,18 +135,25 @@ impl Contention {
         is_down: impl Fn(PartitionId) -> bool,
         context: &mut Context,
     ) {
+        let is_new_epoch = time > self.heat.now;
+        if batches.is_empty() && !is_new_epoch {
+            return;
+        }
         let (tuning, tick) = (context.tuning.contention, context.tuning.path.tick);
         // A loan and its return make three hops each, and may wait for frames on their way.
         let trip = 3 * context.measured_round_trip + tick;
-        self.unseated = self.unseated / 2 + self.heat.observe(time, batches, trip);
+        self.unseated >>= u32::from(is_new_epoch);
+        self.unseated += self.heat.observe(time, batches, trip);
         self.paces = 10 * context.measured_round_trip > tick;
 
+        // Log time is a clock that all sequencers share, so they change their minds together.
         let has_news = self.unseated > self.heat.sighting_count() / SIGHTINGS_PER_UNSEATED_WRITE;
         let interval = if has_news { tick } else { tuning.regroup_interval };
-        if time < self.regrouped_at.0 + interval || context.now < self.regrouped_at.1 + tick / 2 {
+        let period = |time: LogTime| u128::from(time.millis) / interval.as_millis().max(1);
+        if period(time) == period(self.regrouped_at) {
             return;
         }
-        (self.regrouped_at, self.unseated) = ((time, context.now), 0);
+        (self.regrouped_at, self.unseated) = (time, 0);
         let mut sets = sets::find(&self.heat);
         // A hint takes about two trips to come back through the log.
         self.settled = LogTime { millis: time.millis.saturating_sub(4 * trip.as_millis() as u64) };
@@ -181,7 +190,8 @@ impl Contention {
             return unseated(if collector.is_some() { EARLY_ROUND } else { MAIN_ROUND }, collector);
         }
         // While a crowd is being found it is many small sets. Keeping those apart would only add trips.
-        let is_settled = |seat: &Seat| seat.since <= self.settled;
+        let is_settled =
+            |seat: &Seat| seat.magnitude >= MIN_SETTLED_MAGNITUDE || seat.since <= self.settled;
         let busiest = written().max_by_key(|(_, tag, seat)| (is_settled(seat), tag.writes));
         let hint = busiest.map(|(.., seat)| seat.host);
         let elsewhere =

@@ -31,6 +31,8 @@ use crate::components::Components;
 /// For each stage: one over its share of bridges, and the work that its groups may have, as a part
 /// of a host's capacity.
 const STAGES: [(u32, f32); 3] = [(2, f32::INFINITY), (8, 1.0), (64, 0.5)];
+/// About so many of each tag's pairs are looked at, so that a dense crowd is quick to cluster.
+const PAIRS_PER_TAG: u32 = 6;
 /// A group that had too much work must fall to this part of its bound before it is formed again.
 const HYSTERESIS: f32 = 0.8;
 /// Each wait holds up a transaction's other key too. So chains of waits die out only while a tag is
@@ -57,8 +59,9 @@ pub struct Set {
 struct Clustering<'a> {
     tags: Vec<&'a Tag>,
     groups: Components,
-    /// The pairs of groups that have been written together: the quieter tag's, and the busier's.
-    bridges: Vec<(u32, u32)>,
+    /// The pairs of groups that have been written together: the quieter tag's, the busier's, and
+    /// how many transactions the pair stands for.
+    bridges: Vec<(u32, u32, u32)>,
     /// By tag.
     choices: Vec<Choice>,
 }
@@ -95,9 +98,18 @@ pub fn find(heat: &Heat) -> Vec<Set> {
     let mut numbers = vec![None; ids.last().map_or(0, |&id| id as usize + 1)];
     (0..).zip(&ids).for_each(|(number, &id)| numbers[id as usize] = Some(number));
     let number = |id: TagId| numbers.get(id as usize).copied().flatten();
+    let strides: Vec<_> =
+        tags.iter().map(|tag| tag.writes.div_ceil(2 * PAIRS_PER_TAG).max(1)).collect();
+    let mut skipped = vec![0; tags.len()];
+    let sample = |(quieter, busier): (TagId, TagId)| {
+        let (quieter, busier) = number(quieter).zip(number(busier))?;
+        let (skipped, stride) = (&mut skipped[quieter as usize], strides[quieter as usize]);
+        *skipped += 1;
+        (*skipped == stride).then(|| (quieter, busier, std::mem::take(skipped)))
+    };
     let mut clustering = Clustering {
         groups: Components::new(tags.len()),
-        bridges: heat.pairs().filter_map(|(a, b)| number(a).zip(number(b))).collect(),
+        bridges: heat.pairs().filter_map(sample).collect(),
         choices: vec![Choice::default(); tags.len()],
         tags,
     };
@@ -167,23 +179,23 @@ impl Clustering<'_> {
         for (&group, tag) in firsts.iter().zip(&self.tags) {
             tallies[group as usize].transactions += tag.work;
         }
-        self.bridges.retain_mut(|(quieter, busier)| {
+        self.bridges.retain_mut(|(quieter, busier, _)| {
             (*quieter, *busier) = (firsts[*quieter as usize], firsts[*busier as usize]);
             quieter != busier
         });
-        for &(quieter, busier) in &self.bridges {
-            // The busier tag's work has counted this transaction already.
-            tallies[quieter as usize].transactions += 1;
-            tallies[quieter as usize].bridges += 1;
-            tallies[busier as usize].bridges += 1;
+        for &(quieter, busier, count) in &self.bridges {
+            // The busier tag's work has counted these transactions already.
+            tallies[quieter as usize].transactions += count;
+            tallies[quieter as usize].bridges += count;
+            tallies[busier as usize].bridges += count;
         }
         for tally in &mut tallies {
             tally.is_loose = tally.bridges > 0 && tally.bridges * divisor >= tally.transactions;
         }
-        for (from, to) in self.bridges.iter().flat_map(|&(a, b)| [(a, b), (b, a)]) {
+        for (from, to, count) in self.bridges.iter().flat_map(|&(a, b, n)| [(a, b, n), (b, a, n)]) {
             let is_loose = tallies[to as usize].is_loose;
             let Tally { to_loose, to_firm, .. } = &mut tallies[from as usize];
-            if is_loose { to_loose } else { to_firm }.add(to);
+            if is_loose { to_loose } else { to_firm }.add(to, count);
         }
         tallies
     }
@@ -227,12 +239,14 @@ impl Clustering<'_> {
 
 impl Vote {
     #[inline]
-    fn add(&mut self, group: u32) {
-        self.count += 1;
-        if self.lead == 0 {
-            self.leader = group;
-        }
-        self.lead = if self.leader == group { self.lead + 1 } else { self.lead - 1 };
+    fn add(&mut self, group: u32, count: u32) {
+        self.count += count;
+        self.lead = if self.leader == group {
+            self.lead + count
+        } else {
+            self.leader = if count > self.lead { group } else { self.leader };
+            self.lead.abs_diff(count)
+        };
     }
 }
 

@@ -234,7 +234,7 @@ impl Gateway {
         self.admission.hear(from, broadcast, context);
     }
 
-    /// Looks for contention in an epoch's batches.
+    /// Looks for contention in batches that have just arrived. `time` is the newest epoch's.
     pub fn observe(&mut self, time: LogTime, batches: &[Batch], context: &mut Context) {
         let is_down = |partition| self.admission.is_down(partition);
         self.contention.observe(time, batches, is_down, context);
