@@ -41,9 +41,10 @@ pub struct Batch {
     /// By ordinal, as far as there are any: the host that the gateway asks for. No outcome depends
     /// on these, nor on the sample.
     pub hints: Vec<Option<PartitionId>>,
-    /// The tags that a sample of the local ones write, as short fingerprints. Other lanes do not
-    /// see those transactions, and would otherwise take a busy tag for a quiet one.
-    pub local_sample: Vec<u32>,
+    /// For a sample of the local ones: the first and last tags that each writes, as short
+    /// fingerprints. Other lanes do not see those transactions, and would take a busy tag for a quiet
+    /// one.
+    pub local_sample: Vec<[u32; 2]>,
     /// Those that touch one, by partition. A [`Part`] has only some of the sections.
     pub locals: Vec<(PartitionId, Section)>,
     /// How many local ones the whole batch has.

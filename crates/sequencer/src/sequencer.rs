@@ -14,7 +14,7 @@
 use std::time::Duration;
 
 use lockstep_model::{
-    Event, LaneId, NodeId, PartitionId, Settings, Time, Topology, Zone,
+    Event, LaneId, LogTime, NodeId, PartitionId, Settings, Time, Topology, Zone,
     log::Batch,
     message::{Flow, HealthIssue, Message, Order, Relayed, Standing, StatusBroadcast},
     store::{Fault, LogId, Promises},
@@ -45,10 +45,9 @@ pub struct Sequencer {
     deputy: Option<Deputy>,
     router: Router,
     speed: Speed,
-    /// Batches that have arrived since the last poll, and in the one before. Looking for contention
-    /// in them waits for a poll of its own, so that it does not delay an acknowledgement.
-    arrived: Vec<Batch>,
-    unobserved: Vec<Batch>,
+    /// Epochs whose slices are on their way. Looking for contention in them waits for the next poll,
+    /// so that it does not delay those.
+    unobserved: Vec<(LogTime, Vec<Batch>)>,
     /// Submissions whose answer has not been handed to the driver yet.
     unanswered: usize,
     next_broadcast: Time,
@@ -81,7 +80,6 @@ impl Sequencer {
             deputy: Deputy::new(&context),
             router: Router::default(),
             speed: Speed::new(now),
-            arrived: Vec::new(),
             unobserved: Vec::new(),
             unanswered: 0,
             next_broadcast: now,
@@ -213,7 +211,10 @@ impl Sequencer {
     pub fn poll(&mut self, now: Time, effects: &mut Effects) -> Result<Time, Fault> {
         (self.context.now, self.context.wake) =
             (now, now + self.context.tuning.sequencer.status.heartbeat_interval);
-        self.gateway.observe(self.chain.head().time, &self.unobserved, &mut self.context);
+        for (time, batches) in std::mem::take(&mut self.unobserved) {
+            let is_recent = !self.is_replaying();
+            self.gateway.observe(time, &batches, is_recent, &mut self.context);
+        }
         loop {
             while let Some(message) = self.context.loopback.pop_front() {
                 self.receive(now, self.context.me, message);
@@ -228,8 +229,7 @@ impl Sequencer {
         }
         self.gateway.arrival.end_turn(self.chain.head().time, now);
         self.context.end_turn();
-        self.unobserved = std::mem::take(&mut self.arrived);
-        if !self.unobserved.is_empty() {
+        if self.unobserved.iter().any(|(_, batches)| !batches.is_empty()) {
             self.context.wake_by(now);
         }
         let unanswered = self.unanswered.checked_sub(self.context.effects.answers.len());
@@ -336,11 +336,7 @@ impl Sequencer {
                 if let Some(deputy) = self.deputy.as_mut().filter(|deputy| deputy.ward == lane) {
                     deputy.keep(&parts, trimmed);
                 }
-                let batches = self.assembler.receive(from, lane, parts);
-                // A replay would squeeze minutes of traffic into a moment.
-                if !self.is_replaying() {
-                    self.arrived.extend(batches);
-                }
+                self.assembler.receive(from, lane, parts)
             }
             (Order::Parts { lane, reader, parts, .. }, _) => {
                 if let Some(deputy) = self.deputy.as_mut().filter(|deputy| deputy.ward == reader) {
@@ -420,9 +416,10 @@ impl Sequencer {
         }
 
         dispatcher.assemble(assembler, chain, context, |assembled, context| {
-            let Assembled { epoch, loan_counts, own_batches, .. } = assembled;
+            let Assembled { epoch, time, loan_counts, batches, own_batches, .. } = assembled;
             self.router.plan(epoch, &loan_counts, context);
             self.gateway.hear_epoch(epoch, own_batches, context);
+            self.unobserved.push((time, batches));
         });
         let in_touch = chain.is_in_touch(context.now) && !assembler.is_stalled(context.now);
         let head = in_touch.then(|| chain.head().epoch);

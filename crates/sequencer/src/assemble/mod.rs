@@ -20,7 +20,7 @@ use std::{
 };
 
 use lockstep_model::{
-    Epoch, Event, LaneId, NodeId, PartitionId, Time, Topology,
+    Epoch, Event, LaneId, LogTime, NodeId, PartitionId, Time, Topology,
     log::{
         self, Batch, BatchId, CopyForward, EpochRecord, LaneEntry, Offsets, Part, ROUNDS, Section,
     },
@@ -49,6 +49,9 @@ pub struct Assembler {
 /// An epoch's contents, as far as one lane is concerned.
 pub struct Assembled {
     pub epoch: Epoch,
+    pub time: LogTime,
+    /// With all their cross-partition transactions.
+    pub batches: Vec<Batch>,
     pub slices: Vec<(PartitionId, Slice)>,
     pub loan_counts: LoanCounts,
     /// The batches that this sequencer sent and that have not missed their deadline.
@@ -124,9 +127,8 @@ impl Assembler {
         now - self.unblocked_at > self.stalled_after
     }
 
-    /// Returns the batches that it had not been given before.
-    pub fn receive(&mut self, from: NodeId, lane: LaneId, parts: Vec<Part>) -> Vec<Batch> {
-        self.parts[lane.index()].receive(from, parts)
+    pub fn receive(&mut self, from: NodeId, lane: LaneId, parts: Vec<Part>) {
+        self.parts[lane.index()].receive(from, parts);
     }
 
     /// Skips to the truncation point if that is past the last epoch assembled. Says whether it was.
@@ -190,6 +192,8 @@ impl Assembler {
         let (slices, loan_counts) = slice(record, &batches, context.topology, self.reader);
         Some(Assembled {
             epoch: record.epoch,
+            time: record.time,
+            batches,
             slices,
             loan_counts,
             own_batches,

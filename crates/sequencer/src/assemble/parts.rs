@@ -4,11 +4,11 @@
 //! the right ones, whoever sent them. So missing parts can be pulled from any member of the lane,
 //! or from any member of its deputy, which matters when the whole lane is down.
 
-use std::collections::{BTreeMap, btree_map::Entry};
+use std::collections::BTreeMap;
 
 use lockstep_model::{
     Digest, Event, LaneId, NodeId, Pull,
-    log::{Batch, Cut, LaneEntry, Part},
+    log::{Cut, LaneEntry, Part},
     message::{Order, WantParts},
     store::EntryId,
 };
@@ -36,17 +36,11 @@ impl Parts {
         Parts { lane, reader, held, done: 0, pull: None, pulled_last: false, from_deputy: false }
     }
 
-    pub fn receive(&mut self, from: NodeId, parts: Vec<Part>) -> Vec<Batch> {
-        let mut new = Vec::new();
+    pub fn receive(&mut self, from: NodeId, parts: Vec<Part>) {
         self.from_deputy = from != NodeId::Sequencer(self.lane, from.zone());
         for part in parts.into_iter().filter(|part| part.id.index > self.done) {
-            if let Entry::Vacant(place) = self.held.entry((part.id.index, part.id.hash))
-                && let Some(LaneEntry::Batch(batch)) = &place.insert(part).content
-            {
-                new.push(batch.clone());
-            }
+            self.held.insert((part.id.index, part.id.hash), part);
         }
-        new
     }
 
     /// Whether every part after `from` and up to `to` is here. If not, asks the members of the lane

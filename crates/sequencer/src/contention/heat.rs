@@ -36,7 +36,7 @@ const HOT_FOR_TRIPS: u32 = 4;
 /// One local transaction in this many is named in its batch's sample.
 pub const LOCAL_SAMPLE_ONE_IN: u32 = 8;
 /// Wider transactions teach nothing: a bulk load that runs twice would look like a crowd.
-pub const MAX_OBSERVED_KEYS: usize = 16;
+const MAX_OBSERVED_KEYS: usize = 16;
 /// A collector has more than this many deposits for each write.
 const DEPOSITS_PER_WRITE: u32 = 8;
 const MAX_NAME_BYTES: usize = 48;
@@ -52,11 +52,11 @@ pub struct Heat {
     tags: Slab<Tag>,
     by_fingerprint: HashMap<u32, TagId>,
     sightings: VecDeque<Sighting>,
-    /// When sightings were made, and how many each time.
+    /// Each epoch's time, and the number of its sightings.
     epochs: VecDeque<(LogTime, usize)>,
     /// Everything since this time is counted.
     since: LogTime,
-    pub now: LogTime,
+    now: LogTime,
     /// About how long a loan takes to go out and come back.
     pub trip: Duration,
     min_hot_writes: u32,
@@ -84,7 +84,8 @@ struct Sighting {
     tag: TagId,
     /// The transaction's busiest tag, which may be this one.
     partner: TagId,
-    work: u8,
+    /// How many transactions it stands for, which count as the partner's work.
+    count: u8,
     /// Unset if it comes from a sample of local transactions.
     kind: Option<AccessKind>,
 }
@@ -100,7 +101,10 @@ impl Tag {
     fn count(&mut self, sighting: &Sighting, sign: i32) {
         let add = |count: &mut u32, amount: i32| *count = count.strict_add_signed(sign * amount);
         add(&mut self.sightings, 1);
-        add(&mut self.work, sighting.work.into());
+        add(
+            &mut self.work,
+            i32::from(sighting.count) * i32::from(sighting.tag == sighting.partner),
+        );
         add(&mut self.writes, (sighting.kind == Some(AccessKind::Write)).into());
         add(&mut self.deposits, (sighting.kind == Some(AccessKind::Deposit)).into());
     }
@@ -151,9 +155,10 @@ impl Heat {
         self.sightings.len()
     }
 
-    /// For each time that two tags were written together: the quieter one, and the busier.
-    pub fn pairs(&self) -> impl Iterator<Item = (TagId, TagId)> {
-        self.sightings.iter().map(|it| (it.tag, it.partner)).filter(|(tag, other)| tag != other)
+    /// Two tags that were written together, the quieter first, and in how many transactions.
+    pub fn pairs(&self) -> impl Iterator<Item = (TagId, TagId, u32)> {
+        let pairs = self.sightings.iter().filter(|it| it.tag != it.partner);
+        pairs.map(|it| (it.tag, it.partner, it.count.into()))
     }
 
     /// The time that the counts cover.
@@ -173,14 +178,14 @@ impl Heat {
             set.members.iter().for_each(|&id| seats[id as usize] = Some(set));
         }
         for (id, tag) in &mut self.tags {
-            tag.seat = seats[id].map(|&Set { host, cadence, split_at, work, .. }| {
+            tag.seat = seats[id].map(|&Set { host, cadence, work, .. }| {
                 let since = tag.seat.filter(|old| old.host == host).map_or(now, |old| old.since);
-                Seat { host, cadence, magnitude: (work + 1).ilog(8) as u8, split_at, since }
+                Seat { host, cadence, magnitude: (work + 1).ilog(8) as u8, since }
             });
         }
     }
 
-    /// Takes in some batches. Returns how many of their writes were to hot tags without a seat.
+    /// Takes in an epoch. Returns how many of its writes were to hot tags without a seat.
     pub fn observe(&mut self, time: LogTime, batches: &[Batch], trip: Duration) -> usize {
         let min_writes = self.tuning.window.div_duration_f32(HOT_WITHIN_TRIPS * trip) as u32;
         (self.now, self.trip, self.min_hot_writes) = (time, trip, min_writes.max(MIN_HOT_WRITES));
@@ -197,17 +202,21 @@ impl Heat {
                     }
                 }
             }
-            for fingerprint in &batch.local_sample {
-                let id = self.by_fingerprint.get(fingerprint).copied();
-                if let Some(tag) = id.filter(|&id| self.tag(id).writes > 0) {
-                    let work = LOCAL_SAMPLE_ONE_IN as u8;
-                    self.push(Sighting { tag, partner: tag, work, kind: None });
-                }
-            }
+            batch.local_sample.iter().for_each(|&pair| self.observe_local(pair));
         }
         self.epochs.push_back((time, self.sightings.len() - before));
         self.forget_old();
         unseated
+    }
+
+    fn observe_local(&mut self, pair: [u32; 2]) {
+        let tracked = |fingerprint| self.by_fingerprint.get(&fingerprint).copied();
+        let mut ids = pair.map(|it| tracked(it).filter(|&id| self.tag(id).writes > 0));
+        ids.sort_by_key(|id| id.map(|id| self.tag(id).writes));
+        let [other, Some(partner)] = ids else { return };
+        for tag in other.filter(|&other| other != partner).into_iter().chain([partner]) {
+            self.push(Sighting { tag, partner, count: LOCAL_SAMPLE_ONE_IN as u8, kind: None });
+        }
     }
 
     /// Returns the tracked tags that the transaction writes, other than collectors.
@@ -220,7 +229,7 @@ impl Heat {
         for &(key, _, kind) in outline.accesses.iter().filter(|it| it.2 != AccessKind::Read) {
             let Some(tag) = self.observe_key(key) else { continue };
             if kind == AccessKind::Deposit && self.tag(tag).is_collector() {
-                self.push(Sighting { tag, partner: tag, work: 0, kind: Some(kind) });
+                self.push(Sighting { tag, partner: tag, count: 0, kind: Some(kind) });
             } else if written.iter().all(|&(other, _)| other != tag) {
                 written.push((tag, kind));
             }
@@ -228,8 +237,7 @@ impl Heat {
         written.sort_by_key(|&(id, _)| self.tag(id).writes);
         let Some(&(partner, _)) = written.last() else { return written };
         for &(tag, kind) in &written {
-            let (work, kind) = (u8::from(tag == partner), Some(kind));
-            self.push(Sighting { tag, partner, work, kind });
+            self.push(Sighting { tag, partner, count: 1, kind: Some(kind) });
         }
         written
     }

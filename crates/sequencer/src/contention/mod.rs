@@ -6,8 +6,8 @@
 //! (`executor/src/exchange/renewals.rs`). The planner cannot arrange that, since it sees only one
 //! epoch. So the gateways do.
 //!
-//! 1. Every sequencer is sent every cross-partition transaction, even before it commits, and notes
-//!    the tags whose keys keep being written (`heat`). A tag that is written again within a few trips is *hot*.
+//! 1. Every sequencer assembles every cross-partition transaction, and notes the tags whose keys
+//!    keep being written (`heat`). A tag that is written again within a few trips is *hot*.
 //! 2. Hot tags that are mostly written together form a *contended set* (`sets`), and each set gets a
 //!    host (`hosts`). A crowd is a set, and so is a drop with its bots. So is one busy wallet.
 //! 3. A gateway gives a transaction that writes to a set the set's host as a *hint*, even if the
@@ -31,12 +31,14 @@ mod cadence;
 mod heat;
 mod hosts;
 mod sets;
+#[cfg(test)]
+mod tests;
 
 use std::cmp::Reverse;
 
 pub use cadence::Cadences;
 use heat::Heat;
-pub use heat::{LOCAL_SAMPLE_ONE_IN, MAX_OBSERVED_KEYS};
+pub use heat::LOCAL_SAMPLE_ONE_IN;
 use lockstep_model::{
     Blob, Event, LogTime, PartitionId,
     log::{Batch, EARLY_ROUND, MAIN_ROUND},
@@ -86,8 +88,6 @@ struct Seat {
     cadence: Cadence,
     /// The logarithm of its set's work, to the base 8.
     magnitude: u8,
-    /// See [`sets::Set::split_at`].
-    split_at: Option<u8>,
     /// When the host last changed.
     since: LogTime,
 }
@@ -127,30 +127,26 @@ impl Contention {
         &self.sets
     }
 
-    /// Takes in batches that have just arrived. `time` is the newest epoch's.
+    /// Takes in an epoch. Sets are formed only at recent ones, so that a replay stays cheap.
     pub fn observe(
         &mut self,
         time: LogTime,
         batches: &[Batch],
+        is_recent: bool,
         is_down: impl Fn(PartitionId) -> bool,
         context: &mut Context,
     ) {
-        let is_new_epoch = time > self.heat.now;
-        if batches.is_empty() && !is_new_epoch {
-            return;
-        }
         let (tuning, tick) = (context.tuning.contention, context.tuning.path.tick);
         // A loan and its return make three hops each, and may wait for frames on their way.
         let trip = 3 * context.measured_round_trip + tick;
-        self.unseated >>= u32::from(is_new_epoch);
-        self.unseated += self.heat.observe(time, batches, trip);
+        self.unseated = self.unseated / 2 + self.heat.observe(time, batches, trip);
         self.paces = 10 * context.measured_round_trip > tick;
 
         // Log time is a clock that all sequencers share, so they change their minds together.
         let has_news = self.unseated > self.heat.sighting_count() / SIGHTINGS_PER_UNSEATED_WRITE;
         let interval = if has_news { tick } else { tuning.regroup_interval };
         let period = |time: LogTime| u128::from(time.millis) / interval.as_millis().max(1);
-        if period(time) == period(self.regrouped_at) {
+        if !is_recent || period(time) == period(self.regrouped_at) {
             return;
         }
         (self.regrouped_at, self.unseated) = (time, 0);

@@ -2,12 +2,10 @@
 //!
 //! Every bridge between two sets has to wait for a cadence, so linked tags should share a set. But
 //! a set has one core, and a stray trade must not join two crowds. So tags are clustered much as in
-//! Borůvka's algorithm. A group is *loose* while its bridges are a certain share of its transactions,
-//! and in each step loose groups join the neighbour that most of their bridges lead to.
+//! Borůvka's algorithm. In each step, every group whose bridges are a certain share of its
+//! transactions joins the neighbour that most of them lead to.
 //!
-//! That share is lowered in stages, which gives nested groupings. The weaker the links that hold a
-//! group together, the less work it may have. Each tag's set is the largest of its groups that keeps
-//! to that bound:
+//! That share is lowered in three stages, and the weaker the links, the less work a set may have:
 //!
 //! | Share of bridges | May have | For example |
 //! |---|---|---|
@@ -15,12 +13,15 @@
 //! | an eighth | a host's capacity | three drops that share their bots |
 //! | a sixty-fourth | half of that | the busiest players of a small market |
 //!
+//! A tag's set is its group after the last stage that gave it a good one. A group that is cut off by
+//! its bound with many bridges left is not good: it is a chance selection, and would not last.
+//!
 //! A load that is too much for one host, and whose tags are only just hot, is left alone. Its waits
 //! form short chains and no queue, so it is better off on many cores.
 
-use std::cmp::Reverse;
+use std::{cmp::Reverse, hash::Hash};
 
-use lockstep_model::{PartitionId, message::Cadence};
+use lockstep_model::{HashMap, PartitionId, message::Cadence};
 
 use super::{
     ContendedSet,
@@ -28,12 +29,15 @@ use super::{
 };
 use crate::components::Components;
 
-/// For each stage: one over its share of bridges, and the work that its groups may have, as a part
-/// of a host's capacity.
-const STAGES: [(u32, f32); 3] = [(2, f32::INFINITY), (8, 1.0), (64, 0.5)];
+/// For each stage: a group joins another if one in this many of its transactions is a bridge.
+const JOINS_AT: [u32; 3] = [2, 8, 64];
+/// And it is good if no more than one in this many is.
+const GOOD_AT: [u32; 3] = [1, 4, 512];
+/// One tag or group dwarfs another if it has this many times the transactions.
+const DWARFS_AT: u32 = 8;
 /// About so many of each tag's pairs are looked at, so that a dense crowd is quick to cluster.
 const PAIRS_PER_TAG: u32 = 6;
-/// A group that had too much work must fall to this part of its bound before it is formed again.
+/// Groups of like size on different hosts join only up to this part of the bound, so that they do not flap.
 const HYSTERESIS: f32 = 0.8;
 /// Each wait holds up a transaction's other key too. So chains of waits die out only while a tag is
 /// written less than about once in two trips.
@@ -46,8 +50,6 @@ pub struct Set {
     pub members: Vec<TagId>,
     pub work: u32,
     bridges: u32,
-    /// The first stage that would have put it in a group with too much work.
-    pub split_at: Option<u8>,
     /// Sets that are linked at all closely have the same.
     pub family: usize,
     /// These are for [`hosts`](super::hosts) to fill in.
@@ -55,23 +57,15 @@ pub struct Set {
     pub cadence: Cadence,
 }
 
+/// Two tags that were written together, the quieter first, and in how many transactions.
+type Pair = (u32, u32, u32);
+
 /// The hot tags are numbered from 0 here, and a group is known by its first member.
 struct Clustering<'a> {
     tags: Vec<&'a Tag>,
     groups: Components,
-    /// The pairs of groups that have been written together: the quieter tag's, the busier's, and
-    /// how many transactions the pair stands for.
-    bridges: Vec<(u32, u32, u32)>,
-    /// By tag.
-    choices: Vec<Choice>,
-}
-
-/// The largest group of a tag that has kept to its bound.
-#[derive(Clone, Copy, Default)]
-struct Choice {
-    group: usize,
-    bridges: u32,
-    split_at: Option<u8>,
+    /// The pairs whose ends are in different groups, with those groups in place of the tags.
+    bridges: Vec<Pair>,
 }
 
 /// One group, as a step sees it.
@@ -79,16 +73,13 @@ struct Choice {
 struct Tally {
     transactions: u32,
     bridges: u32,
-    is_loose: bool,
-    to_firm: Vote,
-    to_loose: Vote,
+    neighbour: Vote,
 }
 
 /// A Boyer-Moore vote for the group that some bridges lead to.
 #[derive(Clone, Copy, Default)]
 struct Vote {
-    count: u32,
-    leader: u32,
+    leader: Option<u32>,
     lead: u32,
 }
 
@@ -101,35 +92,50 @@ pub fn find(heat: &Heat) -> Vec<Set> {
     let strides: Vec<_> =
         tags.iter().map(|tag| tag.writes.div_ceil(2 * PAIRS_PER_TAG).max(1)).collect();
     let mut skipped = vec![0; tags.len()];
-    let sample = |(quieter, busier): (TagId, TagId)| {
+    let sample = |(quieter, busier, count): (TagId, TagId, u32)| {
         let (quieter, busier) = number(quieter).zip(number(busier))?;
         let (skipped, stride) = (&mut skipped[quieter as usize], strides[quieter as usize]);
-        *skipped += 1;
-        (*skipped == stride).then(|| (quieter, busier, std::mem::take(skipped)))
+        *skipped += count;
+        (*skipped >= stride).then(|| (quieter, busier, std::mem::take(skipped)))
     };
-    let mut clustering = Clustering {
-        groups: Components::new(tags.len()),
-        bridges: heat.pairs().filter_map(sample).collect(),
-        choices: vec![Choice::default(); tags.len()],
-        tags,
-    };
+    let pairs: Vec<_> = heat.pairs().filter_map(sample).collect();
+    let close_pairs = without_visits(&pairs, &tags);
+    let mut clustering =
+        Clustering { groups: Components::new(tags.len()), bridges: Vec::new(), tags };
     let capacity = heat.tuning.host_capacity as f32 * heat.span().as_secs_f32();
-    for (stage, (divisor, part)) in (0..).zip(STAGES) {
-        clustering.run_stage(stage, divisor, part * capacity);
+    // By tag: the last stage that gave it a good group, that group, and the group's bridges.
+    let mut choices = vec![(0, 0, 0); ids.len()];
+    for stage in 0..JOINS_AT.len() {
+        let (tallies, max_work) = match stage {
+            0 => (
+                clustering.merge_with_care(JOINS_AT[0], f32::INFINITY, &close_pairs),
+                f32::INFINITY,
+            ),
+            1 => (clustering.merge_with_care(JOINS_AT[1], capacity, &pairs), capacity),
+            // These groups are also the families, so they are formed whatever their work.
+            _ => (clustering.merge(JOINS_AT[2], f32::INFINITY), capacity / 2.0),
+        };
+        for (tag, choice) in choices.iter_mut().enumerate() {
+            let group = clustering.groups.first(tag);
+            let Tally { transactions, bridges, .. } = tallies[group];
+            if transactions as f32 <= max_work && bridges * GOOD_AT[stage] <= transactions {
+                *choice = (stage, group, bridges);
+            }
+        }
     }
     let trips = heat.span().div_duration_f32(heat.trip);
     let is_left_alone = clustering.harmless_families(capacity, trips);
 
-    let (mut sets, mut places) = (Vec::<Set>::new(), vec![None; ids.len()]);
+    let (mut sets, mut places) = (Vec::<Set>::new(), HashMap::default());
     for (number, (&id, tag)) in ids.iter().zip(&clustering.tags).enumerate() {
-        let Choice { group, bridges, split_at } = clustering.choices[number];
+        let (stage, group, bridges) = choices[number];
         let family = clustering.groups.first(number);
         if is_left_alone[family] {
             continue;
         }
-        let place = *places[group].get_or_insert_with(|| {
+        let place = *places.entry((stage, group)).or_insert_with(|| {
             let (members, host, cadence) = (Vec::new(), tag.home, Cadence(tag.home));
-            sets.push(Set { members, work: 0, bridges, split_at, family, host, cadence });
+            sets.push(Set { members, work: 0, bridges, family, host, cadence });
             sets.len() - 1
         });
         let Set { members, work, .. } = &mut sets[place];
@@ -144,35 +150,105 @@ pub fn find(heat: &Heat) -> Vec<Set> {
     sets
 }
 
+/// Leaves out the pairs in which a tag that mostly goes with one far busier tag visits a third. A
+/// drop's bots would otherwise pull into the drop, piece by piece, any market that they also buy in.
+fn without_visits(pairs: &[Pair], tags: &[&Tag]) -> Vec<Pair> {
+    let mut votes = vec![Vote::default(); tags.len()];
+    pairs.iter().for_each(|&(quieter, busier, count)| votes[quieter as usize].add(busier, count));
+    let is_satellite = |tag: u32| {
+        let (Vote { leader, lead }, writes) = (votes[tag as usize], tags[tag as usize].writes);
+        2 * lead >= writes
+            && leader.is_some_and(|it| tags[it as usize].writes >= DWARFS_AT * writes)
+    };
+    pairs.iter().copied().filter(|&(_, busier, _)| !is_satellite(busier)).collect()
+}
+
 impl Clustering<'_> {
-    /// Takes steps until no group is loose.
-    ///
-    /// A firm group takes in only those whose bridges mostly lead to firm groups. The other loose
-    /// groups join each other. Otherwise a drop would swallow, piece by piece, a market that its bots
-    /// also visit, and there would never be a moment at which that market is a group of its own.
-    fn run_stage(&mut self, stage: u8, divisor: u32, max_work: f32) {
+    fn merge_with_care(&mut self, joins_at: u32, max_work: f32, pairs: &[Pair]) -> Vec<Tally> {
+        self.bridges = pairs.to_vec();
+        self.merge(joins_at, max_work);
+        self.split_by_present_host(pairs);
+        self.merge(joins_at, max_work);
+        self.move_strangers(pairs);
+        self.merge(joins_at, max_work)
+    }
+
+    /// Takes steps until no group can join another, and gives the final tallies.
+    fn merge(&mut self, joins_at: u32, max_work: f32) -> Vec<Tally> {
         loop {
-            let tallies = self.tally(divisor);
-            let loose = || tallies.iter().enumerate().filter(|(_, tally)| tally.is_loose);
-            let mut joins: Vec<_> = loose()
-                .filter(|(_, tally)| tally.to_firm.count > tally.to_loose.count)
-                .map(|(group, tally)| (group, tally.to_firm.leader))
-                .collect();
-            if joins.is_empty() {
-                joins.extend(loose().map(|(group, tally)| (group, tally.to_loose.leader)));
+            let tallies = self.tally();
+            let mut works: Vec<_> = tallies.iter().map(|tally| tally.transactions).collect();
+            let mut has_merged = false;
+            for (group, tally) in tallies.iter().enumerate() {
+                let is_loose = tally.bridges * joins_at >= tally.transactions;
+                let Some(neighbour) = tally.neighbour.leader.filter(|_| is_loose) else { continue };
+                let [a, b] = [group, neighbour as usize].map(|it| self.groups.first(it));
+                let [host, other] = [a, b].map(|it| self.tags[it].seat.map(|seat| seat.host));
+                let is_apart =
+                    host != other && works[a].max(works[b]) <= DWARFS_AT * works[a].min(works[b]);
+                let work = works[a] + works[b];
+                if a != b && work as f32 <= max_work * if is_apart { HYSTERESIS } else { 1.0 } {
+                    self.groups.join(a, b);
+                    (works[a.min(b)], has_merged) = (work, true);
+                }
             }
-            // Groups that are still joining their like are fragments, and no set.
-            if joins.iter().all(|&(_, to)| !tallies[to as usize].is_loose) {
-                self.choose(&tallies, stage, max_work);
+            if !has_merged {
+                return tallies;
             }
-            if joins.is_empty() {
-                return;
-            }
-            joins.into_iter().for_each(|(group, to)| self.groups.join(group, to as usize));
         }
     }
 
-    fn tally(&mut self, divisor: u32) -> Vec<Tally> {
+    /// The first steps have little to go by, and now and then a stray makes them mix two crowds.
+    /// So tags that are apart at present are parted again. If they do belong together, the bridges
+    /// between such large pieces will show it.
+    fn split_by_present_host(&mut self, pairs: &[Pair]) {
+        let label = |(number, tag): (usize, &&Tag)| match tag.seat {
+            Some(seat) => (self.groups.first(number), Some(seat.host)),
+            None => (number, None),
+        };
+        let labels = self.tags.iter().enumerate().map(label).collect();
+        self.start_from(labels, pairs);
+    }
+
+    /// A few tags in the wrong crowd would pass for strong links between the crowds. So each tag
+    /// that has more transactions with another group than with its own is moved there.
+    fn move_strangers(&mut self, pairs: &[Pair]) {
+        let mut labels: Vec<_> = (0..self.tags.len()).map(|tag| self.groups.first(tag)).collect();
+        let ends = || pairs.iter().flat_map(|&(a, b, n)| [(a as usize, b, n), (b as usize, a, n)]);
+        let label = |tag: u32| labels[tag as usize] as u32;
+        let mut votes = vec![Vote::default(); labels.len()];
+        for (tag, other, count) in
+            ends().filter(|&(tag, other, _)| label(tag as u32) != label(other))
+        {
+            votes[tag].add(label(other), count);
+        }
+        let mut gains = vec![0; labels.len()];
+        for (tag, other, count) in ends() {
+            let is_own = label(other) == label(tag as u32);
+            let sign = i64::from(votes[tag].leader == Some(label(other))) - i64::from(is_own);
+            gains[tag] += sign * i64::from(count);
+        }
+        for (tag, label) in labels.iter_mut().enumerate() {
+            // A busy tag's few bridges are no reason to move all its work.
+            if let Some(leader) =
+                votes[tag].leader.filter(|_| 8 * gains[tag] > self.tags[tag].work.into())
+            {
+                *label = leader as usize;
+            }
+        }
+        self.start_from(labels, pairs);
+    }
+
+    /// Makes a group of the tags with each label.
+    fn start_from<L: Hash + Eq>(&mut self, labels: Vec<L>, pairs: &[Pair]) {
+        (self.groups, self.bridges) = (Components::new(labels.len()), pairs.to_vec());
+        let mut firsts = HashMap::default();
+        for (tag, label) in labels.into_iter().enumerate() {
+            self.groups.join(tag, *firsts.entry(label).or_insert(tag));
+        }
+    }
+
+    fn tally(&mut self) -> Vec<Tally> {
         let firsts: Vec<_> =
             (0..self.tags.len()).map(|tag| self.groups.first(tag) as u32).collect();
         let mut tallies = vec![Tally::default(); firsts.len()];
@@ -189,34 +265,10 @@ impl Clustering<'_> {
             tallies[quieter as usize].bridges += count;
             tallies[busier as usize].bridges += count;
         }
-        for tally in &mut tallies {
-            tally.is_loose = tally.bridges > 0 && tally.bridges * divisor >= tally.transactions;
-        }
         for (from, to, count) in self.bridges.iter().flat_map(|&(a, b, n)| [(a, b, n), (b, a, n)]) {
-            let is_loose = tallies[to as usize].is_loose;
-            let Tally { to_loose, to_firm, .. } = &mut tallies[from as usize];
-            if is_loose { to_loose } else { to_firm }.add(to, count);
+            tallies[from as usize].neighbour.add(to, count);
         }
         tallies
-    }
-
-    /// Gives each tag its present group, unless that has too much work.
-    fn choose(&mut self, tallies: &[Tally], stage: u8, max_work: f32) {
-        let mut bounds = vec![max_work; tallies.len()];
-        for (number, tag) in self.tags.iter().enumerate() {
-            if tag.seat.is_some_and(|seat| seat.split_at == Some(stage)) {
-                bounds[self.groups.first(number)] = HYSTERESIS * max_work;
-            }
-        }
-        for (number, choice) in self.choices.iter_mut().enumerate() {
-            let group = self.groups.first(number);
-            let Tally { transactions, bridges, .. } = tallies[group];
-            if choice.split_at.is_none() && transactions as f32 <= bounds[group] {
-                *choice = Choice { group, bridges, split_at: None };
-            } else {
-                choice.split_at.get_or_insert(stage);
-            }
-        }
     }
 
     /// By the final groups, which are the families: whether to leave its tags without a set.
@@ -240,11 +292,10 @@ impl Clustering<'_> {
 impl Vote {
     #[inline]
     fn add(&mut self, group: u32, count: u32) {
-        self.count += count;
-        self.lead = if self.leader == group {
+        self.lead = if self.leader == Some(group) {
             self.lead + count
         } else {
-            self.leader = if count > self.lead { group } else { self.leader };
+            self.leader = if count > self.lead { Some(group) } else { self.leader };
             self.lead.abs_diff(count)
         };
     }

@@ -234,10 +234,16 @@ impl Gateway {
         self.admission.hear(from, broadcast, context);
     }
 
-    /// Looks for contention in batches that have just arrived. `time` is the newest epoch's.
-    pub fn observe(&mut self, time: LogTime, batches: &[Batch], context: &mut Context) {
+    /// Looks for contention in an epoch's batches.
+    pub fn observe(
+        &mut self,
+        time: LogTime,
+        batches: &[Batch],
+        is_recent: bool,
+        context: &mut Context,
+    ) {
         let is_down = |partition| self.admission.is_down(partition);
-        self.contention.observe(time, batches, is_down, context);
+        self.contention.observe(time, batches, is_recent, is_down, context);
     }
 
     pub fn hear_recon_query(&mut self, recon_query: ReconQuery, context: &mut Context) {

@@ -27,7 +27,7 @@ use lockstep_model::{
 
 use super::{Handle, Outlook, Request, timeline::Timeline};
 use crate::{
-    contention::{LOCAL_SAMPLE_ONE_IN, MAX_OBSERVED_KEYS, Route},
+    contention::{LOCAL_SAMPLE_ONE_IN, Route},
     context::Context,
 };
 
@@ -100,7 +100,7 @@ struct Builder {
     cadence: Option<Cadence>,
     rounds: [Draft; ROUNDS],
     locals: BTreeMap<PartitionId, Draft>,
-    local_sample: Vec<u32>,
+    local_sample: Vec<[u32; 2]>,
     bytes: usize,
     /// The earliest of its requests'.
     deadline: Option<LogTime>,
@@ -136,11 +136,12 @@ impl Builders {
         let builder = &mut self.0[place];
         let draft = match route {
             Route::Local(partition) => {
-                if submission.written.len() <= MAX_OBSERVED_KEYS
-                    && handle.is_one_in(LOCAL_SAMPLE_ONE_IN)
+                let mut written = submission.tags.iter().filter(|used| used.writes);
+                if handle.is_one_in(LOCAL_SAMPLE_ONE_IN)
+                    && let Some(first) = written.next()
                 {
-                    let written = submission.tags.iter().filter(|used| used.writes);
-                    builder.local_sample.extend(written.map(|used| used.fingerprint as u32));
+                    let last = written.next_back().unwrap_or(first);
+                    builder.local_sample.push([first, last].map(|used| used.fingerprint as u32));
                 }
                 builder.locals.entry(partition).or_default()
             }
