@@ -62,6 +62,7 @@ LOADS = {
     "zipf": Load("--zipf 0.99", "", extra=True),
     "ten-drops": Load(f"--drops 10 --drop-rate 100000 {BOTS}", "claim", extra=True),
     "crowd-40000": Load("--crowd 40000 --crowd-rate 120000", "crowd", extra=True),
+    "bots-buy": Load(f"{DROP} {BUYS} --drop-bots-buy", "claim bot_read buy list", extra=True),
     "drop-swaps": Load(f"{DROP} --swap-rate 100", "claim bot_read swap", extra=True),
 }
 

@@ -77,6 +77,9 @@ pub struct Args {
     /// The share of buys that come from 500 returning wallets.
     #[arg(long, default_value_t = 0.0, value_parser = share, help_heading = REALISM)]
     pub buy_bots: f64,
+    /// Make the drop's 100 bots a fifth of those returning wallets.
+    #[arg(long, help_heading = REALISM)]
+    pub drop_bots_buy: bool,
     /// Times a second that a listing is opened by a new seller, or cancelled if it is open.
     #[arg(long, default_value_t = 0.0, value_parser = rate, help_heading = REALISM)]
     pub list_rate: f64,

@@ -146,7 +146,7 @@ impl Drawer<'_> {
                 fee: false,
             },
             Class::Claim => {
-                let buyer = self.hold_buyer(DROP_BOTS, self.args.drop_bots);
+                let buyer = self.hold_buyer(0, DROP_BOTS, self.args.drop_bots);
                 Op::Claim { buyer, drop: self.rng.usize(..self.ledger.names.drops.len()) }
             }
             Class::Read => {
@@ -168,7 +168,8 @@ impl Drawer<'_> {
             }
             Class::Buy => {
                 let listing = self.rng.u32(..self.args.listings);
-                Op::Buy { buyer: self.hold_buyer(BUY_BOTS, self.args.buy_bots), listing }
+                let skipped = if self.args.drop_bots_buy { 0 } else { DROP_BOTS };
+                Op::Buy { buyer: self.hold_buyer(skipped, BUY_BOTS, self.args.buy_bots), listing }
             }
             Class::List => self.relist()?,
             Class::Swap => Op::Swap((0..self.args.swap_legs).map(|_| self.leg()).collect()),
@@ -208,10 +209,16 @@ impl Drawer<'_> {
         player
     }
 
-    /// One of the first `bots` players of the whole run for a `share` of the calls, and else anyone.
-    fn hold_buyer(&mut self, bots: usize, share: f64) -> Player {
-        let among = if self.chance(share) { self.own_bots(bots) } else { usize::MAX };
-        self.hold_any(among)
+    /// For a `share` of the calls, one of the `bots` players that follow the first `skipped` of the
+    /// whole run. Otherwise anyone.
+    fn hold_buyer(&mut self, skipped: usize, bots: usize, share: f64) -> Player {
+        if !self.chance(share) {
+            return self.hold_any(usize::MAX);
+        }
+        let nth = self.own_bots(skipped) + self.rng.usize(..self.own_bots(bots));
+        let player = self.ledger.nth_player(nth % self.ledger.player_count());
+        self.ledger.account(player).hold();
+        player
     }
 
     fn own_bots(&self, bots: usize) -> usize {
@@ -355,7 +362,7 @@ mod tests {
                 panic!()
             };
             assert!(buyer < 10_000);
-            by_bots += u32::from(buyer < 500);
+            by_bots += u32::from((100..600).contains(&buyer));
             let Some(Op::Trade { deal, .. }) = drawer.draw(Class::Crowd, Duration::ZERO, books)
             else {
                 panic!()

@@ -161,9 +161,15 @@ impl Heat {
         pairs.map(|it| (it.tag, it.partner, it.count.into()))
     }
 
-    /// The time that the counts cover.
+    /// The time that the counts cover. A load that has just begun is measured from its beginning,
+    /// which is taken to be when the first few of all the sightings had been made.
     pub fn span(&self) -> Duration {
-        Duration::from_millis((self.now.millis - self.since.millis).max(1))
+        let (mut since, mut few) = (self.since, self.sightings.len() / 128);
+        for &(time, count) in &self.epochs {
+            let Some(left) = few.checked_sub(count) else { break };
+            (since, few) = (time, left);
+        }
+        Duration::from_millis((self.now.millis - since.millis).max(1))
     }
 
     pub fn per_second(&self, count: u32) -> u32 {
@@ -180,7 +186,7 @@ impl Heat {
         for (id, tag) in &mut self.tags {
             tag.seat = seats[id].map(|&Set { host, cadence, work, .. }| {
                 let since = tag.seat.filter(|old| old.host == host).map_or(now, |old| old.since);
-                Seat { host, cadence, magnitude: (work + 1).ilog(8) as u8, since }
+                Seat { host, cadence, magnitude: (work + 1).ilog2() as u8, since }
             });
         }
     }

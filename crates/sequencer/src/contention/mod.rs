@@ -51,14 +51,18 @@ use crate::context::Context;
 /// Regrouping reads every sighting. So it comes early only while hot tags without a seat get one
 /// write in two epochs for this many sightings.
 const SIGHTINGS_PER_UNSEATED_WRITE: usize = 2048;
+/// Even then it leaves a tick for each of this many seats, and so takes a tenth of the time at most.
+const SEATS_PER_TICK: usize = 512;
 /// A new set of a smaller magnitude, with under 64 transactions, may be a fragment of a crowd.
-const MIN_SETTLED_MAGNITUDE: u8 = 2;
+const MIN_SETTLED_MAGNITUDE: u8 = 6;
 /// The sets that an operator is shown.
 const MAX_REPORTED: usize = 8;
 
 pub struct Contention {
     heat: Heat,
     sets: Vec<ContendedSet>,
+    /// How many tags are in a set.
+    seated: usize,
     has_collectors: bool,
     /// Seats that had been given by this time have come back through the log as hints.
     settled: LogTime,
@@ -86,7 +90,7 @@ pub struct ContendedSet {
 struct Seat {
     host: PartitionId,
     cadence: Cadence,
-    /// The logarithm of its set's work, to the base 8.
+    /// The logarithm of its set's work, to the base 2.
     magnitude: u8,
     /// When the host last changed.
     since: LogTime,
@@ -114,6 +118,7 @@ impl Contention {
         Contention {
             heat: Heat::new(context.topology, context.tuning.contention),
             sets: Vec::new(),
+            seated: 0,
             has_collectors: false,
             settled: LogTime::default(),
             regrouped_at: Default::default(),
@@ -144,15 +149,21 @@ impl Contention {
 
         // Log time is a clock that all sequencers share, so they change their minds together.
         let has_news = self.unseated > self.heat.sighting_count() / SIGHTINGS_PER_UNSEATED_WRITE;
-        let interval = if has_news { tick } else { tuning.regroup_interval };
+        let affordable = tick * (1 + self.seated / SEATS_PER_TICK) as u32;
+        let interval = if has_news {
+            affordable.min(tuning.regroup_interval)
+        } else {
+            tuning.regroup_interval
+        };
         let period = |time: LogTime| u128::from(time.millis) / interval.as_millis().max(1);
         if !is_recent || period(time) == period(self.regrouped_at) {
             return;
         }
         (self.regrouped_at, self.unseated) = (time, 0);
-        let mut sets = sets::find(&self.heat);
         // A hint takes about two trips to come back through the log.
         self.settled = LogTime { millis: time.millis.saturating_sub(4 * trip.as_millis() as u64) };
+        let mut sets = sets::find(&self.heat, self.settled);
+        self.seated = sets.iter().map(|set| set.members.len()).sum();
         let moved = hosts::choose(&mut sets, &self.heat, self.settled, is_down);
         context.counters.add(Event::HostChanged, moved);
         self.heat.seat(&sets);
@@ -188,7 +199,8 @@ impl Contention {
         // While a crowd is being found it is many small sets. Keeping those apart would only add trips.
         let is_settled =
             |seat: &Seat| seat.magnitude >= MIN_SETTLED_MAGNITUDE || seat.since <= self.settled;
-        let busiest = written().max_by_key(|(_, tag, seat)| (is_settled(seat), tag.writes));
+        let busiest =
+            written().max_by_key(|(_, tag, seat)| (is_settled(seat), seat.magnitude, tag.writes));
         let hint = busiest.map(|(.., seat)| seat.host);
         let elsewhere =
             || hot.iter().filter(|(.., seat)| is_settled(seat) && Some(seat.host) != hint);

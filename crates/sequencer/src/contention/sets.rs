@@ -21,7 +21,7 @@
 
 use std::{cmp::Reverse, hash::Hash};
 
-use lockstep_model::{HashMap, PartitionId, message::Cadence};
+use lockstep_model::{HashMap, LogTime, PartitionId, message::Cadence};
 
 use super::{
     ContendedSet,
@@ -36,7 +36,7 @@ const GOOD_AT: [u32; 3] = [1, 4, 512];
 /// One tag or group dwarfs another if it has this many times the transactions.
 const DWARFS_AT: u32 = 8;
 /// About so many of each tag's pairs are looked at, so that a dense crowd is quick to cluster.
-const PAIRS_PER_TAG: u32 = 6;
+const PAIRS_PER_TAG: u32 = 5;
 /// Groups of like size on different hosts join only up to this part of the bound, so that they do not flap.
 const HYSTERESIS: f32 = 0.8;
 /// Each wait holds up a transaction's other key too. So chains of waits die out only while a tag is
@@ -63,6 +63,7 @@ type Pair = (u32, u32, u32);
 /// The hot tags are numbered from 0 here, and a group is known by its first member.
 struct Clustering<'a> {
     tags: Vec<&'a Tag>,
+    settled: LogTime,
     groups: Components,
     /// The pairs whose ends are in different groups, with those groups in place of the tags.
     bridges: Vec<Pair>,
@@ -83,8 +84,8 @@ struct Vote {
     lead: u32,
 }
 
-/// The sets, busiest first.
-pub fn find(heat: &Heat) -> Vec<Set> {
+/// The sets, busiest first. Seats that were given after `settled` are not worth keeping.
+pub fn find(heat: &Heat, settled: LogTime) -> Vec<Set> {
     let (ids, tags): (Vec<_>, Vec<_>) = heat.tags().filter(|(_, tag)| heat.is_hot(tag)).unzip();
     let mut numbers = vec![None; ids.last().map_or(0, |&id| id as usize + 1)];
     (0..).zip(&ids).for_each(|(number, &id)| numbers[id as usize] = Some(number));
@@ -101,8 +102,9 @@ pub fn find(heat: &Heat) -> Vec<Set> {
     let pairs: Vec<_> = heat.pairs().filter_map(sample).collect();
     let close_pairs = without_visits(&pairs, &tags);
     let mut clustering =
-        Clustering { groups: Components::new(tags.len()), bridges: Vec::new(), tags };
-    let capacity = heat.tuning.host_capacity as f32 * heat.span().as_secs_f32();
+        Clustering { groups: Components::new(tags.len()), bridges: Vec::new(), tags, settled };
+    let span = heat.span();
+    let capacity = heat.tuning.host_capacity as f32 * span.as_secs_f32();
     // By tag: the last stage that gave it a good group, that group, and the group's bridges.
     let mut choices = vec![(0, 0, 0); ids.len()];
     for stage in 0..JOINS_AT.len() {
@@ -123,7 +125,7 @@ pub fn find(heat: &Heat) -> Vec<Set> {
             }
         }
     }
-    let trips = heat.span().div_duration_f32(heat.trip);
+    let trips = span.div_duration_f32(heat.trip);
     let is_left_alone = clustering.harmless_families(capacity, trips);
 
     let (mut sets, mut places) = (Vec::<Set>::new(), HashMap::default());
@@ -164,13 +166,17 @@ fn without_visits(pairs: &[Pair], tags: &[&Tag]) -> Vec<Pair> {
 }
 
 impl Clustering<'_> {
+    /// Merges, corrects what has gone wrong, and merges again if there was anything.
     fn merge_with_care(&mut self, joins_at: u32, max_work: f32, pairs: &[Pair]) -> Vec<Tally> {
         self.bridges = pairs.to_vec();
-        self.merge(joins_at, max_work);
-        self.split_by_present_host(pairs);
-        self.merge(joins_at, max_work);
-        self.move_strangers(pairs);
-        self.merge(joins_at, max_work)
+        let mut tallies = self.merge(joins_at, max_work);
+        if self.split_by_present_host(pairs) {
+            tallies = self.merge(joins_at, max_work);
+        }
+        if !self.bridges.is_empty() && self.move_strangers(pairs) {
+            tallies = self.merge(joins_at, max_work);
+        }
+        tallies
     }
 
     /// Takes steps until no group can join another, and gives the final tallies.
@@ -183,9 +189,14 @@ impl Clustering<'_> {
                 let is_loose = tally.bridges * joins_at >= tally.transactions;
                 let Some(neighbour) = tally.neighbour.leader.filter(|_| is_loose) else { continue };
                 let [a, b] = [group, neighbour as usize].map(|it| self.groups.first(it));
-                let [host, other] = [a, b].map(|it| self.tags[it].seat.map(|seat| seat.host));
-                let is_apart =
-                    host != other && works[a].max(works[b]) <= DWARFS_AT * works[a].min(works[b]);
+                let [host, other] = [a, b].map(|it| {
+                    self.tags[it]
+                        .seat
+                        .filter(|seat| seat.since <= self.settled)
+                        .map(|seat| seat.host)
+                });
+                let is_apart = host.zip(other).is_some_and(|(host, other)| host != other)
+                    && works[a].max(works[b]) <= DWARFS_AT * works[a].min(works[b]);
                 let work = works[a] + works[b];
                 if a != b && work as f32 <= max_work * if is_apart { HYSTERESIS } else { 1.0 } {
                     self.groups.join(a, b);
@@ -201,18 +212,26 @@ impl Clustering<'_> {
     /// The first steps have little to go by, and now and then a stray makes them mix two crowds.
     /// So tags that are apart at present are parted again. If they do belong together, the bridges
     /// between such large pieces will show it.
-    fn split_by_present_host(&mut self, pairs: &[Pair]) {
-        let label = |(number, tag): (usize, &&Tag)| match tag.seat {
-            Some(seat) => (self.groups.first(number), Some(seat.host)),
-            None => (number, None),
+    fn split_by_present_host(&mut self, pairs: &[Pair]) -> bool {
+        // A tag without a seat counts as where the first seated one of its group is.
+        let (mut hosts, mut is_mixed) = (vec![None; self.tags.len()], false);
+        let label = |(number, tag): (usize, &&Tag)| {
+            let (group, own) = (self.groups.first(number), tag.seat.map(|seat| seat.host));
+            hosts[group] = hosts[group].or(own);
+            let other = own.filter(|&own| Some(own) != hosts[group]);
+            is_mixed |= other.is_some();
+            (group, other)
         };
         let labels = self.tags.iter().enumerate().map(label).collect();
-        self.start_from(labels, pairs);
+        if is_mixed {
+            self.start_from(labels, pairs);
+        }
+        is_mixed
     }
 
     /// A few tags in the wrong crowd would pass for strong links between the crowds. So each tag
     /// that has more transactions with another group than with its own is moved there.
-    fn move_strangers(&mut self, pairs: &[Pair]) {
+    fn move_strangers(&mut self, pairs: &[Pair]) -> bool {
         let mut labels: Vec<_> = (0..self.tags.len()).map(|tag| self.groups.first(tag)).collect();
         let ends = || pairs.iter().flat_map(|&(a, b, n)| [(a as usize, b, n), (b as usize, a, n)]);
         let label = |tag: u32| labels[tag as usize] as u32;
@@ -228,15 +247,19 @@ impl Clustering<'_> {
             let sign = i64::from(votes[tag].leader == Some(label(other))) - i64::from(is_own);
             gains[tag] += sign * i64::from(count);
         }
+        let mut has_moved = false;
         for (tag, label) in labels.iter_mut().enumerate() {
             // A busy tag's few bridges are no reason to move all its work.
             if let Some(leader) =
                 votes[tag].leader.filter(|_| 8 * gains[tag] > self.tags[tag].work.into())
             {
-                *label = leader as usize;
+                (*label, has_moved) = (leader as usize, true);
             }
         }
-        self.start_from(labels, pairs);
+        if has_moved {
+            self.start_from(labels, pairs);
+        }
+        has_moved
     }
 
     /// Makes a group of the tags with each label.

@@ -264,7 +264,7 @@ fn a_gateway_that_disagrees_with_the_log_gives_way() {
     let (mut market, crowd) = (Market::new(1), two_of("a", 200));
     market.run(500, &[(5000, &crowd)]);
     market.others_hint = Some(PartitionId((market.host_of("a", 200).0 + 5) % 12));
-    market.run(900, &[(5000, &crowd)]);
+    market.run(1100, &[(5000, &crowd)]);
     assert_eq!(Some(market.host_of("a", 200)), market.others_hint);
 }
 
