@@ -123,8 +123,8 @@ struct Market {
 /// A crowd of players trades among itself, nearly always across partitions. Each player is in a
 /// trade about every 15 ms, with epochs of 10 ms. All trades enter at one sequencer, so that its
 /// window is the only one that has to fill. On near links they come on pipelines, which must shed
-/// none of a healthy crowd. On slow links they come as single calls, because shedding would hide how
-/// the queue grows.
+/// none of a healthy crowd. On slow links they come as single calls, because shedding would hide a
+/// queue that grows.
 fn crowd_trades(distance_us: Micros, run_ms: u64) -> Market {
     const TOPOLOGY: Topology = Topology { lanes: 4, partitions: 12 };
     const PLAYERS: u64 = 1200;
@@ -179,18 +179,17 @@ fn crowd_trades(distance_us: Micros, run_ms: u64) -> Market {
     market
 }
 
-/// A lent key must come home before it can go to another host. Once that takes longer than the
-/// time between two uses of the key, its queue grows for as long as it is wanted. This is a known
-/// weakness, and the second half of this story records it until it is fixed.
+/// A lent key must come home before it can go to another host, which on the slow links takes longer
+/// than the time between two of its uses. So its queue would grow for as long as it is wanted, if the
+/// gateway did not keep the crowd on one host. Only the first tenth is slower, while it is found.
 #[test]
-fn a_crowd_that_trades_among_itself_collapses_once_the_links_are_slow() {
+fn a_crowd_that_trades_among_itself_keeps_a_level_queue_on_slow_links() {
     let near = crowd_trades(0, 700);
     assert!(near.all_committed && near.median_us < 30 * MS, "{near:?}");
     assert!(near.open[9] < 2 * near.open[0], "{near:?}");
 
+    // A trade makes nine hops, and waits for a tick and two disks. Forty start in each millisecond.
     let far = crowd_trades(3 * MS, 3000);
-    assert!(far.open[9] > 2 * far.open[0], "{far:?}");
-    // Later the gateway's throttle queue is full, and refusals hold the number level.
-    assert!(far.open[..4].is_sorted_by(|earlier, later| earlier < later), "{far:?}");
-    assert!(far.refused_percent >= 15 && far.median_us > 100 * MS, "{far:?}");
+    assert!(far.all_committed && far.refused_percent == 0 && far.median_us < 50 * MS, "{far:?}");
+    assert!(far.open[1..].iter().all(|&open| open < 40 * 60), "{far:?}");
 }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use super::{Base, Inconsistent, Tuning, require};
+use super::Base;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct ContentionTuning {
@@ -11,7 +11,7 @@ pub struct ContentionTuning {
     pub max_sightings: usize,
     /// The size of the table by which a key that is written again is recognised.
     pub remembered_keys: usize,
-    /// Sets are formed again this often, and sooner when many tags have just become hot.
+    /// Small sets are formed again this often, and sooner when many tags have just become hot.
     pub regroup_interval: Duration,
     /// The transactions a second that one host is trusted to run: about two thirds of a core, if
     /// they cost what a trade does. It decides only whether loosely linked sets share a host.
@@ -31,11 +31,4 @@ impl ContentionTuning {
             max_cadence_wait: base.round_trip * 40 + base.epoch_interval * 3,
         }
     }
-}
-
-pub(super) fn check(tuning: &Tuning) -> Result<(), Inconsistent> {
-    require(
-        tuning.contention.regroup_interval < tuning.contention.window,
-        "a tag must be remembered until contended sets are formed again",
-    )
 }

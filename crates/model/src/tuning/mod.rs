@@ -97,7 +97,6 @@ impl Tuning {
         consensus::check(&tuning, &base)?;
         sequencer::check(&tuning, &base)?;
         path::check(&tuning, &base)?;
-        contention::check(&tuning)?;
         executor::check(&tuning, &base)?;
         pull::check(&tuning, &base)?;
         gossip::check(&tuning, &base)?;

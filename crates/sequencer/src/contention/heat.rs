@@ -244,6 +244,11 @@ impl Heat {
         let Some(&(partner, _)) = written.last() else { return written };
         for &(tag, kind) in &written {
             self.push(Sighting { tag, partner, count: 1, kind: Some(kind) });
+            // Until sets are next formed, a tag that has just become hot sits with its partner.
+            if self.tag(tag).seat.is_none() && self.is_hot(self.tag(tag)) {
+                let seat = self.tag(partner).seat.filter(Seat::is_of_large_set);
+                self.tags[tag as usize].seat = seat.map(|seat| Seat { since: self.now, ..seat });
+            }
         }
         written
     }

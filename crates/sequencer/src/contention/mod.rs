@@ -51,10 +51,8 @@ use crate::context::Context;
 /// Regrouping reads every sighting. So it comes early only while hot tags without a seat get one
 /// write in two epochs for this many sightings.
 const SIGHTINGS_PER_UNSEATED_WRITE: usize = 2048;
-/// Even then it leaves a tick for each of this many seats, and so takes a tenth of the time at most.
-const SEATS_PER_TICK: usize = 512;
-/// A new set of a smaller magnitude, with under 64 transactions, may be a fragment of a crowd.
-const MIN_SETTLED_MAGNITUDE: u8 = 6;
+/// It also takes about a millisecond for this many seats, and comes that much more rarely.
+const SEATS_PER_COST: usize = 1024;
 /// The sets that an operator is shown.
 const MAX_REPORTED: usize = 8;
 
@@ -94,6 +92,13 @@ struct Seat {
     magnitude: u8,
     /// When the host last changed.
     since: LogTime,
+}
+
+impl Seat {
+    /// A set of under 64 transactions may be only a fragment of a crowd that is still being found.
+    fn is_of_large_set(&self) -> bool {
+        self.magnitude >= 6
+    }
 }
 
 /// What a transaction does with one of its tags.
@@ -149,12 +154,9 @@ impl Contention {
 
         // Log time is a clock that all sequencers share, so they change their minds together.
         let has_news = self.unseated > self.heat.sighting_count() / SIGHTINGS_PER_UNSEATED_WRITE;
-        let affordable = tick * (1 + self.seated / SEATS_PER_TICK) as u32;
-        let interval = if has_news {
-            affordable.min(tuning.regroup_interval)
-        } else {
-            tuning.regroup_interval
-        };
+        let cost = 1 + (self.seated / SEATS_PER_COST) as u32;
+        let interval =
+            if has_news { tick * (2 * cost - 1) } else { tuning.regroup_interval * cost.min(4) };
         let period = |time: LogTime| u128::from(time.millis) / interval.as_millis().max(1);
         if !is_recent || period(time) == period(self.regrouped_at) {
             return;
@@ -197,8 +199,7 @@ impl Contention {
             return unseated(if collector.is_some() { EARLY_ROUND } else { MAIN_ROUND }, collector);
         }
         // While a crowd is being found it is many small sets. Keeping those apart would only add trips.
-        let is_settled =
-            |seat: &Seat| seat.magnitude >= MIN_SETTLED_MAGNITUDE || seat.since <= self.settled;
+        let is_settled = |seat: &Seat| seat.is_of_large_set() || seat.since <= self.settled;
         let busiest =
             written().max_by_key(|(_, tag, seat)| (is_settled(seat), seat.magnitude, tag.writes));
         let hint = busiest.map(|(.., seat)| seat.host);

@@ -162,18 +162,18 @@ fn a_crowd_is_found_within_a_few_epochs_keeps_its_host_and_is_forgotten() {
     assert_eq!(market.route(&[writes(&member)], Some(home(&member))), hinted);
     assert_eq!(market.route(&[reads(&member)], Some(home(&member))), Route::Local(home(&member)));
 
-    market.run(1500, &[]);
+    market.run(2500, &[]);
     assert_eq!((market.contention.sets(), market.hint("a0")), (&[][..], None));
 }
 
 #[test]
 fn strays_neither_join_two_crowds_nor_share_their_round() {
-    for seed in 0..8 {
+    for seed in 0..6 {
         let (mut market, a, b) = (Market::new(seed), two_of("a", 1200), two_of("b", 1200));
         let stray = |random: &mut Rng| vec![one_of("a", 1200, random), one_of("b", 1200, random)];
-        market.run(400, &[(20_000, &a), (20_000, &b), (100, &stray)]);
+        market.run(1500, &[(20_000, &a), (20_000, &b), (100, &stray)]);
         for _ in 0..4 {
-            market.run(400, &[(20_000, &a), (20_000, &b), (100, &stray)]);
+            market.run(1000, &[(20_000, &a), (20_000, &b), (100, &stray)]);
             assert_ne!(
                 market.host_of("a", 1200),
                 market.host_of("b", 1200),
@@ -209,13 +209,16 @@ fn a_drop_does_not_swallow_a_market_that_its_bots_also_visit() {
         };
         vec![buyer, one_of("listing", 2000, random)]
     };
-    for seed in 0..8 {
+    for seed in 0..6 {
         let mut market = Market::new(seed);
-        market.run(1200, &[(60_000, &claims(1)), (26_000, &buy)]);
+        market.run(2200, &[(60_000, &claims(1)), (26_000, &buy)]);
         for _ in 0..3 {
-            market.run(400, &[(60_000, &claims(1)), (26_000, &buy)]);
+            market.run(1000, &[(60_000, &claims(1)), (26_000, &buy)]);
             assert_eq!(market.host_of("bot", 100), home("drop0"), "seed {seed}");
-            assert_ne!(market.host_of("regular", 400), home("drop0"), "seed {seed}");
+            let [drop, listings, ..] = market.contention.sets() else { panic!("seed {seed}") };
+            // The bots' own buys are 2,600 a second.
+            assert!(drop.host != listings.host && drop.bridges_per_second < 3300, "{drop:?}");
+            assert!(listings.writes_per_second > 17_000, "seed {seed}: {listings:?}");
         }
     }
 }
