@@ -111,7 +111,7 @@ Its p99 was 15, 18 and 29 ms, against 16 to 20. We did not find the cause of the
 
 - In a deep overload on one machine, the review saw 16 to 31% refused, against 9 to 15% on the old path. Leaders still hand over then, about once a second across the fleet. The cause was not isolated.
   That was before the client's detour and the cap on the cost of leading. Since then, the mix `flood` has refused 13, 16 and 2% of its claims, against 10, 9 and 8% on the old path, run alternately.
-- If leading makes a member over twelve times slower, the cap costs further handovers. The story of the slowness that follows the leader lies on that edge, at about thirteen times.
+- If leading makes a member over 24 times slower, the cap costs further handovers. The cap was at first half as high, and the story of the slowness that follows the leader then failed on 10 of 20 seeds.
   Of its seeds 1 to 20, ten have two handovers, eight have three and two have four, whether or not costs are forgotten. The third is the last member giving way to a sibling whose cost was capped.
   With a cap of 16, all twenty have two, but a leader up to 24 times slower could then stay.
 - A slow source makes its pipeline ask for parts in every tick, and not once. With six slow machines that was 3,000 requests a second across the fleet, against 1,000 on the old path, and 7% more frames.

@@ -21,6 +21,8 @@ from cluster import LOCKSTEP, Cluster, Json, running
 NEVER_MS = 1e9
 # Far above every limit. A crowd's stock of items, and so its set-up, grows with the timeout.
 TIMEOUT_MS = 2000
+# A load that starts all at once leaves a backlog. `replaced-crowd` measures that.
+WARMUP_S = 4
 DRAIN_TIMEOUT_S = 120
 RECONNAISSANCE = ("buy", "list")
 FIGURES = ("sent", "committed", "aborted", "failed", "refused", "p50_ms", "p99_ms", "p999_ms")
@@ -175,7 +177,7 @@ def measure(options: argparse.Namespace, delay_ms: float) -> Iterator[Run]:
             while waiting and drained:
                 name, start = waiting.popleft(), time.monotonic()
                 seconds = max(options.seconds, LOADS[name].min_seconds)
-                flags = f"--rate 24000 --seconds {seconds} {LOADS[name].flags}"
+                flags = f"--rate 24000 --warmup {WARMUP_S} --seconds {seconds} {LOADS[name].flags}"
                 report, problems = bench(cluster, options, flags)
                 if not (drained := drain(cluster)):
                     problems.append("the cluster did not drain, so the next run has a new one")

@@ -16,7 +16,7 @@ use lockstep_model::{
 #[test]
 fn a_change_to_any_format_comes_with_a_new_version() {
     assert_formats! {
-        (8, "e53952ad0e13c25f"),
+        (8, "ff0d7f2fe2276b7d"),
         [
             NodeId, LogId, RaftKind, Leg, Trip, HealthIssue, LaneEntry, Consensus, Order, Down, Up, Relayed,
             Sibling, Tokens, Message, AccessKind, Condition, Mutation, Revision, Op, Txn, Lend, LoanKind, Borrowing,

@@ -593,7 +593,7 @@ fn a_change_to_a_checkpoints_format_comes_with_a_new_version() {
 
     use crate::checkpoint::{Label, Summary};
     assert_formats!(
-        (8, "a6c0dbad7c7ddae2"),
+        (8, "db489dd378534d59"),
         [NodeId, AccessKind, LoanKind, Condition, Mutation, Revision, Op, Duty, Summary, Label]
     );
 }

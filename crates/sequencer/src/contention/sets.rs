@@ -182,7 +182,7 @@ impl Clustering<'_> {
     /// Takes steps until no group can join another, and gives the final tallies.
     fn merge(&mut self, joins_at: u32, max_work: f32) -> Vec<Tally> {
         loop {
-            let tallies = self.tally();
+            let tallies = self.tally(max_work);
             let mut works: Vec<_> = tallies.iter().map(|tally| tally.transactions).collect();
             let mut has_merged = false;
             for (group, tally) in tallies.iter().enumerate() {
@@ -271,7 +271,8 @@ impl Clustering<'_> {
         }
     }
 
-    fn tally(&mut self) -> Vec<Tally> {
+    /// A group's vote leaves out the neighbours that have no room for it.
+    fn tally(&mut self, max_work: f32) -> Vec<Tally> {
         let firsts: Vec<_> =
             (0..self.tags.len()).map(|tag| self.groups.first(tag) as u32).collect();
         let mut tallies = vec![Tally::default(); firsts.len()];
@@ -289,7 +290,10 @@ impl Clustering<'_> {
             tallies[busier as usize].bridges += count;
         }
         for (from, to, count) in self.bridges.iter().flat_map(|&(a, b, n)| [(a, b, n), (b, a, n)]) {
-            tallies[from as usize].neighbour.add(to, count);
+            let work = tallies[from as usize].transactions + tallies[to as usize].transactions;
+            if work as f32 <= max_work {
+                tallies[from as usize].neighbour.add(to, count);
+            }
         }
         tallies
     }

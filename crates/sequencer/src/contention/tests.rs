@@ -218,7 +218,7 @@ fn a_drop_does_not_swallow_a_market_that_its_bots_also_visit() {
             let [drop, listings, ..] = market.contention.sets() else { panic!("seed {seed}") };
             // The bots' own buys are 2,600 a second.
             assert!(drop.host != listings.host && drop.bridges_per_second < 3300, "{drop:?}");
-            assert!(listings.writes_per_second > 17_000, "seed {seed}: {listings:?}");
+            assert!(listings.writes_per_second > 17_000, "{seed}: {:?}", market.contention.sets());
         }
     }
 }

@@ -27,7 +27,7 @@ use crate::context::Context;
 
 const SAMPLES: usize = 32;
 /// One handover can raise the cost of leading by at most this factor.
-const MAX_COST_STEP: f32 = 8.0;
+const MAX_COST_STEP: f32 = 16.0;
 
 pub struct Speed {
     /// By zone: the round trips to that sibling, and what it last found of this sequencer, and when.
