@@ -5,7 +5,7 @@
 //! that one of its keys is found there. It takes a repeated key, and not just a repeated tag, since
 //! writers of different keys under one tag do not wait for each other.
 //!
-//! Each write to a tracked tag is a *sighting*. The sightings of the last second are kept in order,
+//! Each write of a repeated key is a *sighting*. The sightings of the last second are kept in order,
 //! and every count here is a sum over them.
 //!
 //! Invariant: a tag is tracked for exactly as long as it has a sighting, and a sighting's partner
@@ -60,14 +60,14 @@ pub struct Heat {
     /// About how long a loan takes to go out and come back.
     pub trip: Duration,
     min_hot_writes: u32,
+    /// Until when a tag is hot if a write to it has to wait now.
+    still_hot: LogTime,
 }
 
 pub struct Tag {
     pub name: Blob,
     fingerprint: u32,
     pub home: PartitionId,
-    /// The key that was last seen to repeat, which `last_writes` may lose.
-    key: u64,
     hot_until: LogTime,
     sightings: u32,
     /// Its writes and its deposits in the rounds, which include the local ones that a hint sent there.
@@ -126,6 +126,7 @@ impl Heat {
             now,
             trip,
             min_hot_writes: MIN_HOT_WRITES,
+            still_hot: now,
         }
     }
 
@@ -195,6 +196,7 @@ impl Heat {
     pub fn observe(&mut self, time: LogTime, batches: &[Batch], trip: Duration) -> usize {
         let min_writes = self.tuning.window.div_duration_f32(HOT_WITHIN_TRIPS * trip) as u32;
         (self.now, self.trip, self.min_hot_writes) = (time, trip, min_writes.max(MIN_HOT_WRITES));
+        self.still_hot = time + HOT_FOR_TRIPS * trip;
         let (before, mut unseated) = (self.sightings.len(), 0);
         for batch in batches {
             for round in 0..ROUNDS {
@@ -256,38 +258,36 @@ impl Heat {
     /// Notes a write, and gives the key's tag if the key has been written before.
     #[inline]
     fn observe_key(&mut self, key: &[u8]) -> Option<TagId> {
-        let (name, hash) = (tag_of(key), fingerprint(key));
+        let hash = fingerprint(key);
         let (check, now_ms) = ((hash >> 32) as u32, self.now.millis as u32);
         let place = (u64::from(hash as u32) * self.last_writes.len() as u64) >> 32;
         let last = std::mem::replace(&mut self.last_writes[place as usize], (check, now_ms));
-        let gap = Duration::from_millis(now_ms.wrapping_sub(last.1).into());
-        let repeats = last.0 == check && gap <= self.tuning.window;
-        let fingerprint = fingerprint(name) as u32;
-        match self.by_fingerprint.get(&fingerprint) {
-            Some(&id) if repeats => self.tags[id as usize].key = hash,
-            Some(&id) => return (self.tag(id).key == hash).then_some(id),
-            None if repeats => {
-                let id = self.tags.insert(Tag {
-                    name: name[..name.len().min(MAX_NAME_BYTES)].into(),
-                    fingerprint,
-                    home: self.topology.partition_of(key),
-                    key: hash,
-                    hot_until: LogTime::default(),
-                    sightings: 0,
-                    writes: 0,
-                    deposits: 0,
-                    work: 0,
-                    hint: None,
-                    seat: None,
-                });
-                self.by_fingerprint.insert(fingerprint, id as TagId);
-            }
-            None => return None,
+        if last.0 != check {
+            return None;
         }
-        let id = self.by_fingerprint[&fingerprint];
+        let gap = Duration::from_millis(now_ms.wrapping_sub(last.1).into());
+        if gap > self.tuning.window {
+            return None;
+        }
+        let name = tag_of(key);
+        let fingerprint = fingerprint(name) as u32;
+        let id = *self.by_fingerprint.entry(fingerprint).or_insert_with(|| {
+            self.tags.insert(Tag {
+                name: name[..name.len().min(MAX_NAME_BYTES)].into(),
+                fingerprint,
+                home: self.topology.partition_of(key),
+                hot_until: LogTime::default(),
+                sightings: 0,
+                writes: 0,
+                deposits: 0,
+                work: 0,
+                hint: None,
+                seat: None,
+            }) as TagId
+        });
         // Writes in one epoch share a loan.
         if !gap.is_zero() && gap < self.trip {
-            self.tags[id as usize].hot_until = self.now + HOT_FOR_TRIPS * self.trip;
+            self.tags[id as usize].hot_until = self.still_hot;
         }
         Some(id)
     }
