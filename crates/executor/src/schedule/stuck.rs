@@ -5,6 +5,8 @@
 //! lengthen a queue. So a task that has been queued for long counts as *stuck*, and the replica
 //! reports the tags that stuck tasks write. It reports none while it goes on completing epochs. The
 //! queues are then only long, as those of a new crowd are until the gateways have found it.
+//! But epochs can also complete more slowly than they come, for good. So the replica does report its
+//! tags once its oldest unfinished epoch is far behind, or the backlog would have no bound in time.
 //!
 //! A depositor does not wait in such a queue, and one slow trade must not stop all that pay the same
 //! fee wallet. But each amount that waits keeps its epoch unfinished, and other partitions keep
@@ -59,7 +61,7 @@ impl Stuck {
 impl Scheduler {
     /// Sorted fingerprints. If there are too many, those with the longest queues.
     pub fn stuck_tags(&mut self, now: Time) -> Vec<u64> {
-        let ExecutorTuning { stuck_after, max_stuck_tags, .. } = self.tuning;
+        let ExecutorTuning { stuck_after, max_backlog, max_stuck_tags, .. } = self.tuning;
         let Stuck { young, oldest_open, writers } = &mut self.stuck;
         while let Some((_, id, order)) =
             young.pop_front_if(|(since, ..)| now - *since > stuck_after)
@@ -71,11 +73,13 @@ impl Scheduler {
                 written_tags(&queued.task).for_each(|tag| *writers.entry(tag).or_default() += 1);
             }
         }
-        let open = self.hash_history.sums().open().next().map(|(epoch, _)| epoch);
+        let (open, ordered) = self.hash_history.sums().open().next().unzip();
         if oldest_open.map(|(epoch, _)| epoch) != open {
             *oldest_open = open.map(|epoch| (epoch, now));
         }
-        if oldest_open.is_none_or(|(_, since)| now - since <= stuck_after) {
+        let has_stopped = oldest_open.is_some_and(|(_, since)| now - since > stuck_after);
+        let is_far_behind = ordered.is_some_and(|ordered| self.time > ordered + max_backlog);
+        if !has_stopped && !is_far_behind {
             return Vec::new();
         }
         let mut ranked: Vec<_> =

@@ -42,6 +42,9 @@ pub struct ExecutorTuning {
     pub crowded_locks: usize,
     /// A task that has been queued for this long is stuck, and requests for its tags are throttled.
     pub stuck_after: Duration,
+    /// While epochs go on completing, stuck tasks are reported only once the oldest unfinished epoch
+    /// is this far behind in log time. A new crowd is found and worked off well within it.
+    pub max_backlog: Duration,
     /// Deposits into a stuck tag are throttled only while more epochs than this are unfinished.
     pub max_open_epochs_for_deposits: usize,
     /// The most tags that a replica reports as stuck.
@@ -132,6 +135,7 @@ impl ExecutorTuning {
             catching_up_tasks: max_unfinished_tasks / 4,
             crowded_locks: base.limit(1024, 4),
             stuck_after: 8 * round_trip + 2 * epoch_interval,
+            max_backlog: base.report_interval * 20,
             max_open_epochs_for_deposits: base.limit(128, 4),
             max_stuck_tags: base.limit(256, 2),
             loads_per_job: base.limit(16, 1),
