@@ -107,7 +107,7 @@ pub fn find(heat: &Heat, settled: LogTime) -> Vec<Set> {
     let capacity = heat.tuning.host_capacity as f32 * span.as_secs_f32();
     // By tag: the last stage that gave it a good group, that group, and the group's bridges.
     let mut choices = vec![(0, 0, 0); ids.len()];
-    for stage in 0..JOINS_AT.len() {
+    for (stage, good_at) in GOOD_AT.into_iter().enumerate() {
         let (tallies, max_work) = match stage {
             0 => (
                 clustering.merge_with_care(JOINS_AT[0], f32::INFINITY, &close_pairs),
@@ -120,7 +120,7 @@ pub fn find(heat: &Heat, settled: LogTime) -> Vec<Set> {
         for (tag, choice) in choices.iter_mut().enumerate() {
             let group = clustering.groups.first(tag);
             let Tally { transactions, bridges, .. } = tallies[group];
-            if transactions as f32 <= max_work && bridges * GOOD_AT[stage] <= transactions {
+            if transactions as f32 <= max_work && bridges * good_at <= transactions {
                 *choice = (stage, group, bridges);
             }
         }

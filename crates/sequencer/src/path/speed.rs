@@ -297,7 +297,7 @@ mod tests {
     #[test]
     fn one_hiccup_counts_for_little_and_only_repeats_raise_the_cost() {
         let (mut speed, mut now, tuning) = (speed(MS, at(0)), at(0), tuning().path);
-        for advertised in [16 * MS, 128 * MS] {
+        for advertised in [32 * MS, 512 * MS] {
             now = give_way(&mut speed, [900 * MS, MS], now);
             assert_eq!(speed.advertised_latency(now, &tuning), Some(advertised));
         }
