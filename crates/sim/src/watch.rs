@@ -4,7 +4,7 @@
 use lockstep_model::{
     Digest, Epoch, Event as Counted, ExecResult, NodeId, StateHash, Zone, codec,
     log::{EpochRecord, Stamp},
-    message::{Addressed, Down, Message, Order, Sibling},
+    message::{Addressed, Down, Leg, Message, Order, Sibling},
     store::{EntryId, LogId, LogWrite},
 };
 use lockstep_sequencer::Answer;
@@ -13,6 +13,7 @@ use tracing::{debug, info, trace};
 use crate::{
     MS, Seen,
     machine::{Core, Damage, Rot},
+    workload::BLIND_SUFFIX,
     world::{Event, World, group_of},
 };
 
@@ -54,6 +55,12 @@ impl World {
             Message::Down(Down::Slices(feed)) => self.release(feed.through),
             Message::Down(Down::Forked) => panic!("{from} tells {to} that their histories differ"),
             Message::Sibling(Sibling::Hash(epoch, hash)) => self.check_hash(from, *epoch, *hash),
+            // A hint can take a blind write to another partition. Its row is then lent, though unread.
+            Message::RowSets(row_sets) if row_sets.leg == Leg::Loans && self.has_rot(from) => {
+                let is_blind = |bytes: &[u8]| bytes == BLIND_SUFFIX.as_bytes();
+                let mut runs = row_sets.runs.iter();
+                self.has_lent_rot |= runs.any(|it| it.1.windows(BLIND_SUFFIX.len()).any(is_blind));
+            }
             Message::ExecResults { origin, exec_results } => {
                 for Addressed { boot, batch, ordinal, exec_result, .. } in codec::each(exec_results)
                 {
@@ -165,7 +172,8 @@ impl World {
         let (machine, now) = (self.machine(node), self.now);
         let counters = machine.counters(now);
         let rotten = self.has_rot(node);
-        assert_eq!(counters.get(Counted::CopiesDiffered), 0, "{node} saw copies differ");
+        let copies_agree = counters.get(Counted::CopiesDiffered) == 0;
+        assert!(copies_agree || self.has_lent_rot, "{node} saw copies differ");
         assert!(rotten || counters.get(Counted::HashesDiffered) == 0, "{node} saw hashes differ");
 
         if let Some((status, process)) = machine.replica_status(now).zip(machine.process.as_ref())

@@ -53,6 +53,7 @@ pub enum Kind {
 }
 
 pub const MODULE: &str = "shop";
+pub const BLIND_SUFFIX: &str = "!blind";
 const FEES: &str = "{t1}/fees";
 
 pub struct Workload {
@@ -64,7 +65,7 @@ pub struct Workload {
 
 /// Written without being read and under no declared prefix, so no answer depends on its value.
 pub fn blind_key(tag: u64) -> Blob {
-    format!("{{t{tag}}}!blind").into()
+    format!("{{t{tag}}}{BLIND_SUFFIX}").into()
 }
 
 /// Every key of the tag, but for its blind and bulk ones.

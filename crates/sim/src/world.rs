@@ -33,6 +33,8 @@ pub struct World {
     agenda: BinaryHeap<Scheduled>,
     scheduled: u64,
     pub(crate) healed: bool,
+    /// Whether a replica may have lent a rotten row, so that its loan differs from its siblings'.
+    pub(crate) has_lent_rot: bool,
 
     pub(crate) machines: Vec<Machine>,
     pub(crate) replaced: Vec<Replaced>,
@@ -124,6 +126,7 @@ impl World {
             agenda: BinaryHeap::new(),
             scheduled: 0,
             healed: false,
+            has_lent_rot: false,
             epoch_members: topology.epoch_members(),
             network: Network::new(machines.len(), &scenario, &mut dice),
             machines,

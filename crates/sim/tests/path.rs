@@ -38,6 +38,8 @@ struct Market {
     trades_per_ms: u64,
     /// By lane: its last known leader.
     routes: Vec<NodeId>,
+    /// Whether the clients keep their routes when a leader changes.
+    keeps_routes: bool,
 }
 
 /// What happened while some trades were sent.
@@ -56,8 +58,8 @@ impl Market {
         world.demand_serving();
         world.run_for(2 * SECOND);
         let routes = TOPOLOGY.all_lanes().map(|lane| NodeId::Sequencer(lane, Zone(0))).collect();
-        let mut market =
-            Market { world, random: fastrand::Rng::with_seed(1), trades_per_ms: 1, routes };
+        let random = fastrand::Rng::with_seed(1);
+        let mut market = Market { world, random, trades_per_ms: 1, routes, keeps_routes: false };
         market.trade(SECOND);
         market
     }
@@ -78,7 +80,7 @@ impl Market {
         let (module, procedure) = ("shop".into(), "transfer".into());
         let op = Op::Call { module, procedure, args: args.map(Into::into).into(), discover: false };
         let via = &mut self.routes[lane.index()];
-        *via = self.world.lane_leader(lane).unwrap_or(*via);
+        *via = self.world.lane_leader(lane).filter(|_| !self.keeps_routes).unwrap_or(*via);
         (*via, Draft { id, accesses, op })
     }
 
@@ -162,6 +164,8 @@ fn slow_machines_are_routed_around(groups: u64, choose: impl Fn(&Market) -> Vec<
         println!("{slow:?} get {slowness:?}");
         slow.iter().for_each(|&node| market.world.slow_down(node, slowness, FOR_GOOD));
 
+        // The background load also enters at followers, whose batches may cross a handover.
+        TOPOLOGY.sequencers().for_each(|node| market.world.reserve(node, 3 * SECOND));
         let handover = market.trade(3 * SECOND);
         assert_eq!((handover.uncommitted, handover.count(Event::Resubmitted)), (0, 0));
         assert!((1..=groups).contains(&handover.count(Event::HandedOver)), "{handover}");
@@ -193,6 +197,23 @@ fn a_slow_member_of_each_lane_in_each_zone_leaves_one_quick_pipeline() {
         let first = market.leader(0).zone();
         TOPOLOGY.all_lanes().map(|it| NodeId::Sequencer(it, first.plus(it.0 as _))).collect()
     });
+}
+
+/// The links are longer than the time between two batches, so some are always on their way.
+#[test]
+fn a_followers_batches_that_cross_a_handover_are_sent_again_without_a_timeout() {
+    let mut market = Market { trades_per_ms: 4, keeps_routes: true, ..Market::open(scenario()) };
+    let mut lanes = 0..TOPOLOGY.lanes;
+    let lane = lanes.find(|&it| Some(market.leader(it)) != market.world.epoch_leader()).unwrap();
+    let slow = market.leader(lane);
+    market.routes[usize::from(lane)] = NodeId::Sequencer(LaneId(lane), slow.zone().plus(1));
+    market.world.slow_down(slow, Slowness::Links(4 * MS), FOR_GOOD);
+
+    let handover = market.trade(3 * SECOND);
+    assert_eq!((handover.uncommitted, handover.count(Event::HandedOver)), (0, 1), "{handover}");
+    assert!((1..=40).contains(&handover.count(Event::Resubmitted)), "{handover}");
+    // A batch is not overdue until 40 ms have passed.
+    assert!(handover.percentile_us(100) < 40 * MS, "{handover}");
 }
 
 #[test]

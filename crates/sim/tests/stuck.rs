@@ -27,7 +27,7 @@ fn running(partitions: u16, distance_us: Micros) -> World {
 }
 
 /// The sent log has its least share too, and only bytes bring a checkpoint soon.
-fn running_with_small_sent_logs(distance_us: Micros) -> World {
+fn with_small_sent_logs(distance_us: Micros) -> Scenario {
     let mut scenario = Scenario::calm(1, Topology { lanes: 3, partitions: 3 });
     let Memory { inbox_bytes, task_bytes, sent_log_bytes, checkpoint_bytes, .. } = memory();
     let settings = &mut scenario.settings;
@@ -35,7 +35,7 @@ fn running_with_small_sent_logs(distance_us: Micros) -> World {
         Memory { inbox_bytes, task_bytes, sent_log_bytes, checkpoint_bytes, ..settings.memory };
     settings.checkpoint_interval = Duration::from_secs(10);
     (scenario.distance_us, scenario.request_gap_us) = (distance_us, 500 * MS);
-    started(scenario)
+    scenario
 }
 
 fn started(scenario: Scenario) -> World {
@@ -104,6 +104,15 @@ fn pause(world: &mut World, partition: u16) {
     }
 }
 
+/// Holds back the background load until its requests have ended, and a moment longer. A huge
+/// request that is sent next then finds its window empty, and so is admitted before the death of a
+/// partition is noticed.
+fn clear_the_way(world: &mut World) {
+    let sequencers = Zone::ALL.into_iter().map(|zone| NodeId::Sequencer(LaneId(0), zone));
+    sequencers.for_each(|node| world.reserve(node, 3 * SECOND + 50 * MS));
+    world.run_for(3 * SECOND);
+}
+
 fn all_commit_once_healed(world: &mut World, submission_ids: &[SubmissionId]) {
     let answers: Vec<_> = submission_ids.iter().filter_map(|&id| world.answer(id)).collect();
     assert!(answers.is_empty(), "the large requests were not stuck: {answers:?}");
@@ -155,6 +164,7 @@ fn large_reads_that_wait_for_a_dead_partition_hold_up_no_other_loan() {
 #[test]
 fn large_updates_that_wait_for_a_dead_partition_wait_on_disk_through_restarts_and_transfers() {
     let mut world = running(2, 0);
+    clear_the_way(&mut world);
     pause(&mut world, 1);
     // Through a sequencer each, so that all three are admitted before the death is noticed.
     let write = |zone: Zone| {
@@ -214,7 +224,7 @@ fn small_puts(tag: &str, rows: usize) -> impl Iterator<Item = Mutation> {
 fn a_task_that_waits_for_room_in_the_sent_log_leaves_the_inbox_to_the_older_task_that_frees_it() {
     const ROWS: usize = 31;
     // On faster links, a large loan would arrive before anything else could happen.
-    let mut world = running_with_small_sent_logs(3 * MS);
+    let mut world = started(with_small_sent_logs(3 * MS));
     let [older_rows, younger_rows] = ["a", "b"].map(|name| fill(&mut world, 1, name, ROWS));
     let audited = ["c", "d", "e", "f"].map(|name| fill(&mut world, 0, name, ROWS));
     // Checks a tag's rows, and runs on the partition of the tag `own`, which has more of its keys.
@@ -291,7 +301,7 @@ fn lent_bytes(world: &World) -> usize {
 
 #[test]
 fn large_loans_that_are_stuck_in_the_sent_log_do_not_stop_the_same_tokens_checkout() {
-    let (mut world, game) = (running_with_small_sent_logs(0), Tenant(10));
+    let (mut world, game) = (started(with_small_sent_logs(0)), Tenant(10));
     let guilds = ["a", "b", "c", "d"].map(|name| fill(&mut world, 1, name, 28));
     pause(&mut world, 2);
     let own = tag(&world, 0, "own");
@@ -307,7 +317,7 @@ fn large_loans_that_are_stuck_in_the_sent_log_do_not_stop_the_same_tokens_checko
 
 #[test]
 fn a_host_checkpoints_once_an_epoch_of_large_loans_has_finished() {
-    let (mut world, game) = (running_with_small_sent_logs(0), Tenant(10));
+    let (mut world, game) = (started(with_small_sent_logs(0)), Tenant(10));
     let guilds = ["a", "b", "c"].map(|name| fill(&mut world, 1, name, 28));
     for _ in 0..3 {
         let reads = export_as(&mut world, game, &guilds);
@@ -320,7 +330,10 @@ fn a_host_checkpoints_once_an_epoch_of_large_loans_has_finished() {
 
 #[test]
 fn arguments_that_were_read_back_return_to_disk_if_their_task_must_wait_for_the_sent_log() {
-    let (mut world, game) = (running_with_small_sent_logs(0), Tenant(10));
+    let mut scenario = with_small_sent_logs(0);
+    // The import would be lost if its leader were deposed for the time that it spends on 6 MB.
+    scenario.settings.election_timeout = Duration::from_millis(200);
+    let (mut world, game) = (started(scenario), Tenant(10));
     let guild = fill(&mut world, 0, "guild", 28);
     // With one replica, partition 1 lets partition 0 forget nothing that it has lent.
     for zone in [Zone(1), Zone(2)] {
@@ -335,18 +348,29 @@ fn arguments_that_were_read_back_return_to_disk_if_their_task_must_wait_for_the_
     };
     borrow(&mut world, game);
 
+    let [own, copy, index] = [0, 1, 2].map(|on| tag(&world, on, "import"));
+    let txn = world.seal(update(puts(&own, 24).chain(puts(&copy, 1)).chain(small_puts(&index, 1))));
+    // A huge request waits for its sequencer's turn, and may be refused meanwhile. So partition 2
+    // stops only once the import has been appended, which is well before its epoch.
+    let via = world.lane_leader(LaneId(1)).unwrap();
+    let submit = |world: &mut World| world.submit_as(game, via, &txn, Wait::Outcome, 60 * SECOND);
+    let (mut import, deadline) = (submit(&mut world), world.now() + 10 * SECOND);
+    while (world.sequencer_status(via).unwrap().log_bytes as usize) < 25 * ROW_BYTES {
+        assert!(world.now() < deadline, "the import is not admitted");
+        if matches!(world.answer(import), Some(Answer::Refused(_))) {
+            import = submit(&mut world);
+        }
+        world.run_for(MS);
+    }
     for zone in Zone::ALL {
         world.pause(NodeId::Replica(PartitionId(2), zone), 6 * SECOND);
     }
-    let [own, copy, index] = [0, 1, 2].map(|on| tag(&world, on, "import"));
-    let txn = world.seal(update(puts(&own, 24).chain(puts(&copy, 1)).chain(small_puts(&index, 1))));
-    let via = NodeId::Sequencer(LaneId(1), Zone(0));
-    let import = world.submit_as(game, via, &txn, Wait::Outcome, 60 * SECOND);
     (20..23).for_each(|tenant| borrow(&mut world, Tenant(tenant)));
     world.run_for(8 * SECOND);
 
     let host = world.replica_status(HOST).unwrap();
     assert!(host.counters.get(Event::AwaitedSentLog) > 0);
+    assert!(host.counters.get(Event::ArgumentsStored) >= 2, "they went to disk only once");
     assert!((host.task_bytes as usize) < ROW_BYTES, "{} bytes of tasks", host.task_bytes);
     all_commit_once_healed(&mut world, &[import]);
 }
