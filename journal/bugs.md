@@ -324,3 +324,14 @@ counted by the nodes
 ```
 
 These counters have their names of the time. [The changelog](../CHANGELOG.md) gives the present ones.
+
+## Found by the seeds after contended sets
+
+Of seeds 0 to 3,999, 24 failed at `6c167bb`.
+
+| Seeds | Cause | Outcome |
+|---|---|---|
+| 362 and ten more | **The cluster did not serve within 30 s of healing.** A queue counted as stuck only if no epoch completed. In seed 362, a chain of large loans completed six epochs a second, so nothing was throttled and the backlog grew to over 1,000 epochs. | Stuck tags are also reported once the oldest unfinished epoch is `max_backlog` behind. Under other draws of its faults, seed 362 failed 20 times in 21 before, and never in 24 after. |
+| 2552 | A lane's log passed its bound during such a backlog. Each watermark listed about 345 unfinished epochs, and watermarks are written even to a full log. | It passes with the same fix. Watermarks still have no bound of their own. |
+| 826 and ten more | A hint moved a blind write, so its rotten row was lent, and a sequencer rightly saw copies differ. | The check was wrong. It now excuses a difference once a group with rot has lent a blind row. |
+| 2407 | A sent log with a share of 11 KB held row sets of 37 KB and 75 KB for two receivers. Each receiver may always be sent its oldest epoch, and the simulator's allowance for that assumes values of 12 KB. The fee wallet can hold 40 KB. | **Open.** |
