@@ -331,7 +331,9 @@ Of seeds 0 to 3,999, 24 failed at `6c167bb`.
 
 | Seeds | Cause | Outcome |
 |---|---|---|
-| 362 and ten more | **The cluster did not serve within 30 s of healing.** A queue counted as stuck only if no epoch completed. In seed 362, a chain of large loans completed six epochs a second, so nothing was throttled and the backlog grew to over 1,000 epochs. | Stuck tags are also reported once the oldest unfinished epoch is `max_backlog` behind. Under other draws of its faults, seed 362 failed 20 times in 21 before, and never in 24 after. |
+| 362 and ten more | **The cluster did not serve within 30 s of healing.** A queue counted as stuck only if no epoch completed. In seed 362, a chain of large loans completed six epochs a second, so nothing was throttled and the backlog grew to over 1,000 epochs. | Stuck tags are also reported once the oldest unfinished epoch is `max_backlog` behind. Under other draws of its faults, seed 362 failed 20 times in 21 before, and never in 24 after. A backlog then stands at that bound, so the bound must be short: seed 2586 failed 6 draws in 48 at 20 report intervals, and none at 10. |
 | 2552 | A lane's log passed its bound during such a backlog. Each watermark listed about 345 unfinished epochs, and watermarks are written even to a full log. | It passes with the same fix. Watermarks still have no bound of their own. |
 | 826 and ten more | A hint moved a blind write, so its rotten row was lent, and a sequencer rightly saw copies differ. | The check was wrong. It now excuses a difference once a group with rot has lent a blind row. |
 | 2407 | A sent log with a share of 11 KB held row sets of 37 KB and 75 KB for two receivers. Each receiver may always be sent its oldest epoch, and the simulator's allowance for that assumes values of 12 KB. The fee wallet can hold 40 KB. | **Open.** |
+| 1416, in 9 of 24 other draws | Reads with an id each record that wallet's 37 KB. Six ran within 21 ms, before the report of a full quota could stop them. Admission reserves no room for records. | **Open.** |
+| 2916, after the fix | Requests starve beside a sent log of 2.5 KB. | **Open.** |

@@ -43,7 +43,7 @@ pub struct ExecutorTuning {
     /// A task that has been queued for this long is stuck, and requests for its tags are throttled.
     pub stuck_after: Duration,
     /// While epochs go on completing, stuck tasks are reported only once the oldest unfinished epoch
-    /// is this far behind in log time. A new crowd is found and worked off well within it.
+    /// is this far behind in log time. That is as long as gateways look back for contention.
     pub max_backlog: Duration,
     /// Deposits into a stuck tag are throttled only while more epochs than this are unfinished.
     pub max_open_epochs_for_deposits: usize,
@@ -135,7 +135,7 @@ impl ExecutorTuning {
             catching_up_tasks: max_unfinished_tasks / 4,
             crowded_locks: base.limit(1024, 4),
             stuck_after: 8 * round_trip + 2 * epoch_interval,
-            max_backlog: base.report_interval * 20,
+            max_backlog: base.report_interval * 10,
             max_open_epochs_for_deposits: base.limit(128, 4),
             max_stuck_tags: base.limit(256, 2),
             loads_per_job: base.limit(16, 1),
