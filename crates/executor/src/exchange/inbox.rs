@@ -12,7 +12,8 @@
 //!
 //! A sender that is working off a backlog has not lost anything, and thousands of requests would
 //! only slow it further. So while late row sets keep coming from it unasked, it is asked for those
-//! of the oldest unfinished epoch alone.
+//! of the oldest unfinished epoch alone. That holds only while epochs complete: behind a dead
+//! partition, the turn of a later epoch would never come.
 //!
 //! Since a row set can always be asked for again, the inbox drops those for which it has no room,
 //! and remembers only their size. [`room`] says which it takes, and why that cannot deadlock.
@@ -63,6 +64,8 @@ pub struct Inbox {
     bookings: BTreeMap<TaskId, Needs>,
     /// When each sender last delivered a late row set unasked.
     came_late: BTreeMap<PartitionId, Time>,
+    /// The oldest unfinished epoch, and since when it has been that.
+    oldest_open: (Epoch, Time),
     /// Whether a row set may be waiting for room.
     has_deferred: bool,
     /// Whether a task may have become able to book room, since room was last handed out.
@@ -363,6 +366,11 @@ impl Inbox {
     ) -> Wanted {
         self.hand_out_room(oldest_open, now, needs_of);
         self.came_late.retain(|_, at| now - *at < self.timers.timeout);
+        if self.oldest_open.0 != oldest_open {
+            self.oldest_open = (oldest_open, now);
+        } else if now - self.oldest_open.1 > self.timers.max_timeout {
+            self.came_late.clear();
+        }
         let may_be_lost = |id: &LoanId, awaited: &Awaited| {
             id.epoch <= oldest_open
                 || awaited.offer.is_some()

@@ -14,7 +14,7 @@
 use std::{collections::VecDeque, time::Duration};
 
 use lockstep_model::{
-    Blob, HashMap, LogTime, PartitionId, Topology, codec,
+    Blob, HashMap, LogTime, PartitionId, Slot, Topology, codec,
     log::{Batch, MAIN_ROUND, ROUNDS},
     message::fingerprint,
     tag_of,
@@ -35,8 +35,10 @@ const MIN_HOT_WRITES: u32 = 3;
 const HOT_FOR_TRIPS: u32 = 4;
 /// One local transaction in this many is named in its batch's sample.
 pub const LOCAL_SAMPLE_ONE_IN: u32 = 8;
-/// Wider transactions teach nothing: a bulk load that runs twice would look like a crowd.
-const MAX_OBSERVED_KEYS: usize = 16;
+/// A transaction with more keys is *wide*. It makes no sightings, or a bulk load that runs twice
+/// would look like a crowd. All that is noted is whether it had to wait for one of its first keys.
+pub const MAX_NARROW_KEYS: usize = 16;
+const OBSERVED_WIDE_KEYS: usize = 256;
 /// A collector has more than this many deposits for each write.
 const DEPOSITS_PER_WRITE: u32 = 8;
 const MAX_NAME_BYTES: usize = 48;
@@ -60,6 +62,8 @@ pub struct Heat {
     /// About how long a loan takes to go out and come back.
     pub trip: Duration,
     min_hot_writes: u32,
+    /// A moving average of the share of wide transactions that had to wait.
+    wide_waits: f32,
     /// Until when a tag is hot if a write to it has to wait now.
     still_hot: LogTime,
 }
@@ -73,6 +77,10 @@ pub struct Tag {
     /// Its writes and its deposits in the rounds, which include the local ones that a hint sent there.
     pub writes: u32,
     deposits: u32,
+    /// Those of either that name several partitions, and so would need a loan without any hint.
+    pub crossings: u32,
+    /// The write before the first that was seen to repeat.
+    tracked_since: LogTime,
     /// The transactions, local ones too, in which it was the busiest tag.
     pub work: u32,
     /// The hint of its last transaction in a main round.
@@ -88,6 +96,7 @@ struct Sighting {
     count: u8,
     /// Unset if it comes from a sample of local transactions.
     kind: Option<AccessKind>,
+    crosses: bool,
 }
 
 impl Tag {
@@ -101,6 +110,7 @@ impl Tag {
     fn count(&mut self, sighting: &Sighting, sign: i32) {
         let add = |count: &mut u32, amount: i32| *count = count.strict_add_signed(sign * amount);
         add(&mut self.sightings, 1);
+        add(&mut self.crossings, sighting.crosses.into());
         add(
             &mut self.work,
             i32::from(sighting.count) * i32::from(sighting.tag == sighting.partner),
@@ -126,6 +136,7 @@ impl Heat {
             now,
             trip,
             min_hot_writes: MIN_HOT_WRITES,
+            wide_waits: 0.0,
             still_hot: now,
         }
     }
@@ -150,6 +161,12 @@ impl Heat {
         let writes = tag.writes << u32::from(tag.seat.is_some());
         (writes >= self.min_hot_writes || (writes > 0 && tag.hot_until > self.now))
             && !tag.is_collector()
+    }
+
+    /// How often the tag would have to travel within one trip, if it were given no hints.
+    pub fn pressure(&self, tag: &Tag) -> f32 {
+        let age = Duration::from_millis(self.now.millis - tag.tracked_since.max(self.since).millis);
+        tag.crossings as f32 * self.trip.div_duration_f32(age.max(self.trip))
     }
 
     pub fn sighting_count(&self) -> usize {
@@ -223,29 +240,72 @@ impl Heat {
         ids.sort_by_key(|id| id.map(|id| self.tag(id).writes));
         let [other, Some(partner)] = ids else { return };
         for tag in other.filter(|&other| other != partner).into_iter().chain([partner]) {
-            self.push(Sighting { tag, partner, count: LOCAL_SAMPLE_ONE_IN as u8, kind: None });
+            self.push(Sighting {
+                tag,
+                partner,
+                count: LOCAL_SAMPLE_ONE_IN as u8,
+                kind: None,
+                crosses: false,
+            });
         }
+    }
+
+    fn observe_wide(&mut self, outline: &Outline) {
+        let keys = outline.accesses.iter().filter(|it| it.2 == AccessKind::Write);
+        let mut has_waited = None;
+        for (key, ..) in keys.take(OBSERVED_WIDE_KEYS) {
+            let gap = self.note_write(key);
+            *has_waited.get_or_insert(false) |= gap.is_some_and(|gap| self.is_wait(gap));
+        }
+        if let Some(has_waited) = has_waited {
+            self.wide_waits += (f32::from(has_waited) - self.wide_waits) / 32.0;
+            self.wide_waits = self.wide_waits.max(f32::EPSILON);
+        }
+    }
+
+    /// Whether wide transactions hold each other up, or a set. A cadence then spaces them out and
+    /// makes their waits rarer, so it takes few to keep this true.
+    pub fn are_wide_contended(&self) -> bool {
+        self.wide_waits > 0.1
+    }
+
+    /// Writes in one epoch share a loan, and those a trip apart find the key at home.
+    #[inline]
+    fn is_wait(&self, gap: Duration) -> bool {
+        !gap.is_zero() && gap < self.trip
     }
 
     /// Returns the tracked tags that the transaction writes, other than collectors.
     #[inline]
     fn observe_txn(&mut self, outline: &Outline) -> SmallVec<[(TagId, AccessKind); 4]> {
         let mut written = SmallVec::<[(TagId, AccessKind); 4]>::new();
-        if outline.accesses.len() > MAX_OBSERVED_KEYS {
+        if outline.accesses.len() > MAX_NARROW_KEYS {
+            self.observe_wide(outline);
             return written;
         }
         for &(key, _, kind) in outline.accesses.iter().filter(|it| it.2 != AccessKind::Read) {
             let Some(tag) = self.observe_key(key) else { continue };
             if kind == AccessKind::Deposit && self.tag(tag).is_collector() {
-                self.push(Sighting { tag, partner: tag, count: 0, kind: Some(kind) });
+                self.push(Sighting {
+                    tag,
+                    partner: tag,
+                    count: 0,
+                    kind: Some(kind),
+                    crosses: false,
+                });
             } else if written.iter().all(|&(other, _)| other != tag) {
                 written.push((tag, kind));
             }
         }
         written.sort_by_key(|&(id, _)| self.tag(id).writes);
         let Some(&(partner, _)) = written.last() else { return written };
+        let home = self.tag(partner).home;
+        let is_away = |slot| self.topology.partition_of_slot(slot) != home;
+        let crosses = written.iter().any(|&(tag, _)| self.tag(tag).home != home)
+            || outline.request.is_some_and(|request| is_away(request.slot))
+            || outline.accesses.iter().any(|(key, ..)| is_away(Slot::of_key(key)));
         for &(tag, kind) in &written {
-            self.push(Sighting { tag, partner, count: 1, kind: Some(kind) });
+            self.push(Sighting { tag, partner, count: 1, kind: Some(kind), crosses });
             // Until sets are next formed, a tag that has just become hot sits with its partner.
             if self.tag(tag).seat.is_none() && self.is_hot(self.tag(tag)) {
                 let seat = self.tag(partner).seat.filter(Seat::is_of_large_set);
@@ -255,20 +315,20 @@ impl Heat {
         written
     }
 
-    /// Notes a write, and gives the key's tag if the key has been written before.
+    /// Gives the time since the key's last write, if that is remembered.
     #[inline]
-    fn observe_key(&mut self, key: &[u8]) -> Option<TagId> {
+    fn note_write(&mut self, key: &[u8]) -> Option<Duration> {
         let hash = fingerprint(key);
         let (check, now_ms) = ((hash >> 32) as u32, self.now.millis as u32);
         let place = (u64::from(hash as u32) * self.last_writes.len() as u64) >> 32;
         let last = std::mem::replace(&mut self.last_writes[place as usize], (check, now_ms));
-        if last.0 != check {
-            return None;
-        }
-        let gap = Duration::from_millis(now_ms.wrapping_sub(last.1).into());
-        if gap > self.tuning.window {
-            return None;
-        }
+        (last.0 == check).then(|| Duration::from_millis(now_ms.wrapping_sub(last.1).into()))
+    }
+
+    /// Notes a write, and gives the key's tag if the key has been written before.
+    #[inline]
+    fn observe_key(&mut self, key: &[u8]) -> Option<TagId> {
+        let gap = self.note_write(key).filter(|&gap| gap <= self.tuning.window)?;
         let name = tag_of(key);
         let fingerprint = fingerprint(name) as u32;
         let id = *self.by_fingerprint.entry(fingerprint).or_insert_with(|| {
@@ -280,13 +340,16 @@ impl Heat {
                 sightings: 0,
                 writes: 0,
                 deposits: 0,
+                crossings: 0,
+                tracked_since: LogTime {
+                    millis: self.now.millis.saturating_sub(gap.as_millis() as u64),
+                },
                 work: 0,
                 hint: None,
                 seat: None,
             }) as TagId
         });
-        // Writes in one epoch share a loan.
-        if !gap.is_zero() && gap < self.trip {
+        if self.is_wait(gap) {
             self.tags[id as usize].hot_until = self.still_hot;
         }
         Some(id)

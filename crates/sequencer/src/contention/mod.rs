@@ -20,6 +20,9 @@
 //! That also covers a load that is too much for one core, such as a skew over all players. Its hot
 //! tags stay in many small sets, each at its own home, and only the bridges between them wait.
 //!
+//! Wide transactions, such as swaps among dozens of players, wait for each other even if no one tag
+//! is hot. While they do, they keep to a cadence too.
+//!
 //! A *collector* is a tag that gets little but deposits, as a fee wallet does. It is in no set. A
 //! transaction that reads it would turn its round's deposits into writes, and so goes early too. It
 //! runs at the collector's home, where the amounts are.
@@ -37,8 +40,8 @@ mod tests;
 use std::cmp::Reverse;
 
 pub use cadence::Cadences;
-use heat::Heat;
 pub use heat::LOCAL_SAMPLE_ONE_IN;
+use heat::{Heat, MAX_NARROW_KEYS};
 use lockstep_model::{
     Blob, Event, LogTime, PartitionId,
     log::{Batch, EARLY_ROUND, MAIN_ROUND},
@@ -51,16 +54,15 @@ use crate::context::Context;
 /// Regrouping reads every sighting. So it comes early only while hot tags without a seat get one
 /// write in two epochs for this many sightings.
 const SIGHTINGS_PER_UNSEATED_WRITE: usize = 2048;
-/// It also takes about a millisecond for this many seats, and comes that much more rarely.
-const SEATS_PER_COST: usize = 1024;
+/// It also takes about a millisecond for this many hot tags, and comes that much more rarely.
+const HOT_TAGS_PER_COST: usize = 1024;
 /// The sets that an operator is shown.
 const MAX_REPORTED: usize = 8;
 
 pub struct Contention {
     heat: Heat,
     sets: Vec<ContendedSet>,
-    /// How many tags are in a set.
-    seated: usize,
+    hot_tags: usize,
     has_collectors: bool,
     /// Seats that had been given by this time have come back through the log as hints.
     settled: LogTime,
@@ -123,7 +125,7 @@ impl Contention {
         Contention {
             heat: Heat::new(context.topology, context.tuning.contention),
             sets: Vec::new(),
-            seated: 0,
+            hot_tags: 0,
             has_collectors: false,
             settled: LogTime::default(),
             regrouped_at: Default::default(),
@@ -154,7 +156,7 @@ impl Contention {
 
         // Log time is a clock that all sequencers share, so they change their minds together.
         let has_news = self.unseated > self.heat.sighting_count() / SIGHTINGS_PER_UNSEATED_WRITE;
-        let cost = 1 + (self.seated / SEATS_PER_COST) as u32;
+        let cost = 1 + (self.hot_tags / HOT_TAGS_PER_COST) as u32;
         let interval =
             if has_news { tick * (2 * cost - 1) } else { tuning.regroup_interval * cost.min(4) };
         let period = |time: LogTime| u128::from(time.millis) / interval.as_millis().max(1);
@@ -165,7 +167,7 @@ impl Contention {
         // A hint takes about two trips to come back through the log.
         self.settled = LogTime { millis: time.millis.saturating_sub(4 * trip.as_millis() as u64) };
         let mut sets = sets::find(&self.heat, self.settled);
-        self.seated = sets.iter().map(|set| set.members.len()).sum();
+        self.hot_tags = self.heat.tags().filter(|(_, tag)| self.heat.is_hot(tag)).count();
         let moved = hosts::choose(&mut sets, &self.heat, self.settled, is_down);
         context.counters.add(Event::HostChanged, moved);
         self.heat.seat(&sets);
@@ -176,6 +178,25 @@ impl Contention {
     /// `only` is the transaction's partition, if it names just one.
     #[inline]
     pub fn route(
+        &self,
+        tags: &[TagUse],
+        only: Option<PartitionId>,
+        is_down: impl Fn(PartitionId) -> bool,
+    ) -> Route {
+        let is_wide = || tags.iter().filter(|used| used.writes).count() > MAX_NARROW_KEYS;
+        match self.route_by_seats(tags, only, is_down) {
+            Route::Planned { hint, cadence, .. }
+                if self.paces && self.heat.are_wide_contended() && is_wide() =>
+            {
+                let cadence = cadence.or(Some(Cadence(hint.unwrap_or_default())));
+                Route::Planned { round: EARLY_ROUND, hint, cadence }
+            }
+            route => route,
+        }
+    }
+
+    #[inline]
+    fn route_by_seats(
         &self,
         tags: &[TagUse],
         only: Option<PartitionId>,

@@ -16,8 +16,8 @@
 //! A tag's set is its group after the last stage that gave it a good one. A group that is cut off by
 //! its bound with many bridges left is not good: it is a chance selection, and would not last.
 //!
-//! A load that is too much for one host, and whose tags are only just hot, is left alone. Its waits
-//! form short chains and no queue, so it is better off on many cores.
+//! A load whose tags are only just hot is left alone, all the more if it is much for one host. Its
+//! waits form short chains and no queue, so its local transactions are better off at home.
 
 use std::{cmp::Reverse, hash::Hash};
 
@@ -39,11 +39,12 @@ const DWARFS_AT: u32 = 8;
 const PAIRS_PER_TAG: u32 = 5;
 /// Groups of like size on different hosts join only up to this part of the bound, so that they do not flap.
 const HYSTERESIS: f32 = 0.8;
-/// Each wait holds up a transaction's other key too. So chains of waits die out only while a tag is
-/// written less than about once in two trips.
-const MAX_HARMLESS_WRITES_PER_TRIP: f32 = 0.4;
-/// The part of a host's capacity above which a load whose waits are harmless is left alone.
-const MAX_HARMLESS_WORK: f32 = 0.7;
+/// Each wait holds up a transaction's other key too. So chains of waits die out only while a tag
+/// travels less than about once in two trips. Well below that, they are hardly felt.
+const MAX_STABLE_PRESSURE: f32 = 0.4;
+const MAX_UNFELT_PRESSURE: f32 = 0.15;
+/// The part of a host's capacity above which a load that is stable is left alone.
+const MAX_STABLE_WORK: f32 = 0.7;
 
 pub struct Set {
     /// The busiest is first.
@@ -125,8 +126,7 @@ pub fn find(heat: &Heat, settled: LogTime) -> Vec<Set> {
             }
         }
     }
-    let trips = span.div_duration_f32(heat.trip);
-    let is_left_alone = clustering.harmless_families(capacity, trips);
+    let is_left_alone = clustering.harmless_families(heat, capacity);
 
     let (mut sets, mut places) = (Vec::<Set>::new(), HashMap::default());
     for (number, (&id, tag)) in ids.iter().zip(&clustering.tags).enumerate() {
@@ -299,18 +299,19 @@ impl Clustering<'_> {
     }
 
     /// By the final groups, which are the families: whether to leave its tags without a set.
-    fn harmless_families(&mut self, capacity: f32, trips: f32) -> Vec<bool> {
+    fn harmless_families(&mut self, heat: &Heat, capacity: f32) -> Vec<bool> {
         let mut sums = vec![[0.0; 3]; self.tags.len()];
         for (number, tag) in self.tags.iter().enumerate() {
-            let [work, writes, squares] = &mut sums[self.groups.first(number)];
+            let [work, crossings, pressures] = &mut sums[self.groups.first(number)];
             *work += tag.work as f32;
-            *writes += tag.writes as f32;
-            *squares += (tag.writes as f32).powi(2);
+            *crossings += tag.crossings as f32;
+            // Each tag counts by its crossings, so that one very hot tag is not missed.
+            *pressures += tag.crossings as f32 * heat.pressure(tag);
         }
-        // The sum of squares weighs each tag by its writes, so that one very hot tag is not missed.
-        let is_harmless = |[work, writes, squares]: [f32; 3]| {
-            work > MAX_HARMLESS_WORK * capacity
-                && squares < MAX_HARMLESS_WRITES_PER_TRIP * trips * writes
+        let is_harmless = |[work, crossings, pressures]: [f32; 3]| {
+            let is_large = work > MAX_STABLE_WORK * capacity;
+            pressures
+                <= crossings * if is_large { MAX_STABLE_PRESSURE } else { MAX_UNFELT_PRESSURE }
         };
         sums.into_iter().map(is_harmless).collect()
     }

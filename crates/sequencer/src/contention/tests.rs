@@ -252,6 +252,35 @@ fn a_large_load_that_is_only_just_hot_is_left_on_many_cores() {
 }
 
 #[test]
+fn a_small_market_whose_trades_rarely_cross_stays_at_home() {
+    let neighbours = |random: &mut Rng| {
+        let first = one_of("a", 1000, random);
+        let mut others = std::iter::repeat_with(|| one_of("a", 1000, random));
+        vec![others.find(|other| home(other) == home(&first)).unwrap(), first]
+    };
+    let mut market = Market::new(1);
+    market.context.measured_round_trip = Duration::from_millis(6);
+    market.run(4000, &[(4250, &neighbours), (750, &two_of("a", 1000))]);
+    assert!(
+        market.contention.sets().iter().all(|set| set.tags < 50),
+        "{:?}",
+        market.contention.sets()
+    );
+}
+
+#[test]
+fn wide_transactions_keep_to_a_cadence_only_while_they_wait_for_each_other() {
+    for (players, is_paced) in [(20_000, true), (50_000_000, false)] {
+        let swap = |random: &mut Rng| (0..100).map(|_| one_of("a", players, random)).collect();
+        let mut market = Market::new(1);
+        market.run(500, &[(500, &swap)]);
+        let tags: Vec<String> = swap(&mut market.random);
+        let route = market.route(&Vec::from_iter(tags.iter().map(|tag| writes(tag))), None);
+        assert_eq!(matches!(route, Route::Planned { cadence: Some(_), .. }), is_paced, "{route:?}");
+    }
+}
+
+#[test]
 fn a_dead_host_is_no_longer_named_and_the_set_gets_another() {
     let (mut market, crowd) = (Market::new(1), two_of("a", 200));
     market.run(500, &[(5000, &crowd)]);

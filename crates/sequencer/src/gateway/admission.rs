@@ -650,13 +650,18 @@ mod tests {
             for millis in 0..3000 {
                 let now = Time { micros: 1000 * millis };
                 let usual = Duration::from_millis(ordering_ms);
-                admission.fade(OrderingDelay { usual, min: Duration::ZERO }, Epoch(0), now);
+                admission.fade(OrderingDelay { usual, min: usual }, Epoch(0), now);
                 admission.shared.enter(100);
                 admission.shared.leave(100, 100);
             }
-            (admission.shared_window() - admission.tuning.min_shared_window).div_ceil(1000) * 10
+            // The floor leaves room beside a hot key that is stuck, and so grows with its window.
+            let floor = 2 * admission.key_window;
+            (floor, (admission.shared_window() - floor).div_ceil(1000) * 10)
         };
-        assert_eq!([0, 15, 30, 50, 500].map(stretch_ms), [60, 60, 120, 200, 200]);
+        let (floors, stretches): (Vec<_>, Vec<_>) =
+            [0, 15, 30, 50, 75].map(stretch_ms).into_iter().unzip();
+        assert_eq!(floors, [2048, 4504, 6962, 10_240, 14_336]);
+        assert_eq!(stretches, [60, 60, 120, 200, 190], "the last is cut off by the largest window");
     }
 
     #[test]
