@@ -25,6 +25,7 @@ One file for each decision: the problem, the options with their numbers, the cho
 | [bugs](bugs.md), [fuzzing](fuzzing.md), [the latest check](final-check.md) | what was wrong, and what found it |
 | [simulated costs](simulated-costs.md) | work takes time in the simulator; bounds on memory; service during a fault; the crowd's collapse |
 | [hot keys](hot-keys.md) | bundles, renewals, direct loans, floods |
+| [contention](contention.md) | gateways name a contended set's host; two rounds; a cadence for bridges; what took a backlog for a failure |
 | [adds that commute](commuting-adds.md) | deposits: a fee wallet that joins no bundle, and a sum that cannot fail |
 | [stragglers](stragglers.md) | the epoch log against waiting for every lane; throttling; timeouts; coming back |
 | [overload](overload.md) | a window that follows the answers, and cheap refusals |

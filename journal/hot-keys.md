@@ -1,5 +1,7 @@
 # Hot keys
 
+Epochs are no longer stretched: [contended sets](contention.md) replaced that.
+
 Unless it says otherwise: 16 partitions and 2 lanes on separate machines (48 one-core replicas, six four-core
 sequencers, a round trip of 2 to 3 ms), 32,000 trades/s, single runs of 10 s. The machines' speed varied a good
 deal between runs. The losing designs are in commit `44dbcd2`, chosen by `LOCKSTEP_VARIANT`.
