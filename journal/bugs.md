@@ -337,3 +337,15 @@ Of seeds 0 to 3,999, 24 failed at `6c167bb`.
 | 2407 | A sent log with a share of 11 KB held row sets of 37 KB and 75 KB for two receivers. Each receiver may always be sent its oldest epoch, and the simulator's allowance for that assumes values of 12 KB. The fee wallet can hold 40 KB. | **Open.** |
 | 1416, in 9 of 24 other draws | Reads with an id each record that wallet's 37 KB. Six ran within 21 ms, before the report of a full quota could stop them. Admission reserves no room for records. | **Open.** |
 | 2916, after the fix | Requests starve beside a sent log of 2.5 KB. | **Open.** |
+
+### A second reading of the tests that changed with these fixes
+
+Someone who did not write the changes compared each test with its earlier form.
+
+| Test | As strict as before? |
+|---|---|
+| `slow_machines_are_routed_around` | **Not by itself.** Its assertions are the same, but the background load is held back during the handover, so "nothing is resubmitted" no longer covers requests that enter at followers. A new story covers those, and allows 40 resubmissions and no timeout. It plays only slow links on one lane. |
+| `large_updates_that_wait_for_a_dead_partition_…` | **Yes.** Only the setup changed, and the story still fails if the updates were not stuck. |
+| `arguments_that_were_read_back_…` | **Yes for its subject,** and it now also demands that the arguments go to disk twice. But it retries a refused import and sets an election timeout of 200 ms, so it no longer shows that a leader survives a request of 6 MB at the usual timeout. |
+| `has_lent_rot` in the simulator's watch | **Weaker, with cause.** It cannot hide a wrong execution result, because each one sent is compared with the serial run, and it excuses no hash. But once set, it excuses differing loans and returns at every sequencer for the rest of the run. Narrowing it needs the identity of the row set, which the counter lacks. |
+| `one_hiccup_counts_for_little_…` | **Yes in form.** It still demands exact values, which follow the cap that `6c167bb` raised to 16. The promise is weaker: one hiccup now advertises 32 ms, not 16 ms. |

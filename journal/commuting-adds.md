@@ -21,8 +21,8 @@ and must go on doing so.
 
 | Question | Chosen | Rejected, and why |
 |---|---|---|
-| a sum past 64 bits | it grows to any length | Saturating is not commutative, and loses money. Wrapping loses money, at 128 bits too, since anyone can put a 39-digit value. |
-| a value that is no number | it is kept, with the sum behind it | Counting it as 0 loses the value, and skipping the deposit loses the amount. A second key for the amount would need a lock that nobody declared. |
+| a sum past 64 bits | it grows to 128 bits, and wraps there | Saturating is not commutative, and loses money. Growing to any length [leaves the work unbounded](#deposits-into-large-values). |
+| a value that is no number | its first 128 bytes are kept, with the sum behind them | Counting it as 0 loses all of the value, and skipping the deposit loses the amount. A second key for the amount would need a lock that nobody declared. |
 | the home's lock | exclusive, so sums are applied in log order | A shared mode for deposits would apply them as they come. But the hash of an epoch is a function of the value after exactly that epoch, and any reader ends the sharing anyway. No depositor waits for the lock, so the order costs nothing. |
 | a stuck wallet | deposits go on for 128 epochs | Throttling them at once lets one slow trade stop all that pay the fee. Never throttling them leaves every epoch of the home unfinished, and so fills its queue and the other partitions' sent logs. |
 
@@ -31,7 +31,7 @@ and must go on doing so.
 These were found on paper, before they were built.
 
 - **Lending a bundled deposit's key like a written one.** A large value would pass the depositor's allowance and be left out, though the serial run never
-  looks at it. Leaving the row to a later reader's portion fails too, because a deposit can shrink a value. So the row is lent with the depositor's portion, and not counted.
+  looks at it. Leaving the row to a later reader's portion fails too, because a deposit can shrink a value. So the row is lent with the depositor's portion, and not counted. It is now [cut](#deposits-into-large-values).
 - **Numbering a transaction's loans in the order in which it opens them.** Only the wallet's lane plans all the depositors, so the other lanes cannot know
   which of them opens a collection. A loan is now numbered by the place of its access.
 
@@ -39,7 +39,23 @@ These were found on paper, before they were built.
 
 - The lane that feeds the wallet still plans every depositor, and each of them counts against the window of the wallet's partition.
 - A partition that stops while it owes a sum stops the wallet's readers, and after 128 epochs its depositors.
-- No allowance covers the size of the value. A deposit into a value of 256 KiB rewrites all of it, and only the limit of eight such keys bounds that work.
+- The cache holds whole rows. So a cold, large row is read whole before it is cut for a loan, and stays in the cache until the loan returns, even if its depositor aborts.
+- A reader of a tag is lent each large row that earlier depositors of its epoch declared there, up to its allowance for each row. It is billed for them in the sent log only.
+
+## Deposits into large values
+
+At first a deposit kept the whole value, whose size reached no allowance. With 200 connections that each deposited into eight values of 256 KB,
+replicas with a budget of 512 MiB grew to 923 and 1,386 MiB, and the partition stalled.
+
+A deposit now keeps 128 bytes of a long value, much as FoundationDB's atomic add cuts one. Its result is small, so each costly deposit needs a large write before it.
+A depositor that aborts leaves the value large. So a loan carries only 172 bytes of a deposit's row, or one byte more than the largest allowance among the row's readers,
+and no deposit's row is prefetched on its own account. Such a loan is never renewed, or a later loan would inherit the cut row.
+
+The rule gives up two things:
+
+- **The tail of a long value.** A deposit into the wrong key destroys data, as a put would, and cannot report it.
+- **Sums of any length.** There are finitely many short values, so a rule that gives the same bytes however amounts are grouped must wrap somewhere.
+  It wraps at 128 bits. From a 64-bit number, that takes about 2^64 of the largest deposits.
 
 ## What the seeds found
 

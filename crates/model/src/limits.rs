@@ -18,8 +18,8 @@ pub const DISABLED_PROCEDURES: usize = 256;
 
 /// Keys and prefixes declared, and also arguments passed.
 pub const KEYS: usize = 4096;
-/// Keys declared only for deposits. Further ones count as written. No allowance covers the size of
-/// a value that its transaction never sees, so their number has to bound that work.
+/// Keys declared only for deposits. Further ones count as written. No allowance covers the rows of
+/// deposits, which are small once they have had one, so their number has to bound that work.
 pub const DEPOSIT_KEYS: usize = 8;
 /// What a request carries, what a transaction reads, and what it writes: each on its own.
 pub const TXN_BYTES: usize = 8 << 20;

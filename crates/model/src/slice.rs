@@ -88,6 +88,10 @@ pub struct Lend {
 /// out. Earlier transactions have not declared those rows and cannot shrink them, so its own
 /// transaction would certainly pass its allowance. No loan is thus larger than its users'
 /// allowances, apart from the rows of their deposits, which do not count.
+///
+/// A deposit's row is cut to the few bytes that a deposit reads. If the depositor aborts, a later
+/// reader sees that row unchanged. So a row that has readers is cut only beyond their allowances,
+/// where the part that is lent makes them abort just as the whole row would.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Portion {
     pub allowance: Allowance,

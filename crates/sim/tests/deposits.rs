@@ -44,7 +44,7 @@ fn answer_to(world: &mut World, id: SubmissionId) -> Answer {
 #[track_caller]
 fn commits(world: &mut World, id: SubmissionId) -> String {
     match answer_to(world, id) {
-        Answer::Decided(_, Ok(Output::Rows(rows))) => rows[0].1.to_string(),
+        Answer::Decided(_, Ok(Output::Rows(rows))) => String::from_utf8_lossy(&rows[0].1).into(),
         Answer::Decided(_, Ok(_)) => String::new(),
         other => panic!("{other:?}"),
     }
@@ -110,5 +110,43 @@ fn fees_that_cannot_be_collected_are_refused_before_they_pile_up() {
     world.run_for(10 * SECOND);
     let read = read_fees(&mut world);
     assert_eq!(commits(&mut world, read), paid.to_string());
+    world.settle();
+}
+
+/// The wallet is lent to partition 1 in every epoch. Where a payer comes first, its row is cut.
+#[test]
+fn payers_that_abort_leave_a_long_value_whole_for_every_reader() {
+    let mut world = running();
+    let (fees, long) = (world.tag_on(PartitionId(0), "fees"), "z".repeat(300));
+    let update = |mutations| Op::Update { checks: Vec::new(), mutations };
+    let [word, other] = ["word", "other"].map(|name| world.tag_on(PartitionId(1), name));
+    let puts = [&fees, &word].map(|key| Mutation::Put(key.clone().into(), long.clone().into()));
+    let put = send(&mut world, Vec::new(), update(puts.into()));
+    commits(&mut world, put);
+
+    // The simulator compares every outcome with the serial run.
+    let mut sent = Vec::new();
+    for turn in 0..200 {
+        let mut accesses = vec![Access::write(word.clone()), Access::write(other.clone())];
+        let op = if turn % 3 == 0 {
+            accesses.push(Access::write(fees.clone()));
+            Op::Read
+        } else {
+            // A scan that finds nothing has the deposit bundled, and needs no row itself.
+            let scan = Access::read(format!("{fees}/none")).as_prefix();
+            accesses.extend((turn % 3 == 1).then_some(scan));
+            let fee = Mutation::Deposit(fees.clone().into(), 1);
+            update(vec![Mutation::Add(word.clone().into(), -1), fee])
+        };
+        sent.push(send(&mut world, accesses, op));
+        world.run_for(turn % 7 * 200);
+    }
+    sent.into_iter().for_each(|id| _ = answer_to(&mut world, id));
+    let read = read_fees(&mut world);
+    assert_eq!(commits(&mut world, read), long);
+    let payment = pay(&mut world, &[2], 5);
+    commits(&mut world, payment);
+    let read = read_fees(&mut world);
+    assert_eq!(commits(&mut world, read), format!("{} + 5", &long[..128]));
     world.settle();
 }

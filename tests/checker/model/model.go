@@ -177,19 +177,34 @@ func (t *transaction) add(key string, amount int64) {
 	t.put(key, sum.String())
 }
 
-// endsInSum matches a number of any length, alone or behind a value that is not a number.
+// endsInSum matches a number, alone or behind a value that is not a number.
 var endsInSum = regexp.MustCompile(`(?s)^(|.* \+ )([+-]?[0-9]+)$`)
+
+// A deposit keeps this much of a value that is not a number, and leaves at most this much in all.
+const depositTextBytes, depositResultBytes = 128, 171
+
+// wrap reduces a number to a signed one of 128 bits.
+func wrap(number *big.Int) *big.Int {
+	half := new(big.Int).Lsh(big.NewInt(1), 127)
+	wrapped := new(big.Int).Add(number, half)
+	return wrapped.Sub(wrapped.Mod(wrapped, new(big.Int).Lsh(half, 1)), half)
+}
 
 func (t *transaction) deposit(key string, amount int64) {
 	text, sum := "", new(big.Int)
 	if value, exists := t.get(key); exists {
 		text = value + " + "
-		if parts := endsInSum.FindStringSubmatch(value); parts != nil {
-			text = parts[1]
-			sum.SetString(parts[2], 10)
+		if len(value) > depositTextBytes {
+			text = value[:depositTextBytes] + " + "
+		}
+		parts := endsInSum.FindStringSubmatch(value)
+		if parts != nil && len(value) <= depositResultBytes && len(parts[1]) <= depositTextBytes+len(" + ") {
+			if number, _ := new(big.Int).SetString(parts[2], 10); wrap(number).Cmp(number) == 0 {
+				text, sum = parts[1], number
+			}
 		}
 	}
-	t.put(key, text+sum.Add(sum, big.NewInt(amount)).String())
+	t.put(key, text+wrap(sum.Add(sum, big.NewInt(amount))).String())
 }
 
 // scan is only for transactions that write nothing.

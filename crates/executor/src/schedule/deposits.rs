@@ -53,8 +53,10 @@ impl Deposits {
         }
         let (mut change, mut size) = (StateHash::default(), Size::default());
         for (Access { key, .. }, &amount) in self.accesses.iter().zip(&self.amounts) {
-            let value = deposit(state.cache.get(key).expect("it is in the cache"), amount);
-            size.add(key, &value);
+            let old = state.cache.get(key).expect("it is in the cache");
+            // A large value is hashed once more, as it is replaced.
+            size.add(key, old.unwrap_or_default());
+            let value = deposit(old, amount);
             state.cache.write(key, Some(&value), &mut change);
         }
         if size.exceeds(Allowance::MIN) {

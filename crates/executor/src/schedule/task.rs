@@ -202,12 +202,15 @@ impl Task {
         matches!(&self.duty, Duty::Run(run) if run.txn.op.is_on_catalog())
     }
 
-    /// Its loan, if that names few keys and no prefix, and is no collection.
+    /// Its loan, if that names few keys and no prefix, and serves no deposit. A deposit's row may
+    /// have been cut, so a later loan must not inherit it.
     pub fn renewable(&self) -> Option<&Lend> {
         const MAX_KEYS: usize = limits::TXN_BYTES / limits::VALUE_BYTES / 2;
         let Duty::Lend(lend) = &self.duty else { return None };
         let is_lent_key = |access: &Access| !access.prefix && !access.is_deposit();
-        (lend.accesses.len() <= MAX_KEYS && lend.accesses.iter().all(is_lent_key)).then_some(lend)
+        let of_portions = lend.portions.iter().flat_map(|portion| &portion.accesses);
+        let mut accesses = lend.accesses.iter().chain(of_portions);
+        (lend.accesses.len() <= MAX_KEYS && accesses.all(is_lent_key)).then_some(lend)
     }
 
     pub fn own_request(&self) -> Option<Digest> {

@@ -19,6 +19,7 @@ mod rows;
 mod write_buffer;
 
 use std::{
+    cmp::Reverse,
     collections::{BTreeMap, BTreeSet},
     ops::Bound,
 };
@@ -26,7 +27,7 @@ use std::{
 pub use cache::{Cache, CheckpointNumber, Pin};
 pub use load::{Load, LoadGroup, Loaded};
 use lockstep_model::{
-    Allowance, Blob, Size, Workspace,
+    Allowance, Blob, DEPOSIT_READ_BYTES, Size, Workspace,
     catalog::Catalog,
     slice::{Portion, RowSet},
     txn::Access,
@@ -63,12 +64,14 @@ impl State {
     }
 
     /// The loads that these accesses need, starting with `first`. The accesses are in key order.
+    /// A deposit's row is not loaded ahead of need, because its transaction may abort.
     pub fn cold_rows<'a>(
         &mut self,
         first: Option<Load>,
         accesses: impl Iterator<Item = &'a Access>,
         allowance: Allowance,
     ) -> LoadGroup {
+        let accesses = accesses.filter(|access| !access.is_deposit());
         let cold = outermost(accesses).filter_map(|access| match access.prefix {
             true => self.cache.need_prefix(&access.key).err(),
             false => self.cache.need(&access.key).err(),
@@ -98,19 +101,50 @@ impl State {
                 }
             }
         }
+        self.extend_cut_rows(&mut lent, portions, &left_out, &mut added_bytes);
         let rows = lent.rows.into_iter().map(|(key, value)| (key, Some(value))).collect();
         Ok((RowSet { rows, record: None, left_out }, added_bytes))
+    }
+
+    /// Lends more of each row that was cut for a deposit and also has readers: see [`Portion`]. The
+    /// reader with the largest allowance is billed for that.
+    fn extend_cut_rows(
+        &mut self,
+        lent: &mut Lent,
+        portions: &[Portion],
+        left_out: &[u32],
+        added_bytes: &mut [usize],
+    ) {
+        if lent.cut.is_empty() {
+            return;
+        }
+        let is_lent = |(number, _): &(u32, _)| left_out.binary_search(number).is_err();
+        let mut readers = Vec::from_iter((0..).zip(portions).filter(is_lent));
+        readers.sort_by_key(|(_, portion)| Reverse(portion.allowance));
+        for (number, Portion { accesses, allowance, .. }) in readers {
+            for access in accesses.iter().filter(|access| !access.is_deposit()) {
+                let after = lent.cut.range::<Blob, _>(&access.key..);
+                for key in Vec::from_iter(after.take_while(|key| access.covers(key)).cloned()) {
+                    let whole = self.cache.get(&key).ok().flatten().expect("it has just been read");
+                    let value = cut(whole, DEPOSIT_READ_BYTES.max(allowance.bytes() + 1));
+                    added_bytes[number as usize] += value.len() - DEPOSIT_READ_BYTES;
+                    lent.cut.remove(&key);
+                    lent.rows.insert(key, value);
+                }
+            }
+        }
     }
 
     /// The portion's rows that are not lent yet, or `None` if those pass its allowance.
     fn rows_beyond(&mut self, lent: &Lent, portion: &Portion) -> Result<Option<Rows>, Load> {
         let (mut rows, mut size) = (Rows::new(), Size::default());
-        // A deposit's row is lent for later readers, and is no part of what this portion reads.
+        // A deposit's row is no part of what this portion reads.
         let (deposits, read): (Vec<_>, Vec<_>) =
             portion.accesses.iter().partition(|it| it.is_deposit());
         for Access { key, .. } in deposits.into_iter().filter(|it| !lent.rows.contains_key(&it.key))
         {
-            rows.extend(self.cache.get(key)?.map(|value| (key.clone(), value.into())));
+            let value = self.cache.get(key)?;
+            rows.extend(value.map(|value| (key.clone(), cut(value, DEPOSIT_READ_BYTES))));
         }
         let mut take = |key: &[u8], value: &[u8]| {
             if !lent.rows.contains_key(key) && rows.insert(key.into(), value.into()).is_none() {
@@ -146,18 +180,27 @@ impl State {
     }
 }
 
+fn cut(value: &[u8], max_bytes: usize) -> Blob {
+    value[..value.len().min(max_bytes)].into()
+}
+
 type Rows = BTreeMap<Blob, Blob>;
 
 /// What has been gathered of a loan so far.
 #[derive(Default)]
 struct Lent {
     rows: Rows,
+    /// The keys that were lent for a deposit, and whose values may be longer than what is here.
+    cut: BTreeSet<Blob>,
     /// The prefixes of which every row is here. None starts with another.
     prefixes: BTreeSet<Blob>,
 }
 
 impl Lent {
     fn add(&mut self, rows: Rows, portion: &Portion) {
+        let is_cut = |key: &&Blob| rows.get(*key).is_some_and(|it| it.len() == DEPOSIT_READ_BYTES);
+        let deposits = portion.accesses.iter().filter(|access| access.is_deposit());
+        self.cut.extend(deposits.map(|access| &access.key).filter(is_cut).cloned());
         self.rows.extend(rows);
         for Access { key, .. } in portion.accesses.iter().filter(|access| access.prefix) {
             if !self.covers(key) {
@@ -207,6 +250,34 @@ mod tests {
         cache.fill(Loaded { load: Load::Tag("a".into()), rows, stopped_at: None }, started);
         let records = Records::new(&Settings::default(), StateHash::default());
         State { cache, records, catalog: Catalog::default() }
+    }
+
+    #[test]
+    fn a_deposits_row_is_lent_only_as_far_as_a_reader_could_see_it() {
+        let (key, whole) = (Blob::from("{a}/fees"), Blob::from(vec![b'z'; 200_000]));
+        let mut state = warm(std::iter::empty());
+        state.cache.write(&key, Some(&whole), &mut StateHash::default());
+        let portion = |access, allowance| Portion {
+            allowance,
+            tenant: lockstep_model::Tenant(0),
+            accesses: vec![access],
+        };
+        let (small, large) =
+            (Allowance::MIN, Allowance::covering(Size { rows: 1, bytes: 250_000 }, 0));
+        let scan = |prefix: &str, allowance| portion(Access::read(prefix).as_prefix(), allowance);
+        for (readers, lent_bytes) in [
+            (vec![], DEPOSIT_READ_BYTES),
+            (vec![scan("{a}/other", large)], DEPOSIT_READ_BYTES),
+            (vec![scan("{a}/", small)], small.bytes() + 1),
+            (vec![scan("{a}/", small), portion(Access::read(key.clone()), large)], whole.len()),
+        ] {
+            let portions = [vec![portion(Access::deposit(key.clone()), large)], readers].concat();
+            let (row_set, bills) = state.gather_portions(&portions).unwrap();
+            assert_eq!(row_set.rows, [(key.clone(), Some(cut(&whole, lent_bytes)))]);
+            assert!(row_set.left_out.is_empty());
+            assert_eq!(bills[0], key.len() + DEPOSIT_READ_BYTES);
+            assert_eq!(bills.iter().sum::<usize>(), key.len() + lent_bytes);
+        }
     }
 
     #[test]
