@@ -47,9 +47,12 @@ impl Deposits {
 
     /// Applies all of them or, if a key is cold, none. Gives the change to the state hash.
     pub fn apply(&self, state: &mut State, outgoing: &mut Outgoing) -> Result<StateHash, Need> {
-        for Access { key, .. } in &self.accesses {
-            let alone = |load| LoadGroup { loads: vec![load], allowance: Allowance::MIN };
-            state.cache.need(key).map_err(alone)?;
+        // The rows may be large. As one group they reserve their room, and are cut as soon as they
+        // arrive. Loaded one by one, they would pile up in the cache for all waiting tasks at once.
+        let loads =
+            Vec::from_iter(self.accesses.iter().filter_map(|it| state.cache.need(&it.key).err()));
+        if !loads.is_empty() {
+            return Err(LoadGroup { loads, allowance: Allowance::FULL }.into());
         }
         let (mut change, mut size) = (StateHash::default(), Size::default());
         for (Access { key, .. }, &amount) in self.accesses.iter().zip(&self.amounts) {

@@ -326,3 +326,33 @@ fn the_loans_of_keys_written_under_prefixes_are_found_in_one_pass_over_the_acces
     });
     assert!(many < 20 * few, "{many:?} against {few:?}");
 }
+
+#[cfg(test)]
+mod tests {
+    use lockstep_model::{
+        PartitionId, Tenant,
+        slice::{LoanNumber, Portion},
+    };
+
+    use super::*;
+
+    #[test]
+    fn a_loan_whose_row_may_be_cut_for_a_deposit_is_not_renewed() {
+        let is_renewable = |access| {
+            let (allowance, tenant) = (Allowance::MIN, Tenant(0));
+            let lend = Lend {
+                loan: LoanNumber(0),
+                host: PartitionId(1),
+                accesses: vec![Access::write("fees")],
+                request: None,
+                allowance,
+                tenant,
+                portions: vec![Portion { allowance, tenant, accesses: vec![access] }],
+            };
+            let task = Task { epoch: Epoch(1), time: Default::default(), duty: Duty::Lend(lend) };
+            task.renewable().is_some()
+        };
+        assert!(is_renewable(Access::write("fees")));
+        assert!(!is_renewable(Access::deposit("fees")));
+    }
+}
