@@ -338,6 +338,9 @@ Of seeds 0 to 3,999, 24 failed at `6c167bb`.
 | 1416, in 9 of 24 other draws | Reads with an id each record that wallet's 37 KB. Six ran within 21 ms, before the report of a full quota could stop them. Admission reserves no room for records. | **Open.** |
 | 2916, after the fix | Requests starve beside a sent log of 2.5 KB. | **Open.** |
 
+Seeds 1416 and 2407 pass since [deposits cut long values](commuting-adds.md#deposits-into-large-values). Both findings stay **open**, because a put can still
+leave 40 KB in the wallet, and neither the room for records nor the simulator's allowance for the sent log has changed.
+
 ### A second reading of the tests that changed with these fixes
 
 Someone who did not write the changes compared each test with its earlier form.

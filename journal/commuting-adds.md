@@ -51,6 +51,9 @@ A deposit now keeps 128 bytes of a long value, much as FoundationDB's atomic add
 A depositor that aborts leaves the value large. So a loan carries only 172 bytes of a deposit's row, or one byte more than the largest allowance among the row's readers,
 and no deposit's row is prefetched on its own account. Such a loan is never renewed, or a later loan would inherit the cut row.
 
+Cutting alone left the first deposits into cold values at 769 MiB. Each task loaded its rows one by one, so all tasks held theirs at once.
+A task's rows now load as one group that reserves their room. The two loads of 200 connections then peaked at 157 and 173 MiB, and every bystander's request committed.
+
 The rule gives up two things:
 
 - **The tail of a long value.** A deposit into the wrong key destroys data, as a put would, and cannot report it.
