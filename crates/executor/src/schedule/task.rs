@@ -202,12 +202,15 @@ impl Task {
         matches!(&self.duty, Duty::Run(run) if run.txn.op.is_on_catalog())
     }
 
-    /// Its loan, if that names few keys and no prefix, and is no collection.
+    /// Its loan, if that names few keys and no prefix, and serves no deposit. A deposit's row may
+    /// have been cut, so a later loan must not inherit it.
     pub fn renewable(&self) -> Option<&Lend> {
         const MAX_KEYS: usize = limits::TXN_BYTES / limits::VALUE_BYTES / 2;
         let Duty::Lend(lend) = &self.duty else { return None };
         let is_lent_key = |access: &Access| !access.prefix && !access.is_deposit();
-        (lend.accesses.len() <= MAX_KEYS && lend.accesses.iter().all(is_lent_key)).then_some(lend)
+        let of_portions = lend.portions.iter().flat_map(|portion| &portion.accesses);
+        let mut accesses = lend.accesses.iter().chain(of_portions);
+        (lend.accesses.len() <= MAX_KEYS && accesses.all(is_lent_key)).then_some(lend)
     }
 
     pub fn own_request(&self) -> Option<Digest> {
@@ -322,4 +325,34 @@ fn the_loans_of_keys_written_under_prefixes_are_found_in_one_pass_over_the_acces
         (0..3).map(time).min().unwrap()
     });
     assert!(many < 20 * few, "{many:?} against {few:?}");
+}
+
+#[cfg(test)]
+mod tests {
+    use lockstep_model::{
+        PartitionId, Tenant,
+        slice::{LoanNumber, Portion},
+    };
+
+    use super::*;
+
+    #[test]
+    fn a_loan_whose_row_may_be_cut_for_a_deposit_is_not_renewed() {
+        let is_renewable = |access| {
+            let (allowance, tenant) = (Allowance::MIN, Tenant(0));
+            let lend = Lend {
+                loan: LoanNumber(0),
+                host: PartitionId(1),
+                accesses: vec![Access::write("fees")],
+                request: None,
+                allowance,
+                tenant,
+                portions: vec![Portion { allowance, tenant, accesses: vec![access] }],
+            };
+            let task = Task { epoch: Epoch(1), time: Default::default(), duty: Duty::Lend(lend) };
+            task.renewable().is_some()
+        };
+        assert!(is_renewable(Access::write("fees")));
+        assert!(!is_renewable(Access::deposit("fees")));
+    }
 }
