@@ -347,8 +347,11 @@ Someone who did not write the changes compared each test with its earlier form.
 
 | Test | As strict as before? |
 |---|---|
-| `slow_machines_are_routed_around` | **Not by itself.** Its assertions are the same, but the background load is held back during the handover, so "nothing is resubmitted" no longer covers requests that enter at followers. A new story covers those, and allows 40 resubmissions and no timeout. It plays only slow links on one lane. |
+| `slow_machines_are_routed_around` | **Not by itself.** Its assertions are the same, but the background load is held back during the handover, so "nothing is resubmitted" no longer covers requests that enter at followers. A new story covers those, and allows 40 resubmissions and no timeout. It plays only slow links on one lane. **Since mended:** the story is also played with the background load, and then allows one resubmission. |
 | `large_updates_that_wait_for_a_dead_partition_…` | **Yes.** Only the setup changed, and the story still fails if the updates were not stuck. |
 | `arguments_that_were_read_back_…` | **Yes for its subject,** and it now also demands that the arguments go to disk twice. But it retries a refused import and sets an election timeout of 200 ms, so it no longer shows that a leader survives a request of 6 MB at the usual timeout. |
-| `has_lent_rot` in the simulator's watch | **Weaker, with cause.** It cannot hide a wrong execution result, because each one sent is compared with the serial run, and it excuses no hash. But once set, it excuses differing loans and returns at every sequencer for the rest of the run. Narrowing it needs the identity of the row set, which the counter lacks. |
+| `has_lent_rot` in the simulator's watch | **Weaker, with cause.** It cannot hide a wrong execution result, because each one sent is compared with the serial run, and it excuses no hash. But once set, it excuses differing loans and returns at every sequencer for the rest of the run. Narrowing it needs the identity of the row set, which the counter lacks. **Since mended:** the simulator compares every row set as it is sent, and excuses only a loan that holds a blind row. |
 | `one_hiccup_counts_for_little_…` | **Yes in form.** It still demands exact values, which follow the cap that `6c167bb` raised to 16. The promise is weaker: one hiccup now advertises 32 ms, not 16 ms. |
+
+With epochs of one second, the closing read of `with_the_longest_epochs_…` then timed out for ever. It had passed its first allowance, and two runs take 2.6 s, where the
+simulator's client gave up after 2 s. It had passed before only when it happened to run on credit. That timeout is now at least four epochs, which changes no other scenario.

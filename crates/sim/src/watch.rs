@@ -4,7 +4,8 @@
 use lockstep_model::{
     Digest, Epoch, Event as Counted, ExecResult, NodeId, StateHash, Zone, codec,
     log::{EpochRecord, Stamp},
-    message::{Addressed, Down, Leg, Message, Order, Sibling},
+    message::{Addressed, Down, Leg, Message, Order, RowSets, Sibling, fingerprint},
+    slice::LoanId,
     store::{EntryId, LogId, LogWrite},
 };
 use lockstep_sequencer::Answer;
@@ -55,11 +56,8 @@ impl World {
             Message::Down(Down::Slices(feed)) => self.release(feed.through),
             Message::Down(Down::Forked) => panic!("{from} tells {to} that their histories differ"),
             Message::Sibling(Sibling::Hash(epoch, hash)) => self.check_hash(from, *epoch, *hash),
-            // A hint can take a blind write to another partition. Its row is then lent, though unread.
-            Message::RowSets(row_sets) if row_sets.leg == Leg::Loans && self.has_rot(from) => {
-                let is_blind = |bytes: &[u8]| bytes == BLIND_SUFFIX.as_bytes();
-                let mut runs = row_sets.runs.iter();
-                self.has_lent_rot |= runs.any(|it| it.1.windows(BLIND_SUFFIX.len()).any(is_blind));
+            Message::RowSets(row_sets) if matches!(from, NodeId::Replica(..)) => {
+                self.check_row_sets(from, row_sets)
             }
             Message::ExecResults { origin, exec_results } => {
                 for Addressed { boot, batch, ordinal, exec_result, .. } in codec::each(exec_results)
@@ -144,6 +142,22 @@ impl World {
                 on_majority(&group_of(NodeId::Sequencer(lane, Zone(0))), LogId::Lane, cut.entry),
                 "epoch {epoch} covers {cut:?} of lane {lane}, which is not durable on a majority"
             );
+        }
+    }
+
+    /// All replicas send the same bytes for a loan or a return. But a hint can take a blind write to
+    /// another partition, and its row is then lent, though unread. Only that loan may differ by rot.
+    fn check_row_sets(&mut self, from: NodeId, RowSets { leg, runs }: &RowSets) {
+        let may_be_rotten = *leg == Leg::Loans && self.has_rot(from);
+        let is_blind = |bytes: &[u8]| bytes == BLIND_SUFFIX.as_bytes();
+        for (id, bytes) in runs.iter().flat_map(|(_, run)| codec::each::<(LoanId, &[u8])>(run)) {
+            if may_be_rotten && bytes.windows(BLIND_SUFFIX.len()).any(is_blind) {
+                self.has_lent_rot = true;
+            } else if id.renewed().is_none() {
+                let copy = fingerprint(bytes);
+                let first = *self.row_sets.entry((id, *leg == Leg::Loans)).or_insert(copy);
+                assert_eq!(first, copy, "{from} differs from a sibling in {leg:?} of {id:?}");
+            }
         }
     }
 

@@ -35,6 +35,8 @@ pub struct World {
     pub(crate) healed: bool,
     /// Whether a replica may have lent a rotten row, so that its loan differs from its siblings'.
     pub(crate) has_lent_rot: bool,
+    /// The fingerprint of every other loan, and with `false` of every return.
+    pub(crate) row_sets: lockstep_model::HashMap<(lockstep_model::slice::LoanId, bool), u64>,
 
     pub(crate) machines: Vec<Machine>,
     pub(crate) replaced: Vec<Replaced>,
@@ -127,6 +129,7 @@ impl World {
             scheduled: 0,
             healed: false,
             has_lent_rot: false,
+            row_sets: Default::default(),
             epoch_members: topology.epoch_members(),
             network: Network::new(machines.len(), &scenario, &mut dice),
             machines,

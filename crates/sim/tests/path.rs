@@ -158,16 +158,22 @@ impl std::fmt::Display for Period {
 
 /// Slows the chosen machines in each way in turn. They lead `groups` groups at most.
 fn slow_machines_are_routed_around(groups: u64, choose: impl Fn(&Market) -> Vec<NodeId>) {
-    for slowness in SLOWNESSES {
+    for (slowness, has_background) in
+        SLOWNESSES.into_iter().flat_map(|it| [(it, false), (it, true)])
+    {
         let mut market = Market::open(scenario());
         let (healthy, slow) = (market.trade(SECOND), choose(&market));
         println!("{slow:?} get {slowness:?}");
         slow.iter().for_each(|&node| market.world.slow_down(node, slowness, FOR_GOOD));
 
         // The background load also enters at followers, whose batches may cross a handover.
-        TOPOLOGY.sequencers().for_each(|node| market.world.reserve(node, 3 * SECOND));
+        // It is so light that only one request can be on its way.
+        if !has_background {
+            TOPOLOGY.sequencers().for_each(|node| market.world.reserve(node, 3 * SECOND));
+        }
         let handover = market.trade(3 * SECOND);
-        assert_eq!((handover.uncommitted, handover.count(Event::Resubmitted)), (0, 0));
+        assert_eq!(handover.uncommitted, 0);
+        assert!(handover.count(Event::Resubmitted) <= u64::from(has_background), "{handover}");
         assert!((1..=groups).contains(&handover.count(Event::HandedOver)), "{handover}");
         assert_eq!(handover.count(Event::Elected), handover.count(Event::HandedOver));
 
