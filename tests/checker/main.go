@@ -56,6 +56,7 @@ func runCommand(args []string) error {
 	rounds := flags.Int("rounds", 1, "how often each fault is dealt")
 	deck := flags.String("faults", strings.Join(faults.Names(), ","), "the faults to deal")
 	delayMs := flags.Float64("delay-ms", 0, "a one-way delay on every peer link, as in lockstep up")
+	requiresContention := flags.Bool("require-contention", false, "fail a hand that does not reach hints, the early round, cadences, renewals past readers and deposits; needs --delay-ms")
 	keep := flags.Bool("keep", false, "keep the history, logs and data of a run that passes")
 	_ = flags.Parse(args) // It exits on an error.
 
@@ -100,7 +101,7 @@ func runCommand(args []string) error {
 			if err != nil {
 				return err
 			}
-			faults.Run(nodes, clients, recorder, hand)
+			faults.Run(nodes, clients, recorder, hand, *requiresContention)
 			clients.Finish()
 			nodes.Verify()
 			return nil

@@ -41,6 +41,8 @@ type Status struct {
 	DurableEpoch uint64            `json:"durable_epoch"`
 	Notes        []string          `json:"notes"`
 	Counters     map[string]uint64 `json:"counters"`
+
+	ContendedSets []struct{ Host int } `json:"contended_sets"` // busiest first
 }
 
 func (n *Node) String() string { return n.Name }

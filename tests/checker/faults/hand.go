@@ -30,10 +30,12 @@ func (h Hand) NeedsRoot() bool { return len(h.cards) > 0 && h.cards[0].name == p
 
 // Shuffle deals each named fault once a round, into hands of about one size.
 func Shuffle(seed int64, faults []string, rounds int) (hands []Hand) {
-	var names, slow []string
+	var names, slow, contended []string
 	for _, name := range faults {
 		if stutters[name] != nil {
 			slow = append(slow, name)
+		} else if contentionFaults[name] != nil {
+			contended = append(contended, name)
 		} else if name != privileged {
 			names = append(names, name)
 		}
@@ -65,15 +67,17 @@ func Shuffle(seed int64, faults []string, rounds int) (hands []Hand) {
 		}
 	}
 	divide()
-	for left := rounds * (len(faults) - len(names) - len(slow)); left > 0; left-- {
+	for left := rounds * (len(faults) - len(names) - len(slow) - len(contended)); left > 0; left-- {
 		cards = append(cards, card{privileged, order.Int63()})
 	}
 	divide()
-	// The stutters are drawn last, into hands of their own, so a seed deals the other hands the same
-	// with them or without.
-	for round := 0; round < rounds; round++ {
-		for _, i := range order.Perm(len(slow)) {
-			cards = append(cards, card{slow[i], order.Int63()})
+	// The stutters and the faults of contended sets are drawn last, into hands of their own, so a seed
+	// deals the other hands the same with them or without.
+	for _, group := range [][]string{slow, contended} {
+		for round := 0; round < rounds; round++ {
+			for _, i := range order.Perm(len(group)) {
+				cards = append(cards, card{group[i], order.Int63()})
+			}
 		}
 	}
 	divide()

@@ -33,15 +33,15 @@ func TestAFewFaultsShareOneCluster(t *testing.T) {
 	}
 }
 
-func TestTheStuttersLeaveTheOtherHandsAlone(t *testing.T) {
+func TestTheLastFaultsLeaveTheOtherHandsAlone(t *testing.T) {
 	var others []string
 	for _, name := range Names() {
-		if stutters[name] == nil {
+		if stutters[name] == nil && contentionFaults[name] == nil {
 			others = append(others, name)
 		}
 	}
 	with, without := Shuffle(1, Names(), 2), Shuffle(1, others, 2)
 	if !reflect.DeepEqual(with[:len(with)-1], without) {
-		t.Errorf("dealt %v, and without the stutters %v", with, without)
+		t.Errorf("dealt %v, and without the last faults %v", with, without)
 	}
 }

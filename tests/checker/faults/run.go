@@ -35,6 +35,8 @@ type run struct {
 	rebooting bool
 	// What ends each stutter that is under way.
 	stutterEnds []func()
+	// Whether the hand fails unless it reaches every mechanism for contended sets.
+	requiresContention bool
 }
 
 // failure unwinds a fault whose step went wrong.
@@ -59,8 +61,9 @@ func Names() (names []string) {
 }
 
 // Run deals a hand, and stops at the first fault that cannot be applied or recovered from.
-func Run(c *cluster.Cluster, l *load.Load, recorder *history.Recorder, hand Hand) {
+func Run(c *cluster.Cluster, l *load.Load, recorder *history.Recorder, hand Hand, requiresContention bool) {
 	r := &run{Cluster: c, load: l, recorder: recorder, flipped: map[*Node]bool{}, counters: map[string]map[*Node]uint64{}}
+	r.requiresContention = requiresContention
 	if !r.deal("start", hand.startSeed, func(r *run) { r.hold() }) {
 		return
 	}
@@ -75,6 +78,9 @@ func Run(c *cluster.Cluster, l *load.Load, recorder *history.Recorder, hand Hand
 	}
 	if !r.trimmed {
 		recorder.Incident("no sequencer ever trimmed its log")
+	}
+	if requiresContention {
+		r.requireContention()
 	}
 	r.reportCounters()
 }
@@ -174,14 +180,18 @@ func (r *run) observe(node *Node, status cluster.Status) {
 // reportCounters shows whether the rare paths were reached, as far as the nodes tell.
 func (r *run) reportCounters() {
 	var parts []string
-	for _, name := range []string{"elected", "handed_over", "source_changed", "mirrored", "log_trimmed", "log_reset", "transfer_finished", "evicted", "stale_run", "throttled", "copied_forward"} {
-		var sum uint64
-		for _, count := range r.counters[name] {
-			sum += count
-		}
-		parts = append(parts, fmt.Sprint(name, " ", sum))
+	names := []string{"elected", "handed_over", "source_changed", "mirrored", "log_trimmed", "log_reset", "transfer_finished", "evicted", "stale_run", "throttled", "copied_forward"}
+	for _, name := range append(names, contentionCounters...) {
+		parts = append(parts, fmt.Sprint(name, " ", r.total(name)))
 	}
 	r.say("the nodes counted at least: %s", strings.Join(parts, ", "))
+}
+
+func (r *run) total(counter string) (sum uint64) {
+	for _, count := range r.counters[counter] {
+		sum += count
+	}
+	return sum
 }
 
 func (r *run) sleep(minMs, maxMs int) {
