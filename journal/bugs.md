@@ -338,8 +338,11 @@ Of seeds 0 to 3,999, 24 failed at `6c167bb`.
 | 1416, in 9 of 24 other draws | Reads with an id each record that wallet's 37 KB. Six ran within 21 ms, before the report of a full quota could stop them. Admission reserves no room for records. | **Open.** |
 | 2916, after the fix | Requests starve beside a sent log of 2.5 KB. | **Open.** |
 
-Seeds 1416 and 2407 pass since [deposits cut long values](commuting-adds.md#deposits-into-large-values). Both findings stay **open**, because a put can still
+At `045939e`, seeds 2407 and 2916 pass only because their draws have changed, and **1416 still fails.** The findings stay open: a put can
 leave 40 KB in the wallet, and neither the room for records nor the simulator's allowance for the sent log has changed.
+
+The sweep of 400 seeds in `make test` also demanded that no sequencer ever counts `copies_differed`, and one seed of the 400 came to lend a rotten row. A sequencer
+is meant to notice that. The sweep now leaves the counter to the check in each seed, which excuses nothing else.
 
 ### A second reading of the tests that changed with these fixes
 

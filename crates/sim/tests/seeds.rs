@@ -4,8 +4,9 @@ use std::{num::NonZero, thread};
 
 use lockstep_sim::sweep;
 
-/// The one thing that is counted and must never happen.
-const NOT_EXPECTED: &[&str] = &["copies_differed"];
+/// This may happen only after a rotten row has been lent, which each seed checks for itself. The
+/// seeds need not reach it.
+const ONLY_BY_ROT: &str = "copies_differed";
 
 #[test]
 fn hundreds_of_seeds_pass_and_reach_every_rare_path() {
@@ -17,6 +18,7 @@ fn hundreds_of_seeds_pass_and_reach_every_rare_path() {
     assert_eq!((sweep.passed, sweep.replayed), (400, 20));
 
     let counts = sweep.tally.sections().into_iter().flat_map(|(_, counts)| counts);
-    let missed: Vec<_> = counts.filter(|(_, count)| *count == 0).map(|(name, _)| name).collect();
-    assert_eq!(missed, NOT_EXPECTED, "\n{}", sweep.tally);
+    let missed: Vec<_> =
+        counts.filter(|&(name, count)| count == 0 && name != ONLY_BY_ROT).collect();
+    assert_eq!(missed, [], "\n{}", sweep.tally);
 }
