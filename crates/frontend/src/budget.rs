@@ -4,8 +4,11 @@
 //! request. Each of them holds a [`Reservation`] on its tenant's [`PoolAccount`], and all the accounts
 //! draw on one [`Pool`].
 //!
-//! No account may pass its [`quota`] of the pool. Within one account, large bodies and answers are
-//! refused first, so that they cannot crowd out that tenant's small requests. See [`Purpose`].
+//! An account may hold about half of what the other accounts leave free. (Network switches share
+//! their buffers by this rule, under the name of dynamic thresholds.) So a tenant that is alone
+//! gets half of the pool, a second greedy tenant gets a quarter, and some room is always left for a
+//! tenant that holds little. Within one account, large bodies and answers are refused first, so
+//! that they cannot crowd out that tenant's small requests.
 //!
 //! Invariant: the pool's total is the sum of all live reservations.
 
@@ -15,24 +18,23 @@ use std::sync::{
 };
 
 use bytes::Bytes;
-use lockstep_model::quota;
 
 /// A body or an answer up to this size is small. A call's own reservation covers a small answer.
 pub const SMALL_BYTES: usize = 1024;
 /// A body or an answer over this size is large, and is decoded or encoded on a helper thread.
 pub const LARGE_BYTES: usize = 128 << 10;
 
-/// What memory is wanted for. The value is how much an account may hold when it asks, in 16ths of
-/// its quota.
+/// What memory is wanted for. The value is how much an account may hold when it asks, in 32nds of
+/// what the other accounts leave free.
 #[derive(Clone, Copy)]
 pub enum Purpose {
-    Large = 12,
+    Large = 14,
     /// Bodies and answers that are neither small nor large, and the requests of pipelines.
-    Medium = 13,
+    Medium = 15,
     /// Connections, calls and small bodies.
-    Small = 14,
+    Small = 16,
     /// Refusing a call takes memory too. Beyond this, connections are closed instead.
-    Refusal = 16,
+    Refusal = 18,
 }
 
 impl Purpose {
@@ -86,7 +88,7 @@ impl PoolAccount {
     pub fn room(&self, class: Purpose) -> Option<usize> {
         let held = self.held();
         let held_by_others = self.pool.held().saturating_sub(held);
-        (quota(self.pool.limit, held_by_others) / 16 * class as usize).checked_sub(held)
+        (self.pool.limit.saturating_sub(held_by_others) / 32 * class as usize).checked_sub(held)
     }
 
     /// Reserves memory that is about to be taken, if there is room for it.
@@ -159,11 +161,11 @@ mod tests {
 
     #[test]
     fn two_greedy_tenants_leave_room_for_a_third_and_give_everything_back() {
-        let pool = Pool::new(10_000);
+        let pool = Pool::new(3200);
         let [first, second, third] = [(); 3].map(|()| pool.open_account());
-        let hoards = [&first, &second].map(|greedy| take_all(greedy, Purpose::Refusal));
-        assert_eq!([first.held(), second.held()], [6000, 2400]);
-        assert_eq!(third.room(Purpose::Small), Some(840));
+        let hoards = [&first, &second].map(|greedy| take_all(greedy, Purpose::Small));
+        assert_eq!([first.held(), second.held()], [1600, 800]);
+        assert_eq!(third.room(Purpose::Small), Some(400));
         drop(hoards);
         assert_eq!(pool.held(), 0);
     }

@@ -66,7 +66,6 @@ pub struct Section {
     pub first_ordinal: u32,
     pub count: u32,
     /// A run of [`codec::Raw`], each an encoded [`Txn`](crate::txn::Txn).
-    #[serde(with = "codec::shared")]
     pub txns: Bytes,
 }
 
@@ -156,7 +155,7 @@ impl Section {
 
 impl LaneEntry {
     pub fn of(entry: &Entry) -> Option<LaneEntry> {
-        codec::shared::within(&entry.data, || codec::each(&entry.data).next())
+        codec::each(&entry.data).next()
     }
 }
 

@@ -38,6 +38,7 @@ pub enum Seen {
     FencingStopped,
     TokensAdopted,
     RequestLayUnread,
+    RequestShed,
 
     AnswerChecked,
     ExecResultChecked,

@@ -166,12 +166,7 @@ impl Node {
             leader_zone: state.leader_zone,
             status: status.into(),
             position: Some(api::Position { epoch: 7, index: 0 }),
-            reason: Some(api::Reason {
-                code: code.into(),
-                retryable: true,
-                retry_after_ms: if code == "overloaded" { 250 } else { 0 },
-                ..Default::default()
-            }),
+            reason: Some(api::Reason { code: code.into(), retryable: true, ..Default::default() }),
             ..Default::default()
         };
         Some(Ok(api::Answers { answers: requests.into_iter().map(answer).collect() }))
