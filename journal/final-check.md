@@ -63,6 +63,23 @@ In the void hand, the exit of the shell that had launched the run sent SIGHUP to
 A slow leader after an overload gave no wrong answer in 221,561 attempts, but **kept the lead for the whole 14 s in 2 of 8 rounds.** The simulator showed
 [a defect that has this effect](bugs.md#found-in-a-check-of-the-message-path), which has since been fixed. These rounds have not been repeated with the fix.
 
+## Repeated on `045939e`
+
+The independent check was repeated once contended sets and deposits were in. Every run passed at the first try. It did not cover latency, memory or real power cuts.
+
+| Seed of `checker run` | Attempts |
+|---|---|
+| 649261018, with 3 ms of delay and the faults for contended sets | 52,764 |
+| 384985950 | 179,818 |
+| 958561370 | 136,349 |
+| 829696536 | 215,210 |
+| 180435086, with 1 ms of delay | 299,333 |
+| 662433719 | 260,354 |
+
+Five more runs, of 1,108,412 attempts in all, sent the benchmark's loads and deposits while nodes were killed and paused.
+
+The check also read the tests that had been changed. It found two looser but justified (`slow_machines` and `demand_commits`), and one loosened without need, in the relevance filter.
+
 ## Service that was lost, and still is
 
 No check fails for these, and we have not established the causes of the first three.
