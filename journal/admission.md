@@ -123,7 +123,7 @@ Without the floor's bypass, floods from eight tokens get checkout refused.
 - Beside a second token, checkout's p99 during a drop that is too fast to serve was 27 to 910 ms in five runs on the shared machine, and 41 to 1,618 ms without that token.
   In four of those runs the drop was served at a fifth to a third of its rate alone.
 - `make hostile-wide` missed its limit once, on the shared machine: checkout's p99 was 175 ms, against 84 ms before the attack began. On an idle machine
-  it was 22 ms, and `make hostile SECONDS=128` gave 32 ms, against 42 ms before these changes. With the new message path, [they give](../docs/figures/hostile-tenants-short.txt) 16 and 28 ms. One such read still moves 56 MB to its host.
+  it was 22 ms, and `make hostile SECONDS=128` gave 32 ms, against 42 ms before these changes. With the new message path they gave 16 and 28 ms, and with contended sets [they give](../docs/figures/hostile-tenants-short.txt) 20 and 38. One such read still moves 56 MB to its host.
 - [The mixes](../docs/figures/mixes.txt) show what the heavy classes still suffer: with 3 ms of added delay, six in ten huge swaps are refused.
 - A client that spreads huge requests over several sequencers still waits for turns, which move in steps of 100 ms on a quiet cluster.
 - One request of 8 MiB delays everything behind it in its lane by about 70 ms. Pacing makes that rare but not shorter, and it sets the worst figure above. Only fewer copies can shorten it.

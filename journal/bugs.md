@@ -341,6 +341,8 @@ Of seeds 0 to 3,999, 24 failed at `6c167bb`.
 At `045939e`, seeds 2407 and 2916 pass only because their draws have changed, and **1416 still fails.** The findings stay open: a put can
 leave 40 KB in the wallet, and neither the room for records nor the simulator's allowance for the sent log has changed.
 
+Of seeds 0 to 9,999, two more fail, and neither gives a wrong answer. In 7206 a log passes its bound, and in 8036 requests starve beside a tiny sent log. **Both are open.**
+
 The sweep of 400 seeds in `make test` also demanded that no sequencer ever counts `copies_differed`, and one seed of the 400 came to lend a rotten row. A sequencer
 is meant to notice that. The sweep now leaves the counter to the check in each seed, which excuses nothing else.
 

@@ -78,7 +78,7 @@ The independent check was repeated once contended sets and deposits were in. Eve
 
 Five more runs, of 1,108,412 attempts in all, sent the benchmark's loads and deposits while nodes were killed and paused.
 
-The check also read the tests that had been changed. It found two looser but justified (`slow_machines` and `demand_commits`), and one loosened without need, in the relevance filter.
+The check also read the tests that had been changed. It found two looser but justified (`slow_machines` and `demand_commits`), and one loosened without need, in the relevance filter, whose bound has been restored.
 
 ## Service that was lost, and still is
 

@@ -36,9 +36,9 @@ None of them was refused. An overloaded drop moved the median of other trades fr
 
 ## Why it was withdrawn
 
-- **`make hostile` misses.** Checkout's p99 was 94 ms over the run, and 108 ms with all attacks and remedies at once. The present admission gives about 30 over the run. The last change, to longer rests, was not measured.
+- **`make hostile` misses.** Checkout's p99 was 94 ms over the run, and 108 ms with all attacks and remedies at once. The present admission gives 38 over the run, and 37 in that phase. The last change, to longer rests, was not measured.
 - **With 8 partitions and 4 lanes,** all attacks at once gave 270 to 490 ms. Cheap floods and their refusals use up the sequencers' threads before any gate sees them.
-- **A story fails** since that last change. In `a_cheap_procedure_that_turns_expensive_…`, no readmitted request ever gets its full run, so readmissions probably starve at the sequencer's gate.
+- **A story fails** since that last change. In `a_cheap_procedure_that_turns_expensive_…`, no readmitted request gets its full run within its timeout of 5 s, so readmissions probably starve at the sequencer's gate.
 - It has not been through `make test` or the checker, and only 100 seeds were run. The gates' rules have no planted bugs, and several documents still describe the windows.
 - The share of requests admitted twice, and the CPU that a trade costs, were not measured.
 

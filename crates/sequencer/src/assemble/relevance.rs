@@ -185,7 +185,7 @@ mod tests {
                     players < 1_000_000
                         || collects
                         || lane.0 < hosts.min(2)
-                        || some.len() < txns.len() * 2 / 3
+                        || some.len() < txns.len() / 2
                 );
             }
         }
