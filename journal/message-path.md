@@ -99,7 +99,7 @@ Its p99 was 15, 18 and 29 ms, against 16 to 20. We did not find the cause of the
 - **That a growing tenure would stop flapping.** Each handover doubled the wait for the next. But leading is work, so during a drop seven of ten leaders counted as slow, and 0.8 handovers a second went on.
   Meanwhile the checker saw a leader that really was slow keep its lead for 52 s. Members now advertise what leading cost them, and the same drop had no handover once it had settled.
 - **That this cost could be a fixed time, kept for five minutes.** A review showed that any hiccup or passing overload was booked as a cost, after which a slow leader stayed for minutes. It is now a
-  factor, capped at 8 for one handover, and kept for a minute. A cap of 4 took five handovers to come to rest in the simulator's story.
+  factor, capped at 16 for one handover (it was 8 before contended sets), and kept for a minute. A cap of 4 took five handovers to come to rest in the simulator's story.
 - **That the cap made hiccups harmless.** After one hiccup of each sibling, a leader up to twelve times slower kept the lead for 51 s. A member now forgets its cost once another has led for about
   three seconds without being slow. The cap and the minute stay, because slow leaders that follow each other without a break still look like a cost of leading.
 - **That routing by placement had no cost.** At 1.5M/s the slowest leader held up its lane's share of the load, and the median wait was 586 ms against the old path's 154. With a detour to a leader that owes

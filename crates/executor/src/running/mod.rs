@@ -211,12 +211,10 @@ impl Running {
             }
         }
         let has_more = self.subscription.has_backlog() || self.scheduler.locals_left() > 0;
-        let max = match (replaying, has_more) {
+        let max = match replaying {
             // A replay must not admit faster than it finishes.
-            (true, _) => tuning.max_run_per_turn.max(2 * admitted),
-            // Another partition may be idle until this turn's row sets reach it.
-            (false, true) => tuning.max_run_per_busy_turn,
-            (false, false) => tuning.max_run_per_turn,
+            true => tuning.max_run_per_turn.max(2 * admitted),
+            false => tuning.max_run_per_turn,
         };
         self.scheduler.run_ready(max, turn);
         if self.scheduler.has_ready() || (has_more && self.scheduler.can_queue()) {

@@ -13,10 +13,8 @@ pub struct ExecutorTuning {
     // One turn of the replica's loop.
     /// Tasks that a turn admits before it sends its results and the sockets are read again.
     pub max_admitted_per_turn: usize,
-    /// Queued tasks that a turn runs.
+    /// Queued tasks that a turn runs. Another partition may be idle until the turn's row sets reach it.
     pub max_run_per_turn: usize,
-    /// The same while slices are waiting. Their loans may be all that another partition lacks.
-    pub max_run_per_busy_turn: usize,
     /// Loans wait for this many local transactions at most, to leave in one packet with their
     /// results.
     pub max_locals_before_loans: usize,
@@ -123,7 +121,6 @@ impl ExecutorTuning {
         ExecutorTuning {
             max_admitted_per_turn: base.limit(128, 2),
             max_run_per_turn,
-            max_run_per_busy_turn: max_run_per_turn,
             max_locals_before_loans: base.limit(32, 1),
             watch_interval: 3 * round_trip,
             max_recon_queries: base.limit(1024, 2),
@@ -176,7 +173,7 @@ pub(super) fn check(tuning: &Tuning, base: &Base) -> Result<(), Inconsistent> {
     // can wait for the next tick at each.
     let loan_trip = 3 * base.round_trip + 2 * base.epoch_interval;
     require(
-        executor.max_admitted_per_turn > 0 && executor.max_run_per_busy_turn > 0,
+        executor.max_admitted_per_turn > 0 && executor.max_run_per_turn > 0,
         "every turn of a replica must be able to admit a task and to run one",
     )?;
     require(
