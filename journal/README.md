@@ -33,6 +33,7 @@ One file for each decision: the problem, the options with their numbers, the cho
 | [tenants in the API](api-tenants.md) | one memory budget, a share for each token, and threads for each token |
 | [admission by cost](admission.md) | binding allowances, fair shares between tokens, and the hostile-tenant run |
 | [gates](gates.md) | a fair limiter to replace admission's rules; built, and withdrawn until it holds hostile tenants |
+| [large requests](large-requests.md) | sharing bytes instead of copying them, and what still stalls a lane |
 | [the sent log](sent-log.md) | who is stopped when a partition keeps too many loans, and what enforces the bound |
 | [honest mixes](mixes.md) | a test that the limits spare honest users, and what it took to make it see each defect |
 | [timers and limits](tuning.md) | one validated place for them, and what seeds found when they shrank the limits |

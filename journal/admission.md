@@ -126,7 +126,7 @@ Without the floor's bypass, floods from eight tokens get checkout refused.
   it was 22 ms, and `make hostile SECONDS=128` gave 32 ms, against 42 ms before these changes. With the new message path they gave 16 and 28 ms, and with contended sets [they give](../docs/figures/hostile-tenants-short.txt) 20 and 38. One such read still moves 56 MB to its host.
 - [The mixes](../docs/figures/mixes.txt) show what the heavy classes still suffer: with 3 ms of added delay, six in ten huge swaps are refused.
 - A client that spreads huge requests over several sequencers still waits for turns, which move in steps of 100 ms on a quiet cluster.
-- One request of 8 MiB delays everything behind it in its lane by about 70 ms. Pacing makes that rare but not shorter, and it sets the worst figure above. Only fewer copies can shorten it.
+- One request of 8 MiB delays everything behind it in its lane by about 70 ms. Pacing makes that rare but not shorter, and it sets the worst figure above. [Fewer copies](large-requests.md) have since shortened it, but not removed it.
 - Beside live traffic, a token's huge requests run about a tenth of the time or less. A bulk load should use smaller requests, and nothing yet lets an operator give a token a larger share.
 - The shares of the memory budget bound the structures that grow, and their sum leaves room for copies in passing. The budget is not enforced by the allocator. A burst is stopped at admission, so it can pass a quota by what was already in flight.
 - The catalog has a limit of its own, and no share of the budget. ([Only 32 MiB of it](catalog.md#code-on-disk) is now in memory.)

@@ -336,7 +336,7 @@ Of seeds 0 to 3,999, 24 failed at `6c167bb`.
 | 826 and ten more | A hint moved a blind write, so its rotten row was lent, and a sequencer rightly saw copies differ. | The check was wrong. It now excuses a difference once a group with rot has lent a blind row. |
 | 2407 | A sent log with a share of 11 KB held row sets of 37 KB and 75 KB for two receivers. Each receiver may always be sent its oldest epoch, and the simulator's allowance for that assumes values of 12 KB. The fee wallet can hold 40 KB. | **Open.** |
 | 1416, in 9 of 24 other draws | Reads with an id each record that wallet's 37 KB. Six ran within 21 ms, before the report of a full quota could stop them. Admission reserves no room for records. | **Open.** |
-| 2916, after the fix | Requests starve beside a sent log of 2.5 KB. | **Open.** |
+| 2916, after the fix | Requests starve beside a sent log of 2.5 KB. | The likely cause is [mended](#full-sent-logs-waited-for-two-timers). |
 
 At `045939e`, seeds 2407 and 2916 pass only because their draws have changed, and **1416 still fails.** The findings stay open: a put can
 leave 40 KB in the wallet, and neither the room for records nor the simulator's allowance for the sent log has changed.
@@ -345,6 +345,32 @@ Of seeds 0 to 9,999, two more fail, and neither gives a wrong answer. In 7206 a 
 
 The sweep of 400 seeds in `make test` also demanded that no sequencer ever counts `copies_differed`, and one seed of the 400 came to lend a rotten row. A sequencer
 is meant to notice that. The sweep now leaves the counter to the check in each seed, which excuses nothing else.
+
+### Full sent logs waited for two timers
+
+With one formula for all quotas, seed 1206 starved beside a sent log of 9 KB. Its receivers took a checkpoint every 100 ms or so, but the watermark that
+frees the sender was written by one timer and sent by another, each of up to a second. A chain of tasks that wait for room advances one epoch a watermark.
+Now, while a sent log is reported full, a watermark that would free it is written within a report interval, and sent to that replica at once.
+
+Of seeds 0 to 1,499, 285 have a sent log of under 16 KiB. After healing, their fresh requests took this long to commit:
+
+| | Median | p90 | p99 | Longest |
+|---|---|---|---|---|
+| separate formulas | 0.14 s | 1.3 s | 11.4 s | 21.6 s |
+| one formula | 0.14 s | 1.3 s | 11.4 s | over 30 s |
+| one formula, and prompt watermarks | 0.12 s | 1.0 s | 3.4 s | 8.2 s |
+
+In the story `a_full_sent_log_is_freed_as_fast_…`, 284 of 600 reads committed before, and all do now.
+
+`0a5dd21` wrote every watermark promptly, wanted or not, which shifted the timing of all runs. Two things failed there. Both pass now only because their timing is as before:
+
+- **Seed 218. Open.** Large row sets took over 2 s to fetch while a minority was faulty, in several zones. A replica tries nine pairs of source and zone in turn, and the
+  answer comes back through the same zone of its own lane. So an answer can be lost at a paused sequencer, although the replica knows a working one: its dispatcher.
+- In `a_replica_fetches_state_from_siblings_that_keep_more_…`, the second of two loans was never made, so the story's setup failed. The cause was not found.
+
+**The overshoot of records stays open, even where seed 1416 passes:** the new quota only changes its draws. No fraction can mend it, because
+one record there is larger than the whole share. Nor can a replica make ordered tasks wait, since records take ten minutes to free their room. Admission would have to know
+each partition's free room, and reserve from it the largest record that each request's allowance permits.
 
 ### A second reading of the tests that changed with these fixes
 

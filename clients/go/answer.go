@@ -5,6 +5,7 @@ package lockstep
 import (
 	"errors"
 	"fmt"
+	"time"
 
 	"lockstep/internal/pb"
 )
@@ -30,6 +31,8 @@ type Error struct {
 	Code, Message string
 	// Retryable says whether the same request may succeed later.
 	Retryable bool
+	// RetryAfter is how long to wait before sending a refused request again, or 0 if there is no advice.
+	RetryAfter time.Duration
 	// ID is the request's id, if it has one. Pass it to [WithID] to send the request again.
 	ID string
 	// Position is set if the request was aborted or saved.
@@ -37,7 +40,11 @@ type Error struct {
 }
 
 func (e *Error) Error() string {
-	return fmt.Sprintf("lockstep: %v (%s): %s", e.Status, e.Code, e.Message)
+	text := fmt.Sprintf("lockstep: %v (%s): %s", e.Status, e.Code, e.Message)
+	if e.RetryAfter > 0 {
+		text += fmt.Sprintf(" (retry in %d ms)", e.RetryAfter.Milliseconds())
+	}
+	return text
 }
 
 func (e *Error) Unwrap() error { return e.Status }
@@ -106,7 +113,8 @@ func failure(answer *pb.Answer, id []byte) *Error {
 		why = &pb.Reason{Code: "timeout", Message: "no outcome came in time", Retryable: true}
 	}
 	at := position(answer.Position)
-	return &Error{status, why.GetCode(), why.GetMessage(), why.GetRetryable(), string(id), at}
+	retryAfter := time.Duration(why.GetRetryAfterMs()) * time.Millisecond
+	return &Error{status, why.GetCode(), why.GetMessage(), why.GetRetryable(), retryAfter, string(id), at}
 }
 
 // verdict is an answer that the client gives itself.

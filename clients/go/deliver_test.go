@@ -137,3 +137,22 @@ func TestWhatCannotWriteGetsNoID(t *testing.T) {
 		}
 	}
 }
+
+func TestOverloadIsReportedWithTheClustersAdvice(t *testing.T) {
+	advised := verdict(pb.Status_STATUS_REFUSED, "overloaded", "not now", true)
+	advised.Reason.RetryAfterMs = 250
+	s := serve(t, 600, []*pb.Answer{advised, advised, advised})
+	client, err := Connect(context.Background(), s.cluster.Nodes[0].Address, Config{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer client.Close()
+	_, err = client.Execute(context.Background(), Call{Writes: []string{"{drop}"}})
+	var refusal *Error
+	if !errors.As(err, &refusal) || refusal.RetryAfter != 250*time.Millisecond {
+		t.Fatalf("got %v", err)
+	}
+	if !strings.HasSuffix(err.Error(), "not now (retry in 250 ms)") {
+		t.Errorf("the message is %q", err)
+	}
+}

@@ -167,12 +167,31 @@ def test_every_operation_answers_as_described(cluster: Cluster) -> None:
     expect(200, "overview")
     expect(200, "create_token")
     expect(400, "create_token", body={"name": "not a name", "role": "admin"})
+    expect(200, "set_token_weight", b"checkout")
+    expect(400, "set_token_weight", b"nobody")
     expect(200, "list_tokens")
     expect(200, "revoke_token", b"checkout")
     assert used == OPERATIONS.keys()
 
     for name, (_, _, operation) in OPERATIONS.items():
         expect(200 if operation.get("security") == [] else 401, name, b"x", token="")
+
+
+def test_a_weight_is_kept_if_it_is_within_the_described_range(cluster: Cluster) -> None:
+    def send(method: str, path: str, **body: object) -> int:
+        return http(cluster, method, path, json.dumps(body).encode())[0]
+
+    def weight() -> object:
+        tokens = http(cluster, "GET", "/v1/tokens")[2]["tokens"]
+        return next(token["weight"] for token in tokens if token["name"] == "batch")
+
+    assert send("POST", "/v1/tokens", name="batch", role="read-only", weight=3) == 200
+    for bad in (0, 256, -1):
+        assert send("POST", "/v1/tokens", name="other", role="read-only", weight=bad) == 400
+        assert send("PATCH", "/v1/tokens/batch", weight=bad) == 400
+    assert weight() == 3
+    assert send("PATCH", "/v1/tokens/batch", weight=255) == 200
+    assert weight() == 255
 
 
 def test_a_tool_with_no_proto_file_can_make_a_call(cluster: Cluster) -> None:

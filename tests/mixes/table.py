@@ -76,6 +76,17 @@ MIXES = {
         SMALL,
         down=3,
         evidence=LENT,
+        min_evidence=7_000_000,
+        lanes=1,
+        seconds=8,
+    ),
+    "exports-partition-down-delay": Mix(
+        "",
+        # Gates admit them one at a time, so only a long network leaves all three in flight.
+        [exports([0, 0.04, 0.08], stuck=True, names_last=True), transfers()],
+        f"{SMALL} --delay-ms 6",
+        down=3,
+        evidence=LENT,
         min_evidence=21_000_000,
         lanes=1,
         seconds=8,

@@ -86,6 +86,18 @@ def test_the_answer_is_the_most_that_all_copies_allow(
     assert len(set(ids)) == 1 and ids[0].startswith(b"{bob}")
 
 
+def test_overload_is_reported_with_the_clusters_advice() -> None:
+    reason = pb.Reason(code="overloaded", message="not now", retryable=True, retry_after_ms=250)
+
+    async def story() -> None:
+        async with scripted([pb.Answer(status=pb.STATUS_REFUSED, reason=reason)] * 3, []) as client:
+            await client.execute(CLAIM)
+
+    with pytest.raises(lockstep.Refused, match=r"not now \(retry in 250 ms\)") as refusal:
+        asyncio.run(story())
+    assert refusal.value.retry_after == 0.25
+
+
 def test_retries_end_before_the_cluster_can_forget_the_id() -> None:
     async def story() -> None:
         async with scripted([SILENCE] * 3, [], request_ttl_s=4) as client, asyncio.timeout(60):

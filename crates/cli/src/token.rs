@@ -1,9 +1,10 @@
-//! `lockstep token`: creates, lists and revokes the tokens of a secure cluster.
+//! `lockstep token`: creates, lists and revokes the tokens of a secure cluster, and sets their weights.
 //!
 //! A change ends by asking every node whether it has it on disk, and names those that do not.
 
 use std::time::{Duration, Instant};
 
+use clap::value_parser;
 use lockstep_client::{Client, NodeReport, api};
 use lockstep_frontend::tokens_json;
 use serde_json::json;
@@ -19,12 +20,13 @@ const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 const NAMES_SHOWN: usize = 10;
 
-/// Create, list and revoke the tokens of a secure cluster
+/// Create, list and revoke the tokens of a secure cluster, and set their weights
 #[derive(clap::Args)]
 #[command(after_help = "\
 Examples:
   lockstep token create checkout --role application --allow marketplace.trade > checkout.token
   lockstep token create grafana --role read-only
+  lockstep token set-weight checkout 10
   lockstep token revoke checkout")]
 pub struct Args {
     #[command(subcommand)]
@@ -46,11 +48,23 @@ enum Action {
         /// Let the application also read any key and look up any request id
         #[arg(long)]
         read: bool,
+        /// Its share of a busy partition, relative to other tokens: 1 to 255
+        #[arg(long, default_value_t = 1, value_parser = value_parser!(u8).range(1..))]
+        weight: u8,
         #[command(flatten)]
         connection: Connection,
     },
     /// Show the tokens in force
     List(Connection),
+    /// Change a token's share of a busy partition. Its open connections follow at once
+    SetWeight {
+        name: String,
+        /// 1 to 255. Where both want more, a token of weight 10 gets ten times as much as one of 1
+        #[arg(value_parser = value_parser!(u8).range(1..))]
+        weight: u8,
+        #[command(flatten)]
+        connection: Connection,
+    },
     /// End a token on every node, and cut off whoever is using it
     Revoke {
         name: String,
@@ -61,9 +75,9 @@ enum Action {
 
 pub async fn run(args: Args) -> anyhow::Result<Exit> {
     match args.action {
-        Action::Create { name, role, allow, read, connection } => {
+        Action::Create { name, role, allow, read, weight, connection } => {
             let client = connection.open().await?;
-            let token = api::Token { name, role, procedures: allow, read };
+            let token = api::Token { name, role, procedures: allow, read, weight: weight.into() };
             let api::NewToken { secret, version } = client.create_token(token).await?;
             let behind = await_spread(&client, version).await;
             match connection.json {
@@ -71,29 +85,40 @@ pub async fn run(args: Args) -> anyhow::Result<Exit> {
                 false => say(secret),
             }
         }
+        Action::SetWeight { name, weight, connection } => {
+            let client = connection.open().await?;
+            let version = client.set_token_weight(&name, weight).await?.version;
+            report_spread(&client, version, &connection).await;
+        }
         Action::Revoke { name, connection } => {
             let client = connection.open().await?;
             let version = client.revoke_token(&name).await?.version;
-            let behind = await_spread(&client, version).await;
-            if connection.json {
-                say(json!({ "version": version, "behind": behind }));
-            }
+            report_spread(&client, version, &connection).await;
         }
         Action::List(connection) => {
             let list = connection.open().await?.list_tokens().await?;
-            let line = |api::Token { name, role, procedures, read }: &api::Token| {
+            let line = |api::Token { name, role, procedures, read, weight }: &api::Token| {
                 let reads = if *read { " (and reads)" } else { "" };
-                format!("{name}\t{role}\t{}{reads}", procedures.join(","))
+                format!("{name}\t{role}\t{weight}\t{}{reads}", procedures.join(","))
             };
             match connection.json {
                 true => say(tokens_json(&list)),
                 false => table(
-                    ["NAME\tROLE\tCALLS".into()].into_iter().chain(list.tokens.iter().map(line)),
+                    ["NAME\tROLE\tWEIGHT\tCALLS".into()]
+                        .into_iter()
+                        .chain(list.tokens.iter().map(line)),
                 ),
             }
         }
     }
     Ok(Exit::Done)
+}
+
+async fn report_spread(client: &Client, version: u64, connection: &Connection) {
+    let behind = await_spread(client, version).await;
+    if connection.json {
+        say(json!({ "version": version, "behind": behind }));
+    }
 }
 
 /// The nodes that are not known to have this version of the table.

@@ -1,6 +1,6 @@
 //! What a request came to. The five cases ask different things of the caller, so they are types.
 
-use std::fmt;
+use std::{fmt, time::Duration};
 
 use bytes::Bytes;
 use lockstep_api::{self as api, Reason, Status};
@@ -70,10 +70,16 @@ impl Answer {
             Answer::Committed(_) | Answer::Saved(_) => None,
         }
     }
+
+    /// How long to wait before sending the request again, if the cluster gave advice.
+    pub fn retry_after(&self) -> Option<Duration> {
+        let millis = self.reason()?.retry_after_ms;
+        (millis > 0).then(|| Duration::from_millis(millis.into()))
+    }
 }
 
 pub(crate) fn reason(code: &str, message: impl Into<String>, retryable: bool) -> Reason {
-    Reason { code: code.into(), message: message.into(), retryable }
+    Reason { code: code.into(), message: message.into(), retryable, retry_after_ms: 0 }
 }
 
 impl From<api::Answer> for Answer {
@@ -122,6 +128,7 @@ impl fmt::Display for Answer {
             Answer::Saved(at) => write!(f, "saved at {at}"),
             Answer::Refused(why) => write!(f, "refused ({}): {}", why.code, why.message),
             Answer::Unknown(why) => write!(f, "unknown ({}): {}", why.code, why.message),
-        }
+        }?;
+        self.retry_after().map_or(Ok(()), |wait| write!(f, " (retry in {} ms)", wait.as_millis()))
     }
 }

@@ -31,6 +31,12 @@ impl Client {
         within(CHANGE_TIMEOUT, self.token_desk().await?.0.revoke(token)).await.map_err(failure)
     }
 
+    /// Sets the token's relative share of a busy partition, from 1 to 255. Gives all the tokens.
+    pub async fn set_token_weight(&self, name: &str, weight: u8) -> Result<api::TokenList, Error> {
+        let token = api::Token { name: name.into(), weight: weight.into(), ..Default::default() };
+        within(CHANGE_TIMEOUT, self.token_desk().await?.0.set_weight(token)).await.map_err(failure)
+    }
+
     /// The tokens in force at one of the sequencers.
     pub async fn list_tokens(&self) -> Result<api::TokenList, Error> {
         Ok(self.token_desk().await?.1)

@@ -114,6 +114,17 @@ async fn overload_goes_back_to_the_caller_and_other_refusals_are_retried() {
 }
 
 #[tokio::test]
+async fn overload_is_reported_with_the_clusters_advice() {
+    let cluster = Cluster::start(1).await;
+    let client = cluster.client(Options::default()).await;
+    cluster.set_all(Manner::Refuse("overloaded"));
+    let answer = client.execute(write()).await;
+    assert_eq!(answer.retry_after(), Some(Duration::from_millis(250)));
+    let message = answer.committed().unwrap_err().to_string();
+    assert!(message.ends_with("(retry in 250 ms)"), "{message}");
+}
+
+#[tokio::test]
 async fn a_refusal_of_one_copy_proves_nothing_about_another() {
     for first_copy in [Manner::Silent, Manner::HangUp] {
         let cluster = Cluster::start(1).await;

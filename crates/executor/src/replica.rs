@@ -12,6 +12,8 @@
 //! while no job is running. Until a donor has made an offer, a running replica keeps its state: its
 //! checkpoint may be one that the partition still depends on.
 
+use std::time::Duration;
+
 use lockstep_model::{
     Counters, Epoch, Event, NodeId, Runtime, Settings, StateHash, Time, Topology, Zone,
     message::{Message, Sibling, Up, Watermark},
@@ -162,6 +164,13 @@ impl Replica {
         effects.messages.append(&mut self.context.effects.messages);
         effects.jobs.append(&mut self.context.effects.jobs);
         Ok(self.context.wake)
+    }
+
+    /// Tells the replica how long its last turn took, from the waking to the sending of its effects.
+    pub fn turn_took(&mut self, took: Duration) {
+        if let Phase::Running(running) = &mut self.phase {
+            running.pace_meter.turn_took(took);
+        }
     }
 
     /// Prepares to stop, with a last checkpoint that leaves little to replay. It executes

@@ -19,7 +19,7 @@ use lockstep_model::{
     log::{BatchId, Section, Stamp},
     message::{Addressed, Down, Message, Relayed, RowSets, Slices},
     slice::{
-        Borrowing, EncodedHosted, EncodedLends, Envelope, Inherited, Lend, LoanId, LoanKind,
+        Borrowing, EncodedLends, Envelope, HostedDraft, Inherited, Lend, LoanId, LoanKind,
         LoanNumber, LoanUse, Renewal, Round, RowSet, Slice,
     },
     store::{Fault, StateStore, View, Write},
@@ -195,11 +195,12 @@ impl Cluster {
         let borrowing =
             Borrowing { loans: [used].into_iter().collect(), sources, is_hinted: false };
 
-        let (mut hosted, mut lends) = (Vec::new(), Vec::new());
-        EncodedHosted::append(&mut hosted, envelope(0), &borrowing, &codec::encode(&txn));
+        let (mut hosted, mut lends) = (HostedDraft::default(), Vec::new());
+        let encoded = codec::encode(&txn);
+        hosted.add(envelope(0), &borrowing, &encoded, &encoded);
         EncodedLends::append(&mut lends, &lend);
         let rounds = [
-            Round { hosted: hosted.into_boxed_slice().into(), ..Round::default() },
+            Round { hosted: hosted.finish(), ..Round::default() },
             Round { lends: lends.into_boxed_slice().into(), ..Round::default() },
         ];
         self.order(rounds.map(|main| Slice {
@@ -255,7 +256,9 @@ impl Cluster {
     /// Shows a message and puts it in flight, unless it has nothing to do with loans.
     fn sent(&mut self, from: PartitionId, message: Message) {
         let (to, lines) = match &message {
-            Message::RowSets(RowSets { runs, .. }) => (runs[0].0, show_row_sets(from, &runs[0].1)),
+            Message::RowSets(RowSets { runs, .. }) => {
+                (runs[0].to, show_row_sets(from, &runs[0].encoded))
+            }
             Message::Relay { to: NodeId::Replica(to, _), body, .. } => match &**body {
                 Relayed::WantRowSets { wanted, .. } => {
                     let kind = kind_sent_by(*to);

@@ -4,11 +4,8 @@
 //! request. Each of them holds a [`Reservation`] on its tenant's [`PoolAccount`], and all the accounts
 //! draw on one [`Pool`].
 //!
-//! An account may hold about half of what the other accounts leave free. (Network switches share
-//! their buffers by this rule, under the name of dynamic thresholds.) So a tenant that is alone
-//! gets half of the pool, a second greedy tenant gets a quarter, and some room is always left for a
-//! tenant that holds little. Within one account, large bodies and answers are refused first, so
-//! that they cannot crowd out that tenant's small requests.
+//! No account may pass its [`quota`] of the pool. Within one account, large bodies and answers are
+//! refused first, so that they cannot crowd out that tenant's small requests. See [`Purpose`].
 //!
 //! Invariant: the pool's total is the sum of all live reservations.
 
@@ -18,23 +15,24 @@ use std::sync::{
 };
 
 use bytes::Bytes;
+use lockstep_model::quota;
 
 /// A body or an answer up to this size is small. A call's own reservation covers a small answer.
 pub const SMALL_BYTES: usize = 1024;
 /// A body or an answer over this size is large, and is decoded or encoded on a helper thread.
 pub const LARGE_BYTES: usize = 128 << 10;
 
-/// What memory is wanted for. The value is how much an account may hold when it asks, in 32nds of
-/// what the other accounts leave free.
+/// What memory is wanted for. The value is how much an account may hold when it asks, in 16ths of
+/// its quota.
 #[derive(Clone, Copy)]
 pub enum Purpose {
-    Large = 14,
+    Large = 12,
     /// Bodies and answers that are neither small nor large, and the requests of pipelines.
-    Medium = 15,
+    Medium = 13,
     /// Connections, calls and small bodies.
-    Small = 16,
+    Small = 14,
     /// Refusing a call takes memory too. Beyond this, connections are closed instead.
-    Refusal = 18,
+    Refusal = 16,
 }
 
 impl Purpose {
@@ -88,7 +86,7 @@ impl PoolAccount {
     pub fn room(&self, class: Purpose) -> Option<usize> {
         let held = self.held();
         let held_by_others = self.pool.held().saturating_sub(held);
-        (self.pool.limit.saturating_sub(held_by_others) / 32 * class as usize).checked_sub(held)
+        (quota(self.pool.limit, held_by_others) / 16 * class as usize).checked_sub(held)
     }
 
     /// Reserves memory that is about to be taken, if there is room for it.
@@ -161,11 +159,11 @@ mod tests {
 
     #[test]
     fn two_greedy_tenants_leave_room_for_a_third_and_give_everything_back() {
-        let pool = Pool::new(3200);
+        let pool = Pool::new(10_000);
         let [first, second, third] = [(); 3].map(|()| pool.open_account());
-        let hoards = [&first, &second].map(|greedy| take_all(greedy, Purpose::Small));
-        assert_eq!([first.held(), second.held()], [1600, 800]);
-        assert_eq!(third.room(Purpose::Small), Some(400));
+        let hoards = [&first, &second].map(|greedy| take_all(greedy, Purpose::Refusal));
+        assert_eq!([first.held(), second.held()], [6000, 2400]);
+        assert_eq!(third.room(Purpose::Small), Some(840));
         drop(hoards);
         assert_eq!(pool.held(), 0);
     }

@@ -73,8 +73,6 @@ pub struct Batch {
     pub submissions: Vec<(Ticket, Submission)>,
     /// None of them reached this machine before this.
     pub arrived: Instant,
-    /// How many more were refused as too many. The core only counts them.
-    pub shed: usize,
     /// Covers the submissions until the core has taken them, and accounts for them itself.
     pub reservation: Reservation,
 }

@@ -97,7 +97,6 @@ pub struct Site {
 
 pub struct Connection {
     pub site: Arc<Site>,
-    number: u64,
     backlog: Arc<Backlog>,
     flow: Arc<Flow>,
     home: OnceLock<Home>,
@@ -131,10 +130,9 @@ struct Tables {
 type Serving = BoxFuture<'static, Result<(), BoxError>>;
 
 impl Connection {
-    pub fn new(site: Arc<Site>, number: u64, backlog: Arc<Backlog>) -> Arc<Connection> {
+    pub fn new(site: Arc<Site>, backlog: Arc<Backlog>) -> Arc<Connection> {
         Arc::new(Connection {
             site,
-            number,
             backlog,
             flow: Arc::default(),
             home: OnceLock::new(),
@@ -173,7 +171,7 @@ impl Connection {
             Some(home) if home.tenancy.tenant == Some(grant.tenant) => home.tenancy.clone(),
             _ => self.site.frontend.tenants.of(grant.tenant),
         };
-        Client { number: self.number, grant, tenancy, backlog: self.backlog.clone() }
+        Client { grant, tenancy, backlog: self.backlog.clone() }
     }
 
     /// Makes a stranger this tenant's connection. Returns false if the tenant has no room for it.

@@ -140,7 +140,8 @@ pub fn answer(answer: Answer) -> api::Answer {
         Answer::Saved(at) => ordered(api::Status::Saved, at),
         Answer::Decided(at, outcome) => decided(at, outcome),
         Answer::Refused(refusal) => {
-            refused(refusal.code(), refusal.to_string(), refusal.retryable())
+            let answer = refused(refusal.code(), refusal.to_string(), refusal.retryable());
+            with_advice(answer, refusal.retry_after())
         }
         Answer::Unknown => {
             let message = "the request may have taken effect: send it again with the same id";
@@ -153,6 +154,15 @@ pub fn answer(answer: Answer) -> api::Answer {
 pub fn refused(code: &str, message: String, retryable: bool) -> api::Answer {
     let reason = reason(code, message, retryable);
     api::Answer { status: api::Status::Refused.into(), reason, ..Default::default() }
+}
+
+/// Tells the caller of a refused request when to retry. The wait is rounded up, since 0 means none.
+pub fn with_advice(mut answer: api::Answer, retry_after: Option<Duration>) -> api::Answer {
+    if let (Some(reason), Some(wait)) = (&mut answer.reason, retry_after) {
+        let millis = wait.as_micros().div_ceil(1000).max(1);
+        reason.retry_after_ms = millis.try_into().unwrap_or(u32::MAX);
+    }
+    answer
 }
 
 pub fn invalid(Invalid(message): Invalid) -> api::Answer {
@@ -187,7 +197,7 @@ fn ordered(status: api::Status, at: Position) -> api::Answer {
 }
 
 fn reason(code: &str, message: String, retryable: bool) -> Option<api::Reason> {
-    Some(api::Reason { code: code.into(), message, retryable })
+    Some(api::Reason { code: code.into(), message, retryable, retry_after_ms: 0 })
 }
 
 fn module(info: &ModuleInfo) -> api::Module {

@@ -28,6 +28,7 @@ use tonic::Status;
 use crate::{
     body::{self, Buffer},
     budget::{self, LARGE_BYTES, PoolAccount},
+    guard::Denial,
     wire,
 };
 
@@ -35,8 +36,6 @@ const HEADER_BYTES: usize = 5;
 /// How long a pipeline waits for room for a large message. Its earlier requests soon make some.
 const ROOM_TIMEOUT: Duration = Duration::from_secs(5);
 const ROOM_POLL_INTERVAL: Duration = Duration::from_millis(5);
-pub const NO_ROOM: &str = "this token's connections, requests and unread answers fill its share of the node's memory: \
-     try again later";
 
 pub enum Unreceived {
     /// With the request's `sequence`, which normally comes first in a message.
@@ -47,7 +46,7 @@ pub enum Unreceived {
 impl From<Unreceived> for Status {
     fn from(unreceived: Unreceived) -> Status {
         match unreceived {
-            Unreceived::NoRoom(_) => Status::resource_exhausted(NO_ROOM),
+            Unreceived::NoRoom(_) => Denial::no_room().into(),
             Unreceived::Failed(status) => status,
         }
     }

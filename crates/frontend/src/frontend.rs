@@ -198,7 +198,7 @@ impl Frontend {
         // The submission takes the place of a body that had reserved at least as much.
         let reservation = tenancy.memory.charge(Batch::bytes_for(request_bytes));
         let submissions = vec![(ticket, submission)];
-        let batch = Batch { mailbox: mailbox.clone(), submissions, arrived, shed: 0, reservation };
+        let batch = Batch { mailbox: mailbox.clone(), submissions, arrived, reservation };
         self.submit(tenancy, batch);
         let (_, answer, held) = poll_fn(|context| mailbox.poll_take(context)).await.remove(0);
         (answer, held)

@@ -4,7 +4,7 @@
 //! someone opens it. A transaction is judged here if its route tells what it does, so that its body
 //! need not be read. Otherwise it passes with any token, and is judged in the frontend.
 
-use std::{net::IpAddr, sync::Arc};
+use std::{net::IpAddr, sync::Arc, time::Duration};
 
 use axum::{
     http::{HeaderMap, Method, StatusCode, Version, header, request::Parts},
@@ -13,13 +13,16 @@ use axum::{
 use lockstep_api::{self as api, BAD_TOKEN, request::Operation};
 use tonic::{Code, Status};
 
-use crate::{Frontend, convert, framing::NO_ROOM, json};
+use crate::{Frontend, convert, http::Reply, json};
 use lockstep_platform::{
     address,
     security::{Grant, Role},
 };
 
 pub const UNCONFIRMED: &str = "it has not yet compared its tokens with a sequencer's";
+const NO_ROOM: &str = "this token has used its share of the node's memory: try again later";
+/// Room comes back as the token's requests are answered, and nearly all are answered within this.
+const NO_ROOM_RETRY_AFTER: Duration = Duration::from_millis(100);
 
 /// Why a call goes no further.
 pub struct Denial {
@@ -203,9 +206,14 @@ impl Denial {
         Denial { http, grpc: Code::InvalidArgument, code: "invalid", message }
     }
 
+    fn retry_after(&self) -> Option<Duration> {
+        (self.grpc == Code::ResourceExhausted).then_some(NO_ROOM_RETRY_AFTER)
+    }
+
     pub fn into_answer(self) -> api::Answer {
         let retryable = matches!(self.grpc, Code::Unavailable | Code::ResourceExhausted);
-        convert::refused(self.code, self.message, retryable)
+        let retry_after = self.retry_after();
+        convert::with_advice(convert::refused(self.code, self.message, retryable), retry_after)
     }
 
     /// In the protocol of the call.
@@ -220,7 +228,15 @@ impl Denial {
 
 impl From<Denial> for Status {
     fn from(denial: Denial) -> Status {
-        Status::new(denial.grpc, denial.message)
+        let retry_after = denial.retry_after();
+        let mut status = Status::new(denial.grpc, denial.message);
+        if let Some(wait) = retry_after {
+            // gRPC's own name for the advice, which its retry policies obey.
+            status
+                .metadata_mut()
+                .insert("grpc-retry-pushback-ms", (wait.as_millis() as u64).into());
+        }
+        status
     }
 }
 
@@ -229,7 +245,6 @@ impl IntoResponse for Denial {
         let code = self.http;
         let challenge =
             (code == StatusCode::UNAUTHORIZED).then_some([("www-authenticate", "Bearer")]);
-        let body = format!("{}\n", json::answer(&self.into_answer()));
-        (code, challenge, [(header::CONTENT_TYPE, "application/json")], body).into_response()
+        (challenge, Reply(code, json::answer(&self.into_answer()))).into_response()
     }
 }

@@ -6,7 +6,11 @@ use std::{io, sync::Arc};
 use axum::{
     Extension, Router,
     extract::{DefaultBodyLimit, FromRequest, FromRequestParts, Query, Request, State},
-    http::{Method, StatusCode, Uri, header::CONTENT_TYPE, request::Parts},
+    http::{
+        Method, StatusCode, Uri,
+        header::{CONTENT_TYPE, RETRY_AFTER},
+        request::Parts,
+    },
     response::{IntoResponse, Response},
     routing::{get, post, put},
 };
@@ -54,7 +58,7 @@ pub fn routes(frontend: Arc<Frontend>) -> Router {
         .with_state(frontend)
 }
 
-struct Reply(StatusCode, Value);
+pub struct Reply(pub StatusCode, pub Value);
 
 impl Reply {
     fn invalid(code: StatusCode, message: String) -> Reply {
@@ -89,7 +93,10 @@ impl From<&api::Answer> for Reply {
 
 impl IntoResponse for Reply {
     fn into_response(self) -> Response {
-        (self.0, [(CONTENT_TYPE, "application/json")], format!("{}\n", self.1)).into_response()
+        let Reply(code, body) = self;
+        let retry_after_ms = body["reason"]["retry_after_ms"].as_u64();
+        let advice = retry_after_ms.map(|millis| [(RETRY_AFTER, millis.div_ceil(1000))]);
+        (code, advice, [(CONTENT_TYPE, "application/json")], format!("{body}\n")).into_response()
     }
 }
 
@@ -408,4 +415,43 @@ async fn no_route(code: StatusCode, method: Method, uri: Uri) -> Reply {
         code,
         format!("there is no `{method} {}`: docs/api.md lists the calls", uri.path()),
     )
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use lockstep_sequencer::Refusal;
+
+    use super::*;
+    use crate::guard::Denial;
+
+    /// The advice in the body, in milliseconds, and in the header, in seconds.
+    fn advice(answer: &api::Answer) -> (Option<u64>, Option<u64>) {
+        let reply = Reply::from(answer);
+        let millis = reply.1["reason"]["retry_after_ms"].as_u64();
+        let header = reply.into_response().headers_mut().remove(RETRY_AFTER);
+        (millis, header.map(|seconds| seconds.to_str().unwrap().parse().unwrap()))
+    }
+
+    #[test]
+    fn advice_is_rounded_up_to_milliseconds_in_the_body_and_to_seconds_in_the_header() {
+        for (micros, millis, seconds) in
+            [(0, 1, 1), (1001, 2, 1), (2_000_000, 2000, 2), (2_000_001, 2001, 3)]
+        {
+            let refusal = convert::refused("overloaded", String::new(), true);
+            let answer = convert::with_advice(refusal, Some(Duration::from_micros(micros)));
+            assert_eq!(advice(&answer), (Some(millis), Some(seconds)));
+        }
+    }
+
+    #[test]
+    fn overload_comes_with_advice_and_a_mistake_does_not() {
+        let refused = |refusal| advice(&convert::answer(Answer::Refused(refusal)));
+        assert!(matches!(refused(Refusal::HotKey { retry_after_ms: 200 }), (Some(_), Some(_))));
+        assert_eq!(refused(Refusal::IdReused), (None, None));
+        let no_room = Denial::no_room().into_response();
+        assert_eq!(no_room.status(), StatusCode::TOO_MANY_REQUESTS);
+        assert_eq!(no_room.headers()[RETRY_AFTER], "1");
+    }
 }

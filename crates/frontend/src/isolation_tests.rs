@@ -80,6 +80,7 @@ fn a_body_that_finds_no_room_is_refused_and_discarded_and_its_connection_goes_on
     let (hoarder, mut latecomer) = (send_all_but_one_byte(), send_all_but_one_byte());
     let reason = &next_reply(&latecomer)["reason"];
     assert_eq!((&reason["code"], &reason["retryable"]), (&json!("overloaded"), &json!(true)));
+    assert_eq!(reason["retry_after_ms"], 100);
 
     latecomer.write_all(b" GET /v1/keys/k HTTP/1.1\r\n\r\n").unwrap();
     assert_eq!(next_reply(&latecomer)["status"], "saved");
@@ -155,6 +156,7 @@ async fn streams_are_refused_once_their_windows_would_not_fit() {
         assert!(streams.len() * connection::STREAM_WINDOW_BYTES <= room_bytes);
     };
     assert_eq!((refusal.code(), streams.len() > 100), (tonic::Code::ResourceExhausted, true));
+    assert_eq!(refusal.metadata().get("grpc-retry-pushback-ms").unwrap(), "100");
 }
 
 #[test]
@@ -210,6 +212,7 @@ fn a_pipeline_refuses_the_requests_for_whose_answers_there_would_be_no_room() {
         (0..1000).find_map(|_| pipeline.next().now_or_never()).unwrap().unwrap().unwrap();
 
     assert_eq!(refusals.answers[0].reason.as_ref().unwrap().code, "overloaded");
+    assert_eq!(refusals.answers[0].reason.as_ref().unwrap().retry_after_ms, 100);
     let submitted: usize = frontend.commands.take().iter().map(Command::submissions).sum();
     assert!((10_000..WINDOW_REQUESTS).contains(&submitted), "{submitted}");
     assert!(client.tenancy.memory.room(Purpose::Small).is_some(), "the tenant can still connect");

@@ -242,8 +242,11 @@ pub fn answer(answer: &api::Answer) -> Value {
     if let Some(at) = answer.position {
         object["position"] = position(at);
     }
-    if let Some(api::Reason { code, message, retryable }) = &answer.reason {
+    if let Some(api::Reason { code, message, retryable, retry_after_ms }) = &answer.reason {
         object["reason"] = json!({"code": code, "message": message, "retryable": retryable});
+        if *retry_after_ms > 0 {
+            object["reason"]["retry_after_ms"] = json!(retry_after_ms);
+        }
     }
     if !answer.result.is_empty() {
         object["result"] = data(&answer.result);
@@ -359,8 +362,8 @@ pub fn status(status: &api::NodeStatus) -> Value {
 }
 
 pub fn tokens(list: &api::TokenList) -> Value {
-    fn token(api::Token { name, role, procedures, read }: &api::Token) -> Value {
-        json!({"name": name, "role": role, "procedures": procedures, "read": read})
+    fn token(api::Token { name, role, procedures, read, weight }: &api::Token) -> Value {
+        json!({"name": name, "role": role, "procedures": procedures, "read": read, "weight": weight})
     }
     json!({"tokens": list.tokens.iter().map(token).collect::<Vec<_>>(), "version": list.version})
 }

@@ -60,10 +60,9 @@ pub use vitals::{Vitals, resident_bytes};
 
 use lockstep_platform::security::{Grant, Role};
 
-/// Who is calling: on which connection, and with what rights.
+/// Who is calling: with what rights, and on whose account.
 #[derive(Clone)]
 struct Client {
-    number: u64,
     grant: Arc<Grant>,
     tenancy: Arc<tenants::Tenancy>,
     backlog: Arc<backlog::Backlog>,
@@ -72,7 +71,7 @@ struct Client {
 impl Client {
     fn caller(&self) -> Caller {
         let is_admin = self.grant.rights.role == Role::Admin;
-        Caller { tenant: self.grant.tenant, connection: self.number, is_admin }
+        Caller { tenant: self.grant.tenant, weight: self.grant.weight(), is_admin }
     }
 }
 
@@ -82,6 +81,6 @@ impl Client {
         let backlog =
             backlog::Backlog::new(std::time::Instant::now(), frontend.tuning.look_interval);
         let tenancy = frontend.tenants.of(frontend.anyone.tenant);
-        Client { number: 0, grant: frontend.anyone.clone(), tenancy, backlog }
+        Client { grant: frontend.anyone.clone(), tenancy, backlog }
     }
 }

@@ -20,7 +20,7 @@ use crate::vitals::{self, Totals, WAIT_BOUNDS_MS};
 /// Those of a report's sizes that it has.
 const SIZES: &[(&str, &str)] = &[
     ("api_bytes", "Memory reserved for the connections, requests and unread answers of clients"),
-    ("api_limit_bytes", "The API's share of the memory budget. One token gets under half of it"),
+    ("api_limit_bytes", "The API's share of the memory budget. One token gets at most half of it"),
     ("peer_backlog_bytes", "Messages that wait to be sent to other nodes"),
     ("peer_backlog_limit_bytes", "Their share of the memory budget. Beyond it they are dropped"),
     ("log_limit_bytes", "The log's share of the memory budget. At it the lane refuses requests"),

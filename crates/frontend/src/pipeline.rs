@@ -5,9 +5,8 @@
 //! Requests are also left unread while a window of them is in flight. However long they wait, the
 //! [backlog](crate::backlog) tells the core their age.
 //!
-//! Two kinds of request are refused here without being decoded, so that refusing a burst costs
-//! little: those that the gateway's [`LoadShedder`] sheds, and those for which the client's tenant
-//! has no room in memory.
+//! A request for which the client's tenant has no room in memory is refused here, without being
+//! decoded. Any other refusal is the gateway's, which alone can tell the flows on a stream apart.
 
 use std::{
     pin::Pin,
@@ -20,8 +19,7 @@ use std::{
 use bytes::Bytes;
 use futures::{Stream, StreamExt, future::BoxFuture, stream::FuturesUnordered};
 use lockstep_api as api;
-use lockstep_model::Time;
-use lockstep_sequencer::{Answer, LoadShedder, Submission};
+use lockstep_sequencer::Submission;
 use prost::Message;
 use tonic::Status;
 
@@ -43,7 +41,7 @@ const WINDOW_LARGE_REQUESTS: usize = 16;
 /// What a request in flight reserves: room for its ticket and a small answer.
 const IN_FLIGHT_BYTES: usize = SMALL_BYTES + 2 * size_of::<Letter>();
 /// Requests handed over at once, after which other connections get their turn.
-const BATCH_REQUESTS: usize = 512;
+const BATCH_REQUESTS: usize = 128;
 /// A message of answers is closed at this size, well under what gRPC clients accept by default.
 const MESSAGE_BYTES: usize = 1 << 20;
 
@@ -66,9 +64,6 @@ pub struct Pipeline<Input> {
     reservation: Reservation,
     in_flight: usize,
     in_flight_bytes: usize,
-    shedder: LoadShedder,
-    /// The zero of the times that `shedder` is given.
-    opened: Instant,
 }
 
 impl<Input: Stream<Item = Result<Bytes, Status>> + Unpin> Pipeline<Input> {
@@ -77,7 +72,6 @@ impl<Input: Stream<Item = Result<Bytes, Status>> + Unpin> Pipeline<Input> {
         Pipeline {
             mailbox: Mailbox::new(&client.tenancy.memory),
             reservation: client.tenancy.memory.charge(0),
-            shedder: LoadShedder::new(frontend.tuning),
             frontend,
             client,
             revocation: Box::pin(async move { grant.revoked().await }),
@@ -89,12 +83,7 @@ impl<Input: Stream<Item = Result<Bytes, Status>> + Unpin> Pipeline<Input> {
             decoding: FuturesUnordered::new(),
             in_flight: 0,
             in_flight_bytes: 0,
-            opened: Instant::now(),
         }
-    }
-
-    fn time_of(&self, instant: Instant) -> Time {
-        Time::default() + (instant - self.opened)
     }
 
     fn has_room(&self) -> bool {
@@ -132,21 +121,15 @@ impl<Input: Stream<Item = Result<Bytes, Status>> + Unpin> Pipeline<Input> {
         if self.input.is_some() && self.revocation.as_mut().poll(context).is_ready() {
             (self.input, self.failure) = (None, Some(Status::unauthenticated(api::BAD_TOKEN)));
         }
-        let (arrived, now) = (self.client.backlog.since(), self.time_of(received));
+        let arrived = self.client.backlog.since();
         let mut submissions = Vec::new();
-        let (mut taken, mut shed) = (0, 0);
+        let mut taken = 0;
         let mut room = self.client.tenancy.memory.room(Purpose::Medium).unwrap_or(0);
         while taken < BATCH_REQUESTS
             && self.has_room()
             && let Some(encoded) = self.next_request(context)
         {
             taken += 1;
-            if let Some(refusal) = self.shedder.refusal(now, self.in_flight) {
-                let refusal = convert::answer(Answer::Refused(refusal));
-                answers.push(api::Answer { sequence: wire::sequence_of(encoded), ..refusal });
-                shed += 1;
-                continue;
-            }
             // A large request is covered by the reservation of the message that brought it.
             let is_large = encoded.len() > LARGE_BYTES;
             let needed =
@@ -170,16 +153,15 @@ impl<Input: Stream<Item = Result<Bytes, Status>> + Unpin> Pipeline<Input> {
         if taken == BATCH_REQUESTS {
             context.waker().wake_by_ref();
         }
-        // A batch that only reports refusals takes memory too.
-        if !submissions.is_empty() || (shed > 0 && room > 0) {
-            self.submit(submissions, arrived, shed);
+        if !submissions.is_empty() {
+            self.submit(submissions, arrived);
         }
     }
 
     fn take_decoded(&mut self, context: &mut Context, answers: &mut Vec<api::Answer>) {
         while let Poll::Ready(Some((routed, arrived))) = self.decoding.poll_next_unpin(context) {
             if let Some(submission) = self.dispatch(routed, Instant::now(), answers) {
-                self.submit(vec![submission], arrived, 0);
+                self.submit(vec![submission], arrived);
             }
             // The input was not polled if the window of large requests was full.
             context.waker().wake_by_ref();
@@ -213,15 +195,15 @@ impl<Input: Stream<Item = Result<Bytes, Status>> + Unpin> Pipeline<Input> {
         None
     }
 
-    fn submit(&self, submissions: Vec<(Ticket, Submission)>, arrived: Instant, shed: usize) {
+    fn submit(&self, submissions: Vec<(Ticket, Submission)>, arrived: Instant) {
         let sizes = submissions.iter().map(|(ticket, _)| Batch::bytes_for(ticket.request_bytes));
         let tenancy = &self.client.tenancy;
         let reservation = tenancy.memory.charge(size_of::<Batch>() + sizes.sum::<usize>());
         let mailbox = self.mailbox.clone();
-        self.frontend.submit(tenancy, Batch { mailbox, submissions, arrived, shed, reservation });
+        self.frontend.submit(tenancy, Batch { mailbox, submissions, arrived, reservation });
     }
 
-    fn take_answers(&mut self, now: Time, context: &mut Context, answers: &mut Vec<api::Answer>) {
+    fn take_answers(&mut self, context: &mut Context, answers: &mut Vec<api::Answer>) {
         while let Poll::Ready(Some(answer)) = self.deploys.poll_next_unpin(context) {
             answers.push(answer);
         }
@@ -237,7 +219,6 @@ impl<Input: Stream<Item = Result<Bytes, Status>> + Unpin> Pipeline<Input> {
         {
             self.in_flight -= 1;
             self.in_flight_bytes -= ticket.request_bytes;
-            self.shedder.answered(now, &answer, self.in_flight);
             let answer = api::Answer { sequence: ticket.sequence, ..convert::answer(answer) };
             bytes += answer.encoded_len();
             answers.push(answer);
@@ -251,10 +232,9 @@ impl<Input: Stream<Item = Result<Bytes, Status>> + Unpin> Stream for Pipeline<In
 
     fn poll_next(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<Option<Self::Item>> {
         let (mut answers, received) = (Vec::new(), Instant::now());
-        let now = self.time_of(received);
         self.take_requests(received, context, &mut answers);
         self.take_decoded(context, &mut answers);
-        self.take_answers(now, context, &mut answers);
+        self.take_answers(context, &mut answers);
         if !answers.is_empty() {
             if let Some(zone) = self.frontend.leader_hint.get() {
                 answers.iter_mut().for_each(|answer| answer.leader_zone = Some(zone));

@@ -109,13 +109,13 @@ async fn accept(mut listener: Watched<TcpListener>, site: Arc<Site>) {
     let places = Arc::new(Semaphore::new(tenants::max_connections()));
     let max_strangers = site.limits.strangers.min(site.frontend.tenants.max_strangers);
     let mut strangers: VecDeque<Weak<Connection>> = VecDeque::new();
-    for number in 0.. {
+    loop {
         let place = places.clone().acquire_owned().await;
         match listener.accept().await.and_then(|(stream, backlog)| {
             Ok((stream.into_std()?, backlog, site.workers.lobby.next_worker()?))
         }) {
             Ok((stream, backlog, worker)) => {
-                let connection = Connection::new(site.clone(), number, backlog);
+                let connection = Connection::new(site.clone(), backlog);
                 strangers.push_back(Arc::downgrade(&connection));
                 if strangers.len() > max_strangers {
                     make_room(&mut strangers, max_strangers);

@@ -401,7 +401,7 @@ async fn a_pipeline_whose_allowance_is_full_of_unanswered_requests_reaches_the_c
     };
     let Some(Command::Submit(mut stuck)) = send(300).pop() else { panic!("none was submitted") };
     let (ticket, _) = stuck.submissions.pop().unwrap();
-    stuck.mailbox.put(ticket, Answer::Refused(lockstep_sequencer::Refusal::TooMany));
+    stuck.mailbox.put(ticket, Answer::Refused(lockstep_sequencer::Refusal::Overloaded));
     send(0);
 
     thread::sleep(Duration::from_secs(1));

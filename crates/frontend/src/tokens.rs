@@ -1,10 +1,10 @@
-//! Creating, listing and revoking tokens, over gRPC and HTTP.
+//! Creating, listing and revoking tokens, and setting their weights, over gRPC and HTTP.
 //!
 //! The table is an entry of the catalog, under a name that no caller can use. A change reads the
 //! current version and creates the next, which fails if another change came first. So changes are
 //! ordered and as durable as any other, and any one running partition is enough to make them.
 
-use std::{sync::Arc, time::Duration};
+use std::{num::NonZeroU8, sync::Arc, time::Duration};
 
 use axum::{
     Extension, Json, Router,
@@ -15,29 +15,30 @@ use axum::{
 };
 use bytes::Bytes;
 use lockstep_api as api;
-use lockstep_model::{AbortCode, Output, Tenant, txn::Txn};
+use lockstep_model::{AbortCode, Output, Tenant, Weight, txn::Txn};
 use lockstep_sequencer::{Answer, Caller, Wait};
 use prost::Message;
-use serde::Deserialize;
+use serde::{Deserialize, de::DeserializeOwned};
 use serde_json::Value;
 use tokio::time::{Instant, sleep_until};
 use tonic::{Code, Status};
 
 use crate::{Client, Frontend, grpc, guard::Denial, json, wire};
-use lockstep_platform::security::{self, Keyring, Rights, Table, Versioned};
+use lockstep_platform::security::{self, Keyring, Listed, Rights, Table, Versioned};
 
 const TIMEOUT: Duration = Duration::from_secs(10);
 const REFRESH_INTERVAL: Duration = Duration::from_secs(2);
 /// Far more than any token takes, and little enough to decode without counting.
 const MAX_BYTES: usize = 64 << 10;
-/// The node itself. No connection has this number.
-const NODE: Caller = Caller { tenant: Tenant::ROOT, connection: u64::MAX, is_admin: true };
+/// The node itself.
+const NODE: Caller =
+    Caller { tenant: Tenant::ROOT, weight: Weight(NonZeroU8::MIN), is_admin: true };
 
 pub fn routes(frontend: Arc<Frontend>) -> Router {
     Router::new()
         .route(&format!("/{}/{{method}}", api::tokens_server::SERVICE_NAME), post(grpc_call))
         .route("/v1/tokens", get(http_list).post(http_create))
-        .route("/v1/tokens/{name}", delete(http_revoke))
+        .route("/v1/tokens/{name}", delete(http_revoke).patch(http_set_weight))
         .with_state(frontend)
 }
 
@@ -74,12 +75,26 @@ impl<'a> Desk<'a> {
     }
 
     async fn create(&self, by: &Client, wanted: api::Token) -> Result<api::NewToken, Denial> {
-        let api::Token { name, role, procedures, read } = wanted;
+        let api::Token { name, role, procedures, read, weight } = wanted;
+        let weight = if weight == 0 { Weight::default() } else { weight_of(weight)? };
         let rights = Rights::new(&role, procedures, read).map_err(invalid)?;
         let (secret, hash) = security::new_token();
-        let version = self.change(by, |table| table.with(&name, &hash, rights.clone())).await?;
+        let version =
+            self.change(by, |table| table.with(&name, &hash, rights.clone(), weight)).await?;
         tracing::info!("`{}` created the {role} token `{name}`", by.grant.name);
         Ok(api::NewToken { secret, version })
+    }
+
+    async fn set_weight(
+        &self,
+        by: &Client,
+        name: &str,
+        number: u32,
+    ) -> Result<api::TokenList, Denial> {
+        let weight = weight_of(number)?;
+        self.change(by, |table| table.with_weight(name, weight)).await?;
+        tracing::info!("`{}` gave the token `{name}` the weight {number}", by.grant.name);
+        Ok(self.list())
     }
 
     async fn revoke(&self, by: &Client, name: &str) -> Result<api::TokenList, Denial> {
@@ -91,11 +106,12 @@ impl<'a> Desk<'a> {
     /// From this node's copy, so that it works whatever else is down.
     fn list(&self) -> api::TokenList {
         let table = self.keyring.table();
-        let token = |(name, _, Rights { role, procedures, read }, _): (&str, _, _, _)| api::Token {
+        let token = |Listed { name, rights, weight, .. }: Listed| api::Token {
             name: name.into(),
-            role: role.name().into(),
-            procedures,
-            read,
+            role: rights.role.name().into(),
+            procedures: rights.procedures,
+            read: rights.read,
+            weight: weight.0.get().into(),
         };
         let tokens = table.in_force(self.keyring.root_hash()).map(token).collect();
         api::TokenList { tokens, version: table.version }
@@ -162,6 +178,11 @@ fn catalog_version(table_version: u64) -> u32 {
     table_version.try_into().unwrap_or(u32::MAX)
 }
 
+fn weight_of(number: u32) -> Result<Weight, Denial> {
+    let weight = u8::try_from(number).ok().and_then(NonZeroU8::new).map(Weight);
+    weight.ok_or_else(|| invalid(format!("a weight must be 1 to {}, and not {number}", u8::MAX)))
+}
+
 fn invalid(message: String) -> Denial {
     Denial { http: StatusCode::BAD_REQUEST, grpc: Code::InvalidArgument, code: "invalid", message }
 }
@@ -197,6 +218,13 @@ async fn grpc_call(
                 |encoded| async move { Ok(desk()?.revoke(client, &token(encoded)?.name).await?) };
             grpc::unary(request, revoke).await
         }
+        "SetWeight" => {
+            let set_weight = |encoded| async move {
+                let api::Token { name, weight, .. } = token(encoded)?;
+                Ok(desk()?.set_weight(client, &name, weight).await?)
+            };
+            grpc::unary(request, set_weight).await
+        }
         "List" => grpc::unary(request, |_| async { Ok(desk()?.list()) }).await,
         _ => Status::unimplemented(format!("there is no call {method:?}")).into_http(),
     }
@@ -209,20 +237,43 @@ struct Wanted {
     role: String,
     procedures: Vec<String>,
     read: bool,
+    weight: Option<u32>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct WantedWeight {
+    weight: u32,
 }
 
 type Reply = Result<Json<Value>, Denial>;
 
+fn parse<Body: DeserializeOwned>(body: &[u8]) -> Result<Body, Denial> {
+    serde_json::from_slice(body)
+        .map_err(|error| invalid(format!("cannot read the JSON body: {error}")))
+}
+
 async fn http_create(frontend: State<Arc<Frontend>>, by: Extension<Client>, body: Bytes) -> Reply {
-    let Wanted { name, role, procedures, read } = serde_json::from_slice(&body)
-        .map_err(|error| invalid(format!("cannot read the JSON body: {error}")))?;
-    let wanted = api::Token { name, role, procedures, read };
+    let Wanted { name, role, procedures, read, weight } = parse(&body)?;
+    // Unlike gRPC, JSON can tell a weight of 0 from none.
+    let weight = weight.map(weight_of).transpose()?.unwrap_or_default().0.get().into();
+    let wanted = api::Token { name, role, procedures, read, weight };
     let api::NewToken { secret, version } = Desk::new(&frontend)?.create(&by, wanted).await?;
     Ok(Json(serde_json::json!({"secret": secret, "version": version})))
 }
 
 async fn http_list(frontend: State<Arc<Frontend>>) -> Reply {
     Ok(Json(json::tokens(&Desk::new(&frontend)?.list())))
+}
+
+async fn http_set_weight(
+    frontend: State<Arc<Frontend>>,
+    by: Extension<Client>,
+    Path(name): Path<String>,
+    body: Bytes,
+) -> Reply {
+    let WantedWeight { weight } = parse(&body)?;
+    Ok(Json(json::tokens(&Desk::new(&frontend)?.set_weight(&by, &name, weight).await?)))
 }
 
 async fn http_revoke(

@@ -7,7 +7,7 @@ use std::{collections::BTreeMap, fs, path::PathBuf, time::Duration};
 
 use lockstep_api as api;
 use lockstep_model::{Counters, Time, stages::StageTimes};
-use lockstep_sequencer::{Answer, Refusal};
+use lockstep_sequencer::Answer;
 use rustix::time::{ClockId, clock_gettime};
 
 use crate::{Report, stage_totals::StageTotals};
@@ -73,7 +73,7 @@ impl Vitals {
     #[inline]
     pub fn answered(&mut self, wait: Duration, answer: &Answer) {
         if let Answer::Refused(refusal) = answer {
-            self.refused(*refusal, 1);
+            *self.totals.refusals.entry(refusal.code()).or_default() += 1;
         } else {
             let passes = |&&bound: &&u32| wait.as_micros() > u128::from(bound) * 1000;
             let range = WAIT_BOUNDS_MS.iter().take_while(passes).count();
@@ -85,12 +85,6 @@ impl Vitals {
     /// A sampled request has waited for `wait`, and the core has timed its own part of that.
     pub fn sampled(&mut self, times: StageTimes, wait: Duration) {
         self.totals.stages.add(times, wait);
-    }
-
-    pub fn refused(&mut self, refusal: Refusal, count: usize) {
-        if count > 0 {
-            *self.totals.refusals.entry(refusal.code()).or_default() += count as u64;
-        }
     }
 
     /// Closes the window if it is over. Only then are the core's `counters` asked for.
@@ -173,7 +167,10 @@ mod tests {
 
         [2, 4].into_iter().for_each(|took| vitals.synced(ms(took)));
         vitals.answered(ms(25), &Answer::Unknown);
-        vitals.answered(ms(1), &Answer::Refused(Refusal::HotKey));
+        vitals.answered(
+            ms(1),
+            &Answer::Refused(lockstep_sequencer::Refusal::HotKey { retry_after_ms: 200 }),
+        );
         counters.add(Event::Committed, 50);
         vitals.tick(began + ms(3000), &reactor, || counters.clone());
 

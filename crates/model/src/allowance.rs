@@ -62,6 +62,17 @@ impl Allowance {
         limits::TXN_ROWS >> self.halvings()
     }
 
+    /// About how many trades' time a run takes that needs this allowance. Most runs use about half of
+    /// their level, but the last level also has all those that reach the limits.
+    #[inline]
+    pub fn work(self) -> u32 {
+        match self {
+            Allowance::MIN => 1,
+            Allowance::FULL => 4 << self.0,
+            _ => 2 << self.0,
+        }
+    }
+
     /// The least allowance that covers both, or the full one if none does.
     #[inline]
     pub fn covering(size: Size, fuel: u64) -> Allowance {

@@ -22,8 +22,12 @@ pub enum Event {
     StaleRun,
     /// A copy needed more than its allowance, and the request was admitted again with more.
     AllowanceRaised,
-    /// A flow was made to rest after a request that was larger than its window.
+    /// A copy was given more than it was expected to need, since its gates had room.
+    AllowanceWidened,
+    /// A gate made a tenant rest after a long request.
     FlowRested,
+    /// A gate's keeper did not answer, and the next member of its lane was asked.
+    KeeperPassedOver,
     ExpiredCopy,
     /// A copy entered the log with the host of a contended set as its hint.
     Hinted,
@@ -37,28 +41,26 @@ pub enum Event {
     CadenceWaited,
     /// A contended set was given another host.
     HostChanged,
-    /// Two replicas gave different execution results or row sets. Never expected.
+    /// Two replicas gave different execution results or row sets. One of them is corrupt.
     CopiesDiffered,
 
     // Why a request joined a throttle queue. A request counts again when its reason changes.
     ThrottledNoLeader,
     ThrottledLogFull,
     ThrottledUnavailable,
+    ThrottledBehind,
     ThrottledStuck,
     ThrottledSentLogFull,
     ThrottledRecordQuota,
-    ThrottledHotKey,
-    ThrottledPartitionShare,
-    ThrottledHeavyShare,
-    ThrottledHugeShare,
-    ThrottledBusyPartition,
-    ThrottledBusyClient,
     ThrottledBusyCatalog,
-    /// A request was refused because its throttle queue was full.
+    /// A request was refused because its flow had no room at a gate.
+    PartitionGateFull,
+    SequencerGateFull,
+    /// A request was refused at once, because its throttle reason had already outlasted another.
     ThrottleQueueFull,
     /// A request was refused because its throttle reason did not clear in time.
     ThrottledTooLong,
-    /// A request was refused because its flow had its share of the memory for pending requests.
+    /// A request was refused because its token had its quota of the memory for pending requests.
     PendingFull,
 
     // The logs.

@@ -47,6 +47,16 @@ impl Tenant {
     pub const ROOT: Tenant = Tenant(1);
 }
 
+/// A tenant's claim on a busy partition, relative to those of the other tenants that want it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Weight(pub std::num::NonZeroU8);
+
+impl Default for Weight {
+    fn default() -> Weight {
+        Weight(std::num::NonZeroU8::MIN)
+    }
+}
+
 impl LaneId {
     pub fn index(self) -> usize {
         self.0.into()

@@ -66,6 +66,7 @@ pub struct Section {
     pub first_ordinal: u32,
     pub count: u32,
     /// A run of [`codec::Raw`], each an encoded [`Txn`](crate::txn::Txn).
+    #[serde(with = "codec::shared")]
     pub txns: Bytes,
 }
 
@@ -155,7 +156,7 @@ impl Section {
 
 impl LaneEntry {
     pub fn of(entry: &Entry) -> Option<LaneEntry> {
-        codec::each(&entry.data).next()
+        codec::shared::within(&entry.data, || codec::each(&entry.data).next())
     }
 }
 

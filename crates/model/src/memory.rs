@@ -5,6 +5,32 @@
 //! they leave room for the copies that the allocator and the encoders make in passing.
 //!
 //! Outcomes never depend on a share, so the nodes of one cluster may have different budgets.
+//!
+//! # Sharing between tenants
+//!
+//! Within a share, one formula decides how much a tenant may hold: [`quota`], which is three fifths
+//! of what the other tenants leave. Network switches share their buffers in this way, under the name
+//! of *dynamic thresholds*. The formula needs no list of tenants and no setting, and an idle tenant
+//! costs the others nothing. Nothing is taken away from a tenant that is over its quota. It only
+//! cannot add more.
+//!
+//! - A tenant that is alone gets 60% of the share. Greedy tenants that come after it get 24%, then
+//!   10%, and so on. So a tenant that holds little always finds room.
+//! - A greedy tenant cannot push another over its quota, unless that one holds 3/8 of the share.
+//! - What is left free also takes the work that was admitted before a limit was noticed.
+//!
+//! A larger fraction would give the first tenant more, and every later one less. Three fifths is
+//! about the least with which one token keeps the idempotency records of a partition at peak load,
+//! even in the smallest budget.
+//!
+//! A tenant's [`Weight`](crate::Weight) plays no part. It divides time, which comes back at once,
+//! while memory may be held for minutes.
+
+/// How much of a share of `room` one tenant may hold, while the others together hold `held_by_others`.
+#[inline]
+pub fn quota(room: usize, held_by_others: usize) -> usize {
+    room.saturating_sub(held_by_others) / 5 * 3
+}
 
 /// The shares, in bytes. A node uses those of its own role.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -69,7 +95,7 @@ impl Memory {
             replica_api_bytes: 4 * part,
             log_bytes: 8 * part,
             pending_bytes: 4 * part,
-            // With fewer, the largest gRPC message would find no room at the smallest budget.
+            // The largest gRPC message must fit in one tenant's quota, even at the smallest budget.
             sequencer_api_bytes: 23 * part,
             peer_bytes: 3 * part,
         }
@@ -94,5 +120,32 @@ impl Memory {
         let rest = (self.budget_bytes.saturating_sub(cache_bytes) as u128).min(usual_rest);
         let others = Memory::of((self.budget_bytes as u128 * rest / usual_rest) as usize);
         Memory { budget_bytes: self.budget_bytes, cache_bytes, ..others }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Ten minutes of 2,000 trades a second, at 75 bytes each.
+    const PEAK_RECORD_BYTES: usize = 1_200_000 * 75;
+
+    #[test]
+    fn a_token_that_is_alone_keeps_the_records_of_peak_load_in_the_smallest_budget() {
+        assert!(quota(Memory::of(Memory::MIN_BUDGET_BYTES).record_bytes, 0) > PEAK_RECORD_BYTES);
+    }
+
+    #[test]
+    fn checkout_keeps_the_records_of_peak_load_after_two_hoarders_have_taken_all_they_can() {
+        let room = Memory::of(Memory::REPLICA_DEFAULT_BYTES).record_bytes;
+        let first = quota(room, 0);
+        let second = quota(room, first);
+        assert!(quota(room, first + second) > PEAK_RECORD_BYTES);
+    }
+
+    #[test]
+    fn a_hoarder_cannot_push_a_tenant_with_under_three_eighths_over_its_quota() {
+        let is_pushed_over = |held| held > quota(8000, quota(8000, held));
+        assert!(!(0..2990).any(is_pushed_over) && is_pushed_over(3010));
     }
 }

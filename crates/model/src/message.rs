@@ -7,8 +7,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Allowance, Blob, Digest, Epoch, LaneId, LogTime, NodeId, PartitionId, Row, StateHash, Tenant,
-    Zone,
-    codec::Raw,
+    Weight, Zone,
+    codec::{self, Raw},
     log::{Batch, BatchId, Cut, EpochRecord, Part, Stamp},
     slice::{LoanId, Slice},
     stages::ReplicaTimes,
@@ -33,7 +33,12 @@ pub enum Message {
     RowSets(RowSets),
     /// From a replica through its dispatcher to the sequencer that has the caller: a run of
     /// [`Addressed`].
-    ExecResults { origin: NodeId, exec_results: Bytes },
+    ExecResults {
+        origin: NodeId,
+        pace: (PartitionId, Pace),
+        #[serde(with = "codec::shared")]
+        exec_results: Bytes,
+    },
     /// Between nodes that have no connection, through the sequencers in zone `via`.
     Relay { from: NodeId, to: NodeId, via: Zone, body: Box<Relayed> },
     /// Between the drivers of a secure cluster. No core sees it.
@@ -43,8 +48,16 @@ pub enum Message {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RowSets {
     pub leg: Leg,
-    /// By receiver: a run of ([`LoanId`], raw [`RowSet`](crate::slice::RowSet)).
-    pub runs: Vec<(PartitionId, Bytes)>,
+    pub runs: Vec<RowSetRun>,
+}
+
+/// Row sets that go to one partition.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RowSetRun {
+    pub to: PartitionId,
+    /// A run of ([`LoanId`], raw [`RowSet`](crate::slice::RowSet)).
+    #[serde(with = "codec::shared")]
+    pub encoded: Bytes,
 }
 
 /// Which way row sets travel.
@@ -218,6 +231,9 @@ pub enum Order {
         after: Epoch,
     },
     StatusBroadcast(StatusBroadcast),
+    /// From a gateway to the keeper of some gates, and the reply.
+    Asks(Vec<Ask>),
+    Grants(Vec<Grant>),
     /// From a lane's leader to the origin of a batch that holds a sampled request: the batch has
     /// committed, `took` after it arrived. It serves only to [time the stages](crate::stages).
     Committed {
@@ -249,8 +265,79 @@ pub struct StatusBroadcast {
     /// The same for the ward of the sender's lane, while the sender stands in for it.
     pub ward_releasable: Option<Epoch>,
     pub health_issues: Vec<(PartitionId, HealthIssue)>,
-    /// The flows of which the sender has had requests lately, with the weight that it admitted.
-    pub flows: Vec<(Flow, u32)>,
+    /// How many light requests the sender has had since its last broadcast.
+    pub light_requests: u32,
+    /// The tenants whose long requests it has lately let through its own gate.
+    pub long_senders: Vec<Tenant>,
+}
+
+/// A processor whose time is shared: a partition's, or a sequencer's own with its way to the log.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Default, Serialize, Deserialize,
+)]
+pub enum GateId {
+    Partition(PartitionId),
+    #[default]
+    Sequencer,
+}
+
+/// The requests that wait together at a gate, and are refused together.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Flow {
+    pub tenant: Tenant,
+    /// A hash of their procedure, or else of their kind of operation.
+    pub kind: u8,
+    pub class: Class,
+    /// Whether they write a hot key.
+    pub hot: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Class {
+    /// Expected to cost no more than a few trades.
+    Light,
+    /// Expected to be light, but charged in full, since only a full allowance can be *saved*.
+    Saved,
+    Heavy,
+}
+
+/// What one gateway wants of a gate for one flow.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Ask {
+    pub gate: GateId,
+    pub flow: Flow,
+    pub weight: Weight,
+    /// Running totals of [work](Allowance::work). The gateway wants the difference.
+    pub asked: u64,
+    pub granted: u64,
+    /// The work of the largest request that waits.
+    pub largest: u64,
+    /// Since the last ask: how many requests are new, and how much granted work has proved unneeded.
+    pub requests: u32,
+    pub unused: u64,
+    /// The latest measurement that the gateway has seen, and its age.
+    pub pace: Option<(Pace, Duration)>,
+    /// If not, the reply can wait for a frame.
+    pub is_urgent: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Grant {
+    pub gate: GateId,
+    pub flow: Flow,
+    /// The running total for the gateway that asked.
+    pub granted: u64,
+    /// What the flow still has waiting, from all gateways.
+    pub waiting: u64,
+}
+
+/// How the processor behind a gate is doing.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Pace {
+    /// How long work has just had to wait for the processor.
+    pub wait_us: u32,
+    /// What a unit of [work](Allowance::work) has taken lately.
+    pub unit_ns: u32,
 }
 
 /// What decides a sequencer's place in the pipelines.
@@ -268,9 +355,9 @@ pub struct Standing {
     pub sync_time: Option<Duration>,
 }
 
-/// A tenant's cheap requests, or its expensive ones. Admission shares the cluster between flows.
+/// A tenant's cheap requests, or its expensive ones. Memory is shared between payers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Flow {
+pub struct Payer {
     pub tenant: Tenant,
     pub heavy: bool,
 }
@@ -286,14 +373,18 @@ pub struct Watermark {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum HealthIssue {
-    /// The replica is silent, far behind or full.
+    /// The replica makes no progress: it is silent, out of touch or mute.
     Unavailable,
+    /// It is replaying old epochs.
+    Behind,
     /// It can take other requests than these. All are ascending.
     Partial {
         /// Transactions that write these tags, given by [`fingerprint`], have waited a long time.
         stuck: Vec<u64>,
-        /// It has no room to keep more row sets for these partitions on behalf of these flows.
-        full: Vec<(PartitionId, Flow)>,
+        /// Whether epochs have stopped completing. If not, those queues are only too long.
+        has_stopped: bool,
+        /// It has no room to keep more row sets for these partitions on behalf of these payers.
+        full: Vec<(PartitionId, Payer)>,
         /// These tenants have used up their quota of records. [`Tenant::ANYONE`] stands for all.
         over_quota: Vec<Tenant>,
     },
@@ -343,6 +434,7 @@ pub enum Relayed {
     },
     /// `gone` is one of those wanted that has been dropped.
     RowSets {
+        #[serde(with = "codec::shared")]
         row_sets: Bytes,
         fragment: Option<Fragment>,
         gone: Option<LoanId>,
@@ -357,6 +449,7 @@ pub struct Fragment {
     /// Of the whole row set, so that fragments from replicas that disagree are never joined.
     pub fingerprint: u64,
     pub offset: u64,
+    #[serde(with = "codec::shared")]
     pub bytes: Bytes,
     /// The size of the whole row set, for which the receiver must have room.
     pub total_bytes: u64,
@@ -429,9 +522,17 @@ impl RaftKind {
     }
 }
 
+impl RowSetRun {
+    /// Each row set is still encoded.
+    #[inline]
+    pub fn iter(&self) -> impl Iterator<Item = (LoanId, &[u8])> {
+        codec::each(&self.encoded)
+    }
+}
+
 impl RowSets {
     pub fn bytes(&self) -> usize {
-        self.runs.iter().map(|(_, run)| size_of::<(PartitionId, Bytes)>() + run.len()).sum()
+        self.runs.iter().map(|run| size_of::<RowSetRun>() + run.encoded.len()).sum()
     }
 }
 
@@ -454,14 +555,66 @@ impl Watermark {
     }
 }
 
+impl Pace {
+    /// What a partition is taken to do until it has been measured.
+    pub const PARTITION: Pace = Pace { wait_us: 0, unit_ns: 5000 };
+    /// A sequencer's unit is not measured. This is less than any takes, so the wait sets the pace.
+    pub const SEQUENCER: Pace = Pace { wait_us: 0, unit_ns: 2000 };
+
+    pub fn assumed(gate: GateId) -> Pace {
+        if gate == GateId::Sequencer { Pace::SEQUENCER } else { Pace::PARTITION }
+    }
+
+    /// The pace at which a flow is charged. However quick recent work has been, a heavy request may
+    /// use all its fuel, and takes time on disks and links that a replica's processor does not show.
+    /// A light one may use the least allowance, which is four trades' worth.
+    pub fn of(self, flow: Flow, gate: GateId) -> Pace {
+        let min_ns = match (gate, flow.class) {
+            (GateId::Sequencer, _) => 0,
+            (_, Class::Heavy) => 8000,
+            _ => 4000,
+        };
+        Pace { unit_ns: self.unit_ns.max(min_ns), ..self }
+    }
+
+    pub fn with_wait(self, wait: Duration) -> Pace {
+        Pace { wait_us: wait.as_micros().try_into().unwrap_or(u32::MAX), ..self }
+    }
+
+    #[inline]
+    pub fn time_for(self, work: u64) -> Duration {
+        Duration::from_nanos(work * u64::from(self.unit_ns))
+    }
+
+    /// The work that fits in this time, and at least one unit.
+    pub fn work_in(self, time: Duration) -> u64 {
+        (time.as_nanos() as u64 / u64::from(self.unit_ns.max(1))).max(1)
+    }
+}
+
+impl std::fmt::Display for GateId {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+        match self {
+            GateId::Partition(partition) => write!(formatter, "partition {partition}"),
+            GateId::Sequencer => write!(formatter, "this sequencer"),
+        }
+    }
+}
+
 impl HealthIssue {
+    /// Whether the replica can take no request at all.
+    pub fn stops_all(&self) -> bool {
+        !matches!(self, HealthIssue::Partial { .. })
+    }
+
     /// A partition is as well as its best replica. With none, it is unavailable.
     pub fn mildest<'a>(health_issues: impl Iterator<Item = &'a HealthIssue>) -> &'a HealthIssue {
         let severity = |health_issue: &&HealthIssue| match health_issue {
-            HealthIssue::Partial { stuck, full, over_quota } => {
+            HealthIssue::Partial { stuck, full, over_quota, .. } => {
                 (full.len() + over_quota.len(), stuck.len())
             }
-            HealthIssue::Unavailable => (usize::MAX, 0),
+            HealthIssue::Behind => (usize::MAX, 0),
+            HealthIssue::Unavailable => (usize::MAX, 1),
         };
         health_issues.min_by_key(severity).unwrap_or(&HealthIssue::Unavailable)
     }
@@ -471,7 +624,7 @@ impl ReconQuery {
     /// A call that needs more than this, 512 rows or 256 KiB, finds the rest of its keys in the
     /// order.
     pub const MAX_ALLOWANCE: Allowance = Allowance::at_level(5);
-    /// How often one hop may run the procedure. Admission charges for them all.
+    /// How often one hop may run the procedure.
     pub const RUNS_PER_HOP: u32 = 4;
 
     /// A larger value is not carried from partition to partition, unless a stale run shows the need.

@@ -30,6 +30,7 @@ pub enum MessageKind {
     Status,
     Sibling,
     Timing,
+    Gate,
 }
 
 impl Message {
@@ -47,6 +48,7 @@ impl Message {
             },
             Message::Consensus(..) | Message::Order(Order::Fence { .. }) => Kind::Election,
             Message::Order(Order::Propose { .. } | Order::Ran { .. }) => Kind::Propose,
+            Message::Order(Order::Asks(_) | Order::Grants(_)) => Kind::Gate,
             Message::Order(Order::Parts { .. }) => Kind::Parts,
             Message::Order(Order::Cut { .. } | Order::SyncedEntry { .. }) => Kind::Cut,
             Message::Order(Order::Epochs { .. } | Order::SyncedEpochs { .. }) => Kind::Epochs,

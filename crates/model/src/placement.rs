@@ -28,7 +28,12 @@ impl Slot {
 
     #[inline]
     pub fn of_tag(tag: &[u8]) -> Slot {
-        Slot((xxhash_rust::xxh3::xxh3_64(tag) % u64::from(Slot::COUNT)) as u16)
+        Slot::of_fingerprint(crate::message::fingerprint(tag))
+    }
+
+    #[inline]
+    pub fn of_fingerprint(of_tag: u64) -> Slot {
+        Slot((of_tag % u64::from(Slot::COUNT)) as u16)
     }
 
     #[inline]

@@ -17,7 +17,7 @@ use smallvec::SmallVec;
 
 use crate::{
     Allowance, Blob, Change, Digest, Epoch, LogTime, PartitionId, Tenant,
-    codec::{self, Raw},
+    codec::{self, Raw, shared::Shared},
     log::{BatchId, ROUNDS, Section},
     txn::{Access, IdempotencyRecord},
 };
@@ -45,12 +45,24 @@ pub struct Round {
 /// A sequence of [`Lend`]s. A sequencer encodes it once, and only replicas decode it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(transparent)]
-pub struct EncodedLends(Bytes);
+pub struct EncodedLends(#[serde(with = "codec::shared")] Bytes);
 
 /// A sequence of hosted transactions, each with its [`Envelope`] and its [`Borrowing`].
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(transparent)]
-pub struct EncodedHosted(Bytes);
+pub struct EncodedHosted {
+    /// An empty transaction stands for the next of `large`.
+    #[serde(with = "codec::shared")]
+    run: Bytes,
+    /// Transactions that are shared with the log, and not copied out of it.
+    large: Vec<Shared>,
+}
+
+/// An [`EncodedHosted`] that is being filled.
+#[derive(Default)]
+pub struct HostedDraft {
+    run: Vec<u8>,
+    large: Vec<Shared>,
+}
 
 /// A transaction's place in its epoch, and where its execution result goes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -179,30 +191,40 @@ impl EncodedLends {
     }
 }
 
-impl EncodedHosted {
-    /// Adds an encoded [`Txn`](crate::txn::Txn) to a buffer, which becomes an `EncodedHosted`
-    /// through `From`.
+impl HostedDraft {
+    /// Adds an encoded [`Txn`](crate::txn::Txn), which lies in `buffer`.
     #[inline]
-    pub fn append(buffer: &mut Vec<u8>, envelope: Envelope, borrowing: &Borrowing, txn: &[u8]) {
-        codec::append(buffer, &(envelope, borrowing, Raw(txn)));
+    pub fn add(&mut self, envelope: Envelope, borrowing: &Borrowing, txn: &[u8], buffer: &Bytes) {
+        let large = codec::shared::part_of(buffer, txn);
+        let copied = if large.is_some() { &[] } else { txn };
+        codec::append(&mut self.run, &(envelope, borrowing, Raw(copied)));
+        self.large.extend(large.map(Shared));
     }
 
+    pub fn finish(self) -> EncodedHosted {
+        EncodedHosted { run: self.run.into_boxed_slice().into(), large: self.large }
+    }
+}
+
+impl EncodedHosted {
     /// Each transaction is still encoded.
     #[inline]
     pub fn iter(&self) -> impl Iterator<Item = (Envelope, Borrowing, &[u8])> {
-        codec::each(&self.0)
+        let mut large = self.large.iter();
+        codec::each::<(_, _, &[u8])>(&self.run).map(move |(envelope, borrowing, txn)| match txn {
+            [] => (envelope, borrowing, &large.next().expect("one for each that is empty").0[..]),
+            _ => (envelope, borrowing, txn),
+        })
+    }
+
+    fn bytes(&self) -> usize {
+        self.run.len() + self.large.iter().map(|txn| txn.0.len()).sum::<usize>()
     }
 }
 
 impl From<Box<[u8]>> for EncodedLends {
     fn from(buffer: Box<[u8]>) -> EncodedLends {
         EncodedLends(buffer.into())
-    }
-}
-
-impl From<Box<[u8]>> for EncodedHosted {
-    fn from(buffer: Box<[u8]>) -> EncodedHosted {
-        EncodedHosted(buffer.into())
     }
 }
 
@@ -242,7 +264,7 @@ impl Slice {
 
     pub fn bytes(&self) -> usize {
         let locals: usize = self.locals.iter().map(|(_, section)| section.txns.len() + 64).sum();
-        let rounds = self.rounds.iter().map(|round| round.lends.0.len() + round.hosted.0.len());
+        let rounds = self.rounds.iter().map(|round| round.lends.0.len() + round.hosted.bytes());
         rounds.sum::<usize>() + locals + 64
     }
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Blob, Change, Digest, Incarnation};
+use crate::{Blob, Change, Digest, Incarnation, codec};
 
 /// A failure of this node alone. It stops or repairs the node, and never becomes an abort.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -71,6 +71,7 @@ pub struct EntryId {
 pub struct Entry {
     pub index: u64,
     pub term: u64,
+    #[serde(with = "codec::shared")]
     pub data: Bytes,
 }
 

@@ -20,6 +20,13 @@ impl Add<Duration> for Time {
     }
 }
 
+impl Sub<Duration> for Time {
+    type Output = Time;
+    fn sub(self, duration: Duration) -> Time {
+        Time { micros: self.micros.saturating_sub(duration.as_micros() as u64) }
+    }
+}
+
 impl Sub for Time {
     type Output = Duration;
     fn sub(self, earlier: Time) -> Duration {

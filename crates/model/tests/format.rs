@@ -5,8 +5,8 @@ use lockstep_model::{
     catalog::Revision,
     log::LaneEntry,
     message::{
-        Addressed, Consensus, Down, HealthIssue, Leg, Message, Order, RaftKind, Relayed, Sibling,
-        Tokens, Trip, Up,
+        Addressed, Class, Consensus, Down, GateId, HealthIssue, Leg, Message, Order, RaftKind,
+        Relayed, Sibling, Tokens, Trip, Up,
     },
     slice::{Borrowing, Inherited, Lend, LoanKind, Renewal},
     store::LogId,
@@ -16,10 +16,10 @@ use lockstep_model::{
 #[test]
 fn a_change_to_any_format_comes_with_a_new_version() {
     assert_formats! {
-        (8, "ff0d7f2fe2276b7d"),
+        (9, "bb8e05bb65076053"),
         [
             NodeId, LogId, RaftKind, Leg, Trip, HealthIssue, LaneEntry, Consensus, Order, Down, Up, Relayed,
-            Sibling, Tokens, Message, AccessKind, Condition, Mutation, Revision, Op, Txn, Lend, LoanKind, Borrowing,
+            Sibling, Tokens, GateId, Class, Message, AccessKind, Condition, Mutation, Revision, Op, Txn, Lend, LoanKind, Borrowing,
             Inherited, Renewal, AbortCode, Output, Outcome, ExecResult, Addressed
         ]
     }
@@ -27,5 +27,5 @@ fn a_change_to_any_format_comes_with_a_new_version() {
 
 #[test]
 fn so_does_a_change_to_what_is_encoded_inside_a_row() {
-    assert_formats!((8, "2df102213c94713e"), [AbortCode, Output, Outcome, IdempotencyRecord]);
+    assert_formats!((9, "2df102213c94713e"), [AbortCode, Output, Outcome, IdempotencyRecord]);
 }

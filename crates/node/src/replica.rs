@@ -68,6 +68,7 @@ pub fn run(node: &mut Node) -> Result<(), NodeError> {
         let (urgent, long) = effects.jobs.drain(..).partition(|job| job.urgency() == Urgency::Load);
         loads.run(urgent);
         background.run(long);
+        core.turn_took(reactor.now() - now);
         vitals.tick(now, reactor, || core.status(now).counters);
         if drain.is_over(now, core.is_drained(), &mut deadline) {
             return Ok(());

@@ -2,7 +2,7 @@
 
 use lockstep_api::node_evidence::Role;
 use lockstep_model::codec;
-use lockstep_sequencer::{Boot, Effects, Provenance, Refusal, Sequencer, Status};
+use lockstep_sequencer::{Boot, Effects, Provenance, Sequencer, Status};
 use lockstep_storage::LogStore;
 
 use crate::{
@@ -43,11 +43,7 @@ pub fn run(node: &mut Node, provenance: Provenance) -> Result<(), NodeError> {
         }
         for command in commands.take_turn() {
             match command {
-                Command::Submit(batch) => {
-                    core.count_refused(batch.shed);
-                    vitals.refused(Refusal::TooMany, batch.shed);
-                    waiters.submit(now, batch, &mut core);
-                }
+                Command::Submit(batch) => waiters.submit(now, batch, &mut core),
                 Command::Report(reply) => {
                     let report = report(core.status(now)).with_traffic(transport.traffic());
                     _ = reply.send(vitals.add_to(report, reactor));

@@ -78,7 +78,7 @@ impl Lane {
     }
 
     /// Gateways stop at the log's share. A little more is left for an administrator's requests.
-    fn is_full(&self, context: &Context) -> bool {
+    pub fn is_full(&self, context: &Context) -> bool {
         self.group.log().bytes() > context.settings.memory.log_bytes / 8 * 9
     }
 

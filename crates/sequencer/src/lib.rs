@@ -39,7 +39,7 @@ mod sequencer;
 mod slowness;
 
 pub use contention::ContendedSet;
-pub use gateway::{Answer, Caller, LoadShedder, Refusal, Submission, SubmissionId, Wait};
+pub use gateway::{Answer, Caller, Refusal, Submission, SubmissionId, Wait};
 pub use lockstep_consensus::Provenance;
 use std::time::Duration;
 

@@ -7,7 +7,7 @@
 //!
 //! Sequencers also send each other a *status broadcast*, regularly and whenever the news is urgent.
 //! It tells the epoch leader how much of the log may be trimmed, and tells every gateway which
-//! partitions are unhealthy and which tenants are active.
+//! partitions are unhealthy.
 //!
 //! Invariant: every submission gets exactly one answer, and is pending in the gateway until then.
 
@@ -16,7 +16,7 @@ use std::time::Duration;
 use lockstep_model::{
     Event, LaneId, LogTime, NodeId, PartitionId, Settings, Time, Topology, Zone,
     log::Batch,
-    message::{Flow, HealthIssue, Message, Order, Relayed, Standing, StatusBroadcast},
+    message::{HealthIssue, Message, Order, Relayed, Standing, StatusBroadcast},
     store::{Fault, LogId, Promises},
 };
 
@@ -27,7 +27,7 @@ use crate::{
     deputy::Deputy,
     dispatch::{Dispatcher, Router},
     epochs::{Chain, EpochMember},
-    gateway::{Gateway, Leader, Outlook, Submission, SubmissionId},
+    gateway::{Gates, Gateway, Leader, Outlook, Submission, SubmissionId},
     lane::Lane,
     path::{Speed, Urgency},
     recovery::{EpochLogEvidence, SequencerEvidence, Voucher},
@@ -37,6 +37,7 @@ use crate::{
 pub struct Sequencer {
     context: Context,
     gateway: Gateway,
+    gates: Gates,
     lane: Lane,
     epoch_member: Option<EpochMember>,
     chain: Chain,
@@ -54,7 +55,6 @@ pub struct Sequencer {
     next_health_issue_check: Time,
     /// What the last status broadcast said.
     health_issues: Vec<(PartitionId, HealthIssue)>,
-    flows: Vec<Flow>,
     standing: Standing,
     /// Whether a status broadcast has come since the sources were last chosen.
     has_new_standing: bool,
@@ -72,6 +72,7 @@ impl Sequencer {
         }
         Sequencer {
             gateway: Gateway::new(&context),
+            gates: Gates::default(),
             lane,
             epoch_member,
             chain: Chain::new(&context),
@@ -85,7 +86,6 @@ impl Sequencer {
             next_broadcast: now,
             next_health_issue_check: now,
             health_issues: Vec::new(),
-            flows: Vec::new(),
             standing: Standing::default(),
             has_new_standing: false,
             context,
@@ -112,11 +112,6 @@ impl Sequencer {
         );
     }
 
-    /// Counts requests that the driver has refused by itself.
-    pub fn count_refused(&mut self, count: usize) {
-        self.context.counters.add(Event::Refused, count);
-    }
-
     pub fn receive(&mut self, now: Time, from: NodeId, message: Message) {
         let context = &mut self.context;
         context.now = now;
@@ -141,11 +136,11 @@ impl Sequencer {
             (Message::RowSets(row_sets), _) => {
                 self.router.receive(from, row_sets, &self.dispatcher, context)
             }
-            (Message::ExecResults { origin, exec_results }, _) if origin == context.me => {
-                self.gateway.hear_exec_results(&exec_results, context);
+            (Message::ExecResults { origin, pace, exec_results }, _) if origin == context.me => {
+                self.gateway.hear_exec_results(pace, &exec_results, context);
             }
-            (Message::ExecResults { origin, exec_results }, _) => {
-                Router::pass_on_exec_results(origin, exec_results, context)
+            (message @ Message::ExecResults { origin, .. }, _) => {
+                Router::pass_on_exec_results(origin, message, context)
             }
             (Message::Relay { to, body, .. }, _) if to == context.me => {
                 if let Relayed::ReconQuery(recon_query) = *body {
@@ -307,7 +302,7 @@ impl Sequencer {
             ward_log_trimmed: self.deputy.as_ref().map_or(0, Deputy::trimmed),
             ward_log_first: self.deputy.as_ref().and_then(Deputy::first_index),
             pending: self.gateway.pending() as u64,
-            throttled: self.gateway.throttle_queue.total() as u64,
+            throttled: self.gateway.throttled() as u64,
             busiest_keys: self.gateway.busiest.keys(now),
             contended_sets: self.gateway.contention.sets().to_vec(),
             slow: self.speed.is_slow(now),
@@ -318,7 +313,7 @@ impl Sequencer {
                 .into_iter()
                 .flatten()
                 .chain(self.deputy.as_ref().and_then(Deputy::note))
-                .chain(self.gateway.throttle_queue.notes(now))
+                .chain(self.gateway.throttle_queue.notes())
                 .chain(slowness::note(&self.speed, &self.context, now))
                 .collect(),
             counters: self.context.counters.clone(),
@@ -331,6 +326,8 @@ impl Sequencer {
             (Order::Propose { term, batch, cadence }, _) => {
                 self.lane.propose(term, batch, cadence, context)
             }
+            (Order::Asks(asks), _) => self.gates.hear(from, asks, context.now),
+            (Order::Grants(grants), _) => self.gateway.hear_grants(grants),
             (Order::Ran { batch }, _) => self.lane.cadences.hear_ran(batch),
             (Order::Parts { lane, reader, parts, trimmed }, _) if reader == context.lane => {
                 if let Some(deputy) = self.deputy.as_mut().filter(|deputy| deputy.ward == lane) {
@@ -391,6 +388,7 @@ impl Sequencer {
                     context.now,
                 );
                 self.has_new_standing = true;
+                self.dispatcher.hear_health_issues(&broadcast.health_issues);
                 if let Some(epoch_member) = epoch_member {
                     epoch_member.hear_releasable(from_lane, broadcast.releasable);
                     let ward = context.topology.ward_of(from_lane);
@@ -398,7 +396,8 @@ impl Sequencer {
                         epoch_member.hear_releasable(ward, epoch);
                     }
                 }
-                self.gateway.hear_broadcast(from, broadcast, context);
+                self.gates.hear_broadcast(from, &broadcast, context);
+                self.gateway.admission.hear(from, broadcast.health_issues, context.now);
             }
         }
     }
@@ -429,15 +428,17 @@ impl Sequencer {
             dispatcher.release_log(lane, assembler, chain, context);
         }
         if let Some(deputy) = &mut self.deputy {
-            deputy.poll(self.gateway.health().silence(deputy.ward), lane, chain, context);
+            deputy.poll(self.gateway.admission.health.silence(deputy.ward), lane, chain, context);
         }
 
         self.gateway.leads = lane.group.is_leader();
         self.gateway.successor_due = lane.group.successor_due();
+        self.gates.poll(context);
         if self.gateway.is_due(context) {
             let outlook = self.outlook();
             self.gateway.poll(&outlook, &mut self.context);
         }
+        self.gateway.ask(&mut self.context);
         self.speed.poll(&mut self.context);
         self.broadcast();
         self.choose_sources();
@@ -544,7 +545,7 @@ impl Sequencer {
                 group.leader().map(|node| Leader { node, term: group.term() })
             }
             // A dead lane's last cut names its leader for ever.
-            _ if self.gateway.health().is_silent(lane) => None,
+            _ if self.gateway.admission.health.is_silent(lane) => None,
             cut => {
                 let (node, term) = (NodeId::Sequencer(lane, cut.leader), cut.entry.term);
                 (term > 0).then_some(Leader { node, term })
@@ -556,7 +557,6 @@ impl Sequencer {
             leaders: self.context.topology.all_lanes().map(leader).collect(),
             log_time: self.chain.is_in_touch(self.context.now).then_some(head.time),
             head: head.epoch,
-            truncation_point: self.chain.oldest().epoch,
             log_bytes: group.log().bytes(),
             handed_over: group.handed_over_in().map(|term| (self.context.lane, term)),
         }
@@ -587,16 +587,13 @@ impl Sequencer {
         } else {
             self.dispatcher.health_issues(context)
         };
-        // The others must hear of a new flow at once, or each would grant it a whole floor.
-        let flows = self.gateway.flows(self.chain.oldest().epoch, context.now);
-        let has_new_flow = flows.iter().any(|(flow, _)| self.flows.binary_search(flow).is_err());
-        if !regular && !has_new_role && health_issues == self.health_issues && !has_new_flow {
+        if !regular && !has_new_role && health_issues == self.health_issues {
             return context.wake_by(self.next_health_issue_check);
         }
         self.health_issues = health_issues;
-        self.flows = flows.iter().map(|&(flow, _)| flow).collect();
         if regular {
-            self.gateway.assert_no_leaks();
+            self.gateway.keep_house(self.chain.oldest().epoch, context);
+            self.gates.forget_idle(context.now, &context.tuning.sequencer.admission);
             self.next_broadcast = context.now + context.tuning.sequencer.status.heartbeat_interval;
         }
         self.standing = self.standing();
@@ -606,7 +603,8 @@ impl Sequencer {
             releasable: self.dispatcher.releasable(self.assembler.done()),
             ward_releasable: self.deputy.as_ref().and_then(Deputy::releasable),
             health_issues: self.health_issues.clone(),
-            flows,
+            long_senders: self.gates.long_senders(),
+            light_requests: std::mem::take(&mut self.gateway.light_requests),
         };
         for node in self.context.topology.sequencers() {
             self.context.send(node, Order::StatusBroadcast(broadcast.clone()));

@@ -79,10 +79,23 @@ impl World {
         debug!("is given {submission_id:?} for {wait:?} within {} ms: {txn:?}", timeout_us / MS);
         let (timeout, connection) =
             (Duration::from_micros(timeout_us), self.dice.between(0, CONNECTIONS - 1));
-        let caller = Caller { tenant, connection, is_admin: tenant <= Tenant::ROOT };
+        let caller = Caller {
+            tenant,
+            weight: self.weights.get(&tenant).copied().unwrap_or_default(),
+            is_admin: tenant <= Tenant::ROOT,
+        };
         let submission = Submission::new(txn, self.scenario.topology, wait, timeout, caller);
-        self.arrive((via, connection), Request { submission_id, submission, tenant, timeout });
+        let submission = if self.is_forcing { submission.forced() } else { submission };
+        self.arrive((via, connection), Request { submission_id, submission, timeout });
         submission_id
+    }
+
+    /// The requests that `submit` sends are [forced](Submission::forced). It must not let time pass.
+    pub fn forcing<T>(&mut self, submit: impl FnOnce(&mut World) -> T) -> T {
+        self.is_forcing = true;
+        let submitted = submit(self);
+        self.is_forcing = false;
+        submitted
     }
 
     pub fn answer(&self, submission_id: SubmissionId) -> Option<&Answer> {
@@ -143,7 +156,6 @@ impl World {
         debug!("answers {submission_id:?}: {answer:?}");
         self.digest.update(&codec::encode(&(self.now, submission_id.0, format!("{answer:?}"))));
         self.tally.saw(Seen::AnswerChecked);
-        self.answer_on_stream(submission_id, &answer);
         self.audit.answered(submission_id, answer.clone());
 
         let Some(mut attempt) = self.clients.waiting.remove(&submission_id) else { return };

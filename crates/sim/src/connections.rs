@@ -5,9 +5,6 @@
 //! takes no answers. Each request is reported to the core as being as old as the last time that its
 //! connection was found empty, by the frontend's own rule.
 //!
-//! Each token's requests on a connection form a stream, which passes through the gateway's
-//! [`LoadShedder`] as a real pipeline does.
-//!
 //! Looks go on while a process is paused, so the report never includes a pause. That is the worst
 //! that the real driver can do, and it leaves the core to notice pauses by itself.
 
@@ -17,11 +14,11 @@ use std::{
 };
 
 use lockstep_model::{
-    NodeId, Tenant, Time,
+    NodeId, Time,
     clock::LastEmpty,
     tuning::{IntakeTuning, Tuning},
 };
-use lockstep_sequencer::{Answer, LoadShedder, Submission, SubmissionId};
+use lockstep_sequencer::{Answer, Submission, SubmissionId};
 
 use crate::{
     Micros, Scenario, Seen,
@@ -35,8 +32,6 @@ pub const CONNECTIONS: u64 = 4;
 pub struct Connections {
     tuning: IntakeTuning,
     open: BTreeMap<(NodeId, u64), Connection>,
-    /// The stream of each request that a core has been given and has not answered.
-    in_flight: BTreeMap<SubmissionId, ((NodeId, u64), Tenant)>,
 }
 
 struct Connection {
@@ -45,25 +40,18 @@ struct Connection {
     /// Set while nothing is read.
     unread_until: Option<Micros>,
     unread: VecDeque<Request>,
-    streams: BTreeMap<Tenant, Stream>,
-}
-
-struct Stream {
-    shedder: LoadShedder,
-    in_flight: usize,
 }
 
 pub struct Request {
     pub submission_id: SubmissionId,
     pub submission: Submission,
-    pub tenant: Tenant,
     pub timeout: Duration,
 }
 
 impl Connections {
     pub fn new(scenario: &Scenario) -> Connections {
         let tuning = Tuning::derive(&scenario.settings).expect("the scenario's settings fit");
-        Connections { tuning: tuning.intake, open: BTreeMap::new(), in_flight: BTreeMap::new() }
+        Connections { tuning: tuning.intake, open: BTreeMap::new() }
     }
 
     /// The connection, with the looks that were due by `time` done.
@@ -73,7 +61,6 @@ impl Connections {
             next_look: Time::default(),
             unread_until: None,
             unread: VecDeque::new(),
-            streams: BTreeMap::new(),
         });
         while connection.unread_until.is_none() && connection.next_look <= time {
             connection.last_empty.found_empty(connection.next_look);
@@ -125,18 +112,8 @@ impl World {
         }
     }
 
-    /// Shows an answer to the stream that its request came on, if that stream is still open.
-    pub(crate) fn answer_on_stream(&mut self, submission_id: SubmissionId, answer: &Answer) {
-        let Some((key, tenant)) = self.connections.in_flight.remove(&submission_id) else { return };
-        let Some(time) = self.time_on(key.0) else { return };
-        let stream = self.connections.at(key, time).streams.get_mut(&tenant).expect("it is open");
-        stream.in_flight -= 1;
-        stream.shedder.answered(time, answer, stream.in_flight);
-    }
-
     /// The node's process has ended, or been replaced.
     pub(crate) fn close_connections(&mut self, node: NodeId) {
-        self.connections.in_flight.retain(|_, ((via, _), _)| *via != node);
         for number in 0..CONNECTIONS {
             let Some(connection) = self.connections.open.remove(&(node, number)) else { continue };
             for request in connection.unread {
@@ -146,20 +123,8 @@ impl World {
     }
 
     fn read(&mut self, key: (NodeId, u64), time: Time, request: Request) {
-        let Request { submission_id, submission, tenant, timeout } = request;
-        let shedder = LoadShedder::new(self.connections.tuning);
-        let connection = self.connections.at(key, time);
-        let waited = time - connection.last_empty.since();
-        let stream = connection.streams.entry(tenant).or_insert(Stream { shedder, in_flight: 0 });
-        if self.scenario.pipelines
-            && let Some(refusal) = stream.shedder.refusal(time, stream.in_flight)
-        {
-            assert!(stream.in_flight > 0, "{submission_id:?} was shed from an idle stream");
-            self.tally.saw(Seen::RequestShed);
-            return self.after(0, Event::Shed(submission_id, refusal));
-        }
-        stream.in_flight += 1;
-        self.connections.in_flight.insert(submission_id, (key, tenant));
+        let Request { submission_id, submission, timeout } = request;
+        let waited = time - self.connections.at(key, time).last_empty.since();
         let process = self.machine_mut(key.0).process.as_mut().expect("it has a clock");
         process.callers.insert(submission_id, None);
         self.give(key.0, Input::Submit(submission_id, submission, timeout, waited));

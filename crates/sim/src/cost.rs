@@ -6,7 +6,7 @@
 //! writes and answers leave when it ends, and a crash before then loses them. Whatever arrives
 //! meanwhile waits for the next turn, so a busy node takes larger turns, as a real one does.
 //!
-//! The cores cannot read the cost of their own work, and no outcome depends on it.
+//! A replica is told afterwards what its turn took, as a real one is. No outcome depends on that.
 
 use std::sync::atomic::{AtomicU64, Ordering};
 

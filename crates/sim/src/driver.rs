@@ -4,7 +4,7 @@
 //! shows up as a stall. A turn takes [time](crate::cost): the core computes it all when it begins,
 //! and the driver holds its effects back until it ends.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use lockstep_executor::{Done, Job, Replica, Urgency};
@@ -153,7 +153,11 @@ impl World {
         let busy_us = self.scenario.costs.turn_us(turn.work);
         self.tally.seen[Seen::BusyMicros] += busy_us;
         turn.ends = self.now + busy_us;
-        self.process(node).turn = Some(turn);
+        let process = self.process(node);
+        if let Core::Replica(replica) = &mut process.core {
+            replica.turn_took(Duration::from_micros(busy_us));
+        }
+        process.turn = Some(turn);
     }
 
     fn end_turn(&mut self, node: NodeId, turn: Turn) {

@@ -47,8 +47,6 @@ pub struct Scenario {
     pub tenants: u32,
     pub kinds: EnumMap<Kind, u64>,
     pub request_gap_us: Micros,
-    /// Whether requests come on pipelines, which shed load, or as single calls, which do not.
-    pub pipelines: bool,
 }
 
 /// What every link does to messages until the world is healed.
@@ -136,7 +134,6 @@ impl Scenario {
             tenants: dice.pick(&[0, 0, 1, 2, 3]),
             kinds,
             request_gap_us: dice.spread(3 * MS, 40 * MS),
-            pipelines: true,
         }
     }
 
@@ -173,7 +170,6 @@ impl Scenario {
                 u64::from(!is_large && !is_on_fees && !is_special)
             }),
             request_gap_us: 5 * MS,
-            pipelines: true,
         }
     }
 }

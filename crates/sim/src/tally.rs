@@ -38,7 +38,6 @@ pub enum Seen {
     FencingStopped,
     TokensAdopted,
     RequestLayUnread,
-    RequestShed,
 
     AnswerChecked,
     ExecResultChecked,

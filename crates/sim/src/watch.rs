@@ -4,8 +4,7 @@
 use lockstep_model::{
     Digest, Epoch, Event as Counted, ExecResult, NodeId, StateHash, Zone, codec,
     log::{EpochRecord, Stamp},
-    message::{Addressed, Down, Leg, Message, Order, RowSets, Sibling, fingerprint},
-    slice::LoanId,
+    message::{Addressed, Down, Leg, Message, Order, RowSetRun, RowSets, Sibling, fingerprint},
     store::{EntryId, LogId, LogWrite},
 };
 use lockstep_sequencer::Answer;
@@ -59,7 +58,7 @@ impl World {
             Message::RowSets(row_sets) if matches!(from, NodeId::Replica(..)) => {
                 self.check_row_sets(from, row_sets)
             }
-            Message::ExecResults { origin, exec_results } => {
+            Message::ExecResults { origin, exec_results, .. } => {
                 for Addressed { boot, batch, ordinal, exec_result, .. } in codec::each(exec_results)
                 {
                     let exec_result: ExecResult =
@@ -150,7 +149,7 @@ impl World {
     fn check_row_sets(&mut self, from: NodeId, RowSets { leg, runs }: &RowSets) {
         let may_be_rotten = *leg == Leg::Loans && self.has_rot(from);
         let is_blind = |bytes: &[u8]| bytes == BLIND_SUFFIX.as_bytes();
-        for (id, bytes) in runs.iter().flat_map(|(_, run)| codec::each::<(LoanId, &[u8])>(run)) {
+        for (id, bytes) in runs.iter().flat_map(RowSetRun::iter) {
             if may_be_rotten && bytes.windows(BLIND_SUFFIX.len()).any(is_blind) {
                 self.has_lent_rot = true;
             } else if id.renewed().is_none() {

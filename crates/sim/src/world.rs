@@ -7,7 +7,6 @@ use std::{cmp::Ordering, collections::BinaryHeap};
 
 use lockstep_executor::{Done, Job};
 use lockstep_model::{Epoch, NodeId, Zone, message::Message, store::Fault};
-use lockstep_sequencer::{Answer, Refusal, SubmissionId};
 use xxhash_rust::xxh3::Xxh3Default;
 
 use crate::{
@@ -44,6 +43,9 @@ pub struct World {
     pub(crate) network: Network,
     pub(crate) clients: Clients,
     pub(crate) connections: Connections,
+    /// Of the tenants that a story has given one.
+    pub weights: std::collections::BTreeMap<lockstep_model::Tenant, lockstep_model::Weight>,
+    pub(crate) is_forcing: bool,
 
     pub(crate) log_history: LogHistory,
     pub(crate) oracle: Oracle,
@@ -95,7 +97,6 @@ pub(crate) enum Event {
     Inspect,
     NewRequest,
     Attempt(Box<Attempt>),
-    Shed(SubmissionId, Refusal),
 }
 
 pub(crate) enum Local {
@@ -136,6 +137,8 @@ impl World {
             replaced: Vec::new(),
             clients: Clients::new(&scenario, Dice::new(dice.any())),
             connections: Connections::new(&scenario),
+            weights: Default::default(),
+            is_forcing: false,
             log_history: LogHistory::new(topology),
             oracle: Oracle::new(topology, scenario.settings.clone()),
             audit: Audit::new(scenario.settings.request_ttl),
@@ -225,7 +228,6 @@ impl World {
             Event::Inspect => self.inspect(),
             Event::NewRequest => self.new_request(),
             Event::Attempt(attempt) => self.attempt(*attempt),
-            Event::Shed(id, refusal) => self.answered(id, Answer::Refused(refusal)),
         }
     }
 

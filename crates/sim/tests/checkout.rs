@@ -3,8 +3,9 @@
 //! The waits are in simulated time, so they do not depend on the machine that runs the test.
 
 use lockstep_model::{
-    AbortCode, Event, LaneId, NodeId, Tenant, Topology, Zone, limits,
-    txn::{Access, Draft, Op},
+    AbortCode, Event, LaneId, NodeId, Tenant, Topology, Weight, Zone, limits,
+    message::GateId,
+    txn::{Access, Draft, Mutation, Op},
 };
 use lockstep_sequencer::{Answer, Refusal, SubmissionId, Wait};
 use lockstep_sim::{Costs, Kind, MS, Micros, SECOND, Scenario, Seen, World};
@@ -16,7 +17,7 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 const TOPOLOGY: Topology = Topology { lanes: 4, partitions: 1 };
 const VIA: NodeId = NodeId::Sequencer(LaneId(0), Zone(0));
 const OTHER: Tenant = Tenant(2);
-/// Throttle queues are served in order of tenant, so the game's number gives it no advantage.
+/// Ties at a gate go to the lower tenant, so the game's number gives it no advantage.
 const GAME: Tenant = Tenant(100);
 /// A partition runs 20,000 transactions a second, so that a flood is cheap to simulate.
 const SLOW: Costs = Costs { transaction_ns: 50_000, ..Costs::REALISTIC };
@@ -56,60 +57,116 @@ fn read(accesses: Vec<Access>) -> Draft {
     Draft { id: None, accesses, op: Op::Read }
 }
 
-/// So many keys make a request huge, whatever else it does.
+/// So many keys make a request heavy, whatever else it does.
 fn wide_read() -> Draft {
     read((0..600).map(|number| Access::read(format!("{{wide}}{number}"))).collect())
 }
 
-/// Sends a trade every 2 ms, and calls `beside` every millisecond. Demands that all trades commit,
-/// and gives the longest wait. A trade is a cheap call of `spin`.
-fn checkout(world: &mut World, run_ms: u64, mut beside: impl FnMut(&mut World, u64)) -> Micros {
-    let (mut open, mut worst_us) = (Vec::new(), 0);
+/// Requests of one kind, and what became of them.
+#[derive(Default)]
+struct Class {
+    open: Vec<(SubmissionId, Micros)>,
+    /// Each with how long it took.
+    committed_us: Vec<Micros>,
+    refused: Vec<(Refusal, Micros)>,
+}
+
+impl Class {
+    fn send(&mut self, world: &mut World, tenant: Tenant, via: NodeId, draft: Draft) {
+        self.open.push((send(world, tenant, via, draft), world.now()));
+    }
+
+    /// Call it every millisecond.
+    fn collect(&mut self, world: &World) {
+        self.open.retain(|&(submission_id, sent)| {
+            match world.answer(submission_id) {
+                None => return true,
+                Some(Answer::Decided(_, Ok(_))) => self.committed_us.push(world.now() - sent),
+                Some(Answer::Refused(refusal)) => self.refused.push((*refusal, world.now() - sent)),
+                Some(answer) => panic!("{answer:?}"),
+            }
+            false
+        });
+    }
+
+    /// Demands that none has been refused.
+    fn wait_us(&mut self, percentile: usize) -> Micros {
+        assert_eq!(self.refused.first(), None, "{} were refused", self.refused.len());
+        self.committed_us.sort_unstable();
+        let wait_us = self.committed_us[(self.committed_us.len() - 1) * percentile / 100];
+        println!("percentile {percentile} of {} waits: {wait_us} us", self.committed_us.len());
+        wait_us
+    }
+}
+
+/// Sends a trade every 2 ms, and calls `beside` every millisecond. A trade is a cheap call of `spin`.
+fn trade(world: &mut World, run_ms: u64, mut beside: impl FnMut(&mut World, u64)) -> Class {
+    let mut trades = Class::default();
     for millis in 0.. {
         if millis < run_ms {
             beside(world, millis);
             if millis % 2 == 0 {
-                let trade = spin(&format!("{{player{millis}}}"), 1);
-                open.push((send(world, GAME, VIA, trade), world.now()));
+                trades.send(world, GAME, VIA, spin(&format!("{{player{millis}}}"), 1));
             }
-        } else if open.is_empty() {
+        } else if trades.open.is_empty() {
             break;
         }
         world.run_for(MS);
-        open.retain(|&(submission_id, sent)| {
-            let Some(answer) = world.answer(submission_id) else { return true };
-            assert!(matches!(answer, Answer::Decided(_, Ok(_))), "at {millis} ms: {answer:?}");
-            worst_us = worst_us.max(world.now() - sent);
-            false
-        });
+        trades.collect(world);
     }
-    println!("the longest wait was {} ms", worst_us / MS);
-    worst_us
+    trades
 }
 
-fn any_was_refused(world: &World, submission_ids: &[SubmissionId], refusal: Refusal) -> bool {
-    submission_ids.iter().any(|&it| world.answer(it) == Some(&Answer::Refused(refusal)))
+/// The same, but demands that all trades commit, and gives the longest wait.
+fn checkout(world: &mut World, run_ms: u64, beside: impl FnMut(&mut World, u64)) -> Micros {
+    trade(world, run_ms, beside).wait_us(100)
 }
 
-/// Each loop takes 16 ms. If the sequencers did not take turns, twelve would run back to back.
+fn count(world: &World, event: Event) -> u64 {
+    world.tally().counters.get(event)
+}
+
+/// With next to no background load, so that every wait and every count is the story's own.
+fn quiet(topology: Topology, change: impl FnOnce(&mut Scenario)) -> World {
+    let mut scenario =
+        Scenario { tenants: 1, request_gap_us: 3600 * SECOND, ..Scenario::calm(1, topology) };
+    change(&mut scenario);
+    let mut world = World::new(scenario);
+    world.demand_serving();
+    let deploy = Op::Deploy { name: "shop".into(), version: 1, code: "shop".into() };
+    assert!(matches!(
+        ask(&mut world, Tenant::ROOT, Draft { op: deploy, ..read(Vec::new()) }),
+        Answer::Decided(..)
+    ));
+    world.run_for(SECOND);
+    world
+}
+
+fn any_was_refused(
+    world: &World,
+    submission_ids: &[SubmissionId],
+    is_it: fn(&Refusal) -> bool,
+) -> bool {
+    let is_refused = |answer: &Answer| matches!(answer, Answer::Refused(refusal) if is_it(refusal));
+    submission_ids.iter().any(|&it| world.answer(it).is_some_and(is_refused))
+}
+
+/// Each loop takes 16 ms. If each sequencer could admit one without asking, twelve would run back to back.
 #[test]
 fn endless_loops_through_every_sequencer_at_once_do_not_add_up() {
     let mut world = running(TOPOLOGY, Costs::REALISTIC);
     let volleys = |world: &mut World, millis| {
         for via in TOPOLOGY.sequencers().filter(|_| millis % 1000 == 0) {
-            // Its keys make it huge from the start, so it is never run on credit.
+            // Its keys make it heavy from the start.
             let mut endless = spin("{spin}", 2 * limits::FUEL);
             endless.accesses.extend((0..1100).map(|it| Access::read(format!("{{wide}}{it}"))));
             send(world, OTHER, via, endless);
         }
     };
-    assert!(checkout(&mut world, 4000, volleys) < 100 * MS);
+    assert!(checkout(&mut world, 10_000, volleys) < 100 * MS);
     assert!(world.tally().seen[Seen::OutOfFuel] >= 12);
 }
 
-/// The floods fill the windows that all tenants share, and checkout passes those within its floor.
-/// The eight floors hold 60 ms of work, which a trade may find ahead of it. Floors are counts, so
-/// the wait grows with the cost of a transaction.
 #[test]
 fn floods_from_many_tokens_do_not_shut_checkout_out() {
     let mut world = running(TOPOLOGY, Costs { transaction_ns: 15_000, ..Costs::REALISTIC });
@@ -118,8 +175,8 @@ fn floods_from_many_tokens_do_not_shut_checkout_out() {
             send(world, Tenant(tenant), VIA, read(vec![Access::read("{shelf}")]));
         }
     };
-    assert!(checkout(&mut world, 1000, floods) < 100 * MS);
-    assert!(world.tally().counters.get(Event::ThrottledBusyPartition) > 0);
+    assert!(checkout(&mut world, 2000, floods) < 100 * MS);
+    assert!(world.tally().counters.get(Event::PartitionGateFull) > 0);
 }
 
 #[test]
@@ -129,7 +186,7 @@ fn a_drop_beside_a_second_token_is_refused_for_its_key_and_checkout_is_not() {
         claims.extend((0..40).map(|_| send(world, GAME, VIA, spin("{stock}", 1))));
     };
     assert!(checkout(&mut world, 1000, drop) < 100 * MS);
-    assert!(any_was_refused(&world, &claims, Refusal::HotKey));
+    assert!(any_was_refused(&world, &claims, |it| matches!(it, Refusal::HotKey { .. })));
 }
 
 /// The expensive calls share checkout's token, its connections and even its procedure.
@@ -141,7 +198,7 @@ fn expensive_calls_are_refused_without_the_trades_that_they_travel_with() {
         calls.extend((0..5).map(|_| send(world, GAME, VIA, spin(&key, 900_000))));
     };
     assert!(checkout(&mut world, 1500, expensive) < 100 * MS);
-    assert!(any_was_refused(&world, &calls, Refusal::OverHeavyShare));
+    assert!(any_was_refused(&world, &calls, |it| matches!(it, Refusal::OverShare { .. })));
 }
 
 #[test]
@@ -159,7 +216,7 @@ fn reads_that_borrow_from_many_partitions_do_not_all_run_at_once() {
     let volley = |world: &mut World, millis| {
         let vias = WIDE.sequencers().filter(|_| millis == 200);
         reads.extend(vias.map(|via| send(world, OTHER, via, read(prefixes.clone()))));
-        // Each read moves 15 MB to its host, and is given a turn of 96 ms for that.
+        // Each read moves 15 MB to its host.
         let have_run =
             reads.iter().filter(|&&it| matches!(world.answer(it), Some(Answer::Decided(..))));
         assert!(millis > 400 || have_run.count() <= 3);
@@ -171,9 +228,8 @@ fn reads_that_borrow_from_many_partitions_do_not_all_run_at_once() {
     )));
 }
 
-/// With twelve sequencers, a turn comes round every 192 ms.
 #[test]
-fn a_client_of_one_sequencer_does_not_wait_for_turns_that_nobody_wants() {
+fn a_client_that_sends_heavy_requests_one_at_a_time_never_waits_long() {
     let mut world = running(TOPOLOGY, Costs::REALISTIC);
     ask(&mut world, OTHER, wide_read());
     for _ in 0..20 {
@@ -181,4 +237,212 @@ fn a_client_of_one_sequencer_does_not_wait_for_turns_that_nobody_wants() {
         assert!(matches!(ask(&mut world, OTHER, wide_read()), Answer::Decided(_, Ok(_))));
         assert!(world.now() - sent < 100 * MS);
     }
+}
+
+/// Keeps one call in flight that uses all its fuel.
+fn load(world: &mut World, loads: &mut Class) {
+    loads.collect(world);
+    if loads.open.is_empty() {
+        loads.send(world, OTHER, VIA, spin("{bulk}", limits::FUEL));
+    }
+}
+
+#[test]
+fn long_runs_rest_beside_checkout_and_not_beside_one_read_a_second() {
+    let loads_beside = |reads_per_second: u64| {
+        let (mut world, mut loads) = (quiet(TOPOLOGY, |_| {}), Class::default());
+        for millis in 0..5000 {
+            if reads_per_second > 0 && millis % 1000 == 0 {
+                send(&mut world, GAME, VIA, read(vec![Access::read("{ann}")]));
+            }
+            load(&mut world, &mut loads);
+            world.run_for(MS);
+        }
+        loads.committed_us.len()
+    };
+    let (alone, beside) = (loads_beside(0), loads_beside(1));
+    assert!(alone > 150 && beside * 10 > alone * 9, "{alone} and {beside}");
+
+    let (mut world, mut loads) = (quiet(TOPOLOGY, |_| {}), Class::default());
+    let mut trades = trade(&mut world, 8000, |world, _| load(world, &mut loads));
+    assert!(trades.wait_us(80) < 12 * MS && trades.wait_us(100) < 50 * MS);
+    assert!(loads.refused.is_empty() && loads.committed_us.len() > 10);
+}
+
+/// The drop is three times what the partition can do.
+#[test]
+fn a_refusal_is_prompt_says_when_to_retry_and_leaves_the_partition_busy() {
+    let (mut world, mut claims) = (quiet(TOPOLOGY, |it| it.costs = SLOW), Class::default());
+    let mut trades = trade(&mut world, 1500, |world, _| {
+        claims.collect(world);
+        for via in (0..10).flat_map(|_| TOPOLOGY.sequencers().step_by(2)) {
+            claims.send(world, GAME, via, spin("{stock}", 1));
+        }
+    });
+    assert!(trades.wait_us(75) < 50 * MS);
+    assert!(claims.committed_us.len() > 1500 * 15, "only {} ran", claims.committed_us.len());
+    assert!(claims.refused.len() > 1500 * 30);
+    for &(refusal, took_us) in &claims.refused {
+        assert!(matches!(refusal, Refusal::HotKey { retry_after_ms: 100..1000 }), "{refusal:?}");
+        assert!(took_us < 5 * MS);
+    }
+}
+
+/// Checkout needs 65% of the partition, which is more than an equal share.
+#[test]
+fn a_weight_lets_checkout_outrank_a_flood() {
+    let refused_with = |weight: u8| {
+        let (mut world, mut trades) = (quiet(TOPOLOGY, |it| it.costs = SLOW), Class::default());
+        world.weights.insert(GAME, Weight(weight.try_into().unwrap()));
+        for millis in 0..2000 {
+            for number in 0..12 {
+                trades.send(
+                    &mut world,
+                    GAME,
+                    VIA,
+                    spin(&format!("{{player{millis}-{number}}}"), 1),
+                );
+            }
+            (0..20).for_each(|_| {
+                _ = send(&mut world, OTHER, VIA, read(vec![Access::read("{shelf}")]))
+            });
+            world.run_for(MS);
+            trades.collect(&world);
+        }
+        trades.refused.len()
+    };
+    assert!(refused_with(1) > 0);
+    assert_eq!(refused_with(4), 0);
+}
+
+/// Together they take about half of the partition, and come through sequencers that do not keep its gate.
+#[test]
+fn a_heavy_load_that_has_room_is_not_held_back_even_on_slow_links() {
+    let (mut world, mut swaps) = (quiet(TOPOLOGY, |it| it.distance_us = 3 * MS), Class::default());
+    let mut alone = trade(&mut world, 500, |_, _| {});
+    let mut trades = trade(&mut world, 3000, |world, millis| {
+        swaps.collect(world);
+        let via = TOPOLOGY.sequencers().nth(millis as usize / 4 % 12).unwrap();
+        if millis % 4 == 0 {
+            swaps.send(world, OTHER, via, spin(&format!("{{guild{millis}}}"), 1_900_000));
+        }
+    });
+    assert!(trades.wait_us(99) < alone.wait_us(99) + 10 * MS);
+    assert!(swaps.wait_us(50) < alone.wait_us(50) + 15 * MS);
+    // Each sequencer learns the cost from its first few.
+    assert!(count(&world, Event::AllowanceRaised) < 12 * 12);
+}
+
+#[test]
+fn a_few_expensive_calls_among_cheap_ones_do_not_run_twice() {
+    let (mut world, mut calls) = (quiet(TOPOLOGY, |_| {}), Class::default());
+    let via = world.lane_leader(LaneId(0)).unwrap();
+    for millis in 0..3000 {
+        let fuel = if millis % 30 == 0 { 400_000 } else { 1 };
+        calls.send(&mut world, GAME, via, spin(&format!("{{player{millis}}}"), fuel));
+        world.run_for(MS);
+        calls.collect(&world);
+    }
+    assert!(calls.wait_us(99) < 20 * MS);
+    assert!(
+        count(&world, Event::AllowanceRaised) < 15,
+        "{}",
+        count(&world, Event::AllowanceRaised)
+    );
+}
+
+#[test]
+fn a_caller_who_waits_only_until_saved_is_not_slowed_by_the_full_allowance() {
+    let mut world = quiet(TOPOLOGY, |it| it.costs = SLOW);
+    trade(&mut world, 1000, |_, _| {});
+    let began = world.now();
+    for number in 0..50 {
+        let txn = world.seal(spin(&format!("{{log{number}}}"), 1));
+        let submission_id = world.submit_as(OTHER, VIA, &txn, Wait::Saved, SECOND);
+        while world.answer(submission_id).is_none() {
+            world.run_for(MS);
+        }
+        assert!(matches!(world.answer(submission_id), Some(Answer::Saved(_))));
+    }
+    assert!(world.now() - began < 50 * 15 * MS, "{} us", world.now() - began);
+}
+
+/// Each write is small beside what a partition can do, but together they are twice what the lane's
+/// sequencers can carry.
+#[test]
+fn a_flood_of_bytes_is_held_at_the_sequencers_own_gate() {
+    const WIDE: Topology = Topology { lanes: 1, partitions: 8 };
+    let slow_links = Costs { link_bytes_per_us: 30, ..Costs::REALISTIC };
+    let (mut world, mut writes) = (quiet(WIDE, |it| it.costs = slow_links), Class::default());
+    let mut trades = trade(&mut world, 2000, |world, millis| {
+        writes.collect(world);
+        for number in 0..6 {
+            let put = Mutation::Put(
+                format!("{{page{}-{number}}}", millis % 20).into(),
+                vec![7; 10_000].into(),
+            );
+            let op = Op::Update { checks: Vec::new(), mutations: vec![put] };
+            writes.send(world, OTHER, VIA, Draft { op, ..read(Vec::new()) });
+        }
+    });
+    assert!(trades.wait_us(90) < 150 * MS);
+    let is_for_lane =
+        |it: &Refusal| matches!(it, Refusal::OverShare { gate: GateId::Sequencer, .. });
+    assert!(!writes.refused.is_empty() && writes.refused.iter().all(|(it, _)| is_for_lane(it)));
+}
+
+/// One partition could not run these trades, but it only has to lend one row to each host an epoch.
+#[test]
+fn a_price_list_that_every_trade_reads_does_not_limit_the_cluster_to_one_partition() {
+    const WIDE: Topology = Topology { lanes: 1, partitions: 8 };
+    let (mut world, mut trades) = (quiet(WIDE, |it| it.costs = SLOW), Class::default());
+    for millis in 0..1500 {
+        for number in 0..40 {
+            let player = format!("{{player{millis}-{number}}}");
+            let mut trade = Draft { id: Some(player.clone().into()), ..spin(&player, 1) };
+            trade.accesses.push(Access::read("{prices}"));
+            trades.send(&mut world, GAME, VIA, trade);
+        }
+        world.run_for(MS);
+        trades.collect(&world);
+    }
+    assert!(trades.wait_us(99) < 50 * MS);
+}
+
+/// The keeper still sends, and so still seems to lead, but no ask from the other lane reaches it.
+#[test]
+fn a_gate_whose_keeper_does_not_answer_is_kept_by_another_member() {
+    let (mut world, mut swaps) = (quiet(TOPOLOGY, |_| {}), Class::default());
+    let (keeper, via) =
+        (world.lane_leader(LaneId(0)).unwrap(), NodeId::Sequencer(LaneId(3), Zone(0)));
+    for millis in 0..2000 {
+        if millis == 500 {
+            world.cut(via, keeper, 10 * SECOND);
+        } else if millis % 10 == 5 {
+            swaps.send(&mut world, GAME, via, spin(&format!("{{guild{millis}}}"), 3_000_000));
+        }
+        world.run_for(MS);
+        swaps.collect(&world);
+    }
+    assert!(swaps.wait_us(100) < 200 * MS && swaps.open.len() < 10);
+}
+
+/// One slow batch makes the sequencer slow its own gate. That must not keep out the next batch, which
+/// would show that all is well again.
+#[test]
+fn a_bulk_load_goes_on_after_a_batch_that_was_slow_to_be_ordered() {
+    let (mut world, mut loads) = (quiet(TOPOLOGY, |_| {}), Class::default());
+    for millis in 0..4000 {
+        loads.collect(&world);
+        while loads.open.len() < 4 {
+            let put = |row| Mutation::Put(format!("{{bulk}}{row}").into(), vec![7; 200_000].into());
+            let op = Op::Update { checks: Vec::new(), mutations: (0..15).map(put).collect() };
+            loads.send(&mut world, OTHER, VIA, Draft { op, ..read(Vec::new()) });
+        }
+        if millis == 500 {
+            TOPOLOGY.sequencers().skip(1).for_each(|node| world.pause(node, 200 * MS));
+        }
+        world.run_for(MS);
+    }
+    assert!(loads.wait_us(100) < SECOND && loads.open.iter().all(|it| world.now() - it.1 < SECOND));
 }

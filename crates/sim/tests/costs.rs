@@ -121,17 +121,13 @@ struct Market {
 }
 
 /// A crowd of players trades among itself, nearly always across partitions. Each player is in a
-/// trade about every 15 ms, with epochs of 10 ms. All trades enter at one sequencer, so that its
-/// window is the only one that has to fill. On near links they come on pipelines, which must shed
-/// none of a healthy crowd. On slow links they come as single calls, because shedding would hide a
-/// queue that grows.
+/// trade about every 15 ms, with epochs of 10 ms. All trades enter at one sequencer.
 fn crowd_trades(distance_us: Micros, run_ms: u64) -> Market {
     const TOPOLOGY: Topology = Topology { lanes: 4, partitions: 12 };
     const PLAYERS: u64 = 1200;
     const TRADES_PER_MS: usize = 40;
 
-    let mut scenario =
-        Scenario { distance_us, pipelines: distance_us == 0, ..Scenario::calm(1, TOPOLOGY) };
+    let mut scenario = Scenario { distance_us, ..Scenario::calm(1, TOPOLOGY) };
     scenario.settings.epoch_interval = Duration::from_millis(10);
     scenario.settings.checkpoint_interval = Duration::from_secs(10);
     let mut world = running(scenario);

@@ -24,7 +24,7 @@ const SLOWNESSES: [Slowness; 3] =
 
 /// The background load only deploys the module, and writes now and then.
 fn scenario() -> Scenario {
-    let mut scenario = Scenario { pipelines: false, ..Scenario::calm(1, TOPOLOGY) };
+    let mut scenario = Scenario::calm(1, TOPOLOGY);
     scenario.kinds = EnumMap::from_fn(|kind| u64::from(kind == Kind::BlindWrite));
     (scenario.link_us, scenario.request_gap_us) = (400, 50 * MS);
     scenario.settings.checkpoint_interval = Duration::from_secs(2);

@@ -363,7 +363,7 @@ fn kill_lanes_and_strand_work(world: &mut World, lanes: &[u16], via: NodeId, key
     let drafts = [put(key, "waited"), Draft { id: None, accesses: Vec::new(), op: deploy }];
     let submission_ids = drafts.map(|draft| {
         let txn = world.seal(draft);
-        world.submit(via, &txn, Wait::Saved, SECOND)
+        world.forcing(|world| world.submit(via, &txn, Wait::Saved, SECOND))
     });
     world.run_for(SECOND);
     assert!(
@@ -550,7 +550,8 @@ fn a_shared_loan_that_fits_in_no_frame_arrives_though_its_senders_die_in_turn() 
     world.run_for(SECOND);
     // The lane's leader finds both batches when it wakes, and so appends them in the same tick.
     world.pause(via, 5 * MS);
-    let submit = |(txn, via)| world.submit(via, txn, Wait::Saved, 20 * SECOND);
+    let submit =
+        |(txn, via)| world.forcing(|world| world.submit(via, txn, Wait::Saved, 20 * SECOND));
     let submission_ids: Vec<_> = txns.iter().zip(SMALL.sequencers().skip(1)).map(submit).collect();
     for zone in Zone::ALL {
         world.run_for(60 * MS);
@@ -594,7 +595,7 @@ fn a_replica_fetches_state_from_siblings_that_keep_more_row_sets_than_fit_in_a_f
     // No execution result will come to ask for a larger allowance, and a copy that is to be saved has it all.
     for (half, via) in (0..2).zip(SMALL.sequencers().skip(1)) {
         let txn = world.seal(borrow_half(half));
-        world.submit(via, &txn, Wait::Saved, 20 * SECOND);
+        world.forcing(|world| world.submit(via, &txn, Wait::Saved, 20 * SECOND));
     }
     world.run_for(5 * SECOND);
     let replica = NodeId::Replica(PartitionId(0), Zone(2));

@@ -66,10 +66,11 @@ fn export(world: &World, name: &str, tags: &[String]) -> Draft {
     Draft { id: None, accesses: accesses.collect(), op: Op::Read }
 }
 
-/// Each token's first request is admitted at once with the full allowance, so each has a new token.
+/// Each request has a new token, and is admitted at once with the full allowance.
 fn send(world: &mut World, draft: Draft) -> SubmissionId {
     let (txn, tenant) = (world.seal(draft), Tenant((world.now() / MS) as u32 + 100));
-    let submission_id = world.submit_as(tenant, VIA, &txn, Wait::Outcome, 60 * SECOND);
+    let submission_id =
+        world.forcing(|world| world.submit_as(tenant, VIA, &txn, Wait::Outcome, 60 * SECOND));
     world.run_for(MS);
     submission_id
 }
@@ -142,15 +143,9 @@ fn large_reads_that_wait_for_a_dead_partition_hold_up_no_other_loan() {
             };
             txns.iter().map(send).collect::<Vec<_>>()
         };
-        // A read of three partitions gets a large allowance only once the sequencer knows its cost.
-        for _ in 0..20 {
-            let sent = send_all(&mut world);
-            world
-                .demand("the reads end", |world| sent.iter().all(|&id| world.answer(id).is_some()));
-        }
         world.run_for(3 * SECOND);
         pause(&mut world, 2);
-        let stuck = send_all(&mut world);
+        let stuck = world.forcing(send_all);
         world.run_for(3 * SECOND);
         assert!(lent_bytes(&world) >= reads * rows * ROW_BYTES, "the loans are not stuck");
 
@@ -253,10 +248,11 @@ fn a_task_that_waits_for_room_in_the_sent_log_leaves_the_inbox_to_the_older_task
     for zone in Zone::ALL {
         world.pause(NodeId::Replica(PartitionId(2), zone), 3 * SECOND);
     }
-    // One token sends them all. Each sequencer gives its first request the full allowance.
+    // One token sends them all.
     let sent = txns.iter().zip(0..).map(|(txn, at)| {
         let via = NodeId::Sequencer(LaneId((at / 3).into()), Zone(at % 3));
-        let id = world.submit_as(Tenant(100), via, txn, Wait::Outcome, 60 * SECOND);
+        let id = world
+            .forcing(|world| world.submit_as(Tenant(100), via, txn, Wait::Outcome, 60 * SECOND));
         world.run_for(if at < 3 { 20 * MS } else { 5 * MS });
         id
     });
@@ -290,7 +286,7 @@ fn export_as(world: &mut World, tenant: Tenant, guilds: &[String]) -> Vec<Submis
     let send = |(guild, at): (&String, u8)| {
         let txn = world.seal(export(world, "own", std::slice::from_ref(guild)));
         let via = NodeId::Sequencer(LaneId((at / 3).into()), Zone(at % 3));
-        world.submit_as(tenant, via, &txn, Wait::Outcome, 60 * SECOND)
+        world.forcing(|world| world.submit_as(tenant, via, &txn, Wait::Outcome, 60 * SECOND))
     };
     guilds.iter().zip(3..).map(send).collect()
 }

@@ -98,7 +98,11 @@ fn a_cheap_procedure_that_turns_expensive_gets_few_full_runs_however_it_is_sent(
             }
         }
         assert!(committed(&ask(&mut world, GAME, put("{ann}/coins", vec![1]))));
-        assert!((1..40).contains(&full_runs(&world)), "{} full runs", full_runs(&world));
+        assert!(full_runs(&world) < 40, "{} full runs", full_runs(&world));
+        // A request that is given up on is never admitted again, and so gets no full run at all.
+        world.run_for(2 * SECOND);
+        let expected = if timeout_us < SECOND { 0..1 } else { 1..40 };
+        assert!(expected.contains(&full_runs(&world)), "{} full runs", full_runs(&world));
         world.settle();
     }
 }
@@ -218,6 +222,15 @@ fn running_with_rows_to_lend(checkpoint_bytes: usize, distance_us: Micros) -> Wo
 fn a_token_that_is_alone_borrows_steadily_and_is_never_refused() {
     let mut world = running_with_rows_to_lend(8 << 20, 0);
     assert!(check_out_beside_reads(&mut world, GAME, 1, 600).iter().all(committed));
+}
+
+/// The reads lend 5 MB a second through a sent log of 4 MiB, which a watermark a second cannot free.
+#[test]
+fn a_full_sent_log_is_freed_as_fast_as_its_receiver_checkpoints() {
+    let mut world = running_with_rows_to_lend(1 << 20, 0);
+    let reads = check_out_beside_reads(&mut world, GAME, 1, 600);
+    let commits = reads.iter().filter(|answer| committed(answer)).count();
+    assert_eq!(commits, reads.len());
 }
 
 #[test]

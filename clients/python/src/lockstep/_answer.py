@@ -47,9 +47,12 @@ class Error(Exception):
     """The request's id. Pass it as `id` to send the request again."""
     position: Position | None
     """Set if it was aborted or saved."""
+    retry_after: float | None = None
+    """How many seconds to wait before sending a refused request again, if there is advice."""
 
     def __str__(self) -> str:
-        return f"{self.code}: {self.message}"
+        advice = f" (retry in {1000 * self.retry_after:.0f} ms)" if self.retry_after else ""
+        return f"{self.code}: {self.message}{advice}"
 
 
 class Aborted(Error):
@@ -86,7 +89,9 @@ def failure(answer: pb.Answer, id: bytes = b"") -> Error:
     if answer.status == pb.STATUS_SAVED:
         return Saved("timeout", "no outcome came in time", True, id or None, at)
     kind = {pb.STATUS_ABORTED: Aborted, pb.STATUS_REFUSED: Refused}.get(answer.status, Unknown)
-    return kind(answer.reason.code, answer.reason.message, answer.reason.retryable, id or None, at)
+    why = answer.reason
+    retry_after = why.retry_after_ms / 1000 or None
+    return kind(why.code, why.message, why.retryable, id or None, at, retry_after)
 
 
 def verdict(status: pb.Status, code: str, message: str, *, retryable: bool = True) -> pb.Answer:

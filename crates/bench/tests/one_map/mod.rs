@@ -238,7 +238,7 @@ impl State {
 }
 
 fn reason(code: &str, message: String) -> api::Reason {
-    api::Reason { code: code.into(), message, retryable: true }
+    api::Reason { code: code.into(), message, retryable: true, retry_after_ms: 0 }
 }
 
 #[tonic::async_trait]

@@ -129,6 +129,7 @@ async fn each_role_can_do_its_own_job_and_no_more() {
         ("verify", [0, 4, 0, 0]),
         ("token list", [0, 4, 4, 4]),
         ("token create another --role admin", [0, 4, 4, 4]),
+        ("token set-weight another 9", [0, 4, 4, 4]),
         ("token revoke another", [0, 4, 4, 4]),
     ] {
         for ((name, _), code) in tokens.iter().zip(codes) {
@@ -144,6 +145,7 @@ async fn each_role_can_do_its_own_job_and_no_more() {
         ("seq-0-1", "POST /v1/procedures/second.view/enable", [200, 403, 403, 403]),
         ("seq-0-1", "GET /v1/tokens", [200, 403, 403, 403]),
         ("seq-0-1", "DELETE /v1/tokens/nobody", [400, 403, 403, 403]),
+        ("seq-0-1", "PATCH /v1/tokens/checkout", [400, 403, 403, 403]),
         ("rep-0-1", "GET /metrics", [200, 403, 200, 200]),
         ("rep-0-1", "GET /v1/hash", [200, 403, 200, 200]),
     ] {
@@ -167,6 +169,39 @@ async fn each_role_can_do_its_own_job_and_no_more() {
     for request in requests {
         assert_eq!(refusal(&admin.execute(request).await), Some("invalid"));
     }
+}
+
+#[tokio::test]
+async fn a_tokens_weight_changes_while_it_is_in_use_and_outlives_a_restart() {
+    let shop = Shop::open(1);
+    let token = shop.token("checkout", &format!("{CHECKOUT} --weight 10"));
+    shop.token("batch", "--role read-only");
+    let weights = |site: &Site| {
+        let list = site.json(0, "token list");
+        ["root", "batch", "checkout"].map(|name| {
+            let mut tokens = list["tokens"].as_array().unwrap().iter();
+            tokens.find(|token| token["name"] == name).unwrap()["weight"].as_u64().unwrap()
+        })
+    };
+    assert_eq!(weights(&shop.site), [1, 1, 10]);
+
+    let game = shop.client(&token).await;
+    let pay = || game.execute(Call::new("marketplace.transfer").arg("ann").arg("bob").arg("1"));
+    pay().await.committed().unwrap();
+    let changed = shop.site.json(0, "token set-weight checkout 255");
+    assert_eq!(changed["behind"], serde_json::json!([]));
+    pay().await.committed().unwrap();
+    let listing = shop.site.expect(0, "token list").out;
+    let line = listing.lines().find(|line| line.starts_with("checkout")).unwrap();
+    assert_eq!(line.split_whitespace().nth(2), Some("255"), "{listing}");
+
+    for (code, mistake) in [(2, "checkout 0"), (2, "checkout 256"), (4, "nobody 2"), (4, "root 2")]
+    {
+        shop.site.expect(code, &format!("token set-weight {mistake}"));
+    }
+    assert!(shop.up.stop(Signal::INT));
+    let _up = shop.site.up("up --dir shop");
+    assert_eq!(weights(&shop.site), [1, 1, 255]);
 }
 
 #[tokio::test]

@@ -166,7 +166,12 @@ impl Node {
             leader_zone: state.leader_zone,
             status: status.into(),
             position: Some(api::Position { epoch: 7, index: 0 }),
-            reason: Some(api::Reason { code: code.into(), retryable: true, ..Default::default() }),
+            reason: Some(api::Reason {
+                code: code.into(),
+                retryable: true,
+                retry_after_ms: if code == "overloaded" { 250 } else { 0 },
+                ..Default::default()
+            }),
             ..Default::default()
         };
         Some(Ok(api::Answers { answers: requests.into_iter().map(answer).collect() }))

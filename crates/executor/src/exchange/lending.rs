@@ -5,14 +5,14 @@
 //! attempted again later.
 
 use lockstep_model::{
-    Allowance, Counters, Event, PartitionId, Size, StateHash, Tenant, Workspace,
+    Allowance, Change, Counters, Event, PartitionId, Size, StateHash, Tenant, Workspace,
     codec::{self, Raw},
-    message::{Flow, Leg},
+    message::{Leg, Payer},
     slice::{Lend, LoanId, LoanUse, RowSet},
 };
 use smallvec::SmallVec;
 
-use super::{Exchange, sent_log::flow_of};
+use super::{Exchange, sent_log::payer_of};
 use crate::{
     schedule::{Deposits, Need, Outgoing, Task},
     state::{LoadGroup, State},
@@ -31,13 +31,13 @@ impl Exchange {
         tenant: Tenant,
         bytes: usize,
     ) -> Result<(), Need> {
-        let flow = flow_of(tenant, bytes);
-        if self.has_room(task, to, flow) { Ok(()) } else { Err(Need::SentLogRoom(to, flow)) }
+        let payer = payer_of(tenant, bytes);
+        if self.has_room(task, to, payer) { Ok(()) } else { Err(Need::SentLogRoom(to, payer)) }
     }
 
     #[inline]
-    pub fn has_room(&self, task: &Task, to: PartitionId, flow: Flow) -> bool {
-        self.sent_log.has_room(to, flow, task.epoch, self.sent_log_bytes, &self.tuning)
+    pub fn has_room(&self, task: &Task, to: PartitionId, payer: Payer) -> bool {
+        self.sent_log.has_room(to, payer, task.epoch, self.sent_log_bytes, &self.tuning)
     }
 
     /// At the home: reads the rows of a loan whose locks are held, and sends them to the host.
@@ -83,6 +83,8 @@ impl Exchange {
             .iter()
             .try_for_each(|&(tenant, bytes)| self.need_room(task, lend.host, tenant, bytes))?;
         bills.iter().for_each(|&(tenant, bytes)| self.sent_log.bill(lend.host, tenant, bytes));
+        let size = Size { rows: row_set.rows.len(), bytes: self.encoded.len() };
+        outgoing.work += Allowance::covering(size, 0).work();
         counters.add(Event::PortionLeftOut, row_set.left_out.len());
         self.send_encoded(Leg::Loans, lend.host, task.row_set(lend.loan), outgoing);
         Ok(())
@@ -146,6 +148,9 @@ impl Exchange {
     /// Returns the size of the row set.
     fn encode(&mut self, row_set: &RowSet, outgoing: &mut Outgoing) -> usize {
         self.encoded.clear();
+        // A buffer that doubled its way up to megabytes would copy them twice.
+        let row_bytes = |(key, value): &Change| key.len() + value.as_deref().map_or(0, <[u8]>::len);
+        self.encoded.reserve(row_set.rows.iter().map(row_bytes).sum::<usize>() / 8 * 9);
         codec::append(&mut self.encoded, row_set);
         let size = Size { rows: row_set.rows.len(), bytes: self.encoded.len() };
         outgoing.charge(Allowance::covering(size, 0));

@@ -7,19 +7,23 @@
 //!
 //! A receiver that has used many row sets takes its checkpoint early, so the log usually stays far
 //! below its share of memory. It fills when a receiver cannot checkpoint, or in a burst of large
-//! loans. The bytes are therefore billed to *accounts*, one for each receiver and [`Flow`], and the
+//! loans. The bytes are therefore billed to *accounts*, one for each receiver and [`Payer`], and the
 //! accounts that fill the log are stopped while the others go on. Rows count as heavy by their
 //! size, if they are more than a light request may move.
 //!
-//! 1. A tenant that holds more for a receiver than is still free is reported to the sequencers,
-//!    which throttle its heavy requests that name both partitions. They throttle its light ones
-//!    only once its light rows alone take twice what is free. See [`SentLog::full`].
+//! 1. A tenant that holds more for a receiver than its [`quota`] is reported to the sequencers,
+//!    which throttle its requests that name both partitions. See [`SentLog::full`].
 //! 2. Reports come late, and a bundle can take a loan to a host that its transaction does not name.
 //!    So once nothing is free, the account's tasks wait for a watermark. See [`SentLog::has_room`].
 //!
-//! A part of the share never counts as free. This *reserve* is divided evenly between the accounts,
-//! so that a burst in one account does not stop the small ones. As much again is free only to light
-//! rows, however many heavy rows are kept.
+//! The quota is the only rule that divides the room between tenants. Two others decide what the
+//! room is:
+//!
+//! - A part of the share never counts as free. Rows that were admitted before a report can take all
+//!   the room, and a task that then waits holds its locks. This *reserve* is divided evenly between
+//!   the accounts, so that the tasks of small accounts do not wait.
+//! - As much again is free only to light rows, however many heavy rows are kept. So a tenant's large
+//!   requests do not stop its own small ones.
 //!
 //! A shared loan can be as large as all its users' allowances together, and so can its return. So a
 //! large row set is only kept and not sent, and its receiver asks for it a fragment at a time.
@@ -36,7 +40,8 @@ use bytes::Bytes;
 use lockstep_model::{
     Epoch, PartitionId, Tenant,
     codec::{self, Raw},
-    message::{Flow, Fragment, Watermark, fingerprint},
+    message::{Fragment, Payer, Watermark, fingerprint},
+    quota,
     slice::LoanId,
     tuning::ExecutorTuning,
 };
@@ -45,12 +50,12 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 /// The largest allowance of a request that admission counts as light.
 const MAX_LIGHT_BYTES: usize = 64 << 10;
 
-/// The flow that is billed when one transaction of `tenant` puts `bytes` in a row set.
+/// The payer that is billed when one transaction of `tenant` puts `bytes` in a row set.
 ///
 /// The transaction's allowance would not tell, since a trade on credit has the full one.
 #[inline]
-pub fn flow_of(tenant: Tenant, bytes: usize) -> Flow {
-    Flow { tenant, heavy: bytes > MAX_LIGHT_BYTES }
+pub fn payer_of(tenant: Tenant, bytes: usize) -> Payer {
+    Payer { tenant, heavy: bytes > MAX_LIGHT_BYTES }
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -69,7 +74,13 @@ struct Pile {
     dropped: Watermark,
     /// The accounts. Row sets are dropped by the chunk, so a tenant's part of the light or
     /// heavy bytes that are kept is estimated from its part of those that were sent.
-    billed_bytes: BTreeMap<Flow, usize>,
+    billed_bytes: BTreeMap<Payer, usize>,
+}
+
+/// The part of the share that light rows, or heavy ones, may fill.
+struct Room {
+    bytes: usize,
+    taken_bytes: usize,
 }
 
 /// A run of row sets, in no particular order, and the span of their epochs.
@@ -115,7 +126,7 @@ impl SentLog {
     #[inline]
     pub fn bill(&mut self, to: PartitionId, tenant: Tenant, bytes: usize) {
         let accounts = &mut self.piles.entry(to).or_default().billed_bytes;
-        *accounts.entry(flow_of(tenant, bytes)).or_default() += bytes;
+        *accounts.entry(payer_of(tenant, bytes)).or_default() += bytes;
     }
 
     /// A fragment of the first large row set among the `wanted`.
@@ -184,23 +195,25 @@ impl SentLog {
         self.bytes
     }
 
-    /// The flows that should send no more to a partition, ascending, given the log's `share` of
-    /// memory. A lone tenant's heavy flow stops at half of the room, and its light flow at two
-    /// thirds.
-    pub fn full(&self, share: usize, tuning: &ExecutorTuning) -> Vec<(PartitionId, Flow)> {
-        // An account is reported before its tasks would have to wait.
-        let limit = |heavy| {
-            self.free_bytes(heavy, share, tuning).max(self.reserved_bytes(share, tuning) / 4)
-        };
-        let (light_limit, heavy_limit) = (2 * limit(false), limit(true));
+    /// The payers that should send no more to a partition, ascending, given the log's `share` of
+    /// memory.
+    pub fn full(&self, share: usize, tuning: &ExecutorTuning) -> Vec<(PartitionId, Payer)> {
+        let rooms = [false, true].map(|heavy| self.room_for(heavy, share, tuning));
+        // An account may always use its reserve, but is reported before its tasks would have to wait.
+        let min_quota = self.reserved_bytes(share, tuning) / 2;
         let mut full = Vec::new();
         for (&to, pile) in &self.piles {
-            for &Flow { tenant, .. } in pile.billed_bytes.keys() {
-                let [light, heavy] = [false, true].map(|heavy| Flow { tenant, heavy });
+            for &Payer { tenant, .. } in pile.billed_bytes.keys() {
                 // A heavy request may send light rows, so it is stopped for both kinds.
-                let all_bytes = pile.billed(light) + pile.billed(heavy);
-                full.extend((pile.billed(light) > light_limit).then_some((to, light)));
-                full.extend((all_bytes > heavy_limit).then_some((to, heavy)));
+                let mut held = 0;
+                for (heavy, room) in [false, true].into_iter().zip(&rooms) {
+                    let payer = Payer { tenant, heavy };
+                    held += pile.billed(payer);
+                    let held_by_others = room.taken_bytes.saturating_sub(held);
+                    if held > quota(room.bytes, held_by_others).max(min_quota) {
+                        full.push((to, payer));
+                    }
+                }
             }
         }
         full.sort_unstable();
@@ -208,7 +221,7 @@ impl SentLog {
         full
     }
 
-    /// Whether a task of `epoch` may add a row set for a partition on behalf of `flow`.
+    /// Whether a task of `epoch` may add a row set for a partition on behalf of `payer`.
     ///
     /// A watermark covers only epochs that its partition has finished, which takes all their row
     /// sets. So a task waits only while an earlier epoch is kept, or it could wait for itself.
@@ -216,30 +229,33 @@ impl SentLog {
     pub fn has_room(
         &self,
         to: PartitionId,
-        flow: Flow,
+        payer: Payer,
         epoch: Epoch,
         share: usize,
         tuning: &ExecutorTuning,
     ) -> bool {
-        self.free_bytes(flow.heavy, share, tuning) > 0
+        let room = self.room_for(payer.heavy, share, tuning);
+        room.taken_bytes < room.bytes
             || self.piles.get(&to).is_none_or(|pile| {
-                pile.billed(flow) <= self.reserved_bytes(share, tuning) || !pile.keeps_before(epoch)
+                pile.billed(payer) <= self.reserved_bytes(share, tuning)
+                    || !pile.keeps_before(epoch)
             })
     }
 
     #[inline]
-    fn free_bytes(&self, heavy: bool, share: usize, tuning: &ExecutorTuning) -> usize {
+    fn room_for(&self, heavy: bool, share: usize, tuning: &ExecutorTuning) -> Room {
         let reserve = share / tuning.sent_log_reserve_divisor;
-        let (room, max_heavy_bytes) = (share - reserve, share - 2 * reserve);
-        if self.bytes < max_heavy_bytes {
-            return room - self.bytes;
+        let max_heavy_bytes = share - 2 * reserve;
+        if heavy {
+            return Room { bytes: max_heavy_bytes, taken_bytes: self.bytes };
         }
-        let heavy_bytes: usize = self.piles.values().map(|pile| pile.all_billed(true)).sum();
+        let mut taken_bytes = self.bytes;
         // Heavy rows can pass their limit by a whole epoch's, which light rows must not pay for.
-        match heavy_bytes.min(self.bytes).checked_sub(max_heavy_bytes) {
-            Some(_) if heavy => 0,
-            excess_bytes => room.saturating_sub(self.bytes - excess_bytes.unwrap_or(0)),
+        if self.bytes > max_heavy_bytes {
+            let heavy_bytes: usize = self.piles.values().map(|pile| pile.all_billed(true)).sum();
+            taken_bytes -= heavy_bytes.min(self.bytes).saturating_sub(max_heavy_bytes);
         }
+        Room { bytes: share - reserve, taken_bytes }
     }
 
     /// Each account's part of the reserve.
@@ -276,23 +292,23 @@ impl Pile {
         sealed.chain(open).chain(large.filter(|&bytes| bytes > MAX_LIGHT_BYTES)).sum()
     }
 
-    fn billed(&self, flow: Flow) -> usize {
-        self.billed_bytes.get(&flow).copied().unwrap_or(0)
+    fn billed(&self, payer: Payer) -> usize {
+        self.billed_bytes.get(&payer).copied().unwrap_or(0)
     }
 
     fn all_billed(&self, heavy: bool) -> usize {
-        self.billed_bytes.iter().filter(|(flow, _)| flow.heavy == heavy).map(|it| it.1).sum()
+        self.billed_bytes.iter().filter(|(payer, _)| payer.heavy == heavy).map(|it| it.1).sum()
     }
 
     /// Forgets the oldest bills, in proportion, down to what is still kept. Light and heavy bills
-    /// are scaled apart, or a large row set that stays would in time be billed to light flows.
+    /// are scaled apart, or a large row set that stays would in time be billed to light payers.
     fn scale_accounts_to(&mut self, kept_bytes: usize) {
         let sent = [false, true].map(|heavy| self.all_billed(heavy));
         // A shared row set can be large though each of its users was billed as light.
         let heavy_bytes = self.heavy_bytes().min(sent[1]);
         let kept = [(kept_bytes - heavy_bytes).min(sent[0]), heavy_bytes];
-        self.billed_bytes.retain(|flow, bytes| {
-            let kind = usize::from(flow.heavy);
+        self.billed_bytes.retain(|payer, bytes| {
+            let kind = usize::from(payer.heavy);
             *bytes = (*bytes as u128 * kept[kind] as u128 / sent[kind].max(1) as u128) as usize;
             *bytes > 0
         });
@@ -373,17 +389,17 @@ mod tests {
 
     fn full(sent_log: &SentLog) -> Vec<(u16, Tenant, bool)> {
         let full = sent_log.full(SHARE, &default_tuning());
-        full.into_iter().map(|(to, flow)| (to.0, flow.tenant, flow.heavy)).collect()
+        full.into_iter().map(|(to, payer)| (to.0, payer.tenant, payer.heavy)).collect()
     }
 
     fn has_room(sent_log: &SentLog, to: u16, tenant: Tenant, epoch: u64) -> bool {
-        let flow = Flow { tenant, heavy: false };
-        sent_log.has_room(PartitionId(to), flow, Epoch(epoch), SHARE, &default_tuning())
+        let payer = Payer { tenant, heavy: false };
+        sent_log.has_room(PartitionId(to), payer, Epoch(epoch), SHARE, &default_tuning())
     }
 
     fn has_heavy_room(sent_log: &SentLog, to: u16, tenant: Tenant, epoch: u64) -> bool {
-        let flow = Flow { tenant, heavy: true };
-        sent_log.has_room(PartitionId(to), flow, Epoch(epoch), SHARE, &default_tuning())
+        let payer = Payer { tenant, heavy: true };
+        sent_log.has_room(PartitionId(to), payer, Epoch(epoch), SHARE, &default_tuning())
     }
 
     fn trim(sent_log: &mut SentLog, through: u64, open: &[u64]) {

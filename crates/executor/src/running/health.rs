@@ -56,9 +56,15 @@ impl Running {
     /// Why sequencers should hold back requests, if they should.
     pub(super) fn health_issue(&mut self, context: &Context) -> Option<HealthIssue> {
         let now = context.now;
-        let stuck = self.scheduler.stuck_tags(now);
-        if self.audit.is_mute(now) || !self.subscription.is_current(self.admitted(), now) {
+        let (stuck, has_stopped) = self.scheduler.stuck_tags(now);
+        if self.audit.is_mute(now) || self.subscription.lag(self.admitted(), now).is_none() {
             return Some(HealthIssue::Unavailable);
+        } else if !self.subscription.is_current(self.admitted(), now) {
+            return Some(if self.is_stranded() {
+                HealthIssue::Unavailable
+            } else {
+                HealthIssue::Behind
+            });
         }
         let (sent_log, memory) = (&self.scheduler.exchange().sent_log, &context.settings.memory);
         let full = sent_log.full(memory.sent_log_bytes, &context.tuning.executor);
@@ -66,7 +72,7 @@ impl Running {
             self.scheduler.state().records.quota_use().filter(|&(_, percent)| percent >= 100);
         let over_quota: Vec<_> = records.map(|(tenant, _)| tenant).collect();
         let is_troubled = !stuck.is_empty() || !full.is_empty() || !over_quota.is_empty();
-        is_troubled.then_some(HealthIssue::Partial { stuck, full, over_quota })
+        is_troubled.then_some(HealthIssue::Partial { stuck, has_stopped, full, over_quota })
     }
 
     pub(super) fn is_fit_to_donate(&self, now: Time) -> bool {

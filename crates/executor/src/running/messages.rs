@@ -7,7 +7,7 @@
 
 use lockstep_model::{
     Event, NodeId, Time, Zone,
-    message::{Down, Message, Relayed, Sibling},
+    message::{Down, Message, Relayed, RowSetRun, Sibling},
     store::Fault,
 };
 
@@ -51,7 +51,7 @@ impl Running {
             Message::RowSets(row_sets) => {
                 // A replay needs old row sets, which its senders' new ones say nothing about.
                 let unasked_at = self.subscription.is_current(self.admitted(), now).then_some(now);
-                for (_, run) in &row_sets.runs {
+                for RowSetRun { encoded: run, .. } in &row_sets.runs {
                     self.scheduler.receive_row_sets(run, unasked_at);
                 }
             }

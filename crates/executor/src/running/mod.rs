@@ -10,15 +10,18 @@
 
 mod health;
 mod messages;
+mod pace;
 
 use std::collections::VecDeque;
 
 use lockstep_model::{
     Epoch, Event, NodeId, Pull, Time, Zone,
-    message::{Leg, Message, ReconQuery, Relayed, RowSets, Watermark},
+    message::{Leg, Message, ReconQuery, Relayed, RowSetRun, RowSets, Watermark},
     slice::LoanId,
     store::Fault,
 };
+
+use pace::PaceMeter;
 
 use crate::{
     checkpoint::{Checkpoint, Summary},
@@ -36,11 +39,13 @@ pub struct Running {
     pub scheduler: Scheduler,
     subscription: Subscription,
     mirrors: Mirrors,
+    pub pace_meter: PaceMeter,
     pub audit: Audit,
     donor: Donor,
     scrub: Scrub,
     /// That of the stored checkpoint.
     pub watermark: Watermark,
+    has_starved_ready: bool,
     checkpointing: bool,
     next_checkpoint: Time,
     /// Set from a request for a checkpoint until that one has been started.
@@ -75,9 +80,11 @@ impl Running {
             ),
             audit: Audit::new(context.siblings(), context.tuning.executor.dispute_grace, now),
             mirrors: Mirrors::default(),
+            pace_meter: PaceMeter::new(),
             donor: Donor::default(),
             scrub: Scrub::Unneeded,
             watermark,
+            has_starved_ready: false,
             checkpointing: false,
             next_checkpoint: now + first_checkpoint,
             checkpoint_wanted: false,
@@ -106,6 +113,7 @@ impl Running {
         match product {
             Product::Loaded(loaded, started, reserved_bytes) => {
                 context.counters.add(Event::Loaded, loaded.len());
+                self.pace_meter.loads.pop_front();
                 self.scheduler.loaded(loaded, started, reserved_bytes);
             }
             Product::ArgumentsLoaded(task, op) => self.scheduler.arguments_loaded(task, op),
@@ -177,15 +185,23 @@ impl Running {
         self.scheduler.admitted().epoch
     }
 
+    fn has_unadmitted(&self) -> bool {
+        self.subscription.has_backlog() || self.scheduler.locals_left() > 0
+    }
+
     /// New slices come before queued tasks, so that the queue of a hot key delays no other key.
     /// But not if the queues are crowded: most new tasks would only join them, and cost more there.
+    /// Nor if the last turn's new tasks took all its time, since long ones could do so for ever.
     fn execute(&mut self, context: &mut Context) -> Result<(), Fault> {
         let Context { now, runtime, counters, tuning, .. } = context;
         let tuning = &tuning.executor;
         let replaying = !self.subscription.is_current(self.admitted(), *now);
         let turn = &mut Turn { now: *now, replaying, runtime: &mut **runtime, counters };
         self.scheduler.stopwatch().now = *now;
-        let mut admitted = 0;
+        if self.has_starved_ready {
+            self.scheduler.run_ready(tuning.max_run_per_turn, turn);
+        }
+        let (mut admitted, could_run) = (0, self.scheduler.can_run());
         while admitted < tuning.max_admitted_per_turn
             && self.scheduler.can_queue()
             && self.scheduler.can_run()
@@ -210,12 +226,13 @@ impl Running {
                 break;
             }
         }
-        let has_more = self.subscription.has_backlog() || self.scheduler.locals_left() > 0;
+        let has_more = self.has_unadmitted();
         let max = match replaying {
             // A replay must not admit faster than it finishes.
             true => tuning.max_run_per_turn.max(2 * admitted),
             false => tuning.max_run_per_turn,
         };
+        self.has_starved_ready = could_run && !self.scheduler.can_run();
         self.scheduler.run_ready(max, turn);
         if self.scheduler.has_ready() || (has_more && self.scheduler.can_queue()) {
             context.wake_by(context.now);
@@ -243,7 +260,9 @@ impl Running {
                 &mut *context.runtime,
             ) {
                 Ok(()) => {
-                    self.scheduler.outgoing_mut().charge(recon_query.allowance.raised_by(2));
+                    let outgoing = self.scheduler.outgoing_mut();
+                    outgoing.charge(recon_query.allowance.raised_by(2));
+                    outgoing.work += recon_query.allowance.work();
                     recon_query.end_hop();
                     self.relay(to, to.zone(), Relayed::ReconQuery(recon_query), context);
                 }
@@ -257,6 +276,12 @@ impl Running {
 
     fn send_results(&mut self, context: &mut Context) {
         let outgoing = std::mem::take(self.scheduler.outgoing_mut());
+        let (now, stopwatch) = (context.now, self.scheduler.stopwatch());
+        let age = outgoing.oldest.map(|epoch| stopwatch.age(epoch, now));
+        let pace = self.pace_meter.pace(age.unwrap_or_default(), self.scheduler.pressure(), now);
+        let pace = (context.partition, pace);
+        let has_more = self.scheduler.has_ready() || self.has_unadmitted();
+        self.pace_meter.end_turn(outgoing.work, has_more, now);
         // A mute replica drops its results. Its siblings send the same ones, if they are right.
         if self.audit.is_mute(context.now) {
             return;
@@ -264,14 +289,17 @@ impl Running {
         let dispatcher = self.subscription.dispatcher();
         for (leg, runs) in [(Leg::Loans, outgoing.loans), (Leg::Returns, outgoing.returns)] {
             if !runs.is_empty() {
-                let runs = runs.into_iter().map(|(to, run)| (to, run.into())).collect();
+                let runs = runs
+                    .into_iter()
+                    .map(|(to, run)| RowSetRun { to, encoded: run.into() })
+                    .collect();
                 self.mirrors.send(RowSets { leg, runs }, dispatcher, context);
             }
         }
         for (origin, exec_results) in outgoing.exec_results {
             context.send(
                 dispatcher,
-                Message::ExecResults { origin, exec_results: exec_results.into() },
+                Message::ExecResults { origin, pace, exec_results: exec_results.into() },
             );
         }
     }
@@ -324,9 +352,10 @@ impl Running {
             context.start(Work::LoadBuild(digest));
         }
         if let Some((loads, started)) = self.scheduler.take_loads() {
-            loads
-                .chunks(context.tuning.executor.loads_per_job)
-                .for_each(|loads| context.start(Work::Load(loads.to_vec(), started)));
+            for loads in loads.chunks(context.tuning.executor.loads_per_job) {
+                self.pace_meter.loads.push_back(context.now);
+                context.start(Work::Load(loads.to_vec(), started));
+            }
         }
         if let Some((task, stored)) = self.scheduler.take_argument_load() {
             context.start(Work::LoadArguments(task, stored));

@@ -40,7 +40,7 @@ use lockstep_model::{
     Counters, Digest, Epoch, Event, LogTime, Memory, PartitionId, Runtime, Settings, StateHash,
     Time, Topology,
     log::Stamp,
-    message::{Flow, Fragment, Slices, Watermark},
+    message::{Fragment, Payer, Slices, Watermark},
     slice::Inherited,
     tuning::{ExecutorTuning, Tuning},
 };
@@ -81,7 +81,7 @@ pub struct Scheduler {
     /// Tasks that hold all their locks and are not known to need anything else.
     ready: VecDeque<TaskId>,
     /// Tasks that hold all their locks and wait for room in the sent log.
-    awaiting_room: Vec<(TaskId, PartitionId, Flow)>,
+    awaiting_room: Vec<(TaskId, PartitionId, Payer)>,
     loads: Loads,
     arguments: Arguments,
     memory: Memory,
@@ -337,11 +337,11 @@ impl Scheduler {
                     self.let_arguments_be_stored(id);
                 }
                 Err(Need::Load(loads)) => self.request(loads, Some(id)),
-                Err(Need::SentLogRoom(to, flow)) => {
+                Err(Need::SentLogRoom(to, payer)) => {
                     turn.counters.count(Event::AwaitedSentLog);
                     // The room may depend on an older task that needs the booking.
                     self.performer.exchange.inbox.end_booking(id);
-                    self.awaiting_room.push((id, to, flow));
+                    self.awaiting_room.push((id, to, payer));
                     self.let_arguments_be_stored(id);
                 }
                 Err(Need::Arguments) => self.request_arguments(id),
@@ -370,8 +370,8 @@ impl Scheduler {
         self.performer.exchange.sent_log.trim(watermarks, &self.tuning);
         // The oldest task goes first, since the next watermark depends on it.
         self.awaiting_room.sort_unstable_by_key(|(id, ..)| self.tasks[id.0].order);
-        let has_room = |&mut (id, to, flow): &mut (TaskId, _, _)| {
-            self.performer.exchange.has_room(&self.tasks[id.0].task, to, flow)
+        let has_room = |&mut (id, to, payer): &mut (TaskId, _, _)| {
+            self.performer.exchange.has_room(&self.tasks[id.0].task, to, payer)
         };
         self.ready.extend(self.awaiting_room.extract_if(.., has_room).map(|(id, ..)| id));
     }
@@ -593,7 +593,7 @@ fn a_change_to_a_checkpoints_format_comes_with_a_new_version() {
 
     use crate::checkpoint::{Label, Summary};
     assert_formats!(
-        (8, "db489dd378534d59"),
+        (9, "9251aa654690a2ad"),
         [NodeId, AccessKind, LoanKind, Condition, Mutation, Revision, Op, Duty, Summary, Label]
     );
 }

@@ -10,11 +10,11 @@
 use std::collections::BTreeMap;
 
 use lockstep_model::{
-    Allowance, Counters, Event, ExecResult, NodeId, PartitionId, Position, Runtime, StateHash,
-    Topology, Workspace,
+    Allowance, Counters, Epoch, Event, ExecResult, NodeId, PartitionId, Position, Runtime,
+    StateHash, Topology, Workspace,
     codec::{self, Raw},
     evaluate,
-    message::{Addressed, Flow},
+    message::{Addressed, Payer},
     slice::{Envelope, LoanId, LoanUse},
     txn::IdempotencyRecord,
 };
@@ -34,8 +34,8 @@ use crate::{
 pub enum Need {
     Load(LoadGroup),
     RowSet(LoanId),
-    /// For a row set to this partition, which would be billed to this flow.
-    SentLogRoom(PartitionId, Flow),
+    /// For a row set to this partition, which would be billed to this payer.
+    SentLogRoom(PartitionId, Payer),
     /// Its own [`arguments`](super::arguments), which are on disk.
     Arguments,
     /// The code of its module, which a roll-back has restored and which is being loaded.
@@ -56,6 +56,10 @@ pub struct Outgoing {
     pub returns: BTreeMap<PartitionId, Vec<u8>>,
     /// The allowances that the work behind them needed, added up in bytes.
     cost_bytes: usize,
+    /// The same in units of [work](Allowance::work), but only of what gateways charge for.
+    pub work: u32,
+    /// The oldest epoch that has a result here.
+    pub oldest: Option<Epoch>,
 }
 
 impl Outgoing {
@@ -247,6 +251,8 @@ impl Performer {
         self.encoded.clear();
         codec::append(&mut self.encoded, exec_result);
         self.outgoing.charge(cost);
+        self.outgoing.work += cost.work();
+        self.outgoing.oldest = Some(self.outgoing.oldest.unwrap_or(task.epoch).min(task.epoch));
         let (boot, batch) = (envelope.batch.boot, envelope.batch.number);
         let item = Addressed {
             boot,

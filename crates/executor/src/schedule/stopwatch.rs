@@ -95,9 +95,13 @@ impl Stopwatch {
 
     /// The waits so far of a transaction that the scheduler takes up at `now`.
     fn taken_up(&self, epoch: Epoch, now: Time) -> Waits {
+        Waits { queued_at: now, backlog: self.age(epoch, now), ..Waits::default() }
+    }
+
+    /// How long ago the slice of this epoch arrived.
+    pub fn age(&self, epoch: Epoch, now: Time) -> Duration {
         let feed = self.arrivals.partition_point(|&(through, _)| through < epoch);
-        let arrived = self.arrivals.get(feed).map_or(now, |&(_, arrived)| arrived);
-        Waits { queued_at: now, backlog: now - arrived, ..Waits::default() }
+        now - self.arrivals.get(feed).map_or(now, |&(_, arrived)| arrived)
     }
 }
 

@@ -33,6 +33,7 @@ pub struct Stuck {
     young: VecDeque<(Time, TaskId, u64)>,
     /// The oldest open epoch, and when it was first seen to be that.
     oldest_open: Option<(Epoch, Time)>,
+    has_stopped: bool,
     /// How many stuck tasks write each tag, by its fingerprint.
     writers: IndexMap<u64, u32, foldhash::fast::RandomState>,
 }
@@ -59,10 +60,18 @@ impl Stuck {
 }
 
 impl Scheduler {
-    /// Sorted fingerprints. If there are too many, those with the longest queues.
-    pub fn stuck_tags(&mut self, now: Time) -> Vec<u64> {
+    /// Rises from 0 to 1 as queued tasks fill the last three quarters of their memory. It is 0 while
+    /// no epoch completes, since admitting less of other work would not move the tasks then.
+    pub fn pressure(&self) -> f32 {
+        let used = self.task_bytes as f32 / self.memory.task_bytes as f32;
+        if self.stuck.has_stopped { 0.0 } else { ((used - 0.25) / 0.75).clamp(0.0, 1.0) }
+    }
+
+    /// Sorted fingerprints. If there are too many, those with the longest queues. Also says whether
+    /// epochs have stopped completing.
+    pub fn stuck_tags(&mut self, now: Time) -> (Vec<u64>, bool) {
         let ExecutorTuning { stuck_after, max_backlog, max_stuck_tags, .. } = self.tuning;
-        let Stuck { young, oldest_open, writers } = &mut self.stuck;
+        let Stuck { young, oldest_open, has_stopped, writers } = &mut self.stuck;
         while let Some((_, id, order)) =
             young.pop_front_if(|(since, ..)| now - *since > stuck_after)
         {
@@ -77,10 +86,10 @@ impl Scheduler {
         if oldest_open.map(|(epoch, _)| epoch) != open {
             *oldest_open = open.map(|epoch| (epoch, now));
         }
-        let has_stopped = oldest_open.is_some_and(|(_, since)| now - since > stuck_after);
+        *has_stopped = oldest_open.is_some_and(|(_, since)| now - since > stuck_after);
         let is_far_behind = ordered.is_some_and(|ordered| self.time > ordered + max_backlog);
-        if !has_stopped && !is_far_behind {
-            return Vec::new();
+        if !*has_stopped && !is_far_behind {
+            return (Vec::new(), false);
         }
         let mut ranked: Vec<_> =
             writers.iter().map(|(&tag, &count)| (Reverse(count), tag)).collect();
@@ -93,7 +102,7 @@ impl Scheduler {
             tags.extend(tags.clone().into_iter().map(for_deposits));
         }
         tags.sort_unstable();
-        tags
+        (tags, *has_stopped)
     }
 }
 

@@ -14,6 +14,7 @@ use std::{collections::BTreeMap, ops::RangeBounds};
 use lockstep_model::{
     Blob, Change, Digest, LogTime, Settings, StateHash, Tenant,
     codec::{self, Raw},
+    quota,
     txn::IdempotencyRecord,
 };
 use slab::Slab;
@@ -22,9 +23,6 @@ use super::{index::Index, layout};
 
 /// An index entry, at the table's average load.
 const INDEX_BYTES: usize = 24;
-
-/// A tenant other than the largest may hold this many times the room that is left.
-const SMALLER_TENANTS_SHARE: usize = 4;
 
 pub struct Records {
     settings: Settings,
@@ -94,19 +92,13 @@ impl Records {
     }
 
     /// How much of its quota each tenant has used, in percent, ascending by tenant.
-    /// [`Tenant::ANYONE`] stands for all together, whose quota is the whole share of memory.
-    ///
-    /// The largest tenant may hold as much as is left free, so it can never take over half. A
-    /// smaller one may hold more than is left, so that it is not refused for the largest one's
-    /// sake.
+    /// [`Tenant::ANYONE`] stands for all together. They may fill the whole share of memory, since
+    /// a cluster without tokens has nobody to leave room for.
     pub fn quota_use(&self) -> impl Iterator<Item = (Tenant, usize)> {
         let room = self.settings.memory.record_bytes;
-        let largest = self.tenant_bytes.values().copied().max().unwrap_or(0);
         let named = self.tenant_bytes.iter().filter(|(tenant, _)| **tenant != Tenant::ANYONE);
         let named = named.map(move |(&tenant, &bytes)| {
-            let share = if bytes == largest { 1 } else { SMALLER_TENANTS_SHARE };
-            let quota = room.saturating_sub(self.bytes - bytes) * share / (share + 1);
-            (tenant, 100 * bytes / quota.max(1))
+            (tenant, 100 * bytes / quota(room, self.bytes - bytes).max(1))
         });
         [(Tenant::ANYONE, 100 * self.bytes / room)].into_iter().chain(named)
     }

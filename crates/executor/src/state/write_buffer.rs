@@ -8,21 +8,50 @@ use lockstep_model::{blob, store::Write};
 
 use super::{layout, packed::PackedRow};
 
+/// A longer run of rows is not moved to make room. One tag's writes all go to one pile, and moving
+/// tens of megabytes would stall the replica.
+const MAX_MOVED_BYTES: usize = 128 << 10;
+
 pub struct WriteBuffer {
-    /// By the first byte of the stored key. Each holds packed rows, oldest first.
-    piles: Vec<Vec<u8>>,
+    /// By the first byte of the stored key.
+    piles: Vec<Pile>,
     bytes: usize,
+}
+
+/// Runs of packed rows, oldest first.
+#[derive(Clone, Default)]
+struct Pile {
+    full: Vec<Vec<u8>>,
+    open: Vec<u8>,
+}
+
+impl Pile {
+    fn runs(&self) -> impl Iterator<Item = &Vec<u8>> {
+        self.full.iter().chain([&self.open])
+    }
+
+    #[cold]
+    fn make_room(&mut self, bytes: usize) {
+        if self.open.len() > MAX_MOVED_BYTES {
+            let next = Vec::with_capacity(bytes.max(MAX_MOVED_BYTES));
+            self.full.push(std::mem::replace(&mut self.open, next));
+        }
+        self.open.reserve(bytes);
+    }
 }
 
 impl WriteBuffer {
     pub fn new() -> WriteBuffer {
-        WriteBuffer { piles: vec![Vec::new(); layout::RECORDS[0].into()], bytes: 0 }
+        WriteBuffer { piles: vec![Pile::default(); layout::RECORDS[0].into()], bytes: 0 }
     }
 
     /// Leaves it empty, with room for as much again: all piles would outgrow theirs at one moment.
     pub fn take(&mut self) -> WriteBuffer {
         let usual = self.bytes / self.piles.len() * 2;
-        let room = |pile: &Vec<u8>| Vec::with_capacity(pile.len().min(usual) / 8 * 9);
+        let room = |pile: &Pile| {
+            let bytes = pile.runs().map(Vec::len).sum::<usize>().min(usual);
+            Pile { full: Vec::new(), open: Vec::with_capacity(bytes / 8 * 9) }
+        };
         let next = WriteBuffer { piles: self.piles.iter().map(room).collect(), bytes: 0 };
         std::mem::replace(self, next)
     }
@@ -47,25 +76,30 @@ impl WriteBuffer {
     #[inline]
     fn append(&mut self, head: [u8; 4], tag: &[u8], row: PackedRow) {
         let pile = &mut self.piles[usize::from(head[0])];
-        let before = pile.len();
-        pile.extend_from_slice(&row.header(head.len() + tag.len()));
-        pile.extend_from_slice(&head);
-        pile.extend_from_slice(tag);
-        pile.extend_from_slice(row.key);
-        pile.extend_from_slice(row.value.unwrap_or_default());
-        self.bytes += pile.len() - before;
+        let bytes = head.len() + tag.len() + row.bytes();
+        if pile.open.spare_capacity_mut().len() < bytes {
+            pile.make_room(bytes);
+        }
+        let run = &mut pile.open;
+        run.extend_from_slice(&row.header(head.len() + tag.len()));
+        run.extend_from_slice(&head);
+        run.extend_from_slice(tag);
+        run.extend_from_slice(row.key);
+        run.extend_from_slice(row.value.unwrap_or_default());
+        self.bytes += bytes;
     }
 
     /// The last write to each stored key, in key order.
     pub fn sorted(&self) -> impl Iterator<Item = Write<'_>> {
-        self.piles.iter().flat_map(|pile| sorted(pile))
+        self.piles.iter().flat_map(sorted)
     }
 }
 
 /// Numbers sort several times faster than strings. So the writes are sorted by a number that holds
 /// the start of the key and then their age, and only those that start alike are compared in full.
-fn sorted(pile: &[u8]) -> Vec<Write<'_>> {
-    let writes: Vec<Write> = PackedRow::read_all(pile).map(|row| (row.key, row.value)).collect();
+fn sorted(pile: &Pile) -> Vec<Write<'_>> {
+    let rows = pile.runs().flat_map(|run| PackedRow::read_all(run));
+    let writes: Vec<Write> = rows.map(|row| (row.key, row.value)).collect();
     let numbered = writes.iter().zip(0u32..).map(|((key, _), at)| start_of(key) | u128::from(!at));
     let mut order: Vec<u128> = numbered.collect();
     order.sort_unstable();

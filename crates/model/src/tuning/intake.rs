@@ -13,14 +13,6 @@ pub struct IntakeTuning {
     pub pause_backlog_lasts: Duration,
     /// How often an idle source of requests is looked at, to confirm that it is empty.
     pub look_interval: Duration,
-
-    /// How long a stream's excess is shed after the gateway last said that the stream has too many
-    /// requests in flight.
-    pub shed_limit_lasts: Duration,
-    /// A stream may always have this many requests in flight without any being shed.
-    pub min_shed_limit: usize,
-    /// A stream's limit rises by one request for this many answers.
-    pub answers_per_shed_raise: usize,
 }
 
 impl IntakeTuning {
@@ -29,9 +21,6 @@ impl IntakeTuning {
             max_turn_gap: base.report_interval * 5 / 2,
             pause_backlog_lasts: base.copy_lifetime / 10,
             look_interval: base.copy_lifetime / 20,
-            shed_limit_lasts: 5 * base.report_interval,
-            min_shed_limit: base.limit(256, 2),
-            answers_per_shed_raise: 16,
         }
     }
 }
@@ -40,10 +29,6 @@ pub(super) fn check(Tuning { intake, .. }: &Tuning, base: &Base) -> Result<(), I
     require(
         intake.max_turn_gap > 2 * base.report_interval,
         "an idle sequencer would take its own sleep for a pause",
-    )?;
-    require(
-        intake.shed_limit_lasts > base.round_trip,
-        "a limit on a stream would lapse before any of its requests can have been answered",
     )?;
     // A request passes a listener, a connection and a stream, and each adds up to two looks. The
     // wait then counts one and a half times.

@@ -1,6 +1,4 @@
 //! The timers and limits of a sequencer: the gateway, admission, ordering and dispatch.
-//!
-//! Admission counts work in units of *weight*. One unit is about what a small transaction costs.
 
 use std::time::Duration;
 
@@ -36,14 +34,14 @@ pub struct StatusTuning {
 /// Batching, retries and timeouts on a request's way from its submission to its answer.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct GatewayTuning {
-    /// The most requests that one flow can have pending. Memory is reserved for this many.
+    /// The most requests that one token can have pending. Memory is reserved for this many.
     pub max_requests: usize,
     /// The least time between two rounds of admission, each of which proposes what it admits. A
     /// lane's leader has a round on each tick instead.
     pub batch_interval: Duration,
     /// A batch is closed once it is this large.
     pub batch_bytes: usize,
-    /// How often windows are updated and lost batches are looked for.
+    /// How often lost batches are looked for.
     pub sweep_interval: Duration,
     /// How often every request is examined for its timeout, unless one is known to be due sooner.
     pub expiry_interval: Duration,
@@ -71,75 +69,32 @@ pub struct GatewayTuning {
     pub max_stale_runs: u32,
 }
 
-/// The windows that bound the work in flight, and the queues in front of them.
+/// The gates that pace and share work, and the queues of requests that are throttled.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct AdmissionTuning {
-    /// The weight that may be queued on one written key, divided among the lanes, and about how long
-    /// one partition takes to run that much.
-    pub key_window: u32,
-    pub key_queue_delay: Duration,
-    /// The least part of `key_window` that a lane gets. With many lanes a request takes longer, so
-    /// more requests must be in flight to keep a hot key busy.
-    pub min_key_window: u32,
-    /// A partition's window is this many key windows, so a hot key leaves room for other keys.
-    pub key_windows_per_partition: u32,
-    /// The floor of the window that all light requests share.
-    pub min_shared_window: u32,
-    /// However much is answered, a window stays small enough to be worked off before a timeout.
-    pub max_window: u32,
-    /// A connection may hold this many times the room that is left in the shared window, so there
-    /// is always some room for another connection.
-    pub client_share: u32,
-    /// For administrators' requests on the catalog: room for a few of the largest modules.
-    pub catalog_window: u32,
-
-    /// What a contended flow may keep queued at a partition, through all sequencers together: a
-    /// few milliseconds of work.
-    pub contended_floor: u32,
-    /// The least part of `contended_floor` that one sequencer gets, so that a sequencer that has
-    /// carried little of a flow can take on more.
-    pub min_contended_floor: u32,
-    /// A heavy flow that is alone, such as a bulk load, may have a few of the largest requests in
-    /// flight.
-    pub uncontended_floor: u32,
-    /// Sequencers take turns to admit huge requests. A turn lasts about as long as its request
-    /// takes at this rate, and at least `min_turn_ms`, which spans two epochs under load.
-    pub turn_weight_per_ms: u32,
-    pub min_turn_ms: u32,
-    /// The longest pause after a request that was larger than its window.
-    pub max_rest: Duration,
-    /// That pause is in proportion to the time that the request took. No more of that time counts
-    /// than this delay, plus what the request's work would take at the rate below.
-    pub max_queue_delay: Duration,
-    pub slowest_weight_per_ms: u32,
-
-    /// A window holds what was answered within its *target delay*, which is this many times the
-    /// ordering delay. The target must outlast a request's whole way, or work is refused while
-    /// replicas are idle. The ordering delay is the yardstick because no replica's backlog slows
-    /// it.
-    pub target_ordering_delays: u32,
-    /// The bounds of the shared window's target delay.
-    pub min_shared_delay: Duration,
-    pub max_shared_delay: Duration,
-    /// The bounds of a contended tenant's target delay, which is how long it can make others wait.
-    pub min_tenant_delay: Duration,
-    pub max_tenant_delay: Duration,
-    /// How long recent traffic is remembered: a flow's usage, a flooded key, a throttle reason.
+    /// The backlog that a gate allows. A run that takes longer is *long*.
+    pub target: Duration,
+    /// A measured wait up to this is no sign of overload, since work comes an epoch at a time. Beyond
+    /// it, a gate halves its pace for each `halving_wait`. That must be about half the time in
+    /// which the measurement can show the effect, or the pace would swing.
+    pub usual_wait: Duration,
+    pub halving_wait: Duration,
+    /// What the leaders of all lanes together may let through for a tenant before they have asked.
+    pub overdraft: Duration,
+    /// The charge that a flow may have waiting at a gate.
+    pub room: Duration,
+    /// How many times a partition's capacity its keeper may give away in unpaid allowances.
+    pub max_risk: u32,
+    /// How long recent traffic is remembered: a line, a cheap run, a rest, a throttle reason.
     pub traffic_memory: Duration,
 
-    /// Once the log is half full, a tenant may fill only this fraction of it through one sequencer.
-    pub log_quota_divisor: usize,
+    /// For administrators' requests on the catalog: room for a few of the largest modules.
+    pub catalog_bytes: usize,
     /// The deploys that one sequencer admits while a partition is down may take this fraction of
     /// the log. Roll-backs and changes to tokens may take as much again.
     pub undelivered_divisor: usize,
-
-    /// A throttle queue holds this many key windows of requests, or the shared window if larger.
-    pub key_windows_per_queue: u32,
-    /// How long a request is throttled before it is refused: long enough to sit out a failover. A
-    /// queue that has stood for longer than this, and has cost a refusal, only adds delay. It then
-    /// shrinks by `standing_queue_divisor`, so that callers are refused at once.
+    /// How long a request is throttled before it is refused: long enough to sit out a failover.
     pub max_throttle_wait: Duration,
-    pub standing_queue_divisor: usize,
     /// How long a request waits for a leader before it is refused.
     pub max_leader_wait: Duration,
 }
@@ -181,7 +136,7 @@ pub struct DispatchTuning {
     /// The subscription of a replica that has been silent for this long is dropped.
     pub subscription_timeout: Duration,
 
-    /// How often watermarks are written and sent, unless checkpoints are more frequent still.
+    /// How often watermarks are written and sent at the least, unless checkpoints are more frequent still.
     pub watermarks_interval: Duration,
     /// How long a replica's report of its checkpoint is taken to mean that the replica is alive. A
     /// sequencer that has just started waits this long for all three reports.
@@ -248,35 +203,21 @@ impl GatewayTuning {
 
 impl AdmissionTuning {
     fn derive(base: &Base) -> AdmissionTuning {
-        let max_shared_delay = base.report_interval * 2;
+        let target = Duration::from_millis(10);
+        let shrunk = |usual: Duration, min_us| {
+            Duration::from_micros(base.limit(usual.as_micros() as usize, min_us) as u64)
+        };
         AdmissionTuning {
-            key_window: base.limit(4096, 2) as u32,
-            key_queue_delay: Duration::from_millis(25),
-            min_key_window: base.limit(1024, 2) as u32,
-            key_windows_per_partition: 3,
-            min_shared_window: base.limit(2048, 4) as u32,
-            max_window: base.limit(32_768, 16) as u32,
-            client_share: 4,
-            catalog_window: base.limit(4096, 1) as u32,
-            contended_floor: base.limit(512, 2) as u32,
-            min_contended_floor: base.limit(32, 1) as u32,
-            uncontended_floor: base.limit(16_384, 16) as u32,
-            turn_weight_per_ms: 128,
-            min_turn_ms: 16,
-            max_rest: base.report_interval * 40,
-            max_queue_delay: base.report_interval / 2,
-            slowest_weight_per_ms: 32,
-            target_ordering_delays: 4,
-            min_shared_delay: (base.round_trip * 12).min(max_shared_delay),
-            max_shared_delay,
-            min_tenant_delay: base.round_trip * 2,
-            max_tenant_delay: max_shared_delay / 2,
+            target,
+            usual_wait: base.epoch_interval,
+            halving_wait: base.epoch_interval + base.round_trip * 2,
+            overdraft: shrunk((target + base.round_trip) / 2, 1),
+            room: shrunk(base.report_interval, 1000),
+            max_risk: 2,
             traffic_memory: base.report_interval * 20,
-            log_quota_divisor: 8,
+            catalog_bytes: base.limit(4 << 20, 1),
             undelivered_divisor: 64,
-            key_windows_per_queue: 4,
             max_throttle_wait: base.report_interval * 4,
-            standing_queue_divisor: 16,
             max_leader_wait: base.report_interval * 20,
         }
     }
@@ -336,20 +277,7 @@ pub(super) fn check(tuning: &Tuning, base: &Base) -> Result<(), Inconsistent> {
         ),
         (
             admission.traffic_memory > status.report_lifetime,
-            "another sequencer's traffic must be remembered until its next status broadcast",
-        ),
-        (
-            gateway.sweep_interval < admission.min_tenant_delay,
-            "a window must be updated more than once within its target delay",
-        ),
-        (
-            admission.min_tenant_delay <= admission.max_tenant_delay
-                && admission.min_shared_delay <= admission.max_shared_delay,
-            "a window's least target delay must not exceed its greatest",
-        ),
-        (
-            admission.max_shared_delay < gateway.result_timeout,
-            "the queue that admission allows must not be mistaken for a lost batch",
+            "a line must be remembered until it has been asked for with a status broadcast",
         ),
         (
             gateway.min_ordering_timeout >= ordering.resend_cut_after,
@@ -358,17 +286,6 @@ pub(super) fn check(tuning: &Tuning, base: &Base) -> Result<(), Inconsistent> {
         (
             gateway.forget_after > longest_result_timeout,
             "a batch must be remembered for longer than its results are waited for",
-        ),
-        (
-            admission.max_window >= admission.min_shared_window.max(2 * admission.key_window),
-            "a hot key that is stuck must leave room in the shared window",
-        ),
-        (
-            0 < admission.min_contended_floor
-                && admission.min_contended_floor <= admission.contended_floor
-                && admission.contended_floor <= admission.uncontended_floor
-                && admission.uncontended_floor <= admission.max_window,
-            "a flow must always have some room, and no more when it is contended than when alone",
         ),
         (
             ordering.max_time_step >= base.idle_epoch_interval,

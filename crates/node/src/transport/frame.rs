@@ -2,10 +2,18 @@
 //! The checksum covers the length too, so that a run of zeros is not a run of empty frames.
 //!
 //! A length is never trusted: memory grows only in proportion to the bytes that have really arrived.
+//!
+//! A large [shared](codec::shared) string is written to the socket from where it lies. The receiver
+//! copies it once, into a buffer of just that frame, and the decoded message refers to that buffer.
 
-use std::io::{self, Write};
+use std::{
+    collections::VecDeque,
+    io::{self, Write},
+    mem,
+};
 
-use lockstep_model::codec;
+use bytes::{Buf, Bytes};
+use lockstep_model::{codec, limits};
 use serde::Serialize;
 
 const HEADER_BYTES: usize = 8;
@@ -14,6 +22,9 @@ pub const MAX_PAYLOAD_BYTES: usize = 1 << 30;
 const FULL_FRAME_BYTES: usize = 256 << 10;
 /// With this much unsent, further messages are dropped.
 pub const BACKLOG_BYTES: usize = 32 << 20;
+/// Once this much of a frame has arrived, its buffer grows in steps that hold the largest request.
+const PROOF_OF_LARGE_BYTES: usize = 32 << 10;
+const LARGE_STEP_BYTES: usize = 2 * limits::TXN_BYTES;
 /// An empty buffer larger than this is given back.
 const KEPT_BUFFER_BYTES: usize = 1 << 20;
 
@@ -25,10 +36,16 @@ pub enum BadFrame {
     Checksum,
 }
 
-fn checksum(payload: &[u8]) -> u32 {
-    let mut hasher = crc32fast::Hasher::new_with_initial(!(payload.len() as u32));
-    hasher.update(payload);
+/// Of the payload that these pieces make.
+fn checksum<'a>(pieces: impl Iterator<Item = &'a [u8]> + Clone) -> u32 {
+    let length: usize = pieces.clone().map(<[u8]>::len).sum();
+    let mut hasher = crc32fast::Hasher::new_with_initial(!(length as u32));
+    pieces.for_each(|piece| hasher.update(piece));
     hasher.finalize()
+}
+
+fn header(length: usize, checksum: u32) -> [u8; HEADER_BYTES] {
+    (length as u64 | u64::from(checksum) << 32).to_le_bytes()
 }
 
 /// Takes one frame off the front of `bytes`, if all of it is there, and returns its payload.
@@ -40,7 +57,7 @@ pub fn take<'a>(bytes: &mut &'a [u8], max_bytes: usize) -> Result<Option<&'a [u8
         return Err(BadFrame::TooLong(length));
     }
     let Some((payload, rest)) = rest.split_at_checked(length) else { return Ok(None) };
-    if checksum(payload) != expected {
+    if checksum([payload].into_iter()) != expected {
         return Err(BadFrame::Checksum);
     }
     *bytes = rest;
@@ -52,50 +69,73 @@ pub fn take<'a>(bytes: &mut &'a [u8], max_bytes: usize) -> Result<Option<&'a [u8
 pub struct Partial(Vec<u8>);
 
 impl Partial {
-    /// Shows `consume` everything read but not yet consumed, and keeps what it leaves.
+    /// Shows `consume` everything read but not yet consumed, in one or more calls. It must take
+    /// every whole frame that it is shown, or fail.
     pub fn feed<E>(
         &mut self,
         mut fresh: &[u8],
-        consume: impl FnOnce(&mut &[u8]) -> Result<(), E>,
+        mut consume: impl FnMut(&mut &[u8]) -> Result<(), E>,
     ) -> Result<(), E> {
-        if self.0.is_empty() {
+        while !self.0.is_empty() && !fresh.is_empty() {
+            let (more, rest) = fresh.split_at(self.missing_bytes().min(fresh.len()));
+            self.extend(more);
+            fresh = rest;
+            if self.missing_bytes() > 0 {
+                consume(&mut &self.0[..])?;
+            } else {
+                let frame = Bytes::from(mem::take(&mut self.0));
+                codec::shared::within(&frame, || consume(&mut &frame[..]))?;
+            }
+        }
+        if !fresh.is_empty() {
             consume(&mut fresh)?;
-            self.0.extend_from_slice(fresh);
-            return Ok(());
-        }
-        // Doubling its way up to a frame of megabytes would copy that twice, on the core's thread.
-        if self.0.len() > 2 * FULL_FRAME_BYTES && self.0.spare_capacity_mut().len() < fresh.len() {
-            let announced = u32::from_le_bytes(*self.0.first_chunk().expect("it is long")) as usize;
-            self.0.reserve(announced.min(32 * self.0.len()));
-        }
-        self.0.extend_from_slice(fresh);
-        let mut rest = &self.0[..];
-        consume(&mut rest)?;
-        if rest.len() < self.0.len() {
-            self.0 = rest.to_vec();
+            let (header, payload) = fresh.split_at(fresh.len().min(HEADER_BYTES));
+            self.0.extend_from_slice(header);
+            self.extend(payload);
         }
         Ok(())
+    }
+
+    /// As far as is known: the header may itself be incomplete.
+    fn missing_bytes(&self) -> usize {
+        let announced = self.0.first_chunk().map_or(0, |length| u32::from_le_bytes(*length));
+        HEADER_BYTES + announced as usize - self.0.len()
+    }
+
+    /// The buffer ends exactly as long as its frame, since a message may keep it alive.
+    fn extend(&mut self, more: &[u8]) {
+        if self.0.spare_capacity_mut().len() < more.len() {
+            // Doubling its way up to a frame of megabytes would copy that twice.
+            let is_large = self.0.len() + more.len() >= PROOF_OF_LARGE_BYTES;
+            let step = self.0.len().max(if is_large { LARGE_STEP_BYTES } else { 0 });
+            self.0.reserve_exact(step.clamp(more.len(), self.missing_bytes()));
+        }
+        self.0.extend_from_slice(more);
     }
 }
 
 /// Frames waiting to be written. Values are encoded straight into the last one.
 #[derive(Default)]
 pub struct Outbox {
+    /// What goes before `bytes`: everything up to the last value that had a large shared string.
+    pieces: VecDeque<Bytes>,
+    piece_bytes: usize,
     bytes: Vec<u8>,
+    /// How much of `bytes` has been written.
     written: usize,
-    /// Bytes that were written and are no longer in `bytes`.
-    discarded: u64,
+    /// All the bytes that were ever written.
+    sent_bytes: u64,
     /// Where the header of the frame that still takes values is.
     open: Option<usize>,
 }
 
 impl Outbox {
     pub fn is_empty(&self) -> bool {
-        self.bytes.is_empty()
+        self.unsent_bytes() == 0
     }
 
     pub fn unsent_bytes(&self) -> usize {
-        self.bytes.len() - self.written
+        self.piece_bytes + self.bytes.len() - self.written
     }
 
     /// Whether the next value will join a frame that has already begun.
@@ -105,27 +145,30 @@ impl Outbox {
 
     /// All the bytes that were ever queued, written or not.
     pub fn queued_bytes(&self) -> u64 {
-        self.discarded + self.bytes.len() as u64
+        self.sent_bytes + self.unsent_bytes() as u64
     }
 
     /// Returns false if the value was dropped: the backlog is full, or no frame could hold it.
     pub fn push(&mut self, value: &impl Serialize) -> bool {
-        let before = self.bytes.len();
-        if before - self.written >= BACKLOG_BYTES {
+        if self.unsent_bytes() >= BACKLOG_BYTES {
             return false;
         }
+        let before = self.bytes.len();
         let start = *self.open.get_or_insert_with(|| {
             self.bytes.extend_from_slice(&[0; HEADER_BYTES]);
             before
         });
-        codec::append(&mut self.bytes, value);
-        let length = self.bytes.len() - start - HEADER_BYTES;
+        let strings = codec::append_sharing(&mut self.bytes, value);
+        let shared_bytes: usize = strings.iter().map(|(_, string)| string.len()).sum();
+        let length = self.bytes.len() - start - HEADER_BYTES + shared_bytes;
         if length > MAX_PAYLOAD_BYTES {
             self.bytes.truncate(before);
             self.open = (start < before).then_some(start);
             return false;
         }
-        if length >= FULL_FRAME_BYTES {
+        if !strings.is_empty() {
+            self.close_frame_around(strings, length);
+        } else if length >= FULL_FRAME_BYTES {
             self.close_frame();
         }
         true
@@ -133,17 +176,39 @@ impl Outbox {
 
     pub fn close_frame(&mut self) {
         let Some(start) = self.open.take() else { return };
-        let (header, payload) = self.bytes[start..].split_at_mut(HEADER_BYTES);
-        let fields = payload.len() as u64 | u64::from(checksum(payload)) << 32;
-        header.copy_from_slice(&fields.to_le_bytes());
+        let (place, payload) = self.bytes[start..].split_at_mut(HEADER_BYTES);
+        place.copy_from_slice(&header(payload.len(), checksum([&*payload].into_iter())));
+    }
+
+    /// Closes the open frame, whose payload is `length` long with `strings` in their places.
+    fn close_frame_around(&mut self, strings: Vec<(usize, Bytes)>, length: usize) {
+        let start = self.open.take().expect("a value has just been added");
+        let (bytes, mut from) = (Bytes::from(mem::take(&mut self.bytes)), start + HEADER_BYTES);
+        let mut payload = Vec::new();
+        for (at, string) in strings {
+            payload.extend([bytes.slice(mem::replace(&mut from, at)..at), string]);
+        }
+        payload.push(bytes.slice(from..));
+        let header = header(length, checksum(payload.iter().map(|piece| &piece[..])));
+        let earlier = bytes.slice(mem::take(&mut self.written)..start);
+        self.queue([earlier, Bytes::copy_from_slice(&header)].into_iter().chain(payload));
+    }
+
+    fn queue(&mut self, pieces: impl Iterator<Item = Bytes>) {
+        for piece in pieces.filter(|piece| !piece.is_empty()) {
+            self.piece_bytes += piece.len();
+            self.pieces.push_back(piece);
+        }
     }
 
     /// Queues the frames of `later`, none of which has been written, after these.
     pub fn append(&mut self, mut later: Outbox) {
-        assert_eq!(later.written, 0);
+        assert_eq!(later.sent_bytes, 0);
         self.close_frame();
         later.close_frame();
-        self.bytes.append(&mut later.bytes);
+        let own = Bytes::from(mem::replace(&mut self.bytes, later.bytes));
+        let unsent = own.slice(mem::take(&mut self.written)..);
+        self.queue([unsent].into_iter().chain(later.pieces));
     }
 
     #[cfg(any(test, fuzzing))]
@@ -155,21 +220,18 @@ impl Outbox {
     pub fn write_all_but(&mut self, held_bytes: usize, sink: &mut impl Write) -> io::Result<()> {
         self.close_frame();
         if self.written > self.bytes.len() / 2 {
-            self.bytes.drain(..self.written);
-            self.discarded += self.written as u64;
-            self.written = 0;
+            self.bytes.drain(..mem::take(&mut self.written));
         }
-        let end = self.bytes.len() - held_bytes;
-        while self.written < end {
-            match sink.write(&self.bytes[self.written..end])? {
+        while let due_bytes @ 1.. = self.unsent_bytes() - held_bytes {
+            let next = self.pieces.front().map_or(&self.bytes[self.written..], |piece| piece);
+            match sink.write(&next[..next.len().min(due_bytes)])? {
                 0 => return Err(io::ErrorKind::WriteZero.into()),
-                count => self.written += count,
+                count => self.advance(count),
             }
         }
         if held_bytes > 0 {
             return Ok(());
         }
-        self.discarded += self.written as u64;
         self.written = 0;
         self.bytes.clear();
         if self.bytes.capacity() > KEPT_BUFFER_BYTES {
@@ -177,10 +239,20 @@ impl Outbox {
         }
         Ok(())
     }
+
+    /// Notes that `count` bytes have been written: of the first piece, if there is one.
+    fn advance(&mut self, count: usize) {
+        self.sent_bytes += count as u64;
+        let Some(piece) = self.pieces.front_mut() else { return self.written += count };
+        piece.advance(count);
+        self.piece_bytes -= count;
+        self.pieces.pop_front_if(|piece| piece.is_empty());
+    }
 }
 
 #[cfg(test)]
 mod tests {
+    use lockstep_model::codec::shared::Shared;
     use proptest::{collection::vec, prelude::*, sample::Index};
 
     use super::*;
@@ -238,6 +310,70 @@ mod tests {
             prop_assume!(!wire.starts_with(&[0, 0, 0, 0, 255, 255, 255, 255]));
             prop_assert!(read(&wire, piece).is_empty());
         }
+    }
+
+    #[test]
+    fn a_large_string_is_copied_only_from_the_socket_into_its_frame() {
+        let (sent, mut outbox) = (Shared(vec![7; limits::TXN_BYTES].into()), Outbox::default());
+        assert!(outbox.push(&sent));
+        assert!(outbox.pieces.iter().any(|piece| piece.as_ptr() == sent.0.as_ptr()));
+        let (mut wire, mut partial, mut heard) = (Vec::new(), Partial::default(), Vec::new());
+        outbox.write_to(&mut wire).unwrap();
+
+        let mut buffer = None;
+        for piece in wire.chunks(PROOF_OF_LARGE_BYTES) {
+            let consume = |bytes: &mut &[u8]| {
+                let payload = take(bytes, MAX_PAYLOAD_BYTES)?;
+                heard.extend(payload.into_iter().flat_map(codec::each::<Shared>));
+                Ok::<_, BadFrame>(())
+            };
+            partial.feed(piece, consume).unwrap();
+            buffer.get_or_insert((partial.0.as_ptr(), partial.0.capacity()));
+        }
+        let (start, capacity) = buffer.unwrap();
+        assert!(heard == [sent] && capacity == wire.len());
+        assert_eq!(heard[0].0.as_ptr_range().end, start.wrapping_add(capacity));
+    }
+
+    #[test]
+    fn shared_strings_keep_their_place_however_the_writes_are_cut() {
+        let mut random = fastrand::Rng::with_seed(1);
+        let (mut outbox, mut sent, mut wire) = (Outbox::default(), Vec::new(), Vec::new());
+        for step in 0..300 {
+            let lengths = [0, 9, 3000, FULL_FRAME_BYTES + step];
+            let value =
+                [(); 2].map(|()| Shared(vec![random.u8(..); lengths[random.usize(..4)]].into()));
+            if random.u8(..4) == 0 {
+                let mut later = Outbox::default();
+                assert!(later.push(&value));
+                outbox.append(later);
+            } else {
+                assert!(outbox.push(&value));
+            }
+            sent.push(value);
+            if random.bool() {
+                let held_bytes = random.usize(..=outbox.unsent_bytes()) >> random.u8(..20);
+                let mut room = vec![0; random.usize(..4 * FULL_FRAME_BYTES)];
+                let mut socket = io::Cursor::new(&mut room[..]);
+                _ = outbox.write_all_but(held_bytes, &mut socket);
+                wire.extend(&socket.get_ref()[..socket.position() as usize]);
+                assert!(outbox.unsent_bytes() >= held_bytes);
+            }
+            assert_eq!(outbox.queued_bytes() as usize, wire.len() + outbox.unsent_bytes());
+        }
+        outbox.write_to(&mut wire).unwrap();
+
+        let (mut partial, mut heard) = (Partial::default(), Vec::<[Shared; 2]>::new());
+        for piece in wire.chunks(50_001) {
+            let consume = |bytes: &mut &[u8]| {
+                while let Some(payload) = take(bytes, MAX_PAYLOAD_BYTES)? {
+                    heard.extend(codec::each::<[Shared; 2]>(payload));
+                }
+                Ok::<_, BadFrame>(())
+            };
+            partial.feed(piece, consume).unwrap();
+        }
+        assert!(heard == sent);
     }
 
     #[test]

@@ -71,7 +71,11 @@ pub fn peer(greets: bool, payloads: &[&[u8]], noise: &[u8], fragment_bytes: usiz
 
 #[test]
 fn the_fuzzer_s_frames_are_heard_only_after_a_hello() {
-    let message = Message::ExecResults { origin: CLUSTER.nodes[0].name, exec_results: "x".into() };
+    let message = Message::ExecResults {
+        origin: CLUSTER.nodes[0].name,
+        pace: Default::default(),
+        exec_results: "x".into(),
+    };
     let payload = codec::encode(&super::Item::Message(message));
     assert_eq!([true, false].map(|greets| peer(greets, &[&payload], b"noise", 3)), [1, 0]);
 }

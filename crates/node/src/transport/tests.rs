@@ -85,7 +85,11 @@ fn cluster<const N: usize>() -> (ClusterFile, [net::TcpListener; N]) {
 
 fn note(number: u8, bytes: usize) -> Message {
     let origin = "seq-0-0".parse().unwrap();
-    Message::ExecResults { origin, exec_results: Bytes::from(vec![number; bytes]) }
+    Message::ExecResults {
+        origin,
+        pace: Default::default(),
+        exec_results: Bytes::from(vec![number; bytes]),
+    }
 }
 
 fn turn_until(a: &mut End, b: &mut End, mut done: impl FnMut(&mut End, &mut End) -> bool) {

@@ -1,10 +1,12 @@
 //! What the holder of a token may do.
 //!
-//! A token is looked up once a call, and a pipeline is one call. After that, a request costs one
-//! atomic load and a match on its operation.
+//! A token is looked up once a call, and a pipeline is one call. After that, a request costs two
+//! atomic loads and a match on its operation.
+
+use std::sync::atomic::{AtomicU8, Ordering::Relaxed};
 
 use lockstep_api::{self as api, request::Operation};
-use lockstep_model::{Tenant, txn::validate_name};
+use lockstep_model::{Tenant, Weight, txn::validate_name};
 use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
 
@@ -33,6 +35,8 @@ pub struct Grant {
     pub name: String,
     pub rights: Rights,
     pub tenant: Tenant,
+    /// Changed in place, so that calls which are already open see the change.
+    weight: AtomicU8,
     /// It has no permits, and is closed on revocation: cheap to test, and it can be waited for.
     alive: Semaphore,
 }
@@ -102,7 +106,17 @@ impl Rights {
 
 impl Grant {
     pub fn new(name: &str, rights: Rights, tenant: Tenant) -> Grant {
-        Grant { name: name.into(), rights, tenant, alive: Semaphore::new(0) }
+        let weight = Weight::default().0.get().into();
+        Grant { name: name.into(), rights, tenant, weight, alive: Semaphore::new(0) }
+    }
+
+    #[inline]
+    pub fn weight(&self) -> Weight {
+        Weight(self.weight.load(Relaxed).try_into().expect("only a weight is stored"))
+    }
+
+    pub fn set_weight(&self, weight: Weight) {
+        self.weight.store(weight.0.get(), Relaxed);
     }
 
     pub fn is_revoked(&self) -> bool {

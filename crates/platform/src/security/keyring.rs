@@ -19,7 +19,7 @@ use std::{
 
 use crossbeam_channel::{Receiver, Sender};
 
-use super::{Grant, Identity, SECRET, Table, Versioned, table, write};
+use super::{Grant, Identity, Listed, SECRET, Table, Versioned, table, write};
 use crate::{reactor::Inbox, threads};
 
 const FILE: &str = "tokens.json";
@@ -118,9 +118,10 @@ impl Keyring {
 impl Held {
     fn replace(&mut self, table: Table, root_hash: &str) {
         let mut before = std::mem::take(&mut self.grants);
-        for (name, hash, rights, tenant) in table.in_force(root_hash) {
+        for Listed { name, hash, rights, tenant, weight } in table.in_force(root_hash) {
             let grant =
                 before.remove(hash).unwrap_or_else(|| Grant::new(name, rights, tenant).into());
+            grant.set_weight(weight);
             self.grants.insert(hash.into(), grant);
         }
         before.values().for_each(|gone| gone.revoke());
@@ -141,5 +142,28 @@ fn store(keyring: Weak<Keyring>, path: PathBuf, changes: Receiver<()>) {
                 _ = keyring.to_store.try_send(());
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use lockstep_model::Weight;
+
+    use super::*;
+    use crate::security::Rights;
+
+    #[test]
+    fn a_new_weight_reaches_the_grant_that_an_open_call_holds() {
+        let [light, heavy] = [2, 200].map(|number: u8| Weight(number.try_into().unwrap()));
+        let table = Table::default().with("checkout", "hash", Rights::ADMIN, light).unwrap();
+        let mut held = Held::default();
+        held.replace(table.clone(), "root hash");
+        let grant = held.grants["hash"].clone();
+        assert_eq!(grant.weight(), light);
+
+        let stored = table.with_weight("checkout", heavy).unwrap().encode();
+        held.replace(Table::decode(&stored).unwrap(), "root hash");
+        assert_eq!((grant.weight(), grant.is_revoked()), (heavy, false));
+        assert_eq!(held.grants["root hash"].weight(), Weight::default());
     }
 }

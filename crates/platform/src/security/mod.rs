@@ -23,7 +23,7 @@ pub use identity::Identity;
 pub use keyring::Keyring;
 pub use lockstep_membership::gossip::Versioned;
 use lockstep_storage::files;
-pub use table::{Table, new_token};
+pub use table::{Listed, Table, new_token};
 
 #[derive(Debug, thiserror::Error)]
 pub enum CertsError {

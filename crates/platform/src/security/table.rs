@@ -10,14 +10,14 @@ use std::collections::BTreeMap;
 use base64::{Engine, prelude::BASE64_URL_SAFE_NO_PAD as BASE64};
 use bytes::Bytes;
 use lockstep_membership::gossip::Versioned;
-use lockstep_model::{Tenant, limits, txn::validate_name};
+use lockstep_model::{Tenant, Weight, limits, txn::validate_name};
 use ring::{digest, rand};
 use serde::{Deserialize, Serialize};
 
 use super::Rights;
 
 pub(super) const ROOT: &str = "root";
-/// What creating tokens leaves free, so that a full table can still note revoked roots.
+/// What creating tokens leaves free, so that a full table can still take weights and note revoked roots.
 const SPARE_BYTES: usize = 16 << 10;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -33,6 +33,17 @@ pub(super) struct Entry {
     pub tenant: Tenant,
     pub hash: String,
     pub rights: Rights,
+    #[serde(default)]
+    pub weight: Weight,
+}
+
+/// A token in force.
+pub struct Listed<'a> {
+    pub name: &'a str,
+    pub hash: &'a str,
+    pub rights: Rights,
+    pub tenant: Tenant,
+    pub weight: Weight,
 }
 
 /// A token and its hash. The prefix lets a scanner find one that has leaked.
@@ -65,25 +76,32 @@ impl Versioned for Table {
 }
 
 impl Table {
-    /// Each token in force, as its name, hash and rights.
-    pub fn in_force<'a>(
-        &'a self,
-        root_hash: &'a str,
-    ) -> impl Iterator<Item = (&'a str, &'a str, Rights, Tenant)> {
+    pub fn in_force<'a>(&'a self, root_hash: &'a str) -> impl Iterator<Item = Listed<'a>> {
         let root_stands = !self.revoked_roots.iter().any(|revoked| revoked == root_hash);
-        let others =
-            self.tokens.iter().map(|(name, it)| (&**name, &*it.hash, it.rights.clone(), it.tenant));
-        root_stands
-            .then_some((ROOT, root_hash, Rights::ADMIN, Tenant::ROOT))
-            .into_iter()
-            .chain(others)
+        let root = root_stands.then(|| Listed {
+            name: ROOT,
+            hash: root_hash,
+            rights: Rights::ADMIN,
+            tenant: Tenant::ROOT,
+            weight: Weight::default(),
+        });
+        let others = self.tokens.iter().map(|(name, Entry { tenant, hash, rights, weight })| {
+            Listed { name, hash, rights: rights.clone(), tenant: *tenant, weight: *weight }
+        });
+        root.into_iter().chain(others)
     }
 
-    pub fn with(mut self, name: &str, hash: &str, rights: Rights) -> Result<Table, String> {
+    pub fn with(
+        mut self,
+        name: &str,
+        hash: &str,
+        rights: Rights,
+        weight: Weight,
+    ) -> Result<Table, String> {
         validate_name(&name.into()).map_err(|invalid| invalid.0)?;
         // Versions only grow, so no number is ever given twice.
         let tenant = Tenant(Tenant::ROOT.0 + 1 + self.version as u32);
-        let entry = Entry { tenant, hash: hash.into(), rights };
+        let entry = Entry { tenant, hash: hash.into(), rights, weight };
         if name == ROOT || self.tokens.insert(name.into(), entry).is_some() {
             return Err(format!("the name `{name}` is taken: revoke that token, or use another"));
         }
@@ -94,9 +112,20 @@ impl Table {
         Ok(self)
     }
 
+    pub fn with_weight(mut self, name: &str, weight: Weight) -> Result<Table, String> {
+        if name == ROOT {
+            return Err(
+                "the root token's weight is always 1: give the work a token of its own".into()
+            );
+        }
+        self.tokens.get_mut(name).ok_or_else(|| unknown(name))?.weight = weight;
+        self.version += 1;
+        Ok(self)
+    }
+
     pub fn without(mut self, name: &str, root_hash: &str) -> Result<Table, String> {
-        if !self.in_force(root_hash).any(|(known, ..)| known == name) {
-            return Err(format!("no token in force is named {name:.64}"));
+        if !self.in_force(root_hash).any(|token| token.name == name) {
+            return Err(unknown(name));
         }
         if self.tokens.remove(name).is_none() {
             self.revoked_roots.push(root_hash.into());
@@ -104,4 +133,8 @@ impl Table {
         self.version += 1;
         Ok(self)
     }
+}
+
+fn unknown(name: &str) -> String {
+    format!("no token in force is named {name:.64}")
 }

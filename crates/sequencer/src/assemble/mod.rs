@@ -25,7 +25,7 @@ use lockstep_model::{
         self, Batch, BatchId, CopyForward, EpochRecord, LaneEntry, Offsets, Part, ROUNDS, Section,
     },
     message::Watermark,
-    slice::{Borrowing, EncodedHosted, EncodedLends, Envelope, Lend, Round, Slice},
+    slice::{Borrowing, EncodedLends, Envelope, HostedDraft, Lend, Round, Slice},
 };
 use parts::Parts;
 use plan::CrossPartition;
@@ -74,9 +74,16 @@ pub struct LoanCounts {
 #[derive(Default)]
 struct Draft {
     /// By round: the loans, and the hosted transactions.
-    rounds: [(Vec<u8>, Vec<u8>); ROUNDS],
+    rounds: [(Vec<u8>, HostedDraft); ROUNDS],
     cross_partition: u32,
     locals: Vec<(Envelope, Section)>,
+}
+
+/// Where a cross-partition transaction is in the log.
+#[derive(Clone, Copy)]
+struct Source<'a> {
+    envelope: Envelope,
+    section: &'a Section,
 }
 
 impl Draft {
@@ -85,8 +92,8 @@ impl Draft {
         self.cross_partition += 1;
     }
 
-    fn host(&mut self, round: usize, envelope: Envelope, borrowing: &Borrowing, txn: &[u8]) {
-        EncodedHosted::append(&mut self.rounds[round].1, envelope, borrowing, txn);
+    fn host(&mut self, round: usize, source: Source, borrowing: &Borrowing, txn: &[u8]) {
+        self.rounds[round].1.add(source.envelope, borrowing, txn, &source.section.txns);
         self.cross_partition += 1;
     }
 
@@ -94,7 +101,7 @@ impl Draft {
         let Draft { rounds, cross_partition, locals } = self;
         let rounds = rounds.map(|(lends, hosted)| Round {
             lends: lends.into_boxed_slice().into(),
-            hosted: hosted.into_boxed_slice().into(),
+            hosted: hosted.finish(),
         });
         Slice { epoch: record.epoch, time: record.time, rounds, cross_partition, locals }
     }
@@ -227,10 +234,11 @@ fn slice(
 
     let (mut counts, mut next_loan) = (LoanCounts::default(), 0);
     for round in 0..ROUNDS {
-        let (mut envelopes, mut txns) = (Vec::new(), Vec::new());
+        let (mut sources, mut txns) = (Vec::new(), Vec::new());
         for (batch, offsets) in log::order(batches) {
+            let section = &batch.cross_partition[round];
             for (ordinal, hint, txn) in batch.round(round) {
-                envelopes.push(envelope(batch, offsets, ordinal));
+                sources.push(Source { envelope: envelope(batch, offsets, ordinal), section });
                 txns.push((txn, hint.filter(|host| host.0 < topology.partitions)));
             }
         }
@@ -241,7 +249,7 @@ fn slice(
         {
             for partition in topology.fed_by(lane) {
                 let draft = drafts.entry(partition).or_default();
-                draft.host(round, envelopes[index], &Borrowing::default(), txns[index].0);
+                draft.host(round, sources[index], &Borrowing::default(), txns[index].0);
             }
         }
         let plan = plan::plan(&cross_partition, round, topology);
@@ -258,7 +266,7 @@ fn slice(
         {
             if topology.dispatcher_of(*host) == lane {
                 let draft = drafts.entry(*host).or_default();
-                draft.host(round, envelopes[index], borrowing, txns[index].0);
+                draft.host(round, sources[index], borrowing, txns[index].0);
             }
         }
     }

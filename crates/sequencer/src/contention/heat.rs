@@ -217,8 +217,11 @@ impl Heat {
         let (before, mut unseated) = (self.sightings.len(), 0);
         for batch in batches {
             for round in 0..ROUNDS {
-                for (_, hint, txn) in batch.round(round) {
-                    let outline: Outline = codec::decode(txn).expect("a sequencer encoded this");
+                let outline =
+                    |(_, hint, txn)| (hint, codec::decode(txn).expect("a sequencer encoded this"));
+                let outlines: Vec<(_, Outline)> = batch.round(round).map(outline).collect();
+                self.warm(&outlines);
+                for (hint, outline) in outlines {
                     for (id, _) in self.observe_txn(&outline) {
                         let tag = &mut self.tags[id as usize];
                         tag.hint = if round == MAIN_ROUND { hint } else { tag.hint };
@@ -315,13 +318,28 @@ impl Heat {
         written
     }
 
+    /// Has the memory for these keys fetched, all at once.
+    fn warm(&self, outlines: &[(Option<PartitionId>, Outline)]) {
+        let keys =
+            outlines.iter().flat_map(|(_, outline)| outline.accesses.iter().take(MAX_NARROW_KEYS));
+        let places: Vec<_> = keys.map(|(key, ..)| self.place_of(fingerprint(key))).collect();
+        std::hint::black_box(
+            places.into_iter().fold(0, |all, place| all ^ self.last_writes[place].0),
+        );
+    }
+
+    #[inline]
+    fn place_of(&self, hash: u64) -> usize {
+        ((u64::from(hash as u32) * self.last_writes.len() as u64) >> 32) as usize
+    }
+
     /// Gives the time since the key's last write, if that is remembered.
     #[inline]
     fn note_write(&mut self, key: &[u8]) -> Option<Duration> {
         let hash = fingerprint(key);
         let (check, now_ms) = ((hash >> 32) as u32, self.now.millis as u32);
-        let place = (u64::from(hash as u32) * self.last_writes.len() as u64) >> 32;
-        let last = std::mem::replace(&mut self.last_writes[place as usize], (check, now_ms));
+        let place = self.place_of(hash);
+        let last = std::mem::replace(&mut self.last_writes[place], (check, now_ms));
         (last.0 == check).then(|| Duration::from_millis(now_ms.wrapping_sub(last.1).into()))
     }
 

@@ -120,6 +120,13 @@ pub enum Route {
     Planned { round: usize, hint: Option<PartitionId>, cadence: Option<Cadence> },
 }
 
+impl Route {
+    #[inline]
+    pub fn hint(self) -> Option<PartitionId> {
+        if let Route::Planned { hint, .. } = self { hint } else { None }
+    }
+}
+
 impl Contention {
     pub fn new(context: &Context) -> Contention {
         Contention {

@@ -10,6 +10,9 @@
 //! leader writes a *watermark* that says so (`watermarks`). If the partition is down, the leader
 //! instead writes its slices again at the head of the log, which is called a *copy-forward*.
 //!
+//! Watermarks also empty the replicas' sent logs, and tasks may be waiting for that. So while a sent
+//! log is full, the watermarks of its receivers are written and sent to it as soon as they move.
+//!
 //! Invariants: epochs are taken in without gaps, except for a skip to the truncation point. A
 //! watermark never moves back. A watermark or copy-forward releases nothing until an epoch covers
 //! it.
@@ -46,9 +49,15 @@ pub struct Dispatcher {
     assembled: Epoch,
     /// For every partition of the cluster.
     watermarks: Vec<Watermark>,
+    /// The last epoch in which one of them moved.
+    watermarks_moved_in: Epoch,
     next_watermarks: Time,
-    /// For a leader: the entry in which it last proposed watermarks, and when it may again.
+    /// For a leader: the entry in which it last proposed watermarks, and when it must again.
     proposed_watermarks: (EntryId, Time),
+    /// Whether a sent log has been reported full for one of `partitions`, since the last judgement.
+    is_awaited: bool,
+    /// For a leader: when it may next judge whether an awaited watermark can move.
+    next_judgement: Time,
     /// For a leader: the pass that it is writing or waiting to see assembled.
     pass: Option<Pass>,
 }
@@ -78,8 +87,11 @@ impl Dispatcher {
             partitions: context.topology.fed_by(lane).map(|partition| (partition, fed())).collect(),
             assembled: Epoch(0),
             watermarks: vec![Watermark::default(); context.topology.partitions.into()],
+            watermarks_moved_in: Epoch(0),
             next_watermarks: context.now,
             proposed_watermarks: (EntryId::default(), context.now),
+            is_awaited: false,
+            next_judgement: context.now,
             pass: None,
         }
     }
@@ -168,6 +180,15 @@ impl Dispatcher {
         }
     }
 
+    /// Notes whether any partition has a full sent log that this lane's watermarks would free.
+    pub fn hear_health_issues(&mut self, health_issues: &[(PartitionId, HealthIssue)]) {
+        for (_, health_issue) in health_issues {
+            if let HealthIssue::Partial { full, .. } = health_issue {
+                self.is_awaited |= full.iter().any(|(to, _)| self.partitions.contains_key(to));
+            }
+        }
+    }
+
     /// Writes new watermarks to the log, if this sequencer leads. It must have assembled every
     /// epoch up to the lane's entry `covered`, because each watermark rests on the one before.
     fn propose_watermarks(&mut self, lane: &mut Lane, covered: EntryId, context: &mut Context) {
@@ -175,13 +196,17 @@ impl Dispatcher {
         // Once epochs cover an entry of this term, they cover all that earlier leaders wrote. They
         // must also cover this leader's own last watermarks.
         let knows_all = covered.term == term && (last.term != term || last.index <= covered.index);
+        // Even a full log takes watermarks, so there they keep to the usual interval.
+        let is_urgent = self.is_awaited && !lane.is_full(context);
         if !lane.group.is_leader()
             || !knows_all
             || self.partitions.is_empty()
-            || !context.is_due(next)
+            || !context.is_due(if is_urgent { next.min(self.next_judgement) } else { next })
         {
             return;
         }
+        self.is_awaited = false;
+        self.next_judgement = context.now + context.settings.report_interval;
         let watermarks = self.partitions.iter().map(|(&partition, fed)| {
             let current = &self.watermarks[partition.index()];
             let allowed = fed.reports.watermark(current, context);
@@ -192,7 +217,12 @@ impl Dispatcher {
             );
             (partition, watermark)
         });
-        lane.append(&LaneEntry::Watermarks(watermarks.collect()), context);
+        let watermarks: Vec<_> = watermarks.collect();
+        let has_moved = watermarks.iter().any(|(id, new)| *new != self.watermarks[id.index()]);
+        if context.now < next && !has_moved {
+            return;
+        }
+        lane.append(&LaneEntry::Watermarks(watermarks), context);
         self.proposed_watermarks =
             (lane.group.log().last(), context.now + watermarks_interval(context));
     }
@@ -215,7 +245,10 @@ impl Dispatcher {
                 fed.slice_buffer.trim(watermark.through);
                 fed.marked_in = epoch;
             }
-            self.watermarks[partition.index()] = watermark;
+            if watermark != self.watermarks[partition.index()] {
+                self.watermarks[partition.index()] = watermark;
+                self.watermarks_moved_in = epoch;
+            }
         }
     }
 
@@ -271,8 +304,11 @@ impl Dispatcher {
                 envelope.take_if(|subscriber| subscriber.has_lapsed(context));
                 let Some(subscriber) = envelope else { continue };
                 subscriber.feed(&fed.slice_buffer, chain, assembled, head, context);
-                if send_watermarks {
+                if send_watermarks || subscriber.awaits_watermarks(self.watermarks_moved_in) {
+                    subscriber.watermarks_moved_in = self.watermarks_moved_in;
                     context.send(subscriber.node, Down::Watermarks(self.watermarks.clone()));
+                }
+                if send_watermarks {
                     context.send(subscriber.node, Down::RoundTrip(context.measured_round_trip));
                 }
             }

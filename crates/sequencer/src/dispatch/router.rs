@@ -16,11 +16,10 @@
 
 use std::{cmp::Ordering, collections::BTreeMap};
 
-use bytes::Bytes;
 use lockstep_model::{
     ByLoan, Epoch, Event, LaneId, NodeId, PartitionId, Recent,
     codec::{self, Raw},
-    message::{Leg, Message, RowSets, fingerprint},
+    message::{Leg, Message, RowSetRun, RowSets, fingerprint},
     slice::LoanId,
 };
 
@@ -121,11 +120,11 @@ impl Router {
         context: &mut Context,
     ) {
         let mut by_lane = BTreeMap::<LaneId, Vec<_>>::new();
-        for (to, run) in runs {
-            match context.topology.dispatcher_of(to) {
-                lane if lane == context.lane => self.deliver(to, leg, run, dispatcher, context),
+        for run in runs {
+            match context.topology.dispatcher_of(run.to) {
+                lane if lane == context.lane => self.deliver(leg, run, dispatcher, context),
                 lane if matches!(from, NodeId::Replica(..)) => {
-                    by_lane.entry(lane).or_default().push((to, run))
+                    by_lane.entry(lane).or_default().push(run)
                 }
                 _ => {}
             }
@@ -145,16 +144,16 @@ impl Router {
 
     /// Passes execution results on to the sequencer that has their callers. Replicas answer at about
     /// the same time, so the first results leave at once, and the rest are gathered.
-    pub fn pass_on_exec_results(origin: NodeId, exec_results: Bytes, context: &mut Context) {
+    pub fn pass_on_exec_results(origin: NodeId, exec_results: Message, context: &mut Context) {
         let due = context.frames.last_frame_at(origin) + context.tuning.path.wait_for_phase;
         let urgency = Urgency::By(due.max(context.now));
-        context.hold(origin, Message::ExecResults { origin, exec_results }, urgency);
+        context.hold(origin, exec_results, urgency);
     }
 
     /// Passes a replica's row sets on to another lane.
     fn forward(&mut self, lane: LaneId, row_sets: RowSets, context: &mut Context) {
         let (phases, planned) = (self.to_lanes.entry(lane).or_default(), self.planned);
-        let all = row_sets.runs.iter().flat_map(|(_, run)| codec::each::<(LoanId, &[u8])>(run));
+        let all = row_sets.runs.iter().flat_map(RowSetRun::iter);
         let progress = all.filter_map(|(id, _)| phases.note(id, row_sets.leg, planned)).max();
         // A sibling's replica is ahead of this sequencer, and no frame of this one is sure to follow.
         let progress = progress.map(|progress| progress.max(Progress::Open));
@@ -168,28 +167,35 @@ impl Router {
     /// Passes the row sets that are news on to a partition that this lane feeds.
     fn deliver(
         &mut self,
-        to: PartitionId,
         leg: Leg,
-        run: Bytes,
+        run: RowSetRun,
         dispatcher: &Dispatcher,
         context: &mut Context,
     ) {
-        let (mut news, mut progress) = (Vec::with_capacity(run.len()), None);
+        let (to, mut news, mut has_repeats, mut progress) = (run.to, Vec::new(), false, None);
         let phases = self.to_hosts.entry(to).or_default();
-        for (id, row_set) in codec::each::<(LoanId, &[u8])>(&run) {
+        for (id, row_set) in run.iter() {
             let seen = self.seen.place(id.renewed().unwrap_or(id));
             let was_renewed = seen.renewal;
             if !seen.is_first(id, leg, row_set, context) {
+                has_repeats = true;
                 continue;
             }
-            codec::append(&mut news, &(id, Raw(row_set)));
+            news.push((id, Raw(row_set)));
             // A renewal stands for its loan, so the host does not wait for the loan itself.
             if leg == Leg::Returns || !was_renewed {
                 progress = progress.max(phases.note(id, leg, self.planned));
             }
         }
         if !news.is_empty() {
-            let row_sets = RowSets { leg, runs: vec![(to, news.into())] };
+            let encoded = if has_repeats {
+                let mut encoded = Vec::with_capacity(run.encoded.len());
+                news.iter().for_each(|item| codec::append(&mut encoded, item));
+                encoded.into()
+            } else {
+                run.encoded.clone()
+            };
+            let row_sets = RowSets { leg, runs: vec![RowSetRun { to, encoded }] };
             for replica in dispatcher.subscribers(to) {
                 hold(replica, row_sets.clone(), progress, context);
             }

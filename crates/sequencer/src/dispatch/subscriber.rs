@@ -31,7 +31,11 @@ pub struct Subscriber {
     outstanding: VecDeque<Outstanding>,
     outstanding_bytes: usize,
     health_issue: Option<HealthIssue>,
+    /// The last epoch in which a watermark had moved, when the replica was last sent them.
+    pub watermarks_moved_in: Epoch,
     heard: Time,
+    /// When it last admitted a feed.
+    progressed: Time,
     next_heartbeat: Time,
 }
 
@@ -51,7 +55,9 @@ impl Subscriber {
             outstanding: VecDeque::new(),
             outstanding_bytes: 0,
             health_issue: None,
+            watermarks_moved_in: Epoch(0),
             heard: Time::default(),
+            progressed: Time::default(),
             next_heartbeat: Time::default(),
         }
     }
@@ -66,7 +72,7 @@ impl Subscriber {
         (self.received, self.health_issue, self.heard) = (received, health_issue, now);
         self.cursor = self.cursor.max(received.epoch);
         while let Some(feed) = self.outstanding.pop_front_if(|feed| feed.through <= admitted) {
-            self.outstanding_bytes -= feed.bytes;
+            (self.outstanding_bytes, self.progressed) = (self.outstanding_bytes - feed.bytes, now);
         }
         assert!(self.owes_ack() || self.outstanding_bytes == 0, "a replica's window has leaked");
     }
@@ -82,14 +88,24 @@ impl Subscriber {
     /// Whether the replica is executing the newest slices. One that is late but talking still is.
     pub fn is_working(&self, context: &mut Context) -> bool {
         let silent_since = self.outstanding.front().map(|feed| feed.sent.max(self.heard));
-        self.health_issue != Some(HealthIssue::Unavailable)
+        !self.health_issue.as_ref().is_some_and(HealthIssue::stops_all)
             && silent_since.is_none_or(|at| !context.is_due(at + context.tuning.path.silent_after))
     }
 
+    /// A replica that keeps admitting slices is available, however late it is.
     pub fn health_issue(&self, context: &Context) -> Option<&HealthIssue> {
         let (now, timeout) = (context.now, context.tuning.sequencer.dispatch.unavailable_after);
-        let late = self.outstanding.front().is_some_and(|feed| now - feed.sent > timeout);
+        let late = self
+            .outstanding
+            .front()
+            .is_some_and(|feed| now - feed.sent.max(self.progressed) > timeout);
         if late { Some(&HealthIssue::Unavailable) } else { self.health_issue.as_ref() }
+    }
+
+    /// Whether the replica's sent log is full, and it lacks the watermarks of epoch `moved_in`.
+    pub fn awaits_watermarks(&self, moved_in: Epoch) -> bool {
+        self.watermarks_moved_in < moved_in
+            && matches!(&self.health_issue, Some(HealthIssue::Partial { full, .. }) if !full.is_empty())
     }
 
     pub fn feed(

@@ -60,7 +60,6 @@ impl Busiest {
             self.samples.clear();
             self.named.clear();
         }
-        let mut txn = None;
         for &key in &submission.written {
             if self.samples.len() >= MAX_COUNTED && !self.samples.contains_key(&key) {
                 continue;
@@ -68,9 +67,8 @@ impl Busiest {
             let samples = self.samples.entry(key).or_default();
             *samples += 1;
             if *samples == MIN_SAMPLES && self.named.len() < MAX_NAMED {
-                let accesses = &txn.get_or_insert_with(|| submission.txn()).read_write_set.accesses;
-                let access = accesses.iter().find(|access| fingerprint(&access.key) == key);
-                self.named.extend(access.map(|access| (key, access.key.clone())));
+                let name = submission.find_key(|name| fingerprint(name) == key);
+                self.named.extend(name.map(|name| (key, name)));
             }
         }
     }

@@ -13,10 +13,10 @@
 //! copy answers the request, but only the latest copy's result can cause another copy to be sent.
 
 use lockstep_model::{
-    Allowance, Epoch, Event, ExecResult, Position,
+    Allowance, Epoch, Event, ExecResult, PartitionId, Position,
     codec::{self, Raw},
     log::{BatchId, Offsets},
-    message::{Addressed, fingerprint},
+    message::{Addressed, GateId, Pace, fingerprint},
 };
 
 use super::{Answer, Gateway, Handle, Refusal, Request, Stage, Wait, proposals::Member, reply};
@@ -62,7 +62,14 @@ impl Gateway {
         }
     }
 
-    pub fn hear_exec_results(&mut self, exec_results: &[u8], context: &mut Context) {
+    pub fn hear_exec_results(
+        &mut self,
+        pace: (PartitionId, Pace),
+        exec_results: &[u8],
+        context: &mut Context,
+    ) {
+        // The quickest replica gives the answers, so it is the one that sets the pace.
+        let mut pace = Some(pace);
         for Addressed {
             boot,
             batch: number,
@@ -90,14 +97,18 @@ impl Gateway {
                 }
                 None => {
                     *first_exec_result = Some(copy);
-                    let (handle, raised) = (*handle, allowance.raised_by(LEVELS_PER_RAISE));
+                    if let Some((partition, pace)) = pace.take() {
+                        self.admission.lines.measure(GateId::Partition(partition), pace, context);
+                    }
+                    let (handle, allowance) = (*handle, *allowance);
                     proposal.note_result(number, context);
+                    let cost = (cost, exec_result.len());
                     let exec_result = codec::decode(exec_result).expect("a replica encoded this");
                     if let (Some(times), ExecResult::Decided(..)) = (times, &exec_result) {
                         let timeline = proposal.timeline;
                         self.report_stages(handle, timeline, times, context);
                     }
-                    self.decide(handle, number, exec_result, cost, raised, context);
+                    self.decide(handle, number, exec_result, cost, allowance, context);
                 }
             }
         }
@@ -109,36 +120,34 @@ impl Gateway {
         handle: Handle,
         number: u64,
         exec_result: ExecResult,
-        cost: Allowance,
-        raised: Allowance,
+        cost: (Allowance, usize),
+        allowance: Allowance,
         context: &mut Context,
     ) {
         let Some(request) = self.requests.find(handle) else { return };
         let (slot, is_latest_copy) = (handle.slot as usize, request.stage == Stage::Sent(number));
+        let Request { submission, charge, .. } = request;
+        let estimates = &mut self.admission.tenants.account(submission.caller.tenant).estimates;
+        let estimate = estimates.of(submission.kind);
+        let memory = context.tuning.sequencer.admission.traffic_memory;
         match exec_result {
             ExecResult::Decided(..) | ExecResult::Stale(_) => {
-                self.admission.learn(&request.submission, cost)
+                estimate.learn(cost, context.now, memory)
             }
-            ExecResult::OverAllowance => self.admission.learn(&request.submission, raised),
-            _ => {}
+            ExecResult::OverAllowance => {
+                estimate.learn_bound(allowance.raised_by(1).max(cost.0), context.now)
+            }
+            ExecResult::IdReused | ExecResult::Expired => {}
         }
-        // An earlier copy's charge ended when its batch was written off.
-        if let Some(charge) = request.charge.take_if(|_| is_latest_copy) {
-            self.admission.leave(
-                &request.submission,
-                charge,
-                Some(cost),
-                context.now,
-                &mut context.counters,
-            );
+        if let Some(charge) = charge.filter(|_| is_latest_copy && !submission.is_urgent) {
+            self.admission.settle(submission, &charge, (cost.0.min(allowance), cost.1), context);
         }
         match exec_result {
             ExecResult::Decided(position, outcome) => {
-                let Request { recon, submission, .. } = request;
-                if let Some(recon) = recon
-                    && let Some(account) = self.admission.tenants.find_mut(submission.caller.tenant)
-                {
-                    account.estimates.learn_discovery(submission.kind, recon.has_found_keys);
+                if let Request { recon: Some(recon), submission, .. } = request {
+                    let estimates =
+                        &mut self.admission.tenants.account(submission.caller.tenant).estimates;
+                    estimates.of(submission.kind).learn_discovery(recon.has_found_keys);
                 }
                 self.finish(slot, Answer::Decided(position, outcome), context)
             }
@@ -161,8 +170,8 @@ impl Gateway {
             ExecResult::OverAllowance => {
                 context.counters.count(Event::AllowanceRaised);
                 request.forget_copy(context.now);
-                request.min_allowance = raised.max(cost);
-                self.start_recon_or_enqueue(slot, context);
+                request.min_allowance = allowance.raised_by(LEVELS_PER_RAISE).max(cost.0);
+                self.start_recon_or_offer(slot, context);
             }
             ExecResult::Stale(wanted) => {
                 context.counters.count(Event::StaleRun);
@@ -174,7 +183,7 @@ impl Gateway {
                 let has_had_query = recon.has_had_query;
                 self.declare_found(slot, context);
                 if has_had_query || !self.start_recon(slot, context) {
-                    self.enqueue(slot);
+                    self.offer(slot, context);
                 }
             }
         }

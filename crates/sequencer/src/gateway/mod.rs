@@ -4,35 +4,31 @@
 //! lost may still turn up. So the gateway decides what enters the log, and tracks every *copy* of a
 //! request that it has sent there, in order to know what it can truthfully tell the caller.
 //!
-//! A request that does not declare its keys first looks for them (`recon`). It then waits for the
-//! next round of admission (`admission`), goes to a lane in a batch (`proposals`), and is answered
-//! by the first execution result from any replica (`exec_results`). If the batch seems lost, the
-//! request goes through admission again and another copy is sent, perhaps to another lane.
+//! A request that does not declare its keys first looks for them (`recon`). It is then charged
+//! (`admission`), waits in line at its gates if they have no room (`lines`, `gate`), goes to a lane
+//! in a batch (`proposals`), and is answered by the first execution result from any replica
+//! (`exec_results`). If the batch seems lost, the request goes through admission again and another
+//! copy is sent, perhaps to another lane.
 //!
-//! # When a request is throttled
-//!
-//! A request is *throttled* when admission finds a [`ThrottleReason`] for it; `admission` lists
-//! them. The request then waits in that reason's queue, holding no lock, and the caller sees only a
-//! delay.
+//! While a [`ThrottleReason`] holds for a request, such as a partition that is down, the request
+//! waits in that reason's queue (`throttle_queue`). It holds no lock, and the caller sees only a delay.
 //!
 //! # When a request is refused
 //!
 //! *Refused* promises that the request has had no effect and never will. A request is refused:
 //!
-//! - On arrival, if the sequencer is draining (`Draining`), if the request's flow has its share of
+//! - On arrival, if the sequencer is draining (`Draining`), if its tenant has used its quota of
 //!   the memory for pending requests (`Overloaded`), or if the request may already have waited for
 //!   longer than a copy may live (`Late`).
-//! - When it would be throttled and that queue is full. The queue for a missing leader has no bound
-//!   but the memory for pending requests.
-//! - When it is still throttled after [`ThrottleReason::max_wait`], by default 400 ms for most
-//!   reasons. In this case and the one before, [`ThrottleReason::refusal`] says what it is told.
-//! - When its own timeout or its copies' deadline passes before it is admitted. It is told its
-//!   throttle reason if it has one, and otherwise `Late` or `Stale`.
+//! - At once, if its flow has no room at one of its gates (`OverShare` or `HotKey`).
+//! - When it is still throttled after 400 ms, or 2 s for want of a leader. From then on, others are
+//!   refused for that reason at once. [`ThrottleReason::refusal`] says what they are told.
+//! - When its own timeout or its copies' deadline passes before it is admitted.
 //! - When a run has changed nothing and shown that another is pointless: the id belongs to another
 //!   request (`IdReused`), or the keys have changed under it too often (`Stale`).
 //!
-//! Some requests are refused before they get here: by the frontend, for a bad token, a malformed
-//! request or a lack of memory, and by their connection's [`LoadShedder`].
+//! The frontend refuses some requests before they get here: for a bad token, a malformed request or
+//! a lack of memory.
 //!
 //! # Invariants
 //!
@@ -40,19 +36,18 @@
 //!   run. A request with a live copy waits until its timeout, and is then told `Saved` if that is
 //!   known and `Unknown` if not. `IdReused` is the exception, since no copy can then take effect.
 //! - A request is answered exactly once, at the latest when its timeout has passed.
-//! - When no request is pending, every window is empty.
 
 mod admission;
 mod arrival;
 mod busiest;
 mod estimates;
 mod exec_results;
+mod gate;
 mod health;
-mod limiter;
+mod lines;
 mod proposals;
 mod recon;
 mod request;
-mod shedding;
 mod submission;
 mod tenants;
 mod throttle_queue;
@@ -63,37 +58,35 @@ use std::time::Duration;
 use admission::{Admission, Charge, ThrottleReason};
 use arrival::ArrivalClock;
 use busiest::Busiest;
-use health::Health;
+pub use gate::Gates;
 use lockstep_model::{
-    Epoch, Event, LaneId, LogTime, NodeId, Time,
+    Epoch, Event, LaneId, LogTime, PartitionId, Time,
     log::Batch,
-    message::{Flow, ReconQuery, StatusBroadcast},
+    message::{GateId, Grant, Pace, Payer, ReconQuery},
     tuning::{GatewayTuning, SequencerTuning},
 };
 pub use proposals::Leader;
 use proposals::{Builders, Proposals};
 use recon::Next;
 use request::{Handle, Request, Requests, Stage};
-pub use shedding::LoadShedder;
 pub use submission::{Answer, Caller, Refusal, Submission, SubmissionId, Wait};
 use throttle_queue::{Queue, ThrottleQueue};
 
-use crate::{
-    contention::{Contention, Route},
-    context::Context,
-};
+use crate::{contention::Contention, context::Context};
 
 pub struct Gateway {
     requests: Requests,
     pub arrival: ArrivalClock,
-    /// For the next batch to admit or throttle, oldest first.
-    arrivals: Vec<Handle>,
+    /// For the next batch, oldest first.
+    ready: Vec<Handle>,
     pub throttle_queue: ThrottleQueue,
-    admission: Admission,
+    pub admission: Admission,
     proposals: Proposals,
     last_round: Option<Time>,
     next_sweep: Time,
     next_expiry: Time,
+    /// Since the last status broadcast.
+    pub light_requests: u32,
     pub busiest: Busiest,
     pub contention: Contention,
     /// Whether new submissions are refused.
@@ -113,7 +106,6 @@ pub struct Outlook {
     /// The newest epoch's time, if this sequencer is in touch with the epoch log.
     pub log_time: Option<LogTime>,
     pub head: Epoch,
-    pub truncation_point: Epoch,
     /// Of this sequencer's own lane.
     pub log_bytes: usize,
     /// This sequencer's lane, and its last term that ended in a planned handover.
@@ -128,20 +120,16 @@ impl Gateway {
                 context.tuning.sequencer.gateway.max_requests,
             ),
             arrival: ArrivalClock::new(&context.settings, &context.tuning.intake, context.now),
-            arrivals: Vec::new(),
-            throttle_queue: ThrottleQueue::new(context.tuning.sequencer.admission),
-            admission: Admission::new(
-                context.me,
-                context.topology,
-                &context.settings.memory,
-                &context.tuning.sequencer,
-            ),
+            ready: Vec::new(),
+            throttle_queue: ThrottleQueue::default(),
+            admission: Admission::new(context),
             proposals: Proposals::new(context),
             last_round: None,
             leads: false,
             successor_due: None,
             next_sweep: context.now,
             next_expiry: context.now,
+            light_requests: 0,
             busiest: Busiest::new(context.boot, context.now),
             contention: Contention::new(context),
             draining: false,
@@ -150,11 +138,10 @@ impl Gateway {
 
     pub fn retune(&mut self, tuning: &SequencerTuning) {
         self.proposals.tuning = tuning.gateway;
-        self.admission.retune(tuning.admission);
     }
 
-    pub fn health(&self) -> &Health {
-        &self.admission.health
+    pub fn throttled(&self) -> usize {
+        self.throttle_queue.total() + self.admission.lines.throttled()
     }
 
     pub fn pending(&self) -> usize {
@@ -165,18 +152,22 @@ impl Gateway {
         self.requests.iter().any(|(_, request)| request.submission_id.is_some())
     }
 
-    /// Checks that the windows are empty if no request is pending. It reads every window, so it is
-    /// called with each regular status broadcast and not for each request.
-    pub fn assert_no_leaks(&mut self) {
+    /// Call it with each regular status broadcast.
+    pub fn keep_house(&mut self, truncation_point: Epoch, context: &mut Context) {
+        let tuning = &context.tuning.sequencer.admission;
+        self.throttle_queue.forget_old(context.now, tuning);
+        self.admission.tenants.trim(truncation_point, context.now, tuning);
+        self.admission.lines.settle(|handle| self.requests.contains(handle), context);
         if self.requests.is_empty() {
             self.admission.assert_drained();
+        } else if self
+            .admission
+            .down()
+            .any(|it| self.admission.lines.is_busy(GateId::Partition(it)))
+        {
+            self.next_expiry = context.now;
+            context.wake_by(context.now);
         }
-    }
-
-    /// The flows that have been active here lately, for this sequencer's status broadcast.
-    pub fn flows(&mut self, truncation_point: Epoch, now: Time) -> Vec<(Flow, u32)> {
-        self.admission.fade(self.proposals.delay, truncation_point, now);
-        self.admission.tenants.flows().collect()
     }
 
     /// `log_time` is that of the newest epoch known, however old.
@@ -191,47 +182,55 @@ impl Gateway {
         if self.draining {
             return reply(submission_id, Answer::Refused(Refusal::Draining), context);
         }
-        let charge = self.admission.quote(&submission, submission.min_allowance, context.now);
-        let flow = charge.flow(&submission);
-        if !self.requests.has_room_for(&submission, flow) {
+        let tenant = submission.caller.tenant;
+        let estimate = *self.admission.tenants.account(tenant).estimates.of(submission.kind);
+        let heavy = estimate.quote(submission.min_allowance).0 > estimates::MAX_LIGHT;
+        let payer = Payer { tenant, heavy: heavy && !submission.is_urgent };
+        self.light_requests += u32::from(!heavy);
+        if !self.requests.has_room_for(&submission, payer) {
             context.counters.count(Event::PendingFull);
             return reply(submission_id, Answer::Refused(Refusal::Overloaded), context);
         }
         let Some(deadline) = self.arrival.deadline(waited, log_time, context.now) else {
             return reply(submission_id, Answer::Refused(Refusal::Late), context);
         };
-        // Most of a flood is refused, so a request whose queue is full is turned away here, before
-        // it costs a slot and a round of admission.
-        if !self.throttle_queue.is_empty()
-            && !submission.runs_anywhere
-            && let Some(throttle_reason) = self.admission.throttle_reason(&submission, &charge)
-            && let queue = self.throttle_queue.queue_for(throttle_reason, &submission, flow, true)
-            && self.throttle_queue.turns_away(
-                queue,
-                self.admission.throttle_queue_room(),
-                context.now,
-            )
-        {
-            self.busiest.see(&submission, context.now);
-            context.counters.count(Event::ThrottleQueueFull);
-            return reply(submission_id, Answer::Refused(throttle_reason.refusal()), context);
-        }
         self.next_expiry = self.next_expiry.min(context.now + submission.timeout);
         if !submission.discovers {
             self.busiest.see(&submission, context.now);
         }
-        let slot = self.requests.insert(submission_id, submission, flow, deadline, context.now);
-        let Request { recon, submission, .. } = &mut self.requests[slot];
-        if let Some(recon) = recon
-            && let Some(account) = self.admission.tenants.find(flow.tenant)
-        {
-            recon.is_optimistic = account.estimates.usually_declares_enough(submission.kind);
+        let slot = self.requests.insert(submission_id, submission, payer, deadline, context.now);
+        if let Some(recon) = &mut self.requests[slot].recon {
+            recon.is_optimistic = estimate.usually_declares_enough();
         }
-        self.start_recon_or_enqueue(slot, context);
+        self.start_recon_or_offer(slot, context);
     }
 
-    pub fn hear_broadcast(&mut self, from: NodeId, broadcast: StatusBroadcast, context: &Context) {
-        self.admission.hear(from, broadcast, context);
+    pub fn hear_grants(&mut self, grants: Vec<Grant>) {
+        let mut through = Vec::new();
+        self.admission.lines.hear(grants, &mut through);
+        through.into_iter().for_each(|handle| self.pass_gate(handle));
+    }
+
+    /// Call it at the end of each turn.
+    pub fn ask(&mut self, context: &mut Context) {
+        for handle in self.admission.lines.poll(context) {
+            if let Some(Request { charge: Some(charge), .. }) = self.requests.find(handle) {
+                charge.give_up_on_saved();
+                self.pass_gate(handle);
+                context.wake_by(context.now);
+            }
+        }
+    }
+
+    fn pass_gate(&mut self, handle: Handle) {
+        let Some(request) = self.requests.find(handle) else { return };
+        let Stage::AtGates(_, left) = &mut request.stage else { unreachable!("it is in line") };
+        *left -= 1;
+        if *left == 0 {
+            request.stage = Stage::Ready;
+            self.admission.leave_gates(&request.submission);
+            self.ready.push(handle);
+        }
     }
 
     /// Looks for contention in an epoch's batches.
@@ -254,18 +253,18 @@ impl Gateway {
         else {
             return;
         };
-        let (next, slot) = (recon.arrived(slot, recon_query, context), slot as usize);
-        match next {
-            Next::Hop => {}
-            Next::Raise(allowance) if self.requests[slot].submission_id.is_some() => {
+        let (next, slot) = (recon.arrived(recon_query, context), slot as usize);
+        let goes_on = match next {
+            Next::Hop(recon_query, partition) => self.hop(slot, recon_query, partition, context),
+            Next::Raise(allowance) => {
                 context.counters.count(Event::ReconRaised);
-                self.end_charge(slot, context);
                 self.requests[slot].min_allowance = allowance;
-                if !self.start_recon(slot, context) {
-                    self.end_recon(slot, context);
-                }
+                self.start_recon(slot, context)
             }
-            Next::Raise(_) | Next::Submit => self.end_recon(slot, context),
+            Next::Submit => false,
+        };
+        if !goes_on {
+            self.end_recon(slot, context);
         }
     }
 
@@ -281,8 +280,15 @@ impl Gateway {
         self.admission.health.age(now);
         if now >= self.next_sweep {
             self.next_sweep = now + context.tuning.sequencer.gateway.sweep_interval;
-            self.admission.fade(self.proposals.delay, outlook.truncation_point, now);
-            self.throttle_queue.forget_old_floods(now);
+            // During a handover, requests queue here and not in batches.
+            let held =
+                self.successor_due.and(self.last_round).map_or(Duration::ZERO, |it| now - it);
+            let wait = self.proposals.queueing_delay(now).max(held);
+            self.admission.lines.measure(
+                GateId::Sequencer,
+                Pace::SEQUENCER.with_wait(wait),
+                context,
+            );
             for (handle, number) in self.proposals.write_off(outlook, context) {
                 self.retry(handle, number, context);
             }
@@ -314,121 +320,169 @@ impl Gateway {
     }
 
     fn has_waiting(&self) -> bool {
-        !self.arrivals.is_empty() || !self.throttle_queue.is_empty()
+        !self.ready.is_empty() || !self.throttle_queue.is_empty()
     }
 
-    /// Admits what can be admitted, the throttled first, and throttles or refuses the rest.
+    /// Offers again the requests whose throttle reason has cleared, and proposes all that are ready.
     fn send_batches(&mut self, outlook: &Outlook, context: &mut Context) {
-        self.admission.turns.log_time = outlook.log_time.unwrap_or_default();
-        let mut builders = Builders::default();
         for queue in self.throttle_queue.queues() {
-            // While the head of a queue is still held up by that queue's reason, so is the rest.
-            while let Some(handle) = self.throttle_queue.first(queue) {
-                let held_by = self.consider(handle, outlook, &mut builders, context);
-                if held_by.is_some_and(|it| it.is_like(queue)) {
-                    break;
-                }
+            while let Some(handle) = self.throttle_queue.first(queue)
+                && self.reconsider(handle, queue, outlook, context)
+            {
                 self.throttle_queue.leave(queue);
-                self.throttle(handle, held_by, context);
             }
         }
-        for handle in std::mem::take(&mut self.arrivals) {
-            let held_by = self.consider(handle, outlook, &mut builders, context);
-            context.counters.add(Event::Throttled, usize::from(held_by.is_some()));
-            self.throttle(handle, held_by, context);
+        let mut builders = Builders::default();
+        for handle in std::mem::take(&mut self.ready) {
+            let Some(request) = self.requests.find(handle) else { continue };
+            let (slot, submission) = (handle.slot as usize, &request.submission);
+            let charge = request.charge.expect("it is ready");
+            let lane_issue = self.admission.lane_issue(submission, outlook, context);
+            if let Some(reason) =
+                lane_issue.or(self.admission.health_issue(submission, charge.payer()))
+            {
+                self.throttle(slot, reason, charge.payer(), context);
+            } else if outlook.log_time > Some(request.deadline) {
+                // A copy sent after the deadline would only expire in the log.
+                let answer = request.last_answer(context.now);
+                self.finish(slot, answer, context);
+            } else {
+                let account = self.admission.tenants.account(charge.flow.tenant);
+                account.note_logged(submission.encoded.len(), outlook.head, context.now);
+                let ahead = builders.add(handle, request, charge.allowance, charge.route, context);
+                request.stage = Stage::Sent(self.proposals.next_number() + ahead);
+                (request.copies, request.live_copies) =
+                    (request.copies + 1, request.live_copies + 1);
+                if builders.is_any_full(context) {
+                    self.proposals.propose(
+                        std::mem::take(&mut builders),
+                        &outlook.leaders,
+                        context,
+                    );
+                }
+            }
         }
         self.proposals.propose(builders, &outlook.leaders, context);
     }
 
-    /// Admits a request, or answers it if it has waited long enough, or says where it must wait.
-    #[inline]
-    fn consider(
+    /// Looks at the head of a throttle queue, and returns whether it has left that queue. If it has
+    /// not, the rest are held up too.
+    fn reconsider(
         &mut self,
         handle: Handle,
+        queue: Queue,
         outlook: &Outlook,
-        builders: &mut Builders,
         context: &mut Context,
-    ) -> Option<Queue> {
-        let request = self.requests.find(handle)?;
-        let Stage::Waiting(blocked) = request.stage else { unreachable!("it is in a queue") };
-        let submission = &mut request.submission;
+    ) -> bool {
+        let Some(request) = self.requests.find(handle) else { return true };
+        let Stage::Throttled(_, since) = request.stage else { unreachable!("it is in a queue") };
+        let (slot, submission) = (handle.slot as usize, &mut request.submission);
         if submission.runs_anywhere {
-            submission.partitions[0] = self.admission.any_healthy_partition(context);
+            submission.move_to(self.admission.any_healthy_partition(context));
+        }
+        let lane_issue = self.admission.lane_issue(submission, outlook, context);
+        let reason =
+            lane_issue.or(self.admission.throttle_reason(submission, queue.payer, context));
+        let tuning = &context.tuning.sequencer.admission;
+        let max_wait = match reason {
+            Some(ThrottleReason::NoLeader) => tuning.max_leader_wait,
+            _ => tuning.max_throttle_wait,
+        };
+        let has_outwaited = request.live_copies == 0 && context.now - since > max_wait;
+        // A hint may name a partition that is down, and is then better forgotten.
+        let is_rerouted = matches!(reason, Some(ThrottleReason::Unavailable(it) | ThrottleReason::Behind(it)) if !submission.names(it));
+        match reason.filter(|_| !is_rerouted) {
+            None => {
+                self.throttle_queue.note_cleared(queue);
+                self.offer(slot, context);
+            }
+            Some(reason) if has_outwaited || outlook.log_time > Some(request.deadline) => {
+                request.stage = Stage::Throttled(reason, since);
+                let answer = request.last_answer(context.now);
+                if has_outwaited {
+                    context.counters.count(Event::ThrottledTooLong);
+                    self.throttle_queue
+                        .note_outwaited(Queue { throttle_reason: reason, ..queue }, context.now);
+                }
+                self.finish(slot, answer, context);
+            }
+            Some(reason) if reason == queue.throttle_reason => return false,
+            Some(reason) => self.throttle(slot, reason, queue.payer, context),
+        }
+        true
+    }
+
+    /// Charges for the request's next copy and puts it in line, or else throttles or refuses it.
+    #[inline]
+    fn offer(&mut self, slot: usize, context: &mut Context) {
+        self.end_charge(slot);
+        let (handle, mut charge) = (self.requests.handle(slot), self.quote(slot, context));
+        let Request { submission, live_copies, .. } = &self.requests[slot];
+        if let Some(reason) = self.admission.throttle_reason(submission, charge.payer(), context) {
+            return self.throttle(slot, reason, charge.payer(), context);
+        }
+        self.admission.widen(submission, &mut charge, context);
+        let stage =
+            match self.admission.enter(handle, submission, &charge, *live_copies == 0, context) {
+                Ok(0) => {
+                    self.ready.push(handle);
+                    Stage::Ready
+                }
+                Ok(gates) => Stage::AtGates(context.now, gates),
+                Err((gate, wait)) => {
+                    let reason = ThrottleReason::GateFull(gate, charge.flow);
+                    self.note(slot, reason, context);
+                    return self.finish(slot, Answer::Refused(reason.refusal(wait)), context);
+                }
+            };
+        (self.requests[slot].charge, self.requests[slot].stage) = (Some(charge), stage);
+    }
+
+    /// Decides where the request's next copy would run, and what it would be charged.
+    #[inline]
+    fn quote(&mut self, slot: usize, context: &mut Context) -> Charge {
+        let Request { submission, min_allowance, .. } = &mut self.requests[slot];
+        if submission.runs_anywhere {
+            submission.move_to(self.admission.any_healthy_partition(context));
         }
         let is_down = |partition| self.admission.is_down(partition);
         let route = self.contention.route(&submission.tags, submission.only_partition(), is_down);
-        submission.set_hint(if let Route::Planned { hint, .. } = route { hint } else { None });
-        let min_allowance = request.min_allowance.max(submission.min_allowance);
-        let mut charge = self.admission.quote(submission, min_allowance, context.now);
-        let flow = charge.flow(submission);
-        let log_room = context.settings.memory.log_bytes;
-        let throttle_reason =
-            if outlook.log_time.is_none() || !outlook.leaders.iter().any(Option::is_some) {
-                Some(ThrottleReason::NoLeader)
-            } else if self.admission.log_is_full(submission, outlook, log_room) {
-                Some(ThrottleReason::LogFull)
-            } else {
-                self.admission.throttle_reason(submission, &charge)
-            };
-        // A copy sent after the deadline would only expire in the log.
-        let mut gives_up = outlook.log_time > Some(request.deadline);
-        if let Some(throttle_reason) = throttle_reason {
-            // The wait counts from the first reason, so that alternating reasons cannot prolong it.
-            let since = blocked.map_or(context.now, |(_, since)| since);
-            request.stage = Stage::Waiting(Some((throttle_reason, since)));
-            if request.live_copies == 0
-                && context.now - since
-                    > throttle_reason.max_wait(&context.tuning.sequencer.admission)
-            {
-                self.throttle_queue.outwaited(self.throttle_queue.queue_for(
-                    throttle_reason,
-                    &request.submission,
-                    flow,
-                    true,
-                ));
-                context.counters.count(Event::ThrottledTooLong);
-                gives_up = true;
-            }
-        }
-        if gives_up {
-            let answer = request.last_answer();
-            self.finish(handle.slot as usize, answer, context);
-            return None;
-        }
-        if throttle_reason.is_none() {
-            let submission = &request.submission;
-            self.admission.raise_if_free(submission, &mut charge);
-            self.admission.enter(submission, &charge);
-            if let Some(account) = self.admission.tenants.find_mut(flow.tenant) {
-                account.note_logged(submission.encoded.len(), outlook.head);
-            }
-            let ahead = builders.add(handle, request, charge.allowance, route, context);
-            request.hold(charge, Stage::Sent(self.proposals.next_number() + ahead));
-            (request.copies, request.live_copies) = (request.copies + 1, request.live_copies + 1);
-            if builders.is_any_full(context) {
-                self.proposals.propose(std::mem::take(builders), &outlook.leaders, context);
-            }
-        }
-        let refusable = request.live_copies == 0;
-        throttle_reason
-            .map(|it| self.throttle_queue.queue_for(it, &request.submission, flow, refusable))
+        submission.set_hint(route.hint());
+        self.admission.quote(submission, submission.min_allowance.max(*min_allowance), route)
     }
 
-    fn throttle(&mut self, handle: Handle, queue: Option<Queue>, context: &mut Context) {
-        let Some(queue) = queue else { return };
-        let request = &self.requests[handle.slot as usize];
-        if self.throttle_queue.turns_away(queue, self.admission.throttle_queue_room(), context.now)
-        {
+    fn throttle(
+        &mut self,
+        slot: usize,
+        reason: ThrottleReason,
+        payer: Payer,
+        context: &mut Context,
+    ) {
+        self.end_charge(slot);
+        self.note(slot, reason, context);
+        let (handle, request) = (self.requests.handle(slot), &mut self.requests[slot]);
+        // The wait counts from the first reason, so that alternating reasons cannot prolong it.
+        let since =
+            if let Stage::Throttled(_, since) = request.stage { since } else { context.now };
+        context.counters.add(Event::Throttled, usize::from(since == context.now));
+        request.stage = Stage::Throttled(reason, since);
+        let queue = Queue { throttle_reason: reason, payer, refusable: request.live_copies == 0 };
+        if queue.refusable && self.throttle_queue.turns_away(queue) {
             context.counters.count(Event::ThrottleQueueFull);
-            self.finish(
-                handle.slot as usize,
-                Answer::Refused(queue.throttle_reason.refusal()),
-                context,
-            );
+            let wait = context.tuning.sequencer.admission.max_throttle_wait;
+            self.finish(slot, Answer::Refused(reason.refusal(wait)), context);
         } else {
-            context.counters.count(queue.throttle_reason.event());
-            self.throttle_queue.enter(queue, handle, &request.submission, context.now);
+            self.throttle_queue.enter(queue, handle);
         }
+    }
+
+    fn note(&mut self, slot: usize, reason: ThrottleReason, context: &mut Context) {
+        context.counters.count(reason.event());
+        self.throttle_queue.note(
+            reason,
+            || reason.describe(&self.requests[slot].submission),
+            context.now,
+        );
     }
 
     /// Sends a request round again, unless it has moved on from that batch.
@@ -441,105 +495,123 @@ impl Gateway {
             return self.finish(handle.slot as usize, Answer::Unknown, context);
         }
         context.counters.count(Event::Resubmitted);
-        self.end_charge(handle.slot as usize, context);
-        self.enqueue(handle.slot as usize);
+        self.offer(handle.slot as usize, context);
     }
 
     /// Answers the requests whose time is up, and gives up on slow reconnaissance queries.
     fn expire(&mut self, context: &mut Context) {
-        let now = context.now;
+        let (now, max_wait) = (context.now, context.tuning.sequencer.admission.max_throttle_wait);
         let GatewayTuning { sweep_interval, expiry_interval, forget_after, recon_timeout, .. } =
             context.tuning.sequencer.gateway;
-        let slow_recon_query = |request: &Request| {
-            let hop = request.recon.as_ref().and_then(|recon| recon.hop);
-            hop.is_some_and(|hop| now - hop.started > recon_timeout)
-        };
-        let needs_a_look = |request: &Request| match request.stage {
-            Stage::InRecon => now,
+        let is_any_down = self.admission.down().next().is_some();
+        let look_at = |request: &Request| match (request.stage, &request.recon) {
+            (Stage::InRecon, Some(recon)) if let Some(hop) = recon.hop => {
+                hop.started + recon_timeout
+            }
+            (Stage::AtGates(since, _), _) if is_any_down => since + max_wait,
             _ => request.expires,
         };
-        let earliest = self.requests.iter().map(|(_, request)| needs_a_look(request)).min();
+        let earliest = self.requests.iter().map(|(_, it)| look_at(it).min(it.expires)).min();
         self.next_expiry = earliest.unwrap_or(now).max(now + expiry_interval);
         let late = self.requests.iter().filter(|(_, request)| {
-            now + expiry_interval >= request.expires || slow_recon_query(request)
+            now + expiry_interval >= request.expires || now >= look_at(request)
         });
         for slot in late.map(|(slot, _)| slot).collect::<Vec<_>>() {
             let request = &mut self.requests[slot];
             // Examining every request is slow, so timeouts within one sweep end together.
-            if now + sweep_interval <= request.expires {
-                self.next_expiry = self.next_expiry.min(request.expires);
-                if slow_recon_query(request) {
-                    self.end_recon(slot, context);
+            if now + sweep_interval > request.expires {
+                let (answer, is_sent) =
+                    (request.last_answer(now), matches!(request.stage, Stage::Sent(_)));
+                match request.submission_id.take_if(|_| is_sent) {
+                    Some(submission_id) => {
+                        request.expires = now + forget_after;
+                        reply(submission_id, answer, context);
+                    }
+                    None => self.finish(slot, answer, context),
                 }
                 continue;
             }
-            let answer = request.last_answer();
-            match request.submission_id.take_if(|_| request.charge.is_some()) {
-                // The request's copy or reconnaissance query runs all the same. If the charge ended
-                // now, a caller could flood the log by giving each request a timeout of 1 ms.
-                Some(submission_id) => {
-                    request.expires = now + forget_after;
-                    reply(submission_id, answer, context);
+            self.next_expiry = self.next_expiry.min(request.expires);
+            match (request.stage, request.charge) {
+                _ if now < look_at(request) => {}
+                (Stage::InRecon, _) => self.end_recon(slot, context),
+                // A gate that has died with its lane never answers.
+                (Stage::AtGates(..), Some(charge)) if request.live_copies == 0 => {
+                    if let Some(reason) =
+                        self.admission.health_issue(&request.submission, charge.payer())
+                    {
+                        self.finish(slot, Answer::Refused(reason.refusal(max_wait)), context);
+                    }
                 }
-                None => self.finish(slot, answer, context),
+                _ => {}
             }
         }
     }
 
     /// Sends out a reconnaissance query, if the request discovers its keys and the query can be
-    /// admitted at once. Otherwise the request waits for admission with the keys that it has.
+    /// admitted at once. Otherwise the request is offered with the keys that it has.
     #[inline]
-    fn start_recon_or_enqueue(&mut self, slot: usize, context: &mut Context) {
+    fn start_recon_or_offer(&mut self, slot: usize, context: &mut Context) {
         if self.requests[slot].recon.is_none() || !self.start_recon(slot, context) {
-            self.enqueue(slot);
+            self.offer(slot, context);
         }
     }
 
     /// Returns whether the query was admitted.
     fn start_recon(&mut self, slot: usize, context: &mut Context) -> bool {
+        let charge = self.quote(slot, context);
         let request = &mut self.requests[slot];
-        let Request { submission, recon, min_allowance, .. } = request;
-        let recon = recon.as_mut().expect("the request discovers its keys");
-        if recon.is_optimistic {
-            return false;
-        }
-        let quote = self.admission.quote(submission, *min_allowance, context.now);
-        let quote = quote.for_recon(submission);
-        if quote.allowance < *min_allowance
-            || self.admission.throttle_reason(submission, &quote).is_some()
+        let recon = request.recon.as_mut().expect("the request discovers its keys");
+        let allowance = charge.allowance.min(ReconQuery::MAX_ALLOWANCE);
+        if recon.is_optimistic
+            || allowance < request.min_allowance
+            || self.admission.health_issue(&request.submission, charge.payer()).is_some()
         {
             return false;
         }
-        self.admission.enter(submission, &quote);
-        self.next_expiry =
-            self.next_expiry.min(context.now + context.tuning.sequencer.gateway.expiry_interval);
-        recon.start(slot as u32, submission, quote.allowance, context);
-        request.hold(quote, Stage::InRecon);
-        true
+        let (recon_query, partition) = recon.query(&request.submission, allowance, context);
+        (request.charge, request.stage) = (Some(charge), Stage::InRecon);
+        self.hop(slot, recon_query, partition, context)
     }
 
-    /// Gives back the request's charge, if it holds one, without knowing what its copy cost.
+    /// Sends a query to its next partition, and returns whether that was admitted.
+    fn hop(
+        &mut self,
+        slot: usize,
+        query: ReconQuery,
+        to: PartitionId,
+        context: &mut Context,
+    ) -> bool {
+        let Request { recon: Some(recon), submission, charge: Some(charge), .. } =
+            &mut self.requests[slot]
+        else {
+            unreachable!("it is in reconnaissance")
+        };
+        recon.has_had_query = false;
+        if self.admission.admit_hop(submission, charge.flow, (to, query.allowance), context) {
+            recon.send(slot as u32, query, to, context);
+            let timeout = context.tuning.sequencer.gateway.recon_timeout;
+            self.next_expiry = self.next_expiry.min(context.now + timeout);
+        }
+        recon.has_had_query
+    }
+
+    /// Ends whatever the request's last copy holds.
     #[inline]
-    fn end_charge(&mut self, slot: usize, context: &mut Context) {
-        let request = &mut self.requests[slot];
-        if let Some(charge) = request.charge.take() {
-            self.admission.leave(
-                &request.submission,
-                charge,
-                None,
-                context.now,
-                &mut context.counters,
-            );
+    fn end_charge(&mut self, slot: usize) {
+        let Request { charge, stage, submission, .. } = &mut self.requests[slot];
+        match (charge.take(), stage) {
+            (Some(_), Stage::AtGates(..)) => self.admission.leave_gates(submission),
+            (Some(_), _) if submission.is_urgent => {
+                self.admission.catalog_bytes -= submission.encoded.len()
+            }
+            _ => {}
         }
     }
 
     fn end_recon(&mut self, slot: usize, context: &mut Context) {
-        if self.requests[slot].submission_id.is_none() {
-            return self.finish(slot, Answer::Unknown, context);
-        }
-        self.end_charge(slot, context);
         self.declare_found(slot, context);
-        self.enqueue(slot);
+        self.offer(slot, context);
     }
 
     fn declare_found(&mut self, slot: usize, context: &mut Context) {
@@ -551,14 +623,8 @@ impl Gateway {
     }
 
     #[inline]
-    fn enqueue(&mut self, slot: usize) {
-        self.requests[slot].stage = Stage::Waiting(None);
-        self.arrivals.push(self.requests.handle(slot));
-    }
-
-    #[inline]
     fn finish(&mut self, slot: usize, answer: Answer, context: &mut Context) {
-        self.end_charge(slot, context);
+        self.end_charge(slot);
         let Request { submission_id, live_copies, .. } = self.requests.remove(slot);
         if let Some(submission_id) = submission_id {
             if let Answer::Refused(refusal) = answer {
@@ -581,9 +647,4 @@ fn reply(submission_id: SubmissionId, answer: Answer, context: &mut Context) {
         Answer::Unknown => Event::Unknown,
     });
     context.effects.answers.push((submission_id, answer));
-}
-
-#[cfg(test)]
-fn default_tuning() -> SequencerTuning {
-    lockstep_model::tuning::Tuning::derive(&Default::default()).unwrap().sequencer
 }

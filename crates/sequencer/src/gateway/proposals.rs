@@ -41,9 +41,11 @@ pub struct Leader {
 pub struct Proposals {
     by_number: BTreeMap<u64, Proposal>,
     last_number: u64,
+    /// The latest batch to be ordered, how long that took, and when it ended.
+    last_ordered: (u64, Duration, Time),
     /// By lane.
     suspect_until: Vec<Time>,
-    pub delay: OrderingDelay,
+    delay: OrderingDelay,
     /// When an epoch was last assembled. Without epochs, no lane is to blame for a delay.
     progress_at: Time,
     pub tuning: GatewayTuning,
@@ -51,11 +53,11 @@ pub struct Proposals {
 
 /// The time from a batch's proposal to its epoch.
 #[derive(Clone, Copy, Default)]
-pub struct OrderingDelay {
+struct OrderingDelay {
     /// A moving average.
-    pub usual: Duration,
+    usual: Duration,
     /// The least of the last few thousand batches, which is about what it takes with no queue.
-    pub min: Duration,
+    min: Duration,
 }
 
 impl OrderingDelay {
@@ -216,6 +218,7 @@ impl Proposals {
         Proposals {
             by_number: BTreeMap::new(),
             last_number: 0,
+            last_ordered: Default::default(),
             suspect_until: vec![Time::default(); context.topology.lanes.into()],
             delay: OrderingDelay::default(),
             progress_at: context.now,
@@ -283,9 +286,20 @@ impl Proposals {
         let proposal = self.by_number.get_mut(&number)?;
         proposal.timeline.ordered = Some(now);
         if !proposal.is_paced {
+            self.last_ordered = self.last_ordered.max((number, now - proposal.sent, now));
             self.delay.observe((now - proposal.sent).min(self.tuning.result_timeout));
         }
         Some(proposal)
+    }
+
+    /// How much longer than they need to batches are taking to be ordered.
+    pub fn queueing_delay(&self, now: Time) -> Duration {
+        let (number, took, ordered) = self.last_ordered;
+        let mut open = self.by_number.range(number + 1..).map(|(_, proposal)| proposal);
+        let oldest = open.find(|it| !it.is_paced).map(|proposal| now - proposal.sent);
+        // An old delay must lapse, or it could shut the gate for the batch that would correct it.
+        let lately = took.saturating_sub(now - ordered);
+        oldest.unwrap_or_default().max(lately).saturating_sub(self.delay.min)
     }
 
     #[inline]

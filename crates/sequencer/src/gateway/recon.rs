@@ -8,8 +8,8 @@
 //! another key, it is *stale* and changes nothing. A stale run is also the freshest possible
 //! reconnaissance, so the call is submitted again at once with all the keys seen so far.
 //!
-//! A query is admitted like other work, and carries an allowance. If it runs out of that, it is
-//! admitted again with more, and goes on from where it was. If it would be too expensive, cannot be
+//! Each hop is charged at its partition's gate, and carries an allowance. If it runs out of that, it
+//! is admitted again with more, and goes on from where it was. If it would be too expensive, cannot be
 //! admitted at once or takes too long, the call is submitted with the keys found so far and stale
 //! runs find the rest. A query that was not admitted is offered again after each stale run.
 //!
@@ -66,22 +66,20 @@ pub struct Hop {
 
 /// What follows a hop.
 pub enum Next {
-    Hop,
+    Hop(ReconQuery, PartitionId),
     /// The query must be admitted again, for this allowance.
     Raise(Allowance),
     Submit,
 }
 
 impl Recon {
-    /// Sends a reconnaissance query out. `request` is how the gateway will know it again.
-    pub fn start(
+    /// The query to begin with, and the partition for its first hop.
+    pub fn query(
         &mut self,
-        request: u32,
         submission: &Submission,
         allowance: Allowance,
-        context: &mut Context,
-    ) {
-        self.has_had_query = true;
+        context: &Context,
+    ) -> (ReconQuery, PartitionId) {
         let recon_query = match self.ran_out.take() {
             Some(recon_query) => ReconQuery { allowance, ran_out: false, ..recon_query },
             None => {
@@ -106,16 +104,11 @@ impl Recon {
         };
         // Any partition can make the first run, and one that the call needs anyway is up.
         let partition = next_partition(&recon_query, context).unwrap_or(submission.partitions[0]);
-        self.send(request, recon_query, partition, context);
+        (recon_query, partition)
     }
 
-    /// Takes a reconnaissance query that has come back, and sends it on if it can go on as it is.
-    pub fn arrived(
-        &mut self,
-        request: u32,
-        recon_query: ReconQuery,
-        context: &mut Context,
-    ) -> Next {
+    /// Takes a reconnaissance query that has come back.
+    pub fn arrived(&mut self, recon_query: ReconQuery, context: &Context) -> Next {
         // These are declared even if a later hop is lost.
         self.found.clone_from(&recon_query.touched);
         self.hop = None;
@@ -134,10 +127,7 @@ impl Recon {
                 (self.ran_out, self.has_had_query) = (Some(recon_query), false);
                 Next::Raise(raised.min(ReconQuery::MAX_ALLOWANCE))
             }
-            (false, Some(partition)) => {
-                self.send(request, recon_query, partition, context);
-                Next::Hop
-            }
+            (false, Some(partition)) => Next::Hop(recon_query, partition),
             _ => Next::Submit,
         }
     }
@@ -165,7 +155,8 @@ impl Recon {
     }
 
     /// All three replicas are asked and the first to answer is used, as for everything else.
-    fn send(
+    /// `request` is how the gateway will know the query again.
+    pub fn send(
         &mut self,
         request: u32,
         mut recon_query: ReconQuery,
@@ -174,7 +165,7 @@ impl Recon {
     ) {
         recon_query.hop = u64::from(context.random.u32(..)) << 32 | u64::from(request);
         self.hop = Some(Hop { name: recon_query.hop, started: context.now });
-        self.hops += 1;
+        (self.hops, self.has_had_query) = (self.hops + 1, true);
         context.counters.count(Event::ReconHop);
         for via in Zone::ALL {
             let (from, to) = (context.me, NodeId::Replica(partition, via));

@@ -1,36 +1,39 @@
 //! What the gateway knows of each request, from its submission until nothing more is expected of
 //! it.
 //!
-//! Requests live in a slab whose memory is bounded. A flow may hold only as much as it leaves free,
-//! so one flood cannot shut out another caller.
+//! Requests live in a slab whose memory is bounded. Each tenant has a [`quota`] of it for its light
+//! requests and one for its heavy ones, so one flood cannot shut out another caller.
 //!
 //! Batches and queues may outlive a request, and its slot is used again. So they hold a [`Handle`],
 //! which never finds a later request in the same slot.
 //!
-//! Invariants: a request holds at most one charge, and is not removed while it holds one, even if
-//! it has been answered. Its `submission_id` is taken by the answer, so there cannot be a second.
+//! Invariants: a request stays until its copy's result has come or is presumed lost, even if it has
+//! been answered, since the result says what such requests cost. Its `submission_id` is taken by the answer, so there cannot be a second.
 
 use std::{
     collections::BTreeMap,
     ops::{Index, IndexMut},
+    time::Duration,
 };
 
-use lockstep_model::{Allowance, LogTime, Position, Time, message::Flow};
+use lockstep_model::{Allowance, LogTime, Position, Time, message::Payer, quota};
 use slab::Slab;
 
 use super::{Answer, Charge, Refusal, Submission, SubmissionId, ThrottleReason, recon::Recon};
 
 /// What a request takes beside its encoded transaction, here and in the driver.
 const OVERHEAD_BYTES: usize = 1024;
+/// A request that ends after this long at its gates is told that it met an overload.
+const MIN_OVERLOAD_WAIT: Duration = Duration::from_millis(100);
 
 /// By slot.
 pub struct Requests {
     slots: Slab<Request>,
-    /// What they take, in all and by the flow that each arrived in.
+    /// What they take, in all and by the payer that each arrived in.
     bytes: usize,
-    flow_bytes: BTreeMap<Flow, usize>,
+    payer_bytes: BTreeMap<Payer, usize>,
     max_bytes: usize,
-    /// No request counts as less, which is what holds a flow to `max_requests`.
+    /// No request counts as less, which is what holds a payer to `max_requests`.
     min_request_bytes: usize,
     last_serial: u32,
 }
@@ -45,7 +48,7 @@ pub struct Handle {
 
 pub struct Request {
     serial: u32,
-    /// Taken by the answer. A request stays for as long as it holds a charge, answered or not.
+    /// Taken by the answer.
     pub submission_id: Option<SubmissionId>,
     pub submission: Submission,
     pub arrived: Time,
@@ -53,11 +56,11 @@ pub struct Request {
     /// No copy may run later, however often it is sent, or it could outlive the record of its id.
     pub deadline: LogTime,
     pub stage: Stage,
-    /// Held while it is in reconnaissance or sent.
+    /// Held unless it is throttled.
     pub charge: Option<Charge>,
     /// Earlier copies have shown that it needs this much.
     pub min_allowance: Allowance,
-    flow: Flow,
+    payer: Payer,
     /// Copies sent, and those among them that are not known to have done nothing.
     pub copies: u32,
     pub live_copies: u32,
@@ -69,8 +72,12 @@ pub struct Request {
 pub enum Stage {
     InRecon,
     /// With the last throttle reason met, and when the first was.
-    Waiting(Option<(ThrottleReason, Time)>),
-    /// Admitted, and in the batch with this number.
+    Throttled(ThrottleReason, Time),
+    /// It has waited since this time, and has yet to get through so many gates.
+    AtGates(Time, u16),
+    /// It goes in the next batch.
+    Ready,
+    /// In the batch with this number.
     Sent(u64),
 }
 
@@ -85,9 +92,9 @@ impl Handle {
 impl Requests {
     /// Memory that is never touched costs nothing, and growing in a burst would stall a turn.
     pub fn new(max_bytes: usize, max_requests: usize) -> Requests {
-        let (slots, flow_bytes) = (Slab::with_capacity(max_requests), BTreeMap::new());
-        let min_request_bytes = max_bytes / 2 / max_requests;
-        Requests { slots, bytes: 0, flow_bytes, max_bytes, min_request_bytes, last_serial: 0 }
+        let (slots, payer_bytes) = (Slab::with_capacity(max_requests), BTreeMap::new());
+        let min_request_bytes = quota(max_bytes, 0) / max_requests;
+        Requests { slots, bytes: 0, payer_bytes, max_bytes, min_request_bytes, last_serial: 0 }
     }
 
     pub fn len(&self) -> usize {
@@ -98,11 +105,11 @@ impl Requests {
         self.slots.is_empty()
     }
 
-    /// A flow may hold as much as it leaves free, so there is always some room for another.
     #[inline]
-    pub fn has_room_for(&self, submission: &Submission, flow: Flow) -> bool {
-        let held = self.flow_bytes.get(&flow).copied().filter(|_| !submission.is_urgent);
-        self.bytes + held.unwrap_or(0) + 2 * self.bytes_of(submission) <= self.max_bytes
+    pub fn has_room_for(&self, submission: &Submission, payer: Payer) -> bool {
+        let held =
+            self.payer_bytes.get(&payer).filter(|_| !submission.is_urgent).map_or(0, |it| *it);
+        held + self.bytes_of(submission) <= quota(self.max_bytes, self.bytes - held)
     }
 
     #[inline]
@@ -111,17 +118,17 @@ impl Requests {
     }
 
     #[inline]
-    fn reserve(&mut self, submission: &Submission, flow: Flow) {
+    fn reserve(&mut self, submission: &Submission, payer: Payer) {
         let bytes = self.bytes_of(submission);
         self.bytes += bytes;
-        *self.flow_bytes.entry(flow).or_default() += bytes;
+        *self.payer_bytes.entry(payer).or_default() += bytes;
     }
 
     #[inline]
-    fn release(&mut self, submission: &Submission, flow: Flow) {
+    fn release(&mut self, submission: &Submission, payer: Payer) {
         let bytes = self.bytes_of(submission);
         self.bytes -= bytes;
-        *self.flow_bytes.get_mut(&flow).expect("it was reserved") -= bytes;
+        *self.payer_bytes.get_mut(&payer).expect("it was reserved") -= bytes;
     }
 
     pub fn iter(&self) -> impl Iterator<Item = (usize, &Request)> {
@@ -134,22 +141,22 @@ impl Requests {
         &mut self,
         submission_id: SubmissionId,
         submission: Submission,
-        flow: Flow,
+        payer: Payer,
         deadline: LogTime,
         now: Time,
     ) -> usize {
         self.last_serial = self.last_serial.wrapping_add(1);
-        self.reserve(&submission, flow);
+        self.reserve(&submission, payer);
         self.slots.insert(Request {
             serial: self.last_serial,
             submission_id: Some(submission_id),
             arrived: now,
             expires: now + submission.timeout,
             deadline,
-            stage: Stage::Waiting(None),
+            stage: Stage::Ready,
             charge: None,
             min_allowance: submission.min_allowance,
-            flow,
+            payer,
             copies: 0,
             live_copies: 0,
             saved: None,
@@ -163,6 +170,10 @@ impl Requests {
         Handle { slot: slot as u32, serial: self.slots[slot].serial }
     }
 
+    pub fn contains(&self, handle: Handle) -> bool {
+        self.slots.get(handle.slot as usize).is_some_and(|it| it.serial == handle.serial)
+    }
+
     #[inline]
     pub fn find(&mut self, handle: Handle) -> Option<&mut Request> {
         self.get_mut(handle.slot as usize).filter(|request| request.serial == handle.serial)
@@ -174,22 +185,22 @@ impl Requests {
     }
 
     pub fn replace_submission(&mut self, slot: usize, submission: Submission) {
-        let flow = self.slots[slot].flow;
-        self.reserve(&submission, flow);
+        let payer = self.slots[slot].payer;
+        self.reserve(&submission, payer);
         let old = std::mem::replace(&mut self.slots[slot].submission, submission);
-        self.release(&old, flow);
+        self.release(&old, payer);
     }
 
     #[inline]
     pub fn remove(&mut self, slot: usize) -> Request {
         let request = self.slots.remove(slot);
         assert!(request.charge.is_none(), "a request is forgotten with its charge");
-        self.release(&request.submission, request.flow);
+        self.release(&request.submission, request.payer);
         if self.slots.is_empty() {
             assert_eq!(self.bytes, 0, "the memory for pending requests has leaked");
             // Iterating visits vacant slots too, and a burst leaves many.
             self.slots.clear();
-            self.flow_bytes.clear();
+            self.payer_bytes.clear();
         }
         request
     }
@@ -210,28 +221,26 @@ impl IndexMut<usize> for Requests {
 }
 
 impl Request {
-    #[inline]
-    pub fn hold(&mut self, charge: Charge, stage: Stage) {
-        assert!(self.charge.is_none(), "a request is charged twice");
-        (self.charge, self.stage) = (Some(charge), stage);
-    }
-
     /// Notes that a copy has done nothing. If the request is throttled, its wait starts afresh:
     /// the copy has run, so whatever held both up may be about to clear.
     pub fn forget_copy(&mut self, now: Time) {
         self.live_copies -= 1;
-        if let Stage::Waiting(Some((_, since))) = &mut self.stage {
+        if let Stage::Throttled(_, since) = &mut self.stage {
             *since = now;
         }
     }
 
     /// What can be said of it when its time is up.
-    pub fn last_answer(&self) -> Answer {
+    pub fn last_answer(&self, now: Time) -> Answer {
         match (self.saved, self.live_copies, self.stage) {
             (Some(position), ..) => Answer::Saved(position),
             (None, 1.., _) => Answer::Unknown,
-            (None, 0, Stage::Waiting(Some((throttle_reason, _)))) => {
-                Answer::Refused(throttle_reason.refusal())
+            (None, 0, Stage::Throttled(reason, since)) => {
+                Answer::Refused(reason.refusal(now - since))
+            }
+            // After a shorter wait, the timeout was too short, and another sequencer may do.
+            (None, 0, Stage::AtGates(since, _)) if now - since > MIN_OVERLOAD_WAIT => {
+                Answer::Refused(Refusal::Overloaded)
             }
             (None, 0, _) if self.recon.is_some() && self.copies > 0 => {
                 Answer::Refused(Refusal::Stale)

@@ -2,7 +2,7 @@
 //!
 //! A sequencer has one thread, so whatever can be worked out from the request alone is worked out
 //! beforehand, on any thread. A [`Submission`] holds the encoded transaction beside all that
-//! admission needs (partitions, key fingerprints and weight), so the gateway rarely decodes it.
+//! admission needs (partitions, key fingerprints and size), so the gateway rarely decodes it.
 //!
 //! An [`Answer`] says exactly what is known. In particular [`Answer::Refused`] is a promise that
 //! the request had no effect, and is never a guess.
@@ -10,32 +10,26 @@
 use std::time::Duration;
 
 use lockstep_model::{
-    Allowance, Outcome, PartitionId, Position, Size, Tenant, Topology, catalog, codec, limits,
-    message::fingerprint,
+    Allowance, Blob, Outcome, PartitionId, Position, Size, Slot, Tenant, Topology, Weight, catalog,
+    codec,
+    message::{GateId, fingerprint},
     tag_of,
-    txn::{Op, Txn},
+    txn::{Op, ReadWriteSet, Txn},
 };
 use smallvec::SmallVec;
 
+use super::estimates::MAX_LIGHT;
 use crate::contention::TagUse;
-
-/// A request weighs one more for each of these that it carries. Its bytes are written to three
-/// logs, and each of its keys is planned, locked and perhaps read from disk.
-const BYTES_PER_WEIGHT: usize = 1024;
-const FREE_KEYS: usize = 8;
-/// An allowance weighs one for each of these that it may move. The least weighs just one: it has
-/// room to spare for a trade, so that a trade never has to run twice.
-const ALLOWED_BYTES_PER_WEIGHT: usize = 2048;
 
 /// The driver's name for a caller who is waiting for an answer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct SubmissionId(pub u64);
 
-/// Who sends a request. One caller's flood must shed only that caller.
+/// Who sends a request.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Caller {
     pub tenant: Tenant,
-    pub connection: u64,
+    pub weight: Weight,
     /// An administrator's requests on the catalog go ahead of all others.
     pub is_admin: bool,
 }
@@ -55,25 +49,27 @@ pub struct Submission {
     /// partition.
     pub(super) partitions: SmallVec<[PartitionId; 4]>,
     named_partitions: u16,
+    /// Where it will run unless it shares a key or gets a hint.
+    pub(super) likely_host: PartitionId,
+    /// A partition that it only copies from or deposits into, and a fingerprint of its tags there.
+    pub(super) shareable: Option<(PartitionId, u64)>,
     /// The fingerprints of the keys that it writes. A deposit is no write.
     pub(super) written: SmallVec<[u64; 4]>,
     pub(super) tags: SmallVec<[TagUse; 2]>,
     /// The partition on which it would leave an idempotency record.
     pub(super) recorded_on: Option<PartitionId>,
     /// A hash of its procedure, or else of its kind of operation, by which costs are estimated.
-    pub(super) kind: u64,
-    /// What its size and its keys suggest that it needs, and its weight apart from any allowance.
+    /// A request that is heavy by its own size counts as another kind for each size.
+    pub(super) kind: u8,
+    /// What its size and its keys suggest that it needs.
     pub(super) min_allowance: Allowance,
-    own_weight: u32,
-    /// How many partitions lend it rows, and the most that its keys can hold.
-    lenders: u16,
-    max_read_bytes: usize,
     /// Whether it only reads the catalog, so that any partition can answer it.
     pub(super) runs_anywhere: bool,
     /// Whether it is an administrator's request on the catalog.
     pub(super) is_urgent: bool,
     /// Whether it changes the catalog without bringing new code.
     pub(super) is_remedy: bool,
+    pub(super) is_forced: bool,
     pub(super) discovers: bool,
     pub(super) wait: Wait,
     pub(super) timeout: Duration,
@@ -96,26 +92,17 @@ pub enum Answer {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, thiserror::Error)]
 pub enum Refusal {
-    #[error("the cluster has more requests than it can take: try again later")]
+    #[error("the cluster has no room for more requests like this one: try again later")]
     Overloaded,
-    /// Whatever they name, this client's next requests would be refused too.
-    #[error("too many requests at once: try again later")]
-    TooMany,
-    #[error(
-        "this token has its share of the cluster's work in flight: send less, or try again later"
-    )]
-    OverShare,
-    /// The token's light requests would still be admitted.
-    #[error(
-        "this token has its share of expensive requests in flight: send fewer or smaller ones, or try again later"
-    )]
-    OverHeavyShare,
+    /// The token's requests of other kinds may still be admitted.
+    #[error("this token sends more such requests than its share of {gate}: send less")]
+    OverShare { gate: GateId, retry_after_ms: u16 },
     #[error(
         "this token has used its quota of idempotency records on partition {0}: wait for some to expire, and give read-only requests no id and their keys"
     )]
     RecordQuota(PartitionId),
     #[error("one of the keys has more requests than it can take: try again later")]
-    HotKey,
+    HotKey { retry_after_ms: u16 },
     #[error("partition {0} is down or waiting for one that is: try again later")]
     PartitionUnavailable(PartitionId),
     #[error("this sequencer cannot reach a majority: try another, or try again later")]
@@ -162,32 +149,22 @@ impl Submission {
             read_write_set.partitions(topology)
         };
         let size = Size { rows: read_write_set.accesses.len(), bytes: encoded.len() };
+        let min_allowance = Allowance::covering(size, 0);
         let record = read_write_set.request.filter(|_| txn.op != Op::LookUp);
         let is_on_catalog = txn.op.is_on_catalog() && read_write_set.request.is_none();
-        let accesses = &read_write_set.accesses;
-        let has_rows = |partition| {
-            accesses.iter().any(|access| topology.partition_of(&access.key) == partition)
-        };
         let recorded_on = record.map(|request| topology.partition_of_slot(request.slot));
-        // One partition is the host, and one may hold nothing but the request's record.
-        let lenders = match partitions.len() {
-            count @ ..=2 => count.saturating_sub(1),
-            count => count - 1 - usize::from(!recorded_on.is_none_or(has_rows)),
-        };
-        let max_read_bytes = if accesses.iter().any(|access| access.prefix) {
-            usize::MAX
-        } else {
-            size.rows * (limits::KEY_BYTES + limits::VALUE_BYTES)
+        let (likely_host, shareable) = match partitions[..] {
+            [] | [_] => (partitions.first().copied().unwrap_or_default(), None),
+            _ => roles(&tags, recorded_on, topology),
         };
         Submission {
             encoded,
             recorded_on,
-            lenders: lenders as u16,
-            max_read_bytes,
-            kind: kind_of(txn),
-            min_allowance: Allowance::covering(size, 0),
-            own_weight: (size.bytes / BYTES_PER_WEIGHT + size.rows.saturating_sub(FREE_KEYS))
-                as u32,
+            likely_host,
+            shareable,
+            kind: (kind_of(txn) as u8)
+                .wrapping_add(16 * min_allowance.level().saturating_sub(MAX_LIGHT.level())),
+            min_allowance,
             runs_anywhere: is_on_catalog && !read_write_set.everywhere,
             is_remedy: match &txn.op {
                 Op::Deploy { name, .. } => **name == *catalog::TOKENS.as_bytes(),
@@ -198,11 +175,24 @@ impl Submission {
             partitions,
             written: written.map(|access| fingerprint(&access.key)).collect(),
             tags,
+            is_forced: false,
             discovers: txn.op.discovers(),
             wait,
             timeout,
             caller,
         }
+    }
+
+    /// Gives it the full allowance, and lets it skip the gates. This is for tests of what lies behind
+    /// them, which must cope with several large requests at once whenever a gate has changed hands.
+    pub fn forced(self) -> Submission {
+        Submission { min_allowance: Allowance::FULL, is_forced: true, ..self }
+    }
+
+    /// The first of its keys for which `is_it` holds. Its arguments are not decoded.
+    pub(super) fn find_key(&self, is_it: impl Fn(&[u8]) -> bool) -> Option<Blob> {
+        let set: ReadWriteSet = codec::decode(&self.encoded).expect("encoded here");
+        set.accesses.into_iter().map(|access| access.key).find(|key| is_it(key))
     }
 
     pub(super) fn txn(&self) -> Txn {
@@ -215,32 +205,45 @@ impl Submission {
         (self.named_partitions == 1).then(|| self.partitions[0])
     }
 
+    /// For a request that runs anywhere.
+    pub(super) fn move_to(&mut self, partition: PartitionId) {
+        (self.partitions[0], self.likely_host) = (partition, partition);
+    }
+
+    /// Whether it needs this partition, whatever its hint.
+    pub(super) fn names(&self, partition: PartitionId) -> bool {
+        self.partitions.is_empty()
+            || self.partitions[..self.named_partitions.into()].contains(&partition)
+    }
+
     /// Makes admission count the hinted host among its partitions. It must hold no charge.
     #[inline]
     pub(super) fn set_hint(&mut self, hint: Option<PartitionId>) {
         self.partitions.truncate(self.named_partitions.into());
         self.partitions.extend(hint.filter(|host| !self.partitions.contains(host)));
     }
+}
 
-    /// What a copy with this allowance counts for in admission: about how many trades it costs.
-    #[inline]
-    pub(super) fn weight(&self, allowance: Allowance) -> u32 {
-        let work = if allowance == Allowance::MIN {
-            1
-        } else {
-            allowance.bytes().max(self.max_lent_bytes(allowance)) / ALLOWED_BYTES_PER_WEIGHT
-        };
-        self.own_weight + work as u32
-    }
-
-    /// What all its lenders together may send to the host of a copy with this allowance. That can
-    /// be more than the allowance, since only the host finds out that the sum is too large.
-    #[inline]
-    pub(super) fn max_lent_bytes(&self, allowance: Allowance) -> usize {
-        let named = usize::from(self.named_partitions);
-        let lenders = usize::from(self.lenders) + self.partitions.len() - named;
-        (lenders * allowance.per_partition(named).bytes()).min(self.max_read_bytes)
-    }
+/// Guesses, as the planner would decide for a lone transaction, its `likely_host` and `shareable`.
+fn roles(
+    tags: &[TagUse],
+    recorded_on: Option<PartitionId>,
+    topology: Topology,
+) -> (PartitionId, Option<(PartitionId, u64)>) {
+    let home = |used: &TagUse| topology.partition_of_slot(Slot::of_fingerprint(used.fingerprint));
+    let mut homes: SmallVec<[_; 4]> = tags.iter().map(|used| (home(used), used)).collect();
+    homes.sort_unstable_by_key(|&(home, _)| home);
+    let summaries = homes.chunk_by(|a, b| a.0 == b.0).map(|here| {
+        let (home, locked) = (here[0].0, || here.iter().filter(|(_, used)| !used.is_deposit));
+        let has_record = recorded_on == Some(home);
+        let is_written = has_record || locked().any(|(_, used)| used.writes);
+        let tags = here.iter().fold(0, |all, (_, used)| all ^ used.fingerprint);
+        (locked().count() + usize::from(has_record), is_written, home, tags)
+    });
+    let host = summaries.clone().max().filter(|it| it.0 > 0).map(|it| it.2);
+    let host = host.or(recorded_on).unwrap_or_default();
+    let mut others = summaries.filter(|&(_, is_written, home, _)| !is_written && home != host);
+    (host, others.next().map(|(_, _, home, tags)| (home, tags)))
 }
 
 fn kind_of(txn: &Txn) -> u64 {
@@ -259,17 +262,26 @@ impl Refusal {
     /// The name that clients see.
     pub fn code(&self) -> &'static str {
         match self {
-            Refusal::Overloaded
-            | Refusal::TooMany
-            | Refusal::OverShare
-            | Refusal::OverHeavyShare => "overloaded",
+            Refusal::Overloaded | Refusal::OverShare { .. } => "overloaded",
             Refusal::RecordQuota(_) => "over_quota",
-            Refusal::HotKey => "hot_key",
+            Refusal::HotKey { .. } => "hot_key",
             Refusal::PartitionUnavailable(_) => "partition_unavailable",
             Refusal::NoLeader | Refusal::Late => "no_leader",
             Refusal::Draining => "draining",
             Refusal::Stale => "stale",
             Refusal::IdReused => "id_reused",
+        }
+    }
+
+    /// How long the caller should wait before it sends the request again, if that is known.
+    pub fn retry_after(&self) -> Option<Duration> {
+        match *self {
+            Refusal::OverShare { retry_after_ms, .. } | Refusal::HotKey { retry_after_ms } => {
+                Some(Duration::from_millis(retry_after_ms.into()))
+            }
+            // Memory is freed by checkpoints, which come about this often.
+            Refusal::Overloaded => Some(Duration::from_secs(1)),
+            _ => None,
         }
     }
 

@@ -57,6 +57,11 @@ impl Routes {
         self.routes[lane.index()].source
     }
 
+    /// The leader of `lane`, or while it has none that is in touch, its next best member.
+    pub fn first(&self, lane: LaneId, now: Time, tuning: &StatusTuning) -> Zone {
+        self.routes[lane.index()].ranked(now, tuning).first().copied().unwrap_or(self.zone)
+    }
+
     /// The members of `lane` that take this sequencer's parts and row sets.
     pub fn subscribers(&self, lane: LaneId, now: Time) -> impl Iterator<Item = NodeId> + use<> {
         let members = self.routes[lane.index()].members.map(|it| now < it.subscribed_until);

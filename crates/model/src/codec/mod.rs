@@ -1,6 +1,8 @@
 //! The one binary encoding, used between nodes and on disk. Checksums are added where bytes leave
 //! a process: by the transport and by the stores.
 
+pub mod shared;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -8,7 +10,7 @@ use crate::Blob;
 
 /// The version of every format and of the engine's behaviour. Nodes and folders of another
 /// version are refused.
-pub const FORMAT_VERSION: u32 = 8;
+pub const FORMAT_VERSION: u32 = 9;
 
 /// For each crate's test of what it stores or sends. Two builds that differ in a format but not in
 /// its version would accept each other, and then fail to understand each other, or misunderstand.
@@ -17,7 +19,7 @@ pub const FORMAT_VERSION: u32 = 8;
 #[macro_export]
 macro_rules! assert_formats {
     ($pinned:expr, [$($type:ty),*] $(, $example:expr)*) => {{
-        let mut tracer = serde_reflection::Tracer::new(Default::default());
+        let mut tracer = serde_reflection::Tracer::new(serde_reflection::TracerConfig::default().default_u8_value(1));
         $(tracer.trace_simple_type::<$type>().unwrap();)*
         $(tracer.trace_value(&mut Default::default(), &$example).unwrap();)*
         let shapes = format!("{:?}", tracer.registry().unwrap());
@@ -38,6 +40,14 @@ pub struct Malformed(#[from] postcard::Error);
 #[inline]
 pub fn append<T: Serialize + ?Sized>(out: &mut Vec<u8>, value: &T) {
     postcard::serialize_with_flavor(value, Append(out)).expect("our types always encode");
+}
+
+/// Like [`append`], but leaves out the large [`shared`] strings. Returns each of those with the
+/// place in `out` where it belongs.
+#[inline]
+pub fn append_sharing<T: Serialize + ?Sized>(out: &mut Vec<u8>, value: &T) -> Vec<(usize, Bytes)> {
+    let flavor = AppendSharing(Append(out), Vec::new());
+    postcard::serialize_with_flavor(value, flavor).expect("our types always encode")
 }
 
 pub fn encode<T: Serialize + ?Sized>(value: &T) -> Bytes {
@@ -95,6 +105,7 @@ impl Serialize for Raw<'_> {
     }
 }
 
+/// Copying this much takes some tens of microseconds.
 const LARGE_BYTES: usize = 256 << 10;
 
 struct Append<'a>(&'a mut Vec<u8>);
@@ -127,5 +138,27 @@ impl postcard::ser_flavors::Flavor for Append<'_> {
 
     fn finalize(self) -> postcard::Result<()> {
         Ok(())
+    }
+}
+
+struct AppendSharing<'a>(Append<'a>, Vec<(usize, Bytes)>);
+
+impl postcard::ser_flavors::Flavor for AppendSharing<'_> {
+    type Output = Vec<(usize, Bytes)>;
+
+    #[inline]
+    fn try_push(&mut self, byte: u8) -> postcard::Result<()> {
+        self.0.try_push(byte)
+    }
+
+    #[inline(always)]
+    fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
+        let Some(string) = shared::share(bytes) else { return self.0.try_extend(bytes) };
+        self.1.push((self.0.0.len(), string));
+        Ok(())
+    }
+
+    fn finalize(self) -> postcard::Result<Self::Output> {
+        Ok(self.1)
     }
 }

@@ -1,0 +1,363 @@
+//! Gates: each paces the work that enters the log for one processor, and shares that work fairly.
+//!
+//! Once ordered, a transaction must run. So an overload has to wait before the log, where it holds
+//! no lock and can be refused. Every partition has a gate, which the leader of its lane keeps, and
+//! gateways ask it for time (see `lines`). Each sequencer also keeps a gate for its own requests'
+//! way to the log, where the wait is the time that its batches queue before they are ordered.
+//!
+//! - **Pace.** A gate adds what it grants to a backlog, which drains as time passes, and grants while
+//!   that backlog is under the `target`. Charges are only estimates, so the backlog drains more
+//!   slowly when the wait that is measured behind the gate passes the target too.
+//!   A large grant may be an overestimate, so it holds back only other large ones, and what
+//!   proves unneeded is given back.
+//! - **Share.** Waiting flows are served by worst-case fair queueing (WF²Q+). A tenant's share follows
+//!   its weight, and its flows divide that share equally. The gateways that carry a flow take turns.
+//! - **Rest.** A run is never interrupted, so a heavy one that is longer than the target delays every
+//!   request behind it. Its tenant then pays for the excess once for each light request of the last
+//!   half second, up to a limit, before its next long run. Beside little other traffic that is nothing.
+//!
+//! Invariant: nothing here affects an outcome, and nothing need survive. Asks and grants are running
+//! totals, so they can be lost or repeated, and any member of the lane can begin to keep a gate.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
+};
+
+use lockstep_model::{
+    Event, NodeId, Tenant, Time, Weight,
+    message::{Ask, Class, Flow, GateId, Grant, Order, Pace, StatusBroadcast},
+    tuning::AdmissionTuning,
+};
+
+use crate::{context::Context, path::Urgency};
+
+/// A long run is paid for at most this many times. That leaves a tenant about one of the longest a
+/// second at each gate, which holds up a few percent of the other requests.
+const MAX_REST_FACTOR: f32 = 48.0;
+const MAX_LEARNED_HALVINGS: f32 = 4.0;
+
+/// The gates that this sequencer has been asked to keep.
+#[derive(Default)]
+pub struct Gates {
+    gates: BTreeMap<GateId, Gate>,
+    /// When some gate next has an ask to answer.
+    due: Option<Time>,
+}
+
+#[derive(Default)]
+struct Gate {
+    id: GateId,
+    has_asks: bool,
+    was_waiting: bool,
+    learned_halvings: f32,
+    /// Of small grants, which drain first, and of large ones.
+    backlog: [Duration; 2],
+    drained_at: Time,
+    /// The latest measurement, and when it was made.
+    pace: Pace,
+    measured_at: Time,
+    flows: BTreeMap<Flow, Queue>,
+    /// The time that a tenant of weight 1 would have had by now. A flow whose tag is later has had
+    /// more than its share.
+    virtual_time: Duration,
+    /// The light requests of about the last half second, and when they were counted.
+    light_requests: (f32, Time),
+    rests_until: BTreeMap<Tenant, Time>,
+    /// For a sequencer's own gate: the other sequencers that have a tenant's long requests, and when each said so.
+    other_keepers: BTreeMap<(Tenant, NodeId), Time>,
+}
+
+#[derive(Default)]
+struct Queue {
+    tag: Duration,
+    weight: Weight,
+    askers: VecDeque<Asker>,
+}
+
+struct Asker {
+    node: NodeId,
+    /// Its latest, except that `granted` is kept up to date.
+    ask: Ask,
+    heard: Time,
+    is_owed_reply: bool,
+    /// When its large grants will have drained. Nothing can be given back after that.
+    large_until: Time,
+    /// The excess of its last long grant, and how many times that was paid for.
+    rested: (Duration, u32),
+}
+
+/// A grant that could come next, with its flow's tag after it and before.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+struct Choice {
+    tag: Duration,
+    start: Duration,
+    flow: Flow,
+    /// Of its asker.
+    place: usize,
+    work: u64,
+    run: Duration,
+    is_trickle: bool,
+}
+
+impl Gates {
+    fn gate(&mut self, id: GateId) -> &mut Gate {
+        self.gates.entry(id).or_insert_with(|| Gate {
+            id,
+            pace: Pace::assumed(id),
+            ..Gate::default()
+        })
+    }
+
+    /// A long request holds up those of other sequencers too, so all those through which a tenant sends
+    /// them share its allotment.
+    pub fn hear_broadcast(&mut self, from: NodeId, broadcast: &StatusBroadcast, context: &Context) {
+        if from != context.me {
+            let gate = self.gate(GateId::Sequencer);
+            gate.count_light(broadcast.light_requests, context.now);
+            gate.other_keepers
+                .extend(broadcast.long_senders.iter().map(|&it| ((it, from), context.now)));
+        }
+    }
+
+    pub fn long_senders(&self) -> Vec<Tenant> {
+        let own = self.gates.get(&GateId::Sequencer);
+        own.iter().flat_map(|gate| gate.rests_until.keys().copied()).collect()
+    }
+
+    pub fn hear(&mut self, from: NodeId, asks: Vec<Ask>, now: Time) {
+        asks.into_iter().for_each(|ask| self.gate(ask.gate).hear(from, ask, now));
+        self.due = Some(now);
+    }
+
+    pub fn poll(&mut self, context: &mut Context) {
+        if !self.due.is_some_and(|due| context.is_due(due)) {
+            return;
+        }
+        let (now, tuning) = (context.now, context.tuning.sequencer.admission);
+        let mut replies = BTreeMap::<(NodeId, bool), Vec<Grant>>::new();
+        self.due = None;
+        for (&gate, state) in self.gates.iter_mut().filter(|(_, state)| state.has_asks) {
+            context.counters.add(Event::FlowRested, state.serve(now, &tuning));
+            state.has_asks = false;
+            for (&flow, queue) in &mut state.flows {
+                let waiting = queue.askers.iter().map(Asker::waiting).sum();
+                state.has_asks |= waiting > 0;
+                for Asker { node, ask, is_owed_reply, .. } in &mut queue.askers {
+                    if std::mem::take(is_owed_reply) {
+                        let grant = Grant { gate, flow, granted: ask.granted, waiting };
+                        replies.entry((*node, ask.is_urgent)).or_default().push(grant);
+                    }
+                }
+            }
+            state.was_waiting = state.has_asks;
+            self.due = self.due.or(state.has_asks.then_some(now + tuning.target / 4));
+        }
+        for ((node, is_urgent), grants) in replies {
+            let patience = context.tuning.sequencer.status.heartbeat_interval;
+            let by = if is_urgent { now } else { now + patience };
+            context.hold(node, Order::Grants(grants), Urgency::By(by));
+        }
+        self.due.inspect(|&due| context.wake_by(due));
+    }
+
+    /// Call it a few times a second.
+    pub fn forget_idle(&mut self, now: Time, tuning: &AdmissionTuning) {
+        for gate in self.gates.values_mut() {
+            gate.rests_until.retain(|_, until| now - *until < tuning.traffic_memory);
+            gate.other_keepers.retain(|_, heard| now - *heard < tuning.traffic_memory);
+            gate.flows.retain(|_, queue| {
+                queue.askers.retain(|asker| now - asker.heard < tuning.traffic_memory);
+                !queue.askers.is_empty()
+            });
+        }
+    }
+}
+
+impl Gate {
+    fn count_light(&mut self, count: u32, now: Time) {
+        let (lately, counted_at) = self.light_requests;
+        let lately = lately * (-2.0 * (now - counted_at).as_secs_f32()).exp();
+        self.light_requests = ((lately + count as f32).min(MAX_REST_FACTOR), now);
+    }
+
+    fn hear(&mut self, node: NodeId, mut ask: Ask, now: Time) {
+        if let Some((pace, age)) = ask.pace.filter(|&(_, age)| age <= now - self.measured_at) {
+            (self.pace, self.measured_at) = (pace, now - age);
+        }
+        self.has_asks = true;
+        self.count_light(if ask.flow.class == Class::Light { ask.requests } else { 0 }, now);
+        let queue = self.flows.entry(ask.flow).or_default();
+        queue.weight = ask.weight;
+        if queue.next().is_none() {
+            queue.tag = queue.tag.max(self.virtual_time);
+        }
+        match queue.askers.iter_mut().find(|asker| asker.node == node) {
+            Some(asker) => {
+                // A first ask is answered by its grant. One that repeats must be told that it was heard.
+                asker.is_owed_reply |= ask.granted < asker.ask.asked;
+                // Totals go back only if the gateway has begun to count afresh.
+                if ask.asked >= asker.ask.granted {
+                    ask.granted = ask.granted.max(asker.ask.granted);
+                }
+                (asker.ask, asker.heard) = (ask, now);
+                let unused = self.pace.of(ask.flow, self.id).time_for(ask.unused);
+                let spared = unused.min(asker.rested.0);
+                asker.rested.0 -= spared;
+                self.rests_until
+                    .entry(ask.flow.tenant)
+                    .and_modify(|it| *it = *it - spared * asker.rested.1);
+                let unused = unused.min(asker.large_until - now);
+                asker.large_until = asker.large_until - unused;
+                self.backlog[1] = self.backlog[1].saturating_sub(unused);
+                queue.tag = queue.tag.saturating_sub(unused / ask.weight.0.get().into());
+            }
+            None => queue.askers.push_back(Asker {
+                node,
+                ask,
+                heard: now,
+                is_owed_reply: false,
+                large_until: now,
+                rested: Default::default(),
+            }),
+        }
+    }
+
+    /// Grants what there is room for, and returns how many grants were followed by a rest.
+    fn serve(&mut self, now: Time, tuning: &AdmissionTuning) -> usize {
+        let elapsed = now - std::mem::replace(&mut self.drained_at, now);
+        let mut left = elapsed.mul_f32(self.speed(elapsed, tuning));
+        let weights = self.active().map(|flows| u32::from(flows[0].1.weight.0.get())).sum::<u32>();
+        self.virtual_time += left.min(self.backlog.iter().sum()) / weights.max(1);
+        for backlog in &mut self.backlog {
+            (*backlog, left) = (backlog.saturating_sub(left), left.saturating_sub(*backlog));
+        }
+
+        // Work that is known to be waiting leaves no room for a burst, whatever it was charged.
+        self.backlog[0] = self.backlog[0].max(self.excess_wait(tuning).min(tuning.target * 7 / 8));
+
+        let mut rests = 0;
+        while let Some(choices) = self.choose(now, tuning) {
+            for choice in choices {
+                if self.has_room(&choice, tuning) && !self.stands_aside(&choice, now, tuning) {
+                    rests += usize::from(self.grant(choice, now, tuning));
+                }
+            }
+        }
+        rests
+    }
+
+    /// Returns whether its tenant must rest now.
+    fn grant(&mut self, choice: Choice, now: Time, tuning: &AdmissionTuning) -> bool {
+        let Choice { tag, flow, place, work, run, .. } = choice;
+        let queue = self.flows.get_mut(&flow).expect("it was chosen");
+        let (asker, is_large) = (&mut queue.askers[place], run > tuning.target / 2);
+        (asker.ask.granted, asker.is_owed_reply) = (asker.ask.granted + work, true);
+        asker.large_until = asker.large_until.max(now) + run * u32::from(is_large);
+        self.backlog[usize::from(is_large)] += run;
+        let keepers = 1 + self.other_keepers.keys().filter(|it| it.0 == flow.tenant).count() as u32;
+        let times =
+            keepers * self.light_requests.0.round() as u32 * u32::from(flow.class == Class::Heavy);
+        let excess = run.saturating_sub(tuning.target);
+        asker.rested = if excess.is_zero() { asker.rested } else { (excess, times) };
+        queue.askers.rotate_left(place + 1);
+        queue.tag = tag;
+        if (excess * times).is_zero() {
+            return false;
+        }
+        // A tenant that has been quiet may send a partition a few long requests at once. Its first
+        // at each sequencer are already as many as there are sequencers.
+        let credit = tuning.traffic_memory * u32::from(self.id != GateId::Sequencer);
+        let until = self.rests_until.entry(flow.tenant).or_default();
+        *until = (*until).max(now - credit) + excess * times;
+        *until > now
+    }
+
+    fn has_room(&self, choice: &Choice, tuning: &AdmissionTuning) -> bool {
+        let [small, large] = self.backlog;
+        // A trickle need not wait for what a flood has been granted.
+        let room = tuning.target * (1 + u32::from(choice.is_trickle));
+        small + large * u32::from(choice.run > tuning.target / 2) < room
+    }
+
+    /// Whether the flow has no claim for now, so that others need not leave room for it.
+    fn stands_aside(&self, choice: &Choice, now: Time, tuning: &AdmissionTuning) -> bool {
+        let is_resting = self.rests_until.get(&choice.flow.tenant) > Some(&now);
+        match choice.flow.class {
+            Class::Light => false,
+            Class::Saved => is_resting || !self.has_room(choice, tuning),
+            Class::Heavy => is_resting && choice.run > tuning.target,
+        }
+    }
+
+    /// How fast the backlog drains. That halves at once for each `halving_wait` of measured wait, up
+    /// to three times, so that a hiccup behind the gate does not shut it. Charges can be further out
+    /// than that, above all at a sequencer's own gate. So while flows are waiting and it takes more than two halvings,
+    /// the gate also learns a lasting slowdown.
+    fn speed(&mut self, elapsed: Duration, tuning: &AdmissionTuning) -> f32 {
+        let halvings = self.excess_wait(tuning).div_duration_f32(tuning.halving_wait);
+        let error = if self.was_waiting { (halvings - 2.0).min(2.0) } else { -2.0 };
+        let step = error * elapsed.div_duration_f32(8 * tuning.halving_wait);
+        self.learned_halvings = (self.learned_halvings + step).clamp(0.0, MAX_LEARNED_HALVINGS);
+        (-halvings.min(3.0) - self.learned_halvings).exp2()
+    }
+
+    /// A wait shrinks by itself unless more work comes, so an old measurement lapses.
+    fn excess_wait(&self, tuning: &AdmissionTuning) -> Duration {
+        let usual = tuning.usual_wait + (self.drained_at - self.measured_at);
+        Duration::from_micros(self.pace.wait_us.into()).saturating_sub(usual)
+    }
+
+    /// By tenant, the flows that are waiting or are still using their share.
+    fn active(&self) -> impl Iterator<Item = Vec<(Flow, &Queue)>> {
+        let is_active = |it: &Queue| it.tag > self.virtual_time || it.next().is_some();
+        let mut flows = self
+            .flows
+            .iter()
+            .filter(move |(_, it)| is_active(it))
+            .map(|(&flow, it)| (flow, it))
+            .peekable();
+        std::iter::from_fn(move || {
+            let tenant = flows.peek()?.0.tenant;
+            Some(std::iter::from_fn(|| flows.next_if(|(flow, _)| flow.tenant == tenant)).collect())
+        })
+    }
+
+    /// The next grant of each flow that has room and is not ahead of its share, if there is any. Those
+    /// that leave their flow least far ahead come first.
+    fn choose(&mut self, now: Time, tuning: &AdmissionTuning) -> Option<Vec<Choice>> {
+        let (quantum, mut choices) = (tuning.target / 8, Vec::new());
+        for flows in self.active() {
+            for &(flow, queue) in &flows {
+                let Some(place) = queue.next() else { continue };
+                // A large part is granted whole. If all gateways got theirs piece by piece, they
+                // would complete them at the same moment.
+                let (asker, pace) = (&queue.askers[place], self.pace.of(flow, self.id));
+                let work = asker.waiting().min(asker.ask.largest.max(pace.work_in(quantum)));
+                let run = pace.time_for(work);
+                let is_trickle = work == asker.waiting() && run < quantum;
+                // A flow that has stood aside must not have saved up a claim.
+                let start = queue.tag.max(self.virtual_time.saturating_sub(tuning.target));
+                let tag = start + run * flows.len() as u32 / queue.weight.0.get().into();
+                choices.push(Choice { tag, start, flow, place, work, run, is_trickle });
+            }
+        }
+        choices.retain(|choice| !self.stands_aside(choice, now, tuning));
+        self.virtual_time = self.virtual_time.max(choices.iter().map(|it| it.start).min()?);
+        choices.retain(|it| it.start <= self.virtual_time + quantum && self.has_room(it, tuning));
+        choices.sort_unstable();
+        Some(choices).filter(|choices| !choices.is_empty())
+    }
+}
+
+impl Queue {
+    fn next(&self) -> Option<usize> {
+        self.askers.iter().position(|asker| asker.waiting() > 0)
+    }
+}
+
+impl Asker {
+    fn waiting(&self) -> u64 {
+        self.ask.asked - self.ask.granted
+    }
+}

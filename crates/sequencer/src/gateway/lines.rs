@@ -1,0 +1,418 @@
+//! A gateway's lines at the [gates](super::gate): what each of its flows has asked for, and the
+//! requests that wait for a grant.
+//!
+//! A request has a *part* at each gate that it must pass, and a part's *charge* is the work that it
+//! is expected to cause there. A line counts its charges in a running total. A part is through once
+//! the gate's own total of grants has reached the part's place in the line.
+//!
+//! Asking first would add a round trip to every request. So each tenant has a small *overdraft* at
+//! each gate. Parts within it go at once, and are asked for afterwards: when half of it is used, or
+//! else with the next status broadcast. A flow that has to queue at the gate gets no overdraft.
+//!
+//! A flow is refused when it has `room` of charge waiting, or when its line has stood too long.
+//!
+//! Invariant: a tenant's `overdrawn` at a gate is what its lines have let through beyond their
+//! grants. A gate whose keeper does not answer is asked for at the lane's next member.
+
+use std::{
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    time::Duration,
+};
+
+use lockstep_model::{
+    Allowance, Event, NodeId, Tenant, Time, Topology, Weight,
+    message::{Ask, Class, Flow, GateId, Grant, Order, Pace},
+};
+
+use super::{Handle, estimates::MAX_LIGHT};
+use crate::{context::Context, path::Urgency};
+
+const HEAVY_ROOMS: u32 = 5;
+
+pub struct Lines {
+    topology: Topology,
+    /// The partitions' gates, and then this sequencer's.
+    gates: Vec<GateView>,
+    /// By lane, and then this sequencer as the keeper of its own gate.
+    keepers: Vec<Keeper>,
+    /// The accounts that cannot wait for the next status broadcast, by when they ask next.
+    urgent: BTreeSet<(Time, GateId, Tenant)>,
+}
+
+struct GateView {
+    id: GateId,
+    /// The latest measurement, and when it was made.
+    pace: Pace,
+    measured_at: Option<Time>,
+    /// Of each tenant, at that pace.
+    overdraft: u64,
+    waiters: usize,
+    accounts: BTreeMap<Tenant, Account>,
+}
+
+#[derive(Default)]
+struct Account {
+    weight: Weight,
+    overdrawn: u64,
+    asked_at: Time,
+    /// Its place in `Lines::urgent`.
+    asks_at: Option<Time>,
+    /// A token bucket for [`Lines::take_risk`], which is full again at this time.
+    risked_until: Time,
+    lines: BTreeMap<Flow, Line>,
+}
+
+#[derive(Default)]
+struct Line {
+    /// Running totals of the charges that have joined, have been let through, and have been granted.
+    asked: u64,
+    passed: u64,
+    granted: u64,
+    /// What all gateways have waiting for this flow, as the gate last said.
+    waiting: u64,
+    /// Since the last ask.
+    requests: u32,
+    unused: u64,
+    used_at: Time,
+    /// Each with its place, which is `asked` just after it joined, and the time when it joined.
+    waiters: VecDeque<(u64, Time, Handle)>,
+    /// The places and charges of the parts that are not light, until they are granted.
+    large: VecDeque<(u64, u64)>,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Keeper {
+    is_me: bool,
+    /// How many members to pass over, and since when.
+    detour: (usize, Time),
+    awaited_since: Option<Time>,
+}
+
+impl Lines {
+    pub fn new(context: &Context) -> Lines {
+        let topology = context.topology;
+        let partitions = topology.all_partitions().map(GateId::Partition);
+        let view = |id| {
+            let pace = Pace::assumed(id);
+            let overdraft = overdraft(pace, context);
+            GateView { id, pace, measured_at: None, overdraft, waiters: 0, accounts: [].into() }
+        };
+        Lines {
+            topology,
+            gates: partitions.chain([GateId::Sequencer]).map(view).collect(),
+            keepers: vec![Keeper::default(); usize::from(topology.lanes) + 1],
+            urgent: BTreeSet::new(),
+        }
+    }
+
+    #[inline]
+    fn index(&self, gate: GateId) -> usize {
+        match gate {
+            GateId::Partition(partition) => partition.index(),
+            GateId::Sequencer => self.topology.partitions.into(),
+        }
+    }
+
+    pub fn measure(&mut self, gate: GateId, pace: Pace, context: &Context) {
+        let index = self.index(gate);
+        let view = &mut self.gates[index];
+        (view.pace, view.measured_at, view.overdraft) =
+            (pace, Some(context.now), overdraft(pace, context));
+    }
+
+    /// Whether anything of this gateway's waits at the gate.
+    #[inline]
+    pub fn is_busy(&self, gate: GateId) -> bool {
+        self.gates[self.index(gate)].waiters > 0
+    }
+
+    /// Whether the gate had no room for the flow when it last said.
+    pub fn was_crowded(&self, gate: GateId, flow: Flow) -> bool {
+        let account = self.gates[self.index(gate)].accounts.get(&flow.tenant);
+        account.and_then(|it| it.lines.get(&flow)).is_some_and(|line| line.waiting > 0)
+    }
+
+    /// If the flow has no room at the gate, about how long it would take to serve what is waiting.
+    #[inline]
+    pub fn is_full(&self, gate: GateId, flow: Flow, context: &Context) -> Option<Duration> {
+        let view = Some(&self.gates[self.index(gate)]).filter(|view| view.waiters > 0)?;
+        let line = view.accounts.get(&flow.tenant)?.lines.get(&flow)?;
+        let stood = context.now - line.waiters.front()?.1;
+        let waiting =
+            view.pace.of(flow, gate).time_for(line.waiting.max(line.asked - line.granted));
+        let tuning = &context.tuning.sequencer.admission;
+        // A few heavy requests would be all the room, and they may have to sit out a rest.
+        let times = if flow.class == Class::Heavy { HEAVY_ROOMS } else { 1 };
+        let is_full = waiting > tuning.room * times || stood > tuning.max_throttle_wait * times;
+        is_full.then(|| waiting.max(stood))
+    }
+
+    /// Adds a part to its line, and returns whether it is through. If not, it is handed back by
+    /// [`Lines::hear`]. A part without a `waiter` is work that cannot be held back any more.
+    #[inline]
+    pub fn join(
+        &mut self,
+        (gate, work): (GateId, u32),
+        (flow, weight): (Flow, Weight),
+        waiter: Option<Handle>,
+        context: &mut Context,
+    ) -> bool {
+        let (index, now) = (self.index(gate), context.now);
+        let (view, tuning) = (&mut self.gates[index], &context.tuning.sequencer.admission);
+        let (overdraft, work) = (view.overdraft, u64::from(work));
+        let account = view.accounts.entry(flow.tenant).or_default();
+        let line = account.lines.entry(flow).or_default();
+        (account.weight, line.used_at, line.requests) = (weight, now, line.requests + 1);
+        line.asked += work;
+
+        line.large.extend((work > MAX_LIGHT.work().into()).then_some((line.asked, work)));
+
+        let is_first = line.waiters.is_empty();
+        let fits = line.waiting == 0 && account.overdrawn + work <= overdraft;
+        let is_through = is_first && (fits || waiter.is_none());
+        if is_through {
+            account.overdrawn += work;
+            line.passed = line.asked;
+        } else if let Some(handle) = waiter {
+            view.waiters += 1;
+            line.waiters.push_back((line.asked, now, handle));
+            context.counters.add(Event::Throttled, usize::from(line.waiting > 0));
+        }
+        let is_low = account.asks_at.is_none() && account.overdrawn > overdraft / 2;
+        if is_low || (is_first && !is_through) {
+            let is_free = self.keepers[keeper_of(gate, self.topology)].is_me;
+            let at = if is_free { now } else { now.max(account.asked_at + tuning.target / 8) };
+            account.schedule(Some(at), (gate, flow.tenant), &mut self.urgent);
+        }
+        is_through
+    }
+
+    /// Tells the gate at once that so much of a part was not needed, if that is worth a message.
+    pub fn give_back(&mut self, (gate, work): (GateId, u32), flow: Flow, context: &Context) {
+        let index = self.index(gate);
+        let view = &mut self.gates[index];
+        if view.pace.time_for(work.into()) > context.tuning.sequencer.admission.target / 4
+            && let Some(account) = view.accounts.get_mut(&flow.tenant)
+            && let Some(line) = account.lines.get_mut(&flow)
+        {
+            line.unused += u64::from(work);
+            account.schedule(Some(context.now), (gate, flow.tenant), &mut self.urgent);
+        }
+    }
+
+    /// Whether the tenant may add work that is charged only afterwards, given `times` its overdraft.
+    pub fn has_overdraft(&self, gate: GateId, flow: Flow, times: u64) -> bool {
+        let view = &self.gates[self.index(gate)];
+        view.accounts.get(&flow.tenant).is_none_or(|account| {
+            account.overdrawn <= times * view.overdraft
+                && account.lines.get(&flow).is_none_or(|line| line.waiters.is_empty())
+        })
+    }
+
+    /// Whether a part may have an allowance so much larger than its charge. If all such parts used
+    /// all of it, the keeper's own gateway would bring `max_risk` times what the partition can do,
+    /// and all the others together as much again, until the first results put them in debt.
+    pub fn take_risk(
+        &mut self,
+        gate: GateId,
+        flow: Flow,
+        of: Allowance,
+        context: &Context,
+    ) -> bool {
+        let (now, tuning) = (context.now, &context.tuning.sequencer.admission);
+        let is_me = self.keepers[keeper_of(gate, self.topology)].is_me;
+        let sharers = if is_me { 1 } else { 3 * u32::from(self.topology.lanes) };
+        let has_room = !self.is_busy(gate) && self.has_overdraft(gate, flow, 1);
+        let index = self.index(gate);
+        let view = &mut self.gates[index];
+        let risk =
+            view.pace.of(Flow { class: Class::Heavy, ..flow }, gate).time_for(of.work().into())
+                * sharers
+                / tuning.max_risk;
+        let account = view.accounts.entry(flow.tenant).or_default();
+        let until = account.risked_until.max(now) + risk;
+        let is_taken = has_room && until <= now + tuning.target;
+        account.risked_until = if is_taken { until } else { account.risked_until };
+        is_taken
+    }
+
+    /// Takes in a keeper's grants, and adds a handle to `through` for each part that is through.
+    pub fn hear(&mut self, grants: Vec<Grant>, through: &mut Vec<Handle>) {
+        for Grant { gate, flow, granted, waiting } in grants {
+            self.keepers[keeper_of(gate, self.topology)].awaited_since = None;
+            let index = self.index(gate);
+            let view = &mut self.gates[index];
+            let Some(account) = view.accounts.get_mut(&flow.tenant) else { continue };
+            let Some(line) = account.lines.get_mut(&flow) else { continue };
+            account.overdrawn -= line.overdrawn();
+            line.granted = granted.clamp(line.granted, line.asked);
+            line.waiting = waiting;
+            let overdraft = if waiting == 0 { view.overdraft } else { 0 };
+            let reach = line.granted + overdraft.saturating_sub(account.overdrawn);
+            while let Some((place, _, handle)) = line.waiters.pop_front_if(|it| it.0 <= reach) {
+                (line.passed, view.waiters) = (place, view.waiters - 1);
+                through.push(handle);
+            }
+            while line.large.pop_front_if(|(place, _)| *place <= line.granted).is_some() {}
+            line.passed = if line.waiters.is_empty() { line.asked } else { line.passed };
+            account.overdrawn += line.overdrawn();
+            if !account.is_urgent(view.overdraft) {
+                account.schedule(None, (gate, flow.tenant), &mut self.urgent);
+            }
+        }
+    }
+
+    /// Sends the urgent asks that are due. They are repeated for as long as they are urgent, which
+    /// also keeps the gate's measurement fresh. Returns the parts that have given up on being *saved*.
+    pub fn poll(&mut self, context: &mut Context) -> Vec<Handle> {
+        let mut unsaved = Vec::new();
+        let saved_patience = context.tuning.round_trip * 3;
+        let (now, tuning) = (context.now, context.tuning.sequencer.admission);
+        let mut asks = BTreeMap::<usize, Vec<Ask>>::new();
+        while let Some(&(_, gate, tenant)) = self.urgent.first().filter(|it| context.is_due(it.0)) {
+            let index = self.index(gate);
+            let GateView { pace, measured_at, overdraft, waiters, accounts, .. } =
+                &mut self.gates[index];
+            let account = accounts.get_mut(&tenant).expect("an urgent account is kept");
+            for (_, line) in account.lines.iter_mut().filter(|(flow, _)| flow.class == Class::Saved)
+            {
+                if line.waiters.front().is_some_and(|it| now - it.1 > saved_patience) {
+                    *waiters -= line.waiters.len();
+                    unsaved.extend(line.waiters.drain(..).map(|it| it.2));
+                    line.large.clear();
+                    // The gate must hear that this is no longer wanted.
+                    (line.asked, line.unused) = (line.passed.max(line.granted), line.unused + 1);
+                }
+            }
+            let keeper = keeper_of(gate, self.topology);
+            account.ask(
+                gate,
+                measured_at.map(|at| (*pace, now - at)),
+                true,
+                now,
+                asks.entry(keeper).or_default(),
+            );
+            let again = account.is_urgent(*overdraft).then_some(now + tuning.target / 2);
+            account.schedule(again, (gate, tenant), &mut self.urgent);
+            let awaited_since = &mut self.keepers[keeper].awaited_since;
+            *awaited_since = awaited_since.or(again.and(Some(now)));
+        }
+        self.send(asks, context);
+        unsaved
+    }
+
+    /// Asks for all that is not urgent, and forgets the lines that are idle. Call it with each
+    /// regular status broadcast, whose frames the asks share.
+    pub fn settle(&mut self, is_pending: impl Fn(Handle) -> bool, context: &mut Context) {
+        let (now, tuning) = (context.now, context.tuning.sequencer.admission);
+        let mut asks = BTreeMap::<usize, Vec<Ask>>::new();
+        for GateView { id, pace, measured_at, overdraft, waiters, accounts } in &mut self.gates {
+            accounts.retain(|&tenant, account| {
+                account.lines.retain(|_, line| {
+                    let is_kept = now - line.used_at < tuning.traffic_memory
+                        || line.waiters.iter().any(|&(.., handle)| is_pending(handle));
+                    *waiters -= if is_kept { 0 } else { line.waiters.len() };
+                    is_kept
+                });
+                account.overdrawn = account.lines.values().map(Line::overdrawn).sum();
+                if !account.is_urgent(*overdraft) {
+                    account.schedule(None, (*id, tenant), &mut self.urgent);
+                    let asks = asks.entry(keeper_of(*id, self.topology)).or_default();
+                    account.ask(*id, measured_at.map(|at| (*pace, now - at)), false, now, asks);
+                }
+                !account.lines.is_empty()
+            });
+        }
+        self.send(asks, context);
+    }
+
+    /// The parts that wait at a gate which has no room for their flow.
+    pub fn throttled(&self) -> usize {
+        let accounts = self.gates.iter().flat_map(|view| view.accounts.values());
+        let lines = accounts.flat_map(|account| account.lines.values());
+        lines.filter(|line| line.waiting > 0).map(|line| line.waiters.len()).sum()
+    }
+
+    fn send(&mut self, asks: BTreeMap<usize, Vec<Ask>>, context: &mut Context) {
+        for (index, asks) in asks.into_iter().filter(|(_, asks)| !asks.is_empty()) {
+            let (now, tuning) = (context.now, &context.tuning);
+            let Keeper { is_me, detour, awaited_since } = &mut self.keepers[index];
+            // A dead leader is replaced sooner than this, and a busy one must keep its gates.
+            let patience = tuning.sequencer.status.heartbeat_interval + tuning.path.silent_after;
+            if awaited_since.take_if(|since| now - *since > patience).is_some() {
+                *detour = (detour.0 + 1, now);
+                context.counters.count(Event::KeeperPassedOver);
+            } else if now - detour.1 > tuning.sequencer.admission.traffic_memory {
+                detour.0 = 0;
+            }
+            let member = |lane| {
+                let leader = context.routes.first(lane, now, &tuning.sequencer.status);
+                NodeId::Sequencer(lane, leader.plus(detour.0 as _))
+            };
+            let keeper = self.topology.all_lanes().nth(index).map_or(context.me, member);
+            *is_me = keeper == context.me;
+            context.hold(keeper, Order::Asks(asks), Urgency::By(now));
+        }
+    }
+}
+
+/// Its index in `Lines::keepers`.
+#[inline]
+fn keeper_of(gate: GateId, topology: Topology) -> usize {
+    match gate {
+        GateId::Partition(partition) => topology.dispatcher_of(partition).index(),
+        GateId::Sequencer => topology.lanes.into(),
+    }
+}
+
+fn overdraft(pace: Pace, context: &Context) -> u64 {
+    let pace = Pace { unit_ns: pace.unit_ns.max(Pace::PARTITION.unit_ns), ..pace };
+    pace.work_in(context.tuning.sequencer.admission.overdraft / context.topology.lanes.into())
+}
+
+impl Account {
+    fn is_urgent(&self, overdraft: u64) -> bool {
+        self.overdrawn > overdraft / 2 || self.lines.values().any(|line| !line.waiters.is_empty())
+    }
+
+    fn schedule(
+        &mut self,
+        at: Option<Time>,
+        (gate, tenant): (GateId, Tenant),
+        urgent: &mut BTreeSet<(Time, GateId, Tenant)>,
+    ) {
+        std::mem::replace(&mut self.asks_at, at).map(|old| urgent.remove(&(old, gate, tenant)));
+        urgent.extend(at.map(|at| (at, gate, tenant)));
+    }
+
+    fn ask(
+        &mut self,
+        gate: GateId,
+        pace: Option<(Pace, Duration)>,
+        is_urgent: bool,
+        now: Time,
+        asks: &mut Vec<Ask>,
+    ) {
+        self.asked_at = now;
+        let open =
+            self.lines.iter_mut().filter(|(_, line)| line.asked > line.granted || line.unused > 0);
+        asks.extend(open.map(|(&flow, line)| Ask {
+            gate,
+            flow,
+            weight: self.weight,
+            asked: line.asked,
+            granted: line.granted,
+            largest: line.large.iter().map(|&(_, work)| work).max().unwrap_or(0),
+            requests: std::mem::take(&mut line.requests),
+            unused: std::mem::take(&mut line.unused),
+            pace,
+            is_urgent,
+        }));
+    }
+}
+
+impl Line {
+    fn overdrawn(&self) -> u64 {
+        self.passed.saturating_sub(self.granted)
+    }
+}
