@@ -199,7 +199,7 @@ impl Running {
         let turn = &mut Turn { now: *now, replaying, runtime: &mut **runtime, counters };
         self.scheduler.stopwatch().now = *now;
         if self.has_starved_ready {
-            self.scheduler.run_ready(tuning.max_run_per_turn, turn);
+            self.scheduler.run_ready(tuning.max_run_per_turn, true, turn);
         }
         let (mut admitted, could_run) = (0, self.scheduler.can_run());
         while admitted < tuning.max_admitted_per_turn
@@ -233,7 +233,7 @@ impl Running {
             false => tuning.max_run_per_turn,
         };
         self.has_starved_ready = could_run && !self.scheduler.can_run();
-        self.scheduler.run_ready(max, turn);
+        self.scheduler.run_ready(max, has_more, turn);
         if self.scheduler.has_ready() || (has_more && self.scheduler.can_queue()) {
             context.wake_by(context.now);
         }

@@ -22,6 +22,7 @@ mod deposits;
 mod hash_history;
 mod loads;
 mod locks;
+mod long;
 mod perform;
 mod stopwatch;
 mod stuck;
@@ -80,6 +81,7 @@ pub struct Scheduler {
     locks: Locks,
     /// Tasks that hold all their locks and are not known to need anything else.
     ready: VecDeque<TaskId>,
+    long: long::LongTasks,
     /// Tasks that hold all their locks and wait for room in the sent log.
     awaiting_room: Vec<(TaskId, PartitionId, Payer)>,
     loads: Loads,
@@ -146,6 +148,7 @@ impl Scheduler {
             queued_so_far: 0,
             locks: Locks::default(),
             ready: VecDeque::new(),
+            long: Default::default(),
             awaiting_room: Vec::new(),
             loads: Loads::default(),
             arguments: Arguments::default(),
@@ -235,6 +238,10 @@ impl Scheduler {
     }
 
     pub fn has_ready(&self) -> bool {
+        self.has_short_ready() || (self.has_room() && !self.long.ready.is_empty())
+    }
+
+    fn has_short_ready(&self) -> bool {
         self.has_room()
             && !(self.ready.is_empty() && self.performer.exchange.inbox.woken.is_empty())
     }
@@ -242,7 +249,8 @@ impl Scheduler {
     /// Whether there are tasks to run, and more lock queues than the processor's cache holds. A
     /// drop does not count: its tasks are many, but share their locks.
     pub fn is_crowded(&self) -> bool {
-        self.locks.len() > self.tuning.crowded_locks.max(2 * self.tasks.len()) && self.has_ready()
+        self.locks.len() > self.tuning.crowded_locks.max(2 * self.tasks.len())
+            && self.has_short_ready()
     }
 
     /// Whether tasks may run. They must wait for a checkpoint once too much has been written, since
@@ -311,8 +319,9 @@ impl Scheduler {
         count
     }
 
-    /// Attempts up to `max` of the tasks that hold their locks.
-    pub fn run_ready(&mut self, max: usize, turn: &mut Turn) {
+    /// Attempts up to `max` of the tasks that hold their locks. `has_more` says whether slices
+    /// are waiting to be admitted.
+    pub fn run_ready(&mut self, max: usize, has_more: bool, turn: &mut Turn) {
         for attempts in 0..max {
             // A crowd's loans arrive together, and its neighbours must not wait for all of it.
             let woken = &mut self.performer.exchange.inbox.woken;
@@ -322,8 +331,11 @@ impl Scheduler {
                 let next = self.ready.iter().take(WARMED_TOGETHER);
                 self.warm(next.map(|id| &self.tasks[id.0].task));
             }
-            let can_run = self.can_run();
-            let Some(id) = self.ready.pop_front_if(|_| can_run) else { break };
+            let has_more = has_more && self.can_queue();
+            let Some(id) = self.can_run().then(|| self.next_ready(has_more)).flatten() else {
+                break;
+            };
+            let work_before = self.performer.total_work;
             let Queued { task, lent, locks, needed_locks, ungranted, granted, .. } =
                 &mut self.tasks[id.0];
             assert_eq!(*ungranted, 0, "a task runs only while it holds all its locks");
@@ -347,6 +359,7 @@ impl Scheduler {
                 Err(Need::Arguments) => self.request_arguments(id),
                 Err(Need::Code) => self.loads.awaiting_code.push(id),
             }
+            self.long.note_attempt(work_before, self.performer.total_work);
         }
         if self.tasks.is_empty() {
             self.assert_drained();
@@ -401,7 +414,10 @@ impl Scheduler {
     /// would otherwise show much later, as a key that never unlocks or a budget that never frees.
     fn assert_drained(&self) {
         assert!(self.locks.is_empty(), "a lock has outlived its task");
-        assert!(self.ready.is_empty(), "a finished task is still ready to run");
+        assert!(
+            self.ready.is_empty() && self.long.ready.is_empty(),
+            "a finished task is still ready to run"
+        );
         assert!(self.stuck.is_empty(), "a finished task still counts as stuck");
         assert!(self.exchange().inbox.awaits_nothing(), "a finished task still awaits a row set");
         assert_eq!(self.task_bytes, 0, "finished tasks still count against the budget");
@@ -657,7 +673,7 @@ fn a_slice_of_huge_reads_is_answered_over_several_turns_and_in_full() {
     scheduler.admit_locals(usize::MAX, turn);
     let mut answered = 0;
     while answered < 81 {
-        scheduler.run_ready(usize::MAX, turn);
+        scheduler.run_ready(usize::MAX, false, turn);
         let sent = &std::mem::take(&mut scheduler.performer.outgoing).exec_results[&origin];
         assert!(sent.len() <= 2 * limits::TXN_BYTES, "{} bytes in one turn", sent.len());
         answered += codec::each::<Addressed>(sent).count();

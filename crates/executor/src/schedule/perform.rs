@@ -81,6 +81,8 @@ pub struct Performer {
     pub state: State,
     pub exchange: Exchange,
     pub outgoing: Outgoing,
+    /// Of all the results so far.
+    pub total_work: u64,
     pub stopwatch: Stopwatch,
     /// Those of the transaction that has just run into this partition's keys, for the scheduler.
     pub deposits: Deposits,
@@ -91,8 +93,18 @@ pub struct Performer {
 
 impl Performer {
     pub fn new(state: State, exchange: Exchange, topology: Topology) -> Performer {
-        let (outgoing, stopwatch, deposits, workspace, encoded) = Default::default();
-        Performer { state, exchange, outgoing, stopwatch, deposits, topology, workspace, encoded }
+        let (outgoing, total_work, stopwatch, deposits, workspace, encoded) = Default::default();
+        Performer {
+            state,
+            exchange,
+            outgoing,
+            total_work,
+            stopwatch,
+            deposits,
+            topology,
+            workspace,
+            encoded,
+        }
     }
 
     /// Finishes the task and gives its change to the state hash, or changes no state and says what
@@ -252,6 +264,7 @@ impl Performer {
         codec::append(&mut self.encoded, exec_result);
         self.outgoing.charge(cost);
         self.outgoing.work += cost.work();
+        self.total_work += u64::from(cost.work());
         self.outgoing.oldest = Some(self.outgoing.oldest.unwrap_or(task.epoch).min(task.epoch));
         let (boot, batch) = (envelope.batch.boot, envelope.batch.number);
         let item = Addressed {
