@@ -67,7 +67,8 @@ impl Workers {
 
     /// Drops every connection, and waits for the threads to end.
     pub fn stop(&self) {
-        for crew in std::iter::once(&self.lobby).chain(self.crews.iter().map(Arc::as_ref)) {
+        // A connection that has moved to a crew still uses the lobby's timers.
+        for crew in self.crews.iter().map(Arc::as_ref).chain([&self.lobby]) {
             let running = crew.running.lock().unwrap().take();
             for Worker { stop, thread, .. } in running.into_iter().flat_map(|it| it.workers) {
                 drop(stop);
