@@ -19,10 +19,10 @@ use lockstep_model::{
 use smallvec::SmallVec;
 
 use super::{
-    Handle, Outlook, Refusal, Submission, Wait,
+    Outlook, Refusal, Submission, Wait,
     estimates::{MAX_LIGHT, MAX_SHORT},
     health::Health,
-    lines::Lines,
+    lines::{Lines, Part},
     tenants::Tenants,
 };
 use crate::{contention::Route, context::Context};
@@ -209,7 +209,7 @@ impl Admission {
     #[inline]
     pub fn enter(
         &mut self,
-        handle: Handle,
+        part: Part,
         submission: &Submission,
         charge: &Charge,
         refusable: bool,
@@ -241,7 +241,7 @@ impl Admission {
             }
         }
         let sender = (charge.flow, submission.caller.weight);
-        let waits = |&part: &_| !self.lines.join(part, sender, Some(handle), context);
+        let waits = |&at: &_| !self.lines.join(at, sender, part, context);
         let count = parts.into_iter().filter(waits).count() as u16;
         for &key in submission.written.iter().filter(|_| count > 0) {
             *self.waiting_writers.entry(key).or_default() += 1;
@@ -289,7 +289,7 @@ impl Admission {
                 self.lines.join(
                     (gate, needed - paid),
                     (debtor, submission.caller.weight),
-                    None,
+                    Part::Debt,
                     context,
                 );
             } else {
@@ -308,7 +308,7 @@ impl Admission {
     ) -> bool {
         let part = (GateId::Partition(partition), allowance.work());
         self.lines.has_overdraft(part.0, flow, HOP_OVERDRAFTS)
-            && self.lines.join(part, (flow, submission.caller.weight), None, context)
+            && self.lines.join(part, (flow, submission.caller.weight), Part::Debt, context)
     }
 
     /// A partition that is known to be healthy, for a request that any could answer.

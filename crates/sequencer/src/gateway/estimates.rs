@@ -67,7 +67,9 @@ impl Estimate {
             level if level < NEGLIGIBLE_LEVEL => (min, min),
             level => {
                 let typical = Allowance::at_level(level.round() as u8);
-                (typical.max(min), typical.raised_by(1).max(min))
+                // Only a request that is charged for the longest run may have one.
+                let slack = u8::from(typical.raised_by(1) < Allowance::FULL);
+                (typical.max(min), typical.raised_by(slack).max(min))
             }
         }
     }

@@ -34,8 +34,11 @@ use crate::{context::Context, path::Urgency};
 
 /// A long run is paid for at most this many times. That leaves a tenant about one of the longest a
 /// second at each gate, which holds up a few percent of the other requests.
-const MAX_REST_FACTOR: f32 = 48.0;
+const MAX_REST_FACTOR: f32 = 32.0;
 const MAX_LEARNED_HALVINGS: f32 = 4.0;
+/// A tenant's light requests are spared a learned slowdown while they take under this fraction of
+/// the time. So few cannot have caused it.
+const FLOOR_DIVISOR: u32 = 32;
 
 /// The gates that this sequencer has been asked to keep.
 #[derive(Default)]
@@ -64,6 +67,8 @@ struct Gate {
     /// The light requests of about the last half second, and when they were counted.
     light_requests: (f32, Time),
     rests_until: BTreeMap<Tenant, Time>,
+    /// Token buckets for [`FLOOR_DIVISOR`], each of which is full again at that time.
+    floors_until: BTreeMap<Tenant, Time>,
     /// For a sequencer's own gate: the other sequencers that have a tenant's long requests, and when each said so.
     other_keepers: BTreeMap<(Tenant, NodeId), Time>,
 }
@@ -165,6 +170,7 @@ impl Gates {
     pub fn forget_idle(&mut self, now: Time, tuning: &AdmissionTuning) {
         for gate in self.gates.values_mut() {
             gate.rests_until.retain(|_, until| now - *until < tuning.traffic_memory);
+            gate.floors_until.retain(|_, until| *until > now);
             gate.other_keepers.retain(|_, heard| now - *heard < tuning.traffic_memory);
             gate.flows.retain(|_, queue| {
                 queue.askers.retain(|asker| now - asker.heard < tuning.traffic_memory);
@@ -254,7 +260,11 @@ impl Gate {
         let (asker, is_large) = (&mut queue.askers[place], run > tuning.target / 2);
         (asker.ask.granted, asker.is_owed_reply) = (asker.ask.granted + work, true);
         asker.large_until = asker.large_until.max(now) + run * u32::from(is_large);
-        self.backlog[usize::from(is_large)] += run;
+        let floor_until = self.floors_until.entry(flow.tenant).or_default();
+        let is_spared = flow.class == Class::Light && !flow.hot && *floor_until < now + tuning.room;
+        *floor_until = (*floor_until).max(now) + run * FLOOR_DIVISOR * u32::from(is_spared);
+        let spared_halvings = self.learned_halvings * f32::from(is_spared);
+        self.backlog[usize::from(is_large)] += run.div_f32(spared_halvings.exp2());
         let keepers = 1 + self.other_keepers.keys().filter(|it| it.0 == flow.tenant).count() as u32;
         let times =
             keepers * self.light_requests.0.round() as u32 * u32::from(flow.class == Class::Heavy);

@@ -2,8 +2,8 @@
 //! requests that wait for a grant.
 //!
 //! A request has a *part* at each gate that it must pass, and a part's *charge* is the work that it
-//! is expected to cause there. A line counts its charges in a running total. A part is through once
-//! the gate's own total of grants has reached the part's place in the line.
+//! is expected to cause there. A line counts its charges in a running total. Parts are let
+//! through, in order, as far as the gate's own total of grants reaches.
 //!
 //! Asking first would add a round trip to every request. So each tenant has a small *overdraft* at
 //! each gate. Parts within it go at once, and are asked for afterwards: when half of it is used, or
@@ -24,7 +24,7 @@ use lockstep_model::{
     message::{Ask, Class, Flow, GateId, Grant, Order, Pace},
 };
 
-use super::{Handle, estimates::MAX_LIGHT};
+use super::Handle;
 use crate::{context::Context, path::Urgency};
 
 const HEAVY_ROOMS: u32 = 5;
@@ -74,10 +74,27 @@ struct Line {
     requests: u32,
     unused: u64,
     used_at: Time,
-    /// Each with its place, which is `asked` just after it joined, and the time when it joined.
-    waiters: VecDeque<(u64, Time, Handle)>,
-    /// The places and charges of the parts that are not light, until they are granted.
-    large: VecDeque<(u64, u64)>,
+    /// The largest part that has been let through beyond the grants.
+    largest_passed: u64,
+    /// Their charges add up to `asked - passed`.
+    waiters: VecDeque<Waiter>,
+}
+
+struct Waiter {
+    work: u64,
+    joined: Time,
+    part: Part,
+}
+
+/// What joins a line.
+#[derive(Clone, Copy)]
+pub enum Part {
+    New(Handle),
+    /// Of a request that has been through this line, and has passed its allowance. It goes to the
+    /// front, or else an overload would start many requests and finish none.
+    Readmitted(Handle),
+    /// Work that cannot be held back any more.
+    Debt,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -137,7 +154,7 @@ impl Lines {
     pub fn is_full(&self, gate: GateId, flow: Flow, context: &Context) -> Option<Duration> {
         let view = Some(&self.gates[self.index(gate)]).filter(|view| view.waiters > 0)?;
         let line = view.accounts.get(&flow.tenant)?.lines.get(&flow)?;
-        let stood = context.now - line.waiters.front()?.1;
+        let stood = context.now - line.waiters.front()?.joined;
         let waiting =
             view.pace.of(flow, gate).time_for(line.waiting.max(line.asked - line.granted));
         let tuning = &context.tuning.sequencer.admission;
@@ -148,13 +165,13 @@ impl Lines {
     }
 
     /// Adds a part to its line, and returns whether it is through. If not, it is handed back by
-    /// [`Lines::hear`]. A part without a `waiter` is work that cannot be held back any more.
+    /// [`Lines::hear`].
     #[inline]
     pub fn join(
         &mut self,
         (gate, work): (GateId, u32),
         (flow, weight): (Flow, Weight),
-        waiter: Option<Handle>,
+        part: Part,
         context: &mut Context,
     ) -> bool {
         let (index, now) = (self.index(gate), context.now);
@@ -165,18 +182,22 @@ impl Lines {
         (account.weight, line.used_at, line.requests) = (weight, now, line.requests + 1);
         line.asked += work;
 
-        line.large.extend((work > MAX_LIGHT.work().into()).then_some((line.asked, work)));
-
         let is_first = line.waiters.is_empty();
         let fits = line.waiting == 0 && account.overdrawn + work <= overdraft;
-        let is_through = is_first && (fits || waiter.is_none());
+        let is_through = is_first && (fits || part.handle().is_none());
         if is_through {
-            account.overdrawn += work;
-            line.passed = line.asked;
-        } else if let Some(handle) = waiter {
+            account.overdrawn -= line.overdrawn();
+            line.pass(work);
+            account.overdrawn += line.overdrawn();
+        } else {
             view.waiters += 1;
-            line.waiters.push_back((line.asked, now, handle));
             context.counters.add(Event::Throttled, usize::from(line.waiting > 0));
+            match (part, line.waiters.front()) {
+                (Part::Readmitted(_), Some(&Waiter { joined, .. })) => {
+                    line.waiters.push_front(Waiter { work, joined, part })
+                }
+                _ => line.waiters.push_back(Waiter { work, joined: now, part }),
+            }
         }
         let is_low = account.asks_at.is_none() && account.overdrawn > overdraft / 2;
         if is_low || (is_first && !is_through) {
@@ -249,12 +270,12 @@ impl Lines {
             line.waiting = waiting;
             let overdraft = if waiting == 0 { view.overdraft } else { 0 };
             let reach = line.granted + overdraft.saturating_sub(account.overdrawn);
-            while let Some((place, _, handle)) = line.waiters.pop_front_if(|it| it.0 <= reach) {
-                (line.passed, view.waiters) = (place, view.waiters - 1);
-                through.push(handle);
+            while let Some(next) = line.waiters.pop_front_if(|it| line.passed + it.work <= reach) {
+                line.pass(next.work);
+                view.waiters -= 1;
+                through.extend(next.part.handle());
             }
-            while line.large.pop_front_if(|(place, _)| *place <= line.granted).is_some() {}
-            line.passed = if line.waiters.is_empty() { line.asked } else { line.passed };
+            line.largest_passed *= u64::from(line.overdrawn() > 0);
             account.overdrawn += line.overdrawn();
             if !account.is_urgent(view.overdraft) {
                 account.schedule(None, (gate, flow.tenant), &mut self.urgent);
@@ -276,12 +297,9 @@ impl Lines {
             let account = accounts.get_mut(&tenant).expect("an urgent account is kept");
             for (_, line) in account.lines.iter_mut().filter(|(flow, _)| flow.class == Class::Saved)
             {
-                if line.waiters.front().is_some_and(|it| now - it.1 > saved_patience) {
-                    *waiters -= line.waiters.len();
-                    unsaved.extend(line.waiters.drain(..).map(|it| it.2));
-                    line.large.clear();
-                    // The gate must hear that this is no longer wanted.
-                    (line.asked, line.unused) = (line.passed.max(line.granted), line.unused + 1);
+                if line.waiters.front().is_some_and(|it| now - it.joined > saved_patience) {
+                    unsaved.extend(line.waiters.iter().filter_map(|it| it.part.handle()));
+                    *waiters -= line.withdraw(|_| true);
                 }
             }
             let keeper = keeper_of(gate, self.topology);
@@ -301,18 +319,16 @@ impl Lines {
         unsaved
     }
 
-    /// Asks for all that is not urgent, and forgets the lines that are idle. Call it with each
-    /// regular status broadcast, whose frames the asks share.
+    /// Asks for all that is not urgent, and forgets idle lines and the requests that have ended. Call
+    /// it with each regular status broadcast, whose frames the asks share.
     pub fn settle(&mut self, is_pending: impl Fn(Handle) -> bool, context: &mut Context) {
         let (now, tuning) = (context.now, context.tuning.sequencer.admission);
         let mut asks = BTreeMap::<usize, Vec<Ask>>::new();
         for GateView { id, pace, measured_at, overdraft, waiters, accounts } in &mut self.gates {
             accounts.retain(|&tenant, account| {
                 account.lines.retain(|_, line| {
-                    let is_kept = now - line.used_at < tuning.traffic_memory
-                        || line.waiters.iter().any(|&(.., handle)| is_pending(handle));
-                    *waiters -= if is_kept { 0 } else { line.waiters.len() };
-                    is_kept
+                    *waiters -= line.withdraw(|handle| !is_pending(handle));
+                    now - line.used_at < tuning.traffic_memory || !line.waiters.is_empty()
                 });
                 account.overdrawn = account.lines.values().map(Line::overdrawn).sum();
                 if !account.is_urgent(*overdraft) {
@@ -402,7 +418,7 @@ impl Account {
             weight: self.weight,
             asked: line.asked,
             granted: line.granted,
-            largest: line.large.iter().map(|&(_, work)| work).max().unwrap_or(0),
+            largest: line.largest(flow),
             requests: std::mem::take(&mut line.requests),
             unused: std::mem::take(&mut line.unused),
             pace,
@@ -411,7 +427,38 @@ impl Account {
     }
 }
 
+impl Part {
+    fn handle(self) -> Option<Handle> {
+        let (Part::New(handle) | Part::Readmitted(handle)) = self else { return None };
+        Some(handle)
+    }
+}
+
 impl Line {
+    #[inline]
+    fn pass(&mut self, work: u64) {
+        (self.passed, self.largest_passed) = (self.passed + work, self.largest_passed.max(work));
+    }
+
+    /// Takes requests out of the line, so that their tenant does not pay for them. Returns how many.
+    fn withdraw(&mut self, is_gone: impl Fn(Handle) -> bool) -> usize {
+        let before = self.waiters.len();
+        self.waiters.retain(|it| !it.part.handle().is_some_and(&is_gone));
+        if self.waiters.len() < before {
+            self.asked = self.passed + self.waiters.iter().map(|it| it.work).sum::<u64>();
+            // What has been granted is spent, and the gate must hear of the new total.
+            let spent = self.granted.saturating_sub(self.asked);
+            (self.asked, self.passed) = (self.asked + spent, self.passed + spent);
+            self.unused += 1;
+        }
+        before - self.waiters.len()
+    }
+
+    fn largest(&self, flow: Flow) -> u64 {
+        let waiters = self.waiters.iter().take_while(|_| flow.class != Class::Light);
+        waiters.map(|it| it.work).fold(self.largest_passed, u64::max)
+    }
+
     fn overdrawn(&self) -> u64 {
         self.passed.saturating_sub(self.granted)
     }

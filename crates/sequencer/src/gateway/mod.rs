@@ -59,6 +59,7 @@ use admission::{Admission, Charge, ThrottleReason};
 use arrival::ArrivalClock;
 use busiest::Busiest;
 pub use gate::Gates;
+use lines::Part;
 use lockstep_model::{
     Epoch, Event, LaneId, LogTime, PartitionId, Time,
     log::Batch,
@@ -415,26 +416,29 @@ impl Gateway {
     /// Charges for the request's next copy and puts it in line, or else throttles or refuses it.
     #[inline]
     fn offer(&mut self, slot: usize, context: &mut Context) {
+        let last_flow = self.requests[slot].charge.map(|charge| charge.flow);
         self.end_charge(slot);
         let (handle, mut charge) = (self.requests.handle(slot), self.quote(slot, context));
-        let Request { submission, live_copies, .. } = &self.requests[slot];
+        let Request { submission, copies, live_copies, .. } = &self.requests[slot];
         if let Some(reason) = self.admission.throttle_reason(submission, charge.payer(), context) {
             return self.throttle(slot, reason, charge.payer(), context);
         }
         self.admission.widen(submission, &mut charge, context);
-        let stage =
-            match self.admission.enter(handle, submission, &charge, *live_copies == 0, context) {
-                Ok(0) => {
-                    self.ready.push(handle);
-                    Stage::Ready
-                }
-                Ok(gates) => Stage::AtGates(context.now, gates),
-                Err((gate, wait)) => {
-                    let reason = ThrottleReason::GateFull(gate, charge.flow);
-                    self.note(slot, reason, context);
-                    return self.finish(slot, Answer::Refused(reason.refusal(wait)), context);
-                }
-            };
+        let is_readmitted = *copies > 0 && last_flow == Some(charge.flow);
+        let part = if is_readmitted { Part::Readmitted(handle) } else { Part::New(handle) };
+        let refusable = *live_copies == 0 && !is_readmitted;
+        let stage = match self.admission.enter(part, submission, &charge, refusable, context) {
+            Ok(0) => {
+                self.ready.push(handle);
+                Stage::Ready
+            }
+            Ok(gates) => Stage::AtGates(context.now, gates),
+            Err((gate, wait)) => {
+                let reason = ThrottleReason::GateFull(gate, charge.flow);
+                self.note(slot, reason, context);
+                return self.finish(slot, Answer::Refused(reason.refusal(wait)), context);
+            }
+        };
         (self.requests[slot].charge, self.requests[slot].stage) = (Some(charge), stage);
     }
 
