@@ -51,6 +51,9 @@ func startCluster(ctx context.Context, o options) (c *cluster, err error) {
 	}
 	args := []string{"up", "--secure", "--dir", c.path("cluster"), "--port", fmt.Sprint(o.port),
 		"--partitions", fmt.Sprint(o.partitions), "--lanes", fmt.Sprint(o.lanes)}
+	if o.delayMs > 0 {
+		args = append(args, "--delay-ms", fmt.Sprint(o.delayMs))
+	}
 	if help, _ := c.command("up", "--help"); strings.Contains(help, "--memory-mb") {
 		args = append(args, "--memory-mb", fmt.Sprint(o.memoryMB))
 	} else {

@@ -27,6 +27,7 @@ type options struct {
 	lockstep, marketplace, attacks                   string
 	seconds, partitions, lanes, memoryMB, rate, port int
 	coldChunks                                       int
+	delayMs                                          float64
 	seed                                             int64
 	json                                             bool
 }
@@ -52,6 +53,7 @@ func main() {
 	flag.IntVar(&o.memoryMB, "memory-mb", 1024, "each node's budget of resident memory")
 	flag.IntVar(&o.coldChunks, "cold-chunks", 0, "the attacker's cold rows in each partition, in chunks of 8 MiB; by default 3/4 of the budget")
 	flag.IntVar(&o.rate, "rate", 2000, "checkout's trades a second, for each partition")
+	flag.Float64Var(&o.delayMs, "delay-ms", 0, "added to every link between nodes")
 	flag.IntVar(&o.port, "port", 26000, "the cluster's port; each node takes two of those above it")
 	flag.Int64Var(&o.seed, "seed", time.Now().UnixNano()%1e9, "decides the trades, and the attacks' order and choices")
 	flag.StringVar(&o.attacks, "attacks", strings.Join(defaultAttacks(), ","), "the attacks to run, joined by commas; there is also "+wideReads)

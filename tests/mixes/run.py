@@ -5,15 +5,16 @@ import asyncio
 import json
 import random
 import signal
+import ssl
 import subprocess
 import sys
 from asyncio.subprocess import PIPE
 from collections.abc import Awaitable, Callable
 from contextlib import AsyncExitStack, suppress
-from dataclasses import dataclass, field, fields
+from dataclasses import dataclass, field, fields, replace
 from functools import partial
 from pathlib import Path
-from urllib.request import urlopen
+from urllib.request import Request, urlopen
 
 from cluster import BLOCKS, LOCKSTEP, PORTS, Cluster, running
 from loads import OUTAGE_AT_S, TIMEOUT_S, Figures, InFlight, Steady
@@ -36,6 +37,8 @@ class Result:
     note: str = ""
     evidence: int | None = None
     """The last value of the counter that the mix names."""
+    readmitted: int = 0
+    """The runs that passed their allowance, after the first second."""
 
     def describe_evidence(self, mix: Mix) -> str:
         if mix.evidence is None or self.evidence is None:
@@ -91,8 +94,22 @@ async def outage(cluster: Cluster, mix: Mix) -> int | None:
 
 
 def read_counter(cluster: Cluster, node: str, name: str) -> int:
-    with urlopen(f"http://{cluster.nodes[node]['address']}/v1/status", timeout=TIMEOUT_S) as answer:
+    ca, token = cluster.env.get("LOCKSTEP_CA"), cluster.env.get("LOCKSTEP_TOKEN")
+    url = f"{'https' if ca else 'http'}://{cluster.nodes[node]['address']}/v1/status"
+    request = Request(url, headers={"Authorization": f"Bearer {token}"} if token else {})
+    context = ssl.create_default_context(cafile=ca) if ca else None
+    with urlopen(request, timeout=TIMEOUT_S, context=context) as answer:
         return int(json.load(answer)["counters"].get(name, 0))
+
+
+async def readmissions(cluster: Cluster, mix: Mix) -> int:
+    names = [name for name, node in cluster.nodes.items() if node["role"] == "sequencer"]
+    totals = []
+    for seconds in (1, mix.seconds - 1):
+        await asyncio.sleep(seconds)
+        reads = (asyncio.to_thread(read_counter, cluster, it, "allowance_raised") for it in names)
+        totals.append(sum(await asyncio.gather(*reads)))
+    return totals[1] - totals[0]
 
 
 async def insist(client: Client, update: Update) -> None:
@@ -134,7 +151,9 @@ async def measure(cluster: Cluster, mix: Mix, seed: int) -> Result:
         except asyncio.IncompleteReadError as error:
             return Result(problems=[error.partial.decode().strip()])
         sending = asyncio.gather(*(send() for send in senders))
-        evidence = await outage(cluster, mix)
+        evidence, readmitted = await asyncio.gather(
+            outage(cluster, mix), readmissions(cluster, mix)
+        )
         figures = await sending
         output, errors = await bench.communicate()
 
@@ -148,7 +167,7 @@ async def measure(cluster: Cluster, mix: Mix, seed: int) -> Result:
     }
     classes |= {load.name: it for load, it in zip(mix.loads, figures, strict=True)}
     problems = [] if report["checked"] else [str(report["check"]["problems"])]
-    return Result(classes, problems, evidence=evidence)
+    return Result(classes, problems, evidence=evidence, readmitted=readmitted)
 
 
 def run(program: Path, mix: Mix, seed: int, blocks: range) -> Result:
@@ -183,7 +202,8 @@ def show(mix: Mix, results: dict[str, Result]) -> None:
                 rate = f"{it.committed / mix.seconds:.1f}"
                 row(name, build, it.sent, it.failed, refused, *waits, rate, rest=why)
     for build, result in results.items():
-        remarks = [result.note, result.describe_evidence(mix), *result.misses(mix)]
+        again = f"{result.readmitted} readmissions after the first second" * (result.readmitted > 0)
+        remarks = [result.note, again, result.describe_evidence(mix), *result.misses(mix)]
         for remark in filter(None, remarks):
             print(f"  {build} build: {remark}", flush=True)
 
@@ -195,6 +215,9 @@ def main() -> None:
     parser.add_argument("--other", type=Path, help="a program to compare with, which is not judged")
     parser.add_argument("--seed", type=int, default=random.getrandbits(32), help="(a fresh one)")
     parser.add_argument("--port", type=int, help=f"the first of {PORTS} ports (any that are free)")
+    parser.add_argument(
+        "--delay-ms", type=float, help="added to every link, in mixes that have no delay"
+    )
     options = parser.parse_args()
     if unknown := set(options.names) - set(MIXES):
         parser.error(f"there is no mix {unknown.pop()}: choose from {', '.join(MIXES)}")
@@ -207,6 +230,8 @@ def main() -> None:
     for name in options.names or MIXES:
         print(name, flush=True)
         mix = MIXES[name]
+        if options.delay_ms and "--delay-ms" not in mix.up:
+            mix = replace(mix, up=f"{mix.up} --delay-ms {options.delay_ms}")
         results = {b: run(path.resolve(), mix, options.seed, blocks) for b, path in builds.items()}
         show(mix, results)
         misses += [f"MISSED {name}: {miss}" for miss in results["this"].misses(mix)]
