@@ -28,11 +28,11 @@ One file for each decision: the problem, the options with their numbers, the cho
 | [contention](contention.md) | gateways name a contended set's host; two rounds; a cadence for bridges; what took a backlog for a failure |
 | [adds that commute](commuting-adds.md) | deposits: a fee wallet that joins no bundle, and a sum that cannot fail |
 | [stragglers](stragglers.md) | the epoch log against waiting for every lane; throttling; timeouts; coming back |
-| [overload](overload.md) | a window that follows the answers, and cheap refusals |
+| [overload](overload.md) | a window that follows the answers, and cheap refusals (superseded by gates) |
 | [the catalog](catalog.md) | roll-backs, disabled procedures and revocations that need no particular partition |
 | [tenants in the API](api-tenants.md) | one memory budget, a share for each token, and threads for each token |
 | [admission by cost](admission.md) | binding allowances, fair shares between tokens, and the hostile-tenant run |
-| [gates](gates.md) | a fair limiter to replace admission's rules; built, and withdrawn until it holds hostile tenants |
+| [gates](gates.md) | one fair queue for each partition, paced by measured waits; what hostile tenants found in it |
 | [large requests](large-requests.md) | sharing bytes instead of copying them, and what still stalls a lane |
 | [the sent log](sent-log.md) | who is stopped when a partition keeps too many loans, and what enforces the bound |
 | [honest mixes](mixes.md) | a test that the limits spare honest users, and what it took to make it see each defect |

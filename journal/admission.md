@@ -1,5 +1,7 @@
 # Admission by cost
 
+**Partly superseded.** Allowances and quotas remain. [Gates](gates.md) have replaced the windows, turns and credit.
+
 ## The problem
 
 Whatever is ordered must run on three replicas, and again after each restart. Version 0.1 admitted a request by its size in

@@ -1,5 +1,7 @@
 # Overload
 
+**Superseded.** [Gates](gates.md) have replaced the windows and the shedder.
+
 The aim: in a burst of five times capacity for 2 s, refuse promptly, go on committing at 90% of capacity, and be normal 5 s
 later. We first measured it on one partition, where it passed. On 16 partitions and 2 lanes it failed badly, and only then
 did we time the refusals.
