@@ -388,7 +388,7 @@ fn the_status_says_over_http_too_how_many_machines_were_replaced() {
 }
 
 #[tokio::test]
-async fn a_pipeline_whose_allowance_is_full_of_unanswered_requests_reaches_the_core_again() {
+async fn a_refusal_and_unanswered_requests_do_not_hold_back_the_rest_of_a_pipeline() {
     let reactor = Reactor::new().unwrap();
     let frontend = Arc::new(frontend("seq-0-0", &reactor));
     let (input, messages) = futures::channel::mpsc::unbounded();
@@ -399,11 +399,9 @@ async fn a_pipeline_whose_allowance_is_full_of_unanswered_requests_reaches_the_c
         pipeline.next().now_or_never();
         frontend.commands.take()
     };
-    let Some(Command::Submit(mut stuck)) = send(300).pop() else { panic!("none was submitted") };
+    let Some(Command::Submit(mut stuck)) = send(100).pop() else { panic!("none was submitted") };
     let (ticket, _) = stuck.submissions.pop().unwrap();
     stuck.mailbox.put(ticket, Answer::Refused(lockstep_sequencer::Refusal::Overloaded));
     send(0);
-
-    thread::sleep(Duration::from_secs(1));
     assert_eq!(send(10).iter().map(Command::submissions).sum::<usize>(), 10);
 }
