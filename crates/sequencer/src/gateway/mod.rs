@@ -20,7 +20,8 @@
 //! - On arrival, if the sequencer is draining (`Draining`), if its tenant has used its quota of
 //!   the memory for pending requests (`Overloaded`), or if the request may already have waited for
 //!   longer than a copy may live (`Late`).
-//! - At once, if its flow has no room at one of its gates (`OverShare` or `HotKey`).
+//! - At once, if its flow has no room at one of its gates (`OverShare` or `HotKey`), or its
+//!   tenant has used its quota of records (`RecordQuota`).
 //! - When it is still throttled after 400 ms, or 2 s for want of a leader. From then on, others are
 //!   refused for that reason at once. [`ThrottleReason::refusal`] says what they are told.
 //! - When its own timeout or its copies' deadline passes before it is admitted.
@@ -471,7 +472,9 @@ impl Gateway {
         context.counters.add(Event::Throttled, usize::from(since == context.now));
         request.stage = Stage::Throttled(reason, since);
         let queue = Queue { throttle_reason: reason, payer, refusable: request.live_copies == 0 };
-        if queue.refusable && self.throttle_queue.turns_away(queue) {
+        // Records expire over minutes, so waiting would only gather a burst that overshoots the quota.
+        let is_lasting = matches!(reason, ThrottleReason::OverQuota(_));
+        if queue.refusable && (is_lasting || self.throttle_queue.turns_away(queue)) {
             context.counters.count(Event::ThrottleQueueFull);
             let wait = context.tuning.sequencer.admission.max_throttle_wait;
             self.finish(slot, Answer::Refused(reason.refusal(wait)), context);
