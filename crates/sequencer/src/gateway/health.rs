@@ -95,21 +95,52 @@ impl Health {
         for partition in self.topology.all_partitions() {
             self.health_issues[partition.index()] = self.judge(partition).cloned();
         }
+        if self.health_issues.contains(&Some(HealthIssue::Unavailable)) {
+            self.topology.all_partitions().for_each(|partition| self.add_stuck_tags(partition));
+        }
         let expiries =
             self.reports.iter().flatten().flatten().map(|it| it.heard + self.report_lifetime);
         self.next_expiry =
             expiries.filter(|&at| at > self.listened.running()).min().unwrap_or(Duration::MAX);
     }
 
+    /// With no recent report at all, the mildest health issue is `Unavailable`.
     fn judge(&self, partition: PartitionId) -> Option<&HealthIssue> {
+        Some(HealthIssue::mildest(self.views(partition).collect::<Option<Vec<_>>>()?.into_iter()))
+    }
+
+    /// A partition may die when its last loan has reached only some of the host's replicas. The
+    /// others then have more tags stuck, and would queue the requests for those until it is back.
+    fn add_stuck_tags(&mut self, partition: PartitionId) {
+        let tags = self.views(partition).flat_map(|view| match view {
+            Some(HealthIssue::Partial { stuck, has_stopped: true, .. }) => stuck.as_slice(),
+            _ => &[],
+        });
+        let tags: Vec<u64> = tags.copied().collect();
+        if !tags.is_empty()
+            && let HealthIssue::Partial { stuck, has_stopped, .. } =
+                self.health_issues[partition.index()].get_or_insert(HealthIssue::Partial {
+                    stuck: Vec::new(),
+                    has_stopped: true,
+                    full: Vec::new(),
+                    over_quota: Vec::new(),
+                })
+        {
+            stuck.extend(tags);
+            stuck.sort_unstable();
+            stuck.dedup();
+            *has_stopped = true;
+        }
+    }
+
+    /// What each recent report says of the partition.
+    fn views(&self, partition: PartitionId) -> impl Iterator<Item = Option<&HealthIssue>> {
         let reports = self.reports[self.topology.dispatcher_of(partition).index()].iter().flatten();
-        let views = reports
-            .filter(|report| self.listened.running() - report.heard < self.report_lifetime)
-            .map(|report| {
+        reports.filter(|report| self.listened.running() - report.heard < self.report_lifetime).map(
+            move |report| {
                 report.health_issues.iter().find(|(named, _)| *named == partition).map(|(_, it)| it)
-            });
-        // With no recent report at all, the mildest health issue is `Unavailable`.
-        Some(HealthIssue::mildest(views.collect::<Option<Vec<_>>>()?.into_iter()))
+            },
+        )
     }
 }
 
