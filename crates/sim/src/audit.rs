@@ -41,6 +41,8 @@ struct Submitted {
 struct Copies {
     submission_ids: Vec<SubmissionId>,
     runs: Vec<Run>,
+    /// The indices of the runs that took effect, so that a flood of equal reads is cheap to check.
+    effects: Vec<usize>,
 }
 
 /// The same for every copy of a request, whatever reconnaissance or admission added to it.
@@ -125,7 +127,9 @@ impl Audit {
                 effects.push((position, run.time));
             }
         }
-        self.copies.entry(key).or_default().runs.push(run);
+        let copies = self.copies.entry(key).or_default();
+        copies.effects.extend(run.took_effect.then_some(copies.runs.len()));
+        copies.runs.push(run);
     }
 
     pub fn answered(&mut self, submission_id: SubmissionId, answer: Answer) {
@@ -167,8 +171,8 @@ impl Audit {
                         unfounded()
                     );
                 }
-                for run in copies.runs.iter().filter(|run| run.took_effect) {
-                    self.check_effect(run, &copies.submission_ids);
+                for &index in &copies.effects {
+                    self.check_effect(&copies.runs[index], &copies.submission_ids);
                 }
             }
             Answer::Unknown => {}
