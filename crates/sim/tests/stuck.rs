@@ -66,17 +66,21 @@ fn export(world: &World, name: &str, tags: &[String]) -> Draft {
     Draft { id: None, accesses: accesses.collect(), op: Op::Read }
 }
 
-/// Each request has a new token, and is admitted at once with the full allowance.
-fn send(world: &mut World, draft: Draft) -> SubmissionId {
+fn submit_with_new_token(world: &mut World, draft: Draft) -> SubmissionId {
     let (txn, tenant) = (world.seal(draft), Tenant((world.now() / MS) as u32 + 100));
-    let submission_id =
-        world.forcing(|world| world.submit_as(tenant, VIA, &txn, Wait::Outcome, 60 * SECOND));
+    world.submit_as(tenant, VIA, &txn, Wait::Outcome, 60 * SECOND)
+}
+
+/// For work that is to get stuck. It is admitted at once, with the full allowance.
+fn send(world: &mut World, draft: Draft) -> SubmissionId {
+    let submission_id = world.forcing(|world| submit_with_new_token(world, draft));
     world.run_for(MS);
     submission_id
 }
 
+/// The request passes the gates as any caller's does, since stuck work must not shut those either.
 fn commits_within(world: &mut World, draft: Draft, span_us: Micros) -> Output {
-    let (submission_id, deadline) = (send(world, draft), world.now() + span_us);
+    let (submission_id, deadline) = (submit_with_new_token(world, draft), world.now() + span_us);
     while world.answer(submission_id).is_none() && world.now() < deadline {
         world.run_for(MS);
     }
