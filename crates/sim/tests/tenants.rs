@@ -98,11 +98,12 @@ fn a_cheap_procedure_that_turns_expensive_gets_few_full_runs_however_it_is_sent(
             }
         }
         assert!(committed(&ask(&mut world, GAME, put("{ann}/coins", vec![1]))));
-        assert!(full_runs(&world) < 40, "{} full runs", full_runs(&world));
         // A request that is given up on is never admitted again, and so gets no full run at all.
-        world.run_for(2 * SECOND);
         let expected = if timeout_us < SECOND { 0..1 } else { 1..40 };
-        assert!(expected.contains(&full_runs(&world)), "{} full runs", full_runs(&world));
+        for _ in 0..2 {
+            assert!(expected.contains(&full_runs(&world)), "{} full runs", full_runs(&world));
+            world.run_for(2 * SECOND);
+        }
         world.settle();
     }
 }
