@@ -8,7 +8,7 @@ use lockstep_model::{
     txn::{Access, Draft, Mutation, Op},
 };
 use lockstep_sequencer::{Answer, Refusal, SubmissionId, Wait};
-use lockstep_sim::{Costs, Kind, MS, Micros, SECOND, Scenario, Seen, World};
+use lockstep_sim::{Costs, Kind, MS, Micros, SECOND, Scenario, Seen, Slowness, World};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -16,11 +16,15 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 /// Twelve sequencers, and one partition for everyone to compete for.
 const TOPOLOGY: Topology = Topology { lanes: 4, partitions: 1 };
 const VIA: NodeId = NodeId::Sequencer(LaneId(0), Zone(0));
+/// It is not in the lane that keeps the partition's gate.
+const FAR: NodeId = NodeId::Sequencer(LaneId(3), Zone(0));
 const OTHER: Tenant = Tenant(2);
 /// Ties at a gate go to the lower tenant, so the game's number gives it no advantage.
 const GAME: Tenant = Tenant(100);
 /// A partition runs 20,000 transactions a second, so that a flood is cheap to simulate.
 const SLOW: Costs = Costs { transaction_ns: 50_000, ..Costs::REALISTIC };
+/// And here 5,000.
+const CRAWLING: Costs = Costs { transaction_ns: 200_000, ..Costs::REALISTIC };
 
 /// The background load comes with the root token, so every other token has a neighbour.
 fn running(topology: Topology, costs: Costs) -> World {
@@ -55,6 +59,11 @@ fn spin(key: &str, fuel: u64) -> Draft {
 
 fn read(accesses: Vec<Access>) -> Draft {
     Draft { id: None, accesses, op: Op::Read }
+}
+
+fn put(key: &str, bytes: usize) -> Draft {
+    let mutations = vec![Mutation::Put(key.into(), vec![7; bytes].into())];
+    Draft { op: Op::Update { checks: Vec::new(), mutations }, ..read(Vec::new()) }
 }
 
 /// So many keys make a request heavy, whatever else it does.
@@ -377,12 +386,8 @@ fn a_flood_of_bytes_is_held_at_the_sequencers_own_gate() {
     let mut trades = trade(&mut world, 2000, |world, millis| {
         writes.collect(world);
         for number in 0..6 {
-            let put = Mutation::Put(
-                format!("{{page{}-{number}}}", millis % 20).into(),
-                vec![7; 10_000].into(),
-            );
-            let op = Op::Update { checks: Vec::new(), mutations: vec![put] };
-            writes.send(world, OTHER, VIA, Draft { op, ..read(Vec::new()) });
+            let page = format!("{{page{}-{number}}}", millis % 20);
+            writes.send(world, OTHER, VIA, put(&page, 10_000));
         }
     });
     assert!(trades.wait_us(90) < 150 * MS);
@@ -413,13 +418,12 @@ fn a_price_list_that_every_trade_reads_does_not_limit_the_cluster_to_one_partiti
 #[test]
 fn a_gate_whose_keeper_does_not_answer_is_kept_by_another_member() {
     let (mut world, mut swaps) = (quiet(TOPOLOGY, |_| {}), Class::default());
-    let (keeper, via) =
-        (world.lane_leader(LaneId(0)).unwrap(), NodeId::Sequencer(LaneId(3), Zone(0)));
+    let keeper = world.lane_leader(LaneId(0)).unwrap();
     for millis in 0..2000 {
         if millis == 500 {
-            world.cut(via, keeper, 10 * SECOND);
+            world.cut(FAR, keeper, 10 * SECOND);
         } else if millis % 10 == 5 {
-            swaps.send(&mut world, GAME, via, spin(&format!("{{guild{millis}}}"), 3_000_000));
+            swaps.send(&mut world, GAME, FAR, spin(&format!("{{guild{millis}}}"), 3_000_000));
         }
         world.run_for(MS);
         swaps.collect(&world);
@@ -445,4 +449,159 @@ fn a_bulk_load_goes_on_after_a_batch_that_was_slow_to_be_ordered() {
         world.run_for(MS);
     }
     assert!(loads.wait_us(100) < SECOND && loads.open.iter().all(|it| world.now() - it.1 < SECOND));
+}
+
+/// Each flood alone is more than the partition can do.
+#[test]
+fn more_procedures_and_sequencers_do_not_buy_a_token_a_larger_share() {
+    let mut world = quiet(TOPOLOGY, |it| it.costs = CRAWLING);
+    let (mut plain, mut greedy) = (Class::default(), Class::default());
+    let mut trades = trade(&mut world, 1500, |world, millis| {
+        plain.collect(world);
+        greedy.collect(world);
+        for (number, via) in TOPOLOGY.sequencers().step_by(2).enumerate() {
+            let key = format!("{{page{millis}-{number}}}");
+            plain.send(world, Tenant(3), VIA, read(vec![Access::read(&*key)]));
+            let drafts = [read(vec![Access::read(&*key)]), spin(&key, 1), put(&key, 1)];
+            greedy.send(world, OTHER, via, drafts[number % 3].clone());
+        }
+    });
+    let (plain, greedy) = (plain.committed_us.len(), greedy.committed_us.len());
+    assert!(trades.wait_us(90) < 100 * MS);
+    assert!(greedy * 2 < plain * 3, "{greedy} against {plain}");
+}
+
+#[test]
+fn a_flood_of_reads_is_refused_without_the_same_tokens_trades() {
+    let (mut world, mut reads) = (quiet(TOPOLOGY, |it| it.costs = SLOW), Class::default());
+    let flood = |world: &mut World, _| {
+        reads.collect(world);
+        (0..40).for_each(|_| reads.send(world, GAME, VIA, read(vec![Access::read("{shelf}")])));
+    };
+    assert!(checkout(&mut world, 1000, flood) < 100 * MS);
+    assert!(!reads.refused.is_empty());
+}
+
+/// A forced request passes no gate. Asking the gate's keeper first would take 6 ms or more.
+#[test]
+fn a_trade_does_not_wait_for_a_gate_that_has_room() {
+    let median_us = |is_forced: bool| {
+        let (mut world, mut trades) =
+            (quiet(TOPOLOGY, |it| it.distance_us = 3 * MS), Class::default());
+        for _ in 0..100 {
+            let mut send = |world: &mut World| trades.send(world, GAME, FAR, spin("{ann}", 1));
+            if is_forced {
+                world.forcing(send)
+            } else {
+                send(&mut world)
+            }
+            while !trades.open.is_empty() {
+                world.run_for(MS);
+                trades.collect(&world);
+            }
+        }
+        trades.wait_us(50)
+    };
+    assert!(median_us(false) < median_us(true) + 3 * MS);
+}
+
+/// Forcing stands for a lock queue or a load, behind which the twenty runs of 16 ms have gathered.
+#[test]
+fn trades_run_between_long_calls_that_became_ready_together() {
+    let (mut world, mut calls) = (quiet(TOPOLOGY, |_| {}), Class::default());
+    let burst = |world: &mut World, millis| {
+        calls.collect(world);
+        for number in (0..20).filter(|_| millis == 100) {
+            let long = spin(&format!("{{bulk{number}}}"), limits::FUEL);
+            world.forcing(|world| calls.send(world, OTHER, VIA, long));
+        }
+    };
+    assert!(checkout(&mut world, 600, burst) < 100 * MS);
+    assert_eq!(calls.committed_us.len(), 20);
+}
+
+/// A run of half the limit earns no rest. So the token teaches that cost, and then sends endless loops.
+#[test]
+fn a_token_that_pays_for_half_of_the_longest_run_does_not_get_the_whole() {
+    let mut world = quiet(TOPOLOGY, |_| {});
+    for _ in 0..20 {
+        ask(&mut world, OTHER, spin("{bulk}", limits::FUEL / 2));
+    }
+    let loops = |world: &mut World, millis| {
+        for number in (0..30).filter(|_| millis == 100) {
+            send(world, OTHER, VIA, spin(&format!("{{bulk{number}}}"), 2 * limits::FUEL));
+        }
+    };
+    assert!(trade(&mut world, 500, loops).wait_us(50) < 15 * MS);
+    assert!((1..10).contains(&world.tally().seen[Seen::OutOfFuel]));
+}
+
+/// The calls that time out would have taken the partition 400 ms.
+#[test]
+fn a_token_does_not_pay_for_requests_that_timed_out_in_line() {
+    let mut world = quiet(TOPOLOGY, |_| {});
+    let swap = || spin("{guild}", limits::FUEL / 4);
+    for _ in 0..20 {
+        ask(&mut world, OTHER, swap());
+    }
+    for _ in 0..100 {
+        let txn = world.seal(swap());
+        world.submit_as(OTHER, VIA, &txn, Wait::Outcome, 20 * MS);
+    }
+    world.run_for(100 * MS);
+    let sent = world.now();
+    assert!(matches!(ask(&mut world, OTHER, swap()), Answer::Decided(_, Ok(_))));
+    assert!(world.now() - sent < 50 * MS, "{} us", world.now() - sent);
+}
+
+/// The calls are twice what the partition can do. Most are small, so a large one passes its first
+/// allowance, and is admitted again.
+#[test]
+fn an_overload_finishes_the_calls_that_it_starts() {
+    let mut world = quiet(TOPOLOGY, |_| {});
+    let (mut small, mut large) = (Class::default(), Class::default());
+    let mut trades = trade(&mut world, 2000, |world, millis| {
+        small.collect(world);
+        large.collect(world);
+        for number in 0..4 {
+            let key = format!("{{guild{millis}-{number}}}");
+            small.send(world, OTHER, VIA, spin(&key, limits::FUEL / 64));
+        }
+        if millis % 4 == 0 {
+            large.send(world, OTHER, VIA, spin(&format!("{{bulk{millis}}}"), limits::FUEL / 4));
+        }
+    });
+    assert!(large.committed_us.len() > 50, "only {} ran", large.committed_us.len());
+    assert!(large.refused.iter().all(|&(_, took_us)| took_us < 100 * MS));
+    assert!(trades.wait_us(100) < 100 * MS);
+}
+
+/// While cheap calls keep coming, every call is charged as cheap, and may still run for a millisecond.
+#[test]
+fn expensive_calls_that_hide_among_cheap_ones_are_paid_for_afterwards() {
+    let mut world = quiet(TOPOLOGY, |_| {});
+    let via = world.lane_leader(LaneId(0)).unwrap();
+    let mut trades = trade(&mut world, 1500, |world, millis| {
+        for (number, fuel) in [1, 1_000_000, 1_000_000].into_iter().enumerate() {
+            send(world, OTHER, via, spin(&format!("{{guild{millis}-{number}}}"), fuel));
+        }
+    });
+    assert!(trades.wait_us(50) < 35 * MS && trades.wait_us(100) < 100 * MS);
+}
+
+/// Reads of cold keys queue for slow disks, so the gate learns to admit very little. Checkout takes
+/// under 3% of the partition.
+#[test]
+fn checkout_is_spared_the_slowdown_that_a_flood_of_cold_reads_causes() {
+    let mut world = quiet(TOPOLOGY, |it| it.costs = SLOW);
+    for replica in TOPOLOGY.replicas() {
+        world.slow_down(replica, Slowness::Disk(150 * MS), 10 * SECOND);
+    }
+    let mut trades = trade(&mut world, 3000, |world, millis| {
+        for number in 0..10 {
+            let cold = Access::read(format!("{{archive{millis}-{number}}}"));
+            send(world, OTHER, VIA, read(vec![cold]));
+        }
+    });
+    assert!(trades.wait_us(99) < 150 * MS);
 }
