@@ -12,8 +12,8 @@ use std::{
 
 use lockstep_executor::{Effects, Replica};
 use lockstep_model::{
-    Blob, Change, Epoch, ExecResult, Halt, LaneId, LogTime, NodeId, Output, PartitionId, Runtime,
-    Settings, Time, Topology, Workspace, Zone,
+    Blob, Change, Epoch, Event, ExecResult, Halt, LaneId, LogTime, NodeId, Output, PartitionId,
+    Runtime, Settings, Time, Topology, Workspace, Zone,
     catalog::Module,
     codec::{self, Raw},
     log::{BatchId, Section, Stamp},
@@ -97,6 +97,72 @@ fn row_sets_that_found_the_inbox_full_are_asked_for_without_waiting_for_a_timer(
         cluster.settle();
     }
     assert_eq!(cluster.replicas[HOME.index()].status(cluster.now).complete, Epoch(5));
+}
+
+/// Orders two trades, and gives the home's messages: the loan for the first, and a renewal for the second.
+fn loan_and_renewal(cluster: &mut Cluster) -> [(PartitionId, Message); 2] {
+    for nonce in 0..2 {
+        cluster.order_trade(add(&[(ALICE, -1), (BOB, 1)], nonce));
+        cluster.settle();
+    }
+    std::mem::take(&mut cluster.in_flight).try_into().unwrap()
+}
+
+#[test]
+fn a_renewal_waits_for_its_earlier_loan_however_long_that_takes() {
+    let mut cluster = Cluster::new();
+    let [loan, renewal] = loan_and_renewal(&mut cluster);
+    cluster.deliver_only(renewal);
+    for _ in 0..100 {
+        cluster.now = cluster.now + Duration::from_millis(100);
+        cluster.settle();
+    }
+    cluster.deliver_only(loan);
+    assert_eq!(cluster.complete(HOST), Epoch(2));
+}
+
+#[test]
+fn a_renewal_that_comes_before_its_slice_is_used() {
+    let mut cluster = Cluster::new();
+    let [loan, renewal] = loan_and_renewal(&mut cluster);
+    cluster.replicas[HOST.index()] = start(HOST, &settings(), cluster.now);
+    cluster.settle();
+    let second = cluster.logs[HOST.index()].pop().unwrap();
+    cluster.feed(HOST, 0);
+    cluster.deliver_only(renewal);
+    cluster.deliver_only(loan);
+    assert_eq!(cluster.complete(HOST), Epoch(1));
+
+    cluster.logs[HOST.index()].push(second);
+    cluster.feed(HOST, 1);
+    cluster.settle();
+    assert_eq!(cluster.complete(HOST), Epoch(2));
+}
+
+#[test]
+fn a_replica_with_long_queues_finishes_more_in_a_turn_than_it_admits() {
+    const TASKS_PER_EPOCH: u32 = 500;
+    let order_rush = |cluster: &mut Cluster| {
+        let txn = codec::encode(&Raw(&codec::encode(&add(&[(ALICE, 1)], 1))));
+        let txns = txn.repeat(TASKS_PER_EPOCH as usize).into();
+        let section = Section { first_ordinal: 0, count: TASKS_PER_EPOCH, txns };
+        let empty = cluster.next_slice();
+        cluster.order([Slice { locals: vec![(envelope(0), section)], ..empty.clone() }, empty]);
+    };
+    // Ten epochs queue behind a trade whose loan is late.
+    let mut cluster = Cluster::new();
+    cluster.order_trade(add(&[(ALICE, -1), (BOB, 1)], 0));
+    (0..10).for_each(|_| order_rush(&mut cluster));
+    cluster.settle();
+    cluster.deliver();
+
+    order_rush(&mut cluster);
+    let (host, mut effects) = (&mut cluster.replicas[HOST.index()], Effects::default());
+    let count = |host: &Replica, event| host.status(cluster.now).counters.get(event);
+    let queued_before = count(host, Event::Queued);
+    host.poll(cluster.now, &mut effects).unwrap();
+    let admitted = count(host, Event::Queued) - queued_before;
+    assert!(admitted > 0 && count(host, Event::Executed) > admitted);
 }
 
 impl goldenscript::Runner for Cluster {
@@ -223,6 +289,17 @@ impl Cluster {
         for (to, message) in std::mem::take(&mut self.in_flight) {
             self.replicas[to.index()].receive(self.now, SEQUENCER, message);
         }
+    }
+
+    /// Loses whatever is in flight, and delivers this message instead.
+    fn deliver_only(&mut self, message: (PartitionId, Message)) {
+        self.in_flight = vec![message];
+        self.deliver();
+        self.settle();
+    }
+
+    fn complete(&self, partition: PartitionId) -> Epoch {
+        self.replicas[partition.index()].status(self.now).complete
     }
 
     /// Sends a replica all its slices after an epoch.

@@ -6,7 +6,7 @@
 
 mod allowance;
 pub mod blob;
-mod by_loan;
+mod by_epoch;
 pub mod catalog;
 pub mod clock;
 pub mod codec;
@@ -35,7 +35,7 @@ mod workspace;
 
 pub use allowance::{Allowance, Size};
 pub use blob::{Blob, Row};
-pub use by_loan::ByLoan;
+pub use by_epoch::ByEpoch;
 pub use counters::{Counters, Event};
 pub use deposit::{Amount, DEPOSIT_READ_BYTES, deposit};
 pub use evaluate::{Runtime, evaluate};

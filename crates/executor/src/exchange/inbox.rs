@@ -4,7 +4,8 @@
 //! A row set may arrive before its slice, long after it, several times or never. The inbox hides
 //! that from the scheduler: a task says what it expects, and is woken when the row set is here. A
 //! hosted loan then stays in the inbox, where its users read and write it, until the last of them
-//! has finished.
+//! has finished. A row set stays encoded until its slice is admitted, so a replica that is behind
+//! holds its backlog in little memory, and decodes each row set just before its use.
 //!
 //! Row sets usually come unasked, from whichever replica of the sender is first. A late one is
 //! asked for, from each of the sender's replicas and over each path in turn. A large one comes only
@@ -18,9 +19,8 @@
 //! Since a row set can always be asked for again, the inbox drops those for which it has no room,
 //! and remembers only their size. [`room`] says which it takes, and why that cannot deadlock.
 //!
-//! Invariant: a row set of an admitted epoch is taken in only while it is awaited, and the first
-//! copy wins. So a repeat can neither undo a write to a loan nor bring back a loan that has been
-//! returned.
+//! Invariant: a row set is taken in only while it is awaited, and the first copy wins. So a repeat
+//! can neither undo a write to a loan nor bring back a loan that has been returned.
 
 mod room;
 
@@ -28,7 +28,9 @@ use std::collections::BTreeMap;
 
 use indexmap::IndexMap;
 use lockstep_model::{
-    Amount, Blob, Change, Epoch, PartitionId, Pull, PullTimers, Time, Workspace, codec, deposit,
+    Amount, Blob, Change, Epoch, PartitionId, Pull, PullTimers, Time, Workspace,
+    codec::{self, Raw},
+    deposit,
     message::Fragment,
     slice::{LoanId, LoanUse, RowSet},
     txn::{Access, IdempotencyRecord},
@@ -58,6 +60,8 @@ pub struct Inbox {
     pub timers: PullTimers,
     awaited: Map<Awaited>,
     here: Map<Holding>,
+    /// Runs of the row sets whose slices have not been admitted.
+    early: BTreeMap<Epoch, Vec<u8>>,
     /// What finished users have changed in shared loans that were dropped to make room.
     remnants: Map<Holding>,
     /// The tasks that have been given room for all their row sets, and have not finished.
@@ -116,8 +120,8 @@ impl Inbox {
 
     /// What a checkpoint holds. Booked row sets can be many times the inbox's share, so a restart
     /// fetches those again.
-    pub fn holdings(&self, admitted: Epoch) -> Vec<(LoanId, Holding)> {
-        let in_use = self.here.iter().chain(&self.remnants).filter(|(id, _)| id.epoch <= admitted);
+    pub fn holdings(&self) -> Vec<(LoanId, Holding)> {
+        let in_use = self.here.iter().chain(&self.remnants);
         let stored = |holding: &Holding| match holding.pool() {
             Pool::Open => Some(holding.clone()),
             Pool::Booked => holding.remnant(),
@@ -158,33 +162,56 @@ impl Inbox {
         for (sent_as, bytes) in codec::each::<(LoanId, &[u8])>(row_sets) {
             let id = sent_as.renewed().unwrap_or(sent_as);
             if id.epoch > admitted {
-                if !self.has_room_early(bytes.len()) {
-                    continue;
+                if self.has_room_early(bytes.len()) {
+                    let run = self.early.entry(id.epoch).or_default();
+                    let before = run.len();
+                    codec::append(run, &(sent_as, Raw(bytes)));
+                    self.bytes[Pool::Open as usize] += run.len() - before;
                 }
-            } else {
-                let has_room = self.has_room(id, bytes.len(), oldest_open);
-                let Some(awaited) = self.awaited.get_mut(&id) else { continue };
-                if let Some(now) = unasked_at
-                    && (awaited.pull.has_asked() || awaited.pull.due() <= now)
-                {
-                    self.came_late.insert(awaited.from, now);
-                }
-                if !has_room && awaited.pool().is_none() {
-                    // A renewal does not show that the loan itself can be had yet.
-                    if id == sent_as {
-                        awaited.offer = Some(Offer::of(bytes.len(), None));
-                        (self.has_deferred, self.has_news) = (true, true);
-                    }
-                    continue;
-                }
+                continue;
             }
-            let row_set = match id == sent_as {
-                true => Some(codec::decode(bytes).expect(ENCODED)),
-                false => self.renewals.resolve(id, codec::decode(bytes).expect(ENCODED)),
-            };
-            if let Some(row_set) = row_set {
+            let has_room = self.has_room(id, bytes.len(), oldest_open);
+            let Some(awaited) = self.awaited.get_mut(&id) else { continue };
+            if let Some(now) = unasked_at
+                && (awaited.pull.has_asked() || awaited.pull.due() <= now)
+            {
+                self.came_late.insert(awaited.from, now);
+            }
+            if !has_room && awaited.pool().is_none() {
+                // A renewal does not show that the loan itself can be had yet.
+                if id == sent_as {
+                    awaited.offer = Some(Offer::of(bytes.len(), None));
+                    (self.has_deferred, self.has_news) = (true, true);
+                }
+                continue;
+            }
+            if id == sent_as {
+                self.deliver(id, codec::decode(bytes).expect(ENCODED));
+            } else {
+                let is_unfinished =
+                    |id| self.here.contains_key(&id) || self.awaited.contains_key(&id);
+                self.renewals.receive(id, bytes, is_unfinished, self.max_bytes);
+                self.deliver_renewed();
+            }
+        }
+    }
+
+    #[inline]
+    fn deliver_renewed(&mut self) {
+        while let Some((id, row_set)) = self.renewals.resolved.pop() {
+            // One that is not awaited has been overtaken by the loan itself.
+            if self.awaits(id) {
                 self.deliver(id, row_set);
             }
+        }
+    }
+
+    /// Takes in the row sets that came before their slices, which are now admitted up to here.
+    pub fn receive_early(&mut self, oldest_open: Epoch, admitted: Epoch) {
+        while let Some(first) = self.early.first_entry().filter(|it| *it.key() <= admitted) {
+            let run = first.remove();
+            self.bytes[Pool::Open as usize] -= run.len();
+            self.receive(&run, None, oldest_open, admitted);
         }
     }
 
@@ -306,15 +333,8 @@ impl Inbox {
         if !used.returns() {
             return None;
         }
-        for (heir, renewal) in self.renewals.note_return(id, &row_set, max_renewed_bytes) {
-            // One that is not awaited has been overtaken by the loan itself, or is too early to
-            // keep.
-            if let Some(row_set) =
-                self.renewals.resolve(heir, renewal).filter(|_| self.awaits(heir))
-            {
-                self.deliver(heir, row_set);
-            }
-        }
+        self.renewals.note_return(id, &row_set, max_renewed_bytes);
+        self.deliver_renewed();
         row_set.rows.retain(|(key, _)| changed_keys.binary_search(key).is_ok());
         row_set.record.take_if(|_| !changed_record);
         row_set.left_out.clear();
@@ -346,7 +366,7 @@ impl Inbox {
         }
         assert!(self.remnants.keys().all(|&id| self.awaits(id)), "a remnant has no further user");
         let held = self.here.values().map(|holding| (holding.pool(), holding.arrived_bytes));
-        let mut counted = [0; 2];
+        let mut counted = [self.early.values().map(Vec::len).sum(), 0];
         for (pool, bytes) in held.chain(self.awaited.values().filter_map(Awaited::reservation)) {
             counted[pool as usize] += bytes;
         }

@@ -12,14 +12,19 @@
 //!
 //! A renewal is only a short cut. The loan itself still follows, and leads to the same outcomes. So
 //! a renewal may be lost or forgotten, and neither checkpoints nor replays know of renewals.
+//!
+//! Invariant: a renewal waits only for loans that this host has yet to return, and for as long as
+//! that takes. A backlog is when falling back on the round trip would hurt most.
+
+use std::time::Duration;
 
 use lockstep_model::{
-    ByLoan, Change, Time,
+    ByEpoch, Change, HashMap, Time,
     codec::{self, Raw},
-    slice::{Inherited, Lend, LoanId, Renewal, RowSet},
-    tuning::ExecutorTuning,
+    slice::{Inherited, Lend, LoanId, LoanNumber, Renewal, RowSet},
     txn::Access,
 };
+use slab::Slab;
 use smallvec::SmallVec;
 
 use super::Exchange;
@@ -28,72 +33,138 @@ use crate::{
     state::State,
 };
 
-/// A returned loan's encoded record and rows. Few are ever looked at, and most need no allocation.
-type FinalRows = SmallVec<[u8; 112]>;
+/// A [`Change`], read without copying it.
+type EncodedRow<'a> = (&'a [u8], Option<&'a [u8]>);
 
 /// The host's side.
 #[derive(Default)]
 pub struct Renewals {
-    /// The rows of recently returned loans, as their last users left them.
-    returned: ByLoan<FinalRows>,
-    /// By the unfinished loan that they wait for.
-    waiting: ByLoan<Vec<(LoanId, Renewal)>>,
+    returned: ByEpoch<Returned>,
+    waiting: Slab<Waiting>,
+    /// For each unfinished loan, the places in `waiting` of the renewals that inherit from it.
+    heirs: HashMap<LoanId, SmallVec<[usize; 2]>>,
+    waiting_bytes: usize,
+    /// Loans that have been put together, for the inbox to take.
+    pub resolved: Vec<(LoanId, RowSet)>,
+}
+
+/// One epoch's returned loans, as their last users left them.
+#[derive(Default)]
+struct Returned {
+    starts: HashMap<LoanNumber, usize>,
     encoded: Vec<u8>,
 }
 
-impl Renewals {
-    /// The loan that a renewal stands for, if all that it inherits from have finished.
-    pub fn resolve(&mut self, id: LoanId, mut renewal: Renewal) -> Option<RowSet> {
-        let Renewal { row_set, inherited } = &mut renewal;
-        inherited.retain(|(what, earlier)| {
-            let Some(mut left) = self.returned.get(*earlier).map(|it| &it[..]) else { return true };
-            let record = codec::take(&mut left).expect("it was encoded here");
-            match what {
-                // A key that the earlier loan deleted, or never had, is absent from this one too.
-                Inherited::Key(key) => row_set.rows.extend(
-                    codec::each::<Change>(left).find(|row| row.0 == *key && row.1.is_some()),
-                ),
-                Inherited::Record => row_set.record = record,
-            }
-            false
-        });
-        if let Some(&(_, oldest)) = inherited.iter().min_by_key(|(_, earlier)| *earlier) {
-            self.waiting.place(oldest).push((id, renewal));
-            return None;
-        }
-        renewal.row_set.rows.sort_unstable_by(|a, b| a.0.cmp(&b.0));
-        Some(renewal.row_set)
-    }
+struct Waiting {
+    id: LoanId,
+    renewal: Renewal,
+    bytes: usize,
+    /// Unset if a loan that it inherits from was too large to remember.
+    is_usable: bool,
+}
 
-    /// Remembers the final rows of a returned loan, and gives the renewals that waited for them.
+impl Renewals {
+    /// Takes in an encoded renewal. It is dropped if it needs a loan that has been forgotten, or if
+    /// it would have to wait while `max_waiting_bytes` of others do.
     #[inline]
-    pub fn note_return(
+    pub fn receive(
         &mut self,
         id: LoanId,
-        loan: &RowSet,
-        max_bytes: usize,
-    ) -> Vec<(LoanId, Renewal)> {
-        let RowSet { rows, record, left_out } = loan;
-        let bytes =
-            rows.iter().map(|(key, value)| key.len() + value.as_ref().map_or(0, |it| it.len()));
-        let bytes = bytes.chain(record.iter().map(|record| record.outcome.len()));
-        // A row that was left out would pass for one that does not exist.
-        if bytes.sum::<usize>() > max_bytes || !left_out.is_empty() {
-            return Vec::new();
+        encoded: &[u8],
+        is_unfinished: impl Fn(LoanId) -> bool,
+        max_waiting_bytes: usize,
+    ) {
+        let mut renewal = codec::decode(encoded).expect("a replica encoded this");
+        inherit(&mut renewal, |earlier| self.returned.get(earlier.epoch)?.get(earlier.loan));
+        if renewal.inherited.is_empty() {
+            return self.resolved.push((id, renewal.row_set));
         }
-        self.encoded.clear();
-        codec::append(&mut self.encoded, record);
-        rows.iter().for_each(|row| codec::append(&mut self.encoded, row));
-        *self.returned.place(id) = FinalRows::from_slice(&self.encoded);
-        match self.waiting.get(id) {
-            Some(_) => std::mem::take(self.waiting.place(id)),
-            None => Vec::new(),
+        let earlier = renewal.inherited.iter().map(|&(_, earlier)| earlier);
+        if self.waiting_bytes > max_waiting_bytes || !earlier.clone().all(is_unfinished) {
+            return;
+        }
+        let place = self.waiting.vacant_key();
+        for heirs_of in earlier {
+            let heirs = self.heirs.entry(heirs_of).or_default();
+            heirs.extend((heirs.last() != Some(&place)).then_some(place));
+        }
+        let bytes = size_of::<Waiting>() + encoded.len();
+        self.waiting_bytes += bytes;
+        self.waiting.insert(Waiting { id, renewal, bytes, is_usable: true });
+    }
+
+    /// Remembers the final rows of a returned loan, and passes them to the renewals that wait.
+    #[inline]
+    pub fn note_return(&mut self, id: LoanId, loan: &RowSet, max_bytes: usize) {
+        let RowSet { rows, record, left_out } = loan;
+        let row = |(key, value): &Change| key.len() + value.as_ref().map_or(0, |it| it.len());
+        let bytes = rows.iter().map(row).chain(record.iter().map(|record| record.outcome.len()));
+        // A row that was left out would pass for one that does not exist.
+        let is_kept = bytes.sum::<usize>() <= max_bytes && left_out.is_empty();
+        let left =
+            is_kept.then(|| self.returned.place(id.epoch, Returned::like).add(id.loan, loan));
+        for place in self.heirs.remove(&id).into_iter().flatten() {
+            let heir = &mut self.waiting[place];
+            inherit(&mut heir.renewal, |earlier| left.filter(|_| earlier == id));
+            heir.renewal.inherited.retain(|(_, earlier)| *earlier != id);
+            heir.is_usable &= is_kept;
+            if heir.renewal.inherited.is_empty() {
+                let Waiting { id, renewal, bytes, is_usable } = self.waiting.remove(place);
+                self.waiting_bytes -= bytes;
+                self.resolved.extend(is_usable.then_some((id, renewal.row_set)));
+            }
         }
     }
 
-    pub fn forget_old(&mut self, now: Time, tuning: &ExecutorTuning) {
-        self.returned.age(tuning.returned_loan_retention, now);
-        self.waiting.age(tuning.pending_renewal_retention, now);
+    pub fn forget_old(&mut self, now: Time, retention: Duration) {
+        self.returned.age(retention, now);
+    }
+}
+
+/// Fills in what a renewal inherits from those earlier loans whose encoded final rows are known.
+#[inline]
+fn inherit<'a>(renewal: &mut Renewal, left_by: impl Fn(LoanId) -> Option<&'a [u8]>) {
+    const ENCODED: &str = "it was encoded here";
+    let Renewal { row_set, inherited } = renewal;
+    inherited.retain_mut(|(what, earlier)| {
+        let Some(left) = left_by(*earlier) else { return true };
+        match what {
+            Inherited::Key(key) => {
+                let rows: SmallVec<[EncodedRow; 4]> = codec::decode(left).expect(ENCODED);
+                // A key that the earlier loan deleted, or never had, is absent from this one too.
+                if let Some(value) = rows.iter().find(|row| *row.0 == **key).and_then(|row| row.1) {
+                    let at = row_set.rows.partition_point(|row| row.0 < *key);
+                    row_set.rows.insert(at, (std::mem::take(key), Some(value.into())));
+                }
+            }
+            Inherited::Record => {
+                row_set.record = codec::decode::<RowSet>(left).expect(ENCODED).record
+            }
+        }
+        false
+    });
+}
+
+impl Returned {
+    fn like(other: &Returned) -> Returned {
+        Returned {
+            starts: HashMap::with_capacity_and_hasher(other.starts.len(), Default::default()),
+            encoded: Vec::with_capacity(other.encoded.len()),
+        }
+    }
+
+    /// Bytes that begin with the loan's encoded [`RowSet`].
+    #[inline]
+    fn get(&self, loan: LoanNumber) -> Option<&[u8]> {
+        Some(&self.encoded[*self.starts.get(&loan)?..])
+    }
+
+    #[inline]
+    fn add(&mut self, loan: LoanNumber, row_set: &RowSet) -> &[u8] {
+        let start = self.encoded.len();
+        self.starts.insert(loan, start);
+        codec::append(&mut self.encoded, row_set);
+        &self.encoded[start..]
     }
 }
 

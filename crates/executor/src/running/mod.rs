@@ -227,8 +227,9 @@ impl Running {
             }
         }
         let has_more = self.has_unadmitted();
-        let max = match replaying {
-            // A replay must not admit faster than it finishes.
+        let max = match replaying || self.scheduler.unfinished() > tuning.long_queue_tasks {
+            // A replica that is behind must not admit faster than it finishes. A task costs two or
+            // three times as much once the queues outgrow the processor's cache.
             true => tuning.max_run_per_turn.max(2 * admitted),
             false => tuning.max_run_per_turn,
         };
@@ -339,7 +340,8 @@ impl Running {
             let health_issue = self.health_issue(context);
             self.subscription.set_health_issue(health_issue);
             self.scheduler.expire(&mut context.counters);
-            self.scheduler.exchange_mut().inbox.renewals.forget_old(now, &context.tuning.executor);
+            let retention = context.tuning.executor.returned_loan_retention;
+            self.scheduler.exchange_mut().inbox.renewals.forget_old(now, retention);
             self.donor.forget_abandoned(context);
         }
         if self.scheduler.unfinished() > 0 || self.subscription.is_troubled() {

@@ -41,7 +41,7 @@ use lockstep_model::{
     Time, Topology,
     log::Stamp,
     message::{Fragment, Payer, Slices, Watermark},
-    slice::Inherited,
+    slice::{Inherited, LoanId},
     tuning::{ExecutorTuning, Tuning},
 };
 use perform::Performer;
@@ -179,7 +179,7 @@ impl Scheduler {
                 .map(|queued| queued.task.clone())
                 .chain(self.locals.clone())
                 .collect(),
-            holdings: inbox.holdings(self.admitted.epoch),
+            holdings: inbox.holdings(),
             sent_log: sent_log.clone(),
         };
         let unfinished = summary.sums.unfinished();
@@ -301,6 +301,8 @@ impl Scheduler {
         assert!(feed.through.epoch > self.admitted.epoch, "the admitted epoch only moves forward");
         assert!(feed.time >= self.time, "log time never goes back");
         (self.admitted, self.time) = (feed.through, feed.time);
+        let oldest_open = self.hash_history.complete().next();
+        self.performer.exchange.inbox.receive_early(oldest_open, self.admitted.epoch);
         count
     }
 
@@ -331,11 +333,7 @@ impl Scheduler {
             match self.performer.attempt(task, lent, turn.runtime, turn.counters) {
                 Ok(change) if *needed_locks < locks.len() => self.keep_deposits(id, change, turn),
                 Ok(change) => self.finish(id, change, turn.now),
-                Err(Need::RowSet(row_set)) => {
-                    self.performer.stopwatch.awaits_loan(task);
-                    self.performer.exchange.inbox.wake_when_here(row_set, id);
-                    self.let_arguments_be_stored(id);
-                }
+                Err(Need::RowSet(row_set)) => self.await_row_set(id, row_set),
                 Err(Need::Load(loads)) => self.request(loads, Some(id)),
                 Err(Need::SentLogRoom(to, payer)) => {
                     turn.counters.count(Event::AwaitedSentLog);
@@ -421,17 +419,21 @@ impl Scheduler {
                 let mut lent = false;
                 // Changes to the catalog take no locks, so only running them at once keeps them in
                 // order. Reads of it must not wait for a checkpoint either: an operator needs them.
-                if (self.can_run() || task.is_on_catalog())
-                    && self.is_free(&task)
-                    && let Ok(done) =
-                        self.performer.attempt(&task, &mut lent, turn.runtime, turn.counters)
-                {
+                let attempt = ((self.can_run() || task.is_on_catalog()) && self.is_free(&task))
+                    .then(|| self.performer.attempt(&task, &mut lent, turn.runtime, turn.counters));
+                if let Some(Ok(done)) = attempt {
                     rest = self.performer.deposits.take_after(&task);
                     (change, finished) = (change + done, finished + u32::from(rest.is_none()));
                     continue;
                 }
                 turn.counters.count(Event::Queued);
-                self.enqueue(task, lent, turn.now, turn.replaying, turn.counters);
+                let id = self.enqueue(task, lent, turn.now, turn.replaying, turn.counters);
+                // Another attempt would only find the same.
+                if let Some(Err(Need::RowSet(row_set))) = attempt
+                    && self.ready.pop_back_if(|last| *last == id).is_some()
+                {
+                    self.await_row_set(id, row_set);
+                }
             }
             self.count_finished(epoch, finished, change);
         }
@@ -461,7 +463,7 @@ impl Scheduler {
         now: Time,
         replaying: bool,
         counters: &mut Counters,
-    ) {
+    ) -> TaskId {
         // Row sets are expected from now, and not from when the locks are granted, so that a lost
         // one is asked for again while the task waits anyway.
         let inbox = &mut self.performer.exchange.inbox;
@@ -512,6 +514,14 @@ impl Scheduler {
         if !lent {
             self.prefetch(id);
         }
+        id
+    }
+
+    #[inline]
+    fn await_row_set(&mut self, id: TaskId, row_set: LoanId) {
+        self.performer.stopwatch.awaits_loan(&self.tasks[id.0].task);
+        self.performer.exchange.inbox.wake_when_here(row_set, id);
+        self.let_arguments_be_stored(id);
     }
 
     /// Renews a loan that has to wait, if the last writer ahead of it on each of its locks is a loan

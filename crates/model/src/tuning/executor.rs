@@ -38,6 +38,9 @@ pub struct ExecutorTuning {
     /// With more lock queues than this, which is about what the processor's cache holds, queued
     /// tasks run before new ones are admitted.
     pub crowded_locks: usize,
+    /// With more tasks queued than this, which is more than a gate leaves on a replica that keeps up,
+    /// the replica leaves any further backlog in its slices.
+    pub long_queue_tasks: usize,
     /// A task that has been queued for this long is stuck, and requests for its tags are throttled.
     pub stuck_after: Duration,
     /// While epochs go on completing, stuck tasks are reported only once the oldest unfinished epoch
@@ -74,9 +77,6 @@ pub struct ExecutorTuning {
     pub max_renewed_bytes: usize,
     /// How long a host remembers a returned loan's rows, for a renewal that is still on its way.
     pub returned_loan_retention: Duration,
-    /// How long a host keeps a renewal whose earlier loan is still in use. Under a backlog that
-    /// takes long, just when falling back on the round trip hurts most.
-    pub pending_renewal_retention: Duration,
 
     // Checkpoints.
     /// How often a replica repeats its watermark to the dispatchers, if it has not changed.
@@ -131,6 +131,7 @@ impl ExecutorTuning {
             max_unfinished_tasks,
             catching_up_tasks: max_unfinished_tasks / 4,
             crowded_locks: base.limit(1024, 4),
+            long_queue_tasks: base.limit(4096, 16),
             stuck_after: 8 * round_trip + 2 * epoch_interval,
             max_backlog: base.report_interval * 10,
             max_open_epochs_for_deposits: base.limit(128, 4),
@@ -147,7 +148,6 @@ impl ExecutorTuning {
             sent_log_reserve_divisor: 8,
             max_renewed_bytes: base.limit(64 << 10, 256),
             returned_loan_retention: 10 * round_trip + 2 * epoch_interval,
-            pending_renewal_retention: 200 * round_trip + 2 * epoch_interval,
 
             checkpoint_report_interval: 10 * report_interval,
             checkpoint_sixteenths: [16, 13, 10],
@@ -187,10 +187,6 @@ pub(super) fn check(tuning: &Tuning, base: &Base) -> Result<(), Inconsistent> {
     require(
         executor.returned_loan_retention >= loan_trip,
         "a host must remember a returned loan until its renewal can have arrived",
-    )?;
-    require(
-        executor.pending_renewal_retention > executor.stuck_after,
-        "a renewal must outlast a backlog that is too short to be throttled",
     )?;
     require(
         (1..=executor.max_fragment_bytes).contains(&executor.min_fragment_bytes),

@@ -17,10 +17,10 @@
 use std::{cmp::Ordering, collections::BTreeMap};
 
 use lockstep_model::{
-    ByLoan, Epoch, Event, LaneId, NodeId, PartitionId, Recent,
+    ByEpoch, Epoch, Event, HashMap, LaneId, NodeId, PartitionId, Recent,
     codec::{self, Raw},
     message::{Leg, Message, RowSetRun, RowSets, fingerprint},
-    slice::LoanId,
+    slice::{LoanId, LoanNumber},
 };
 
 use super::Dispatcher;
@@ -35,7 +35,7 @@ pub struct Router {
     to_hosts: BTreeMap<PartitionId, Phases>,
     /// The last epoch whose loans have been counted.
     planned: Epoch,
-    seen: ByLoan<Seen>,
+    seen: ByEpoch<HashMap<LoanNumber, Seen>>,
     recent: Recent<(LaneId, RowSets)>,
 }
 
@@ -175,7 +175,10 @@ impl Router {
         let (to, mut news, mut has_repeats, mut progress) = (run.to, Vec::new(), false, None);
         let phases = self.to_hosts.entry(to).or_default();
         for (id, row_set) in run.iter() {
-            let seen = self.seen.place(id.renewed().unwrap_or(id));
+            let of_epoch = self.seen.place(id.epoch, |last| {
+                HashMap::with_capacity_and_hasher(last.len(), Default::default())
+            });
+            let seen = of_epoch.entry(id.renewed().unwrap_or(id).loan).or_default();
             let was_renewed = seen.renewal;
             if !seen.is_first(id, leg, row_set, context) {
                 has_repeats = true;

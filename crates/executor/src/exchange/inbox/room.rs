@@ -275,7 +275,7 @@ mod tests {
 
         fn restarted(self) -> Host {
             let timers = PullTimers::every(Duration::from_secs(1));
-            let mut inbox = Inbox::restore(self.inbox.holdings(Epoch(1)), LOAN_BYTES / 2, timers);
+            let mut inbox = Inbox::restore(self.inbox.holdings(), LOAN_BYTES / 2, timers);
             for &id in self.tasks.iter().flatten() {
                 inbox.expect(id, PartitionId(id.loan.0 as u16), self.now, true);
             }
