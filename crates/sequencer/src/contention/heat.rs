@@ -61,6 +61,8 @@ pub struct Heat {
     now: LogTime,
     /// About how long a loan takes to go out and come back.
     pub trip: Duration,
+    /// Seats that had been given by this time have come back through the log as hints.
+    pub settled: LogTime,
     min_hot_writes: u32,
     /// A moving average of the share of wide transactions that had to wait.
     wide_waits: f32,
@@ -135,6 +137,7 @@ impl Heat {
             since,
             now,
             trip,
+            settled: now,
             min_hot_writes: MIN_HOT_WRITES,
             wide_waits: 0.0,
             still_hot: now,
@@ -307,12 +310,16 @@ impl Heat {
         let crosses = written.iter().any(|&(tag, _)| self.tag(tag).home != home)
             || outline.request.is_some_and(|request| is_away(request.slot))
             || outline.accesses.iter().any(|(key, ..)| is_away(Slot::of_key(key)));
+        let seats = written.iter().filter_map(|&(tag, _)| self.tag(tag).seat);
+        let large = seats.rev().find(Seat::is_of_large_set);
         for &(tag, kind) in &written {
             self.push(Sighting { tag, partner, count: 1, kind: Some(kind), crosses });
-            // Until sets are next formed, a tag that has just become hot sits with its partner.
-            if self.tag(tag).seat.is_none() && self.is_hot(self.tag(tag)) {
-                let seat = self.tag(partner).seat.filter(Seat::is_of_large_set);
-                self.tags[tag as usize].seat = seat.map(|seat| Seat { since: self.now, ..seat });
+            // Until sets are next formed, a tag that has just become hot sits with a large set that it
+            // is written with. So does a fragment, or two of them would keep pulling keys away from
+            // the crowd that they belong to.
+            let is_free = self.tag(tag).seat.is_none_or(|seat| !seat.is_settled(self.settled));
+            if let Some(seat) = large.filter(|_| is_free && self.is_hot(self.tag(tag))) {
+                self.tags[tag as usize].seat = Some(Seat { since: self.now, ..seat });
             }
         }
         written

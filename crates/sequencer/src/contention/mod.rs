@@ -64,8 +64,6 @@ pub struct Contention {
     sets: Vec<ContendedSet>,
     hot_tags: usize,
     has_collectors: bool,
-    /// Seats that had been given by this time have come back through the log as hints.
-    settled: LogTime,
     regrouped_at: LogTime,
     /// The recent writes to hot tags without a seat, halved with each epoch.
     unseated: usize,
@@ -101,6 +99,11 @@ impl Seat {
     fn is_of_large_set(&self) -> bool {
         self.magnitude >= 6
     }
+
+    /// Whether its set is large, or has lasted since `settled`, and so is no such fragment.
+    fn is_settled(&self, settled: LogTime) -> bool {
+        self.is_of_large_set() || self.since <= settled
+    }
 }
 
 /// What a transaction does with one of its tags.
@@ -134,7 +137,6 @@ impl Contention {
             sets: Vec::new(),
             hot_tags: 0,
             has_collectors: false,
-            settled: LogTime::default(),
             regrouped_at: Default::default(),
             unseated: 0,
             paces: false,
@@ -172,10 +174,11 @@ impl Contention {
         }
         (self.regrouped_at, self.unseated) = (time, 0);
         // A hint takes about two trips to come back through the log.
-        self.settled = LogTime { millis: time.millis.saturating_sub(4 * trip.as_millis() as u64) };
-        let mut sets = sets::find(&self.heat, self.settled);
+        self.heat.settled =
+            LogTime { millis: time.millis.saturating_sub(4 * trip.as_millis() as u64) };
+        let mut sets = sets::find(&self.heat, self.heat.settled);
         self.hot_tags = self.heat.tags().filter(|(_, tag)| self.heat.is_hot(tag)).count();
-        let moved = hosts::choose(&mut sets, &self.heat, self.settled, is_down);
+        let moved = hosts::choose(&mut sets, &self.heat, self.heat.settled, is_down);
         context.counters.add(Event::HostChanged, moved);
         self.heat.seat(&sets);
         self.has_collectors = self.heat.tags().any(|(_, tag)| tag.is_collector());
@@ -227,7 +230,7 @@ impl Contention {
             return unseated(if collector.is_some() { EARLY_ROUND } else { MAIN_ROUND }, collector);
         }
         // While a crowd is being found it is many small sets. Keeping those apart would only add trips.
-        let is_settled = |seat: &Seat| seat.is_of_large_set() || seat.since <= self.settled;
+        let is_settled = |seat: &Seat| seat.is_settled(self.heat.settled);
         let busiest =
             written().max_by_key(|(_, tag, seat)| (is_settled(seat), seat.magnitude, tag.writes));
         let hint = busiest.map(|(.., seat)| seat.host);

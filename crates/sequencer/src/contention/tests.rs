@@ -166,6 +166,20 @@ fn a_crowd_is_found_within_a_few_epochs_keeps_its_host_and_is_forgotten() {
     assert_eq!((market.contention.sets(), market.hint("a0")), (&[][..], None));
 }
 
+/// Sets are formed rarely while there are many hot tags, so the first fragments would last a second.
+#[test]
+fn the_fragments_of_a_new_crowd_join_it_before_sets_are_formed_again() {
+    for seed in 0..6 {
+        let mut market = Market::new(seed);
+        market.run(1500, &[(40_000, &two_of("old", 1200))]);
+        market.run(200, &[(40_000, &two_of("new", 1200))]);
+        // A member that has hardly traded yet has no hint, and follows its partner's.
+        let hints =
+            BTreeSet::from_iter((0..1200).filter_map(|at| market.hint(&format!("new{at}"))));
+        assert_eq!(hints, [market.host_of("new", 1200)].into());
+    }
+}
+
 #[test]
 fn strays_neither_join_two_crowds_nor_share_their_round() {
     for seed in 0..6 {
