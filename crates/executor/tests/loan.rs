@@ -140,6 +140,23 @@ fn a_renewal_that_comes_before_its_slice_is_used() {
 }
 
 #[test]
+fn a_host_whose_renewal_is_lost_asks_for_the_loan() {
+    let mut cluster = Cluster::new();
+    let [loan, _] = loan_and_renewal(&mut cluster);
+    cluster.deliver_only(loan);
+    cluster.deliver();
+    cluster.settle();
+    assert!(cluster.in_flight.is_empty() && cluster.complete(HOST) == Epoch(1));
+
+    cluster.now = cluster.now + Duration::from_millis(100);
+    for _ in 0..3 {
+        cluster.deliver();
+        cluster.settle();
+    }
+    assert_eq!(cluster.complete(HOST), Epoch(2));
+}
+
+#[test]
 fn a_replica_with_long_queues_finishes_more_in_a_turn_than_it_admits() {
     const TASKS_PER_EPOCH: u32 = 500;
     let order_rush = |cluster: &mut Cluster| {

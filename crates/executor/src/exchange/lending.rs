@@ -5,7 +5,7 @@
 //! attempted again later.
 
 use lockstep_model::{
-    Allowance, Change, Counters, Event, PartitionId, Size, StateHash, Tenant, Workspace,
+    Allowance, Change, PartitionId, Size, StateHash, Tenant, Workspace,
     codec::{self, Raw},
     message::{Leg, Payer},
     slice::{Lend, LoanId, LoanUse, RowSet},
@@ -14,7 +14,7 @@ use smallvec::SmallVec;
 
 use super::{Exchange, sent_log::payer_of};
 use crate::{
-    schedule::{Deposits, Need, Outgoing, Task},
+    schedule::{Deposits, Need, Outgoing, Sent, Task},
     state::{LoadGroup, State},
 };
 
@@ -40,16 +40,15 @@ impl Exchange {
         self.sent_log.has_room(to, payer, task.epoch, self.sent_log_bytes, &self.tuning)
     }
 
-    /// At the home: reads the rows of a loan whose locks are held, and sends them to the host.
-    pub fn lend(
+    /// At the home: reads and encodes the rows of a loan whose locks are held.
+    pub fn make_loan(
         &mut self,
         task: &Task,
         lend: &Lend,
         state: &mut State,
         workspace: &mut Workspace,
         outgoing: &mut Outgoing,
-        counters: &mut Counters,
-    ) -> Result<(), Need> {
+    ) -> Result<RowSet, Need> {
         let (mut row_set, mut portion_bytes) = (RowSet::default(), Vec::new());
         if lend.portions.is_empty() {
             workspace.reset(lend.allowance);
@@ -85,9 +84,27 @@ impl Exchange {
         bills.iter().for_each(|&(tenant, bytes)| self.sent_log.bill(lend.host, tenant, bytes));
         let size = Size { rows: row_set.rows.len(), bytes: self.encoded.len() };
         outgoing.work += Allowance::covering(size, 0).work();
-        counters.add(Event::PortionLeftOut, row_set.left_out.len());
-        self.send_encoded(Leg::Loans, lend.host, task.row_set(lend.loan), outgoing);
-        Ok(())
+        Ok(row_set)
+    }
+
+    /// At the home: sends the loan that has just been made. After a renewal the host has no use for
+    /// it, unless it is too large for the host to have remembered its rows.
+    #[inline]
+    pub fn send_loan(
+        &mut self,
+        id: LoanId,
+        host: PartitionId,
+        loan: &RowSet,
+        sent: Sent,
+        outgoing: &mut Outgoing,
+    ) {
+        let is_small =
+            self.encoded.len() <= self.tuning.max_renewed_bytes.min(self.max_whole_bytes);
+        if sent == Sent::Renewal && is_small && loan.left_out.is_empty() {
+            self.sent_log.keep(host, id, &self.encoded, &self.tuning);
+        } else {
+            self.send_encoded(Leg::Loans, host, id, outgoing);
+        }
     }
 
     /// At the host: notes that one transaction has finished with a loan, and after the last user

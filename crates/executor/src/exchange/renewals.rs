@@ -10,8 +10,9 @@
 //! The same goes for a request's record, or each repeat of a request would hold up a whole crowd for
 //! a trip. That matters most under a backlog, which is when requests are sent again.
 //!
-//! A renewal is only a short cut. The loan itself still follows, and leads to the same outcomes. So
-//! a renewal may be lost or forgotten, and neither checkpoints nor replays know of renewals.
+//! A renewal is only a short cut. The home still makes the loan in its turn and keeps it in the sent
+//! log, and that loan leads to the same outcomes. So a renewal may be lost or dropped, and the host then
+//! asks for the loan as for any that is late. Neither checkpoints nor replays know of renewals.
 //!
 //! Invariant: a renewal waits only for loans that this host has yet to return, and for as long as
 //! that takes. A backlog is when falling back on the round trip would hurt most.

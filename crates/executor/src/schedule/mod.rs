@@ -45,7 +45,7 @@ use lockstep_model::{
     tuning::{ExecutorTuning, Tuning},
 };
 use perform::Performer;
-pub use perform::{Need, Outgoing};
+pub use perform::{Need, Outgoing, Sent};
 use slab::Slab;
 use smallvec::SmallVec;
 use stopwatch::Stopwatch;
@@ -102,7 +102,7 @@ struct Queued {
     ungranted_deferred: usize,
     /// When it got its last lock, if it had to wait for that.
     granted: Option<Time>,
-    lent: bool,
+    sent: Sent,
     stuck: bool,
     /// Once it is stuck, how many of its `bytes` a checkpoint could move to disk.
     storable_bytes: usize,
@@ -156,9 +156,9 @@ impl Scheduler {
         };
         // Whether a loan had gone out is not stored. Sending it again is harmless, since its rows
         // have been locked ever since and the host drops repeats.
-        let (lent, replaying) = (false, true);
+        let (sent, replaying) = (Sent::Nothing, true);
         for task in summary.tasks {
-            scheduler.enqueue(task, lent, now, replaying, &mut Counters::default());
+            scheduler.enqueue(task, sent, now, replaying, &mut Counters::default());
         }
         scheduler
     }
@@ -326,11 +326,11 @@ impl Scheduler {
             }
             let can_run = self.can_run();
             let Some(id) = self.ready.pop_front_if(|_| can_run) else { break };
-            let Queued { task, lent, locks, needed_locks, ungranted, granted, .. } =
+            let Queued { task, sent, locks, needed_locks, ungranted, granted, .. } =
                 &mut self.tasks[id.0];
             assert_eq!(*ungranted, 0, "a task runs only while it holds all its locks");
             self.performer.stopwatch.attempting(task, *granted);
-            match self.performer.attempt(task, lent, turn.runtime, turn.counters) {
+            match self.performer.attempt(task, sent, turn.runtime, turn.counters) {
                 Ok(change) if *needed_locks < locks.len() => self.keep_deposits(id, change, turn),
                 Ok(change) => self.finish(id, change, turn.now),
                 Err(Need::RowSet(row_set)) => self.await_row_set(id, row_set),
@@ -416,18 +416,18 @@ impl Scheduler {
             let (mut change, mut finished) = (StateHash::default(), 0);
             let (mut rest, mut group_tasks) = (None, group.drain(..));
             while let Some(task) = rest.take().or_else(|| group_tasks.next()) {
-                let mut lent = false;
+                let mut sent = Sent::Nothing;
                 // Changes to the catalog take no locks, so only running them at once keeps them in
                 // order. Reads of it must not wait for a checkpoint either: an operator needs them.
                 let attempt = ((self.can_run() || task.is_on_catalog()) && self.is_free(&task))
-                    .then(|| self.performer.attempt(&task, &mut lent, turn.runtime, turn.counters));
+                    .then(|| self.performer.attempt(&task, &mut sent, turn.runtime, turn.counters));
                 if let Some(Ok(done)) = attempt {
                     rest = self.performer.deposits.take_after(&task);
                     (change, finished) = (change + done, finished + u32::from(rest.is_none()));
                     continue;
                 }
                 turn.counters.count(Event::Queued);
-                let id = self.enqueue(task, lent, turn.now, turn.replaying, turn.counters);
+                let id = self.enqueue(task, sent, turn.now, turn.replaying, turn.counters);
                 // Another attempt would only find the same.
                 if let Some(Err(Need::RowSet(row_set))) = attempt
                     && self.ready.pop_back_if(|last| *last == id).is_some()
@@ -459,7 +459,7 @@ impl Scheduler {
     fn enqueue(
         &mut self,
         task: Task,
-        lent: bool,
+        mut sent: Sent,
         now: Time,
         replaying: bool,
         counters: &mut Counters,
@@ -485,7 +485,8 @@ impl Scheduler {
             locks[..needed_locks].iter().map(|&(lock, mode)| self.locks.acquire(lock, mode, id));
         let blocked: SmallVec<[Blocked; 4]> = acquired.filter_map(Result::err).collect();
         let ungranted = blocked.len();
-        if self.renew(&task, &blocked) {
+        if sent == Sent::Nothing && self.renew(&task, &blocked) {
+            sent = Sent::Renewal;
             counters.count(Event::Renewed);
             let passes_reader = blocked.iter().any(|blocked| blocked.is_behind_reader);
             counters.add(Event::RenewedPastReader, usize::from(passes_reader));
@@ -504,14 +505,14 @@ impl Scheduler {
             ungranted,
             ungranted_deferred,
             granted: None,
-            lent,
+            sent,
             stuck: false,
             storable_bytes: 0,
         });
         if ungranted == 0 {
             self.ready.push_back(id);
         }
-        if !lent {
+        if sent != Sent::Loan {
             self.prefetch(id);
         }
         id
@@ -560,9 +561,13 @@ impl Scheduler {
     }
 
     fn finish(&mut self, id: TaskId, change: StateHash, now: Time) {
-        let Queued { task, bytes, locks, lent, stuck, storable_bytes, .. } =
+        let Queued { task, bytes, locks, sent, stuck, storable_bytes, .. } =
             self.tasks.remove(id.0);
-        assert_eq!(lent, matches!(task.duty, Duty::Lend(_)), "a loan is sent before it ends");
+        assert_eq!(
+            sent == Sent::Loan,
+            matches!(task.duty, Duty::Lend(_)),
+            "a loan is sent before it ends"
+        );
         self.task_bytes -= bytes;
         self.performer.exchange.inbox.end_booking(id);
         if stuck {

@@ -48,6 +48,14 @@ impl From<LoadGroup> for Need {
     }
 }
 
+/// How much of a task's loan has gone to its host.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Sent {
+    Nothing,
+    Renewal,
+    Loan,
+}
+
 /// Runs of execution results and row sets that have yet to be sent.
 #[derive(Default)]
 pub struct Outgoing {
@@ -96,12 +104,12 @@ impl Performer {
     }
 
     /// Finishes the task and gives its change to the state hash, or changes no state and says what
-    /// it needs. `lent` remembers between attempts that a loan has gone out.
+    /// it needs. `sent` remembers between attempts that a loan has gone out.
     #[inline]
     pub fn attempt(
         &mut self,
         task: &Task,
-        lent: &mut bool,
+        sent: &mut Sent,
         runtime: &mut dyn Runtime,
         counters: &mut Counters,
     ) -> Result<StateHash, Need> {
@@ -114,7 +122,7 @@ impl Performer {
             }
             Duty::Deposit(deposits) => deposits.apply(&mut self.state, &mut self.outgoing),
             Duty::Lend(lend) if lend.is_collection() => {
-                *lent = true;
+                *sent = Sent::Loan;
                 let id = task.row_set(lend.loan);
                 let change = self.exchange.collect(id, &mut self.state, &mut self.outgoing)?;
                 counters.count(Event::DepositsCollected);
@@ -122,10 +130,18 @@ impl Performer {
             }
             Duty::Lend(lend) => {
                 let Performer { state, exchange, outgoing, workspace, .. } = self;
-                if !*lent {
-                    exchange.lend(task, lend, state, workspace, outgoing, counters)?;
+                if *sent != Sent::Loan {
+                    let row_set = exchange.make_loan(task, lend, state, workspace, outgoing)?;
+                    counters.add(Event::PortionLeftOut, row_set.left_out.len());
+                    exchange.send_loan(
+                        task.row_set(lend.loan),
+                        lend.host,
+                        &row_set,
+                        *sent,
+                        outgoing,
+                    );
                     counters.count(Event::Lent);
-                    *lent = true;
+                    *sent = Sent::Loan;
                 }
                 exchange.take_back(task, lend, state)
             }
