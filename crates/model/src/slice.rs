@@ -11,6 +11,8 @@
 //! A key that only gets [deposits](crate::deposit()) is not lent. Its [`Lend`] is a *collection*: a
 //! return with no loan before it, which holds the sum of one host's deposits.
 
+use std::ops::Deref;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -80,18 +82,18 @@ pub struct LoanNumber(pub u32);
 
 /// An order to send rows to a host when their turn comes.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Lend {
+pub struct Lend<Key = Blob> {
     pub loan: LoanNumber,
     pub host: PartitionId,
     /// Sorted, and with no key or prefix twice. Only a collection has a deposit, and nothing else.
-    pub accesses: Vec<Access>,
+    pub accesses: Vec<Access<Key>>,
     /// The id of a request whose record goes along.
     pub request: Option<Digest>,
     /// The largest allowance among the transactions that use it, and the tenant of that one.
     pub allowance: Allowance,
     pub tenant: Tenant,
     /// Empty if every user reads all of the accesses, which is then the loan's only portion.
-    pub portions: Vec<Portion>,
+    pub portions: Vec<Portion<Key>>,
 }
 
 /// What one transaction reads of a loan that it shares with others, which read other rows.
@@ -105,11 +107,11 @@ pub struct Lend {
 /// reader sees that row unchanged. So a row that has readers is cut only beyond their allowances,
 /// where the part that is lent makes them abort just as the whole row would.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Portion {
+pub struct Portion<Key = Blob> {
     pub allowance: Allowance,
     /// The rows that the portion adds are billed to this tenant in the sent log.
     pub tenant: Tenant,
-    pub accesses: Vec<Access>,
+    pub accesses: Vec<Access<Key>>,
 }
 
 /// Where a hosted transaction finds each of its rows.
@@ -181,7 +183,7 @@ pub enum Inherited {
 impl EncodedLends {
     /// Adds a loan to a buffer, which becomes an `EncodedLends` through `From`.
     #[inline]
-    pub fn append(buffer: &mut Vec<u8>, lend: &Lend) {
+    pub fn append(buffer: &mut Vec<u8>, lend: &Lend<impl Serialize>) {
         codec::append(buffer, lend);
     }
 
@@ -276,7 +278,7 @@ impl Envelope {
     }
 }
 
-impl Lend {
+impl<Key: Ord + Deref<Target = [u8]>> Lend<Key> {
     /// Whether the keys stay locked until the host returns them. Otherwise they are only copied.
     pub fn returns(&self) -> bool {
         self.request.is_some() || self.accesses.iter().any(Access::may_change)

@@ -4,6 +4,8 @@
 //! That is what lets replicas lock in log order and never deadlock. A caller's [`Draft`] becomes a
 //! [`Txn`] only by passing every limit, so nothing downstream checks them again.
 
+use std::ops::Deref;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -21,15 +23,16 @@ pub struct Txn {
     pub op: Op,
 }
 
+/// The planner only passes keys on, so its keys are [`Raw`](codec::Raw) and point into the log.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct ReadWriteSet {
+pub struct ReadWriteSet<Key = Blob> {
     /// First, and one byte long, so that a sequencer can change it for each copy in place.
     pub allowance: Allowance,
     pub tenant: Tenant,
     /// The idempotency record, which is locked and lent like a written key.
     pub request: Option<Request>,
     /// Sorted, and with no key or prefix twice.
-    pub accesses: Vec<Access>,
+    pub accesses: Vec<Access<Key>>,
     /// Whether every partition runs it, as for a change to the catalog.
     pub everywhere: bool,
 }
@@ -48,8 +51,8 @@ pub struct Outline<'a> {
 
 /// A key, or all the keys with a prefix, that a transaction may touch.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Access {
-    pub key: Blob,
+pub struct Access<Key = Blob> {
+    pub key: Key,
     /// A prefix contains a whole `{tag}`, so all its keys are in one partition.
     pub prefix: bool,
     pub kind: AccessKind,
@@ -180,6 +183,28 @@ impl Access {
         Access { key: key.into(), prefix: false, kind: AccessKind::Deposit }
     }
 
+    /// The same access, to every key that starts with this one.
+    pub fn as_prefix(self) -> Access {
+        assert!(!self.is_deposit(), "a deposit names one key");
+        Access { prefix: true, ..self }
+    }
+
+    pub fn validate(&self) -> Result<(), Invalid> {
+        within("a key", self.key.len(), limits::KEY_BYTES, "bytes")?;
+        if self.key.is_empty() {
+            return Err(Invalid("a key cannot be empty".into()));
+        }
+        if self.prefix && placement::explicit_tag(&self.key).is_none() {
+            let prefix = &self.key;
+            return Err(Invalid(format!(
+                "the prefix `{prefix}` must contain a whole tag, as in `{{alice}}/item/`"
+            )));
+        }
+        Ok(())
+    }
+}
+
+impl<Key: Ord + Deref<Target = [u8]>> Access<Key> {
     #[inline]
     pub fn is_write(&self) -> bool {
         self.kind == AccessKind::Write
@@ -196,34 +221,14 @@ impl Access {
         self.kind != AccessKind::Read
     }
 
-    /// The same access, to every key that starts with this one.
-    pub fn as_prefix(self) -> Access {
-        assert!(!self.is_deposit(), "a deposit names one key");
-        Access { prefix: true, ..self }
-    }
-
     #[inline]
     pub fn covers(&self, key: &[u8]) -> bool {
         if self.prefix { key.starts_with(&self.key) } else { blob::equal(&self.key, key) }
     }
 
-    pub fn validate(&self) -> Result<(), Invalid> {
-        within("a key", self.key.len(), limits::KEY_BYTES, "bytes")?;
-        if self.key.is_empty() {
-            return Err(Invalid("a key cannot be empty".into()));
-        }
-        if self.prefix && placement::explicit_tag(&self.key).is_none() {
-            let prefix = &self.key;
-            return Err(Invalid(format!(
-                "the prefix `{prefix}` must contain a whole tag, as in `{{alice}}/item/`"
-            )));
-        }
-        Ok(())
-    }
-
     /// Sorts accesses and merges those to the same key or prefix. A deposit becomes a write if
     /// another access covers its key, or if there are too many.
-    pub fn normalize(accesses: &mut Vec<Access>) {
+    pub fn normalize(accesses: &mut Vec<Self>) {
         accesses.sort_unstable();
         accesses.dedup_by(|next, kept| {
             let same = (&next.key, next.prefix) == (&kept.key, kept.prefix);
@@ -236,7 +241,7 @@ impl Access {
         for at in 0..accesses.len() {
             if accesses[at].is_deposit() {
                 deposits += 1;
-                let covers = |other: &Access| other.prefix && other.covers(&accesses[at].key);
+                let covers = |other: &Self| other.prefix && other.covers(&accesses[at].key);
                 if deposits > limits::DEPOSIT_KEYS || accesses.iter().any(covers) {
                     accesses[at].kind = AccessKind::Write;
                 }
@@ -273,7 +278,7 @@ impl Txn {
     }
 }
 
-impl ReadWriteSet {
+impl<Key: Deref<Target = [u8]>> ReadWriteSet<Key> {
     /// What it may read from any one partition: see [`Allowance::per_partition`].
     #[inline]
     pub fn allowance_per_partition(&self, topology: Topology) -> Allowance {

@@ -3,6 +3,8 @@
 
 pub mod shared;
 
+use std::ops::Deref;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -94,9 +96,17 @@ pub fn each<'a, T: Deserialize<'a>>(mut bytes: &'a [u8]) -> impl Iterator<Item =
 }
 
 /// Bytes that encode as one length-prefixed string. They decode as this, or as `&[u8]`.
-#[derive(Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Deserialize)]
 #[serde(transparent)]
 pub struct Raw<'a>(pub &'a [u8]);
+
+impl Deref for Raw<'_> {
+    type Target = [u8];
+    #[inline]
+    fn deref(&self) -> &[u8] {
+        self.0
+    }
+}
 
 impl Serialize for Raw<'_> {
     #[inline]

@@ -21,6 +21,7 @@ use std::{
 
 use lockstep_model::{
     Epoch, Event, LaneId, LogTime, NodeId, PartitionId, Time, Topology,
+    codec::Raw,
     log::{
         self, Batch, BatchId, CopyForward, EpochRecord, LaneEntry, Offsets, Part, ROUNDS, Section,
     },
@@ -87,7 +88,7 @@ struct Source<'a> {
 }
 
 impl Draft {
-    fn lend(&mut self, round: usize, lend: &Lend) {
+    fn lend(&mut self, round: usize, lend: &Lend<Raw>) {
         EncodedLends::append(&mut self.rounds[round].0, lend);
         self.cross_partition += 1;
     }
@@ -275,7 +276,7 @@ fn slice(
 }
 
 impl LoanCounts {
-    fn add(&mut self, home: PartitionId, lend: &Lend, lane: LaneId, topology: Topology) {
+    fn add(&mut self, home: PartitionId, lend: &Lend<Raw>, lane: LaneId, topology: Topology) {
         let [from, to] = [home, lend.host].map(|partition| topology.dispatcher_of(partition));
         if to == lane {
             *self.to_hosts.entry(lend.host).or_default() += 1;

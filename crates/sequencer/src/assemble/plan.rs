@@ -14,8 +14,11 @@
 //! Transactions that share no tag and no request id have no effect on each other's plan. So lanes
 //! that plan different parts of an epoch agree where those overlap.
 
+use foldhash::fast::RandomState;
+use indexmap::IndexSet;
 use lockstep_model::{
     Digest, HashMap, PartitionId, Slot, Topology,
+    codec::Raw,
     log::EARLY_ROUND,
     slice::{Borrowing, Lend, LoanKind, LoanNumber, LoanUse, Portion},
     tag_of,
@@ -29,21 +32,22 @@ use crate::components::Components;
 /// user's whole allowance, so the keys that a wide transaction shares are lent together.
 const MAX_NARROW_ACCESSES: usize = 16;
 
-pub struct CrossPartition {
+#[derive(Clone)]
+pub struct CrossPartition<'a> {
     /// Among all the cross-partition transactions of its round.
     pub index: usize,
     pub hint: Option<PartitionId>,
     /// A loan is numbered from here by the place of the access that opens it, or of the request.
     /// So its number does not depend on whether another transaction has opened a collection.
     pub first_loan: u32,
-    pub read_write_set: ReadWriteSet,
+    pub read_write_set: ReadWriteSet<Raw<'a>>,
 }
 
-pub struct Plan {
+pub struct Plan<'a> {
     /// For each transaction.
     pub hosts: Vec<(PartitionId, Borrowing)>,
     /// With each loan's home.
-    pub lends: Vec<(PartitionId, Lend)>,
+    pub lends: Vec<(PartitionId, Lend<Raw<'a>>)>,
 }
 
 /// What is lent as a whole. A prefix overlaps keys that nobody has named, so in an epoch in which
@@ -80,7 +84,7 @@ enum Group {
 /// For each of a transaction's accesses, and then its request, the unit's index.
 type Uses = SmallVec<[usize; 8]>;
 
-pub fn plan(txns: &[CrossPartition], round: usize, topology: Topology) -> Plan {
+pub fn plan<'a>(txns: &[CrossPartition<'a>], round: usize, topology: Topology) -> Plan<'a> {
     let (units, uses) = find_units(txns, topology);
     let hosts = choose_hosts(txns, &units, &uses);
     arrange_loans(txns, &units, &uses, hosts, round, topology)
@@ -91,7 +95,8 @@ fn find_units(txns: &[CrossPartition], topology: Topology) -> (Vec<Unit>, Vec<Us
         txns.iter().flat_map(|txn| &txn.read_write_set.accesses).filter(|access| access.prefix);
     let scanned: HashMap<&[u8], ()> = prefixes.map(|access| (tag_of(&access.key), ())).collect();
 
-    let mut by_name = HashMap::with_capacity_and_hasher(txns.len() * 5, Default::default());
+    // Its index is small enough to stay in the processor's cache, and the names are added in order.
+    let mut names = IndexSet::with_capacity_and_hasher(txns.len() * 5, RandomState::default());
     let mut units: Vec<Unit> = Vec::with_capacity(txns.len() * 5);
     let uses = txns.iter().map(|txn| &txn.read_write_set).enumerate().map(|(user, txn)| {
         let keys = txn.accesses.iter().map(|access| {
@@ -102,7 +107,8 @@ fn find_units(txns: &[CrossPartition], topology: Topology) -> (Vec<Unit>, Vec<Us
         });
         let request = txn.request.map(|r| (Name::Request(r.id), r.slot, AccessKind::Write));
         let indexes = keys.chain(request).map(|(name, slot, kind)| {
-            let index = *by_name.entry(name).or_insert_with(|| {
+            let (index, is_new) = names.insert_full(name);
+            if is_new {
                 units.push(Unit {
                     slot,
                     home: topology.partition_of_slot(slot),
@@ -115,8 +121,7 @@ fn find_units(txns: &[CrossPartition], topology: Topology) -> (Vec<Unit>, Vec<Us
                     first_user: user,
                     last_user: user,
                 });
-                units.len() - 1
-            });
+            }
             let unit = &mut units[index];
             unit.users += u32::from(std::mem::replace(&mut unit.last_user, user) != user);
             unit.seen |= kind != AccessKind::Deposit;
@@ -184,15 +189,15 @@ fn choose_hosts(txns: &[CrossPartition], units: &[Unit], uses: &[Uses]) -> Vec<P
 
 /// A unit with several users is a loan of its own to each host, unless one of them is wide. The
 /// rest of what a transaction needs from one partition travels together.
-fn arrange_loans(
-    txns: &[CrossPartition],
+fn arrange_loans<'a>(
+    txns: &[CrossPartition<'a>],
     units: &[Unit],
     uses: &[Uses],
     hosts: Vec<PartitionId>,
     round: usize,
     topology: Topology,
-) -> Plan {
-    let mut lends: Vec<(PartitionId, Lend)> = Vec::new();
+) -> Plan<'a> {
+    let mut lends: Vec<(PartitionId, Lend<_>)> = Vec::with_capacity(2 * txns.len());
     let mut users: Vec<u32> = Vec::new();
     // For each loan, its place among the loans of the last transaction that used it.
     let mut places: Vec<usize> = Vec::new();
@@ -282,11 +287,11 @@ fn arrange_loans(
 
 /// Adds an access of the loan's latest user.
 #[inline]
-fn add_access(lend: &mut Lend, access: &Access) {
+fn add_access<'a>(lend: &mut Lend<Raw<'a>>, access: &Access<Raw<'a>>) {
     if let Some(portion) = lend.portions.last_mut() {
         portion.accesses.push(access.clone());
         if access.is_deposit() {
-            return lend.accesses.push(Access::write(access.key.clone()));
+            return lend.accesses.push(Access { kind: AccessKind::Write, ..*access });
         }
     }
     if lend.accesses.last() != Some(access) {
@@ -296,22 +301,24 @@ fn add_access(lend: &mut Lend, access: &Access) {
 
 #[cfg(test)]
 mod tests {
-    use lockstep_model::log::MAIN_ROUND;
+    use lockstep_model::{codec, log::MAIN_ROUND};
 
     use super::*;
 
     const TOPOLOGY: Topology = Topology { partitions: 200, lanes: 1 };
 
-    fn epoch_of(txns: Vec<Vec<Access>>) -> Vec<CrossPartition> {
+    fn epoch_of(txns: Vec<Vec<Access>>) -> Vec<CrossPartition<'static>> {
         let cross_partition = |(index, mut accesses)| {
             Access::normalize(&mut accesses);
             let read_write_set = ReadWriteSet { accesses, ..ReadWriteSet::default() };
+            let encoded = codec::encode(&read_write_set).to_vec().leak();
+            let read_write_set = codec::decode(encoded).unwrap();
             CrossPartition { index, hint: None, first_loan: 5000 * index as u32, read_write_set }
         };
         txns.into_iter().enumerate().map(cross_partition).collect()
     }
 
-    fn plan_of(txns: Vec<Vec<Access>>) -> Plan {
+    fn plan_of(txns: Vec<Vec<Access>>) -> Plan<'static> {
         plan(&epoch_of(txns), MAIN_ROUND, TOPOLOGY)
     }
 

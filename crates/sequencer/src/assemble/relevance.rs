@@ -25,12 +25,12 @@ use crate::components::Components;
 /// Of a round's encoded transactions, each with its hint: those that run everywhere, and those whose
 /// component names a partition that `lane` feeds, as a home or in a hint. `next_loan` counts the
 /// epoch's accesses and requests.
-pub fn sift(
-    txns: &[(&[u8], Option<PartitionId>)],
+pub fn sift<'a>(
+    txns: &[(&'a [u8], Option<PartitionId>)],
     next_loan: &mut u32,
     lane: LaneId,
     topology: Topology,
-) -> Vec<CrossPartition> {
+) -> Vec<CrossPartition<'a>> {
     let is_fed = |partition| topology.dispatcher_of(partition) == lane;
     // By fingerprint: the first user, and whether some user has no hint.
     let mut names = HashMap::with_capacity_and_hasher(3 * txns.len(), Default::default());
@@ -172,14 +172,14 @@ mod tests {
             assert!(lends.is_sorted_by(|(_, one), (_, next)| one.loan < next.loan));
             for lane in TOPOLOGY.all_lanes() {
                 let is_fed = |partition: PartitionId| TOPOLOGY.dispatcher_of(partition) == lane;
-                let own_share = |txns: &[CrossPartition]| {
-                    let mut plan = plan(txns, MAIN_ROUND, TOPOLOGY);
+                let own_share = |txns: Vec<_>| {
+                    let mut plan = plan(&txns, MAIN_ROUND, TOPOLOGY);
                     plan.lends.retain(|(home, _)| is_fed(*home));
                     let hosts = txns.iter().map(|txn| txn.index).zip(plan.hosts);
                     (plan.lends, hosts.filter(|(_, (host, _))| is_fed(*host)).collect::<Vec<_>>())
                 };
                 let some = sift(&txns, &mut 0, lane, TOPOLOGY);
-                assert_eq!(own_share(&some), own_share(&all));
+                assert_eq!(own_share(some.clone()), own_share(all.clone()));
                 let collects = is_fed(TOPOLOGY.partition_of(b"{-fees}"));
                 assert!(
                     players < 1_000_000
