@@ -83,12 +83,48 @@ trade refused, against 16 to 34% before, and three drops got nothing refused. Bu
 ([the runs](../docs/figures/contention-with-gates.csv)). On another 32-core machine without delay, one run of two crowds refused nothing, and the three loads at once used all its processors. So the next
 thing to measure is the cost of a contended trade on its host and on the sequencers, above all in a backlog.
 
+## The cost of a backlog
+
+We ran the heavy loads on six machines of eight cores, and had each replica log its time for a trade ten times a second. A crowd's trade cost its host 10 µs while the host kept up,
+and 20 to 50 µs in a backlog. The profile had the same flat shape in both, which points to cache misses. Four changes followed.
+
+| What was found | Now |
+|---|---|
+| A host decoded its whole backlog at once, and dropped renewals that had waited for a second, after which every epoch needed a trip. | Row sets stay encoded until their slice is admitted. With long queues, a turn finishes more than it admits. Renewals wait as long as they must. |
+| When a new crowd was first found, up to a quarter of it was in fragments with hosts of their own, for up to two seconds. | A fragment joins the large set that it is written with. |
+| A renewed loan was still sent, only to be dropped. | It is only kept. Two crowds cause about 40% fewer messages of row sets. |
+| The planner copied every key twice. | Its keys point into the log. This was not measured alone. |
+
+Each cell is one run with 2.4M players, and gives the p99 in ms of ordinary trades and of the crowds, or the share of the crowds' trades that was refused.
+[The raw figures](../docs/figures/contention-backlog.csv) have more runs. The machines add about 0.5 ms to the delay.
+
+| Load | Added delay | Baseline | Before | After |
+|---|---|---|---|---|
+| `two-crowds` | 0 | 13 to 17 | 31; 42 | 20; 23 |
+| | 2.7 | 36 | 52; 65 | 49; 103 |
+| | 5.7 | 62 | 82; **11%** | 79; 112 |
+| `replaced-crowd` | 2.7 | 36 | 46; **0.2%** | 41; 51 |
+| | 5.7 | 62 | 72; **4.4%** | 66; 82 |
+| `crowd-1200` | 5.7 | 62 | 70; 85 | 66; 78 |
+| `all-at-once` | 0 | 13 to 17 | 37; 46 | 45; 111 |
+| | 2.7 | 36 | 97; **12%** | 84; **5%** |
+| | 5.7 | 62 | 98; **14%** | 110; 187 |
+
+Refusals are rarer, but **`all-at-once` misses its limits at every delay, and two crowds still slow ordinary trades.** Total CPU time fell by 0 to 12%. Runs vary widely with the machines
+that the hosts land on: earlier trials refused 7% of two crowds at 5.7 ms with only the first two changes, and 0.5% of a replaced crowd with all four.
+
+- **Admitting nothing while tasks were ready lost.** The host then looked like a replica in replay, so gateways took it for down and dropped the crowd's hints. 18% of a replaced crowd was refused.
+- **Prefetching a task's loans** made no difference that two runs each could show, and was dropped.
+- **We guessed that the gates charged wrongly.** In steady state they refused only when the hosts were 75 to 100% busy. They do err around a backlog. Its last tasks report the longest wait just as the
+  host runs dry. And while a new crowd's tasks only queue, a unit of work seems to take three times as long.
+- One loan for all of a set's keys on a partition would delete most of the work, but one stray would then stall the whole crowd. It was not built.
+
 ## What is left
 
+- **Hosts are chosen without regard to their lanes.** When all three sets of `all-at-once` landed in one lane, its leader's thread was full, and 22% of claims were refused.
 - **A host's capacity is a constant,** in transactions a second, and throttling hides demand. A drop whose bots also buy listings (`--drop-bots-buy`) is 84,000 a second. At 6 ms it is
   throttled until it seems to fit on one host, and then stays there with half its claims refused. Splitting it was little better, since each beat of bridges stalls the drop for a trip.
-- **A load that starts all at once waits up to half a second at 6 ms,** and a backlog makes each trade dearer, so a busy host needs seconds to catch up. Meanwhile the window that all
-  requests share can fill, and ordinary trades on the same connection wait or are refused.
+- **A load that starts all at once waits up to half a second at 6 ms,** and some of it may be refused while its host catches up.
 - **Every sequencer still reads every cross-partition transaction,** and forms the sets on its one thread, in 1 to 9 ms. With 100,000 such transactions a second, that is what delays ordinary trades.
 - **10,000 buys a second on four listings that change 500 times a second** are about half refused, as before. The cause was not found. A run is probably always stale by the time it is repeated.
 - **Ten swaps a second of 200 legs among 500 players** take about 500 ms at 3 ms of delay, and took 105. Each waits for a cadence, and admission then makes its sender rest in proportion.
