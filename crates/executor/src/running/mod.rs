@@ -279,7 +279,9 @@ impl Running {
         let outgoing = std::mem::take(self.scheduler.outgoing_mut());
         let (now, stopwatch) = (context.now, self.scheduler.stopwatch());
         let age = outgoing.oldest.map(|epoch| stopwatch.age(epoch, now));
-        let pace = self.pace_meter.pace(age.unwrap_or_default(), self.scheduler.pressure(), now);
+        let (age, pressure) = (age.unwrap_or_default(), self.scheduler.pressure());
+        let work_left = (!self.has_unadmitted()).then(|| self.scheduler.task_work());
+        let pace = self.pace_meter.pace(age, work_left, pressure, now);
         let pace = (context.partition, pace);
         let has_more = self.scheduler.has_ready() || self.has_unadmitted();
         self.pace_meter.end_turn(outgoing.work, has_more, now);

@@ -6,8 +6,9 @@
 //!
 //! It also reports how long those results had to wait for the processor. A transaction's age would
 //! include waits for loans and locks, which admitting less would not shorten. But a wait for the
-//! processor cannot have begun before the replica last had nothing to do. If loads from the disk are
-//! taking longer than that, their wait is reported instead.
+//! processor cannot have begun before the replica last had nothing to do. Nor can new work have to
+//! wait for more than is left: the last of a backlog has waited longest, just when the gate should open.
+//! If loads from the disk are taking longer, their wait is reported instead.
 
 use std::{collections::VecDeque, time::Duration};
 
@@ -41,12 +42,15 @@ impl PaceMeter {
         PaceMeter { busy_since: None, loads: VecDeque::new(), turn_work: 0, work, busy_ns }
     }
 
-    /// `age` is that of the turn's oldest transaction, and `pressure` is the scheduler's.
-    pub fn pace(&self, age: Duration, pressure: f32, now: Time) -> Pace {
+    /// `age` is that of the turn's oldest transaction, and `pressure` is the scheduler's. `work_left`
+    /// is what all unfinished tasks are allowed, if that is known.
+    pub fn pace(&self, age: Duration, work_left: Option<u64>, pressure: f32, now: Time) -> Pace {
+        let pace = Pace { wait_us: 0, unit_ns: (self.busy_ns / self.work) as u32 };
         let wait = age.min(now - self.busy_since.unwrap_or(now));
+        let wait = work_left.map_or(wait, |work| wait.min(pace.time_for(work)));
         let wait = wait.max(now - *self.loads.front().unwrap_or(&now));
         let wait = wait.max(WAIT_WHEN_FULL.mul_f32(pressure));
-        Pace { wait_us: 0, unit_ns: (self.busy_ns / self.work) as u32 }.with_wait(wait)
+        pace.with_wait(wait)
     }
 
     pub fn end_turn(&mut self, work: u32, has_more: bool, now: Time) {
@@ -68,4 +72,12 @@ impl PaceMeter {
         self.work = self.work * kept + work as f32;
         self.busy_ns = self.busy_ns * kept + took.as_nanos() as f32;
     }
+}
+
+#[test]
+fn the_end_of_a_backlog_is_reported_as_a_short_wait() {
+    let (mut meter, age) = (PaceMeter::new(), Duration::from_millis(300));
+    meter.end_turn(0, true, Time::default());
+    let wait_us = |work_left| meter.pace(age, work_left, 0.0, Time::default() + age).wait_us;
+    assert_eq!([None, Some(1_000_000), Some(1000)].map(wait_us), [300_000, 300_000, 5000]);
 }

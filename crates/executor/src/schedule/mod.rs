@@ -89,6 +89,8 @@ pub struct Scheduler {
     memory: Memory,
     tuning: ExecutorTuning,
     task_bytes: usize,
+    /// The [work](lockstep_model::Allowance::work) that the queued tasks are allowed.
+    task_work: u64,
     /// Of the slices since the last checkpoint. Sequencers keep them until the next.
     pub slice_bytes: usize,
 }
@@ -96,6 +98,7 @@ pub struct Scheduler {
 struct Queued {
     task: Task,
     bytes: usize,
+    work: u32,
     order: u64,
     locks: Claims,
     /// How many of `locks` it needs to run. The rest are deferred: only its [`deposits`] need them.
@@ -155,6 +158,7 @@ impl Scheduler {
             memory: settings.memory,
             tuning: tuning.executor,
             task_bytes: 0,
+            task_work: 0,
             slice_bytes: 0,
         };
         // Whether a loan had gone out is not stored. Sending it again is harmless, since its rows
@@ -235,6 +239,10 @@ impl Scheduler {
 
     pub fn task_bytes(&self) -> usize {
         self.task_bytes
+    }
+
+    pub fn task_work(&self) -> u64 {
+        self.task_work
     }
 
     pub fn has_ready(&self) -> bool {
@@ -511,10 +519,13 @@ impl Scheduler {
         self.stuck.watch(id, self.queued_so_far, now);
         self.performer.stopwatch.queued(&task, now);
         let bytes = task.bytes();
+        let work = task.allowance().work();
         self.task_bytes += bytes;
+        self.task_work += u64::from(work);
         self.tasks.insert(Queued {
             task,
             bytes,
+            work,
             order: self.queued_so_far,
             locks,
             needed_locks,
@@ -577,7 +588,7 @@ impl Scheduler {
     }
 
     fn finish(&mut self, id: TaskId, change: StateHash, now: Time) {
-        let Queued { task, bytes, locks, sent, stuck, storable_bytes, .. } =
+        let Queued { task, bytes, work, locks, sent, stuck, storable_bytes, .. } =
             self.tasks.remove(id.0);
         assert_eq!(
             sent == Sent::Loan,
@@ -585,6 +596,7 @@ impl Scheduler {
             "a loan is sent before it ends"
         );
         self.task_bytes -= bytes;
+        self.task_work -= u64::from(work);
         self.performer.exchange.inbox.end_booking(id);
         if stuck {
             self.stuck.freed(&task);
