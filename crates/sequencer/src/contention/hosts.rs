@@ -8,7 +8,8 @@
 //! - Any other set goes where most of its members already are. Once a member's own hints have had
 //!   time to come back through the log, it counts for the hint that the log shows. Every sequencer
 //!   reads the same hints there, so a disagreement ends in favour of the majority.
-//! - Such a set moves on to the least loaded partition if its host is down, or has other sets.
+//! - Such a set moves on to the least loaded partition if its host is down, or has other sets. It
+//!   prefers a lane without other sets too, since all of a set's loans pass through that lane's leader.
 //!
 //! A host that dies keeps the keys that it has borrowed. So a set's host is always the home of one of
 //! its members, and the set comes to depend on no partition that it could have done without.
@@ -37,8 +38,20 @@ pub fn choose(
         set.host = busiest(set).home;
         loads[set.host.index()] += set.work;
     }
+    let lane_of = |host| heat.topology.dispatcher_of(host).index();
+    // By lane: the work of the sets that have been placed, and of those that have yet to be.
+    let mut lanes = vec![(0, 0); heat.topology.lanes.into()];
+    for set in sets.iter_mut() {
+        if is_anchored(set) {
+            lanes[lane_of(set.host)].0 += set.work;
+        } else {
+            set.host = present_host(set, heat, settled).unwrap_or(busiest(set).home);
+            lanes[lane_of(set.host)].1 += set.work;
+        }
+    }
     for set in sets.iter_mut().filter(|set| !is_anchored(set)) {
-        let present = present_host(set, heat, settled).unwrap_or(busiest(set).home);
+        let present = set.host;
+        lanes[lane_of(present)].1 -= set.work;
         // Partitions with a negligible load count as equal, and are tried in a fixed order. Gateways
         // whose counts differ a little then still move the set to the same one.
         let negligible = (set.work / NEGLIGIBLE_WORK_DIVISOR).max(1);
@@ -48,9 +61,16 @@ pub fn choose(
         let mut is_home = vec![false; loads.len()];
         set.members.iter().for_each(|&id| is_home[heat.tag(id).home.index()] = true);
         let homes = in_turn.filter(|host| is_home[host.index()]);
-        let best = homes.min_by_key(|&host| (is_down(host), loads[host.index()] / negligible));
+        // A set leaves its lane only to a busier set, and only for a lane that has none.
+        let is_shared = |lane: usize| {
+            lanes[lane].0 + lanes[lane].1 * u32::from(lane != lane_of(present)) > set.work / 2
+        };
+        let best = homes.min_by_key(|&host| {
+            (is_down(host), loads[host.index()] / negligible, is_shared(lane_of(host)))
+        });
         set.host = best.expect("a set has a member");
         loads[set.host.index()] += set.work;
+        lanes[lane_of(set.host)].0 += set.work;
     }
 
     let mut cadences = BTreeMap::new();

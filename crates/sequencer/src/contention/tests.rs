@@ -203,6 +203,17 @@ fn strays_neither_join_two_crowds_nor_share_their_round() {
 }
 
 #[test]
+fn crowds_get_hosts_in_different_lanes() {
+    for seed in 0..5 {
+        let mut market = Market::new(seed);
+        let (a, b, c) = (two_of("a", 300), two_of("b", 300), two_of("c", 300));
+        market.run(1500, &[(30_000, &a), (30_000, &b), (30_000, &c)]);
+        let [a, b, c] = ["a", "b", "c"].map(|it| TOPOLOGY.dispatcher_of(market.host_of(it, 300)));
+        assert!(a != b && b != c && a != c, "seed {seed}: {a}, {b} and {c}");
+    }
+}
+
+#[test]
 fn drops_that_share_their_bots_share_a_host_only_while_one_core_can_carry_them() {
     for (drops, rate, hosts) in [(1, 120_000, 1..=1), (3, 60_000, 1..=1), (10, 150_000, 5..=10)] {
         let mut market = Market::new(1);
