@@ -282,7 +282,7 @@ pub enum GateId {
 }
 
 /// The requests that wait together at a gate, and are refused together.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Flow {
     pub tenant: Tenant,
     /// A hash of their procedure, or else of their kind of operation.
@@ -292,7 +292,7 @@ pub struct Flow {
     pub hot: bool,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Class {
     /// Expected to cost no more than a few trades.
     Light,

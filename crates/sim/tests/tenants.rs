@@ -120,6 +120,22 @@ fn requests_that_need_more_than_the_estimate_get_the_outcome_that_they_would_hav
     assert!(world.tally().counters.get(Event::AllowanceRaised) >= 4);
 }
 
+/// The simulator fails the run if a replica passes its share. These records would be six times that.
+#[test]
+fn a_burst_of_large_records_stops_before_the_replicas_can_report_it() {
+    let mut world = running(SMALL, |scenario| scenario.settings.memory.record_bytes = 1 << 20);
+    let key = tag_on(SMALL, 0);
+    assert!(committed(&ask(&mut world, GAME, put(&key, vec![7; 60_000]))));
+    let burst = (0..100).map(|number| {
+        let id = Some(format!("{key}{number}").into());
+        send(&mut world, HOSTILE, VIA, Draft { id, ..read(vec![Access::read(&*key)]) }, SECOND)
+    });
+    let burst: Vec<_> = burst.collect();
+    world.run_for(SECOND);
+    assert!(burst.iter().any(|&it| world.answer(it).is_some_and(committed)));
+    world.settle();
+}
+
 #[test]
 fn only_the_token_that_fills_a_partition_with_records_is_refused_and_a_warning_comes_first() {
     let mut world = running(SMALL, |scenario| scenario.settings.memory.record_bytes = 8 << 20);

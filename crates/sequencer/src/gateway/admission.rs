@@ -12,7 +12,7 @@
 use std::time::Duration;
 
 use lockstep_model::{
-    Allowance, Event, HashMap, NodeId, PartitionId, Tenant, Time, Topology,
+    Allowance, Event, HashMap, NodeId, PartitionId, Tenant, Time, Topology, limits,
     message::{Class, Flow, GateId, HealthIssue, Payer, fingerprint, for_deposits},
     quota, tag_of,
 };
@@ -45,10 +45,13 @@ pub struct Admission {
     pub health: Health,
     /// How many of the requests that wait at gates write each key, by its fingerprint.
     waiting_writers: HashMap<u64, u32>,
+    /// The largest idempotency records that each flow's copies in flight could leave. A replica
+    /// reports a used-up quota only afterwards, so this is how far a flow can overshoot it.
+    unreported_records: HashMap<(PartitionId, Flow), usize>,
     /// The fingerprints of tags that have just been copied or collected, and until when that counts.
     shared: Box<[(u64, Time); 256]>,
     /// Of administrators' requests on the catalog that are in flight.
-    pub catalog_bytes: usize,
+    catalog_bytes: usize,
     /// The size of the catalog changes admitted since every partition was last available. Each
     /// stays in the log until the partitions that are down have come back for it. The first count
     /// is of deploys and the second of remedies, such as roll-backs, so that deploys cannot shut
@@ -66,6 +69,8 @@ pub struct Charge {
     /// The need that it pays for.
     expected: Allowance,
     answer_bytes: u32,
+    /// What it holds in [`Admission::unreported_records`].
+    record: Option<(PartitionId, u32)>,
     pub flow: Flow,
     pub route: Route,
 }
@@ -120,6 +125,7 @@ impl Admission {
             tenants: Tenants::default(),
             health: Health::new(topology, tuning.status.report_lifetime),
             waiting_writers: HashMap::default(),
+            unreported_records: HashMap::default(),
             shared: Box::new([Default::default(); 256]),
             catalog_bytes: 0,
             undelivered_bytes: [0; 2],
@@ -146,7 +152,7 @@ impl Admission {
         let hot = route.hint().is_some() || submission.written.iter().any(is_hot);
         let class = if expected > MAX_LIGHT { Class::Heavy } else { Class::Light };
         let flow = Flow { tenant, kind, class, hot };
-        Charge { allowance, modest: allowance, expected, answer_bytes, flow, route }
+        Charge { allowance, modest: allowance, expected, answer_bytes, record: None, flow, route }
     }
 
     /// Gives the copy a larger allowance than it is expected to need, if its gates have room.
@@ -211,7 +217,7 @@ impl Admission {
         &mut self,
         part: Part,
         submission: &Submission,
-        charge: &Charge,
+        charge: &mut Charge,
         refusable: bool,
         context: &mut Context,
     ) -> Result<u16, (GateId, Duration)> {
@@ -228,6 +234,17 @@ impl Admission {
         let mut parts = Admission::parts(submission, charge, charge.expected);
         for &(gate, _) in parts.iter().filter(|_| refusable) {
             self.lines.is_full(gate, charge.flow, context).map_or(Ok(()), |it| Err((gate, it)))?;
+        }
+        if let Some(partition) = submission.recorded_on {
+            let held = self.unreported_records.entry((partition, charge.flow)).or_default();
+            if refusable && *held > context.settings.memory.record_bytes / 4 {
+                return Err((
+                    GateId::Partition(partition),
+                    context.tuning.sequencer.admission.room,
+                ));
+            }
+            let bytes = charge.allowance.bytes().min(limits::RECORDED_BYTES);
+            (*held, charge.record) = (*held + bytes, Some((partition, bytes as u32)));
         }
         // An epoch's readers of a price list share one copy, and its payers of a fee one sum.
         if let Some((partition, tags)) =
@@ -247,6 +264,21 @@ impl Admission {
             *self.waiting_writers.entry(key).or_default() += 1;
         }
         Ok(count)
+    }
+
+    /// Ends what a copy holds once it has run, or has been given up.
+    #[inline]
+    pub fn release(&mut self, submission: &Submission, charge: &Charge) {
+        self.catalog_bytes -= if submission.is_urgent { submission.encoded.len() } else { 0 };
+        if let Some((partition, bytes)) = charge.record {
+            let held = self.unreported_records.get_mut(&(partition, charge.flow));
+            *held.expect("it was entered") -= bytes as usize;
+        }
+    }
+
+    /// Call it a few times a second.
+    pub fn forget_idle(&mut self) {
+        self.unreported_records.retain(|_, held| *held > 0);
     }
 
     /// Notes that a request which had to wait at gates waits no more.
@@ -398,6 +430,7 @@ impl Admission {
     /// throttled, or called hot, for no reason.
     pub fn assert_drained(&self) {
         assert_eq!(self.catalog_bytes, 0, "the catalog's window has leaked");
+        assert!(self.unreported_records.is_empty(), "the room for records has leaked");
         assert!(self.waiting_writers.is_empty(), "a key is awaited by a request that has ended");
     }
 

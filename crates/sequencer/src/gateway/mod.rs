@@ -160,6 +160,7 @@ impl Gateway {
         self.throttle_queue.forget_old(context.now, tuning);
         self.admission.tenants.trim(truncation_point, context.now, tuning);
         self.admission.lines.settle(|handle| self.requests.contains(handle), context);
+        self.admission.forget_idle();
         if self.requests.is_empty() {
             self.admission.assert_drained();
         } else if self
@@ -428,7 +429,7 @@ impl Gateway {
         let is_readmitted = *copies > 0 && last_flow == Some(charge.flow);
         let part = if is_readmitted { Part::Readmitted(handle) } else { Part::New(handle) };
         let refusable = *live_copies == 0 && !is_readmitted;
-        let stage = match self.admission.enter(part, submission, &charge, refusable, context) {
+        let stage = match self.admission.enter(part, submission, &mut charge, refusable, context) {
             Ok(0) => {
                 self.ready.push(handle);
                 Stage::Ready
@@ -577,7 +578,8 @@ impl Gateway {
             return false;
         }
         let (recon_query, partition) = recon.query(&request.submission, allowance, context);
-        (request.charge, request.stage) = (Some(charge), Stage::InRecon);
+        self.end_charge(slot);
+        (self.requests[slot].charge, self.requests[slot].stage) = (Some(charge), Stage::InRecon);
         self.hop(slot, recon_query, partition, context)
     }
 
@@ -607,13 +609,11 @@ impl Gateway {
     #[inline]
     fn end_charge(&mut self, slot: usize) {
         let Request { charge, stage, submission, .. } = &mut self.requests[slot];
-        match (charge.take(), stage) {
-            (Some(_), Stage::AtGates(..)) => self.admission.leave_gates(submission),
-            (Some(_), _) if submission.is_urgent => {
-                self.admission.catalog_bytes -= submission.encoded.len()
-            }
-            _ => {}
+        let Some(charge) = charge.take() else { return };
+        if let Stage::AtGates(..) = stage {
+            self.admission.leave_gates(submission);
         }
+        self.admission.release(submission, &charge);
     }
 
     fn end_recon(&mut self, slot: usize, context: &mut Context) {
