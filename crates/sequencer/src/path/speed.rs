@@ -177,9 +177,13 @@ impl Speed {
         tuning: &PathTuning,
     ) -> Option<NodeId> {
         let rival = rival.filter(|&(latency, _)| self.is_outrun_by(latency, now, tuning));
+        // A narrow lead can be the luck of one set of samples, so it must outlast them.
+        let is_clear =
+            rival.is_some_and(|(latency, _)| self.is_outrun_by(2 * latency, now, tuning));
+        let patience = if is_clear { tuning.hand_over_after } else { sample_window(tuning) };
         let since = &mut self.outrun_since[log as usize];
         *since = rival.map(|_| since.unwrap_or(now));
-        (now - (*since)? >= tuning.hand_over_after).then_some(rival?.1)
+        (now - (*since)? >= patience).then_some(rival?.1)
     }
 
     pub fn compare_with_sibling(&mut self, latency: Duration, now: Time, tuning: &PathTuning) {
