@@ -546,13 +546,10 @@ fn a_shared_loan_that_fits_in_no_frame_arrives_though_its_senders_die_in_turn() 
     let id = |half| Some(format!("{}half-{half}", tag_on(1)).into());
     let halves = [0, 1].map(|half| Draft { id: id(half), ..borrow_half(half) });
     let txns = halves.clone().map(|half| world.seal(half));
-    SMALL.sequencers().skip(1).for_each(|via| world.reserve(via, SECOND + 10 * MS));
     world.run_for(SECOND);
-    // The lane's leader finds both batches when it wakes, and so appends them in the same tick.
-    world.pause(via, 5 * MS);
-    let submit =
-        |(txn, via)| world.forcing(|world| world.submit(via, txn, Wait::Saved, 20 * SECOND));
-    let submission_ids: Vec<_> = txns.iter().zip(SMALL.sequencers().skip(1)).map(submit).collect();
+    // Both go in one batch, and so in one epoch.
+    let submit = |txn| world.forcing(|world| world.submit(via, txn, Wait::Saved, 20 * SECOND));
+    let submission_ids = txns.each_ref().map(submit);
     for zone in Zone::ALL {
         world.run_for(60 * MS);
         assert!(zone != Zone(0) || sent_log_bytes(&world) > 2 << 20, "the loan is not on its way");
