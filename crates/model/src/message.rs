@@ -329,6 +329,8 @@ pub struct Grant {
     pub granted: u64,
     /// What the flow still has waiting, from all gateways.
     pub waiting: u64,
+    /// About how long its tenant must rest before all that is served.
+    pub rest: Duration,
 }
 
 /// How the processor behind a gate is doing.
@@ -565,16 +567,24 @@ impl Pace {
         if gate == GateId::Sequencer { Pace::SEQUENCER } else { Pace::PARTITION }
     }
 
-    /// The pace at which a flow is charged. However quick recent work has been, a heavy request may
-    /// use all its fuel, and takes time on disks and links that a replica's processor does not show.
-    /// A light one may use the least allowance, which is four trades' worth.
+    /// The pace at which a flow is charged. However quick recent work has been, the next may use
+    /// more of its allowance. The least allowance is four trades' worth.
     pub fn of(self, flow: Flow, gate: GateId) -> Pace {
         let min_ns = match (gate, flow.class) {
             (GateId::Sequencer, _) => 0,
-            (_, Class::Heavy) => 8000,
+            (_, Class::Heavy) => 2500,
             _ => 4000,
         };
         Pace { unit_ns: self.unit_ns.max(min_ns), ..self }
+    }
+
+    /// The pace by which a heavy run is judged to be long. It may use all its fuel, and takes time on
+    /// disks and links too. A replica's pause makes it no longer.
+    pub fn at_worst(self, gate: GateId) -> Pace {
+        match gate {
+            GateId::Sequencer => self,
+            GateId::Partition(_) => Pace { unit_ns: self.unit_ns.clamp(8000, 12_000), ..self },
+        }
     }
 
     pub fn with_wait(self, wait: Duration) -> Pace {

@@ -143,11 +143,15 @@ impl Admission {
         } else {
             estimate.quote(min)
         };
-        // A request that has passed an allowance is not like those that the estimate comes from.
-        let is_answer = min > submission.min_allowance
-            || estimate.has_large_answers().unwrap_or(expected > submission.min_allowance);
-        let answer_bytes =
-            if is_answer && expected > MAX_LIGHT { allowance.bytes() as u32 } else { 0 };
+        let answer_bytes = match estimate.answer_share() {
+            _ if expected <= MAX_LIGHT => 0,
+            // A request that has passed an allowance is not like those that the estimate comes from.
+            _ if min > submission.min_allowance => allowance.bytes() as u32,
+            None if expected <= submission.min_allowance => 0,
+            Some(..=0.125) => 0,
+            Some(share) if allowance <= MAX_SHORT => (expected.bytes() as f32 * share) as u32,
+            _ => allowance.bytes() as u32,
+        };
         let is_hot = |key| self.waiting_writers.get(key) >= Some(&HOT_WAITERS);
         let hot = route.hint().is_some() || submission.written.iter().any(is_hot);
         let class = if expected > MAX_LIGHT { Class::Heavy } else { Class::Light };
@@ -172,7 +176,9 @@ impl Admission {
         }
         let mut gates = submission.partitions.iter().map(|&it| GateId::Partition(it));
         let saved = Flow { class: Class::Saved, ..charge.flow };
-        let is_crowded = |gate| self.lines.is_busy(gate) || self.lines.was_crowded(gate, saved);
+        let is_crowded = |gate| {
+            !self.lines.has_overdraft(gate, charge.flow, 1) || self.lines.was_crowded(gate, saved)
+        };
         if is_to_be_saved && !gates.clone().any(is_crowded) {
             (charge.allowance, charge.expected) = (wanted, wanted);
             charge.flow = saved;

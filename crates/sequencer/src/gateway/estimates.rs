@@ -79,9 +79,8 @@ impl Estimate {
         Allowance::at_level(self.high.ceil() as u8)
     }
 
-    /// Whether its expensive runs need their allowance for their answers, if that is known.
-    pub fn has_large_answers(&self) -> Option<bool> {
-        self.answer_share.map(|share| share > 0.125)
+    pub fn answer_share(&self) -> Option<f32> {
+        self.answer_share
     }
 
     /// Whether its expensive runs come near the limits.

@@ -102,6 +102,8 @@ struct Choice {
     place: usize,
     work: u64,
     run: Duration,
+    /// By how much it may pass the target, if it is heavy.
+    excess: Duration,
     is_trickle: bool,
 }
 
@@ -145,12 +147,14 @@ impl Gates {
         for (&gate, state) in self.gates.iter_mut().filter(|(_, state)| state.has_asks) {
             context.counters.add(Event::FlowRested, state.serve(now, &tuning));
             state.has_asks = false;
-            for (&flow, queue) in &mut state.flows {
+            let rests: Vec<_> =
+                state.flows.keys().map(|&it| state.rest_ahead(it, now, &tuning)).collect();
+            for ((&flow, queue), rest) in state.flows.iter_mut().zip(rests) {
                 let waiting = queue.askers.iter().map(Asker::waiting).sum();
                 state.has_asks |= waiting > 0;
                 for Asker { node, ask, is_owed_reply, .. } in &mut queue.askers {
                     if std::mem::take(is_owed_reply) {
-                        let grant = Grant { gate, flow, granted: ask.granted, waiting };
+                        let grant = Grant { gate, flow, granted: ask.granted, waiting, rest };
                         replies.entry((*node, ask.is_urgent)).or_default().push(grant);
                     }
                 }
@@ -207,12 +211,12 @@ impl Gate {
                     ask.granted = ask.granted.max(asker.ask.granted);
                 }
                 (asker.ask, asker.heard) = (ask, now);
-                let unused = self.pace.of(ask.flow, self.id).time_for(ask.unused);
-                let spared = unused.min(asker.rested.0);
+                let spared = self.pace.at_worst(self.id).time_for(ask.unused).min(asker.rested.0);
                 asker.rested.0 -= spared;
                 self.rests_until
                     .entry(ask.flow.tenant)
                     .and_modify(|it| *it = *it - spared * asker.rested.1);
+                let unused = self.pace.of(ask.flow, self.id).time_for(ask.unused);
                 let unused = unused.min(asker.large_until - now);
                 asker.large_until = asker.large_until - unused;
                 self.backlog[1] = self.backlog[1].saturating_sub(unused);
@@ -255,7 +259,8 @@ impl Gate {
 
     /// Returns whether its tenant must rest now.
     fn grant(&mut self, choice: Choice, now: Time, tuning: &AdmissionTuning) -> bool {
-        let Choice { tag, flow, place, work, run, .. } = choice;
+        let Choice { tag, flow, place, work, run, excess, .. } = choice;
+        let times = self.rest_factor(flow.tenant);
         let queue = self.flows.get_mut(&flow).expect("it was chosen");
         let (asker, is_large) = (&mut queue.askers[place], run > tuning.target / 2);
         (asker.ask.granted, asker.is_owed_reply) = (asker.ask.granted + work, true);
@@ -265,10 +270,6 @@ impl Gate {
         *floor_until = (*floor_until).max(now) + run * FLOOR_DIVISOR * u32::from(is_spared);
         let spared_halvings = self.learned_halvings * f32::from(is_spared);
         self.backlog[usize::from(is_large)] += run.div_f32(spared_halvings.exp2());
-        let keepers = 1 + self.other_keepers.keys().filter(|it| it.0 == flow.tenant).count() as u32;
-        let times =
-            keepers * self.light_requests.0.round() as u32 * u32::from(flow.class == Class::Heavy);
-        let excess = run.saturating_sub(tuning.target);
         asker.rested = if excess.is_zero() { asker.rested } else { (excess, times) };
         queue.askers.rotate_left(place + 1);
         queue.tag = tag;
@@ -281,6 +282,26 @@ impl Gate {
         let until = self.rests_until.entry(flow.tenant).or_default();
         *until = (*until).max(now - credit) + excess * times;
         *until > now
+    }
+
+    fn rest_factor(&self, tenant: Tenant) -> u32 {
+        let keepers = 1 + self.other_keepers.keys().filter(|it| it.0 == tenant).count() as u32;
+        keepers * self.light_requests.0.round() as u32
+    }
+
+    /// About how long the flow's tenant must rest before all that the flow has waiting is served.
+    fn rest_ahead(&self, flow: Flow, now: Time, tuning: &AdmissionTuning) -> Duration {
+        let askers = self.flows[&flow].askers.iter();
+        let excesses = askers.map(|it| {
+            let parts = it.waiting() / it.ask.largest.max(1);
+            excess(self.pace, self.id, flow, it.ask.largest, tuning) * parts as u32
+        });
+        match (excesses.sum::<Duration>(), self.rests_until.get(&flow.tenant)) {
+            (excess, Some(&until)) if !excess.is_zero() => {
+                until + excess * self.rest_factor(flow.tenant) - now
+            }
+            _ => Duration::ZERO,
+        }
     }
 
     fn has_room(&self, choice: &Choice, tuning: &AdmissionTuning) -> bool {
@@ -296,7 +317,7 @@ impl Gate {
         match choice.flow.class {
             Class::Light => false,
             Class::Saved => is_resting || !self.has_room(choice, tuning),
-            Class::Heavy => is_resting && choice.run > tuning.target,
+            Class::Heavy => is_resting && !choice.excess.is_zero(),
         }
     }
 
@@ -345,11 +366,12 @@ impl Gate {
                 let (asker, pace) = (&queue.askers[place], self.pace.of(flow, self.id));
                 let work = asker.waiting().min(asker.ask.largest.max(pace.work_in(quantum)));
                 let run = pace.time_for(work);
+                let excess = excess(self.pace, self.id, flow, work, tuning);
                 let is_trickle = work == asker.waiting() && run < quantum;
                 // A flow that has stood aside must not have saved up a claim.
                 let start = queue.tag.max(self.virtual_time.saturating_sub(tuning.target));
                 let tag = start + run * flows.len() as u32 / queue.weight.0.get().into();
-                choices.push(Choice { tag, start, flow, place, work, run, is_trickle });
+                choices.push(Choice { tag, start, flow, place, work, run, excess, is_trickle });
             }
         }
         choices.retain(|choice| !self.stands_aside(choice, now, tuning));
@@ -358,6 +380,11 @@ impl Gate {
         choices.sort_unstable();
         Some(choices).filter(|choices| !choices.is_empty())
     }
+}
+
+fn excess(pace: Pace, gate: GateId, flow: Flow, work: u64, tuning: &AdmissionTuning) -> Duration {
+    let run = pace.at_worst(gate).time_for(work) * u32::from(flow.class == Class::Heavy);
+    run.saturating_sub(tuning.target)
 }
 
 impl Queue {

@@ -9,7 +9,7 @@
 //! each gate. Parts within it go at once, and are asked for afterwards: when half of it is used, or
 //! else with the next status broadcast. A flow that has to queue at the gate gets no overdraft.
 //!
-//! A flow is refused when it has `room` of charge waiting, or when its line has stood too long.
+//! A flow is refused when it has `room` of charge waiting, or when its line has stood, or will stand, too long.
 //!
 //! Invariant: a tenant's `overdrawn` at a gate is what its lines have let through beyond their
 //! grants. A gate whose keeper does not answer is asked for at the lane's next member.
@@ -70,6 +70,7 @@ struct Line {
     granted: u64,
     /// What all gateways have waiting for this flow, as the gate last said.
     waiting: u64,
+    rest: Duration,
     /// Since the last ask.
     requests: u32,
     unused: u64,
@@ -160,8 +161,9 @@ impl Lines {
         let tuning = &context.tuning.sequencer.admission;
         // A few heavy requests would be all the room, and they may have to sit out a rest.
         let times = if flow.class == Class::Heavy { HEAVY_ROOMS } else { 1 };
-        let is_full = waiting > tuning.room * times || stood > tuning.max_throttle_wait * times;
-        is_full.then(|| waiting.max(stood))
+        let max_wait = tuning.max_throttle_wait * times;
+        let is_full = waiting > tuning.room * times || stood.max(line.rest) > max_wait;
+        is_full.then(|| waiting.max(if line.rest.is_zero() { stood } else { line.rest }))
     }
 
     /// Adds a part to its line, and returns whether it is through. If not, it is handed back by
@@ -212,7 +214,8 @@ impl Lines {
     pub fn give_back(&mut self, (gate, work): (GateId, u32), flow: Flow, context: &Context) {
         let index = self.index(gate);
         let view = &mut self.gates[index];
-        if view.pace.time_for(work.into()) > context.tuning.sequencer.admission.target / 4
+        if view.pace.at_worst(gate).time_for(work.into())
+            > context.tuning.sequencer.admission.target / 4
             && let Some(account) = view.accounts.get_mut(&flow.tenant)
             && let Some(line) = account.lines.get_mut(&flow)
         {
@@ -246,10 +249,7 @@ impl Lines {
         let has_room = !self.is_busy(gate) && self.has_overdraft(gate, flow, 1);
         let index = self.index(gate);
         let view = &mut self.gates[index];
-        let risk =
-            view.pace.of(Flow { class: Class::Heavy, ..flow }, gate).time_for(of.work().into())
-                * sharers
-                / tuning.max_risk;
+        let risk = view.pace.at_worst(gate).time_for(of.work().into()) * sharers / tuning.max_risk;
         let account = view.accounts.entry(flow.tenant).or_default();
         let until = account.risked_until.max(now) + risk;
         let is_taken = has_room && until <= now + tuning.target;
@@ -259,7 +259,7 @@ impl Lines {
 
     /// Takes in a keeper's grants, and adds a handle to `through` for each part that is through.
     pub fn hear(&mut self, grants: Vec<Grant>, through: &mut Vec<Handle>) {
-        for Grant { gate, flow, granted, waiting } in grants {
+        for Grant { gate, flow, granted, waiting, rest } in grants {
             self.keepers[keeper_of(gate, self.topology)].awaited_since = None;
             let index = self.index(gate);
             let view = &mut self.gates[index];
@@ -267,7 +267,7 @@ impl Lines {
             let Some(line) = account.lines.get_mut(&flow) else { continue };
             account.overdrawn -= line.overdrawn();
             line.granted = granted.clamp(line.granted, line.asked);
-            line.waiting = waiting;
+            (line.waiting, line.rest) = (waiting, rest);
             let overdraft = if waiting == 0 { view.overdraft } else { 0 };
             let reach = line.granted + overdraft.saturating_sub(account.overdrawn);
             while let Some(next) = line.waiters.pop_front_if(|it| line.passed + it.work <= reach) {

@@ -252,7 +252,7 @@ fn kind_of(txn: &Txn) -> u64 {
             fingerprint(module).rotate_left(1) ^ fingerprint(procedure)
         }
         Op::Read if txn.read_write_set.accesses.iter().any(|access| access.prefix) => 0,
-        Op::Read => 1,
+        Op::Read => 4 + u64::from(txn.read_write_set.accesses.len().max(1).ilog2() / 2),
         Op::Update { .. } => 2,
         _ => 3,
     }
