@@ -197,6 +197,7 @@ impl Gate {
         }
         self.has_asks = true;
         self.count_light(if ask.flow.class == Class::Light { ask.requests } else { 0 }, now);
+        let pace = self.pace_of(ask.flow);
         let queue = self.flows.entry(ask.flow).or_default();
         queue.weight = ask.weight;
         if queue.next().is_none() {
@@ -216,8 +217,7 @@ impl Gate {
                 self.rests_until
                     .entry(ask.flow.tenant)
                     .and_modify(|it| *it = *it - spared * asker.rested.1);
-                let unused = self.pace.of(ask.flow, self.id).time_for(ask.unused);
-                let unused = unused.min(asker.large_until - now);
+                let unused = pace.time_for(ask.unused).min(asker.large_until - now);
                 asker.large_until = asker.large_until - unused;
                 self.backlog[1] = self.backlog[1].saturating_sub(unused);
                 queue.tag = queue.tag.saturating_sub(unused / ask.weight.0.get().into());
@@ -282,6 +282,16 @@ impl Gate {
         let until = self.rests_until.entry(flow.tenant).or_default();
         *until = (*until).max(now - credit) + excess * times;
         *until > now
+    }
+
+    /// Heavy runs vary too much for an average to be safe. So the more light requests an
+    /// underestimate would hold up, the nearer to the worst case they are charged.
+    fn pace_of(&self, flow: Flow) -> Pace {
+        let usual = self.pace.of(flow, self.id);
+        let caution =
+            self.light_requests.0 / MAX_REST_FACTOR * f32::from(flow.class == Class::Heavy);
+        let margin_ns = self.pace.at_worst(self.id).unit_ns.saturating_sub(usual.unit_ns);
+        Pace { unit_ns: usual.unit_ns + (margin_ns as f32 * caution) as u32, ..usual }
     }
 
     fn rest_factor(&self, tenant: Tenant) -> u32 {
@@ -363,7 +373,7 @@ impl Gate {
                 let Some(place) = queue.next() else { continue };
                 // A large part is granted whole. If all gateways got theirs piece by piece, they
                 // would complete them at the same moment.
-                let (asker, pace) = (&queue.askers[place], self.pace.of(flow, self.id));
+                let (asker, pace) = (&queue.askers[place], self.pace_of(flow));
                 let work = asker.waiting().min(asker.ask.largest.max(pace.work_in(quantum)));
                 let run = pace.time_for(work);
                 let excess = excess(self.pace, self.id, flow, work, tuning);
