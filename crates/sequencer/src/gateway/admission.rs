@@ -331,7 +331,7 @@ impl Admission {
                     context,
                 );
             } else {
-                self.lines.give_back((gate, paid - needed), charge.flow, context);
+                self.lines.give_back(gate, (paid, needed), charge.flow, context);
             }
         }
     }

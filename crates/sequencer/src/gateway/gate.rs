@@ -9,7 +9,7 @@
 //!   that backlog is under the `target`. Charges are only estimates, so the backlog drains more
 //!   slowly when the wait that is measured behind the gate passes the target too.
 //!   A large grant may be an overestimate, so it holds back only other large ones, and what
-//!   proves unneeded is given back.
+//!   a long one did not need is given back.
 //! - **Share.** Waiting flows are served by worst-case fair queueing (WF²Q+). A tenant's share follows
 //!   its weight, and its flows divide that share equally. The gateways that carry a flow take turns.
 //! - **Rest.** A run is never interrupted, so a heavy one that is longer than the target delays every

@@ -210,16 +210,23 @@ impl Lines {
         is_through
     }
 
-    /// Tells the gate at once that so much of a part was not needed, if that is worth a message.
-    pub fn give_back(&mut self, (gate, work): (GateId, u32), flow: Flow, context: &Context) {
+    /// Tells the gate at once that a long part needed less than it paid for, which shortens its rest.
+    /// The small change of other parts must not do that, or it would cancel every rest in their flow.
+    pub fn give_back(
+        &mut self,
+        gate: GateId,
+        (paid, needed): (u32, u32),
+        flow: Flow,
+        context: &Context,
+    ) {
         let index = self.index(gate);
         let view = &mut self.gates[index];
-        if view.pace.at_worst(gate).time_for(work.into())
-            > context.tuning.sequencer.admission.target / 4
+        if view.pace.at_worst(gate).time_for(paid.into())
+            > context.tuning.sequencer.admission.target
             && let Some(account) = view.accounts.get_mut(&flow.tenant)
             && let Some(line) = account.lines.get_mut(&flow)
         {
-            line.unused += u64::from(work);
+            line.unused += u64::from(paid - needed);
             account.schedule(Some(context.now), (gate, flow.tenant), &mut self.urgent);
         }
     }
