@@ -221,8 +221,10 @@ fn notes(reports: &[NodeReport]) -> Vec<Note> {
     }
     let mut notes: Vec<_> =
         sayers.into_iter().map(|(text, nodes)| Note { nodes, text: text.clone() }).collect();
+    // Throttling is a consequence, and must not push its cause off the screen.
     notes.sort_by_key(|note| {
-        (!note.text.starts_with("ALARM"), note.text.starts_with("slow"), Reverse(note.nodes.len()))
+        let is = |kind| note.text.starts_with(kind);
+        (!is("ALARM"), is("slow"), is("throttling"), Reverse(note.nodes.len()))
     });
     notes.truncate(MAX_NOTES);
     notes
