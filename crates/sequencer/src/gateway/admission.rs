@@ -159,6 +159,20 @@ impl Admission {
         Charge { allowance, modest: allowance, expected, answer_bytes, record: None, flow, route }
     }
 
+    /// Whether runs since the charge was made have shown that its answer may be far larger. A line
+    /// can hold hundreds of requests that have passed the sequencer's gate at the old price.
+    #[inline]
+    pub fn is_undercharged(
+        &mut self,
+        submission: &Submission,
+        min: Allowance,
+        charge: &Charge,
+    ) -> bool {
+        charge.flow.class == Class::Heavy
+            && self.quote(submission, min, charge.route).answer_bytes as usize
+                > 2 * charge.answer_bytes as usize + MAX_GENEROUS.bytes()
+    }
+
     /// Gives the copy a larger allowance than it is expected to need, if its gates have room.
     ///
     /// Only a copy with the full allowance can be reported as *saved*, so a caller who asks for that

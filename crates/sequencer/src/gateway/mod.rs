@@ -349,6 +349,8 @@ impl Gateway {
                 // A copy sent after the deadline would only expire in the log.
                 let answer = request.last_answer(context.now);
                 self.finish(slot, answer, context);
+            } else if self.admission.is_undercharged(submission, request.min_allowance, &charge) {
+                self.offer(slot, context);
             } else {
                 let account = self.admission.tenants.account(charge.flow.tenant);
                 account.note_logged(submission.encoded.len(), outlook.head, context.now);
