@@ -17,9 +17,8 @@ use lockstep_model::Tenant;
 use crate::Command;
 use lockstep_platform::reactor::Inbox;
 
-/// A trade waits for a sequencer's turn about ten times, so turns must stay short however much the
-/// clients send.
-const WEIGHT_PER_TURN: usize = 256;
+/// A turn must stay far shorter than an election timeout, however much the clients send.
+const WEIGHT_PER_TURN: usize = 1024;
 
 pub struct Commands {
     /// The tenant that is served first in the next turn is at the front. No queue is empty.
