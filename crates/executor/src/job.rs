@@ -33,6 +33,9 @@ pub struct Done(pub(crate) Product);
 pub enum Urgency {
     /// Short, and a transaction is waiting for it.
     Load,
+    /// A transaction is waiting for it, but it may step over any number of deleted rows. It must
+    /// not hold up the loads.
+    Scan,
     /// Long: a checkpoint, or part of a state transfer. It should yield the processor to execution.
     Background,
 }
@@ -79,7 +82,8 @@ pub(crate) enum Product {
 
 impl Job {
     pub fn urgency(&self) -> Urgency {
-        match self.0 {
+        match &self.0 {
+            Work::Load(groups, _) if groups.iter().any(LoadGroup::has_scan) => Urgency::Scan,
             Work::Load(..) | Work::LoadArguments(..) | Work::LoadBuild(_) | Work::Restore(_) => {
                 Urgency::Load
             }

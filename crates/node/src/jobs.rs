@@ -26,6 +26,7 @@ pub struct Kind {
 
 /// A cloud disk takes up to half a millisecond a read, so 10,000 a second need several in flight.
 pub const LOADS: Kind = Kind { name: "load", max_threads: 8, chunk_jobs: 8, niceness: 0 };
+pub const SCANS: Kind = Kind { name: "scan", max_threads: 4, chunk_jobs: 4, niceness: 10 };
 pub const BACKGROUND: Kind =
     Kind { name: "background", max_threads: 4, chunk_jobs: 1, niceness: 10 };
 

@@ -24,6 +24,7 @@ pub fn run(node: &mut Node) -> Result<(), NodeError> {
     let finished = reactor.inbox();
     let run = move |job: Job| job.run(&store);
     let mut loads = Pool::new(jobs::LOADS, run.clone(), finished.clone());
+    let mut scans = Pool::new(jobs::SCANS, run.clone(), finished.clone());
     let mut background = Pool::new(jobs::BACKGROUND, run, finished.clone());
 
     let sandbox = Box::new(Sandbox::with_cache(settings.memory.module_bytes));
@@ -65,9 +66,11 @@ pub fn run(node: &mut Node) -> Result<(), NodeError> {
         }
         deadline = core.poll(now, &mut effects)?;
         transport.send(now, effects.messages.drain(..));
-        let (urgent, long) = effects.jobs.drain(..).partition(|job| job.urgency() == Urgency::Load);
-        loads.run(urgent);
-        background.run(long);
+        let mut take =
+            |urgency| effects.jobs.extract_if(.., |it| it.urgency() == urgency).collect();
+        loads.run(take(Urgency::Load));
+        scans.run(take(Urgency::Scan));
+        background.run(take(Urgency::Background));
         core.turn_took(reactor.now() - now);
         vitals.tick(now, reactor, || core.status(now).counters);
         if drain.is_over(now, core.is_drained(), &mut deadline) {

@@ -339,7 +339,7 @@ impl World {
         self.tally.seen[Seen::StoreByteMoved] += bytes;
         let mut delay_us =
             self.job_delay(node, urgency) + bytes / self.scenario.costs.disk_bytes_per_us;
-        let loaded_bytes = if urgency == Urgency::Load { bytes } else { 0 };
+        let loaded_bytes = if urgency == Urgency::Background { 0 } else { bytes };
         if loaded_bytes > 0 && self.scenario.stale_loads && !self.healed {
             delay_us += self.load_stall(node);
         }
@@ -374,7 +374,7 @@ impl World {
             return self.dice.spread(10 * MS, 400 * MS);
         }
         match urgency {
-            Urgency::Load => self.disk_delay(node) / 4,
+            Urgency::Load | Urgency::Scan => self.disk_delay(node) / 4,
             Urgency::Background => self.disk_delay(node) * self.dice.spread(1, 4),
         }
     }

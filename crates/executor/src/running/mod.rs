@@ -356,7 +356,9 @@ impl Running {
             context.start(Work::LoadBuild(digest));
         }
         if let Some((loads, started)) = self.scheduler.take_loads() {
-            for loads in loads.chunks(context.tuning.executor.loads_per_job) {
+            let (scans, loads): (Vec<_>, Vec<_>) = loads.into_iter().partition(|it| it.has_scan());
+            for loads in loads.chunks(context.tuning.executor.loads_per_job).chain(scans.chunks(1))
+            {
                 self.pace_meter.loads.push_back(context.now);
                 context.start(Work::Load(loads.to_vec(), started));
             }

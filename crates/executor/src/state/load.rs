@@ -111,6 +111,10 @@ impl Load {
 }
 
 impl LoadGroup {
+    pub fn has_scan(&self) -> bool {
+        self.loads.iter().any(|load| matches!(load, Load::Prefix { .. }))
+    }
+
     /// About the most that it can bring into memory.
     pub fn max_bytes(&self) -> usize {
         let max_bytes = self.loads.iter().map(|load| match load {
