@@ -105,7 +105,8 @@ def read_counter(cluster: Cluster, node: str, name: str) -> int:
 async def readmissions(cluster: Cluster, mix: Mix) -> int:
     names = [name for name, node in cluster.nodes.items() if node["role"] == "sequencer"]
     totals = []
-    for seconds in (1, mix.seconds - 1):
+    # It ends early, since the wide reads of the final check are readmitted.
+    for seconds in (1, mix.seconds - 1.5):
         await asyncio.sleep(seconds)
         reads = (asyncio.to_thread(read_counter, cluster, it, "allowance_raised") for it in names)
         totals.append(sum(await asyncio.gather(*reads)))
