@@ -1,63 +1,73 @@
-# Gates: one fair limiter, not yet in use
+# Gates: one fair limiter
 
-**Commit `29e5677` has this design, and `bfe76bb` withdraws it.** To go on with it, revert the second. The program still uses [admission by cost](admission.md).
+[The rules](../docs/fairness.md) are described for users. This entry says how they came about. They replace most of [admission by cost](admission.md).
 
 ## The problem
 
-Admission has some thirty ways to delay or refuse a request. Several act on the mere presence of other traffic, so honest bulk loads and wide swaps are slowed or refused while there is room.
-And all requests share one window, so a contended set that falls behind gets ordinary trades refused too.
+Admission had some thirty ways to delay or refuse a request. Several acted on the mere presence of other traffic, so honest bulk loads and wide swaps were slowed or refused while there was room.
+All requests shared one window, so a contended set that fell behind got ordinary trades refused too.
 
-## What was built
+## The design
 
 - Each partition has a *gate*, kept by its lane's leader. Gateways ask it for time, and it grants as fast as the quickest replica runs work. It slows down when the wait that replicas measure passes a target.
 - Each sequencer has a gate of its own, for the bytes that it carries.
 - A gate shares its time by worst-case fair queueing (WF²Q+), first between tokens by weight, then between a token's flows. A flow with too much work waiting is refused at once, with a time to retry.
 - A long run cannot be interrupted, so its token rests afterwards, in proportion to the light requests that it held up.
 - One formula shares memory: a token may hold three fifths of what the others leave.
-- Large byte strings are shared between frames, log entries and slices. That cut the copies of an 8 MB request by 45 to 75%, but it still stalls its lane for 30 to 60 ms.
+- [Large byte strings are shared](large-requests.md). That cut the copies of an 8 MB request by 45 to 75%, but it still stalls its lane for 30 to 60 ms.
 
-The windows, the shedder, credit and turns are deleted there. That commit's `docs/fairness.md` describes the rules, and its `journal/large-requests.md` the copies.
+The windows, the shedder, credit and turns are deleted. Each rule has a planted bug that a story catches: `tools/planted-bugs gates:`.
 
-## What it measured
+## Getting past the hostile run
 
-These are single runs on one machine with no added delay, on versions from shortly before that commit.
+The first version failed 54,086 trades in `make hostile`, and the second 1,382. The third (`29e5677`) failed none, but checkout's p99 was 134 ms, and 243 with all attacks at once. It was withdrawn for a while.
+Lengthening the rests had not helped. What did was to trace each replica's turns, and to read the 300 ms before its worst wait. Every cause that this showed was work that a gate had not seen or had not charged.
 
-| Honest load | Median in ms | On `bfe7069` |
+| What the trace showed | Cause | Now |
 |---|---|---|
-| wide swaps | 9.7 | 10.1 |
-| wide swaps at peak | 7.8 | 9.1 |
-| a bulk load | 10.0 | 11.7 |
-| reads of profiles | 8.4 | 10.3 |
-| reconnaissance of 300 keys | 173 | 164 |
-| exports | 170 | 285 |
+| fifteen full runs in a row | A request was charged for half of the longest run, which needs no rest, and allowed all of it. | Only a request that pays for the longest run may have one. |
+| thirteen runs of 11 ms in a row | They were granted one by one, gathered behind a lock or a load, and became ready together. | Short tasks run between long ones. With all attacks, the p99 went from 121 ms to 50. |
+| 377 answers of 4 MB in 3 s | The procedure had been known for small answers. Its calls passed the sequencer's gate at that price, and then waited at the partition's. | A waiting request is charged again if its price has risen. |
+| eight cores of loads, and one load of 900 ms | A scan steps over tombstones, which no allowance counts. Other loads queued behind it. | Scans have threads of their own, at a lower priority. **They are still not charged.** |
 
-None of them was refused. An overloaded drop moved the median of other trades from 5 ms to 6, and its refusals took 2 ms at most and never said *unavailable*. A quiet neighbour no longer slowed a bulk load.
-[Contention](contention.md#results) has the runs with contended sets. Admission's tuning values fell from 27 to 11. But the gateway has 26 constants against 20, and 4,043 lines against 3,628 at `c5c4c04`.
+Reading the code found two more. Refunds for small parts cancelled the rests after long ones. And requests that had timed out kept their places in line, so their token went on resting for them.
 
-## Why it was withdrawn
+These were tried and lost.
 
-- **`make hostile` misses.** Checkout's p99 was 94 ms over the run, and 108 ms with all attacks and remedies at once. The present admission gives 38 over the run, and 37 in that phase. The last change, to longer rests, was not measured.
-- **With 8 partitions and 4 lanes,** all attacks at once gave 270 to 490 ms. Cheap floods and their refusals use up the sequencers' threads before any gate sees them.
-- **A story fails** since that last change. In `a_cheap_procedure_that_turns_expensive_…`, no readmitted request gets its full run within its timeout of 5 s, so readmissions probably starve at the sequencer's gate.
-- It has not been through `make test` or the checker, and only 100 seeds were run. The gates' rules have no planted bugs, and several documents still describe the windows.
-- The share of requests admitted twice, and the CPU that a trade costs, were not measured.
+- **Holding refusals for 10 ms,** to slow callers that retry at once. It cut one attack's refusals from 3.4M to 8,000, but changed nothing with all attacks, since floods have large windows.
+- **Sparing every small ask from a learned slowdown.** At a sequencer's own gate, all asks are small. A floor for each tenant replaced it.
+- **Taking in 256 requests a turn and not 1,024.** On the fleet, turns are long. Under Zipf the p99 was 82 to 259 ms, most of it in `intake`, and 1.4M trades/s collapsed.
+- **Charging heavy runs at the measured pace.** A lone caller then fills the replica, but beside checkout the p99 doubled. The charge now rises with the light requests that are at risk.
 
-Some tests were changed there, and need another look. A story of discovery has links that are 1 ms longer, stories of stuck work bypass the gates, and one mix asks for a third of its former evidence unless it runs with delay.
+**With 8 partitions and 4 lanes,** 36 servers share 32 cores, and a flood commits 1.4M requests a second without filling any one gate. In short trials, checkout's p99 was 55 to 125 ms.
+Lower set points, a steeper response, a lower priority for the API's threads and shorter scheduler slices all gave the same within the noise, or worse. A set point low enough to matter would
+throttle an honest drop on a slow machine, so none was kept.
 
-## Wrong guesses
-
-The first version failed 54,086 trades in `make hostile` and passed the memory budget. The second failed 1,382.
+## Earlier wrong guesses
 
 | Guess | What happened | What replaced it |
 |---|---|---|
 | A charge can be fixed in microseconds when it joins the queue. | The measured speed changes while it waits. | Charges are in units of work, and are priced when granted. |
-| One backlog serves all grants. | An overestimated large grant held back small ones for work that never came. | Large grants hold back only large ones, and what proves unneeded is given back. |
+| One backlog serves all grants. | An overestimated large grant held back small ones for work that never came. | Large grants hold back only large ones. |
 | A lane's gate belongs at its leader. | Asks queued behind the very link that they were to protect. | Each sequencer keeps its own. |
 | Calibrating the cost of a unit is enough. | It is blind to large answers and to the disk. | The measured wait slows the gate too. |
 | A rest can follow the estimate. | A token that is usually cheap evaded it. | A charge is put right after the run, and a debt can cause a rest. |
+| Pacing time also bounds memory. | A burst of large results passed the share for idempotency records before a replica could report it. | A flow's records in flight are bounded. This is a window again. |
 
-A review with real processes found no wrong answer, and seven defects that have been fixed. Among them, a bulk load stalled, one token could make another rest, and choosing a flow took quadratic time.
+Two reviews with real processes found no wrong answer, and fifteen defects. Among them, a lone caller's heavy calls got a third of the replica, reads of 70 KB were charged four times over,
+a pause of 0.5 s caused a rest of 10 s, and `saved_only` passed a full gate. All but one are fixed: a request that times out after under 100 ms in line is still told `no_leader`.
 
-## Worth taking even without the gates
+## Results
 
-The sharing of large byte strings does not depend on them. Nor do prompt watermarks, which free a full sent log as soon as its receiver has a checkpoint. On 285 seeds with tiny sent logs, they cut the p99 wait after healing from 11.4 s to 3.4.
+[The report](../docs/performance.md#sharing-between-tokens) has the figures, and says which are still missing.
+
+Admission's tuning values fell from 27 to 11. **The gateway did not shrink:** it has 4,238 lines, against 4,085 before gates and 3,628 at `c5c4c04`.
+
+## What is left
+
+- Loads are not charged to the request that caused them.
+- The sequencer's gate does not see requests that wait to be taken in. With the shedder gone, nothing refuses them early.
+- Beside checkout, one token's heavy calls are charged for their worst case, and may get only a third of a replica.
+- A readmission goes to the front of its line. If large and small calls share a token and a procedure, an overload then favours the large ones.
+- A volley of long requests joins its line before the gate can say how long the rests will be, so some of it is refused only at its timeout.
+- With a log of 40 KB, one token's large writes can starve its small ones (simulator seed 3333 on `2cbddd9`).
