@@ -370,7 +370,7 @@ In the story `a_full_sent_log_is_freed_as_fast_…`, 284 of 600 reads committed 
 
 **The overshoot of records stays open, even where seed 1416 passes:** the new quota only changes its draws. No fraction can mend it, because
 one record there is larger than the whole share. Nor can a replica make ordered tasks wait, since records take ten minutes to free their room. Admission would have to know
-each partition's free room, and reserve from it the largest record that each request's allowance permits.
+each partition's free room, and reserve from it the largest record that each request's allowance permits. It [now does](#found-while-finishing-the-gates) a simpler form of that.
 
 ### A second reading of the tests that changed with these fixes
 
@@ -386,3 +386,19 @@ Someone who did not write the changes compared each test with its earlier form.
 
 With epochs of one second, the closing read of `with_the_longest_epochs_…` then timed out for ever. It had passed its first allowance, and two runs take 2.6 s, where the
 simulator's client gave up after 2 s. It had passed before only when it happened to run on credit. That timeout is now at least four epochs, which changes no other scenario.
+
+## Found while finishing the gates
+
+None of these gave a wrong answer.
+
+| Found by | Defect | Fix |
+|---|---|---|
+| seeds 76, 317 and 1189 | A burst of large results took a replica's idempotency records far past their share. Requests that waited for the quota were released together. | A used-up quota refuses at once. A flow may have in flight, at one gateway, requests that could fill a quarter of the share. That bounds the overshoot, and does not remove it. |
+| `the_logs_stay_bounded_while_a_partition_is_down_…` | A dying partition's last loan reached two of its host's replicas. The third queued tasks without end, and its open epochs filled every watermark. | While a partition is down, a tag that is stuck on any replica is held back. |
+| `leadership_stays_put_…` | Among equally noisy machines, 12 of 96 runs had a needless handover in ten seconds. | A narrow lead must outlast the samples that show it. Two runs still have one. |
+| five hands of the checker | Lines about throttling pushed the reason for an outage off the status screen. | They are listed last. |
+| a hostile run's shutdown | A secure node aborted, because its lobby stopped before the crews that used its timers. | The lobby stops last. |
+
+Seeds 2342 and 3333 starved after healing on `2cbddd9`. All of 0..9000 pass on `9b11327`, but nothing was mended for those two, so the cause is still there.
+
+Two tests were replaced. A pipeline's test of the shedder now demands that requests reach the core at once after a refusal. And the story of a shared loan sends both halves in one batch, where two batches had met in one epoch only by luck.

@@ -117,11 +117,12 @@ that the hosts land on: earlier trials refused 7% of two crowds at 5.7 ms with o
 - **Prefetching a task's loans** made no difference that two runs each could show, and was dropped.
 - **We guessed that the gates charged wrongly.** In steady state they refused only when the hosts were 75 to 100% busy. They do err around a backlog. Its last tasks report the longest wait just as the
   host runs dry. And while a new crowd's tasks only queue, a unit of work seems to take three times as long.
+- **Hosts were chosen without regard to their lanes.** When all three sets of `all-at-once` landed in one lane, its leader's thread was full, and 22% of claims were refused. A set now prefers a lane of its own.
+- **A replica now reports no longer a wait than the work that it has left.** A replaced crowd then had 0, 260 and 0 refusals, against 3,364, 3,604 and 0.
 - One loan for all of a set's keys on a partition would delete most of the work, but one stray would then stall the whole crowd. It was not built.
 
 ## What is left
 
-- **Hosts are chosen without regard to their lanes.** When all three sets of `all-at-once` landed in one lane, its leader's thread was full, and 22% of claims were refused.
 - **A host's capacity is a constant,** in transactions a second, and throttling hides demand. A drop whose bots also buy listings (`--drop-bots-buy`) is 84,000 a second. At 6 ms it is
   throttled until it seems to fit on one host, and then stays there with half its claims refused. Splitting it was little better, since each beat of bridges stalls the drop for a trip.
 - **A load that starts all at once waits up to half a second at 6 ms,** and some of it may be refused while its host catches up.

@@ -36,7 +36,6 @@ These were tried and lost.
 
 - **Holding refusals for 10 ms,** to slow callers that retry at once. It cut one attack's refusals from 3.4M to 8,000, but changed nothing with all attacks, since floods have large windows.
 - **Sparing every small ask from a learned slowdown.** At a sequencer's own gate, all asks are small. A floor for each tenant replaced it.
-- **Taking in 256 requests a turn and not 1,024.** On the fleet, turns are long. Under Zipf the p99 was 82 to 259 ms, most of it in `intake`, and 1.4M trades/s collapsed.
 - **Charging heavy runs at the measured pace.** A lone caller then fills the replica, but beside checkout the p99 doubled. The charge now rises with the light requests that are at risk.
 
 **With 8 partitions and 4 lanes,** 36 servers share 32 cores, and a flood commits 1.4M requests a second without filling any one gate. In short trials, checkout's p99 was 55 to 125 ms.
@@ -59,14 +58,14 @@ a pause of 0.5 s caused a rest of 10 s, and `saved_only` passed a full gate. All
 
 ## Results
 
-[The report](../docs/performance.md#sharing-between-tokens) has the figures, and says which are still missing.
+[The report](../docs/performance.md#sharing-between-tokens) has the figures. They are single runs, and the hostile run has not been measured with delay.
 
 Admission's tuning values fell from 27 to 11. **The gateway did not shrink:** it has 4,238 lines, against 4,085 before gates and 3,628 at `c5c4c04`.
 
 ## What is left
 
 - Loads are not charged to the request that caused them.
-- The sequencer's gate does not see requests that wait to be taken in. With the shedder gone, nothing refuses them early.
+- The sequencer's gate does not see requests that wait to be taken in. With the shedder gone, nothing refuses them early. **On the fleet, 1.4M trades/s now collapse,** and Zipf is slower. We guessed that taking in only 256 requests a turn was the cause, but going back to 1,024 did not mend it.
 - Beside checkout, one token's heavy calls are charged for their worst case, and may get only a third of a replica.
 - A readmission goes to the front of its line. If large and small calls share a token and a procedure, an overload then favours the large ones.
 - A volley of long requests joins its line before the gate can say how long the rests will be, so some of it is refused only at its timeout.
