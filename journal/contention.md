@@ -76,7 +76,7 @@ market was gathered needlessly. These four are fixed, and the fifth is the race 
 
 ## Results
 
-[The report](../docs/performance.md#contention) has the figures and the misses. The fleet came close to its limits, and one machine did not: 2 of 40 cases met theirs in all three runs, and 16 had refusals.
+[The report](../docs/performance.md#contention) has the latest figures and the misses. Before gates, the fleet came close to its limits, and one machine did not: 2 of 40 cases met theirs in all three runs, and 16 had refusals.
 
 We guessed that the collapses came from the window that all requests share, and that [gates](gates.md) would end them. That was half right. With gates, at delays of 0 and 3 ms, two crowds got no ordinary
 trade refused, against 16 to 34% before, and three drops got nothing refused. But 11 to 32% of the two crowds' own trades were still refused, and the three loads at once still collapsed

@@ -58,7 +58,7 @@ a pause of 0.5 s caused a rest of 10 s, and `saved_only` passed a full gate. All
 
 ## Results
 
-[The report](../docs/performance.md#sharing-between-tokens) has the figures. They are single runs, and the hostile run has not been measured with delay.
+[The report](../docs/performance.md#sharing-between-tokens) has the figures. They are single runs. With 3 ms of delay, all attacks at once still miss the limit.
 
 Admission's tuning values fell from 27 to 11. **The gateway did not shrink:** it has 4,238 lines, against 4,085 before gates and 3,628 at `c5c4c04`.
 
@@ -69,4 +69,5 @@ Admission's tuning values fell from 27 to 11. **The gateway did not shrink:** it
 - Beside checkout, one token's heavy calls are charged for their worst case, and may get only a third of a replica.
 - A readmission goes to the front of its line. If large and small calls share a token and a procedure, an overload then favours the large ones.
 - A volley of long requests joins its line before the gate can say how long the rests will be, so some of it is refused only at its timeout.
+- The stories of stuck work bypass the gates to reach their case, so none shows that stuck work leaves its own token's gate open.
 - With a log of 40 KB, one token's large writes can starve its small ones (simulator seed 3333 on `2cbddd9`).
