@@ -16,7 +16,7 @@ use lockstep_model::{
 #[test]
 fn a_change_to_any_format_comes_with_a_new_version() {
     assert_formats! {
-        (9, "9153368fd22477bf"),
+        (10, "9153368fd22477bf"),
         [
             NodeId, LogId, RaftKind, Leg, Trip, HealthIssue, LaneEntry, Consensus, Order, Down, Up, Relayed,
             Sibling, Tokens, GateId, Class, Message, AccessKind, Condition, Mutation, Revision, Op, Txn, Lend, LoanKind, Borrowing,
@@ -27,5 +27,5 @@ fn a_change_to_any_format_comes_with_a_new_version() {
 
 #[test]
 fn so_does_a_change_to_what_is_encoded_inside_a_row() {
-    assert_formats!((9, "2df102213c94713e"), [AbortCode, Output, Outcome, IdempotencyRecord]);
+    assert_formats!((10, "2df102213c94713e"), [AbortCode, Output, Outcome, IdempotencyRecord]);
 }

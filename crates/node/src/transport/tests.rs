@@ -323,7 +323,7 @@ fn a_change_to_what_surrounds_the_messages_comes_with_a_new_version() {
     let news =
         vec![lockstep_platform::membership::Replacement { incarnation: Default::default(), node }];
     lockstep_model::assert_formats!(
-        (9, "4152027f08eba07e"),
+        (10, "4152027f08eba07e"),
         [NodeId, Hello],
         Item::Replacements(news)
     );
