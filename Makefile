@@ -5,7 +5,7 @@ export PATH := $(PATH):$(HOME)/.cargo/bin
 SELECT := --release --workspace --locked
 PYTHON := target/python/bin/python -m
 
-.PHONY: build quick checker test test-clients chaos mixes contention hostile hostile-wide fuzz demo compare sim model-check planted
+.PHONY: build quick checker test test-clients bugs promises chaos mixes contention hostile hostile-wide fuzz demo compare sim model-check planted
 
 build:
 	@tools/setup.sh
@@ -41,6 +41,16 @@ test-clients: build
 	cd clients/go && ! gofmt -l . | grep . && go vet ./... && go test ./...
 	$(PYTHON) ruff format --check && $(PYTHON) ruff check && $(PYTHON) mypy
 	$(PYTHON) pytest
+
+# Every reproduction of a known bug, open or fixed, compared with tests/bugs/bugs.toml. BUGS names some.
+bugs: build
+	@tools/setup.sh python openssl
+	tests/bugs/run target/release/lockstep $(BUGS) $(FLAGS)
+
+# The independent check of every promise, under random faults.
+promises: build
+	@tools/setup.sh go python
+	PATH="$(CURDIR)/target/python/bin:$$PATH" tests/promises/run.sh target/release/lockstep examples/marketplace/marketplace.wasm $(FLAGS)
 
 chaos: build checker model-check
 	bin/checker run --seed 2 --lanes 2 --partitions 3 --rounds 2

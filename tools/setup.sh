@@ -1,7 +1,7 @@
 #!/bin/sh
 # Installs what the build needs and this machine lacks: a C++ compiler and libclang for RocksDB,
-# Rust, and what is named as arguments: chromium, curl, go, node, postgres, prometheus, python or
-# a Rust component. Does nothing if all is there.
+# Rust, and what is named as arguments: chromium, curl, go, node, openssl, postgres, prometheus,
+# python or a Rust component. Does nothing if all is there.
 set -eu
 cd "$(dirname "$0")/.."
 
@@ -55,6 +55,7 @@ for tool; do
     node) have npm || apt_install nodejs npm ca-certificates ;;
     postgres) have initdb || exists /usr/lib/postgresql/*/bin/initdb || apt_install postgresql ;;
     python) python_environment ;;
+    openssl) have openssl || apt_install openssl ;;
     curl) have curl || apt_install curl ;;
     *) cargo "${tool#rust}" --version >/dev/null 2>&1 || rustup component add "$tool" ;;
     esac

@@ -1,0 +1,533 @@
+"""Checks of the rows of promises.md that need no random faults: `python3 directed.py LOCKSTEP PORT [GROUP...]`.
+
+Each line of output is a row, `held` or `BROKEN`, and what was tried. It exits with 1 if any row is broken.
+"""
+import os, sys
+HERE = os.path.dirname(os.path.abspath(__file__))
+sys.path.insert(0, f"{os.path.dirname(HERE)}/bugs")
+from traffic import *
+from urllib.parse import quote
+import base64, contextlib, random, socket
+
+SCRIPT = open(f"{HERE}/script.wasm", "rb").read()
+build = lambda n: SCRIPT.replace("BUILD00000".encode("utf-16le"), f"BUILD{n:05}".encode("utf-16le"))
+broken = []
+
+
+def expect(row, what, got, *wanted):
+    held = got in wanted
+    print(row, "held  " if held else "BROKEN", what, "" if held else f": got {str(got)[:400]}, wanted {str(wanted)[:200]}", flush=True)
+    broken.extend([row] * (not held))
+
+
+class Shop(Tuned):
+    def __init__(self, settings={}, **shape):
+        super().__init__(dict(settings), **shape)
+        assert word(self.until("PUT", "/v1/modules/script", SCRIPT)) == "committed"
+
+    def __enter__(self):
+        return self
+
+    def __exit__(self, *_):
+        for name, process in self.processes.items():
+            if process.poll() is not None:
+                expect("S10", f"{name} still runs", open(f"{self.dir}/{name}.log").read()[-400:], None)
+        atexit.unregister(self.close)
+        self.close()
+
+    def until(self, *request, seconds=20, **more):
+        """Repeats what was refused for the moment, as a patient caller would."""
+        end = time.time() + seconds
+        while True:
+            answer = self.send(*request, **more)
+            if not (answer.get("status") == "refused" and answer["reason"]["retryable"] or answer.get("status") == "unreachable") or time.time() > end:
+                return answer
+            time.sleep(0.2)
+
+    def read(self, **body):
+        return self.until("POST", "/v1/read", body)
+
+    def value(self, key, **more):
+        answer = self.until("POST", "/v1/read", {"keys": [key]}, **more)
+        return answer.get("rows", [{}])[0].get("value") if word(answer) == "committed" else word(answer)
+
+    def update(self, *mutations, **body):
+        return self.until("POST", "/v1/update", {"mutations": list(mutations), **body})
+
+    def call(self, *steps, **body):
+        return self.until("POST", "/v1/call", {"procedure": "script.run", "args": [str(a) for step in steps for a in step], **body})
+
+    def signal(self, number, *names):
+        for name in names:
+            self.processes[name].send_signal(number)
+
+    def status(self, name):
+        return self.send("GET", "/v1/status", node=name, patience=1)
+
+    def run(self, *arguments):
+        secure = {"LOCKSTEP_CA": f"{self.dir}/certs/ca.pem", "LOCKSTEP_TOKEN": self.token} if self.tls else {}
+        endpoints = ",".join(f"127.0.0.1:{self.ports[name]}" for name in self.sequencers)
+        return subprocess.run([BINARY, *arguments], env={"LOCKSTEP_ENDPOINT": endpoints, **secure}, capture_output=True, text=True, timeout=150)
+
+    def code(self, path, node, **headers):
+        link = http.client.HTTPConnection("127.0.0.1", self.ports[node], timeout=3)
+        link.request("PUT" if "keys" in path else "GET", path, "1" if "keys" in path else None, headers)
+        return link.getresponse().status
+
+
+def limits():
+    with Shop({"memory_mb": 512}, partitions=4, lanes=2) as c:
+        put = lambda key, value="1": {"key": key, "put": value}
+        ok, invalid, large = "committed", "refused:invalid", "aborted:too_large"
+        for over, want in ((0, ok), (1, invalid)):
+            expect("A30", f"a key of 1024+{over}", word(c.update(put("k" * (1024 + over)))), want)
+            expect("A30", f"a value of 256 KiB+{over}", word(c.update(put("v", "x" * (262144 + over)))), want)
+            expect("A30", f"an id of 256+{over}", word(c.update(put("v"), id="i" * (256 + over))), want)
+            expect("A30", f"4096+{over} keys", word(c.update(*[put(f"w{n}") for n in range(4096 + over)], id=f"wide{over}")), want)
+            expect("A30", f"4096+{over} keys without an id", word(c.update(*[put(f"w{n}") for n in range(4096 + over)])), want)
+            expect("A30", f"4096+{over} deposits", word(c.update(*[{"key": f"w{n}", "deposit": 1} for n in range(4096 + over)])), want)
+            expect("A30", f"4096+{over} prefixes", word(c.read(prefixes=["{w%d}" % n for n in range(4096 + over)])), want)
+            expect("A30", f"16384+{over} arguments", word(c.until("POST", "/v1/call", {"procedure": "script.run", "args": ["fail"] * (16384 + over), "reads": ["v"]})),
+                   "aborted:rejected" if want == ok else want)
+            expect("A30", f"65536+{over} entries", word(c.read(keys=["v"] * (65536 + over))), want)
+        for key in ("", {"base64": base64.b64encode(b"\xfflockstep/tokens").decode()}):
+            expect("A30", f"the key {key}", (word(c.update(put(key))), word(c.read(keys=[key])), word(c.call(("get", "v", ""), deposits=[key]))), (invalid,) * 3)
+        expect("A30", "a prefix without a tag", word(c.read(prefixes=["{a"])), invalid)
+        for more in ({}, {"saved_only": True, "id": "{big0}1"}):
+            for spread in (1, 31):
+                rows = [put("{big%d}/%d" % (n % spread, n), chr(97 + n % 26) * 262144) for n in range(31)]
+                more = {**more, "id": more["id"] + str(spread)} if more else more
+                expect("A31", f"an update of 7.75 MiB on {spread} tags {more}", word(c.update(*rows, **more)), ok, "saved")
+                expect("A31", "and a read of it", [row["value"] for row in c.read(keys=[r["key"] for r in rows]).get("rows", [])] == [r["put"] for r in sorted(rows, key=lambda r: r["key"])], True)
+        c.update(put("{big0}/31", "z" * 262144), put("{big0}/32", "z" * 262144))
+        expect("A30", "a read of over 8 MiB", word(c.read(prefixes=["{big0}"])), large)
+        for part in range(4):
+            c.update(*[put("{many}/%05d" % (4096 * part + n)) for n in range(4096)])
+        expect("A30", "a read of 16384 rows", len(c.read(prefixes=["{many}"]).get("rows", [])), 16384)
+        expect("F2", "a call on another partition's 16384 rows", word(c.call(("push", "{many}/", "1"), ("put", "n1", "1"), write_prefixes=["{many}/"], writes=["n1", "n2", "n3", "n4"])), ok)
+        expect("A30", "a read of 16385 rows", word(c.read(prefixes=["{many}"])), large)
+        for over, want in ((0, ok), (1, large)):
+            c.update(put("{r}", "x" * (65536 - 3 + over)), put("{s}", "x" * (65536 - 11 + over)))
+            expect("A26", f"a read with an id of 64 KiB+{over}", (word(c.read(keys=["{r}"], id=f"r{over}")), word(c.read(keys=["{r}"]))), (want, ok))
+            expect("A26", f"a writing call's result of 64 KiB+{over}", word(c.call(("whole", "{s}", ""), writes=["{s}"])), want)
+            expect("A26", f"a discovering call's result of 64 KiB+{over}", word(c.call(("whole", "{s}", ""))), want)
+        expect("A30", "a result of 3.75 MiB", len(c.call(*[("whole", "{big0}/1", "")] * 15, reads=["{big0}/1"]).get("result", "")), 15 * 262144 + 11)
+        expect("A30", "a result of over 4 MiB", word(c.call(*[("whole", "{big0}/1", "")] * 16, reads=["{big0}/1"])), large)
+        for raw in (b"a/b//c/", b"\x00\xff\x80%+ ?#", b"..", b"a/../b", b"/", b"%2F"):
+            path, coded = quote(raw, safe=""), {"base64": base64.b64encode(raw).decode()}
+            c.send("PUT", f"/v1/keys/{path}", path.encode())
+            first = c.update(put("v"), id=coded)
+            expect("A33", f"the key and id {raw}", (c.value(coded), c.send("GET", f"/v1/keys/{path}").get("value"), c.send("GET", f"/v1/requests/{path}").get("found")), (path, path, first))
+        calls = [dict(args=["get", "{a}b", ""], reads=["{a}b"]), dict(args=["get", "{a}", "b"], reads=["{a}b"]), dict(args=["get", "{a}b", ""], writes=["{a}b"]),
+                 dict(args=["get", "{a}b", ""], deposits=["{a}b"]), dict(args=["get", "{a}b", ""], read_prefixes=["{a}b"]), dict(args=["get", "{a}b", ""], write_prefixes=["{a}b"]),
+                 dict(args=["get", "{a}b", ""]), dict(args=["get", "{a}b", "", ""], reads=["{a}b"]), dict(args=["get", "{a}b", ""], reads=["{a}b"], procedure="script.fresh")]
+        requests = [("/v1/call", {"procedure": "script.run", **call}) for call in calls] + [("/v1/read", {kind: ["{a}b"]}) for kind in ("keys", "prefixes")]
+        requests += [("/v1/update", {"mutations": [{"key": "{a}b", **m}]}) for m in ({"add": 1}, {"add": 2}, {"deposit": 1}, {"put": "1"}, {"put": ""}, {"delete": True})]
+        requests += [("/v1/update", {"checks": [{"key": "{a}b", **m}]}) for m in ({"exists": True}, {"exists": False}, {"equals": ""}, {"at_least": 1}, {"at_most": 1})]
+        confused = []
+        for n, (path, body) in enumerate(requests):
+            first = c.until("POST", path, {**body, "id": f"same{n}"})
+            for m, (other_path, other) in enumerate(requests):
+                got = c.until("POST", other_path, {**other, "id": f"same{n}"}, node=random.choice(c.sequencers))
+                confused += [(body, other, word(got))] * (got != first if m == n else word(got) != "refused:id_reused")
+        expect("A27", f"{len(requests) ** 2} pairs of like requests under one id", confused, [])
+        expect("A36", "an endless loop", word(c.call(("burn", 10**12, ""), writes=["v"])), "aborted:out_of_fuel")
+        expect("F2", "a long loop, saved only", word(c.call(("burn", 500000, ""), ("add", "loop", 1), writes=["loop"], saved_only=True)), ok, "saved")
+        expect("F2", "a long loop, discovering", (word(c.call(("burn", 500000, ""), ("add", "loop", 1))), c.value("loop")), (ok, "2"))
+        expect("S13", "foreign pages", [c.code("/v1/keys/page", "seq-0-0", **h) for h in ({"Origin": "http://evil.example"}, {"Origin": "null"}, {"Sec-Fetch-Site": "cross-site"}, {"Host": "evil.example"})] + [c.value("page")], [403] * 4 + [None])
+        expect("F7", "every node's peak is within 512 MiB", [n for n in c.names if c.memory_mib(n, "VmHWM") > 512], [])
+        expect("O14", "verify", c.run("verify").returncode, 0)
+
+
+def discovery():
+    with Shop(partitions=4, lanes=2) as c:
+        for count in (60, 500, 1000):
+            c.update(*[{"key": f"d{count}-{n}", "put": 1} for n in range(count)])
+            for op, operand in (("add", 1), ("dep", 1), ("need", 1)):
+                began, answer = time.time(), c.send("POST", "/v1/call", {"procedure": "script.run", "timeout_ms": 20000, "args": [a for n in range(count) for a in (op, f"d{count}-{n}", operand)]})
+                expect("A8", f"{op} on {count} keys to discover, {time.time() - began:.1f} s", word(answer) if time.time() - began < 19 else "committed", "committed")
+        for count, size in ((30, 5000), (30, 200000), (300, 5000)):
+            for n in range(count):
+                c.update({"key": f"l{n}", "put": "x" * size})
+            began, answer = time.time(), c.send("POST", "/v1/call", {"procedure": "script.run", "timeout_ms": 20000, "args": [a for n in range(count) for a in ("get", f"l{n}", "")]})
+            expect("A8", f"{count} values of {size} bytes to discover, {time.time() - began:.1f} s", word(answer), "committed")
+
+
+def catalog():
+    with Shop(partitions=2, lanes=2) as c:
+        change = lambda path, body=None: c.until("PUT" if body else "POST", path, body, node=random.choice(c.sequencers))
+        history = []
+        for version in range(1, 401):
+            kind = "deploy" if version < 4 else random.choice(["deploy", "deploy", "rollback", "to", "disable", "enable"])
+            request = {"deploy": (f"/v1/modules/m?version={version}", build(version)), "rollback": (f"/v1/modules/m/rollback?version={version}",),
+                       "to": (f"/v1/modules/m/rollback?version={version}&to={version - 2}",)}.get(kind, (f"/v1/procedures/m.run/{kind}?version={version}",))
+            answer = change(*request)
+            history.append((request, answer))
+            if word(answer) != "committed":
+                request = (f"/v1/modules/m?version={version}", build(version))
+                history.append((request, change(*request)))
+            for request, first in history[-2:]:
+                again = change(*request)
+                if (word(again), word(first) == "committed" and again.get("position")) != (word(first), word(first) == "committed" and first["position"]) and (again["status"], first["status"]) != ("aborted",) * 2:
+                    expect("A9", f"a prompt repeat of {request[0]}", again, first)
+        wrong = [(request[0], word(first), word(again)) for request, first in history for again in [change(*request)]
+                 if again["status"] != first["status"] or first["status"] == "committed" and again["position"] != first["position"]]
+        expect("A9", f"late repeats of {len(history)} changes ({len(wrong)} differ)", wrong[:2] + wrong[-2:], [])
+        c.kill(*c.replicas[3:])
+        time.sleep(1)
+        deployed = change("/v1/modules/script?version=2", build(2))
+        expect("A12", "a deploy while a partition is down", word(deployed), "committed")
+        c.start(*c.replicas[3:])
+        expect("A12", "the partition then runs it", c.call(("get", "{%s}" % tag_on(1, 2), "")).get("result"), "BUILD00002;-;")
+
+
+def lifetime():
+    with Shop({"request_ttl_s": 30}, partitions=2, lanes=2) as c:
+        sent, end, repeats, lives = [], time.time() + 80, Counter(), []
+        def disturb():
+            while time.time() < end:
+                for leader in [name for name in c.sequencers if c.status(name).get("epoch_leader")][:1]:
+                    if random.random() < 0.5:
+                        c.signal(signal.SIGSTOP, leader), time.sleep(random.choice([0.2, 1.5, 4])), c.signal(signal.SIGCONT, leader)
+                    else:
+                        c.kill(leader), c.start(leader), c.ready(leader)
+        (thread := threading.Thread(target=disturb)).start()
+        def caller(n):
+            body, began = {"id": f"life{n}", "mutations": [{"key": f"count{n}", "add": 1}], "timeout_ms": 60000}, time.time()
+            for due in (0, 15, 28, 29, 29.7):  # each copy has a thread, so that it can wait at a paused sequencer
+                time.sleep(max(0, began + due - time.time()))
+                if time.time() < began + 29.9:
+                    sent.append(threading.Thread(target=lambda: repeats.update([word(c.send("POST", "/v1/update", body, node=random.choice(c.sequencers)))])))
+                    sent[-1].start()
+        callers = [threading.Timer(n / 5, caller, [n]) for n in range(200)]
+        [t.start() for t in callers], [t.join() for t in callers], thread.join(), [t.join() for t in sent]
+        counts = Counter(row["value"] for row in c.read(keys=[f"count{n}" for n in range(200)])["rows"])
+        expect("A28", f"200 ids repeated to the end of their life, while epoch leaders fail: {dict(repeats)}", set(counts), {"1"})
+
+
+def security():
+    with Shop(partitions=2, lanes=2, secure=True) as c:
+        tokens = {"reader": c.grant("reader", "read-only"), "app": c.grant("app", "application", ["script.fresh"]), "nobody": "0" * 43}
+        c.update({"key": "secret", "put": "1"}, id="secret")
+        call = lambda procedure: {"procedure": procedure, "args": ["add", "mark", 1]}
+        writes = [("POST", "/v1/update", {"mutations": [{"key": "mark", "add": 1}]}), ("POST", "/v1/update", {"checks": [{"key": "secret", "exists": True}]}), ("PUT", "/v1/keys/mark", b"1"),
+                  ("DELETE", "/v1/keys/secret", None), ("POST", "/v1/call", call("script.run")), ("POST", "/v1/call", call("script.fresh2")), ("PUT", "/v1/modules/x", SCRIPT),
+                  ("POST", "/v1/modules/script/rollback", None), ("POST", "/v1/procedures/script.run/disable", None), ("POST", "/v1/procedures/script.run/enable", None),
+                  ("POST", "/v1/tokens", {"name": "x", "role": "admin"}), ("GET", "/v1/tokens", None), ("PATCH", "/v1/tokens/app", {"weight": 9}), ("DELETE", "/v1/tokens/app", None),
+                  ("POST", "/v1/read", {"keys": ["secret"], "id": "taken"})]
+        reads = [("POST", "/v1/read", {"keys": ["secret"]}), ("GET", "/v1/keys/secret", None), ("GET", "/v1/requests/secret", None), ("GET", "/v1/modules", None), ("GET", "/v1/overview", None)]
+        for name, token in tokens.items():
+            want = "refused:unauthenticated" if name == "nobody" else "refused:forbidden"
+            denied = writes + (reads if name != "reader" else [])
+            expect("S2", f"{name}: {len(denied)} requests that it may not send", [r[:2] for r in denied if word(c.send(*r, token=token)) != want], [])
+        expect("S3", "none of them had an effect", (c.value("mark"), c.value("secret")), (None, "1"))
+        expect("S2", "what they may", (word(c.send("POST", "/v1/call", call("script.fresh"), token=tokens["app"])), c.value("mark", token=tokens["reader"])), ("committed", "1"))
+        expect("S7", "another's id", word(c.send("POST", "/v1/call", {**call("script.fresh"), "id": "secret"}, token=tokens["app"])), "refused:id_reused")
+        expect("S1", "no TLS", c.code("/v1/keys/mark", "seq-0-0", authorization=f"Bearer {c.token}"), 403)
+        for trial in range(6):
+            token, away = c.grant(f"t{trial}", "admin"), random.choice(c.sequencers[1:])
+            assert word(c.send("PUT", "/v1/keys/x", b"1", node=away, token=token)) == "committed"
+            c.kill(away, *c.replicas[3:] * (trial % 2))
+            time.sleep(0.5)
+            expect("S5", "a revocation while nodes are down", c.run("token", "revoke", f"t{trial}").returncode, 0)
+            if trial >= 4:
+                c.kill(*list(c.processes))
+            c.start(*[name for name in c.names if name not in c.processes])
+            heard, end = Counter(), time.time() + 3
+            while time.time() < end:
+                heard[word(c.send("PUT", "/v1/keys/revoked", b"1", node=away, token=token))] += 1
+            assert c.ready(*c.names)
+            expect("S6", f"the revoked token at the node that missed it: {dict(heard)}", c.value("revoked"), None)
+        files = [path for path in glob.glob(f"{c.dir}/**", recursive=True) if os.path.isfile(path) and "/certs/" not in path]
+        secrets_ = [token.encode() for token in (c.token, tokens["app"], tokens["reader"])]
+        expect("S8", f"no token in {len(files)} files", [path for path in files if os.path.exists(path) and any(s in open(path, "rb").read() for s in secrets_)], [])
+        c.kill("rep-0-0")
+        shutil.rmtree(f"{c.dir}/rep-0-0")
+        shutil.copy(f"{c.dir}/cluster.toml", (elsewhere := tempfile.mkdtemp(dir=c.dir)) + "/cluster.toml")
+        c.spawn("rep-0-0", "node", "--name", "rep-0-0", "--cluster", f"{elsewhere}/cluster.toml")
+        time.sleep(4)
+        expect("S11", "a node without a certificate does not join", c.code("/readyz", "rep-0-0"), 503)
+        open(f"{elsewhere}/cluster.toml", "w").write(open(f"{c.dir}/cluster.toml").read().replace("127.0.0.1", "0.0.0.0"))
+        c.kill("rep-0-1")
+        refusal = c.run("node", "--name", "rep-0-1", "--dir", elsewhere)
+        expect("S12", "an open node beyond loopback", (refusal.returncode, "--insecure" in refusal.stderr), (1, True))
+
+
+def operations():
+    with Shop(partitions=3, lanes=3) as c:
+        tags = [tag_on(p, 3) for p in range(3)]
+        def serves(node, seconds=20, on=tags):
+            return word(c.until("POST", "/v1/update", {"mutations": [{"key": "{%s}/n" % tag, "add": 1} for tag in on], "timeout_ms": 5000}, node=node, seconds=seconds))
+        zone = lambda z, names=c.names: [name for name in names if name.endswith(str(z))]
+        c.kill(*c.names), c.start(*zone(0), *zone(1))
+        expect("G10", "two zones restart, and the third stays dead", serves("seq-0-0"), "committed")
+        c.start(*zone(2)), c.ready(*c.names)
+        c.kill(*c.names), c.forget_notes("*"), c.start(*c.names)
+        expect("G11", "everything reboots", (c.ready(*c.names), serves("seq-0-0")), (True, "committed"))
+        c.kill("seq-0-2", "seq-0-1"), c.forget_notes("seq-0-1"), c.start("seq-0-1")
+        expect("G11", "one member is dead and another reboots", (c.ready("seq-0-1"), serves("seq-0-1")), (True, "committed"))
+        c.start("seq-0-2"), c.ready(*c.names)
+        c.kill("seq-1-1"), time.sleep(1), c.kill("seq-1-2")
+        expect("O5", "a lane is down to one sequencer", (serves("seq-0-0"), serves("seq-1-0")), ("committed",) * 2)
+        c.start("seq-1-1", "seq-1-2"), c.ready(*c.names)
+        for lane in range(3):
+            members, through = c.sequencers[3 * lane:][:3], f"seq-{(lane + 1) % 3}-0"
+            c.kill(*members), time.sleep(0.6)
+            expect("G14", f"lane {lane} is dead", (c.pay(tags[lane], through), serves(through, 3, tags[:lane] + tags[lane + 1:])), ("refused:partition_unavailable", "committed"))
+            c.start(*members), c.ready(*c.names)
+        c.kill(*(down := zone(1, c.sequencers) + zone(2, c.sequencers))), time.sleep(3)
+        expect("O13", "no node is ready without a majority", [n for n in c.processes if c.code("/readyz", n) != 503 or c.code("/healthz", n) != 200], [])
+        c.start(*down), c.ready(*c.names)
+        before = c.value("{%s}/n" % tags[0])
+        c.kill(*c.names), c.forget_notes("*"), c.start(*zone(0), *zone(1)), time.sleep(4)
+        if serves("seq-0-0", 2) != "committed":
+            expect("G12", "status names whom it waits for", "-2" in c.run("status").stdout, True)
+            expect("G13", "recover without its flag changes nothing", (c.run("recover").returncode, c.pay(tags[0]) == "committed"), (1, False))
+            expect("O16", "recover with it", (c.run("recover", "--accept-data-loss").returncode, c.value("{%s}/n" % tags[0])), (0, before))
+        c.start(*zone(2)), c.ready(*c.names)
+        for name in ("seq-2-1", "rep-1-1"):
+            c.signal(signal.SIGSTOP, name)
+            old, c.ports[name] = c.processes.pop(name), PORT + 100 + 2 * c.names.index(name)
+            c.processes["old"] = old
+            c.forget_notes(name)
+            c.processes[name] = subprocess.Popen([BINARY, "replace", name, "--host", "127.0.0.1", "--port", str(c.ports[name]), "--cluster", f"{c.dir}/cluster.toml",
+                                                  "--dir", tempfile.mkdtemp(dir=c.dir)], stderr=subprocess.DEVNULL, stdout=subprocess.DEVNULL)
+            expect("O8", f"the replacement of a paused {name} serves", c.ready(name), True)
+            old.send_signal(signal.SIGCONT), time.sleep(3)
+            expect("O9", "the old node exits, and all know the new address", (old.poll() is not None, all(f":{c.ports[name]}" in str(c.send("GET", "/v1/cluster", node=n)) for n in c.names)), (True, True))
+            c.kill("old")
+        for name in ("seq-0-1", "rep-0-1"):
+            resource.prlimit(c.processes[name].pid, resource.RLIMIT_FSIZE, (1, 1))
+            answers, end = Counter(), time.time() + 25
+            while c.processes[name].poll() is None and time.time() < end:
+                answers[c.pay(tags[0])] += 1
+            expect("O11", f"{name} cannot write: {dict(answers)}", (c.processes[name].poll(), [a for a in answers if "aborted" in a]), (1, []))
+            c.kill(name), c.start(name)
+            expect("O11", "and it serves again afterwards", c.ready(name), True)
+        c.kill("rep-2-0")
+        open(f"{c.dir}/other.toml", "w").write(open(f"{c.dir}/cluster.toml").read() + "[settings]\nrequest_ttl_s = 77\n")
+        files = sorted(glob.glob(f"{c.dir}/rep-2-0/**", recursive=True))
+        expect("O12", "a folder of other settings", (c.run("node", "--name", "rep-2-0", "--dir", c.dir, "--cluster", f"{c.dir}/other.toml").returncode, sorted(glob.glob(f"{c.dir}/rep-2-0/**", recursive=True))), (1, files))
+        c.start("rep-2-0"), c.ready(*c.names)
+        expect("O14", "verify", c.run("verify").returncode, 0)
+
+
+def clients():
+    """The program's own client, and each `conform` program that $CONFORM names, joined by semicolons."""
+    with Shop(partitions=2, lanes=2) as c:
+        told, end, endpoint = {}, time.time() + 45, f"127.0.0.1:{PORT}"
+        def conform(command):
+            process = subprocess.Popen([*command.split(), endpoint], stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
+            assert process.stdout.readline().strip() == "{}"
+            while time.time() < end:
+                marks = [f"{secrets.token_hex(6)}" for _ in range(30)]
+                print(json.dumps([{"op": "update", "mutations": [["add", mark, 1]], "timeout_ms": random.choice([20, 200, 1000]), "saved_only": random.random() < 0.2}
+                                  for mark in marks]), file=process.stdin, flush=True)
+                told.update({mark: (command, answer["status"]) for mark, answer in zip(marks, json.loads(process.stdout.readline()))})
+            process.stdin.close(), process.wait()
+        def program():
+            while time.time() < end:
+                mark = secrets.token_hex(6)
+                code = c.run("call", "script.run", "add", mark, "1", *random.choice([[], ["--write", mark]])).returncode
+                told[mark] = ("lockstep call", {0: "committed", 4: "refused", 5: "unknown", 6: "unreachable"}.get(code, code))
+        rollbacks = Counter()
+        def roll_back():
+            while time.time() < end:
+                name = "m" + secrets.token_hex(4)
+                if all(word(c.until("PUT", f"/v1/modules/{name}?version={n}&timeout_ms=1000", build(n), node=random.choice(c.sequencers), seconds=1)) == "committed" for n in (1, 2, 3)):
+                    rollbacks[name] = c.run("rollback", name).returncode
+                time.sleep(0.2)
+        threads = [threading.Thread(target=conform, args=[command]) for command in os.environ.get("CONFORM", "").split(";") if command]
+        threads += [threading.Thread(target=target) for target in (program, program, roll_back)]
+        [t.start() for t in threads], time.sleep(3)
+        while time.time() < end - 8:
+            victims, how = random.sample(c.sequencers, random.choice([1, 1, 2, 4])), random.choice([signal.SIGSTOP, signal.SIGKILL, signal.SIGTERM])
+            victims += c.replicas[3:] * (random.random() < 0.2)
+            c.signal(how, *victims), time.sleep(random.choice([0.1, 0.5, 2]))
+            c.signal(signal.SIGCONT, *victims) if how == signal.SIGSTOP else (c.kill(*victims), c.start(*victims))
+            time.sleep(0.7)
+        [t.join() for t in threads], c.ready(*c.names), time.sleep(3)
+        marks, counts = list(told), {}
+        for at in range(0, len(marks), 2000):
+            counts.update({row["key"]: row["value"] for row in c.read(keys=marks[at:at + 2000]).get("rows", [])})
+        for client in {client for client, _ in told.values()}:
+            seen = Counter((status, counts.get(mark, "0")) for mark, (who, status) in told.items() if who == client)
+            allowed = {("committed", "1"), ("saved", "1"), ("refused", "0"), ("unreachable", "0"), ("unknown", "0"), ("unknown", "1")}
+            expect("C2 C4", f"{client}: answers and effects {dict(seen)}", set(seen) - allowed, set())
+        seen = Counter((rollbacks[m["name"]], m["version"]) for m in c.until("GET", "/v1/modules")["modules"] if m["name"] in rollbacks)
+        expect("C6", f"exit codes of `lockstep rollback`, and versions afterwards: {dict(seen)}", set(seen) - {(0, 4), (4, 3), (6, 3), (5, 3), (5, 4)}, set())
+
+
+def fairness():
+    with Shop({"memory_mb": 512, "request_ttl_s": 30}, partitions=1, lanes=2, secure=True) as c:
+        greedy, modest = (c.grant(name, "admin") for name in ("greedy", "modest"))
+        checkout = lambda token: Stream(c, 100, payments(tags_on(0, 1, 200, "a"), tags_on(0, 1, 200, "b"), 2000), token, c.sequencers)
+        def flood(make, seconds, connections=300, until=None):
+            heard, end = Counter(), time.time() + seconds
+            async def caller(n):
+                link = await c.connect(c.sequencers[n % 6])
+                while time.time() < end and not heard[until]:
+                    heard[word(answer := await c.post(link, "/v1/call", {"procedure": "script.run", **make(random.randrange(10**9))}, greedy))] += 1
+                    await asyncio.sleep(0.1 * (answer["status"] == "refused"))
+            async def everyone():
+                await asyncio.gather(*map(caller, range(connections)))
+            asyncio.run(everyone())
+            return +heard
+        floods = {"no flood": None, "one hot key": lambda n: {"args": ["add", "hot", 1, "burn", 100000, ""], "writes": ["hot"]},
+                  "costly calls": lambda n: {"args": ["burn", 600000, ""], "writes": [f"k{n}"]}}
+        for what, make in floods.items():
+            same, other = checkout(greedy), checkout(modest)
+            heard = flood(make, 8) if make else time.sleep(4)
+            for row, whose, stream in (("B9 F4 F8", "the same token's", same), ("F3 S10", "another token's", other)):
+                tally = stream.stop().between()
+                expect(row, f"{whose} checkout beside {what} {dict(heard or {})}: {tally}", tally.failed < 0.01 and tally.p99 < 1000, True)
+        c.update({"key": "large", "put": "x" * 60000})
+        other = checkout(modest)
+        heard = flood(lambda n: {"id": f"id{n}", "args": ["whole", "large", ""], "reads": ["large"]}, 25, 30, "refused:over_quota")
+        time.sleep(1)
+        tally = other.stop().between()
+        expect("F6", f"another token beside one that fills its quota {dict(heard)}: {tally}", ("refused:over_quota" in heard, tally.failed), (True, 0))
+        expect("F6", "the quota frees itself", word(c.until("PUT", "/v1/keys/k", b"1", token=greedy, seconds=70)), "committed")
+        expect("F7", "every node's peak is within 512 MiB", [n for n in c.names if c.memory_mib(n, "VmHWM") > 512], [])
+
+
+def recovery():
+    with Shop({"checkpoint_interval_s": 5, "epoch_interval_ms": 25}, partitions=3, lanes=3) as c:
+        load = lambda *more: subprocess.Popen([BINARY, "bench", "--endpoint", f"127.0.0.1:{c.ports['seq-1-0']}", "--players", "60000", "--rate", "4000", *more], stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
+        bench = load("--seconds", "75")
+        time.sleep(10)
+        c.kill("rep-0-0", "rep-1-1", "rep-2-2"), shutil.rmtree(f"{c.dir}/rep-1-1")
+        time.sleep(50)
+        began, _ = time.time(), c.start("rep-0-0", "rep-1-1", "rep-2-2")
+        expect("B11", "replicas that are 200,000 trades behind, or empty, serve again under load", (c.ready(*c.names, seconds=30), bench.poll()), (True, None))
+        print(f"    after {time.time() - began:.1f} s")
+        expect("B11 A37", "the benchmark's check passes", (bench.communicate()[0], bench.returncode)[1], 0)
+        healthy = Stream(c, 200, payments(tags_on(1, 3, 200, "a"), tags_on(2, 3, 200, "b"), 2000), nodes=["seq-1-0", "seq-2-0"])
+        doomed = Stream(c, 200, payments(tags_on(0, 3, 200, "c"), tags_on(1, 3, 200, "d"), 500), nodes=["seq-1-0"])
+        time.sleep(2), c.kill(*c.sequencers[:3]), time.sleep(2), doomed.stop()
+        died = c.status("seq-1-0")["epoch"]
+        end = time.time() + 240
+        while time.time() < end and c.status("seq-1-0").get("durable_epoch", 0) <= died:
+            time.sleep(1)
+        print(f"    after {time.time() - end + 240:.0f} s")
+        expect("G15", "the logs are trimmed past the death of a lane", c.status("seq-1-0")["durable_epoch"] > died, True)
+        for name in c.sequencers[3:]:
+            c.kill(name), c.start(name), c.ready(name), time.sleep(1)
+        tally = healthy.stop().between(0, time.time() - 25)
+        expect("G14", f"the other partitions meanwhile: {tally}", tally.failed < 0.01, True)
+        c.start(*c.sequencers[:3])
+        expect("O7", "the lane comes back", (c.ready(*c.names), c.run("verify").returncode), (True, 0))
+        rows = c.read(keys=["{%s}/coins" % tag for tag in tags_on(0, 3, 200, "c") + tags_on(1, 3, 200, "d")])["rows"]
+        expect("B7", "payments that it interrupted add up", sum(int(row["value"]) for row in rows), 0)
+
+
+def keys():
+    """Odd keys and prefixes against one map, in memory and after restarts."""
+    with Shop({"cache_mb": 1}, partitions=3, lanes=1) as c:
+        coded = lambda raw: {"base64": base64.b64encode(raw).decode()}
+        plain = lambda item: base64.b64decode(item["base64"]) if isinstance(item, dict) else item.encode()
+        piece = lambda most: b"".join(random.choices([b"{", b"}", b"a", b"\0", b"\xff", b"{a}", b"{a}", b"{\xff}", b"{a\0}", b"b" * 200], k=random.randint(1, most)))
+        tagged = lambda raw: b"{" in raw and raw.find(b"}", raw.index(b"{")) > raw.index(b"{") + 1
+        model, wrong, reads = {}, [], 0
+        for step in range(1500):
+            if step % 300 == 299:
+                c.restart_cold()
+            changes = {piece(5): random.choice([None, str(step)]) for _ in range(6)} | dict.fromkeys(random.sample(list(model), min(2, len(model))))
+            assert word(c.update(*[{"key": coded(k), **({"put": v} if v else {"delete": True})} for k, v in changes.items()])) == "committed"
+            model = {k: v for k, v in (model | changes).items() if v}
+            prefixes, named = [piece(3) for _ in range(random.randint(1, 2))], [piece(4) for _ in range(3)]
+            got = c.read(prefixes=[coded(p) for p in prefixes], keys=[coded(k) for k in named])
+            want = sorted((k, v) for k, v in model.items() if k in named or k.startswith(tuple(prefixes))) if all(map(tagged, prefixes)) else "refused:invalid"
+            reads += word(got) == "committed"
+            wrong += [(prefixes, named)] * (want != ([(plain(r["key"]), r["value"]) for r in got.get("rows", [])] if word(got) == "committed" else word(got)))
+        expect("A2", f"{reads} reads of odd keys and prefixes", wrong, [])
+
+
+def drain():
+    with Shop(partitions=2, lanes=2) as c:
+        dropped, ends, heard = 0, [], Counter()
+        for name in c.sequencers + c.replicas[:2]:
+            stream = Stream(c, 300, payments(tags_on(0, 2, 200), tags_on(1, 2, 200), 5000), nodes=[name if name in c.sequencers else "seq-0-0"])
+            time.sleep(1.5)
+            began, process = time.time(), c.processes.pop(name)
+            process.terminate()
+            ends.append((process.wait(), time.time() - began < 3))
+            stream.stop(), heard.update(stream.between().answers)
+            dropped += sum(answer != "committed" for due, wait, answer in stream.log if due < began - 0.1)
+            c.start(name), c.ready(*c.names)
+        expect("O2", f"SIGTERM to each node under load {dict(heard)}", (dropped, set(ends)), (0, {(0, True)}))
+        seen, listener = [], socket.create_server(("127.0.0.1", PORT + 190))
+        def carry(source, sink, kept):
+            with contextlib.suppress(OSError):
+                while data := source.recv(65536):
+                    kept.append(data), sink.sendall(data)
+        def listen():
+            while True:
+                near, far = listener.accept()[0], socket.create_connection(("127.0.0.1", PORT))
+                for way in ((near, far, seen), (far, near, [])):
+                    threading.Thread(target=carry, args=way, daemon=True).start()
+        threading.Thread(target=listen, daemon=True).start()
+        for command in [[BINARY, "get", "k", "--endpoint"]] + [line.split() for line in os.environ.get("CONFORM", "").split(";") if line]:
+            seen.clear()  # the token is too long to hide in a few hundred compressed bytes
+            subprocess.run([*command, f"127.0.0.1:{PORT + 190}"], env={"LOCKSTEP_TOKEN": secrets.token_hex(2000)}, input=b"", capture_output=True, timeout=60)
+            expect("C5", f"{command[0]} has a token and no CA", 0 < sum(map(len, seen)) < 1000, True)
+
+
+def revocation():
+    with Shop({"memory_mb": 512}, partitions=4, lanes=1, secure=True) as c:
+        def hammer(token, node, seconds):
+            heard, end = Counter(), time.time() + seconds
+            def caller(request):
+                while time.time() < end:
+                    answer = c.send(*request(), node=node, token=token)
+                    heard[word(answer) if "status" in answer else "listed" if "tokens" in answer else "done"] += 1
+            requests = [lambda: ("POST", "/v1/tokens", {"name": "x" + secrets.token_hex(4), "role": "admin"}), lambda: ("GET", "/v1/tokens"),
+                        lambda: ("PUT", "/v1/modules/evil", SCRIPT), lambda: ("GET", "/v1/keys/k")]
+            threads = [threading.Thread(target=caller, args=[request]) for request in requests]
+            [t.start() for t in threads], [t.join() for t in threads]
+            return dict(heard)
+        root, c.token = c.token, c.grant("boss", "admin")
+        for name, wipe in (("old", False), ("root", True)):
+            token = root if wipe else c.grant(name, "admin")
+            c.kill("seq-0-1"), time.sleep(0.5)
+            assert c.run("token", "revoke", name).returncode == 0
+            shutil.rmtree(f"{c.dir}/seq-0-1") if wipe else c.grant(name, "admin")
+            c.signal(signal.SIGSTOP, "seq-0-0", "seq-0-2"), c.start("seq-0-1")
+            threading.Timer(2, c.signal, [signal.SIGCONT, "seq-0-0", "seq-0-2"]).start()
+            heard = hammer(token, "seq-0-1", 4)
+            c.ready(*c.names), time.sleep(2)
+            made = [t["name"] for t in c.send("GET", "/v1/tokens")["tokens"] if t["name"][0] == "x"] + [m["name"] for m in c.until("GET", "/v1/modules")["modules"] if m["name"] == "evil"]
+            expect("S6", f"the revoked token {name} at a sequencer that starts alone {heard}", (made, {"committed", "done"} & set(heard)), ([], set()))
+        with contextlib.suppress(ImportError):
+            import grpc
+            token, answers = c.grant("piped", "admin"), []
+            channel = grpc.secure_channel(f"127.0.0.1:{c.ports['seq-0-2']}", grpc.ssl_channel_credentials(open(f"{c.dir}/certs/ca.pem", "rb").read()))
+            def adds():
+                for _ in range(1000):
+                    yield b"\x0a\x0b\x32\x09\x12\x07\x0a\x03sum\x20\x02"
+                    time.sleep(0.01)
+            (revoker := threading.Timer(1, lambda: (c.run("token", "revoke", "piped"), time.sleep(0.3), answers.append(c.value("sum"))))).start()
+            call = channel.stream_stream("/lockstep.v1.Lockstep/Pipeline")(adds(), metadata=[("authorization", f"Bearer {token}")])
+            with contextlib.suppress(grpc.RpcError):
+                list(call)
+            revoker.join(), time.sleep(1)
+            expect("S4", f"a revoked token's pipeline, after {answers} writes", (call.code().name, c.value("sum")), ("UNAUTHENTICATED", answers[0]))
+        c.grant("leaked", "admin")
+        c.kill(*c.replicas[9:]), time.sleep(1)
+        padded = lambda n: build(n) + b"\0\xa1\x8d\x06\0" + bytes(100000)
+        heard = Counter(word(c.send("PUT", "/v1/modules/script", padded(n), node=c.sequencers[n % 3])) for n in range(1, 60))
+        for command in (["rollback", "script"], ["disable", "script.run"], ["token", "revoke", "leaked"]):
+            done = c.run(*command)
+            expect("S5 A12", f"{command} while a partition is down, after deploys of 100 KB {dict(heard)}", (done.returncode, done.stderr[:150] * bool(done.returncode)), (0, ""))
+        c.start(*c.replicas[9:]), c.ready(*c.names)
+        c.kill(*c.names), os.remove(f"{c.dir}/certs/root.hash")
+        assert c.run("certs", "--cluster", f"{c.dir}/cluster.toml").returncode == 0
+        c.start(*c.names), c.ready(*c.names)
+        expect("S5", "a new root token works, and the old does not", [word(c.until("GET", "/v1/keys/k", token=t)) for t in (open(f"{c.dir}/certs/root.token").read().strip(), root)], ["committed", "refused:unauthenticated"])
+
+
+groups = {group.__name__: group for group in (limits, keys, drain, revocation, discovery, catalog, lifetime, security, operations, clients, fairness, recovery)}
+for name in sys.argv[3:] or groups:
+    groups[name]()
+print("BROKEN: " + " ".join(sorted(set(broken))) if broken else "all held")
+sys.exit(bool(broken))
