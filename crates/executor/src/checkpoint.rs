@@ -33,7 +33,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     exchange::{Holding, SentLog},
     schedule::{ArgumentChanges, Scheduler, Sums, Task},
-    state::{CheckpointNumber, Records, WriteBuffer, layout},
+    state::{CheckpointNumber, RecordShares, Records, WriteBuffer, layout},
 };
 
 /// All of a checkpoint but its rows, records and builds. The default is the empty database.
@@ -48,6 +48,7 @@ pub struct Summary {
     pub tasks: Vec<Task>,
     pub holdings: Vec<(LoanId, Holding)>,
     pub sent_log: SentLog,
+    pub record_shares: RecordShares,
 }
 
 /// What is stored in the summary's place, and offered to a sibling.
@@ -134,10 +135,10 @@ pub fn read_build(store: &dyn View, digest: Digest) -> Result<Bytes, Fault> {
 }
 
 impl Checkpoint {
-    pub fn take(scheduler: &mut Scheduler) -> Checkpoint {
+    pub fn take(scheduler: &mut Scheduler, record_shares: RecordShares) -> Checkpoint {
         let arguments = scheduler.take_argument_changes();
         let builds = scheduler.state_mut().catalog.take_build_changes();
-        let summary = scheduler.summary();
+        let summary = scheduler.summary(record_shares);
         (scheduler.exchange_mut().inbox.used_bytes, scheduler.slice_bytes) = (0, 0);
         let state = scheduler.state_mut();
         let (write_buffer, checkpoint_number) = state.cache.take_write_buffer();

@@ -13,6 +13,7 @@ use lockstep_model::{
 use crate::{
     Effects,
     job::{Job, Work},
+    state::RecordShares,
 };
 
 pub struct Context {
@@ -21,6 +22,7 @@ pub struct Context {
     pub topology: Topology,
     pub settings: Settings,
     pub tuning: Tuning,
+    pub record_shares: RecordShares,
     pub now: Time,
     pub runtime: Box<dyn Runtime>,
     pub random: fastrand::Rng,

@@ -28,6 +28,7 @@ use crate::{
     repair::{DonorSearch, Offer, StateTransfer},
     running::Running,
     schedule::NoHash,
+    state::RecordShares,
 };
 
 pub struct Replica {
@@ -38,6 +39,8 @@ pub struct Replica {
     /// An offer that waits for the running jobs to end.
     offer: Option<Offer>,
     reported: Option<(Watermark, Time)>,
+    /// When to tell the siblings this replica's share for records again.
+    next_record_share: Time,
     draining: bool,
     fault: Option<Fault>,
 }
@@ -63,6 +66,7 @@ impl Replica {
         let NodeId::Replica(partition, _) = me else { panic!("{me} is not a replica") };
         let mut context = Context {
             tuning: Tuning::derive(&settings).expect("the settings have been validated"),
+            record_shares: RecordShares::default(),
             me,
             partition,
             topology,
@@ -75,6 +79,7 @@ impl Replica {
             running_jobs: 0,
             wake: now,
         };
+        context.record_shares.set(me.zone(), context.settings.memory.record_bytes);
         context.start(Work::Restore(context.settings.clone()));
         Replica {
             context,
@@ -82,6 +87,7 @@ impl Replica {
             donor_search: None,
             offer: None,
             reported: None,
+            next_record_share: now,
             draining: false,
             fault: None,
         }
@@ -93,6 +99,9 @@ impl Replica {
         match (&mut self.phase, message) {
             (_, Message::Sibling(Sibling::Offer { session, summary })) => {
                 self.offer = Some(Offer { donor: from, session, summary });
+            }
+            (_, Message::Sibling(Sibling::RecordShare(bytes))) => {
+                context.record_shares.set(from.zone(), bytes);
             }
             (
                 Phase::Transferring(transfer),
@@ -120,6 +129,7 @@ impl Replica {
             (_, Product::Restored(Some(restored))) => {
                 let (summary, records) = *restored;
                 tracing::info!(epoch = %summary.admitted.epoch, "restored the checkpoint");
+                context.record_shares.recall(summary.record_shares);
                 self.phase = Phase::Running(Box::new(Running::new(summary, records, context)));
             }
             (_, Product::Restored(None)) => self.phase = Phase::Stateless,
@@ -161,6 +171,7 @@ impl Replica {
             Phase::Restoring | Phase::Stateless => {}
         }
         self.report_checkpoint();
+        self.report_record_share();
         effects.messages.append(&mut self.context.effects.messages);
         effects.jobs.append(&mut self.context.effects.jobs);
         Ok(self.context.wake)
@@ -217,7 +228,7 @@ impl Replica {
                 status.cache_bytes = state.cache.bytes() as u64;
                 status.code_bytes = state.catalog.code_bytes() as u64;
                 status.record_bytes = state.records.bytes() as u64;
-                let quota_use = state.records.quota_use();
+                let quota_use = state.records.quota_use(&self.context.record_shares);
                 let percent = quota_use.map(|(_, percent)| percent as u64).max().unwrap_or(0);
                 status.record_quota_percent = percent;
                 status.notes.extend(
@@ -279,6 +290,16 @@ impl Replica {
                 context.send(dispatcher, Up::Checkpoint { watermark: watermark.clone(), durable });
             }
             self.reported = Some((watermark.clone(), context.now));
+        }
+    }
+
+    fn report_record_share(&mut self) {
+        let context = &mut self.context;
+        if context.now >= self.next_record_share {
+            self.next_record_share = context.now + context.tuning.executor.hash_interval;
+            for sibling in context.siblings() {
+                context.send(sibling, Sibling::RecordShare(context.settings.memory.record_bytes));
+            }
         }
     }
 

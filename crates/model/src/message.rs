@@ -515,6 +515,8 @@ pub enum Sibling {
         rows: Vec<Row>,
         kept: Vec<bool>,
     },
+    /// The sender's share of memory for idempotency records, in bytes.
+    RecordShare(usize),
 }
 
 impl RaftKind {
@@ -617,16 +619,40 @@ impl HealthIssue {
         !matches!(self, HealthIssue::Partial { .. })
     }
 
-    /// A partition is as well as its best replica. With none, it is unavailable.
-    pub fn mildest<'a>(health_issues: impl Iterator<Item = &'a HealthIssue>) -> &'a HealthIssue {
-        let severity = |health_issue: &&HealthIssue| match health_issue {
-            HealthIssue::Partial { stuck, full, over_quota, .. } => {
-                (full.len() + over_quota.len(), stuck.len())
-            }
-            HealthIssue::Behind => (usize::MAX, 0),
-            HealthIssue::Unavailable => (usize::MAX, 1),
+    /// A partition's health, from reports on its replicas, of which `None` is a healthy one.
+    ///
+    /// One replica can do the partition's work, so the partition is as well as its best replica, and
+    /// with no report it is unavailable. But every replica must keep every record, so a quota is used
+    /// up once it is on any replica. The others may only be slower.
+    pub fn of_partition<'a>(
+        reports: impl Iterator<Item = Option<&'a HealthIssue>> + Clone,
+    ) -> Option<HealthIssue> {
+        let severity = |report: &Option<&HealthIssue>| {
+            report.map(|health_issue| match health_issue {
+                HealthIssue::Partial { stuck, full, .. } => (full.len(), stuck.len()),
+                HealthIssue::Behind => (usize::MAX, 0),
+                HealthIssue::Unavailable => (usize::MAX, 1),
+            })
         };
-        health_issues.min_by_key(severity).unwrap_or(&HealthIssue::Unavailable)
+        let best = reports.clone().min_by_key(severity).unwrap_or(Some(&HealthIssue::Unavailable));
+        let mut health_issue = best.cloned();
+        for report in reports {
+            if let Some(HealthIssue::Partial { over_quota: theirs, .. }) = report
+                && !theirs.is_empty()
+                && let HealthIssue::Partial { over_quota, .. } =
+                    health_issue.get_or_insert(HealthIssue::Partial {
+                        stuck: Vec::new(),
+                        has_stopped: false,
+                        full: Vec::new(),
+                        over_quota: Vec::new(),
+                    })
+            {
+                over_quota.extend(theirs);
+                over_quota.sort_unstable();
+                over_quota.dedup();
+            }
+        }
+        health_issue
     }
 }
 

@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use enum_map::EnumMap;
-use lockstep_model::{Memory, Settings, Topology};
+use lockstep_model::{Memory, Settings, Topology, Zone};
 
 use crate::{Costs, Incident, MS, Micros, SECOND, dice::Dice, service, workload::Kind};
 
@@ -13,6 +13,8 @@ pub struct Scenario {
     pub seed: u64,
     pub topology: Topology,
     pub settings: Settings,
+    /// The zone, if any, whose replicas have a hundred times the others' share for records.
+    pub roomy_zone: Option<Zone>,
 
     pub costs: Costs,
     /// The longest one-way delay of a healthy link.
@@ -110,6 +112,7 @@ impl Scenario {
             seed,
             topology,
             settings,
+            roomy_zone: None,
             stale_loads,
             owes_service,
             costs: Costs::draw(dice),
@@ -147,6 +150,7 @@ impl Scenario {
                 replay_epochs: 100,
                 ..Settings::default()
             },
+            roomy_zone: None,
             owes_service: false,
             costs: Costs::REALISTIC,
             link_us: MS,

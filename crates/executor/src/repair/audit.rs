@@ -51,6 +51,11 @@ impl Audit {
         self.disputes().any(|(_, dispute)| !dispute.won && now - dispute.since >= self.grace)
     }
 
+    /// Whether a sibling has completed an epoch that this replica has not.
+    pub fn trails_a_sibling(&self) -> bool {
+        self.siblings.iter().any(|peer| peer.early.is_some())
+    }
+
     pub fn notes(&self) -> impl Iterator<Item = String> {
         self.disputes().map(|(node, dispute)| {
             let verdict =

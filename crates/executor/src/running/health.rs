@@ -68,8 +68,12 @@ impl Running {
         }
         let (sent_log, memory) = (&self.scheduler.exchange().sent_log, &context.settings.memory);
         let full = sent_log.full(memory.sent_log_bytes, &context.tuning.executor);
-        let records =
-            self.scheduler.state().records.quota_use().filter(|&(_, percent)| percent >= 100);
+        // One replica's word shuts a quota. A replica whose tasks hang keeps expired records for
+        // them, and would keep it shut for ever. It leaves the word to a sibling that is ahead.
+        let records = &self.scheduler.state().records;
+        let defers = self.audit.trails_a_sibling() && self.scheduler.keeps_expired_records();
+        let records = records.quota_use(&context.record_shares);
+        let records = records.filter(|&(_, percent)| percent >= 100 && !defers);
         let over_quota: Vec<_> = records.map(|(tenant, _)| tenant).collect();
         let is_troubled = !stuck.is_empty() || !full.is_empty() || !over_quota.is_empty();
         is_troubled.then_some(HealthIssue::Partial { stuck, has_stopped, full, over_quota })

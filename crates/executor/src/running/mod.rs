@@ -339,9 +339,9 @@ impl Running {
         let now = context.now;
         if now >= self.next_watch {
             self.next_watch = now + context.tuning.executor.watch_interval;
+            self.scheduler.expire(&mut context.counters);
             let health_issue = self.health_issue(context);
             self.subscription.set_health_issue(health_issue);
-            self.scheduler.expire(&mut context.counters);
             let retention = context.tuning.executor.returned_loan_retention;
             self.scheduler.exchange_mut().inbox.renewals.forget_old(now, retention);
             self.donor.forget_abandoned(context);
@@ -400,7 +400,7 @@ impl Running {
         {
             self.next_checkpoint = context.now + settings.checkpoint_interval;
             self.checkpointing = true;
-            let checkpoint = Box::new(Checkpoint::take(&mut self.scheduler));
+            let checkpoint = Box::new(Checkpoint::take(&mut self.scheduler, context.record_shares));
             context.counters.add(Event::ArgumentsStored, checkpoint.stored_arguments());
             // The room that this has made lets more tasks in.
             if checkpoint.stored_arguments() > 0 {

@@ -57,7 +57,7 @@ use task::{Duty, Locals};
 use crate::{
     checkpoint::Summary,
     exchange::{Exchange, Wanted},
-    state::{Cache, Records, State},
+    state::{Cache, RecordShares, Records, State},
 };
 
 /// Tasks whose rows are prefetched into the processor's cache together.
@@ -171,7 +171,7 @@ impl Scheduler {
     }
 
     /// Everything but the rows and records that a checkpoint must hold.
-    pub fn summary(&self) -> Summary {
+    pub fn summary(&self, record_shares: RecordShares) -> Summary {
         let mut queued: Vec<&Queued> = self.tasks.iter().map(|(_, queued)| queued).collect();
         queued.sort_unstable_by_key(|queued| queued.order);
         let Performer { state, exchange: Exchange { inbox, sent_log, .. }, .. } = &self.performer;
@@ -180,6 +180,7 @@ impl Scheduler {
             time: self.time,
             sums: self.hash_history.sums().clone(),
             retired_records: state.records.retired(),
+            record_shares,
             catalog: state.catalog.without_code(),
             tasks: queued
                 .into_iter()
@@ -416,6 +417,10 @@ impl Scheduler {
         catalog.prune(self.hash_history.complete());
     }
 
+    pub fn keeps_expired_records(&self) -> bool {
+        self.performer.state.records.first_expiry().is_some_and(|expiry| expiry <= self.time)
+    }
+
     /// With no task queued, nothing may still be held or counted on a task's behalf. A leak here
     /// would otherwise show much later, as a key that never unlocks or a budget that never frees.
     fn assert_drained(&self) {
@@ -636,7 +641,7 @@ fn a_change_to_a_checkpoints_format_comes_with_a_new_version() {
 
     use crate::checkpoint::{Label, Summary};
     assert_formats!(
-        (10, "9251aa654690a2ad"),
+        (10, "1df837b998973198"),
         [NodeId, AccessKind, LoanKind, Condition, Mutation, Revision, Op, Duty, Summary, Label]
     );
 }

@@ -32,7 +32,7 @@ use lockstep_model::{
     slice::{Portion, RowSet},
     txn::Access,
 };
-pub use records::{Records, hash_of_chunk};
+pub use records::{RecordShares, Records, hash_of_chunk};
 pub use write_buffer::WriteBuffer;
 
 pub struct State {

@@ -12,11 +12,12 @@
 use std::{collections::BTreeMap, ops::RangeBounds};
 
 use lockstep_model::{
-    Blob, Change, Digest, LogTime, Settings, StateHash, Tenant,
+    Blob, Change, Digest, LogTime, Settings, StateHash, Tenant, Zone,
     codec::{self, Raw},
     quota,
     txn::IdempotencyRecord,
 };
+use serde::{Deserialize, Serialize};
 use slab::Slab;
 
 use super::{index::Index, layout};
@@ -40,6 +41,29 @@ pub struct Records {
     /// Of the records since the last checkpoint, which copies them.
     unstored_bytes: usize,
     encoded: Vec<u8>,
+}
+
+/// Each replica's share of memory for records, by zone, as far as it is known.
+///
+/// Every replica must keep every record, including a replica that is slow or down just now. So all
+/// of them measure quotas against the smallest share. Siblings tell each other theirs, and a
+/// checkpoint remembers them, in case a sibling is still down after a restart.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct RecordShares([Option<usize>; 3]);
+
+impl RecordShares {
+    pub fn set(&mut self, zone: Zone, bytes: usize) {
+        self.0[zone.index()] = Some(bytes);
+    }
+
+    /// Takes from a checkpoint the shares that have not been heard of since the start.
+    pub fn recall(&mut self, stored: RecordShares) {
+        self.0 = std::array::from_fn(|zone| self.0[zone].or(stored.0[zone]));
+    }
+
+    fn smallest(&self) -> usize {
+        self.0.into_iter().flatten().min().expect("a replica knows its own share")
+    }
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -94,13 +118,17 @@ impl Records {
     /// How much of its quota each tenant has used, in percent, ascending by tenant.
     /// [`Tenant::ANYONE`] stands for all together. They may fill the whole share of memory, since
     /// a cluster without tokens has nobody to leave room for.
-    pub fn quota_use(&self) -> impl Iterator<Item = (Tenant, usize)> {
-        let room = self.settings.memory.record_bytes;
+    pub fn quota_use(&self, shares: &RecordShares) -> impl Iterator<Item = (Tenant, usize)> {
+        let room = shares.smallest();
         let named = self.tenant_bytes.iter().filter(|(tenant, _)| **tenant != Tenant::ANYONE);
         let named = named.map(move |(&tenant, &bytes)| {
             (tenant, 100 * bytes / quota(room, self.bytes - bytes).max(1))
         });
         [(Tenant::ANYONE, 100 * self.bytes / room)].into_iter().chain(named)
+    }
+
+    pub fn first_expiry(&self) -> Option<LogTime> {
+        self.buckets.keys().next().copied()
     }
 
     pub fn retired(&self) -> StateHash {

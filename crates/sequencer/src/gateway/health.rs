@@ -1,8 +1,8 @@
 //! What a gateway knows about the health of each partition.
 //!
 //! Only the three sequencers that feed a partition can see its replicas. They list its health
-//! issues in their status broadcasts, and the partition is as healthy as the best recent report
-//! says. If none of the three has reported recently, nobody is known to be feeding the partition,
+//! issues in their status broadcasts, and [`HealthIssue::of_partition`] combines the recent
+//! reports. If none of the three has reported recently, nobody is known to be feeding the partition,
 //! so it counts as unavailable. Otherwise a dead lane would look like a healthy one, and requests
 //! for its partitions would enter the log and hold keys on other partitions.
 //!
@@ -93,7 +93,8 @@ impl Health {
 
     fn judge_all(&mut self) {
         for partition in self.topology.all_partitions() {
-            self.health_issues[partition.index()] = self.judge(partition).cloned();
+            self.health_issues[partition.index()] =
+                HealthIssue::of_partition(self.views(partition));
         }
         if self.health_issues.contains(&Some(HealthIssue::Unavailable)) {
             self.topology.all_partitions().for_each(|partition| self.add_stuck_tags(partition));
@@ -102,11 +103,6 @@ impl Health {
             self.reports.iter().flatten().flatten().map(|it| it.heard + self.report_lifetime);
         self.next_expiry =
             expiries.filter(|&at| at > self.listened.running()).min().unwrap_or(Duration::MAX);
-    }
-
-    /// With no recent report at all, the mildest health issue is `Unavailable`.
-    fn judge(&self, partition: PartitionId) -> Option<&HealthIssue> {
-        Some(HealthIssue::mildest(self.views(partition).collect::<Option<Vec<_>>>()?.into_iter()))
     }
 
     /// A partition may die when its last loan has reached only some of the host's replicas. The
@@ -134,7 +130,7 @@ impl Health {
     }
 
     /// What each recent report says of the partition.
-    fn views(&self, partition: PartitionId) -> impl Iterator<Item = Option<&HealthIssue>> {
+    fn views(&self, partition: PartitionId) -> impl Iterator<Item = Option<&HealthIssue>> + Clone {
         let reports = self.reports[self.topology.dispatcher_of(partition).index()].iter().flatten();
         reports.filter(|report| self.listened.running() - report.heard < self.report_lifetime).map(
             move |report| {
