@@ -5,7 +5,7 @@ export PATH := $(PATH):$(HOME)/.cargo/bin
 SELECT := --release --workspace --locked
 PYTHON := target/python/bin/python -m
 
-.PHONY: build quick checker test test-clients bugs promises chaos mixes contention hostile hostile-wide fuzz demo compare sim model-check planted
+.PHONY: build quick checker test test-clients known-issues bugs promises chaos mixes contention hostile hostile-wide fuzz demo compare sim model-check planted
 
 build:
 	@tools/setup.sh
@@ -32,6 +32,12 @@ test: build checker
 	cd tests/hostile && ! gofmt -l . | grep . && go vet ./...
 	bin/checker run --seed 1 --lanes 1 --partitions 2
 	@$(MAKE) --no-print-directory test-clients
+	@$(MAKE) --no-print-directory known-issues
+
+# The open bugs are expected to show, and to be those that the README lists. This takes ten minutes at most.
+known-issues: build
+	@tools/setup.sh python openssl
+	tests/bugs/run target/release/lockstep --expected-failures --seconds 200 --start-within 390
 
 # The three clients, the API's descriptions and the documents' examples, against real clusters.
 test-clients: build

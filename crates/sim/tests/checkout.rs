@@ -558,7 +558,21 @@ fn a_token_does_not_pay_for_requests_that_timed_out_in_line() {
 /// allowance, and is admitted again.
 #[test]
 fn an_overload_finishes_the_calls_that_it_starts() {
-    let mut world = quiet(TOPOLOGY, |_| {});
+    overload_with_calls(1);
+}
+
+/// The story above passes by the luck of its seed. That is known issue T2, so this is expected to fail.
+#[test]
+#[should_panic(expected = "the story fails with seed")]
+fn known_issue_t2_an_overload_finishes_its_calls_whatever_the_seed() {
+    for seed in 1..=20 {
+        let played = std::panic::catch_unwind(|| overload_with_calls(seed));
+        assert!(played.is_ok(), "the story fails with seed {seed}");
+    }
+}
+
+fn overload_with_calls(seed: u64) {
+    let mut world = quiet(TOPOLOGY, |it| it.seed = seed);
     let (mut small, mut large) = (Class::default(), Class::default());
     let mut trades = trade(&mut world, 2000, |world, millis| {
         small.collect(world);
