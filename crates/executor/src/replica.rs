@@ -134,8 +134,7 @@ impl Replica {
             }
             (_, Product::Restored(None)) => self.phase = Phase::Stateless,
             (Phase::Transferring(transfer), Product::Patched { stream, digest_scan }) => {
-                let result = transfer.patched(stream, digest_scan, context);
-                self.note(result);
+                transfer.patched(stream, digest_scan, context);
             }
             (Phase::Running(running), product) => running.finished(product, context),
             (_, _) => {}
@@ -145,8 +144,8 @@ impl Replica {
     /// Adds to `effects` what is to be done, and returns when to poll again at the latest. It does
     /// a bounded amount of work, and returns `now` if more is ready.
     ///
-    /// After [`Fault::Corrupt`], from here or from a job, the driver should drop the replica, empty
-    /// its store and start a new one.
+    /// After [`Fault::Corrupt`], from here or from a job, the driver should drop the replica, set
+    /// its store aside and start a new one on an empty store.
     pub fn poll(&mut self, now: Time, effects: &mut Effects) -> Result<Time, Fault> {
         if let Some(fault) = &self.fault {
             return Err(fault.clone());

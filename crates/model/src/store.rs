@@ -10,7 +10,7 @@ use crate::{Blob, Change, Digest, Incarnation, codec};
 /// A failure of this node alone. It stops or repairs the node, and never becomes an abort.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Fault {
-    /// Stored data fails its checksum. The cure is to discard it and catch up from peers.
+    /// Stored data fails its checksum. The cure is to set it aside and catch up from peers.
     #[error("stored data is corrupt: {0}")]
     Corrupt(String),
     /// The disk is full or failing. The node must stop.

@@ -9,6 +9,7 @@
 //! [`Sequencer`]: lockstep_sequencer::Sequencer
 //! [`Replica`]: lockstep_executor::Replica
 
+mod doubted;
 mod drain;
 mod jobs;
 mod log_writer;

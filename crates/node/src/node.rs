@@ -115,8 +115,7 @@ pub fn run_node(cluster: &ClusterFile, options: &NodeOptions) -> Result<(), Node
     let mut provenance = Provenance {
         incarnation: membership.fence.mine(),
         disks_never_restored: cluster.settings().disks_never_restored,
-        // The operator vouched for the data that was there, not for what is left once it is discarded.
-        trust_disk: options.trust_disk && !folder.was_emptied(),
+        trust_disk: options.trust_disk,
         adopt_log: options.adopt_log,
     };
     let mut frontend = Frontend::new(cluster.clone(), name, known.clone(), commands.clone());
@@ -142,8 +141,9 @@ pub fn run_node(cluster: &ClusterFile, options: &NodeOptions) -> Result<(), Node
         let Err(NodeError::Fault(fault @ Fault::Corrupt(_))) = result else {
             return result.inspect(|()| tracing::info!("{name} stops, as it was asked to"));
         };
-        tracing::error!("{fault}. {name} discards its data, and will catch up from its peers");
-        node.folder.discard_data()?;
+        tracing::error!("{fault}. {name} sets its data aside, and will catch up from its peers");
+        node.folder.set_data_aside()?;
+        // The operator vouched for the data that was there, not for the empty store in its place.
         provenance.trust_disk = false;
     }
 }

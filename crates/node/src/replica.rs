@@ -10,6 +10,7 @@ use lockstep_storage::RocksStore;
 
 use crate::{
     NodeError,
+    doubted::{Doubted, Progress},
     drain::Drain,
     jobs::{self, Pool},
     node::Node,
@@ -33,6 +34,7 @@ pub fn run(node: &mut Node) -> Result<(), NodeError> {
         Replica::new(*name, topology, settings, sandbox, lockstep_platform::entropy(), deadline);
     let mut effects = Effects::default();
     let mut vitals = Vitals::new(folder.data_dir(), reactor);
+    let mut doubted = Doubted::find(folder)?;
     let mut drain = Drain::of_replica();
     loop {
         let now = transport.receive(reactor, deadline, |now, from, message| {
@@ -73,6 +75,10 @@ pub fn run(node: &mut Node) -> Result<(), NodeError> {
         background.run(take(Urgency::Background));
         core.turn_took(reactor.now() - now);
         vitals.tick(now, reactor, || core.status(now).counters);
+        doubted.review(now, || {
+            let Status { serving, complete, checkpointed, .. } = core.status(now);
+            Progress { serving, reached: complete.next().0, durable: checkpointed.0 }
+        });
         if drain.is_over(now, core.is_drained(), &mut deadline) {
             return Ok(());
         }

@@ -7,6 +7,7 @@ use lockstep_storage::LogStore;
 
 use crate::{
     NodeError,
+    doubted::{Doubted, Progress},
     drain::Drain,
     log_writer::{LogWriter, Synced},
     node::Node,
@@ -31,6 +32,8 @@ pub fn run(node: &mut Node, provenance: Provenance) -> Result<(), NodeError> {
     let mut waiters = Waiters::default();
     let mut effects = Effects::default();
     let mut vitals = Vitals::new(folder.data_dir(), reactor);
+    let mut doubted = Doubted::find(folder)?;
+    let (mut written, mut durable) = (0, 0);
     let mut drain = Drain::of_sequencer();
     loop {
         let now = transport.receive(reactor, deadline, |now, from, message| {
@@ -39,6 +42,7 @@ pub fn run(node: &mut Node, provenance: Provenance) -> Result<(), NodeError> {
         for group in synced.take() {
             let Synced { writes, took } = group?;
             core.synced(now, writes);
+            durable += writes as u64;
             vitals.synced(took);
         }
         for command in commands.take_turn() {
@@ -61,6 +65,7 @@ pub fn run(node: &mut Node, provenance: Provenance) -> Result<(), NodeError> {
             }
         }
         deadline = core.poll(now, &mut effects)?;
+        written += effects.writes.len() as u64;
         // The disk is the slowest, so it starts first.
         log.write(&mut effects.writes);
         if let Some(rollback_guard) = &mut rollback_guard {
@@ -73,6 +78,8 @@ pub fn run(node: &mut Node, provenance: Provenance) -> Result<(), NodeError> {
         waiters.answer(effects.answers.drain(..), |wait, answer| vitals.answered(wait, answer));
         transport.send(now, effects.messages.drain(..));
         vitals.tick(now, reactor, || core.status(now).counters);
+        let serving = || core.status(now).serving;
+        doubted.review(now, || Progress { serving: serving(), reached: written, durable });
         if drain.is_over(now, core.is_drained(), &mut deadline) {
             return Ok(());
         }

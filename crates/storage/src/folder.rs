@@ -4,6 +4,10 @@
 //! once. So the folder is locked while open, and its `identity` file, written before any data, says
 //! which node of which cluster it belongs to. The lock is on the directory itself, so a refused
 //! folder is left exactly as it was, and the kernel releases it however the process ends.
+//!
+//! Data that seems damaged may be the last copy, since one mistake can reach every member of a group.
+//! So it is never deleted on suspicion. It is *set aside*, as `doubted-1`, `doubted-2` and so on, and
+//! deleted only once the node has caught up without it.
 
 use std::{
     fs::{self, File, TryLockError},
@@ -19,7 +23,11 @@ use crate::{files, sealed};
 const IDENTITY: &str = "identity";
 const NEW_IDENTITY: &str = "identity.new";
 const DATA: &str = "data";
+const DOUBTED: &str = "doubted-";
+/// What is being deleted, so that nobody takes half a store for a whole one.
 const DISCARDED: &str = "discarded";
+/// A disk that spoils this many stores in a row is beyond healing.
+const MAX_DOUBTED: usize = 8;
 const MAX_ROTTED_BYTES: usize = 3;
 
 /// Everything that stored data depends on, and so can never change under it.
@@ -51,6 +59,11 @@ pub enum FolderError {
         expected: String,
         advice: &'static str,
     },
+    #[error(
+        "{0} has had its data damaged over and over, before the node could catch up: its folders \
+         named doubted-N hold what was set aside. Replace the disk, or move them elsewhere"
+    )]
+    KeepsFailing(PathBuf),
     #[error("cannot use {0}: {1}")]
     Io(PathBuf, io::Error),
 }
@@ -60,14 +73,13 @@ pub enum FolderError {
 pub struct Folder {
     path: PathBuf,
     _lock: File,
-    emptied: bool,
 }
 
 #[derive(PartialEq)]
 enum Claim {
     Unclaimed,
     Ours,
-    /// The identity file fails its checksum, so nothing says whose the data is.
+    /// The identity file is this node's, but for a few bytes. The data has checksums of its own.
     Rotted,
 }
 
@@ -75,18 +87,17 @@ impl Folder {
     /// Opens the folder, or creates it if it is missing or empty.
     pub fn open(path: &Path, identity: &Identity) -> Result<Folder, FolderError> {
         files::create_dir(path).map_err(io_error(path))?;
-        let mut folder = Folder::lock(path)?;
+        let folder = Folder::lock(path)?;
         let claim = folder.claim(identity)?;
         if claim == Claim::Rotted {
-            tracing::error!(?path, "the identity file is corrupt: discarding the data");
-            folder.finish_discarding().map_err(io_error(path))?;
-            folder.discard_data()?;
-            folder.emptied = true;
+            tracing::warn!(?path, "the identity file was damaged or edited: writing it again");
         }
         if claim != Claim::Ours {
             folder.write_identity(identity).map_err(io_error(path))?;
         }
-        folder.finish_discarding().map_err(io_error(path))?;
+        files::remove_dir_if_present(&path.join(DISCARDED))
+            .and_then(|()| files::create_dir(&folder.data_dir()))
+            .map_err(io_error(path))?;
         Ok(folder)
     }
 
@@ -98,33 +109,59 @@ impl Folder {
         Ok(())
     }
 
-    /// Whether opening it discarded the data.
-    pub fn was_emptied(&self) -> bool {
-        self.emptied
-    }
-
     /// Where the node's store lives.
     pub fn data_dir(&self) -> PathBuf {
         self.path.join(DATA)
     }
 
-    /// Empties the data directory, whose store must be closed. A crash leaves all of it or none.
-    pub fn discard_data(&self) -> Result<(), FolderError> {
-        fs::rename(self.data_dir(), self.path.join(DISCARDED))
-            .and_then(|()| files::sync_dir(&self.path))
-            .and_then(|()| self.finish_discarding())
-            .map_err(io_error(&self.path))
+    /// Leaves the data directory empty, and returns where its contents are now. Its store must be
+    /// closed. A crash moves all of it or none.
+    pub fn set_data_aside(&self) -> Result<PathBuf, FolderError> {
+        let numbers = self.doubted_numbers().map_err(io_error(&self.path))?;
+        if numbers.len() >= MAX_DOUBTED {
+            return Err(FolderError::KeepsFailing(self.path.clone()));
+        }
+        let place = self.doubted_dir(numbers.last().map_or(1, |last| last.saturating_add(1)));
+        fs::rename(self.data_dir(), &place)
+            .and_then(|()| files::create_dir(&self.data_dir()))
+            .map_err(io_error(&self.path))?;
+        Ok(place)
     }
 
-    fn finish_discarding(&self) -> io::Result<()> {
-        files::remove_dir_if_present(&self.path.join(DISCARDED))?;
-        files::create_dir(&self.data_dir())
+    /// What has been set aside, oldest first.
+    pub fn doubted(&self) -> Result<Vec<PathBuf>, FolderError> {
+        let numbers = self.doubted_numbers().map_err(io_error(&self.path))?;
+        Ok(numbers.into_iter().map(|number| self.doubted_dir(number)).collect())
+    }
+
+    /// Deletes one of [`Folder::doubted`]. Only a node that has caught up may do so.
+    pub fn delete_doubted(doubted: &Path) -> io::Result<()> {
+        let discarded = doubted.with_file_name(DISCARDED);
+        fs::rename(doubted, &discarded)?;
+        files::sync_dir(discarded.parent().expect("it is in a folder"))?;
+        fs::remove_dir_all(discarded)
+    }
+
+    fn doubted_dir(&self, number: u32) -> PathBuf {
+        self.path.join(format!("{DOUBTED}{number}"))
+    }
+
+    fn doubted_numbers(&self) -> io::Result<Vec<u32>> {
+        let mut numbers = Vec::new();
+        for entry in fs::read_dir(&self.path)? {
+            let entry = entry?;
+            let name = entry.file_name();
+            let number = name.to_str().and_then(|name| name.strip_prefix(DOUBTED)?.parse().ok());
+            numbers.extend(number.filter(|&number| self.doubted_dir(number) == entry.path()));
+        }
+        numbers.sort_unstable();
+        Ok(numbers)
     }
 
     fn lock(path: &Path) -> Result<Folder, FolderError> {
         let lock = File::open(path).map_err(io_error(path))?;
         match lock.try_lock() {
-            Ok(()) => Ok(Folder { path: path.into(), _lock: lock, emptied: false }),
+            Ok(()) => Ok(Folder { path: path.into(), _lock: lock }),
             Err(TryLockError::WouldBlock) => Err(FolderError::InUse(path.into())),
             Err(TryLockError::Error(error)) => Err(FolderError::Io(path.into(), error)),
         }
@@ -191,7 +228,7 @@ impl Identity {
     }
 
     /// Whether damaged bytes were this very identity. Another's file, or one that a person has edited
-    /// to match, differs throughout its checksum, and its folder must never be emptied.
+    /// to match, differs throughout its checksum, and its data must never be taken for this node's.
     fn resembles(&self, stored: &[u8]) -> bool {
         let own = sealed::seal(&self.lines().concat());
         let differing = own.bytes().zip(stored).filter(|(own, stored)| own != *stored).count();
@@ -281,7 +318,7 @@ mod tests {
     }
 
     #[test]
-    fn any_flipped_byte_of_the_identity_is_noticed_and_the_data_discarded() {
+    fn any_flipped_byte_of_the_identity_is_mended_and_the_data_kept() {
         let root = tempfile::tempdir().unwrap();
         Folder::open(root.path(), &identity()).unwrap();
         let good = fs::read(root.path().join(IDENTITY)).unwrap();
@@ -292,7 +329,7 @@ mod tests {
             let row = root.path().join(DATA).join("row");
             fs::write(&row, "whose?").unwrap();
             Folder::open(root.path(), &identity()).unwrap();
-            assert!(!row.exists());
+            assert!(row.exists());
             assert_eq!(fs::read(root.path().join(IDENTITY)).unwrap(), good);
         }
         fs::write(root.path().join(IDENTITY), "somebody else's file").unwrap();
@@ -314,22 +351,43 @@ mod tests {
         let stranger = Identity { cluster: "another".into(), ..identity() };
         assert!(refusal(root.path(), &stranger).contains("damaged"));
         assert!(row.exists());
+
+        // The person gives up, and restores the cluster file before the identity.
+        Folder::open(root.path(), &identity()).unwrap();
+        assert!(row.exists());
     }
 
     #[test]
-    fn discarded_data_stays_gone_even_if_the_node_dies_halfway() {
+    fn data_that_is_set_aside_outlasts_restarts_and_later_doubts() {
         let root = tempfile::tempdir().unwrap();
+        for doubt in 0..MAX_DOUBTED {
+            let folder = Folder::open(root.path(), &identity()).unwrap();
+            fs::write(folder.data_dir().join("rows"), doubt.to_string()).unwrap();
+            folder.set_data_aside().unwrap();
+            assert_eq!(fs::read_dir(folder.data_dir()).unwrap().count(), 0);
+        }
         let folder = Folder::open(root.path(), &identity()).unwrap();
-        let data = folder.data_dir();
+        fs::write(folder.data_dir().join("rows"), MAX_DOUBTED.to_string()).unwrap();
+        assert!(matches!(folder.set_data_aside(), Err(FolderError::KeepsFailing(_))));
+        let copies = [folder.doubted().unwrap(), vec![folder.data_dir()]].concat();
+        let rows = copies.iter().map(|copy| fs::read_to_string(copy.join("rows")).unwrap());
+        assert!(rows.eq((0..=MAX_DOUBTED).map(|doubt| doubt.to_string())));
+    }
+
+    #[test]
+    fn setting_aside_and_deleting_are_whole_even_if_the_node_dies_halfway() {
+        let root = tempfile::tempdir().unwrap();
+        let data = Folder::open(root.path(), &identity()).unwrap().data_dir();
         fs::write(data.join("rows"), "...").unwrap();
-        folder.discard_data().unwrap();
+        fs::rename(&data, root.path().join("doubted-1")).unwrap();
+        let folder = Folder::open(root.path(), &identity()).unwrap();
         assert_eq!(fs::read_dir(&data).unwrap().count(), 0);
 
-        fs::write(data.join("rows"), "...").unwrap();
-        fs::rename(&data, root.path().join(DISCARDED)).unwrap();
+        let second = folder.set_data_aside().unwrap();
+        Folder::delete_doubted(&second).unwrap();
+        fs::rename(&folder.doubted().unwrap()[0], root.path().join(DISCARDED)).unwrap();
         drop(folder);
-        Folder::open(root.path(), &identity()).unwrap();
-        assert_eq!(fs::read_dir(&data).unwrap().count(), 0);
+        assert!(Folder::open(root.path(), &identity()).unwrap().doubted().unwrap().is_empty());
         assert!(!root.path().join(DISCARDED).exists());
     }
 }

@@ -4,6 +4,10 @@
 //! is. So each commit writes one such file and has RocksDB ingest it: there is no write-ahead log
 //! and no memtable. The executor caches rows itself, so RocksDB gets only a small cache, which also
 //! bounds its indexes and filters. `journal/storage.md` has the measurements.
+//!
+//! A table keeps the name that it was *staged* under until its ingestion has succeeded. If the sync of
+//! the manifest fails, RocksDB removes its own name for the table, though the manifest may list it
+//! all the same. The next start then gives that name back.
 
 use std::{
     fs::{self, File},
@@ -38,12 +42,11 @@ const DEFAULT_CACHE_BYTES: usize = 32 << 20;
 const UNMERGED_FILES: u64 = 32;
 const MAX_COMPACTION_BYTES_PER_S: i64 = 800 << 20;
 const READ_BACK_BYTES: usize = 512 << 10;
+const STAGED: &str = "staged";
 
 pub struct RocksStore {
     db: DB,
     options: Options,
-    /// Where table files are written before they are ingested.
-    staging: PathBuf,
     commits: AtomicU64,
 }
 
@@ -55,16 +58,15 @@ impl RocksStore {
 
     /// Like [`RocksStore::open`], with `cache_bytes` for blocks, indexes and filters together.
     pub fn open_with_cache(dir: &Path, cache_bytes: usize) -> Result<RocksStore, Fault> {
-        let staging = dir.join("staging");
-        files::remove_dir_if_present(&staging)
-            .and_then(|()| files::create_dir(&staging))
-            .map_err(disk_fault(&staging))?;
+        files::create_dir(dir).map_err(disk_fault(dir))?;
         manifest::check(dir)?;
         let mut options = options(cache_bytes)?;
         // Tables with no manifest are a damaged store, not a new one.
-        options.create_if_missing(!holds_tables(dir).map_err(disk_fault(dir))?);
-        let db = DB::open(&options, dir).map_err(fault)?;
-        Ok(RocksStore { db, options, staging, commits: AtomicU64::new(0) })
+        options.create_if_missing(files_of_kind(dir, "sst")?.is_empty());
+        let staged = files_of_kind(dir, STAGED)?;
+        let db = open_with_staged(&options, dir, &staged)?;
+        staged.iter().try_for_each(fs::remove_file).map_err(disk_fault(dir))?;
+        Ok(RocksStore { db, options, commits: AtomicU64::new(0) })
     }
 
     fn wait_for_compaction(&self) -> Result<(), Fault> {
@@ -97,7 +99,8 @@ impl StateStore for RocksStore {
         if writes.peek().is_none() {
             return Ok(());
         }
-        let path = self.staging.join(self.commits.fetch_add(1, Ordering::Relaxed).to_string());
+        let number = self.commits.fetch_add(1, Ordering::Relaxed);
+        let path = self.db.path().join(format!("table-{number}.{STAGED}"));
         let mut table = SstFileWriter::create(&self.options);
         table.open(&path).map_err(fault)?;
         for (key, value) in writes {
@@ -222,23 +225,62 @@ fn read_back(table: &Path) -> io::Result<()> {
     Ok(())
 }
 
-fn holds_tables(dir: &Path) -> io::Result<bool> {
-    for entry in fs::read_dir(dir)? {
-        if entry?.path().extension().is_some_and(|extension| extension == "sst") {
-            return Ok(true);
+fn files_of_kind(dir: &Path, extension: &str) -> Result<Vec<PathBuf>, Fault> {
+    let mut files = Vec::new();
+    for entry in fs::read_dir(dir).map_err(disk_fault(dir))? {
+        let path = entry.map_err(disk_fault(dir))?.path();
+        if path.extension().is_some_and(|it| it == extension) {
+            files.push(path);
         }
     }
-    Ok(false)
+    Ok(files)
 }
 
-/// Damage makes a node discard its data, so nothing else may pass for it. RocksDB reports changed
-/// bytes as corruption, but a missing file under other kinds, which have innocent causes too.
-fn fault(error: rocksdb::Error) -> Fault {
-    let damaged = match error.kind() {
-        ErrorKind::IOError => error.as_ref().contains("No such file"),
-        ErrorKind::InvalidArgument => error.as_ref().contains("CURRENT: does not exist"),
-        ErrorKind::Corruption | ErrorKind::NotFound => true,
-        _ => false,
+/// If a table is missing, tries each staged one in its place. RocksDB accepts only the right one,
+/// because the manifest holds each table's size and unique id.
+fn open_with_staged(options: &Options, dir: &Path, staged: &[PathBuf]) -> Result<DB, Fault> {
+    let error = match DB::open(options, dir) {
+        Ok(db) => return Ok(db),
+        Err(error) => error,
     };
-    if damaged { Fault::Corrupt(error.into_string()) } else { Fault::Disk(error.into_string()) }
+    if let Some(missing) = missing_table(dir, &error) {
+        for table in staged {
+            fs::hard_link(table, &missing)
+                .and_then(|()| files::sync_dir(dir))
+                .map_err(disk_fault(&missing))?;
+            let opened = DB::open(options, dir).map_err(fault_of_opening);
+            if opened.is_err() {
+                fs::remove_file(&missing).map_err(disk_fault(&missing))?;
+            }
+            if !matches!(opened, Err(Fault::Corrupt(_))) {
+                return opened;
+            }
+        }
+    }
+    Err(fault_of_opening(error))
+}
+
+/// The table that the error names, if there is no such file.
+fn missing_table(dir: &Path, error: &rocksdb::Error) -> Option<PathBuf> {
+    let (before, _) = error.as_ref().rsplit_once(".sst")?;
+    let number: u64 = before.rsplit_once('/')?.1.parse().ok()?;
+    Some(dir.join(format!("{number:06}.sst"))).filter(|table| !table.exists())
+}
+
+/// Damage makes a node set its data aside, so nothing else may pass for it. It is changed bytes, and
+/// not the failure of a system call, which RocksDB sometimes calls corruption too.
+fn fault(error: rocksdb::Error) -> Fault {
+    match error.kind() {
+        ErrorKind::Corruption if !error.as_ref().contains("IO error") => {
+            Fault::Corrupt(error.into_string())
+        }
+        _ => Fault::Disk(error.into_string()),
+    }
+}
+
+/// At the start a missing file is damage too. Later it has innocent causes, so the node only stops.
+fn fault_of_opening(error: rocksdb::Error) -> Fault {
+    let is_missing = error.kind() == ErrorKind::NotFound
+        || ["No such file", "CURRENT: does not exist"].iter().any(|it| error.as_ref().contains(it));
+    if is_missing { Fault::Corrupt(error.into_string()) } else { fault(error) }
 }

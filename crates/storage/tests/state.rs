@@ -175,3 +175,60 @@ fn tables_whose_manifest_nothing_names_are_damaged() {
     fs::remove_file(dir.path().join("CURRENT")).unwrap();
     assert!(matches!(RocksStore::open(dir.path()), Err(Fault::Corrupt(_))));
 }
+
+fn put(store: &RocksStore, key: &str) -> Result<(), Fault> {
+    store.commit(&mut writes_of(&[(key.into(), Some("value".into()))]))
+}
+
+fn tables(dir: &Path) -> Vec<std::path::PathBuf> {
+    let files = fs::read_dir(dir).unwrap().map(|file| file.unwrap().path());
+    let mut tables: Vec<_> = files.filter(|f| f.extension().is_some_and(|e| e == "sst")).collect();
+    tables.sort();
+    tables
+}
+
+#[test]
+fn a_sweep_of_empty_folders_does_no_harm_and_a_moved_folder_is_not_damage() {
+    let root = tempfile::tempdir().unwrap();
+    let (dir, elsewhere) = (root.path().join("data"), root.path().join("elsewhere"));
+    let store = RocksStore::open(&dir).unwrap();
+    put(&store, "a").unwrap();
+    fs::read_dir(&dir).unwrap().for_each(|entry| _ = fs::remove_dir(entry.unwrap().path()));
+    put(&store, "b").unwrap();
+
+    fs::rename(&dir, &elsewhere).unwrap();
+    assert!(matches!(put(&store, "c"), Err(Fault::Disk(_))));
+    drop(store);
+    assert_eq!(read_all(&RocksStore::open(&elsewhere).unwrap()).unwrap().len(), 2);
+}
+
+#[test]
+fn a_table_that_the_system_refuses_to_open_is_not_damage() {
+    let dir = tempfile::tempdir().unwrap();
+    put(&RocksStore::open(dir.path()).unwrap(), "a").unwrap();
+    // Permissions would not stop root, but a link to itself does.
+    let table = &tables(dir.path())[0];
+    fs::remove_file(table).unwrap();
+    std::os::unix::fs::symlink(table, table).unwrap();
+    assert!(matches!(RocksStore::open(dir.path()), Err(Fault::Disk(_))));
+}
+
+#[test]
+fn a_table_that_a_failed_ingestion_removed_is_put_back_and_no_other_passes_for_it() {
+    let dir = tempfile::tempdir().unwrap();
+    let store = RocksStore::open(dir.path()).unwrap();
+    ["a", "b"].into_iter().for_each(|key| put(&store, key).unwrap());
+    drop(store);
+    let [first, second] = tables(dir.path()).try_into().unwrap();
+    let right = fs::read(&second).unwrap();
+    fs::remove_file(second).unwrap();
+    fs::copy(first, dir.path().join("table-0.staged")).unwrap();
+    assert!(matches!(RocksStore::open(dir.path()), Err(Fault::Corrupt(_))));
+
+    fs::write(dir.path().join("table-1.staged"), right).unwrap();
+    fs::write(dir.path().join("table-2.staged"), "half a table").unwrap();
+    for _ in 0..2 {
+        let rows = read_all(&RocksStore::open(dir.path()).unwrap()).unwrap();
+        assert_eq!(Vec::from_iter(rows.into_keys()), ["a".into(), Blob::from("b")]);
+    }
+}

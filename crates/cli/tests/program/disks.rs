@@ -95,6 +95,24 @@ fn a_failed_sync_stops_a_replica() {
 }
 
 #[test]
+fn a_failed_sync_of_the_manifest_costs_a_replica_no_data() {
+    let site = Site::new();
+    let _up = site.up(UP);
+    kill(&site, REPLICA);
+    checkpoint_often(&site);
+    let node = start_on_a_sick_disk(&site, REPLICA);
+    site.await_serving(REPLICA);
+    fs::write(site.path("manifest-syncs-fail"), "").unwrap();
+    assert_eq!(node.end().0, Some(1));
+
+    let node = site.watch(site.command(&format!("node --dir shop --name {REPLICA}")));
+    site.await_serving(REPLICA);
+    site.signal(REPLICA, Signal::TERM);
+    let (code, log) = node.end();
+    assert!(code == Some(0) && !log.contains("corrupt"), "{log}");
+}
+
+#[test]
 fn a_limit_on_file_size_stops_a_sequencer() {
     stops_and_comes_back(SEQUENCER, "File too large", limit_file_size);
 }
@@ -132,10 +150,11 @@ fn rots_and_is_fetched_again(name: &str, extension: &str) {
         site.await_serving(name);
         node
     });
+    eventually(|| !site.path(&format!("shop/{name}/doubted-1")).exists());
     site.signal(name, Signal::TERM);
     let (code, log) = node.end();
     assert!(
-        code == Some(0) && log.contains("corrupt") && log.contains("discards its data"),
+        code == Some(0) && log.contains("corrupt") && log.contains("sets its data aside"),
         "{log}"
     );
 }
@@ -154,10 +173,10 @@ fn a_replica_discards_corrupt_tables() {
 fn a_disk_is_not_trusted_once_the_node_itself_has_emptied_it() {
     let site = Site::new();
     assert!(site.up(UP).stop(Signal::TERM));
-    let path = site.path(&format!("shop/{SEQUENCER}/identity"));
-    let mut identity = fs::read(&path).unwrap();
-    identity[0] ^= 1;
-    fs::write(&path, identity).unwrap();
+    let path = site.path(&format!("shop/{SEQUENCER}/data/salt"));
+    let mut salt = fs::read(&path).unwrap();
+    salt[0] ^= 1;
+    fs::write(&path, salt).unwrap();
 
     // It has no recovery peer, so only the flag could let it vote.
     let _node =

@@ -254,3 +254,34 @@ fn trusting_a_disk_needs_the_loss_to_be_accepted() {
     Site::new()
         .expect_error("node --dir shop --name seq-0-0 --trust-disk", "lose acknowledged writes");
 }
+
+#[test]
+fn logs_that_all_seem_damaged_are_kept_and_can_be_put_back() {
+    let mut cluster = Cluster::new(ONE_LANE, |_, _| {});
+    cluster.cut_all_power();
+    let shop = cluster.site.path("shop");
+    let path = |name: &str, file: &str| shop.join(name).join(file);
+    for name in [A, B, C] {
+        fs::rename(path(name, "data/salt"), path(name, "data/salt.moved")).unwrap();
+    }
+    // The second start must not overwrite what the first has set aside.
+    for copy in ["doubted-1", "doubted-2"] {
+        for name in [A, B, C] {
+            cluster.start(name);
+            eventually(|| {
+                path(name, copy).exists() && path(name, "data/000000000002.log").exists()
+            });
+            cluster.cut_power(name);
+            fs::remove_file(path(name, "data/salt")).unwrap();
+        }
+    }
+
+    for name in [A, B, C] {
+        fs::remove_dir_all(path(name, "data")).unwrap();
+        fs::rename(path(name, "doubted-1"), path(name, "data")).unwrap();
+        fs::rename(path(name, "data/salt.moved"), path(name, "data/salt")).unwrap();
+    }
+    cluster.start_all_but(&[]);
+    assert_eq!(cluster.owner(), "alice");
+    eventually(|| [A, B, C].iter().all(|name| !path(name, "doubted-2").exists()));
+}

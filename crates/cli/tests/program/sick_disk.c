@@ -1,8 +1,10 @@
 // Preloaded into a node, to make its disk fail once a file appears in its working directory:
-// `syncs-fail` or `disk-full`. Neither can be had from the kernel without privileges.
+// `syncs-fail`, `manifest-syncs-fail` or `disk-full`. None can be had from the kernel without privileges.
 
 #define _GNU_SOURCE
 #include <errno.h>
+#include <stdio.h>
+#include <string.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
 #include <unistd.h>
@@ -16,7 +18,16 @@ static int fails(int fd, const char *trigger, int error) {
 
 int fsync(int fd) { return fails(fd, "syncs-fail", EIO) ? -1 : syscall(SYS_fsync, fd); }
 
-int fdatasync(int fd) { return fails(fd, "syncs-fail", EIO) ? -1 : syscall(SYS_fdatasync, fd); }
+static int is_manifest(int fd) {
+    char name[64], path[4096] = {0};
+    snprintf(name, sizeof name, "/proc/self/fd/%d", fd);
+    return readlink(name, path, sizeof path - 1) > 0 && strstr(path, "MANIFEST");
+}
+
+int fdatasync(int fd) {
+    if (fails(fd, "manifest-syncs-fail", EIO) && is_manifest(fd)) return -1;
+    return fails(fd, "syncs-fail", EIO) ? -1 : syscall(SYS_fdatasync, fd);
+}
 
 ssize_t write(int fd, const void *bytes, size_t count) {
     return fails(fd, "disk-full", ENOSPC) ? -1 : syscall(SYS_write, fd, bytes, count);

@@ -2,11 +2,11 @@
 //!
 //! Every replica sends its siblings the hash of its newest complete epoch. When two hashes for one
 //! epoch differ, the two replicas are in *dispute*, and both ask the third. The replica that is
-//! outvoted discards its state and copies a sibling's. Until the third has answered, neither can be
+//! outvoted gives up its state and copies a sibling's. Until the third has answered, neither can be
 //! trusted. So after a grace period both go *mute*: they go on executing, but send no results and
 //! no row sets.
 //!
-//! Invariant: the audit discards a replica's state only if both siblings agree on a different hash
+//! Invariant: the audit condemns a replica's state only if both siblings agree on a different hash
 //! for the same epoch.
 
 use std::time::Duration;

@@ -14,7 +14,6 @@ use bytes::Bytes;
 use lockstep_model::{
     Blob, Change, Event, NodeId, Pull, Row, StateHash, Time,
     message::{Sibling, Watermark, fingerprint},
-    store::Fault,
 };
 
 use super::digest_scan::{DigestScan, weight_of};
@@ -69,6 +68,8 @@ enum Stage {
     Copying,
     Finishing,
     Finished,
+    /// The rows do not add up. All are the donor's, or equal to them, so this store is not in doubt.
+    Failed,
 }
 
 enum Stream {
@@ -133,11 +134,11 @@ impl StateTransfer {
         self.stage == Stage::Finished
     }
 
-    /// Whether the donor has stopped answering.
+    /// Whether the donor has stopped answering, or has sent a damaged state.
     pub fn is_hopeless(&self, now: Time) -> bool {
         let is_late =
             |s: &Stream| matches!(s, Stream::Asking { give_up_at, .. } if now > *give_up_at);
-        self.streams.iter().any(is_late)
+        self.stage == Stage::Failed || self.streams.iter().any(is_late)
     }
 
     pub fn progress(&self) -> String {
@@ -152,7 +153,7 @@ impl StateTransfer {
         stream: usize,
         digest_scan: Option<DigestScan>,
         context: &mut Context,
-    ) -> Result<(), Fault> {
+    ) {
         match (&self.stage, digest_scan) {
             (Stage::Marking, _) => {
                 self.stage = Stage::Copying;
@@ -168,12 +169,12 @@ impl StateTransfer {
             (Stage::Copying, None) => {
                 self.streams[stream] = Stream::Done;
                 if self.streams.iter().all(|stream| matches!(stream, Stream::Done)) {
-                    self.finish(context)?;
+                    self.finish(context);
                 }
             }
             (Stage::Finishing | Stage::Finished, _) => self.stage = Stage::Finished,
+            (Stage::Failed, _) => unreachable!("a transfer fails only after its last job"),
         }
-        Ok(())
     }
 
     /// Takes the donor's rows for `from..until`.
@@ -243,17 +244,16 @@ impl StateTransfer {
         context.start(Work::Patch { stream, writes, digest_scan });
     }
 
-    fn finish(&mut self, context: &mut Context) -> Result<(), Fault> {
+    fn finish(&mut self, context: &mut Context) {
         if self.hash != self.expected {
             let StateTransfer { donor, hash, expected, .. } = self;
-            return Err(Fault::Corrupt(format!(
-                "the rows of {donor} hash to {hash}, not {expected}"
-            )));
+            tracing::error!("the rows of {donor} hash to {hash}, not {expected}: trying again");
+            self.stage = Stage::Failed;
+            return;
         }
         self.stage = Stage::Finishing;
         let writes = vec![(layout::SUMMARY.into(), Some(self.summary[..].into()))];
         context.start(Work::Patch { stream: 0, writes, digest_scan: None });
-        Ok(())
     }
 }
 

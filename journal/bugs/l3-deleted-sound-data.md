@@ -1,0 +1,25 @@
+# L3. A node deleted sound data because it took something else for corruption
+
+**How it showed.** In three ways, each of which reached a whole group at once, so that an acknowledged key read as absent.
+An operator edited `identity` and then restored the cluster file. A clean-up job removed the empty folder `data/staging`.
+A sync of RocksDB's manifest failed. The scripts are `edited_identity.py`, `empty_staging.py` and `manifest_sync.py` in `tests/bugs`.
+
+**Cause.** The one cure for damage was to delete the store at once, on the assumption that damage strikes one node at a time. And too much counted as damage.
+
+**Fix.** Nothing is deleted on suspicion. The store is renamed to `doubted-N`, and deleted once the node serves and has stored what it serves from
+(`node/src/doubted.rs`). A later doubt takes the next number, and after eight the node stops. These are all the places that deleted:
+
+| Place | Now |
+|---|---|
+| an `identity` within three bytes of the node's own | is written again. The data has its own checksums, and stays |
+| a missing file, while running | stops the node as a failed disk does. Tables are staged in `data` itself, so there is no empty folder to remove |
+| a table that the system refuses to open, which RocksDB calls corruption | stops the node |
+| a table that RocksDB removed after a failed sync of its manifest | is put back at the next start, from the name that it was staged under. RocksDB checks its unique id |
+| a state transfer whose rows do not add up | is tried again. The fault is the donor's, and the recipient used to delete its own store |
+| a bad checksum, a file missing at the start, a failed scrub, an outvoted hash | sets the store aside |
+| a state transfer over an old checkpoint | is unchanged. It starts only when that checkpoint cannot replay and a sibling has offered one that can |
+
+**Tests.** `logs_that_all_seem_damaged_are_kept_and_can_be_put_back` and `a_failed_sync_of_the_manifest_costs_a_replica_no_data`, with real processes. The unit tests in
+`storage/src/folder.rs`, `storage/tests/state.rs` and `node/src/doubted.rs`. The simulator now fails a seed in which a sibling's rot makes a replica give up its own store.
+
+**Cost.** A node that repairs itself holds two copies until it has caught up and, for a replica, taken a checkpoint.
