@@ -11,7 +11,7 @@ or behind, since they would pass their budgets on their return. So siblings tell
 
 One replica can now shut a quota, so a replica whose disk hangs could keep it shut for ever. A replica that trails a sibling and keeps expired records therefore leaves the report to that sibling.
 
-**Tests.** The four stories of `crates/sim/tests/record_quota.rs`. Three fail on the old code, and the fourth without the last rule.
+**Tests.** The four stories of `crates/sim/tests/record_quota.rs`. Each fails with the old rules, and the story of the hanging disk also without the last rule.
 
 **Cost.** Two small messages a second to each sibling, and a field in the checkpoint. A larger budget gives more room for records only once all three replicas have it.
 A replica cannot allow for a sibling that it has never heard from.

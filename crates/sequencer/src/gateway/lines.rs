@@ -11,8 +11,8 @@
 //!
 //! A flow is refused when it has `room` of charge waiting, or when its line has stood, or will stand, too long.
 //!
-//! Invariant: a tenant's `overdrawn` at a gate is what its lines have let through beyond their
-//! grants. A gate whose keeper does not answer is asked for at the lane's next member.
+//! Invariants: a tenant's `overdrawn` at a gate is what its lines have let through beyond their
+//! grants. A part stays in line only while its line is owed a grant, and so goes on asking. A gate whose keeper does not answer is asked for at the lane's next member.
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
@@ -277,11 +277,7 @@ impl Lines {
             (line.waiting, line.rest) = (waiting, rest);
             let overdraft = if waiting == 0 { view.overdraft } else { 0 };
             let reach = line.granted + overdraft.saturating_sub(account.overdrawn);
-            while let Some(next) = line.waiters.pop_front_if(|it| line.passed + it.work <= reach) {
-                line.pass(next.work);
-                view.waiters -= 1;
-                through.extend(next.part.handle());
-            }
+            view.waiters -= line.let_through(reach, through);
             line.largest_passed *= u64::from(line.overdrawn() > 0);
             account.overdrawn += line.overdrawn();
             if !account.is_urgent(view.overdraft) {
@@ -327,14 +323,21 @@ impl Lines {
     }
 
     /// Asks for all that is not urgent, and forgets idle lines and the requests that have ended. Call
-    /// it with each regular status broadcast, whose frames the asks share.
-    pub fn settle(&mut self, is_pending: impl Fn(Handle) -> bool, context: &mut Context) {
+    /// it with each regular status broadcast, whose frames the asks share. Returns the parts that
+    /// are through, on grants that the ended requests have left.
+    pub fn settle(
+        &mut self,
+        is_pending: impl Fn(Handle) -> bool,
+        context: &mut Context,
+    ) -> Vec<Handle> {
+        let mut through = Vec::new();
         let (now, tuning) = (context.now, context.tuning.sequencer.admission);
         let mut asks = BTreeMap::<usize, Vec<Ask>>::new();
         for GateView { id, pace, measured_at, overdraft, waiters, accounts } in &mut self.gates {
             accounts.retain(|&tenant, account| {
                 account.lines.retain(|_, line| {
                     *waiters -= line.withdraw(|handle| !is_pending(handle));
+                    *waiters -= line.let_through(line.granted, &mut through);
                     now - line.used_at < tuning.traffic_memory || !line.waiters.is_empty()
                 });
                 account.overdrawn = account.lines.values().map(Line::overdrawn).sum();
@@ -347,6 +350,7 @@ impl Lines {
             });
         }
         self.send(asks, context);
+        through
     }
 
     /// The parts that wait at a gate which has no room for their flow.
@@ -447,6 +451,16 @@ impl Line {
         (self.passed, self.largest_passed) = (self.passed + work, self.largest_passed.max(work));
     }
 
+    /// Lets parts through until the running total would pass `reach`. Returns how many.
+    fn let_through(&mut self, reach: u64, through: &mut Vec<Handle>) -> usize {
+        let before = self.waiters.len();
+        while let Some(next) = self.waiters.pop_front_if(|it| self.passed + it.work <= reach) {
+            self.pass(next.work);
+            through.extend(next.part.handle());
+        }
+        before - self.waiters.len()
+    }
+
     /// Takes requests out of the line, so that their tenant does not pay for them. Returns how many.
     fn withdraw(&mut self, is_gone: impl Fn(Handle) -> bool) -> usize {
         let before = self.waiters.len();
@@ -468,5 +482,44 @@ impl Line {
 
     fn overdrawn(&self) -> u64 {
         self.passed.saturating_sub(self.granted)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use lockstep_model::{LaneId, PartitionId, Settings, Zone};
+
+    use super::*;
+
+    /// A large request has been granted in part when it times out. That grant covers the parts
+    /// behind it, so the line has nothing more to ask for, and no further grant need ever come.
+    #[test]
+    fn parts_that_an_ended_request_leaves_covered_go_through_without_another_grant() {
+        let (me, topology) =
+            (NodeId::Sequencer(LaneId(0), Zone(0)), Topology { partitions: 1, lanes: 1 });
+        let mut context = Context::new(me, topology, Settings::default(), 1, Time::default());
+        let (mut lines, gate) = (Lines::new(&context), GateId::Partition(PartitionId(0)));
+        let flow = Flow {
+            tenant: Tenant::ANYONE,
+            kind: Default::default(),
+            class: Class::Heavy,
+            hot: false,
+        };
+        let request = |slot| {
+            let mut handle = Handle::default();
+            handle.slot = slot;
+            Part::New(handle)
+        };
+        for (work, part) in [(1_000_000, request(1)), (100, Part::Debt), (100, request(2))] {
+            assert!(!lines.join((gate, work), (flow, Weight::default()), part, &mut context));
+        }
+        let grant = Grant { gate, flow, granted: 1000, waiting: 1, rest: Duration::ZERO };
+        lines.hear(vec![grant], &mut Vec::new());
+
+        let through = lines.settle(|handle| handle.slot != 1, &mut context);
+        assert_eq!(through.iter().map(|it| it.slot).collect::<Vec<_>>(), [2]);
+        context.now = context.now + Duration::from_secs(60);
+        assert_eq!(lines.is_full(gate, flow, &context), None);
+        assert!(!lines.is_busy(gate));
     }
 }

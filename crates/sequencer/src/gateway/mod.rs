@@ -159,7 +159,10 @@ impl Gateway {
         let tuning = &context.tuning.sequencer.admission;
         self.throttle_queue.forget_old(context.now, tuning);
         self.admission.tenants.trim(truncation_point, context.now, tuning);
-        self.admission.lines.settle(|handle| self.requests.contains(handle), context);
+        for handle in self.admission.lines.settle(|it| self.requests.contains(it), context) {
+            self.pass_gate(handle);
+            context.wake_by(context.now);
+        }
         self.admission.forget_idle();
         if self.requests.is_empty() {
             self.admission.assert_drained();
