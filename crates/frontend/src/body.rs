@@ -18,7 +18,10 @@ use futures::{FutureExt, Stream, StreamExt, stream};
 use http_body::{Frame, SizeHint};
 use lockstep_api::MAX_MESSAGE_BYTES;
 
-use crate::budget::{self, PoolAccount, Purpose, Reservation};
+use crate::{
+    budget::{self, PoolAccount, Purpose, Reservation},
+    quoting,
+};
 
 /// Room for an HTTP body or a gRPC message that is arriving.
 pub struct Buffer {
@@ -101,9 +104,10 @@ pub async fn discard(mut chunks: impl Stream<Item = Result<Bytes, axum::Error>> 
     while let Some(Ok(_)) = chunks.next().await {}
 }
 
-/// Returns a body that keeps `held` until the socket has taken the body's last byte.
-pub fn holding(body: Body, held: impl Send + Sync + 'static) -> Body {
-    Body::new(Holding { body, held: Arc::new(held) })
+/// Returns a body that keeps `held` until the socket has taken the body's last byte. Trailers may
+/// wait for longer, so the error in them is shortened.
+pub fn holding(body: Body, held: Arc<impl Send + Sync + 'static>) -> Body {
+    Body::new(Holding { body, held })
 }
 
 struct Holding<Held> {
@@ -120,7 +124,10 @@ impl<Held: Send + Sync + 'static> HttpBody for Holding<Held> {
         context: &mut Context,
     ) -> Poll<Option<Result<Frame<Bytes>, axum::Error>>> {
         let poll = Pin::new(&mut self.body).poll_frame(context);
-        poll.map_ok(|frame| frame.map_data(|data| budget::attach(data, self.held.clone())))
+        poll.map_ok(|mut frame| {
+            frame.trailers_mut().map(quoting::shorten_status);
+            frame.map_data(|data| budget::attach(data, self.held.clone()))
+        })
     }
 
     fn is_end_stream(&self) -> bool {

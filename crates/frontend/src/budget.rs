@@ -82,11 +82,14 @@ impl PoolAccount {
         self.held.load(Relaxed)
     }
 
+    /// The most that the account may hold, given what the others hold now.
+    pub fn quota(&self) -> usize {
+        quota(self.pool.limit, self.pool.held().saturating_sub(self.held()))
+    }
+
     /// How much more could be reserved now. `None` if the account holds too much already.
     pub fn room(&self, class: Purpose) -> Option<usize> {
-        let held = self.held();
-        let held_by_others = self.pool.held().saturating_sub(held);
-        (quota(self.pool.limit, held_by_others) / 16 * class as usize).checked_sub(held)
+        (self.quota() / 16 * class as usize).checked_sub(self.held())
     }
 
     /// Reserves memory that is about to be taken, if there is room for it.
@@ -97,7 +100,8 @@ impl PoolAccount {
         self.room(class).map(|_| reservation)
     }
 
-    /// Accounts for memory that has been taken already, or for which the caller has found room.
+    /// Accounts for memory for which the caller has found room, or which takes the place of another
+    /// reservation. It does not ask, so the amount must never be a client's free choice.
     pub fn charge(self: &Arc<Self>, amount: usize) -> Reservation {
         let mut reservation = Reservation { account: self.clone(), amount: 0 };
         reservation.resize(amount);
@@ -108,11 +112,6 @@ impl PoolAccount {
 impl Reservation {
     pub fn amount(&self) -> usize {
         self.amount
-    }
-
-    pub fn absorb(&mut self, mut other: Reservation) {
-        assert!(Arc::ptr_eq(&self.account, &other.account), "reservations of different accounts");
-        self.amount += std::mem::take(&mut other.amount);
     }
 
     /// Like [`PoolAccount::charge`], this does not ask whether there is room.

@@ -2,7 +2,11 @@
 //!
 //! A call is admitted as soon as its headers have arrived, before a task is started for it or any of
 //! its body is read. From then on it holds a reservation of its tenant's memory. A refused call
-//! holds one too, since its response may lie unread and its body must be discarded.
+//! drops its headers at once. It still takes a little memory, since its response may lie unread and
+//! its body must be discarded. Its connection has paid for a few such calls. Further ones need room,
+//! and the connection is closed if there is none.
+//!
+//! Invariant: no call holds memory for which room has not been found.
 
 use std::sync::{Arc, atomic::Ordering::Relaxed};
 
@@ -11,16 +15,18 @@ use axum::{
     http::{HeaderValue, Request, StatusCode, header, request::Parts},
     response::Response,
 };
+use bytes::Bytes;
 use lockstep_api::MAX_MESSAGE_BYTES;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tower::ServiceExt;
 
 use crate::{
     Client,
     body::{self, Chunks, Unreceived},
-    budget::{LARGE_BYTES, PoolAccount, Purpose, Reservation, SMALL_BYTES},
+    budget::{self, LARGE_BYTES, PoolAccount, Purpose, Reservation, SMALL_BYTES},
     connection::{Connection, SEND_BUFFER_BYTES, STREAM_WINDOW_BYTES, Site},
-    guard::{self, Denial},
-    http,
+    guard::{self, Denial, Errand},
+    http, quoting,
     tenants::Tenancy,
 };
 
@@ -28,15 +34,42 @@ use crate::{
 const CALL_BYTES: usize = 12 << 10;
 /// What one header takes in memory beside its name and value.
 const HEADER_OVERHEAD_BYTES: usize = 128;
+/// A connection has paid for a few calls whose headers take no more than this.
+const PREPAID_HEADER_BYTES: usize = 4 << 10;
+const UNSENT_BYTES: usize = 2 * SEND_BUFFER_BYTES;
 /// A stream may stop reading, and its receive window then fills. It may also have one message that
 /// is not large on the way in, and unsent answers on the way out.
-const STREAM_BYTES: usize = STREAM_WINDOW_BYTES + LARGE_BYTES + 2 * SEND_BUFFER_BYTES;
+const STREAM_BYTES: usize = STREAM_WINDOW_BYTES + LARGE_BYTES + UNSENT_BYTES;
 
-/// What a call holds until its response has been sent.
+/// What a call holds until its response has been sent, and its body received or discarded.
 pub struct Call {
     connection: Arc<Connection>,
-    tenancy: Arc<Tenancy>,
-    reservation: Reservation,
+    is_stream: bool,
+    /// Pays for the body and the response.
+    account: Arc<PoolAccount>,
+    /// `None` only if the connection is being closed.
+    _payment: Option<Payment>,
+    /// The accounts live only as long as this.
+    _tenancy: Arc<Tenancy>,
+}
+
+enum Payment {
+    Reserved { _reservation: Reservation },
+    ByConnection { _place: OwnedSemaphorePermit },
+}
+
+/// Comes with a call that has reserved [`STREAM_BYTES`], and counts what is left for unsent answers.
+#[derive(Clone)]
+pub struct StreamRoom(Arc<Semaphore>);
+
+impl StreamRoom {
+    /// Covers a frame until the socket has taken it. One that does not fit holds answers of the
+    /// core, and takes the place of their reservations in `account`.
+    pub fn cover(&self, frame: Vec<u8>, account: &Arc<PoolAccount>) -> Bytes {
+        let room = self.0.clone().try_acquire_many_owned(frame.len() as u32);
+        let cover = room.map_err(|_| account.charge(frame.len()));
+        budget::attach(frame, cover)
+    }
 }
 
 /// How a call's body is read.
@@ -46,15 +79,17 @@ enum Kind {
     Http,
     /// The handler receives one gRPC message.
     Unary,
-    /// The handler reads for as long as it likes.
-    Stream,
+    /// The handler reads when it likes. Only an endless body may take as long as it likes.
+    Stream { is_endless: bool },
 }
 
 impl Kind {
     fn of(path: &str) -> Kind {
         match path {
-            "/lockstep.v1.Lockstep/Pipeline" => Kind::Stream,
-            _ if path.starts_with("/grpc.") => Kind::Stream,
+            "/lockstep.v1.Lockstep/Pipeline" => Kind::Stream { is_endless: true },
+            _ if path.starts_with("/grpc.") => {
+                Kind::Stream { is_endless: path.starts_with("/grpc.reflection.") }
+            }
             _ if path.starts_with("/lockstep.v1.") => Kind::Unary,
             _ => Kind::Http,
         }
@@ -70,24 +105,27 @@ pub fn start(
     let (mut head, body) = request.into_parts();
     let frontend = &connection.site.frontend;
     let was_stranger = connection.is_stranger();
-    let (client, mut verdict) = match guard::admit(frontend, &head, encrypted) {
-        Ok(grant) => (grant.map(|grant| connection.client(grant)), Ok(())),
-        Err(denial) => (None, Err(denial)),
-    };
-    let tenancy = client.as_ref().map_or(&frontend.tenants.strangers, |it| &it.tenancy).clone();
-    let mut reservation = tenancy.memory.charge(CALL_BYTES + header_bytes(&head));
-    if let Some(client) = &client {
-        verdict = admit(&connection, client, &head, &mut reservation);
-    }
-    connection.call_opened(&tenancy.memory);
-    let must_move = was_stranger && connection.has_own_worker();
-    let call = Call { connection, tenancy, reservation };
+    let mut client = None;
+    let verdict = guard::admit(frontend, &head, encrypted).and_then(|grant| match grant {
+        Some(grant) => admit(&connection, client.insert(connection.client(grant)), &mut head),
+        None => admit_without_token(&connection, &head),
+    });
+    let tenancy = client.as_ref().map_or(connection.tenancy(), |it| &it.tenancy).clone();
+    let account = client.as_ref().map_or(&tenancy.memory, |it| &it.account).clone();
+    let is_stream = matches!(Kind::of(head.uri.path()), Kind::Stream { .. });
+    connection.call_opened(&tenancy, is_stream);
 
     // Nothing that a stranger sends is worth the memory, or the time to discard it.
     let body = if client.is_some() { body } else { Body::empty() };
-    if let Some(client) = client {
-        head.extensions.insert(client);
-    }
+    let (_payment, verdict) = match verdict {
+        Ok(payment) => {
+            client.map(|client| head.extensions.insert(client));
+            (Some(payment), Ok(head))
+        }
+        Err(denial) => (pay_for_refusal(&connection, &tenancy), Err(denial.reply_to(&head))),
+    };
+    let must_move = was_stranger && connection.has_own_worker();
+    let call = Arc::new(Call { connection, is_stream, account, _payment, _tenancy: tenancy });
     async move {
         if must_move {
             // HTTP/1 runs a call inside its connection, which can move only between two turns.
@@ -95,8 +133,8 @@ pub fn start(
         }
         // Boxed, because a task keeps the size of its largest state even if the call is refused.
         let response = match verdict {
-            Ok(()) => Box::pin(call.route(head, body)).await,
-            Err(denial) => call.refuse(denial, &head, call.chunks(body)),
+            Ok(head) => Box::pin(call.route(head, body)).await,
+            Err(refusal) => call.refuse(refusal, call.chunks(body)),
         };
         call.send(response)
     }
@@ -104,21 +142,60 @@ pub fn start(
 
 fn admit(
     connection: &Connection,
-    client: &Client,
-    head: &Parts,
-    reservation: &mut Reservation,
-) -> Result<(), Denial> {
-    let (site, memory) = (&connection.site, &client.tenancy.memory);
-    if !connection.settle(&client.tenancy) {
+    client: &mut Client,
+    head: &mut Parts,
+) -> Result<Payment, Denial> {
+    let (site, errand) = (&connection.site, guard::errand(head.uri.path()));
+    let is_settled = connection.settle(&client.tenancy);
+    let is_authorised = guard::authorize(&site.frontend, &client.grant, head);
+    // The other errands are served on a stranger's connection too, for as long as that lasts.
+    if !is_settled && (errand == Errand::Ordinary || is_authorised.is_err()) {
+        connection.note_refusal();
         return Err(no_room(site));
     }
-    guard::authorize(&site.frontend, &client.grant, head)?;
-    let stream_bytes = if Kind::of(head.uri.path()) == Kind::Stream { STREAM_BYTES } else { 0 };
-    if memory.room(Purpose::Small).is_none_or(|room| room < stream_bytes) {
-        return Err(no_room(site));
+    is_authorised?;
+    let mut bytes = CALL_BYTES + header_bytes(head);
+    if let Kind::Stream { .. } = Kind::of(head.uri.path()) {
+        bytes += STREAM_BYTES;
+        head.extensions.insert(StreamRoom(Semaphore::new(UNSENT_BYTES).into()));
     }
-    reservation.resize(reservation.amount() + stream_bytes);
-    Ok(())
+    client.account = client.tenancy.account_for(errand, client.is_admin()).clone();
+    let _reservation =
+        client.account.reserve(Purpose::Small, bytes).ok_or_else(|| no_room(site))?;
+    Ok(Payment::Reserved { _reservation })
+}
+
+/// All strangers share one account. A health check does not depend on it, or else any stranger could
+/// make a load balancer give up the node.
+fn admit_without_token(connection: &Connection, head: &Parts) -> Result<Payment, Denial> {
+    let header_bytes = header_bytes(head);
+    (header_bytes <= PREPAID_HEADER_BYTES)
+        .then(|| Payment::by(connection))
+        .flatten()
+        .or_else(|| Payment::from(connection.tenancy(), Purpose::Small, CALL_BYTES + header_bytes))
+        .ok_or_else(|| no_room(&connection.site))
+}
+
+fn pay_for_refusal(connection: &Connection, tenancy: &Tenancy) -> Option<Payment> {
+    let payment =
+        Payment::by(connection).or_else(|| Payment::from(tenancy, Purpose::Refusal, CALL_BYTES));
+    if payment.is_none() {
+        connection.close_as_overdrawn();
+    }
+    payment
+}
+
+impl Payment {
+    fn by(connection: &Connection) -> Option<Payment> {
+        connection.prepaid_place().map(|_place| Payment::ByConnection { _place })
+    }
+
+    fn from(tenancy: &Tenancy, purpose: Purpose, bytes: usize) -> Option<Payment> {
+        tenancy
+            .memory
+            .reserve(purpose, bytes)
+            .map(|_reservation| Payment::Reserved { _reservation })
+    }
 }
 
 /// Room for an encoded response, unless the call's own reservation covers it.
@@ -147,19 +224,20 @@ impl Call {
         (!body.is_end_stream()).then(|| Chunks::within(self.connection.site.limits.body_time, body))
     }
 
-    async fn route(&self, head: Parts, body: Body) -> Response {
-        let (site, path) = (&self.connection.site, head.uri.path());
-        let is_endless = path.ends_with("/Pipeline") || path.starts_with("/grpc.reflection.");
-        let body = match Kind::of(path) {
-            Kind::Stream if is_endless => body,
-            Kind::Stream | Kind::Unary => {
+    async fn route(self: &Arc<Self>, head: Parts, body: Body) -> Response {
+        let site = &self.connection.site;
+        let body = match Kind::of(head.uri.path()) {
+            Kind::Stream { is_endless: true } => body,
+            Kind::Stream { .. } | Kind::Unary => {
                 self.chunks(body).map_or_else(Body::empty, |it| Body::from_stream(it.stream))
             }
             Kind::Http => match self.chunks(body) {
                 None => Body::empty(),
-                Some(mut chunks) => match body::receive(&mut chunks, &self.tenancy.memory).await {
+                Some(mut chunks) => match body::receive(&mut chunks, &self.account).await {
                     Ok(bytes) => Body::from(bytes),
-                    Err(why) => return self.refuse(self.explain(why), &head, Some(chunks)),
+                    Err(why) => {
+                        return self.refuse(self.explain(why).reply_to(&head), Some(chunks));
+                    }
                 },
             },
         };
@@ -181,38 +259,34 @@ impl Call {
     }
 
     /// Answers at once, and discards the rest of the body meanwhile.
-    fn refuse(&self, denial: Denial, head: &Parts, rest: Option<Chunks>) -> Response {
+    fn refuse(self: &Arc<Self>, refusal: Response, rest: Option<Chunks>) -> Response {
         if let Some(rest) = rest {
-            self.connection.call_opened(&self.tenancy.memory);
-            let discarding = Call {
-                connection: self.connection.clone(),
-                tenancy: self.tenancy.clone(),
-                reservation: self.tenancy.memory.charge(CALL_BYTES / 4),
-            };
+            let call = self.clone();
             tokio::spawn(async move {
                 body::discard(rest.stream).await;
-                drop(discarding);
+                drop(call);
             });
         }
-        denial.reply_to(head)
+        refusal
     }
 
     /// Reserves room for the response. If there is none, the caller learns only that its request may
     /// have run. A response of unknown length is gRPC, whose messages are charged one by one.
-    fn send(mut self, mut response: Response) -> Response {
+    fn send(self: Arc<Self>, mut response: Response) -> Response {
         let length = response.body().size_hint().exact().unwrap_or(0) as usize;
-        match reserve_response(&self.tenancy.memory, length) {
-            Some(more) => self.reservation.absorb(more),
-            None => response = http::unknown(),
+        let reservation = reserve_response(&self.account, length);
+        if reservation.is_none() {
+            response = http::unknown();
         }
+        quoting::shorten_status(response.headers_mut());
         // A page from elsewhere could otherwise frame the console, and have its buttons clicked.
         response.headers_mut().insert(header::X_FRAME_OPTIONS, HeaderValue::from_static("DENY"));
-        response.map(|body| body::holding(body, self))
+        response.map(|body| body::holding(body, Arc::new((self, reservation))))
     }
 }
 
 impl Drop for Call {
     fn drop(&mut self) {
-        self.connection.call_closed();
+        self.connection.call_closed(self.is_stream);
     }
 }

@@ -6,11 +6,16 @@
 //!
 //! With its first grant, a connection *settles*: it reserves its buffers from that tenant's memory,
 //! and moves to one of that tenant's threads. If the tenant has no room, it remains a stranger.
+//!
+//! A connection *retires* when it holds memory that only its end can give back: [tables](crate::tables)
+//! that it no longer uses, or anything of a revoked token's. The client is asked to make its next
+//! calls on a new connection, and the open calls go on. See [`Connection::is_overdue`] for how long.
 
 use std::{
     convert::Infallible,
     future::poll_fn,
     net,
+    pin::pin,
     sync::{
         Arc, Mutex, OnceLock,
         atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
@@ -32,36 +37,37 @@ use tokio::{
     io::{AsyncRead, AsyncWrite},
     net::TcpStream,
     runtime::Handle,
-    sync::Notify,
-    time::sleep,
+    sync::{Notify, OwnedSemaphorePermit, Semaphore},
+    time::{MissedTickBehavior, interval, sleep},
 };
 use tower::BoxError;
 
 use crate::{
     Client, Frontend,
     backlog::{Backlog, Watched},
-    budget::{PoolAccount, Purpose, Reservation},
+    budget::{Purpose, Reservation},
     call,
     socket::{Flow, Socket},
+    tables::Tables,
     tenants::{CONNECTION_BYTES, Tenancy},
     workers::Workers,
 };
 use lockstep_platform::security::Grant;
 
-const STREAMS_PER_CONNECTION: usize = 4096;
+pub const STREAMS_PER_CONNECTION: usize = 4096;
 pub const STREAM_WINDOW_BYTES: usize = 256 << 10;
 /// Several streams' worth, so that one stalled stream leaves room for the others.
 const CONNECTION_WINDOW_BYTES: usize = 8 * STREAM_WINDOW_BYTES;
 /// With this much of a stream's response unsent, no more of the response is made.
 pub const SEND_BUFFER_BYTES: usize = 64 << 10;
-/// HTTP/2 keeps its tables at the size that the most calls at once have needed: this much for each.
-const TABLE_BYTES_PER_CALL: usize = 2048;
-/// [`CONNECTION_BYTES`] covers this many calls.
-const PREPAID_CALLS: usize = 4;
+/// [`CONNECTION_BYTES`] covers the tables for this many calls, and as many refusals or health checks.
+pub const PREPAID_CALLS: usize = 4;
 const HEADER_BYTES: usize = 64 << 10;
 const IDLE_BEFORE_PROBE: Duration = Duration::from_secs(30);
 /// A client that takes none of what it is sent for this long is dropped.
 const UNREAD_TIMEOUT: Duration = Duration::from_secs(120);
+/// How often an idle connection considers retiring.
+const REVIEW_INTERVAL: Duration = Duration::from_secs(1);
 /// The first byte of a TLS handshake, which starts no HTTP request.
 const TLS_HANDSHAKE: u8 = 0x16;
 
@@ -74,6 +80,21 @@ pub struct Limits {
     /// For HTTP/1 this counts from the end of the last request, so it is also the idle time.
     pub header_time: Duration,
     pub body_time: Duration,
+    pub retirement: Retirement,
+}
+
+#[derive(Clone, Copy)]
+pub struct Retirement {
+    /// How long tables may stay mostly unused, if their tenant can afford them.
+    pub unused_time: Duration,
+    /// A revoked token's connection retires after this long, in which its calls are told why they
+    /// fail. A retired connection is then given as long again before it may be closed.
+    pub notice_time: Duration,
+}
+
+impl Retirement {
+    pub const USUAL: Retirement =
+        Retirement { unused_time: Duration::from_secs(30), notice_time: Duration::from_secs(5) };
 }
 
 impl Default for Limits {
@@ -83,6 +104,7 @@ impl Default for Limits {
             stranger_time: Duration::from_secs(10),
             header_time: Duration::from_secs(120),
             body_time: Duration::from_secs(30),
+            retirement: Retirement::USUAL,
         }
     }
 }
@@ -104,7 +126,12 @@ pub struct Connection {
     /// Whether it has shown a token that had no room for it.
     was_refused: AtomicBool,
     open_calls: AtomicUsize,
+    /// Those of the open calls that may last for ever.
+    open_streams: AtomicUsize,
+    prepaid_places: Arc<Semaphore>,
     tables: Mutex<Tables>,
+    /// The tokens that its calls have shown.
+    grants: Mutex<Vec<Arc<Grant>>>,
     /// Set when the connection must be closed, because even its refusals find no room.
     is_overdrawn: AtomicBool,
 }
@@ -116,15 +143,6 @@ struct Home {
     worker: Option<Handle>,
     _buffers: Reservation,
     _descriptor: Option<Reservation>,
-}
-
-/// An estimate of how far HTTP/2's tables have grown.
-#[derive(Default)]
-struct Tables {
-    /// Calls since the client last took all that it was sent. Their responses may still be queued.
-    unread_calls: usize,
-    reserved_calls: usize,
-    reservations: Vec<Reservation>,
 }
 
 type Serving = BoxFuture<'static, Result<(), BoxError>>;
@@ -139,7 +157,10 @@ impl Connection {
             crowded: Notify::new(),
             was_refused: false.into(),
             open_calls: 0.into(),
+            open_streams: 0.into(),
+            prepaid_places: Semaphore::new(PREPAID_CALLS).into(),
             tables: Mutex::default(),
+            grants: Mutex::default(),
             is_overdrawn: false.into(),
         })
     }
@@ -157,6 +178,25 @@ impl Connection {
         self.was_refused.load(Relaxed)
     }
 
+    pub fn note_refusal(&self) {
+        self.was_refused.store(true, Relaxed);
+    }
+
+    /// Who pays for the connection, and for those of its calls that have no token.
+    pub fn tenancy(&self) -> &Arc<Tenancy> {
+        self.home.get().map_or(&self.site.frontend.tenants.strangers, |home| &home.tenancy)
+    }
+
+    /// A place for a call that takes little memory, and reserves none.
+    pub fn prepaid_place(&self) -> Option<OwnedSemaphorePermit> {
+        self.prepaid_places.clone().try_acquire_owned().ok()
+    }
+
+    /// Closes it at the end of this turn. None of its new calls is started.
+    pub fn close_as_overdrawn(&self) {
+        self.is_overdrawn.store(true, Relaxed);
+    }
+
     pub fn has_own_worker(&self) -> bool {
         self.worker().is_some()
     }
@@ -171,7 +211,11 @@ impl Connection {
             Some(home) if home.tenancy.tenant == Some(grant.tenant) => home.tenancy.clone(),
             _ => self.site.frontend.tenants.of(grant.tenant),
         };
-        Client { grant, tenancy, backlog: self.backlog.clone() }
+        let mut grants = self.grants.lock().unwrap();
+        if !grants.iter().any(|known| Arc::ptr_eq(known, &grant)) {
+            grants.push(grant.clone());
+        }
+        Client { grant, account: tenancy.memory.clone(), tenancy, backlog: self.backlog.clone() }
     }
 
     /// Makes a stranger this tenant's connection. Returns false if the tenant has no room for it.
@@ -187,39 +231,28 @@ impl Connection {
             }
             Some(home)
         };
-        if self.is_stranger() {
-            match find_home() {
-                Some(home) => _ = self.home.set(home),
-                None => self.was_refused.store(true, Relaxed),
-            }
+        if self.is_stranger()
+            && let Some(home) = find_home()
+        {
+            _ = self.home.set(home);
         }
         !self.is_stranger()
     }
 
-    /// Counts a call, admitted or not, that has been charged to `account`.
-    pub fn call_opened(&self, account: &Arc<PoolAccount>) {
+    /// Counts a call of `caller`, admitted or not.
+    pub fn call_opened(&self, caller: &Arc<Tenancy>, is_stream: bool) {
+        self.open_streams.fetch_add(is_stream.into(), Relaxed);
         let open_calls = self.open_calls.fetch_add(1, Relaxed) + 1;
-        let mut tables = self.tables.lock().unwrap();
         let is_unread = self.flow.is_write_blocked.load(Relaxed);
-        tables.unread_calls = if is_unread { tables.unread_calls + 1 } else { 0 };
-        let calls = (open_calls + tables.unread_calls).min(STREAMS_PER_CONNECTION);
-        if calls <= PREPAID_CALLS {
-            return;
-        }
-        // The tables grow by doubling.
-        let more_calls = calls.next_power_of_two().saturating_sub(tables.reserved_calls);
-        match account.reserve(Purpose::Refusal, more_calls * TABLE_BYTES_PER_CALL) {
-            None => self.is_overdrawn.store(true, Relaxed),
-            Some(_) if more_calls == 0 => {}
-            Some(reservation) => {
-                tables.reserved_calls += more_calls;
-                tables.reservations.push(reservation);
-            }
+        let payer = self.home.get().map_or(caller, |home| &home.tenancy);
+        if !self.tables.lock().unwrap().admit(open_calls, is_unread, payer) {
+            self.close_as_overdrawn();
         }
     }
 
-    pub fn call_closed(&self) {
+    pub fn call_closed(&self, is_stream: bool) {
         self.open_calls.fetch_sub(1, Relaxed);
+        self.open_streams.fetch_sub(is_stream.into(), Relaxed);
     }
 
     pub async fn serve(self: Arc<Self>, stream: net::TcpStream) -> Result<(), BoxError> {
@@ -296,10 +329,47 @@ impl Connection {
             .initial_connection_window_size(CONNECTION_WINDOW_BYTES as u32);
         let stream = Watched::new(stream, self.backlog.clone());
         let socket = Socket { stream, tcp_of, flow: self.flow.clone() };
+        let connection = self.clone();
         let service = service_fn(move |request: Request<_>| {
-            call::start(self.clone(), request.map(Body::new), encrypted).map(Ok::<_, Infallible>)
+            let response = call::start(connection.clone(), request.map(Body::new), encrypted);
+            response.map(Ok::<_, Infallible>)
         });
-        builder.serve_connection(TokioIo::new(socket), service).await
+        let mut serving = pin!(builder.serve_connection(TokioIo::new(socket), service));
+        tokio::select! {
+            biased;
+            result = &mut serving => return result,
+            () = self.time_to_retire() => serving.as_mut().graceful_shutdown(),
+        }
+        let overdue = async {
+            sleep_while_running(self.site.limits.retirement.notice_time).await;
+            review_until(|| self.is_overdue()).await
+        };
+        tokio::select! {
+            biased;
+            result = serving => result,
+            () = overdue => Err("it stayed after it was asked to go".into()),
+        }
+    }
+
+    async fn time_to_retire(&self) {
+        let Retirement { unused_time, notice_time } = self.site.limits.retirement;
+        let is_wasteful =
+            || self.tables.lock().unwrap().are_wasted(self.open_calls.load(Relaxed), unused_time);
+        review_until(|| is_wasteful() || self.has_revoked_token()).await;
+        if self.has_revoked_token() {
+            sleep_while_running(notice_time).await;
+        }
+    }
+
+    /// Whether a retired connection must be closed. A pipeline never ends by itself, so it is cut
+    /// if its token needs the room. Its client then sends the unanswered requests again.
+    fn is_overdue(&self) -> bool {
+        let has_only_streams = self.open_calls.load(Relaxed) == self.open_streams.load(Relaxed);
+        self.has_revoked_token() || has_only_streams && self.tables.lock().unwrap().are_a_burden()
+    }
+
+    fn has_revoked_token(&self) -> bool {
+        self.grants.lock().unwrap().iter().any(|grant| grant.is_revoked())
     }
 }
 
@@ -315,6 +385,17 @@ impl<Task: Future<Output = ()> + Send + 'static> hyper::rt::Executor<Task> for S
             None => drop(tokio::spawn(task)),
         }
     }
+}
+
+/// Tests `holds` in each turn of the connection, and gives an idle connection a turn now and then.
+async fn review_until(holds: impl Fn() -> bool) {
+    let mut reviews = interval(REVIEW_INTERVAL);
+    reviews.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    poll_fn(|context| {
+        while reviews.poll_tick(context).is_ready() {}
+        if holds() { Poll::Ready(()) } else { Poll::Pending }
+    })
+    .await
 }
 
 /// Sleeps for a span of running time, since a pause of this process is not the caller's fault.

@@ -13,6 +13,8 @@ use lockstep_model::{
 };
 use lockstep_sequencer::Answer;
 
+use crate::quoting;
+
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(10);
 const MAX_TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -152,7 +154,7 @@ pub fn answer(answer: Answer) -> api::Answer {
 }
 
 pub fn refused(code: &str, message: String, retryable: bool) -> api::Answer {
-    let reason = reason(code, message, retryable);
+    let reason = reason(code, quoting::shortened(message, quoting::MAX_REASON_BYTES), retryable);
     api::Answer { status: api::Status::Refused.into(), reason, ..Default::default() }
 }
 

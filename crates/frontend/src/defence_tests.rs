@@ -8,13 +8,23 @@ use std::{
 
 use futures::{StreamExt, stream};
 
-use crate::{connection::Limits, pipeline::Pipeline, tests::frontend, *};
+use crate::{
+    connection::{Limits, Retirement},
+    pipeline::Pipeline,
+    tests::frontend,
+    *,
+};
 use lockstep_platform::{address, reactor::Reactor};
 
 const MOMENT: Duration = Duration::from_millis(100);
 const FOR_EVER: Duration = Duration::from_secs(3600);
-const LAX: Limits =
-    Limits { strangers: 100, stranger_time: FOR_EVER, header_time: FOR_EVER, body_time: FOR_EVER };
+const LAX: Limits = Limits {
+    strangers: 100,
+    stranger_time: FOR_EVER,
+    header_time: FOR_EVER,
+    body_time: FOR_EVER,
+    retirement: Retirement::USUAL,
+};
 const ADMITTED: &str = "GET /v1/cluster HTTP/1.1\r\n\r\n";
 const LAST: &str = "GET /v1/cluster HTTP/1.1\r\nConnection: close\r\n\r\n";
 

@@ -168,12 +168,18 @@ impl<Chunks: Stream<Item = Result<Bytes, axum::Error>> + Unpin> Stream for Messa
 
 /// Frames a message, and charges for the frame until the socket has taken it.
 pub fn encode(message: &impl Message, account: &Arc<PoolAccount>) -> Bytes {
+    let frame = frame(message);
+    let reservation = account.charge(frame.len());
+    budget::attach(frame, reservation)
+}
+
+pub fn frame(message: &impl Message) -> Vec<u8> {
     let length = message.encoded_len();
     let mut frame = Vec::with_capacity(HEADER_BYTES + length);
     frame.put_u8(0);
     frame.put_u32(length.try_into().expect("an answer is far below 4 GiB"));
     message.encode_raw(&mut frame);
-    budget::attach(frame, account.charge(length))
+    frame
 }
 
 /// A response that sends `frames`, and then the first error among them or else success.

@@ -3,11 +3,15 @@
 //!
 //! The routes are written out, not generated, so that requests reach [`wire`] undecoded.
 
-use std::sync::{Arc, atomic::Ordering::Relaxed};
+use std::{
+    convert::Infallible,
+    sync::{Arc, atomic::Ordering::Relaxed},
+};
 
 use axum::{
     Extension, Router,
-    extract::{Path, Request, State},
+    extract::{FromRequestParts, Request, State},
+    http::request::Parts,
     response::Response,
     routing::post,
 };
@@ -20,7 +24,7 @@ use tonic::Status;
 use crate::{
     Client, Frontend,
     backlog::{Backlog, Watched},
-    call::reserve_response,
+    call::{StreamRoom, reserve_response},
     framing::{self, Messages, Unreceived},
     guard::Denial,
     pipeline::Pipeline,
@@ -31,23 +35,38 @@ pub fn routes(frontend: Arc<Frontend>) -> Router {
     Router::new().route(&format!("/{SERVICE_NAME}/{{method}}"), post(call)).with_state(frontend)
 }
 
+/// The name of a gRPC method as it was sent. Axum's `Path` would percent-decode it, and so could run
+/// another method than the one for which the call was authorised and charged.
+pub struct Method(pub String);
+
+impl<S: Sync> FromRequestParts<S> for Method {
+    type Rejection = Infallible;
+    async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Method, Infallible> {
+        Ok(Method(parts.uri.path().rsplit('/').next().unwrap_or_default().into()))
+    }
+}
+
 async fn call(
     State(frontend): State<Arc<Frontend>>,
     Extension(client): Extension<Client>,
-    Path(method): Path<String>,
+    Method(method): Method,
     request: Request,
 ) -> Response {
     let (frontend, client) = (&frontend, &client);
     match method.as_str() {
         "Execute" => execute(frontend, client, request).await,
         "Pipeline" => {
+            let Some(room) = request.extensions().get::<StreamRoom>().cloned() else {
+                return Status::internal("the call has not reserved for a stream").into_http();
+            };
             let backlog = Backlog::within(client.backlog.clone());
             let chunks = Watched::new(request.into_body().into_data_stream(), backlog.clone());
             let memory = client.tenancy.memory.clone();
             let input = Messages::of_pipeline(chunks, memory.clone()).map_err(Status::from);
             let answers =
                 Pipeline::new(frontend.clone(), Client { backlog, ..client.clone() }, input);
-            framing::respond(answers.map_ok(move |answers| framing::encode(&answers, &memory)))
+            let frame = move |answers| room.cover(framing::frame(&answers), &memory);
+            framing::respond(answers.map_ok(frame))
         }
         "Describe" => unary(request, |_| async { Ok(frontend.describe()) }).await,
         "GetStatus" => {
@@ -90,18 +109,17 @@ where
         Ok(encoded) => handle(encoded).await,
         Err(unreceived) => Err(unreceived.into()),
     };
-    let respond =
-        |message: Reply| match reserve_response(&client.tenancy.memory, message.encoded_len()) {
-            Some(_until_it_is_framed) => reply(&client, &message),
-            None => Status::from(Denial::no_room()).into_http(),
-        };
+    let respond = |message: Reply| match reserve_response(&client.account, message.encoded_len()) {
+        Some(_until_it_is_framed) => reply(&client, &message),
+        None => Status::from(Denial::no_room()).into_http(),
+    };
     result.map_or_else(Status::into_http, respond)
 }
 
 async fn receive(client: &Client, request: Request) -> Result<Bytes, Unreceived> {
-    Messages::single(request.into_body().into_data_stream(), client.tenancy.memory.clone()).await
+    Messages::single(request.into_body().into_data_stream(), client.account.clone()).await
 }
 
 fn reply(client: &Client, message: &impl Message) -> Response {
-    framing::respond(stream::iter([Ok(framing::encode(message, &client.tenancy.memory))]))
+    framing::respond(stream::iter([Ok(framing::encode(message, &client.account))]))
 }

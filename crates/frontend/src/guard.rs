@@ -3,6 +3,9 @@
 //! A path that is not named here needs a token that may read, so a new route is closed until
 //! someone opens it. A transaction is judged here if its route tells what it does, so that its body
 //! need not be read. Otherwise it passes with any token, and is judged in the frontend.
+//!
+//! Invariant: a call is authorised, charged and routed by its path as it was sent. Only a key, an id
+//! or a name within the path is ever percent-decoded, and only after routing.
 
 use std::{net::IpAddr, sync::Arc, time::Duration};
 
@@ -56,6 +59,25 @@ fn need(path: &str) -> Need {
         ("v1", Some("tokens")) | ("lockstep.v1.Tokens", _) => Need::Admin,
         ("lockstep.v1.Recovery", _) => Need::Admin,
         _ => Need::Reader,
+    }
+}
+
+/// What a call is for. All but ordinary calls must be served even if their token has no room.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Errand {
+    Ordinary,
+    Monitoring,
+    Administration,
+}
+
+pub fn errand(path: &str) -> Errand {
+    match path {
+        _ if need(path) == Need::Admin => Errand::Administration,
+        "/healthz" | "/readyz" | "/metrics" | "/v1/status" | "/v1/cluster" | "/v1/overview" => {
+            Errand::Monitoring
+        }
+        "/lockstep.v1.Lockstep/GetStatus" | "/lockstep.v1.Lockstep/Describe" => Errand::Monitoring,
+        _ => Errand::Ordinary,
     }
 }
 

@@ -7,6 +7,8 @@
 //! Tenancies are isolated from each other in memory (`budget.rs`), in processor time (`workers.rs`) and
 //! in their access to the core (`queue.rs`).
 
+#[cfg(test)]
+mod abuse_tests;
 mod backlog;
 mod body;
 mod budget;
@@ -33,11 +35,13 @@ mod mailbox;
 mod metrics;
 mod pipeline;
 mod queue;
+mod quoting;
 mod recovery;
 mod serve;
 mod socket;
 mod stage_totals;
 mod standard;
+mod tables;
 mod tenants;
 #[cfg(test)]
 mod tests;
@@ -65,13 +69,18 @@ use lockstep_platform::security::{Grant, Role};
 struct Client {
     grant: Arc<Grant>,
     tenancy: Arc<tenants::Tenancy>,
+    /// Pays for this call's body and response. For a transaction it is the tenancy's `memory`.
+    account: Arc<budget::PoolAccount>,
     backlog: Arc<backlog::Backlog>,
 }
 
 impl Client {
     fn caller(&self) -> Caller {
-        let is_admin = self.grant.rights.role == Role::Admin;
-        Caller { tenant: self.grant.tenant, weight: self.grant.weight(), is_admin }
+        Caller { tenant: self.grant.tenant, weight: self.grant.weight(), is_admin: self.is_admin() }
+    }
+
+    fn is_admin(&self) -> bool {
+        self.grant.rights.role == Role::Admin
     }
 }
 
@@ -81,6 +90,6 @@ impl Client {
         let backlog =
             backlog::Backlog::new(std::time::Instant::now(), frontend.tuning.look_interval);
         let tenancy = frontend.tenants.of(frontend.anyone.tenant);
-        Client { grant: frontend.anyone.clone(), tenancy, backlog }
+        Client { grant: frontend.anyone.clone(), account: tenancy.memory.clone(), tenancy, backlog }
     }
 }

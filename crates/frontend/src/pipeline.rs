@@ -26,6 +26,7 @@ use tonic::Status;
 use crate::{
     Batch, Client, Frontend,
     budget::{LARGE_BYTES, Purpose, Reservation, SMALL_BYTES},
+    connection::SEND_BUFFER_BYTES,
     convert,
     frontend::{Route, Routed},
     guard::Denial,
@@ -42,6 +43,9 @@ const WINDOW_LARGE_REQUESTS: usize = 16;
 const IN_FLIGHT_BYTES: usize = SMALL_BYTES + 2 * size_of::<Letter>();
 /// Requests handed over at once, after which other connections get their turn.
 const BATCH_REQUESTS: usize = 128;
+/// No more requests are read once this much of refusals waits to be sent. Refusals find no room of
+/// their own, so they must fit in what the stream has reserved for unsent answers.
+const REFUSAL_BYTES: usize = SEND_BUFFER_BYTES / 4;
 /// A message of answers is closed at this size, well under what gRPC clients accept by default.
 const MESSAGE_BYTES: usize = 1 << 20;
 
@@ -123,13 +127,15 @@ impl<Input: Stream<Item = Result<Bytes, Status>> + Unpin> Pipeline<Input> {
         }
         let arrived = self.client.backlog.since();
         let mut submissions = Vec::new();
-        let mut taken = 0;
+        let (mut taken, mut refusal_bytes) = (0, 0);
         let mut room = self.client.tenancy.memory.room(Purpose::Medium).unwrap_or(0);
         while taken < BATCH_REQUESTS
+            && refusal_bytes < REFUSAL_BYTES
             && self.has_room()
             && let Some(encoded) = self.next_request(context)
         {
             taken += 1;
+            let answered = answers.len();
             // A large request is covered by the reservation of the message that brought it.
             let is_large = encoded.len() > LARGE_BYTES;
             let needed =
@@ -138,17 +144,17 @@ impl<Input: Stream<Item = Result<Bytes, Status>> + Unpin> Pipeline<Input> {
                 self.frontend.tenants.refusals.fetch_add(1, Relaxed);
                 let refusal = Denial::no_room().into_answer();
                 answers.push(api::Answer { sequence: wire::sequence_of(encoded), ..refusal });
-                continue;
-            }
-            room -= needed;
-            if is_large {
+            } else if is_large {
+                room -= needed;
                 let (frontend, client) = (self.frontend.clone(), self.client.clone());
                 let decode = move || (frontend.prepare(encoded, wire::request, &client), arrived);
                 self.decoding.push(Box::pin(on_helper(decode)));
             } else {
+                room -= needed;
                 let routed = self.frontend.prepare(encoded, wire::request, &self.client);
                 submissions.extend(self.dispatch(routed, received, answers));
             }
+            refusal_bytes += answers.get(answered).map_or(0, Message::encoded_len);
         }
         if taken == BATCH_REQUESTS {
             context.waker().wake_by_ref();
@@ -222,6 +228,10 @@ impl<Input: Stream<Item = Result<Bytes, Status>> + Unpin> Pipeline<Input> {
             let answer = api::Answer { sequence: ticket.sequence, ..convert::answer(answer) };
             bytes += answer.encoded_len();
             answers.push(answer);
+        }
+        if self.unsent.len() == 0 {
+            // It would keep the capacity of the last burst, which nothing covers any longer.
+            self.unsent = vec::IntoIter::default();
         }
         self.reservation.resize(self.in_flight * IN_FLIGHT_BYTES);
     }

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use axum::{
     Router,
-    extract::{Path, Request, State},
+    extract::{Request, State},
     response::Response,
     routing::post,
 };
@@ -25,7 +25,7 @@ pub fn routes(frontend: Arc<Frontend>) -> Router {
 
 async fn call(
     State(frontend): State<Arc<Frontend>>,
-    Path(method): Path<String>,
+    grpc::Method(method): grpc::Method,
     request: Request,
 ) -> Response {
     let frontend = &frontend;

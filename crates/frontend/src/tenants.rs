@@ -4,6 +4,10 @@
 //! the core. Two tenants have no token. *Strangers* are callers that have shown none, and the *node*
 //! itself runs the transactions that manage tokens and modules. Neither draws on the tokens' pool.
 //!
+//! Two small pools lie outside the tokens' pool, so that a node which is full can still be watched
+//! and steered. Any token may draw on one, for status and metrics. Only administrators draw on the
+//! other. [`Tenancy::account_for`] chooses.
+//!
 //! Invariant: a token has at most one [`Tenancy`], which lives for as long as it holds anything.
 
 use std::{
@@ -15,8 +19,9 @@ use lockstep_model::Tenant;
 use rustix::process::{Resource, getrlimit};
 
 use crate::{
-    budget::{Pool, PoolAccount},
+    budget::{Pool, PoolAccount, Purpose},
     frontend::Queries,
+    guard::Errand,
     workers::Crew,
 };
 
@@ -27,14 +32,25 @@ pub struct Tenancy {
     /// `None` for the node itself.
     pub tenant: Option<Tenant>,
     pub memory: Arc<PoolAccount>,
+    monitoring: Arc<PoolAccount>,
+    administration: Arc<PoolAccount>,
     pub connections: Arc<PoolAccount>,
+    /// Counts the part of `memory` that is held for HTTP/2's tables.
+    pub tables: Arc<PoolAccount>,
     pub crew: OnceLock<Arc<Crew>>,
     pub queries: tokio::sync::Mutex<Queries>,
 }
 
-pub struct Tenancies {
+#[derive(Clone)]
+struct Pools {
     memory: Arc<Pool>,
+    monitoring: Arc<Pool>,
+    administration: Arc<Pool>,
     connections: Arc<Pool>,
+}
+
+pub struct Tenancies {
+    pools: Pools,
     by_token: Mutex<BTreeMap<Tenant, Arc<Tenancy>>>,
     pub strangers: Arc<Tenancy>,
     pub node: Arc<Tenancy>,
@@ -55,16 +71,24 @@ impl Tenancies {
     pub fn new(api_bytes: usize) -> Tenancies {
         let strangers_bytes = api_bytes / 6;
         let max_strangers = (strangers_bytes / CONNECTION_BYTES).min(max_connections() / 2);
-        let connections = Pool::new(max_connections() - max_strangers);
-        let apart = |tenant, bytes| Tenancy::new(tenant, &Pool::new(bytes), &connections);
-        Tenancies {
+        // Few strangers fill their buffers, which leaves this much for their calls and for the
+        // two small pools.
+        let spare_bytes = strangers_bytes / 2;
+        let pools = Pools {
             memory: Pool::new(api_bytes - strangers_bytes),
+            monitoring: Pool::new(spare_bytes / 2),
+            administration: Pool::new(spare_bytes / 4),
+            connections: Pool::new(max_connections() - max_strangers),
+        };
+        let apart = |tenant, bytes| {
+            Tenancy::new(tenant, &Pools { memory: Pool::new(bytes), ..pools.clone() })
+        };
+        Tenancies {
             by_token: Mutex::default(),
-            // Few strangers fill their buffers, which leaves this much for their calls.
-            strangers: apart(Some(Tenant::ANYONE), strangers_bytes / 2),
+            strangers: apart(Some(Tenant::ANYONE), spare_bytes / 4),
             // The node acts only for calls that hold reservations of their own.
             node: apart(None, usize::MAX),
-            connections,
+            pools,
             max_strangers,
             refusals: 0.into(),
         }
@@ -76,25 +100,41 @@ impl Tenancies {
             return known.clone();
         }
         by_token.retain(|_, other| Arc::strong_count(other) > 1 || other.memory.held() > 0);
-        let tenancy = Tenancy::new(Some(tenant), &self.memory, &self.connections);
+        let tenancy = Tenancy::new(Some(tenant), &self.pools);
         by_token.insert(tenant, tenancy.clone());
         tenancy
     }
 
     /// What all tokens have reserved together.
     pub fn held_bytes(&self) -> usize {
-        self.memory.held()
+        self.pools.memory.held()
     }
 }
 
 impl Tenancy {
-    fn new(tenant: Option<Tenant>, memory: &Arc<Pool>, connections: &Arc<Pool>) -> Arc<Tenancy> {
+    fn new(tenant: Option<Tenant>, pools: &Pools) -> Arc<Tenancy> {
         Arc::new(Tenancy {
             tenant,
-            memory: memory.open_account(),
-            connections: connections.open_account(),
+            memory: pools.memory.open_account(),
+            monitoring: pools.monitoring.open_account(),
+            administration: pools.administration.open_account(),
+            connections: pools.connections.open_account(),
+            tables: Pool::new(usize::MAX).open_account(),
             crew: OnceLock::new(),
             queries: Default::default(),
         })
+    }
+
+    /// The account that pays for a call which has been authorised.
+    pub fn account_for(&self, errand: Errand, is_admin: bool) -> &Arc<PoolAccount> {
+        let spare = if is_admin { &self.administration } else { &self.monitoring };
+        match errand {
+            Errand::Administration => spare,
+            // The spare pools are too small for the status calls of a large fleet of clients.
+            Errand::Monitoring if spare.room(Purpose::Small) > self.memory.room(Purpose::Small) => {
+                spare
+            }
+            Errand::Monitoring | Errand::Ordinary => &self.memory,
+        }
     }
 }

@@ -199,7 +199,7 @@ fn unavailable(answer: Answer) -> Denial {
 async fn grpc_call(
     State(frontend): State<Arc<Frontend>>,
     Extension(client): Extension<Client>,
-    Path(method): Path<String>,
+    grpc::Method(method): grpc::Method,
     request: Request,
 ) -> Response {
     let (desk, client) = (&|| Desk::new(&frontend), &client);

@@ -1,0 +1,16 @@
+# H12. Healthy connections used up a sequencer for good
+
+**How it showed.** 159 game servers each sent one burst of unary calls, and stayed connected. The idle sequencer then refused everything (`tests/bugs/connections_ratchet.py`).
+
+**Cause.** The HTTP/2 library keeps its tables at the size of the connection's busiest moment, and the connection kept a reservation to match. The reservation was
+right: merely releasing it would have hidden real memory.
+
+**Fix.** Only a new connection has small tables, so a connection whose tables are mostly unused is sent `GOAWAY` (`frontend/tables.rs`). That happens after 30 s, or at
+once if tables take over a quarter of the token's quota. A pipeline would keep the old connection alive for ever. So if the token needs the room and only streams
+remain, the connection is closed. A pipeline also kept the list of its last burst of answers, and now frees it.
+
+**Test.** In `frontend/abuse_tests.rs`: `a_connection_gives_back_the_tables_of_a_burst_and_a_modest_one_is_left_alone`,
+`clients_that_each_had_one_burst_do_not_use_up_their_token` and `a_pipeline_keeps_wasted_tables_alive_only_while_its_token_can_afford_them`.
+
+**Cost.** A client that has over 32 calls at once and then goes quiet pays for one more handshake. A pipeline that shares a connection with such bursts may be cut,
+and its client must send the unanswered requests again.
