@@ -82,6 +82,5 @@ Side by side, at the same moment on the same busy disk, 10,000 synced writes pac
 The tails are the disk's: a later run of the first line gave 0.16, 0.59 and 4.0. At 60,000 bytes the
 whole run, 600 MB, took 1.7 CPU-seconds and ended with 17 files of 8 MB.
 
-**What it cannot see.** Damage to the very last record looks like a torn write, and a file cut short
-looks like an older disk. Both give a state that was once true. That is safe only because a restarted
-member does not vote until it has checked itself against its peers.
+**The last record.** In this design, damage to the very last record looked like a torn write, and a file cut short looked like an older disk.
+That [lost writes](bugs/l5-blank-block.md), so the log now notes its durable end in a second file, with a second sync. The table is from before that.

@@ -285,3 +285,36 @@ fn logs_that_all_seem_damaged_are_kept_and_can_be_put_back() {
     assert_eq!(cluster.owner(), "alice");
     eventually(|| [A, B, C].iter().all(|name| !path(name, "doubted-2").exists()));
 }
+
+/// Blanks the rest of the segment that holds `value`, from the block in which that begins.
+fn blank_log_from(cluster: &Cluster, name: &str, value: &str) {
+    for file in fs::read_dir(cluster.site.path(&format!("shop/{name}/data"))).unwrap() {
+        let path = file.unwrap().path();
+        let mut log = fs::read(&path).unwrap();
+        let at = log.windows(value.len()).position(|bytes| bytes == value.as_bytes());
+        if let Some(at) = at.filter(|_| path.extension().is_some_and(|it| it == "log")) {
+            log[at / 4096 * 4096..].fill(0);
+            fs::write(path, log).unwrap();
+        }
+    }
+}
+
+#[test]
+fn a_log_whose_end_is_blank_does_not_vote_even_if_disks_are_never_restored() {
+    let mut cluster =
+        Cluster::new(ONE_LANE, |_, file| file.settings.disks_never_restored = Some(true));
+    cluster.cut_power(B);
+    // It fills several blocks, so that the copy of the last one cannot make good the damage.
+    let bob = format!("robert{}", "o".repeat(10_000));
+    cluster.put(&bob);
+    cluster.cut_all_power();
+    blank_log_from(&cluster, A, "robert");
+
+    cluster.start_all_but(&[C]);
+    eventually(|| cluster.site.path(&format!("shop/{A}/doubted-1")).exists());
+    cluster.await_report(B, "its lane has no leader");
+    cluster.await_report(A, "seq-0-2");
+    cluster.site.expect_error("recover --accept-data-loss", "not a majority");
+    cluster.start(C);
+    assert!(cluster.owner() == bob);
+}

@@ -1,10 +1,13 @@
 //! A sequencer's two Raft logs, in one run of segment files.
 //!
-//! Every acknowledgement waits for this, so a write is one `pwrite` and one `fdatasync`, and never
-//! waits for anything else: the [`janitor`] has the next file ready, and if it does not, the
+//! Every acknowledgement waits for this. A write syncs its record, and then the log's new [`end`]. It
+//! never waits for anything else: the [`janitor`] has the next file ready, and if it does not, the
 //! current one grows. The files are read only by [`recovery`].
 
+#[cfg(test)]
+mod block_tests;
 mod contents;
+mod end;
 mod janitor;
 mod record;
 mod recovery;
@@ -24,6 +27,7 @@ use lockstep_model::store::{Fault, LogWrite, StoredLog};
 
 use self::{
     contents::Contents,
+    end::EndFile,
     janitor::{Chore, Janitor},
     record::{Opening, Record},
     recovery::FIRST_SEGMENT,
@@ -40,6 +44,7 @@ pub struct LogStore {
     /// The newest segment, and how much it can take without growing.
     file: File,
     capacity_bytes: u64,
+    end_file: EndFile,
     next: Next,
     janitor: Janitor,
     segment_bytes: u64,
@@ -68,7 +73,7 @@ impl LogStore {
         segment_bytes: u64,
     ) -> Result<(LogStore, StoredLog, StoredLog), Fault> {
         files::create_dir(dir).map_err(disk_fault(dir))?;
-        let (salt, contents, file) = recovery::recover(dir)?;
+        let (salt, contents, file, end_file) = recovery::recover(dir)?;
         let [lane, epochs] = contents.logs.each_ref().map(|log| log.to_stored());
         let mut store = LogStore {
             dir: dir.into(),
@@ -76,6 +81,7 @@ impl LogStore {
             contents,
             capacity_bytes: file.metadata().map_err(disk_fault(dir))?.len().min(segment_bytes),
             file,
+            end_file,
             next: Next::Missing,
             janitor: Janitor::start(dir.into(), segment_bytes).map_err(disk_fault(dir))?,
             segment_bytes,
@@ -132,6 +138,7 @@ impl LogStore {
         record.encode(self.salt, number, offset, &mut self.buffer);
         self.file.write_all_at(&self.buffer, offset)?;
         self.file.sync_data()?;
+        self.end_file.advance(number, offset, &self.buffer)?;
         self.contents.absorb(&record, number, offset + self.buffer.len() as u64);
         Ok(())
     }

@@ -3,7 +3,8 @@
 //! A segment is a run of records, followed by zeros or by what the file held in an earlier life.
 //! Each record begins with its own address: the segment's number and its offset there. A record is
 //! synced before the next is begun, so a crash can tear only the last one. If a later address
-//! appears anywhere after a bad record, that record was once durable, and the file is corrupt.
+//! appears anywhere after a bad record, that record was once durable, and the file is corrupt. For
+//! the last record, the [durable end](super::end) decides.
 //! Addresses are scrambled by a [`Salt`], so that nobody's data can pass for one.
 
 use std::borrow::Cow;
@@ -50,19 +51,19 @@ impl Record<'_> {
 /// The records of one segment.
 pub struct Parsed {
     pub records: Vec<Record<'static>>,
-    /// Where the last record begins and ends.
-    pub last: std::ops::Range<usize>,
+    /// Where the last record ends.
+    pub end: usize,
 }
 
 pub fn parse(salt: Salt, segment: u64, file: &[u8]) -> Result<Parsed, String> {
-    let mut parsed = Parsed { records: Vec::new(), last: 0..0 };
-    while let Some(body) = body_at(salt, segment, file, parsed.last.end) {
-        let at = parsed.last.end;
+    let mut parsed = Parsed { records: Vec::new(), end: 0 };
+    while let Some(body) = body_at(salt, segment, file, parsed.end) {
+        let at = parsed.end;
         let record = codec::decode(body).map_err(|error| format!("at byte {at}: {error}"))?;
         parsed.records.push(record);
-        parsed.last = at..at + HEADER_BYTES + body.len();
+        parsed.end = at + HEADER_BYTES + body.len();
     }
-    let end = parsed.last.end;
+    let end = parsed.end;
     let mut rest = file.windows(16).enumerate().skip(end + 1);
     if rest.any(|(at, bytes)| *bytes == salt.address(segment, at as u64)) {
         return Err(format!("the record at byte {end} is damaged, and is not the last"));

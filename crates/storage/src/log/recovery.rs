@@ -1,7 +1,8 @@
 //! Reading the log back at start-up.
 //!
-//! A crash leaves consecutive segments, each complete but the newest, whose last record may be torn,
-//! and after them at most one spare that holds no record. Anything else is corruption.
+//! A crash leaves consecutive segments, each complete but the newest, which may be torn after the
+//! durable end, and after them at most one spare that holds no record. Anything else is corruption.
+//! Nothing is written to a log that is corrupt.
 
 use std::{
     fs::{self, File},
@@ -12,24 +13,33 @@ use std::{
 
 use lockstep_model::{codec::FORMAT_VERSION, store::Fault};
 
-use super::{contents::Contents, janitor::segment_path, record, salt::Salt};
+use super::{
+    contents::Contents,
+    end::{BLOCK_BYTES, EndFile},
+    janitor::segment_path,
+    record,
+    salt::Salt,
+};
 use crate::files::{self, disk_fault};
 
 pub const FIRST_SEGMENT: u64 = 1;
 
 /// What `dir` holds, all of it durable, and the file to write next. A new log has no segments.
-pub fn recover(dir: &Path) -> Result<(Salt, Contents, File), Fault> {
+pub fn recover(dir: &Path) -> Result<(Salt, Contents, File, EndFile), Fault> {
     let numbers = segment_numbers(dir).map_err(disk_fault(dir))?;
-    let salt = Salt::open(dir, numbers.is_empty())?;
+    let mut end_file = EndFile::open(dir, !numbers.is_empty())?;
+    let durable = (end_file.end.segment, end_file.end.offset);
+    let salt = Salt::open(dir, numbers.is_empty() && durable == (0, 0))?;
     let mut contents = Contents::default();
-    let mut last_record = (0, Vec::new());
+    let mut newest = Vec::new();
     for (position, &number) in numbers.iter().enumerate() {
         let path = segment_path(dir, number);
         let corrupt = |why: &str| Fault::Corrupt(format!("{}: {why}", path.display()));
         if number - numbers[0] != position as u64 {
             return Err(corrupt("the segment before it is missing"));
         }
-        let file = fs::read(&path).map_err(disk_fault(&path))?;
+        let mut file = fs::read(&path).map_err(disk_fault(&path))?;
+        end_file.end.mend(number, &mut file);
         let parsed = record::parse(salt, number, &file).map_err(|why| corrupt(&why))?;
         let Some(opening) = parsed.records.first().and_then(|record| record.opening.as_ref())
         else {
@@ -46,25 +56,37 @@ pub fn recover(dir: &Path) -> Result<(Salt, Contents, File), Fault> {
             return Err(corrupt("the segment before it has lost its last records"));
         }
         for record in &parsed.records {
-            contents.absorb(record, number, parsed.last.end as u64);
+            contents.absorb(record, number, parsed.end as u64);
         }
-        last_record = (parsed.last.start as u64, file[parsed.last].to_vec());
+        file.truncate(parsed.end);
+        newest = file;
+    }
+    let found = contents.segments.back().map_or((0, 0), |newest| (newest.number, newest.bytes));
+    if found < durable {
+        let (path, offset) = (segment_path(dir, durable.0), durable.1);
+        let why = format!("it was synced up to byte {offset}, and those records are not all there");
+        return Err(Fault::Corrupt(format!("{}: {why}", path.display())));
     }
     if !contents.logs.iter().all(|log| log.is_whole()) {
         return Err(Fault::Corrupt(format!("{}: the oldest segment is missing", dir.display())));
     }
 
-    // The last record may be only in the page cache, and if its sync failed the kernel no longer
-    // counts it as dirty. It is about to be relied on, so write it again.
-    let path = segment_path(dir, contents.segments.back().map_or(FIRST_SEGMENT, |s| s.number));
-    let reopen = || {
+    // A record after the durable end may be only in the page cache, and if its sync failed the kernel
+    // no longer counts it as dirty. It is about to be relied on, so write it again, from the start of
+    // the tail, which may have been mended.
+    let settled = if found.0 == durable.0 { durable.1 as usize } else { 0 };
+    let from = settled - settled % BLOCK_BYTES;
+    let path = segment_path(dir, found.0.max(FIRST_SEGMENT));
+    let mut reopen = || {
         let file = File::options().write(true).create(true).truncate(false).open(&path)?;
-        file.write_all_at(&last_record.1, last_record.0)?;
+        file.write_all_at(&newest[from..], from as u64)?;
         file.sync_data()?;
         files::sync_dir(dir)?;
+        end_file.advance(found.0, from as u64, &newest[from..])?;
         Ok(file)
     };
-    Ok((salt, contents, reopen().map_err(disk_fault(&path))?))
+    let file = reopen().map_err(disk_fault(&path))?;
+    Ok((salt, contents, file, end_file))
 }
 
 fn segment_numbers(dir: &Path) -> io::Result<Vec<u64>> {

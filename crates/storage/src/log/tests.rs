@@ -135,7 +135,7 @@ proptest! {
     }
 
     #[test]
-    fn a_flipped_bit_is_reported_unless_it_looks_like_a_torn_write(seed: u64) {
+    fn a_flipped_bit_is_reported_or_harmless(seed: u64) {
         let rng = &mut Rng::with_seed(seed);
         let (dir, history) = used_store(rng);
         let path = rng.choice(segment_files(dir.path())).unwrap();
@@ -144,13 +144,13 @@ proptest! {
         bytes[at] ^= 1 << rng.u8(..8);
         fs::write(path, bytes).unwrap();
         match open(dir.path()) {
-            Ok((_, found)) => prop_assert!(history[history.len() - 2..].contains(&found)),
+            Ok((_, found)) => prop_assert_eq!(&found, history.last().unwrap()),
             Err(fault) => prop_assert!(matches!(fault, Fault::Corrupt(_)), "{fault}"),
         }
     }
 
     #[test]
-    fn a_lost_or_mangled_file_gives_an_error_or_an_older_state(seed: u64) {
+    fn a_lost_or_mangled_file_is_reported_or_harmless(seed: u64) {
         let rng = &mut Rng::with_seed(seed);
         let (dir, history) = used_store(rng);
         let path = rng.choice(segment_files(dir.path())).unwrap();
@@ -162,7 +162,7 @@ proptest! {
         }
         .unwrap();
         match open(dir.path()) {
-            Ok((_, found)) => prop_assert!(history.contains(&found)),
+            Ok((_, found)) => prop_assert_eq!(&found, history.last().unwrap()),
             Err(fault) => prop_assert!(matches!(fault, Fault::Corrupt(_)), "{fault}"),
         }
     }

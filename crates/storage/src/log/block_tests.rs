@@ -1,0 +1,172 @@
+//! Every block of a log spoilt in every way: by damage after a write, and by a power cut during one.
+//! These tests know only which blocks a write changes, and that segments are synced first.
+
+use std::{collections::BTreeMap, ffi::OsString, fs, path::Path};
+
+use lockstep_model::store::{Entry, EntryId, Fault, LogId, LogWrite, StoredLog};
+use tempfile::TempDir;
+
+use super::{LogStore, end::BLOCK_BYTES};
+
+const SEGMENT_BYTES: u64 = 4 * BLOCK_BYTES as u64;
+/// Records that share a block, cross into the next, fill several, and open new segments.
+const ENTRY_BYTES: [usize; 12] = [10, 300, 3000, 900, 20, 9000, 2500, 40, 4096, 11_000, 5, 700];
+
+type Files = BTreeMap<OsString, Vec<u8>>;
+
+#[derive(Clone, Copy, Debug)]
+enum Spoil {
+    Blank,
+    Noise,
+    FirstSectorOnly,
+    AllButFirstSector,
+}
+
+const SPOILS: [Spoil; 4] =
+    [Spoil::Blank, Spoil::Noise, Spoil::FirstSectorOnly, Spoil::AllButFirstSector];
+
+fn spoil(file: &mut [u8], block: usize, how: Spoil) {
+    let Some(block) = file.chunks_mut(BLOCK_BYTES).nth(block) else { return };
+    let sector = block.len().min(512);
+    match how {
+        Spoil::Blank => block.fill(0),
+        Spoil::Noise => fastrand::Rng::with_seed(1).fill(block),
+        Spoil::FirstSectorOnly => block[sector..].fill(0),
+        Spoil::AllButFirstSector => block[..sector].fill(0),
+    }
+}
+
+/// In memory if possible, since each of thousands of cases syncs several times.
+fn lay_out(files: &Files) -> TempDir {
+    let dir = tempfile::tempdir_in("/dev/shm").or_else(|_| tempfile::tempdir()).unwrap();
+    files.iter().for_each(|(name, bytes)| fs::write(dir.path().join(name), bytes).unwrap());
+    dir
+}
+
+fn read(dir: &Path) -> Files {
+    let entries = fs::read_dir(dir).unwrap().map(Result::unwrap);
+    entries.map(|entry| (entry.file_name(), fs::read(entry.path()).unwrap())).collect()
+}
+
+fn append(log: &StoredLog, bytes: usize) -> LogWrite {
+    let index = log.base.index + log.entries.len() as u64 + 1;
+    let entries = vec![Entry { index, term: 1, data: vec![index as u8; bytes].into() }];
+    let base = (index > 8).then(|| EntryId { index: index - 4, ..EntryId::default() });
+    LogWrite { log: LogId::Lane, vote: None, clear: false, base, entries }
+}
+
+/// Opens the log, and checks that it then takes a write and keeps it.
+fn recover(files: &Files) -> Result<StoredLog, Fault> {
+    let dir = lay_out(files);
+    let opened = LogStore::open_with(dir.path(), SEGMENT_BYTES);
+    let (mut store, found, _) = opened.inspect_err(|_| {
+        assert!(read(dir.path()) == *files, "a corrupt log is left as it was found");
+    })?;
+    let (write, mut expected) = (append(&found, 5000), found.clone());
+    expected.apply(&write);
+    store.write(&[write]).unwrap();
+    drop(store);
+    assert!(LogStore::open_with(dir.path(), SEGMENT_BYTES).unwrap().1 == expected);
+    Ok(found)
+}
+
+/// The files and the log, before and after each write. The janitor's work is left out.
+fn writes() -> Vec<[(Files, StoredLog); 2]> {
+    let dir = lay_out(&Files::new());
+    let write = |bytes| {
+        let (mut store, old, _) = LogStore::open_with(dir.path(), SEGMENT_BYTES).unwrap();
+        let spare = loop {
+            match store.janitor.collect().unwrap() {
+                Some(spare) => break spare,
+                None => std::thread::yield_now(),
+            }
+        };
+        store.next = super::Next::Ready(spare);
+        // A janitor with a folder of its own, once the real one has finished.
+        let elsewhere = tempfile::tempdir().unwrap();
+        store.janitor = super::Janitor::start(elsewhere.path().into(), 1).unwrap();
+        let (before, write, mut new) = (read(dir.path()), append(&old, bytes), old.clone());
+        new.apply(&write);
+        store.write(&[write]).unwrap();
+        drop(store);
+        [(before, old), (read(dir.path()), new)]
+    };
+    ENTRY_BYTES.into_iter().chain(ENTRY_BYTES).map(write).collect()
+}
+
+#[test]
+fn damage_to_any_block_is_reported_or_loses_nothing() {
+    let (mut reported, mut harmless) = (0, 0);
+    for (step, [_, (files, log)]) in writes().into_iter().enumerate() {
+        let mut check = |case: String, damage: &dyn Fn(&mut Files)| {
+            let mut files = files.clone();
+            damage(&mut files);
+            match recover(&files) {
+                Ok(found) if found == log => harmless += 1,
+                Err(Fault::Corrupt(_)) => reported += 1,
+                other => panic!("write {step}, {case}: {:?}", other.map(|_| "records are lost")),
+            }
+        };
+        check("no segments".into(), &|files| files.retain(|name, _| !is_segment(name)));
+        for (name, bytes) in &files {
+            check(format!("{name:?} removed"), &|files| _ = files.remove(name));
+            for length in (0..bytes.len()).step_by(BLOCK_BYTES / 2) {
+                check(format!("{name:?} cut to {length}"), &|files| {
+                    files.get_mut(name).unwrap().truncate(length);
+                });
+                check(format!("{name:?} blank from {length}"), &|files| {
+                    files.get_mut(name).unwrap()[length..].fill(0);
+                });
+            }
+            for (block, how) in (0..bytes.len().div_ceil(BLOCK_BYTES)).flat_map(with_each_spoil) {
+                check(format!("{name:?} block {block} {how:?}"), &|files| {
+                    spoil(files.get_mut(name).unwrap(), block, how);
+                });
+            }
+        }
+    }
+    assert!(reported > 100 && harmless > 100, "{reported} and {harmless}");
+}
+
+#[test]
+fn a_power_cut_may_spoil_every_block_that_is_being_written() {
+    for (step, [(mut disk, old), (after, new)]) in writes().into_iter().enumerate() {
+        let mut changed: Vec<_> = after.iter().filter(|&(name, it)| disk[name] != *it).collect();
+        changed.sort_by_key(|(name, _)| !is_segment(name));
+        for (name, written) in changed {
+            let before = disk[name].clone();
+            let block = |file: &[u8], at| file.chunks(BLOCK_BYTES).nth(at).map(<[u8]>::to_vec);
+            let blocks = 0..written.len().div_ceil(BLOCK_BYTES);
+            let blocks: Vec<_> =
+                blocks.filter(|&at| block(written, at) != block(&before, at)).collect();
+            // Any subset of the blocks fails: it is spoilt, or never reaches the disk.
+            for subset in 0..1 << blocks.len() {
+                for how in SPOILS.map(Some).into_iter().chain([None]) {
+                    let mut torn = written.clone();
+                    for (_, &at) in blocks.iter().enumerate().filter(|it| subset >> it.0 & 1 == 1) {
+                        spoil(&mut torn, at, how.unwrap_or(Spoil::Blank));
+                        let former = block(&before, at).filter(|_| how.is_none());
+                        let former = former.unwrap_or_default();
+                        torn[at * BLOCK_BYTES..][..former.len()].copy_from_slice(&former);
+                    }
+                    // A file that was to grow may keep its old length.
+                    for length in [before.len(), torn.len()] {
+                        disk.insert(name.clone(), torn[..length].into());
+                        let case = format!("write {step}, {name:?}, {subset:b} {how:?}, {length}");
+                        let found = recover(&disk).expect(&case);
+                        assert!(found == old || found == new, "{case}: records are lost");
+                    }
+                }
+            }
+            disk.insert(name.clone(), written.clone());
+        }
+    }
+}
+
+fn is_segment(name: &OsString) -> bool {
+    Path::new(name).extension().is_some_and(|extension| extension == "log")
+}
+
+fn with_each_spoil(block: usize) -> [(usize, Spoil); 4] {
+    SPOILS.map(|how| (block, how))
+}

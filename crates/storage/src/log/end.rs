@@ -1,0 +1,111 @@
+//! The *durable end* of a log: where its acknowledged records end, kept in a file of its own.
+//!
+//! A log alone cannot tell a last record that was torn, and never acknowledged, from one that was
+//! acknowledged and then damaged. So a write has two steps. The record is synced, and only then is its
+//! end noted here and synced. A bad record before the durable end is damage. One after it is torn.
+//!
+//! A disk writes whole blocks, and a power cut may spoil all of one that is being written. A record
+//! usually begins in the block where earlier ones end. So the note also holds the acknowledged bytes of
+//! that block, its *tail*, and recovery puts them back. Notes go to two slots in turn.
+//!
+//! Invariant: no write touches a block that holds the only copy of an acknowledged byte, or the newest
+//! note.
+
+use std::{
+    fs::{self, File},
+    io,
+    os::unix::fs::FileExt,
+    path::Path,
+};
+
+use lockstep_model::store::Fault;
+
+use crate::files::{self, disk_fault};
+
+pub const BLOCK_BYTES: usize = 4096;
+/// A slot holds a CRC-32 of the rest, the segment's number, the offset, and the tail.
+const SLOT_BYTES: usize = 2 * BLOCK_BYTES;
+pub const NAME: &str = "end";
+
+/// The default is that of a log with no records.
+#[derive(Default)]
+pub struct End {
+    pub segment: u64,
+    pub offset: u64,
+    tail: Vec<u8>,
+}
+
+pub struct EndFile {
+    file: File,
+    newest_slot: usize,
+    pub end: End,
+}
+
+impl End {
+    /// Puts the tail back into what was read of a segment, unless that ends before the tail's block.
+    pub fn mend(&self, segment: u64, file: &mut Vec<u8>) {
+        let end = self.offset as usize;
+        let start = end - self.tail.len();
+        if segment == self.segment && start <= file.len() {
+            file.resize(file.len().max(end), 0);
+            file[start..end].copy_from_slice(&self.tail);
+        }
+    }
+
+    fn encode(&self) -> Vec<u8> {
+        let rest =
+            [&self.segment.to_le_bytes(), &self.offset.to_le_bytes(), &self.tail[..]].concat();
+        [&crc32fast::hash(&rest).to_le_bytes(), &rest[..]].concat()
+    }
+
+    fn decode(slot: &[u8]) -> Option<End> {
+        let (segment, rest) = slot.get(4..)?.split_first_chunk()?;
+        let (offset, rest) = rest.split_first_chunk()?;
+        let (segment, offset) = (u64::from_le_bytes(*segment), u64::from_le_bytes(*offset));
+        let end = End { segment, offset, tail: rest.get(..offset as usize % BLOCK_BYTES)?.into() };
+        slot.starts_with(&end.encode()).then_some(end)
+    }
+}
+
+impl EndFile {
+    /// Reads the durable end of the log in `dir`. Only a log with no segments may lack the file.
+    pub fn open(dir: &Path, has_segments: bool) -> Result<EndFile, Fault> {
+        let path = dir.join(NAME);
+        let corrupt = || Fault::Corrupt(format!("{}: it is missing or damaged", path.display()));
+        let stored = match fs::read(&path) {
+            Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error),
+            Err(_) if has_segments => return Err(corrupt()),
+            Err(_) => {
+                let mut new = End::default().encode();
+                new.resize(2 * SLOT_BYTES, 0);
+                files::replace(&path, "new", files::USUAL_MODE, &new).map(|()| new)
+            }
+            Ok(stored) => Ok(stored),
+        };
+        let stored = stored.map_err(disk_fault(&path))?;
+        let slots = stored.chunks(SLOT_BYTES).take(2).enumerate();
+        let (newest_slot, end) = slots
+            .filter_map(|(slot, bytes)| Some((slot, End::decode(bytes)?)))
+            .max_by_key(|(_, end)| (end.segment, end.offset))
+            .ok_or_else(corrupt)?;
+        let file = File::options().write(true).open(&path).map_err(disk_fault(&path))?;
+        Ok(EndFile { file, newest_slot, end })
+    }
+
+    /// Durably notes that the log now ends with `bytes`, which are at `offset` and have been synced.
+    /// They follow the former end, or begin at a block's start.
+    pub fn advance(&mut self, segment: u64, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        let end = &mut self.end;
+        (end.segment, end.offset) = (segment, offset + bytes.len() as u64);
+        let tail_bytes = end.offset as usize % BLOCK_BYTES;
+        if tail_bytes <= bytes.len() {
+            end.tail.clear();
+        }
+        end.tail.extend_from_slice(&bytes[bytes.len().saturating_sub(tail_bytes)..]);
+        assert_eq!(end.tail.len(), tail_bytes, "records are written without gaps");
+
+        self.newest_slot = 1 - self.newest_slot;
+        self.file.write_all_at(&end.encode(), (self.newest_slot * SLOT_BYTES) as u64)?;
+        self.file.sync_data()
+    }
+}
