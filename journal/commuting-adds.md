@@ -14,40 +14,40 @@ and must go on doing so.
   its outcome and its allowance cannot depend on where it ran.
 - **Each host sends one sum home for each key and epoch.** This *collection* is a loan that starts empty at the host. The inbox, the sent log,
   checkpoints and replay treat it as they do any return.
-- **A depositor on the key's own partition does not wait for the key either** (`executor/schedule/deposits.rs`). It runs, and leaves its amount in the key's queue.
+- **A depositor on the key's own partition does not wait for the key either** (`executor/schedule/deposits.rs`). It runs, and hands its amount to a *sum* in the key's queue.
 - **If a cross-partition transaction of the epoch reads or writes the key, or scans its tag,** that epoch's deposits are bundled like writes.
 
 ## Options
 
 | Question | Chosen | Rejected, and why |
 |---|---|---|
-| a sum past 64 bits | it grows to 128 bits, and wraps there | Saturating is not commutative, and loses money. Growing to any length [leaves the work unbounded](#deposits-into-large-values). |
-| a value that is no number | its first 128 bytes are kept, with the sum behind them | Counting it as 0 loses all of the value, and skipping the deposit loses the amount. A second key for the amount would need a lock that nobody declared. |
+| a sum past 64 bits | it grows to 128 bits, and wraps there | Saturating is not commutative, and loses money. Growing to any length would let a value grow without bound. |
+| a value that is no number | it is kept whole, with the sum behind it | Cutting it [lost data](bugs/l7-deposit-cut-value.md). Counting it as 0 loses all of the value, and skipping the deposit loses the amount. A second key for the amount would need a lock that nobody declared. |
 | the home's lock | exclusive, so sums are applied in log order | A shared mode for deposits would apply them as they come. But the hash of an epoch is a function of the value after exactly that epoch, and any reader ends the sharing anyway. No depositor waits for the lock, so the order costs nothing. |
-| a stuck wallet | deposits go on for 128 epochs | Throttling them at once lets one slow trade stop all that pay the fee. Never throttling them leaves every epoch of the home unfinished, and so fills its queue and the other partitions' sent logs. |
+| a stuck wallet | deposits go on, and [their sums merge](bugs/h2-fee-wallet-froze-trades.md) | Throttling them, at once or after 128 epochs, lets one stopped partition stop all that pay the fee. Leaving them unmerged leaves every epoch of the home unfinished, and so fills its queue and the other partitions' sent logs. |
 
 ## What did not work
 
 These were found on paper, before they were built.
 
 - **Lending a bundled deposit's key like a written one.** A large value would pass the depositor's allowance and be left out, though the serial run never
-  looks at it. Leaving the row to a later reader's portion fails too, because a deposit can shrink a value. So the row is lent with the depositor's portion, and not counted. It is now [cut](#deposits-into-large-values).
+  looks at it. Leaving the row to a later reader's portion fails too, because a deposit can shrink a value. So the row was lent with the depositor's portion, and not counted. Now that a deposit shrinks a value by a few bytes at most, it is left to the reader after all.
 - **Numbering a transaction's loans in the order in which it opens them.** Only the wallet's lane plans all the depositors, so the other lanes cannot know
   which of them opens a collection. A loan is now numbered by the place of its access.
 
 ## What is left
 
 - The lane that feeds the wallet still plans every depositor, and each of them counts against the window of the wallet's partition.
-- A partition that stops while it owes a sum stops the wallet's readers, and after 128 epochs its depositors.
-- The cache holds whole rows. So a cold, large row is read whole before it is cut for a loan, and stays in the cache until the loan returns, even if its depositor aborts.
-- A reader of a tag is lent each large row that earlier depositors of its epoch declared there, up to its allowance for each row. It is billed for them in the sent log only.
+- A partition that stops while it owes a sum stops the wallet's readers.
 
 ## Deposits into large values
 
 At first a deposit kept the whole value, whose size reached no allowance. With 200 connections that each deposited into eight values of 256 KB,
 replicas with a budget of 512 MiB grew to 923 and 1,386 MiB, and the partition stalled.
 
-A deposit now keeps 128 bytes of a long value, much as FoundationDB's atomic add cuts one. Its result is small, so each costly deposit needs a large write before it.
+The cure that follows destroyed data, and [has been replaced](bugs/l7-deposit-cut-value.md).
+
+A deposit then kept 128 bytes of a long value, much as FoundationDB's atomic add cuts one. Its result is small, so each costly deposit needs a large write before it.
 A depositor that aborts leaves the value large. So a loan carries only 172 bytes of a deposit's row, or one byte more than the largest allowance among the row's readers,
 and no deposit's row is prefetched on its own account. Such a loan is never renewed, or a later loan would inherit the cut row.
 

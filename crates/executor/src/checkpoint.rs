@@ -140,6 +140,7 @@ impl Checkpoint {
         let builds = scheduler.state_mut().catalog.take_build_changes();
         let summary = scheduler.summary(record_shares);
         (scheduler.exchange_mut().inbox.used_bytes, scheduler.slice_bytes) = (0, 0);
+        scheduler.renew_ration();
         let state = scheduler.state_mut();
         let (write_buffer, checkpoint_number) = state.cache.take_write_buffer();
         let (records, record_quartiles) = (state.records.take_changes(), state.records.quartiles());

@@ -116,10 +116,14 @@ pub enum Event {
     /// One of those renewals looked past a reader, or a scan, that was queued at the home.
     RenewedPastReader,
     Hosted,
-    /// A home applied the sum of one host's deposits into a key, for one epoch.
+    /// A home received the sum of one host's deposits into a key, for one epoch.
     DepositsCollected,
     /// A queued transaction ran while a key that it deposits into was still locked.
     DepositDeferred,
+    /// A waiting sum took in the deposits of a later epoch.
+    SumsMerged,
+    /// A sum waited for its turn to rewrite a long value.
+    AwaitedRation,
     /// A deposit went into a borrowed row, because the epoch also reads or writes that key.
     DepositBundled,
     Loaded,

@@ -37,7 +37,7 @@ pub use allowance::{Allowance, Size};
 pub use blob::{Blob, Row};
 pub use by_epoch::ByEpoch;
 pub use counters::{Counters, Event};
-pub use deposit::{Amount, DEPOSIT_READ_BYTES, deposit};
+pub use deposit::{Amount, DEPOSIT_TAIL_BYTES, deposit};
 pub use evaluate::{Runtime, evaluate};
 pub use hash::{Digest, StateHash};
 pub use ids::{Epoch, Incarnation, LaneId, NodeId, PartitionId, Position, Tenant, Weight, Zone};

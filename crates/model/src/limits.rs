@@ -2,6 +2,7 @@
 //! changing one means a new [`FORMAT_VERSION`](crate::codec::FORMAT_VERSION).
 
 pub const KEY_BYTES: usize = 1024;
+/// What can be put. Deposits may add [a little](crate::DEPOSIT_TAIL_BYTES) behind that.
 pub const VALUE_BYTES: usize = 256 << 10;
 pub const ID_BYTES: usize = 256;
 /// The name of a module or of a procedure in it.
@@ -19,7 +20,7 @@ pub const DISABLED_PROCEDURES: usize = 256;
 /// Keys and prefixes declared, and also arguments passed.
 pub const KEYS: usize = 4096;
 /// Keys declared only for deposits. Further ones count as written. No allowance covers the rows of
-/// deposits, which are small once they have had one, so their number has to bound that work.
+/// deposits, so their number has to bound that work.
 pub const DEPOSIT_KEYS: usize = 8;
 /// What a request carries, what a transaction reads, and what it writes: each on its own.
 pub const TXN_BYTES: usize = 8 << 20;

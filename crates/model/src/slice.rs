@@ -11,7 +11,7 @@
 //! A key that only gets [deposits](crate::deposit()) is not lent. Its [`Lend`] is a *collection*: a
 //! return with no loan before it, which holds the sum of one host's deposits.
 
-use std::ops::Deref;
+use std::{collections::BTreeSet, ops::Deref};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -101,11 +101,11 @@ pub struct Lend<Key = Blob> {
 /// Rows are lent portion by portion, and a portion that adds more rows than its allowance is left
 /// out. Earlier transactions have not declared those rows and cannot shrink them, so its own
 /// transaction would certainly pass its allowance. No loan is thus larger than its users'
-/// allowances, apart from the rows of their deposits, which do not count.
+/// allowances, but for the few bytes by which an earlier deposit may shorten a row.
 ///
-/// A deposit's row is cut to the few bytes that a deposit reads. If the depositor aborts, a later
-/// reader sees that row unchanged. So a row that has readers is cut only beyond their allowances,
-/// where the part that is lent makes them abort just as the whole row would.
+/// No row is lent for a deposit, since no allowance covers its size. If a portion that is lent reads
+/// the key, deposits go into that row. If none does, the host finds no row, and so returns the sum
+/// of the deposits in the row's place. See [`Lend::summed_keys`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Portion<Key = Blob> {
     pub allowance: Allowance,
@@ -161,7 +161,8 @@ pub struct RowSet {
     /// In key order.
     pub rows: Vec<Change>,
     pub record: Option<IdempotencyRecord>,
-    /// The portions of a loan that were left out as too large, ascending.
+    /// The portions of a loan that were left out as too large, ascending. A return that holds
+    /// deposits repeats them.
     pub left_out: Vec<u32>,
 }
 
@@ -288,6 +289,28 @@ impl<Key: Ord + Deref<Target = [u8]>> Lend<Key> {
     #[inline]
     pub fn is_collection(&self) -> bool {
         self.accesses.first().is_some_and(Access::is_deposit)
+    }
+
+    /// The keys that its users deposit into. One may come several times.
+    #[inline]
+    pub fn deposit_keys(&self) -> impl Iterator<Item = &Key> {
+        let of_portions = self.portions.iter().flat_map(|portion| &portion.accesses);
+        self.accesses.iter().chain(of_portions).filter(|it| it.is_deposit()).map(|it| &it.key)
+    }
+
+    /// The keys that got deposits at most, because no row was lent for them. What the return holds
+    /// for such a key is a sum to add, and not a new value.
+    pub fn summed_keys(&self, left_out: &[u32]) -> BTreeSet<&[u8]> {
+        let mut keys: BTreeSet<&[u8]> = self.deposit_keys().map(|key| &**key).collect();
+        let is_lent = |(number, _): &(u32, _)| left_out.binary_search(number).is_err();
+        let lent = (0..).zip(&self.portions).filter(is_lent).flat_map(|(_, it)| &it.accesses);
+        for access in lent.filter(|access| !access.is_deposit()) {
+            let from = &*access.key;
+            while let Some(&key) = keys.range(from..).next().filter(|key| access.covers(key)) {
+                keys.remove(key);
+            }
+        }
+        keys
     }
 
     #[inline]

@@ -267,6 +267,10 @@ impl Workspace {
     pub fn set(&mut self, key: &[u8], value: Option<Blob>) -> Result<(), Halt> {
         let found = self.find(key);
         self.touch(self.may_write(found, key), || Access::write(key))?;
+        // A deposit is not held to this limit, since it must not fail.
+        if value.as_ref().is_some_and(|value| value.len() > limits::VALUE_BYTES) {
+            return Err(self.over_limit(key, value.as_deref().unwrap_or_default()));
+        }
         self.store(found, key, value)
     }
 
@@ -277,15 +281,22 @@ impl Workspace {
 
     #[inline]
     fn count_write(&mut self, key: &[u8], bytes: &[u8]) -> Result<(), Halt> {
-        self.written.add(key, bytes);
-        if key.len() > limits::KEY_BYTES || bytes.len() > limits::VALUE_BYTES {
-            let message = format!("the key or value of `{}` is over the limit", Blob::from(key));
-            return Err(Halt::abort(AbortCode::TooLarge, message));
+        if key.len() > limits::KEY_BYTES {
+            return Err(self.over_limit(key, bytes));
         }
+        self.written.add(key, bytes);
         if self.written.exceeds(self.allowance) {
             return Err(too_large("writes", ""));
         }
         Ok(())
+    }
+
+    /// The write counts towards the cost all the same.
+    #[cold]
+    fn over_limit(&mut self, key: &[u8], bytes: &[u8]) -> Halt {
+        self.written.add(key, bytes);
+        let message = format!("the key or value of `{}` is over the limit", Blob::from(key));
+        Halt::abort(AbortCode::TooLarge, message)
     }
 
     #[inline]
@@ -483,6 +494,17 @@ mod tests {
         assert_eq!(workspace.get(b"wallet"), Ok(Some(&"9223372036854775808".into())));
         assert!(workspace.deposits().eq([(&"fees".into(), 2 * Amount::from(i64::MAX))]));
         assert!(!workspace.is_over_allowance());
+    }
+
+    #[test]
+    fn a_deposit_into_a_written_key_keeps_a_value_of_the_greatest_length() {
+        let (mut workspace, longest) = (Workspace::default(), "x".repeat(limits::VALUE_BYTES));
+        workspace.reset(Allowance::FULL);
+        workspace.declare_key(&Access::write("castle"), Some(longest.clone().into()));
+        (0..2).for_each(|_| workspace.deposit(b"castle", 5).unwrap());
+        let longer = Blob::from(longest + " + 10");
+        assert_eq!(workspace.get(b"castle"), Ok(Some(&longer)));
+        assert!(workspace.set(b"castle", Some(longer)).is_err());
     }
 
     #[test]

@@ -230,7 +230,7 @@ impl Workload {
             5..7 => update(vec![Mutation::Put(FEES.into(), "0".into())]),
             7 => update(vec![Mutation::Delete(FEES.into())]),
             8 => update(vec![Mutation::Add(FEES.into(), -5)]),
-            // A deposit shrinks a long value to less than any allowance.
+            // A deposit keeps a long value, which passes the allowance of some readers.
             _ => {
                 let value = vec![self.dice.pick(b"z0"); self.dice.spread(1, 40_000) as usize];
                 update(vec![Mutation::Put(FEES.into(), value.into())])

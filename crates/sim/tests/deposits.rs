@@ -1,16 +1,23 @@
 //! A fee wallet on partition 0, into which all partitions deposit.
 
 use lockstep_model::{
-    Event, LaneId, NodeId, Output, PartitionId, Topology, Zone,
+    Event, LaneId, Memory, NodeId, Output, PartitionId, Tenant, Topology, Zone, limits,
     txn::{Access, Draft, Mutation, Op},
 };
 use lockstep_sequencer::{Answer, Refusal, SubmissionId, Wait};
-use lockstep_sim::{MS, Micros, SECOND, Scenario, World};
+use lockstep_sim::{Backup, MS, Micros, SECOND, Scenario, World};
 
 const VIA: NodeId = NodeId::Sequencer(LaneId(0), Zone(0));
 
 fn running() -> World {
-    let scenario = Scenario::calm(1, Topology { lanes: 2, partitions: 3 });
+    started(calm())
+}
+
+fn calm() -> Scenario {
+    Scenario::calm(1, Topology { lanes: 2, partitions: 3 })
+}
+
+fn started(scenario: Scenario) -> World {
     let mut world = World::new(Scenario { request_gap_us: 100 * SECOND, ..scenario });
     world.demand_serving();
     world.run_for(SECOND);
@@ -92,36 +99,170 @@ fn a_reader_waits_for_a_late_fee_and_no_payer_waits_for_the_reader() {
     world.settle();
 }
 
-#[test]
-fn fees_that_cannot_be_collected_are_refused_before_they_pile_up() {
-    let mut world = running();
-    delay_a_fee(&mut world, 8 * SECOND);
-    let mut paid = 1;
-    let refusal = loop {
-        let payment = pay(&mut world, &[1], 1);
-        match answer_to(&mut world, payment) {
-            Answer::Decided(_, Ok(_)) => paid += 1,
-            other => break other,
-        }
-        assert!(paid < 300, "the wallet's queue has no bound");
-    };
-    assert_eq!(refusal, Answer::Refused(Refusal::PartitionUnavailable(PartitionId(0))));
+fn replicas_of(partition: u16) -> [NodeId; 3] {
+    Zone::ALL.map(|zone| NodeId::Replica(PartitionId(partition), zone))
+}
 
-    world.run_for(10 * SECOND);
+fn update(mutations: impl IntoIterator<Item = Mutation>) -> Op {
+    Op::Update { checks: Vec::new(), mutations: mutations.into_iter().collect() }
+}
+
+/// Sends a fee of 1 every 10 ms, from each of these lists of payers in turn, and demands that each
+/// commits within half a second. Returns how many it sent.
+#[track_caller]
+fn fees_commit(world: &mut World, payers: &[&[u16]], span_us: Micros) -> usize {
+    let mut sent = Vec::new();
+    for turn in 0..(span_us / (10 * MS)) as usize + 50 {
+        if turn < (span_us / (10 * MS)) as usize {
+            sent.push(pay(world, payers[turn % payers.len()], 1));
+        }
+        world.run_for(10 * MS);
+        if let Some(late) = turn.checked_sub(50) {
+            let (answer, now) = (world.answer(sent[late]), world.now() / MS);
+            assert!(matches!(answer, Some(Answer::Decided(_, Ok(_)))), "at {now} ms: {answer:?}");
+        }
+    }
+    sent.len()
+}
+
+/// Partition 2 stops while it owes the wallet a fee. So does a trade with it that partition 1 hosts,
+/// and a reader waits for both.
+fn fees_go_on_through_an_outage(stop: impl Fn(&mut World, NodeId)) {
+    let mut world = running();
+    replicas_of(2).into_iter().for_each(|node| stop(&mut world, node));
+    let key = |world: &World, on, name| world.tag_on(PartitionId(on), name).into();
+    let adds = [(1, "a"), (1, "b"), (2, "c")].map(|(on, it)| Mutation::Add(key(&world, on, it), 1));
+    let fee = Mutation::Deposit(key(&world, 0, "fees"), 1);
+    send(&mut world, Vec::new(), update(adds.into_iter().chain([fee.clone()])));
+    pay(&mut world, &[2], 1);
+    world.run_for(20 * MS);
+    read_fees(&mut world);
+
+    let (payers, mut paid): ([&[u16]; 4], _) = ([&[0], &[1], &[0, 1], &[1, 0]], 2);
+    let [first, restarted, emptied] = replicas_of(0);
+    let mut held = Vec::new();
+    for period in 0..6 {
+        match period {
+            2 => world.crash(restarted, 50 * MS),
+            3 => world.restore(emptied, Backup::default(), MS),
+            4 => world.crash(first, 50 * MS),
+            _ => {}
+        }
+        paid += fees_commit(&mut world, &payers, 3 * SECOND);
+        let status = |node| world.replica_status(node).unwrap();
+        let tasks = replicas_of(0).map(|node| status(node).task_bytes);
+        held.push([tasks.into_iter().max().unwrap(), status(replicas_of(1)[0]).sent_log_bytes]);
+    }
+    assert_eq!(world.replica_status(emptied).unwrap().counters.get(Event::TransferFinished), 1);
+    assert!((0..2).all(|kind| held[5][kind] <= held[0][kind] * 5 / 4), "{held:?}");
+
+    // A seller who is paid beside the fee does not wait with the wallet.
+    let (payer, seller) = (key(&world, 0, "payer"), key(&world, 0, "seller"));
+    let sale = [Mutation::Add(payer, -7), Mutation::Deposit(seller, 7), fee];
+    let sale = send(&mut world, Vec::new(), update(sale));
+    commits(&mut world, sale);
+    world.run_for(SECOND);
+    let seller = Access::read(key(&world, 0, "seller"));
+    let read = send(&mut world, vec![seller], Op::Read);
+    assert_eq!(commits(&mut world, read), "7");
+
+    world.heal();
+    paid += 1 + fees_commit(&mut world, &payers, 2 * SECOND);
+    world.demand_serving();
     let read = read_fees(&mut world);
     assert_eq!(commits(&mut world, read), paid.to_string());
     world.settle();
 }
 
-/// The wallet is lent to partition 1 in every epoch. Where a payer comes first, its row is cut.
+#[test]
+fn fees_go_on_in_bounded_memory_while_a_partition_that_owes_one_is_paused() {
+    fees_go_on_through_an_outage(|world, node| world.pause(node, 3600 * SECOND));
+}
+
+#[test]
+fn fees_go_on_in_bounded_memory_while_a_partition_that_owes_one_is_dead() {
+    fees_go_on_through_an_outage(|world, node| world.crash(node, 3600 * SECOND));
+}
+
+#[test]
+fn deposits_into_ever_new_keys_behind_a_stuck_scan_are_refused_before_they_pile_up() {
+    let mut scenario = calm();
+    scenario.settings.memory.task_bytes = 256 << 10;
+    let mut world = started(scenario);
+    delay_a_fee(&mut world, 3600 * SECOND);
+    let [orders, far] = [0, 2].map(|on| world.tag_on(PartitionId(on), "orders"));
+    let own = (0..2).map(|at| Access::read(world.tag_on(PartitionId(0), &format!("own{at}"))));
+    let scan = own.chain([Access::read(orders.clone()).as_prefix(), Access::read(far)]).collect();
+    send(&mut world, scan, Op::Read);
+    world.run_for(SECOND);
+
+    let mut paid = 0;
+    let refusal = loop {
+        let payer = Mutation::Add(world.tag_on(PartitionId(1), "payer").into(), -1);
+        let order = Mutation::Deposit(format!("{orders}{paid}").into(), 1);
+        let payment = send(&mut world, Vec::new(), update([payer, order]));
+        match answer_to(&mut world, payment) {
+            Answer::Decided(_, Ok(_)) => paid += 1,
+            other => break other,
+        }
+        assert!(paid < 300, "the tag's queue has no bound");
+    };
+    assert_eq!(refusal, Answer::Refused(Refusal::PartitionUnavailable(PartitionId(0))));
+    fees_commit(&mut world, &[&[0], &[1]], 2 * SECOND);
+    world.settle();
+}
+
+/// Each request is tiny, and has eight of the longest values rewritten.
+#[test]
+fn deposits_into_long_values_keep_them_and_take_neither_the_memory_nor_the_disk_of_others() {
+    const KEYS: usize = 96;
+    let mut scenario = calm();
+    let Memory { checkpoint_bytes, load_bytes, .. } = Memory::of(Memory::MIN_BUDGET_BYTES / 8);
+    scenario.settings.memory = Memory {
+        cache_bytes: 8 * checkpoint_bytes,
+        checkpoint_bytes,
+        load_bytes,
+        ..scenario.settings.memory
+    };
+    scenario.disk_us = 30 * MS;
+    let mut world = started(scenario);
+    let long = "z".repeat(limits::VALUE_BYTES);
+    let keys = Vec::from_iter((0..KEYS).map(|at| world.tag_on(PartitionId(0), &format!("v{at}"))));
+    for key in &keys {
+        let put = Mutation::Put(key.clone().into(), long.clone().into());
+        let put = send(&mut world, Vec::new(), update([put]));
+        commits(&mut world, put);
+    }
+
+    // The simulator holds the cache to its share throughout.
+    let mut sent = Vec::new();
+    for (turn, keys) in (0..).zip(keys.chunks(8).cycle().take(10 * KEYS / 8)) {
+        let payer = Mutation::Add(world.tag_on(PartitionId(turn % 2), "hoarder").into(), -8);
+        let deposits = keys.iter().map(|key| Mutation::Deposit(key.clone().into(), 1));
+        let op = update([payer].into_iter().chain(deposits));
+        let txn = world.seal(Draft { id: None, accesses: Vec::new(), op });
+        sent.push(world.submit_as(Tenant(9), VIA, &txn, Wait::Outcome, 10 * SECOND));
+        world.run_for(MS);
+    }
+    fees_commit(&mut world, &[&[0], &[1, 0]], 2 * SECOND);
+    sent.into_iter().for_each(|id| _ = commits(&mut world, id));
+    world.demand("the sums are applied", |world| {
+        replicas_of(0).iter().all(|&node| world.replica_status(node).unwrap().task_bytes == 0)
+    });
+    world.run_for(SECOND);
+    let read = send(&mut world, vec![Access::read(keys[0].clone())], Op::Read);
+    assert!(commits(&mut world, read) == long + " + 10");
+    world.settle();
+}
+
+/// The wallet is lent to partition 1 in every epoch. Where only payers use it, its row stays at home.
 #[test]
 fn payers_that_abort_leave_a_long_value_whole_for_every_reader() {
     let mut world = running();
     let (fees, long) = (world.tag_on(PartitionId(0), "fees"), "z".repeat(300));
-    let update = |mutations| Op::Update { checks: Vec::new(), mutations };
     let [word, other] = ["word", "other"].map(|name| world.tag_on(PartitionId(1), name));
     let puts = [&fees, &word].map(|key| Mutation::Put(key.clone().into(), long.clone().into()));
-    let put = send(&mut world, Vec::new(), update(puts.into()));
+    let put = send(&mut world, Vec::new(), update(puts));
     commits(&mut world, put);
 
     // The simulator compares every outcome with the serial run.
@@ -147,6 +288,6 @@ fn payers_that_abort_leave_a_long_value_whole_for_every_reader() {
     let payment = pay(&mut world, &[2], 5);
     commits(&mut world, payment);
     let read = read_fees(&mut world);
-    assert_eq!(commits(&mut world, read), format!("{} + 5", &long[..128]));
+    assert_eq!(commits(&mut world, read), format!("{long} + 5"));
     world.settle();
 }

@@ -177,11 +177,8 @@ func (t *transaction) add(key string, amount int64) {
 	t.put(key, sum.String())
 }
 
-// endsInSum matches a number, alone or behind a value that is not a number.
-var endsInSum = regexp.MustCompile(`(?s)^(|.* \+ )([+-]?[0-9]+)$`)
-
-// A deposit keeps this much of a value that is not a number, and leaves at most this much in all.
-const depositTextBytes, depositResultBytes = 128, 171
+// endsInSum matches a number of up to 40 bytes, alone or behind a value that is not a number.
+var endsInSum = regexp.MustCompile(`(?s)^(|.* \+ )([0-9]{1,40}|[+-][0-9]{1,39})$`)
 
 // wrap reduces a number to a signed one of 128 bits.
 func wrap(number *big.Int) *big.Int {
@@ -194,11 +191,7 @@ func (t *transaction) deposit(key string, amount int64) {
 	text, sum := "", new(big.Int)
 	if value, exists := t.get(key); exists {
 		text = value + " + "
-		if len(value) > depositTextBytes {
-			text = value[:depositTextBytes] + " + "
-		}
-		parts := endsInSum.FindStringSubmatch(value)
-		if parts != nil && len(value) <= depositResultBytes && len(parts[1]) <= depositTextBytes+len(" + ") {
+		if parts := endsInSum.FindStringSubmatch(value); parts != nil {
 			if number, _ := new(big.Int).SetString(parts[2], 10); wrap(number).Cmp(number) == 0 {
 				text, sum = parts[1], number
 			}

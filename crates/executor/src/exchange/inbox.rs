@@ -96,6 +96,7 @@ pub struct Holding {
     row_set: RowSet,
     changed_keys: SmallVec<[Blob; 2]>,
     changed_record: bool,
+    has_deposits: bool,
     finished_users: u32,
     /// What the row set took when it arrived.
     arrived_bytes: usize,
@@ -272,6 +273,7 @@ impl Inbox {
                 row_set,
                 changed_keys: SmallVec::new(),
                 changed_record: false,
+                has_deposits: false,
                 finished_users: 0,
                 is_remnant: false,
                 booked_from,
@@ -329,7 +331,8 @@ impl Inbox {
         if holding.finished_users < used.users {
             return None;
         }
-        let Holding { mut row_set, changed_keys, changed_record, .. } = self.remove(id);
+        let Holding { mut row_set, changed_keys, changed_record, has_deposits, .. } =
+            self.remove(id);
         if !used.returns() {
             return None;
         }
@@ -337,7 +340,8 @@ impl Inbox {
         self.deliver_renewed();
         row_set.rows.retain(|(key, _)| changed_keys.binary_search(key).is_ok());
         row_set.record.take_if(|_| !changed_record);
-        row_set.left_out.clear();
+        // The home tells sums from rows by this. Other loans may have come as renewals, which lack it.
+        row_set.left_out.retain(|_| has_deposits);
         Some(row_set)
     }
 
@@ -442,10 +446,10 @@ impl Holding {
         })
     }
 
-    fn catch_up_with(&mut self, Holding { row_set, finished_users, .. }: Holding) {
+    fn catch_up_with(&mut self, Holding { row_set, finished_users, has_deposits, .. }: Holding) {
         row_set.rows.iter().for_each(|(key, value)| self.write(key, value.as_ref()));
         row_set.record.into_iter().for_each(|record| self.set_record(record));
-        self.finished_users = finished_users;
+        (self.finished_users, self.has_deposits) = (finished_users, has_deposits);
     }
 
     /// Puts the rows of one access in the workspace. `portion` is the transaction's.
@@ -488,6 +492,18 @@ impl Holding {
         let found = rows.binary_search_by(|(other, _)| other.cmp(key)).ok();
         let value = deposit(found.and_then(|at| rows[at].1.as_deref()), amount);
         self.write(key, Some(&value));
+        self.has_deposits = true;
+    }
+
+    /// The length of a value that its return will hold only if a further user changes it.
+    pub fn unchanged_bytes(&self, key: &Blob) -> usize {
+        let found = self.rows().binary_search_by(|(other, _)| other.cmp(key)).ok();
+        let unchanged = found.filter(|_| self.changed_keys.binary_search(key).is_err());
+        unchanged.and_then(|at| self.rows()[at].1.as_ref()).map_or(0, |value| value.len())
+    }
+
+    pub fn left_out(&self) -> &[u32] {
+        &self.row_set.left_out
     }
 
     pub fn rows(&self) -> &[Change] {

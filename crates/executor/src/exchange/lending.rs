@@ -14,7 +14,7 @@ use smallvec::SmallVec;
 
 use super::{Exchange, sent_log::payer_of};
 use crate::{
-    schedule::{Deposits, Need, Outgoing, Sent, Task},
+    schedule::{Amounts, Need, Outgoing, Sent, Task},
     state::{LoadGroup, State},
 };
 
@@ -117,48 +117,40 @@ impl Exchange {
         }
     }
 
-    /// At the home: applies the loan's return, and gives the change to the state hash.
+    /// At the home: applies the loan's return, and gives the change to the state hash. The sums
+    /// that it holds go to `amounts`, in key order.
     pub fn take_back(
         &mut self,
         task: &Task,
         lend: &Lend,
         state: &mut State,
+        amounts: &mut Amounts,
     ) -> Result<StateHash, Need> {
         let mut change = StateHash::default();
         if !lend.returns() {
             return Ok(change);
         }
         let id = task.row_set(lend.loan);
+        let returned = self.inbox.get(id).ok_or(Need::RowSet(id))?;
+        let summed = lend.summed_keys(returned.left_out());
         // The old values must be in the cache, to be subtracted from the hash. Check them all
         // before the first write, so that the return is applied whole or not at all.
-        for (key, _) in self.inbox.get(id).ok_or(Need::RowSet(id))?.rows() {
+        for (key, _) in returned.rows().iter().filter(|(key, _)| !summed.contains(&**key)) {
             let alone = |load| LoadGroup { loads: vec![load], allowance: Allowance::MIN };
             state.cache.need(key).map_err(alone)?;
         }
         let RowSet { rows, record, .. } = self.inbox.discard(id);
-        for (key, value) in &rows {
-            state.cache.write(key, value.as_ref(), &mut change);
+        for (key, value) in rows {
+            if summed.contains(&*key) {
+                let amount = value.and_then(|sum| str::from_utf8(&sum).ok()?.parse().ok());
+                amounts.push((key, amount.expect("a host sends a sum in decimal")));
+            } else {
+                state.cache.write(&key, value.as_ref(), &mut change);
+            }
         }
         if let Some(record) = record {
             change += state.records.insert(&record, task.time);
         }
-        Ok(change)
-    }
-
-    /// At the home: adds a host's sum to its key, and gives the change to the state hash.
-    pub fn collect(
-        &mut self,
-        id: LoanId,
-        state: &mut State,
-        outgoing: &mut Outgoing,
-    ) -> Result<StateHash, Need> {
-        let mut deposits = Deposits::default();
-        for (key, sum) in self.inbox.get(id).ok_or(Need::RowSet(id))?.rows() {
-            let amount = sum.as_ref().and_then(|sum| str::from_utf8(sum).ok()?.parse().ok());
-            deposits.push(key, amount.expect("a host sends a sum in decimal"));
-        }
-        let change = deposits.apply(state, outgoing)?;
-        self.inbox.discard(id);
         Ok(change)
     }
 

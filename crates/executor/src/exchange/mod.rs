@@ -49,8 +49,8 @@
 //! A key that an epoch's cross-partition transactions only [deposit](lockstep_model::deposit())
 //! into is not lent. For each host, the home's slice gets a *collection*: a `Lend` that skips step
 //! 2. The host starts from an empty row set, its transactions add to that in any order, and the
-//! return is their sum. The collection holds the key's lock until it has added the sum, so a reader
-//! sees every earlier deposit. No depositor waits for that lock, on the host or at the home
+//! return is their sum. A place in the key's queue is kept for that sum, so a reader sees every
+//! earlier deposit. Neither a depositor nor a collection waits for that queue
 //! (`schedule/deposits.rs`).
 //!
 //! # Why there is no deadlock
@@ -62,8 +62,8 @@
 //! - **Locks and row sets.** An epoch has two rounds, and the first never waits for the second. In
 //!   each, every partition locks for its loans before its hosted transactions, and a key is lent for
 //!   writing to one host only. So loans go out first, hosted transactions then run in log order,
-//!   and returns follow. Several collections may queue for one key, but no loan or hosted
-//!   transaction of their round waits for that key.
+//!   and returns follow. A collection takes no lock, and no loan or hosted transaction of its round
+//!   waits for its key. A sum waits only for tasks that are ordered before all that wait for it.
 //! - **Room in the sent log.** A task waits only while an earlier epoch is kept for its receiver.
 //!   Those epochs are finished, so the receiver's next checkpoints free them.
 //! - **Room in the inbox.** A later task may hold the booking, but never while it waits for any of

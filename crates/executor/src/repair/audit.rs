@@ -120,12 +120,14 @@ impl Audit {
         self.siblings.iter_mut().find_map(comparable)
     }
 
-    pub fn poll(&mut self, complete: Epoch, hash: StateHash, context: &mut Context) {
+    pub fn poll(&mut self, complete: Epoch, hash: Option<StateHash>, context: &mut Context) {
         if context.now >= self.next {
             let open = self.disputes().filter(|(_, dispute)| !dispute.won);
             let newest = open.map(|(_, dispute)| dispute.epoch).max();
             for peer in &self.siblings {
-                context.send(peer.node, Sibling::Hash(complete, hash));
+                if let Some(hash) = hash {
+                    context.send(peer.node, Sibling::Hash(complete, hash));
+                }
                 if let Some(epoch) = newest {
                     context.send(peer.node, Sibling::WantHash(epoch));
                 }

@@ -395,6 +395,7 @@ impl Running {
                 .into_iter()
                 .any(|bytes| bytes > staggered(settings.memory.checkpoint_bytes))
             || self.scheduler.has_arguments_to_store()
+            || self.scheduler.has_spent_ration()
             || self.donor.needs_checkpoint()
             || self.scrub == Scrub::Wanted
         {
@@ -403,7 +404,7 @@ impl Running {
             let checkpoint = Box::new(Checkpoint::take(&mut self.scheduler, context.record_shares));
             context.counters.add(Event::ArgumentsStored, checkpoint.stored_arguments());
             // The room that this has made lets more tasks in.
-            if checkpoint.stored_arguments() > 0 {
+            if checkpoint.stored_arguments() > 0 || self.scheduler.has_ready() {
                 context.wake_by(context.now);
             }
             let offer = self.donor.checkpointing() || self.scrub == Scrub::Wanted;

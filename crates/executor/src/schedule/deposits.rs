@@ -1,107 +1,217 @@
-//! Lets a transaction [deposit](lockstep_model::deposit) into a key of its own partition without
-//! waiting for that key.
+//! Lets [deposits](lockstep_model::deposit) into a key go on while that key is locked, for however
+//! long.
 //!
-//! A reader of a fee wallet waits for amounts that are on their way from other partitions. If the
-//! trades on the wallet's partition queued behind that reader, they would hold their other keys for
-//! a round trip, and so delay the amounts that the next reader waits for.
+//! A reader of a fee wallet waits for amounts that are on their way from other partitions, and one
+//! of those may be down for hours. Depositors must not queue behind that reader or that amount, and
+//! what they leave behind must not grow with the wait.
 //!
-//! So a transaction joins the lock queues of the keys that it deposits into, but runs as soon as it
-//! holds its other locks. It is answered and gives those up. What remains of its task is
-//! [`Deposits`], which keeps the places in the queues, and changes the keys when its turn comes.
+//! So a *depositor*, which is a transaction or a loan whose return holds sums, takes no lock for its
+//! deposits. As it is admitted, a [`Sum`] is queued in its place for each of its keys. That is a task
+//! of its own, which changes the key once it holds the lock and its depositors have handed it their
+//! amounts. A depositor finishes as soon as it has, so its row sets can be dropped.
 //!
-//! Amounts reach a key under its exclusive lock, like any write. They could commute, but the state
-//! hash of an epoch needs the value that the key has after exactly that epoch's amounts.
+//! If the last task in the key's queue is a sum that is still waiting for the lock, the depositor
+//! joins that sum. Usually it does so only within one epoch, because the state hash of an epoch needs
+//! the value that the key has after exactly that epoch's amounts. But once epochs have long stopped
+//! completing, it joins a sum of any epoch and *carries* that forward into its own. The hashes in
+//! between are given up. A key then has one waiting sum after each waiting reader, and readers are
+//! [throttled](super::stuck).
+//!
+//! Invariants:
+//!
+//! - No task that reads or writes a key, or names a prefix of its tag, is ordered between two
+//!   depositors of one sum. So every reader sees exactly the deposits that are ordered before it.
+//! - A sum belongs to the epoch of its last depositor, and so never waits for a later epoch.
+//! - Replicas may merge differently, so nothing that they send depends on it.
 
 use lockstep_model::{
-    Allowance, Amount, Blob, Event, Size, StateHash, deposit, tag_of, txn::Access,
+    Allowance, Amount, Blob, Counters, Epoch, Event, LogTime, Size, StateHash, Time, deposit,
+    tag_of, txn::Access,
 };
 use serde::{Deserialize, Serialize};
 
-use super::{Need, Outgoing, Scheduler, Task, TaskId, Turn, locks::Claims, task::Duty};
-use crate::state::{LoadGroup, State};
+use super::{
+    Need, Scheduler, Sent, Task, TaskId, Turn,
+    locks::{Kind, Mode},
+    task::Duty,
+};
+use crate::state::{Load, LoadGroup, layout};
 
-/// What a committed transaction has yet to add to this partition's keys.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Deposits {
-    /// In key order.
-    pub accesses: Vec<Access>,
-    /// One for each access.
-    amounts: Vec<Amount>,
+/// What one depositor adds to this partition's keys, in key order.
+pub type Amounts = Vec<(Blob, Amount)>;
+
+/// What has yet to be added to one key.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Sum {
+    pub access: Access,
+    /// `None` until a depositor has committed. Even an amount of 0 creates a missing key.
+    amount: Option<Amount>,
+    /// Its depositors that have not finished. After a restart, they look for a sum again.
+    #[serde(skip)]
+    pub awaited: u32,
+    /// [`Locks::prefix_requests`](super::locks::Locks::prefix_requests) when it was queued.
+    #[serde(skip)]
+    prefix_requests: u64,
+    #[serde(skip)]
+    pub has_ration: bool,
 }
 
-impl Deposits {
-    pub fn push(&mut self, key: &Blob, amount: Amount) {
-        self.accesses.push(Access::deposit(key.clone()));
-        self.amounts.push(amount);
-    }
-
-    /// Takes them as the rest of the task that has just run, if there are any.
-    #[inline]
-    pub fn take_after(&mut self, ran: &Task) -> Option<Task> {
-        (!self.accesses.is_empty()).then(|| self.take(ran))
-    }
-
-    fn take(&mut self, &Task { epoch, time, .. }: &Task) -> Task {
-        Task { epoch, time, duty: Duty::Deposit(std::mem::take(self)) }
-    }
-
-    /// Applies all of them or, if a key is cold, none. Gives the change to the state hash.
-    pub fn apply(&self, state: &mut State, outgoing: &mut Outgoing) -> Result<StateHash, Need> {
-        // The rows may be large. As one group they reserve their room, and are cut as soon as they
-        // arrive. Loaded one by one, they would pile up in the cache for all waiting tasks at once.
-        let loads =
-            Vec::from_iter(self.accesses.iter().filter_map(|it| state.cache.need(&it.key).err()));
-        if !loads.is_empty() {
-            return Err(LoadGroup { loads, allowance: Allowance::FULL }.into());
+impl Sum {
+    fn add(&mut self, amount: Option<Amount>) {
+        if let Some(amount) = amount {
+            self.amount = Some(self.amount.unwrap_or(0).wrapping_add(amount));
         }
-        let (mut change, mut size) = (StateHash::default(), Size::default());
-        for (Access { key, .. }, &amount) in self.accesses.iter().zip(&self.amounts) {
-            let old = state.cache.get(key).expect("it is in the cache");
-            // A large value is hashed once more, as it is replaced.
-            size.add(key, old.unwrap_or_default());
-            let value = deposit(old, amount);
-            state.cache.write(key, Some(&value), &mut change);
-        }
-        if size.exceeds(Allowance::MIN) {
-            outgoing.charge(Allowance::covering(size, 0));
-        }
-        Ok(change)
     }
 }
 
 impl Scheduler {
-    /// Reduces a queued transaction that has just run to its deposits. Even if it has made none, it
-    /// leaves their lock queues only by reaching their heads.
-    pub(super) fn keep_deposits(&mut self, id: TaskId, change: StateHash, turn: &mut Turn) {
-        let queued = &mut self.tasks[id.0];
-        let rest = self.performer.deposits.take(&queued.task);
-        let ran = std::mem::replace(&mut queued.task, rest);
-        self.task_bytes -= queued.bytes;
-        queued.bytes = queued.task.bytes();
-        self.task_bytes += queued.bytes;
-        self.performer.exchange.inbox.end_booking(id);
-        if std::mem::take(&mut queued.stuck) {
-            self.stuck.freed(&ran);
-            self.stuck.watch(id, queued.order, turn.now);
-            self.arguments.storable_bytes -= std::mem::take(&mut queued.storable_bytes);
-        }
+    /// Keeps a place in the key's queue for the amount of a depositor that has just been queued.
+    pub(super) fn expect_amount(
+        &mut self,
+        depositor: TaskId,
+        key: Blob,
+        now: Time,
+        counters: &mut Counters,
+    ) {
+        let Task { epoch, time, .. } = self.tasks[depositor.0].task;
+        let id = self.last_sum(key, (epoch, time), now, counters);
+        self.sum(id).awaited += 1;
+        self.tasks[depositor.0].sums.push(id);
+    }
 
-        // A tag's lock may have served both the run and a deposit.
-        let is_deposit_tag =
-            |tag: &Blob| queued.task.own_accesses().any(|it| tag_of(&it.key) == &**tag);
-        let (needed, deferred) = queued.locks.split_at(queued.needed_locks);
-        let (mut kept, released): (Claims, Claims) = needed
-            .iter()
-            .copied()
-            .partition(|(lock, _)| self.locks.tag_of(*lock).is_some_and(is_deposit_tag));
-        kept.extend_from_slice(deferred);
-        (queued.needed_locks, queued.locks) = (kept.len(), kept);
-        queued.ungranted = std::mem::take(&mut queued.ungranted_deferred);
-        match queued.ungranted {
-            0 => self.ready.push_front(id),
-            _ => turn.counters.count(Event::DepositDeferred),
+    /// Gives the amounts of a queued depositor that has just finished to its `sums`.
+    #[inline]
+    pub(super) fn hand_over_amounts(&mut self, sums: &[TaskId], counters: &mut Counters) {
+        let mut amounts = std::mem::take(&mut self.performer.deposits);
+        let mut rest = amounts.drain(..).peekable();
+        for &id in sums {
+            let sum = self.sum(id);
+            sum.add(rest.next_if(|(key, _)| *key == sum.access.key).map(|(_, amount)| amount));
+            sum.awaited -= 1;
+            counters.add(Event::DepositDeferred, usize::from(self.tasks[id.0].ungranted > 0));
+            self.wake_sum(id);
         }
-        self.count_finished(ran.epoch, 0, change);
-        self.release(id, &released, turn.now);
+        assert_eq!(rest.next(), None, "a depositor has a sum for each of its amounts");
+        drop(rest);
+        self.performer.deposits = amounts;
+    }
+
+    /// Deposits the amounts of a task that has finished without being queued. Gives the change to the
+    /// state hash of those that need not wait.
+    pub(super) fn deposit_on_admission(&mut self, ran: &Task, turn: &mut Turn) -> StateHash {
+        let (mut amounts, mut change) =
+            (std::mem::take(&mut self.performer.deposits), StateHash::default());
+        for (key, amount) in amounts.drain(..) {
+            let cache = &mut self.performer.state.cache;
+            if self.locks.is_free((Kind::Tag, tag_of(&key)), Mode::IntendExclusive)
+                && self.locks.is_free((Kind::Key, &key), Mode::Exclusive)
+                && let Ok(old) = cache.get(&key)
+                && !old.is_some_and(layout::is_large)
+            {
+                let value = deposit(old, amount);
+                cache.write(&key, Some(&value), &mut change);
+            } else {
+                let id = self.last_sum(key, (ran.epoch, ran.time), turn.now, turn.counters);
+                self.sum(id).add(Some(amount));
+                self.wake_sum(id);
+            }
+        }
+        self.performer.deposits = amounts;
+        change
+    }
+
+    /// Queues a sum that a checkpoint holds, and that the hash history has counted.
+    pub(super) fn restore_sum(&mut self, task: Task, now: Time, counters: &mut Counters) {
+        let Duty::Deposit(stored) = task.duty else { unreachable!("it is a sum") };
+        let id = self.last_sum(stored.access.key, (task.epoch, task.time), now, counters);
+        self.hash_history.finish_sum(task.epoch, StateHash::default());
+        self.sum(id).add(stored.amount);
+        self.wake_sum(id);
+    }
+
+    /// Adds a sum to its key and gives the change to the state hash, or says what it needs.
+    pub(super) fn apply_sum(&mut self, id: TaskId) -> Result<StateHash, Need> {
+        let Sum { access: Access { key, .. }, amount, has_ration, .. } = self.sum(id).clone();
+        let mut change = StateHash::default();
+        let Some(amount) = amount else { return Ok(change) };
+        let cache = &mut self.performer.state.cache;
+        // A waiting sum keeps its row in the cache. If that is overfull, waiting would only add more.
+        let is_overfull = cache.excess_bytes() > self.memory.load_bytes;
+        let old = cache.get(&key);
+        let needs_ration = match &old {
+            Ok(old) => old.is_some_and(layout::is_large) && !is_overfull,
+            // A tag's first load brings no long value.
+            Err(load) => !matches!(load, Load::Tag(_)),
+        };
+        let claims = needs_ration && !has_ration;
+        if claims && !self.ration.claim() {
+            return Err(Need::Ration);
+        }
+        let value = match old {
+            Ok(old) => deposit(old, amount),
+            Err(load) => {
+                self.sum(id).has_ration |= claims;
+                return Err(LoadGroup { loads: vec![load], allowance: Allowance::FULL }.into());
+            }
+        };
+        cache.write(&key, Some(&value), &mut change);
+        let long_bytes = if layout::is_large(&value) { value.len() } else { 0 };
+        if long_bytes > 0 {
+            self.performer
+                .outgoing
+                .charge(Allowance::covering(Size { rows: 1, bytes: long_bytes }, 0));
+        }
+        if claims || has_ration {
+            self.spend_ration(long_bytes);
+        }
+        Ok(change)
+    }
+
+    /// The sum that takes an amount of this epoch: the last in the key's queue if the amount may join
+    /// that, or else a new one. The caller must [wake](Scheduler::wake_sum) it.
+    fn last_sum(
+        &mut self,
+        key: Blob,
+        (epoch, time): (Epoch, LogTime),
+        now: Time,
+        counters: &mut Counters,
+    ) -> TaskId {
+        let prefix_requests = self.locks.prefix_requests(tag_of(&key));
+        let merges_epochs = self.hash_history.complete()
+            < epoch.back(self.tuning.merge_sums_after_epochs)
+            || !self.ration.waiting.is_empty();
+        if let Some(id) = self.locks.last_in_queue(&key)
+            && let last = &mut self.tasks[id.0]
+            && matches!(&last.task.duty, Duty::Deposit(it) if it.prefix_requests == prefix_requests)
+            // One that holds the lock takes no more, or a busy key would never be changed.
+            && last.ungranted > 0
+            && (last.task.epoch == epoch || merges_epochs)
+        {
+            if last.task.epoch < epoch {
+                counters.count(Event::SumsMerged);
+                self.hash_history.carry_sum(last.task.epoch, epoch);
+                (last.task.epoch, last.task.time) = (epoch, time);
+            }
+            return id;
+        }
+        let access = Access::deposit(key);
+        let sum = Sum { access, amount: None, awaited: 0, prefix_requests, has_ration: false };
+        self.hash_history.begin_sum(epoch);
+        let task = Task { epoch, time, duty: Duty::Deposit(sum) };
+        self.enqueue(task, Sent::Nothing, now, false, counters)
+    }
+
+    fn wake_sum(&mut self, id: TaskId) {
+        let queued = &self.tasks[id.0];
+        if queued.ungranted == 0 && !queued.task.awaits_amounts() {
+            self.ready.push_back(id);
+        }
+    }
+
+    pub(super) fn sum(&mut self, id: TaskId) -> &mut Sum {
+        let Duty::Deposit(sum) = &mut self.tasks[id.0].task.duty else {
+            unreachable!("it is a sum")
+        };
+        sum
     }
 }

@@ -6,6 +6,9 @@
 //! of the tallies up to that epoch, and is known once all their tasks have finished. The epoch is
 //! then *complete*.
 //!
+//! A [sum of deposits](super::deposits) that has to wait long is carried forward from epoch to epoch,
+//! and changes its key only in the last. The epochs that it has passed then have no hash.
+//!
 //! Invariants: epochs are admitted in ascending order, the complete epoch never goes back, and a
 //! hash may be forgotten but is never wrong.
 
@@ -37,6 +40,8 @@ pub struct Sums {
     /// Every task up to here has finished.
     complete: Epoch,
     hash: StateHash,
+    /// How many sums have been carried past `complete`. Unless that is none, `hash` lacks them.
+    carried: i64,
     /// The later epochs that have had work.
     tallies: BTreeMap<Epoch, Tally>,
 }
@@ -46,8 +51,19 @@ struct Tally {
     /// The first epoch that has been merged into this one, or its own.
     since: Epoch,
     time: LogTime,
+    /// The tasks of its slice that have not finished.
     unfinished: u32,
+    /// The sums of deposits that have yet to be added to their keys.
+    waiting_sums: u32,
+    /// The sums that were carried forward from this epoch, less those that were carried into it.
+    carried: i64,
     change: StateHash,
+}
+
+impl Tally {
+    fn is_finished(&self) -> bool {
+        self.unfinished == 0 && self.waiting_sums == 0
+    }
 }
 
 impl Sums {
@@ -58,10 +74,17 @@ impl Sums {
 
     /// How many admitted tasks have not finished.
     pub fn unfinished(&self) -> usize {
-        self.tallies.values().map(|tally| tally.unfinished as usize).sum()
+        self.tallies.values().map(|tally| (tally.unfinished + tally.waiting_sums) as usize).sum()
     }
 
-    /// The epochs with unfinished tasks, ascending.
+    /// The first epoch that is not complete, if it has had work.
+    pub fn oldest(&self) -> Option<(Epoch, LogTime)> {
+        let oldest = self.tallies.iter().find(|(_, tally)| !tally.is_finished());
+        oldest.map(|(&epoch, tally)| (epoch, tally.time))
+    }
+
+    /// The epochs with unfinished tasks, ascending. A sum of deposits does not count: it needs no row
+    /// set and no record, and replicas differ in the epoch to which they carry it.
     pub fn open(&self) -> impl Iterator<Item = (Epoch, LogTime)> {
         let open = self.tallies.iter().filter(|(_, tally)| tally.unfinished > 0);
         open.map(|(&epoch, tally)| (epoch, tally.time))
@@ -70,7 +93,8 @@ impl Sums {
 
 impl HashHistory {
     pub fn new(sums: Sums) -> HashHistory {
-        HashHistory { history: VecDeque::from([(sums.complete, Some(sums.hash))]), sums }
+        let hash = (sums.carried == 0).then_some(sums.hash);
+        HashHistory { history: VecDeque::from([(sums.complete, hash)]), sums }
     }
 
     pub fn sums(&self) -> &Sums {
@@ -82,9 +106,9 @@ impl HashHistory {
         self.sums.complete
     }
 
-    /// The hash at that epoch.
-    pub fn complete_hash(&self) -> StateHash {
-        self.sums.hash
+    /// The hash at that epoch, if it is known.
+    pub fn complete_hash(&self) -> Option<StateHash> {
+        (self.sums.carried == 0).then_some(self.sums.hash)
     }
 
     pub fn hash_at(&self, epoch: Epoch) -> Result<StateHash, NoHash> {
@@ -98,14 +122,40 @@ impl HashHistory {
     pub fn admit(&mut self, epoch: Epoch, time: LogTime, tasks: u32) {
         let newest = self.sums.tallies.last_key_value().map_or(self.sums.complete, |last| *last.0);
         assert!(epoch > newest, "epoch {epoch} is admitted after epoch {newest}");
-        let (unfinished, change) = (tasks, StateHash::default());
-        self.sums.tallies.insert(epoch, Tally { since: epoch, time, unfinished, change });
+        let (waiting_sums, carried, change) = Default::default();
+        let tally = Tally { since: epoch, time, unfinished: tasks, waiting_sums, carried, change };
+        self.sums.tallies.insert(epoch, tally);
+    }
+
+    /// Notes that a sum of deposits has been queued.
+    pub fn begin_sum(&mut self, epoch: Epoch) {
+        self.tally(epoch).waiting_sums += 1;
+    }
+
+    pub fn finish_sum(&mut self, epoch: Epoch, change: StateHash) {
+        let tally = self.tally(epoch);
+        tally.waiting_sums = tally.waiting_sums.checked_sub(1).expect("each sum finishes once");
+        tally.change += change;
+    }
+
+    /// Makes a sum part of a later epoch, and gives up the hashes of the epochs before that one.
+    pub fn carry_sum(&mut self, from: Epoch, to: Epoch) {
+        assert!(from < to, "a sum is carried forward");
+        self.finish_sum(from, StateHash::default());
+        self.begin_sum(to);
+        self.tally(from).carried += 1;
+        self.tally(to).carried -= 1;
+    }
+
+    #[inline]
+    fn tally(&mut self, epoch: Epoch) -> &mut Tally {
+        self.sums.tallies.get_mut(&epoch).expect("the epoch was admitted")
     }
 
     /// Returns whether the epoch has no unfinished task left.
     #[inline]
     pub fn finish_tasks(&mut self, epoch: Epoch, count: u32, change: StateHash) -> bool {
-        let tally = self.sums.tallies.get_mut(&epoch).expect("the epoch was admitted");
+        let tally = self.tally(epoch);
         assert!(count <= tally.unfinished, "each task of epoch {epoch} finishes once");
         tally.change += change;
         tally.unfinished -= count;
@@ -115,13 +165,14 @@ impl HashHistory {
     /// Completes the epochs that it can, up to `admitted`.
     pub fn settle(&mut self, admitted: Epoch, tuning: &ExecutorTuning) {
         let sums = &mut self.sums;
-        while let Some(first) = sums.tallies.first_entry().filter(|e| e.get().unfinished == 0) {
+        while let Some(first) = sums.tallies.first_entry().filter(|e| e.get().is_finished()) {
             let (epoch, tally) = first.remove_entry();
             sums.hash += tally.change;
+            sums.carried += tally.carried;
             if tally.since < epoch {
                 self.history.push_back((tally.since, None));
             }
-            self.history.push_back((epoch, Some(sums.hash)));
+            self.history.push_back((epoch, (sums.carried == 0).then_some(sums.hash)));
         }
         let complete = sums.tallies.first_key_value().map_or(admitted, |(open, _)| open.back(1));
         assert!(complete >= sums.complete, "a complete epoch stays complete");
@@ -138,13 +189,13 @@ impl HashHistory {
     fn merge_finished(&mut self) {
         let tallies = &mut self.sums.tallies;
         for (epoch, mut tally) in std::mem::take(tallies) {
-            let finished = |tally: &Tally| tally.unfinished == 0;
             if let Some(last) =
-                tallies.last_entry().filter(|e| finished(e.get()) && finished(&tally))
+                tallies.last_entry().filter(|e| e.get().is_finished() && tally.is_finished())
             {
                 let earlier = last.remove();
                 tally.since = earlier.since;
                 tally.change += earlier.change;
+                tally.carried += earlier.carried;
             }
             tallies.insert(epoch, tally);
         }
@@ -154,6 +205,27 @@ impl HashHistory {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn the_epochs_that_a_sum_was_carried_past_have_no_hash_even_after_a_restart() {
+        let tuning = crate::context::default_tuning();
+        let mut before = HashHistory::new(Sums::default());
+        (1..=4).for_each(|epoch| before.admit(Epoch(epoch), LogTime::default(), 1));
+        before.begin_sum(Epoch(2));
+        before.carry_sum(Epoch(2), Epoch(4));
+        (1..=4).for_each(|epoch| _ = before.finish_tasks(Epoch(epoch), 1, StateHash(1)));
+        before.settle(Epoch(4), &tuning);
+        assert_eq!(before.hash_at(Epoch(1)), Ok(StateHash(1)));
+        assert_eq!(before.sums().open().count(), 0);
+
+        for mut history in [HashHistory::new(before.sums().clone()), before] {
+            assert_eq!((history.complete(), history.complete_hash()), (Epoch(3), None));
+            history.finish_sum(Epoch(4), StateHash(10));
+            history.settle(Epoch(4), &tuning);
+            let hashes = [2, 3, 4].map(|epoch| history.hash_at(Epoch(epoch)).ok());
+            assert_eq!(hashes, [None, None, Some(StateHash(14))]);
+        }
+    }
 
     #[test]
     fn an_epoch_that_waits_on_a_dead_partition_costs_bounded_memory_and_no_wrong_hash() {

@@ -111,7 +111,10 @@ impl Scheduler {
         if state.cache.excess_bytes() < self.memory.load_bytes
             && self.loads.reserved_bytes < self.memory.load_bytes
         {
-            let cold = state.cold_rows(None, task.own_accesses(), task.allowance());
+            // A loan locks the keys of its users' deposits as written, but lends no row for them.
+            let deposits = task.deposit_keys();
+            let read = task.own_accesses().filter(|it| deposits.binary_search(&it.key).is_err());
+            let cold = state.cold_rows(None, read, task.allowance());
             self.request(cold, None);
         }
     }

@@ -78,6 +78,8 @@ struct Queue {
     last_writer: Option<TaskId>,
     /// Whether the last task to join asked for something else.
     ends_with_reader: bool,
+    /// How many tasks have asked for more than an intention, as one that names a prefix does of a tag.
+    whole_requests: u64,
     /// Where it stands among the claims of the last task to claim it.
     claimed_at: usize,
 }
@@ -167,6 +169,7 @@ impl Locks {
         let queue = &mut self.queues[lock.index()];
         let (last_writer, is_behind_reader) = (queue.last_writer, queue.ends_with_reader);
         queue.ends_with_reader = mode != Mode::Exclusive;
+        queue.whole_requests += u64::from(mode >= Mode::Shared);
         if mode == Mode::Exclusive {
             queue.last_writer = Some(task);
         }
@@ -209,10 +212,14 @@ impl Locks {
         (queue.kind, &queue.name)
     }
 
-    /// The tag that a lock is on, if it is on a tag.
-    pub fn tag_of(&self, lock: Lock) -> Option<&Blob> {
-        let queue = &self.queues[lock.index()];
-        (queue.kind == Kind::Tag).then_some(&queue.name)
+    /// The last task in a key's queue, if that asked for the lock exclusively.
+    pub fn last_in_queue(&self, key: &[u8]) -> Option<TaskId> {
+        self.queue_of((Kind::Key, key)).filter(|queue| !queue.ends_with_reader)?.last_writer
+    }
+
+    /// A count that grows whenever a task that names a prefix joins the queue of this tag.
+    pub fn prefix_requests(&self, tag: &[u8]) -> u64 {
+        self.queue_of((Kind::Tag, tag)).map_or(0, |queue| queue.whole_requests)
     }
 
     pub fn pin_of(&self, tag: &[u8]) -> Pin {
@@ -253,6 +260,7 @@ impl Locks {
             waiting: VecDeque::new(),
             last_writer: None,
             ends_with_reader: false,
+            whole_requests: 0,
             claimed_at: usize::MAX,
         });
         let lock = Lock(u32::try_from(at).expect("admission bounds the tasks"));

@@ -11,9 +11,10 @@
 //!
 //! - Tasks that conflict run in log order, so the state is that of the serial run.
 //! - A task changes the state in one step, as it finishes. A failed attempt changes no row.
-//!   A transaction's [`deposits`] follow in a step of their own.
+//!   Its [`deposits`] are added to their keys by tasks of their own.
 //! - A queued task is waiting for exactly one thing: its locks, a load, a row set, room in the sent
-//!   log, its stored arguments, its module's code, or its turn in the ready queue.
+//!   log, its stored arguments, its module's code, the amounts of a sum, the [`ration`], or its turn
+//!   in the ready queue.
 //! - When no task is queued, no lock is held, no row set is awaited, and no bytes are charged to
 //!   tasks.
 
@@ -24,6 +25,7 @@ mod loads;
 mod locks;
 mod long;
 mod perform;
+mod ration;
 mod stopwatch;
 mod stuck;
 mod task;
@@ -32,7 +34,7 @@ use std::collections::VecDeque;
 
 use arguments::Arguments;
 pub use arguments::{ArgumentChanges, StoredArguments};
-pub use deposits::Deposits;
+pub use deposits::{Amounts, Sum};
 use hash_history::HashHistory;
 pub use hash_history::{NoHash, Sums};
 use loads::Loads;
@@ -47,6 +49,7 @@ use lockstep_model::{
 };
 use perform::Performer;
 pub use perform::{Need, Outgoing, Sent};
+use ration::Ration;
 use slab::Slab;
 use smallvec::SmallVec;
 use stopwatch::Stopwatch;
@@ -85,6 +88,7 @@ pub struct Scheduler {
     /// Tasks that hold all their locks and wait for room in the sent log.
     awaiting_room: Vec<(TaskId, PartitionId, Payer)>,
     loads: Loads,
+    ration: Ration,
     arguments: Arguments,
     memory: Memory,
     tuning: ExecutorTuning,
@@ -101,10 +105,9 @@ struct Queued {
     work: u32,
     order: u64,
     locks: Claims,
-    /// How many of `locks` it needs to run. The rest are deferred: only its [`deposits`] need them.
-    needed_locks: usize,
     ungranted: usize,
-    ungranted_deferred: usize,
+    /// For a depositor: the [`Sum`] of each of its keys, in key order.
+    sums: SmallVec<[TaskId; 1]>,
     /// When it got its last lock, if it had to wait for that.
     granted: Option<Time>,
     sent: Sent,
@@ -154,6 +157,7 @@ impl Scheduler {
             long: Default::default(),
             awaiting_room: Vec::new(),
             loads: Loads::default(),
+            ration: Ration::new(&settings.memory),
             arguments: Arguments::default(),
             memory: settings.memory,
             tuning: tuning.executor,
@@ -165,7 +169,11 @@ impl Scheduler {
         // have been locked ever since and the host drops repeats.
         let (sent, replaying) = (Sent::Nothing, true);
         for task in summary.tasks {
-            scheduler.enqueue(task, sent, now, replaying, &mut Counters::default());
+            let counters = &mut Counters::default();
+            match task.is_sum() {
+                true => scheduler.restore_sum(task, now, counters),
+                false => _ = scheduler.enqueue(task, sent, now, replaying, counters),
+            }
         }
         scheduler
     }
@@ -173,7 +181,8 @@ impl Scheduler {
     /// Everything but the rows and records that a checkpoint must hold.
     pub fn summary(&self, record_shares: RecordShares) -> Summary {
         let mut queued: Vec<&Queued> = self.tasks.iter().map(|(_, queued)| queued).collect();
-        queued.sort_unstable_by_key(|queued| queued.order);
+        // A sum that has been carried forward goes first in its new epoch.
+        queued.sort_unstable_by_key(|queued| (queued.task.epoch, queued.order));
         let Performer { state, exchange: Exchange { inbox, sent_log, .. }, .. } = &self.performer;
         let summary = Summary {
             admitted: self.admitted,
@@ -347,13 +356,15 @@ impl Scheduler {
                 break;
             };
             let work_before = self.performer.total_work;
-            let Queued { task, sent, locks, needed_locks, ungranted, granted, .. } =
-                &mut self.tasks[id.0];
+            let Queued { task, sent, ungranted, granted, .. } = &mut self.tasks[id.0];
             assert_eq!(*ungranted, 0, "a task runs only while it holds all its locks");
             self.performer.stopwatch.attempting(task, *granted);
-            match self.performer.attempt(task, sent, turn.runtime, turn.counters) {
-                Ok(change) if *needed_locks < locks.len() => self.keep_deposits(id, change, turn),
-                Ok(change) => self.finish(id, change, turn.now),
+            let attempt = match task.is_sum() {
+                true => self.apply_sum(id),
+                false => self.performer.attempt(task, sent, turn.runtime, turn.counters),
+            };
+            match attempt {
+                Ok(change) => self.finish(id, change, turn),
                 Err(Need::RowSet(row_set)) => self.await_row_set(id, row_set),
                 Err(Need::Load(loads)) => self.request(loads, Some(id)),
                 Err(Need::SentLogRoom(to, payer)) => {
@@ -365,6 +376,10 @@ impl Scheduler {
                 }
                 Err(Need::Arguments) => self.request_arguments(id),
                 Err(Need::Code) => self.loads.awaiting_code.push(id),
+                Err(Need::Ration) => {
+                    turn.counters.count(Event::AwaitedRation);
+                    self.ration.waiting.push_back(id);
+                }
             }
             self.long.note_attempt(work_before, self.performer.total_work);
         }
@@ -431,6 +446,7 @@ impl Scheduler {
         );
         assert!(self.stuck.is_empty(), "a finished task still counts as stuck");
         assert!(self.exchange().inbox.awaits_nothing(), "a finished task still awaits a row set");
+        assert!(self.ration.is_unclaimed(), "a finished sum still claims a part of the ration");
         assert_eq!(self.task_bytes, 0, "finished tasks still count against the budget");
     }
 
@@ -443,16 +459,17 @@ impl Scheduler {
             count += group.len();
             self.warm(group.iter());
             let (mut change, mut finished) = (StateHash::default(), 0);
-            let (mut rest, mut group_tasks) = (None, group.drain(..));
-            while let Some(task) = rest.take().or_else(|| group_tasks.next()) {
+            for task in group.drain(..) {
                 let mut sent = Sent::Nothing;
                 // Changes to the catalog take no locks, so only running them at once keeps them in
                 // order. Reads of it must not wait for a checkpoint either: an operator needs them.
                 let attempt = ((self.can_run() || task.is_on_catalog()) && self.is_free(&task))
                     .then(|| self.performer.attempt(&task, &mut sent, turn.runtime, turn.counters));
                 if let Some(Ok(done)) = attempt {
-                    rest = self.performer.deposits.take_after(&task);
-                    (change, finished) = (change + done, finished + u32::from(rest.is_none()));
+                    (change, finished) = (change + done, finished + 1);
+                    if !self.performer.deposits.is_empty() {
+                        change += self.deposit_on_admission(&task, turn);
+                    }
                     continue;
                 }
                 turn.counters.count(Event::Queued);
@@ -505,13 +522,7 @@ impl Scheduler {
 
         let (id, mut locks) = (TaskId(self.tasks.vacant_key()), Claims::new());
         task.for_each_lock(|name, mode| self.locks.claim(name, mode, &mut locks));
-        let needed_locks = locks.len();
-        task.for_each_deferred_lock(|name, mode| self.locks.claim(name, mode, &mut locks));
-        let deferred = locks[needed_locks..].iter();
-        let ungranted_deferred =
-            deferred.filter(|&&(lock, mode)| self.locks.acquire(lock, mode, id).is_err()).count();
-        let acquired =
-            locks[..needed_locks].iter().map(|&(lock, mode)| self.locks.acquire(lock, mode, id));
+        let acquired = locks.iter().map(|&(lock, mode)| self.locks.acquire(lock, mode, id));
         let blocked: SmallVec<[Blocked; 4]> = acquired.filter_map(Result::err).collect();
         let ungranted = blocked.len();
         if sent == Sent::Nothing && self.renew(&task, &blocked) {
@@ -524,7 +535,9 @@ impl Scheduler {
         self.stuck.watch(id, self.queued_so_far, now);
         self.performer.stopwatch.queued(&task, now);
         let bytes = task.bytes();
-        let work = task.allowance().work();
+        // A sum's work has been counted with its depositors.
+        let (is_sum, deposit_keys) = (task.is_sum(), task.deposit_keys());
+        let work = if is_sum { 0 } else { task.allowance().work() };
         self.task_bytes += bytes;
         self.task_work += u64::from(work);
         self.tasks.insert(Queued {
@@ -533,15 +546,17 @@ impl Scheduler {
             work,
             order: self.queued_so_far,
             locks,
-            needed_locks,
             ungranted,
-            ungranted_deferred,
+            sums: SmallVec::new(),
             granted: None,
             sent,
             stuck: false,
             storable_bytes: 0,
         });
-        if ungranted == 0 {
+        for key in deposit_keys {
+            self.expect_amount(id, key, now, counters);
+        }
+        if ungranted == 0 && !is_sum {
             self.ready.push_back(id);
         }
         if sent != Sent::Loan {
@@ -592,8 +607,8 @@ impl Scheduler {
         }
     }
 
-    fn finish(&mut self, id: TaskId, change: StateHash, now: Time) {
-        let Queued { task, bytes, work, locks, sent, stuck, storable_bytes, .. } =
+    fn finish(&mut self, id: TaskId, change: StateHash, turn: &mut Turn) {
+        let Queued { task, bytes, work, locks, sums, sent, stuck, storable_bytes, .. } =
             self.tasks.remove(id.0);
         assert_eq!(
             sent == Sent::Loan,
@@ -607,8 +622,13 @@ impl Scheduler {
             self.stuck.freed(&task);
             self.arguments.storable_bytes -= storable_bytes;
         }
-        self.count_finished(task.epoch, 1, change);
-        self.release(id, &locks, now);
+        match task.is_sum() {
+            true => self.hash_history.finish_sum(task.epoch, change),
+            false => self.count_finished(task.epoch, 1, change),
+        }
+        // Before the release, or a sum behind a loan would be woken twice.
+        self.hand_over_amounts(&sums, turn.counters);
+        self.release(id, &locks, turn.now);
     }
 
     #[inline]
@@ -616,12 +636,8 @@ impl Scheduler {
         for &(lock, mode) in locks {
             self.locks.release(lock, mode, id, |next| {
                 let queued = &mut self.tasks[next.0];
-                if queued.locks[queued.needed_locks..].iter().any(|claim| claim.0 == lock) {
-                    queued.ungranted_deferred -= 1;
-                    return;
-                }
                 queued.ungranted -= 1;
-                if queued.ungranted == 0 {
+                if queued.ungranted == 0 && !queued.task.awaits_amounts() {
                     queued.granted = Some(now);
                     self.ready.push_back(next);
                 }
@@ -641,7 +657,7 @@ fn a_change_to_a_checkpoints_format_comes_with_a_new_version() {
 
     use crate::checkpoint::{Label, Summary};
     assert_formats!(
-        (10, "1df837b998973198"),
+        (10, "31226ae5429e8c68"),
         [NodeId, AccessKind, LoanKind, Condition, Mutation, Revision, Op, Duty, Summary, Label]
     );
 }

@@ -10,7 +10,7 @@
 use std::collections::BTreeMap;
 
 use lockstep_model::{
-    Allowance, Counters, Epoch, Event, ExecResult, NodeId, PartitionId, Position, Runtime,
+    Allowance, Blob, Counters, Epoch, Event, ExecResult, NodeId, PartitionId, Position, Runtime,
     StateHash, Topology, Workspace,
     codec::{self, Raw},
     evaluate,
@@ -21,7 +21,7 @@ use lockstep_model::{
 use smallvec::{SmallVec, smallvec};
 
 use super::{
-    Deposits,
+    Amounts,
     stopwatch::Stopwatch,
     task::{Duty, Run, Task},
 };
@@ -40,6 +40,8 @@ pub enum Need {
     Arguments,
     /// The code of its module, which a roll-back has restored and which is being loaded.
     Code,
+    /// A part of the [ration](super::ration) for rewriting long values.
+    Ration,
 }
 
 impl From<LoadGroup> for Need {
@@ -92,8 +94,8 @@ pub struct Performer {
     /// Of all the results so far.
     pub total_work: u64,
     pub stopwatch: Stopwatch,
-    /// Those of the transaction that has just run into this partition's keys, for the scheduler.
-    pub deposits: Deposits,
+    /// What the task that has just finished deposits into this partition's keys, for the scheduler.
+    pub deposits: Amounts,
     topology: Topology,
     workspace: Workspace,
     encoded: Vec<u8>,
@@ -132,11 +134,11 @@ impl Performer {
                 counters.add(Event::Hosted, usize::from(!run.borrowing.loans.is_empty()));
                 Ok(change)
             }
-            Duty::Deposit(deposits) => deposits.apply(&mut self.state, &mut self.outgoing),
+            Duty::Deposit(_) => unreachable!("the scheduler applies sums"),
             Duty::Lend(lend) if lend.is_collection() => {
                 *sent = Sent::Loan;
-                let id = task.row_set(lend.loan);
-                let change = self.exchange.collect(id, &mut self.state, &mut self.outgoing)?;
+                let change =
+                    self.exchange.take_back(task, lend, &mut self.state, &mut self.deposits)?;
                 counters.count(Event::DepositsCollected);
                 Ok(change)
             }
@@ -155,7 +157,7 @@ impl Performer {
                     counters.count(Event::Lent);
                     *sent = Sent::Loan;
                 }
-                exchange.take_back(task, lend, state)
+                exchange.take_back(task, lend, state, &mut self.deposits)
             }
         }
     }
@@ -221,7 +223,9 @@ impl Performer {
         // A return may hold the writes of several tenants, so each is billed for its own.
         if borrowing.loans.iter().any(|used| used.returns()) {
             let tenant = txn.read_write_set.tenant;
-            let bytes = returned_bytes(run, workspace, record.as_ref());
+            let lent_bytes =
+                |source, key: &_| inbox.get(loan(source)).map_or(0, |it| it.unchanged_bytes(key));
+            let bytes = returned_bytes(run, workspace, record.as_ref(), lent_bytes);
             let bills = borrowing.loans.iter().zip(&bytes).filter(|(used, _)| used.returns());
             let need_room =
                 |(used, &bytes): (&LoanUse, _)| exchange.need_room(task, used.home, tenant, bytes);
@@ -248,7 +252,7 @@ impl Performer {
         }
         for (key, amount) in workspace.deposits() {
             let Some(source) = run.source_of(key, &mut 0) else {
-                self.deposits.push(key, amount);
+                self.deposits.push((key.clone(), amount));
                 continue;
             };
             inbox.get(loan(source)).expect(HERE).deposit(key, amount);
@@ -295,12 +299,14 @@ impl Performer {
     }
 }
 
-/// For each of a transaction's loans, about what the transaction adds to the loan's return.
+/// For each of a transaction's loans, about what the transaction adds to the loan's return. The first
+/// deposit into a row that was lent adds that whole row, whose size `lent_bytes` gives.
 #[inline]
 fn returned_bytes(
     run: &Run,
     workspace: &mut Workspace,
     record: Option<&IdempotencyRecord>,
+    mut lent_bytes: impl FnMut(usize, &Blob) -> usize,
 ) -> SmallVec<[usize; 4]> {
     let (mut bytes, mut passed) = (smallvec![ROW_SET_OVERHEAD_BYTES; run.borrowing.loans.len()], 0);
     for (key, value) in workspace.changes() {
@@ -310,7 +316,7 @@ fn returned_bytes(
     }
     for (key, amount) in workspace.deposits() {
         if let Some(source) = run.source_of(key, &mut 0) {
-            bytes[source] += key.len() + size_of_val(&amount);
+            bytes[source] += key.len() + size_of_val(&amount) + lent_bytes(source, key);
         }
     }
     if let (Some(record), Some(source)) = (record, run.request_source()) {

@@ -8,9 +8,11 @@
 //! But epochs can also complete more slowly than they come, for good. So the replica does report its
 //! tags once its oldest unfinished epoch is far behind, or the backlog would have no bound in time.
 //!
-//! A depositor does not wait in such a queue, and one slow trade must not stop all that pay the same
-//! fee wallet. But each amount that waits keeps its epoch unfinished, and other partitions keep
-//! their row sets for that epoch. So deposits are throttled too, once many epochs are unfinished.
+//! A depositor does not wait in such a queue, and the amounts that wait for one key are merged. So
+//! deposits into a stuck tag go on, however long it stays stuck. But each further *key* takes a sum
+//! of its own, and a stuck prefix holds up any number of keys. Nor can collections merge while their
+//! hosts run but cannot be heard. So once stuck sums and collections take a quarter of the room for
+//! tasks, deposits are throttled for the tags that have more than an even share of that.
 //!
 //! A task is counted once as it becomes stuck, and once more as it finishes. Looking through all
 //! the tasks instead would take longest just when there is a backlog to work off.
@@ -25,7 +27,10 @@ use lockstep_model::{
     tuning::ExecutorTuning,
 };
 
-use super::{Scheduler, Task, TaskId};
+use super::{Scheduler, Task, TaskId, task::Duty};
+
+/// About the least that [`Task::bytes`] gives for a sum.
+const MIN_SUM_BYTES: usize = size_of::<Task>();
 
 #[derive(Default)]
 pub struct Stuck {
@@ -36,6 +41,8 @@ pub struct Stuck {
     has_stopped: bool,
     /// How many stuck tasks write each tag, by its fingerprint.
     writers: IndexMap<u64, u32, foldhash::fast::RandomState>,
+    /// The bytes of the stuck sums and collections of each tag.
+    sum_bytes: IndexMap<u64, usize, foldhash::fast::RandomState>,
 }
 
 impl Stuck {
@@ -56,6 +63,12 @@ impl Stuck {
                 self.writers.swap_remove(&tag);
             }
         }
+        if let Some(tag) = deposit_tag(task) {
+            self.sum_bytes[&tag] -= task.bytes();
+            if self.sum_bytes[&tag] == 0 {
+                self.sum_bytes.swap_remove(&tag);
+            }
+        }
     }
 }
 
@@ -71,7 +84,7 @@ impl Scheduler {
     /// epochs have stopped completing.
     pub fn stuck_tags(&mut self, now: Time) -> (Vec<u64>, bool) {
         let ExecutorTuning { stuck_after, max_backlog, max_stuck_tags, .. } = self.tuning;
-        let Stuck { young, oldest_open, has_stopped, writers } = &mut self.stuck;
+        let Stuck { young, oldest_open, has_stopped, writers, sum_bytes } = &mut self.stuck;
         while let Some((_, id, order)) =
             young.pop_front_if(|(since, ..)| now - *since > stuck_after)
         {
@@ -80,9 +93,12 @@ impl Scheduler {
                 queued.stuck = true;
                 self.arguments.count_as_storable(queued);
                 written_tags(&queued.task).for_each(|tag| *writers.entry(tag).or_default() += 1);
+                if let Some(tag) = deposit_tag(&queued.task) {
+                    *sum_bytes.entry(tag).or_default() += queued.bytes;
+                }
             }
         }
-        let (open, ordered) = self.hash_history.sums().open().next().unzip();
+        let (open, ordered) = self.hash_history.sums().oldest().unzip();
         if oldest_open.map(|(epoch, _)| epoch) != open {
             *oldest_open = open.map(|epoch| (epoch, now));
         }
@@ -97,18 +113,25 @@ impl Scheduler {
             ranked.select_nth_unstable(max_stuck_tags);
         }
         let mut tags: Vec<u64> = ranked.iter().take(max_stuck_tags).map(|&(_, tag)| tag).collect();
-        let mut open = self.hash_history.sums().open();
-        if !tags.is_empty() && open.nth(self.tuning.max_open_epochs_for_deposits).is_some() {
-            tags.extend(tags.clone().into_iter().map(for_deposits));
+        let room = self.memory.task_bytes.min(self.tuning.max_unfinished_tasks * MIN_SUM_BYTES) / 4;
+        if sum_bytes.values().sum::<usize>() > room {
+            let greedy = sum_bytes.iter().filter(|(_, bytes)| **bytes > room / sum_bytes.len());
+            tags.extend(greedy.map(|(&tag, _)| for_deposits(tag)).take(max_stuck_tags));
         }
         tags.sort_unstable();
         (tags, *has_stopped)
     }
 }
 
+/// The tag of a sum or of a collection.
+fn deposit_tag(task: &Task) -> Option<u64> {
+    let access = task.own_accesses().next().filter(|_| !matches!(task.duty, Duty::Run(_)))?;
+    access.is_deposit().then(|| fingerprint(tag_of(&access.key)))
+}
+
 fn written_tags(task: &Task) -> impl Iterator<Item = u64> {
     let mut last = None;
-    let written = task.own_accesses().filter(|access| access.may_change());
+    let written = task.locked_accesses().filter(|access| access.may_change());
     let tags = written.map(|access| fingerprint(tag_of(&access.key)));
     tags.filter(move |&tag| last.replace(tag) != Some(tag))
 }

@@ -5,7 +5,7 @@
 //! locks only this partition's own keys. A borrowed key is locked at its home, and if several
 //! transactions share the loan, they take turns through a lock on the loan itself.
 //!
-//! A task changes the state in a single step, as it finishes or is reduced to its [`Deposits`]. So a checkpoint can hold unfinished
+//! A task changes the state in a single step, as it finishes. So a checkpoint can hold unfinished
 //! tasks as they were admitted, and a restart simply admits them again.
 
 use std::collections::VecDeque;
@@ -19,9 +19,10 @@ use lockstep_model::{
     txn::{Access, Op, Txn},
 };
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
 use super::{
-    Deposits, StoredArguments,
+    StoredArguments, Sum,
     locks::{Kind, Mode, Name},
 };
 use crate::exchange::Needs;
@@ -39,8 +40,8 @@ pub struct Task {
 pub enum Duty {
     Run(Run),
     Lend(Lend),
-    /// What is left of a transaction that has run. No slice holds this.
-    Deposit(Deposits),
+    /// Adds to a key what other tasks have deposited into it. No slice holds this.
+    Deposit(Sum),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -93,9 +94,9 @@ impl Task {
     #[inline]
     pub fn own_accesses(&self) -> impl Iterator<Item = &Access> {
         let (accesses, borrowing) = match &self.duty {
-            Duty::Run(run) => (&run.txn.read_write_set.accesses, Some(&run.borrowing)),
-            Duty::Lend(lend) => (&lend.accesses, None),
-            Duty::Deposit(deposits) => (&deposits.accesses, None),
+            Duty::Run(run) => (&run.txn.read_write_set.accesses[..], Some(&run.borrowing)),
+            Duty::Lend(lend) => (&lend.accesses[..], None),
+            Duty::Deposit(sum) => (std::slice::from_ref(&sum.access), None),
         };
         let own = move |index| borrowing.is_none_or(|borrowing| borrowing.source(index).is_none());
         accesses.iter().enumerate().filter(move |&(index, _)| own(index)).map(|(_, access)| access)
@@ -109,18 +110,37 @@ impl Task {
         tags.filter(move |&tag| last.replace(tag).is_none_or(|last| !blob::equal(last, tag)))
     }
 
-    /// Whether it can run without the locks of this access, and needs them only afterwards.
+    /// The accesses that it locks. A depositor leaves that to the [`Sum`] of each key.
     #[inline]
-    fn defers(&self, access: &Access) -> bool {
-        access.is_deposit() && matches!(self.duty, Duty::Run(_))
+    pub fn locked_accesses(&self) -> impl Iterator<Item = &Access> {
+        self.own_accesses().filter(|access| !access.is_deposit() || self.is_sum())
     }
 
-    /// Visits the locks that a transaction's deposits need once it has run.
     #[inline]
-    pub fn for_each_deferred_lock(&self, mut visit: impl FnMut(Name, Mode)) {
-        for Access { key, .. } in self.own_accesses().filter(|access| self.defers(access)) {
-            visit((Kind::Tag, tag_of(key)), Mode::IntendExclusive);
-            visit((Kind::Key, key), Mode::Exclusive);
+    pub fn is_sum(&self) -> bool {
+        matches!(self.duty, Duty::Deposit(_))
+    }
+
+    /// Whether it is a sum, and one of its depositors has not finished.
+    #[inline]
+    pub fn awaits_amounts(&self) -> bool {
+        matches!(&self.duty, Duty::Deposit(sum) if sum.awaited > 0)
+    }
+
+    /// This partition's keys for which it may have an amount once it finishes, ascending.
+    #[inline]
+    pub fn deposit_keys(&self) -> SmallVec<[Blob; 1]> {
+        match &self.duty {
+            Duty::Run(_) => {
+                self.own_accesses().filter(|it| it.is_deposit()).map(|it| it.key.clone()).collect()
+            }
+            Duty::Lend(lend) => {
+                let mut keys: SmallVec<_> = lend.deposit_keys().cloned().collect();
+                keys.sort_unstable();
+                keys.dedup();
+                keys
+            }
+            Duty::Deposit(_) => SmallVec::new(),
         }
     }
 
@@ -128,7 +148,7 @@ impl Task {
     #[inline]
     pub fn for_each_lock(&self, mut visit: impl FnMut(Name, Mode)) {
         let mut last: Option<(&[u8], Mode)> = None;
-        for access in self.own_accesses().filter(|access| !self.defers(access)) {
+        for access in self.locked_accesses() {
             let (Access { key, prefix, .. }, write) = (access, access.may_change());
             let (tag, mode) =
                 (tag_of(key), if *prefix { Mode::of } else { Mode::intending }(write));
@@ -177,7 +197,7 @@ impl Task {
                 lend.accesses.iter().chain(portions).map(key).sum()
             }
             Duty::Run(Run { txn, .. }) => txn.read_write_set.accesses.iter().map(key).sum(),
-            Duty::Deposit(deposits) => deposits.accesses.iter().map(key).sum(),
+            Duty::Deposit(sum) => key(&sum.access),
         };
         size_of::<Task>() + keys + self.argument_bytes()
     }
@@ -202,8 +222,8 @@ impl Task {
         matches!(&self.duty, Duty::Run(run) if run.txn.op.is_on_catalog())
     }
 
-    /// Its loan, if that names few keys and no prefix, and serves no deposit. A deposit's row may
-    /// have been cut, so a later loan must not inherit it.
+    /// Its loan, if that names few keys and no prefix, and serves no deposit. The host may hold a
+    /// sum in the place of a deposit's row, which a later loan must not inherit.
     pub fn renewable(&self) -> Option<&Lend> {
         const MAX_KEYS: usize = limits::TXN_BYTES / limits::VALUE_BYTES / 2;
         let Duty::Lend(lend) = &self.duty else { return None };
@@ -337,7 +357,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_loan_whose_row_may_be_cut_for_a_deposit_is_not_renewed() {
+    fn a_loan_that_serves_a_deposit_is_not_renewed() {
         let is_renewable = |access| {
             let (allowance, tenant) = (Allowance::MIN, Tenant(0));
             let lend = Lend {

@@ -19,7 +19,6 @@ mod rows;
 mod write_buffer;
 
 use std::{
-    cmp::Reverse,
     collections::{BTreeMap, BTreeSet},
     ops::Bound,
 };
@@ -27,7 +26,7 @@ use std::{
 pub use cache::{Cache, CheckpointNumber, Pin};
 pub use load::{Load, LoadGroup, Loaded};
 use lockstep_model::{
-    Allowance, Blob, DEPOSIT_READ_BYTES, Size, Workspace,
+    Allowance, Blob, DEPOSIT_TAIL_BYTES, Size, Workspace,
     catalog::Catalog,
     slice::{Portion, RowSet},
     txn::Access,
@@ -101,58 +100,22 @@ impl State {
                 }
             }
         }
-        self.extend_cut_rows(&mut lent, portions, &left_out, &mut added_bytes);
         let rows = lent.rows.into_iter().map(|(key, value)| (key, Some(value))).collect();
         Ok((RowSet { rows, record: None, left_out }, added_bytes))
-    }
-
-    /// Lends more of each row that was cut for a deposit and also has readers: see [`Portion`]. The
-    /// reader with the largest allowance is billed for that.
-    fn extend_cut_rows(
-        &mut self,
-        lent: &mut Lent,
-        portions: &[Portion],
-        left_out: &[u32],
-        added_bytes: &mut [usize],
-    ) {
-        if lent.cut.is_empty() {
-            return;
-        }
-        let is_lent = |(number, _): &(u32, _)| left_out.binary_search(number).is_err();
-        let mut readers = Vec::from_iter((0..).zip(portions).filter(is_lent));
-        readers.sort_by_key(|(_, portion)| Reverse(portion.allowance));
-        for (number, Portion { accesses, allowance, .. }) in readers {
-            for access in accesses.iter().filter(|access| !access.is_deposit()) {
-                let after = lent.cut.range::<Blob, _>(&access.key..);
-                for key in Vec::from_iter(after.take_while(|key| access.covers(key)).cloned()) {
-                    let whole = self.cache.get(&key).ok().flatten().expect("it has just been read");
-                    let value = cut(whole, DEPOSIT_READ_BYTES.max(allowance.bytes() + 1));
-                    added_bytes[number as usize] += value.len() - DEPOSIT_READ_BYTES;
-                    lent.cut.remove(&key);
-                    lent.rows.insert(key, value);
-                }
-            }
-        }
     }
 
     /// The portion's rows that are not lent yet, or `None` if those pass its allowance.
     fn rows_beyond(&mut self, lent: &Lent, portion: &Portion) -> Result<Option<Rows>, Load> {
         let (mut rows, mut size) = (Rows::new(), Size::default());
-        // A deposit's row is no part of what this portion reads.
-        let (deposits, read): (Vec<_>, Vec<_>) =
-            portion.accesses.iter().partition(|it| it.is_deposit());
-        for Access { key, .. } in deposits.into_iter().filter(|it| !lent.rows.contains_key(&it.key))
-        {
-            let value = self.cache.get(key)?;
-            rows.extend(value.map(|value| (key.clone(), cut(value, DEPOSIT_READ_BYTES))));
-        }
         let mut take = |key: &[u8], value: &[u8]| {
             if !lent.rows.contains_key(key) && rows.insert(key.into(), value.into()).is_none() {
-                size.add(key, value);
+                let tail = if lent.deposited.contains(key) { DEPOSIT_TAIL_BYTES } else { 0 };
+                size.add(key, &value[..value.len().saturating_sub(tail)]);
             }
             !size.exceeds(portion.allowance)
         };
-        for Access { key, prefix, .. } in outermost(read.into_iter()) {
+        let read = portion.accesses.iter().filter(|access| !access.is_deposit());
+        for Access { key, prefix, .. } in outermost(read) {
             let mut fits = true;
             if lent.covers(key) {
                 continue;
@@ -180,27 +143,22 @@ impl State {
     }
 }
 
-fn cut(value: &[u8], max_bytes: usize) -> Blob {
-    value[..value.len().min(max_bytes)].into()
-}
-
 type Rows = BTreeMap<Blob, Blob>;
 
 /// What has been gathered of a loan so far.
 #[derive(Default)]
 struct Lent {
     rows: Rows,
-    /// The keys that were lent for a deposit, and whose values may be longer than what is here.
-    cut: BTreeSet<Blob>,
+    /// The keys that earlier portions deposit into, which may make their values a little shorter.
+    deposited: BTreeSet<Blob>,
     /// The prefixes of which every row is here. None starts with another.
     prefixes: BTreeSet<Blob>,
 }
 
 impl Lent {
     fn add(&mut self, rows: Rows, portion: &Portion) {
-        let is_cut = |key: &&Blob| rows.get(*key).is_some_and(|it| it.len() == DEPOSIT_READ_BYTES);
         let deposits = portion.accesses.iter().filter(|access| access.is_deposit());
-        self.cut.extend(deposits.map(|access| &access.key).filter(is_cut).cloned());
+        self.deposited.extend(deposits.map(|access| access.key.clone()));
         self.rows.extend(rows);
         for Access { key, .. } in portion.accesses.iter().filter(|access| access.prefix) {
             if !self.covers(key) {
@@ -237,7 +195,10 @@ fn outermost<'a>(accesses: impl Iterator<Item = &'a Access>) -> impl Iterator<It
 
 #[cfg(test)]
 mod tests {
-    use lockstep_model::{Settings, StateHash};
+    use lockstep_model::{
+        Settings, StateHash,
+        slice::{Lend, LoanNumber},
+    };
 
     use super::*;
 
@@ -253,30 +214,52 @@ mod tests {
     }
 
     #[test]
-    fn a_deposits_row_is_lent_only_as_far_as_a_reader_could_see_it() {
-        let (key, whole) = (Blob::from("{a}/fees"), Blob::from(vec![b'z'; 200_000]));
-        let mut state = warm(std::iter::empty());
-        state.cache.write(&key, Some(&whole), &mut StateHash::default());
+    fn a_deposits_row_is_lent_whole_if_a_reader_could_see_it_and_else_not_at_all() {
+        let (small, large) =
+            (Allowance::MIN, Allowance::covering(Size { rows: 1, bytes: 250_000 }, 0));
+        let key = Blob::from("{a}/fees");
+        let long = Blob::from(vec![b'z'; 200_000]);
+        // It fits the small allowance once a deposit has dropped the zeros.
+        let padded = Blob::from("z".repeat(small.bytes() - 20) + " + " + &"0".repeat(40));
         let portion = |access, allowance| Portion {
             allowance,
             tenant: lockstep_model::Tenant(0),
             accesses: vec![access],
         };
-        let (small, large) =
-            (Allowance::MIN, Allowance::covering(Size { rows: 1, bytes: 250_000 }, 0));
         let scan = |prefix: &str, allowance| portion(Access::read(prefix).as_prefix(), allowance);
-        for (readers, lent_bytes) in [
-            (vec![], DEPOSIT_READ_BYTES),
-            (vec![scan("{a}/other", large)], DEPOSIT_READ_BYTES),
-            (vec![scan("{a}/", small)], small.bytes() + 1),
-            (vec![scan("{a}/", small), portion(Access::read(key.clone()), large)], whole.len()),
+        let read = portion(Access::read(key.clone()), large);
+        for (value, readers, left_out, is_lent) in [
+            (&long, vec![], vec![], false),
+            (&long, vec![scan("{a}/other", large)], vec![], false),
+            (&long, vec![scan("{a}/", small)], vec![1], false),
+            (&long, vec![scan("{a}/", small), read], vec![1], true),
+            (&padded, vec![scan("{a}/", small)], vec![], true),
         ] {
+            let mut state = warm(std::iter::empty());
+            state.cache.write(&key, Some(value), &mut StateHash::default());
             let portions = [vec![portion(Access::deposit(key.clone()), large)], readers].concat();
             let (row_set, bills) = state.gather_portions(&portions).unwrap();
-            assert_eq!(row_set.rows, [(key.clone(), Some(cut(&whole, lent_bytes)))]);
-            assert!(row_set.left_out.is_empty());
-            assert_eq!(bills[0], key.len() + DEPOSIT_READ_BYTES);
-            assert_eq!(bills.iter().sum::<usize>(), key.len() + lent_bytes);
+            assert_eq!(
+                row_set.rows,
+                is_lent.then(|| (key.clone(), Some(value.clone()))).as_slice()
+            );
+            assert_eq!(row_set.left_out, left_out);
+            assert_eq!(bills[0], 0);
+            assert_eq!(
+                bills.iter().sum::<usize>(),
+                usize::from(is_lent) * (key.len() + value.len())
+            );
+
+            let lend = Lend {
+                loan: LoanNumber(0),
+                host: Default::default(),
+                accesses: vec![Access::write(key.clone())],
+                request: None,
+                allowance: large,
+                tenant: Default::default(),
+                portions,
+            };
+            assert_eq!(lend.summed_keys(&left_out).is_empty(), is_lent);
         }
     }
 

@@ -46,8 +46,9 @@ pub struct ExecutorTuning {
     /// While epochs go on completing, stuck tasks are reported only once the oldest unfinished epoch
     /// is this far behind in log time. That is as long as gateways look back for contention.
     pub max_backlog: Duration,
-    /// Deposits into a stuck tag are throttled only while more epochs than this are unfinished.
-    pub max_open_epochs_for_deposits: usize,
+    /// While the oldest unfinished epoch is further back than this, the deposits that wait for one
+    /// key are merged across epochs, and the hashes of those epochs are given up.
+    pub merge_sums_after_epochs: u64,
     /// The most tags that a replica reports as stuck.
     pub max_stuck_tags: usize,
     /// Loads that one job runs, one after another.
@@ -134,7 +135,7 @@ impl ExecutorTuning {
             long_queue_tasks: base.limit(4096, 16),
             stuck_after: 8 * round_trip + 2 * epoch_interval,
             max_backlog: base.report_interval * 10,
-            max_open_epochs_for_deposits: base.limit(128, 4),
+            merge_sums_after_epochs: base.limit(128, 4) as u64,
             max_stuck_tags: base.limit(256, 2),
             loads_per_job: base.limit(16, 1),
             max_eviction_steps: base.limit(2048, 16),

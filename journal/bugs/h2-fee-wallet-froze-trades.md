@@ -1,0 +1,21 @@
+# H2. With a fee wallet, one paused partition froze all the others
+
+**How it showed.** Every trade deposited a fee into one wallet. From 0.8 s into the pause of any partition, all trades of the other partitions were refused (`fee_freeze.py`).
+
+**Cause.** The paused partition owed the wallet a sum, and its collection held the wallet's lock. Every later collection queued behind it as a task, kept its epoch unfinished, and so made its host keep the row set.
+That grew with the outage, so deposits were throttled after 128 epochs. A transaction's deposits into several keys also waited as one task, so a stuck fee held up the seller's wallet too.
+
+**Fix.** A depositor no longer waits in the key's queue at all. A *sum* does, one for each key, and the depositor finishes once it has handed over its amount (`executor/schedule/deposits.rs`).
+Once the oldest unfinished epoch is 128 back, a depositor joins the last sum in the queue, unless a reader or a scan has come since. So a stuck wallet has about 128 sums, and one more for each reader that was admitted before the wallet was reported.
+
+- **Hashes.** A merged sum changes its key once, so the value after each of its epochs never exists. The hash history counts the sums that were carried past each epoch, and gives no hash for such an epoch.
+  A hash that is linear in the amounts would keep them, but could not tell `+7` from `7`, or a missing key from `0`.
+- **Watermarks.** Replicas merge at different moments. So an epoch in which only sums wait does not count as open, or a replica could find itself left behind for needing an epoch from which it needs nothing.
+- **Restarts and transfers.** A checkpoint holds a sum as any other task. It holds no link from a depositor to its sum: a restored depositor looks for one again, and any in the same gap between readers will do.
+
+What remains is a stuck tag under which ever new keys get deposits. Those cannot merge, nor can the collections of a host that runs but cannot be heard. Both are throttled once they take a quarter of the share for tasks.
+
+**Tests.** `fees_go_on_in_bounded_memory_while_…` in `crates/sim/tests/deposits.rs`, for a paused and a dead partition. Each demands every fee through an outage in which the wallet's replicas restart and one loses its disk.
+Both fail on the old code. Seeds with small limits merge after 4 epochs, and every hash that a replica gives is compared with the serial run's.
+
+**Cost.** One more task for each key that a queued transaction or a collection deposits into, unless it joins another's. The wallet's partition has no hash for the epochs of an outage, so its replicas compare again only after it.
