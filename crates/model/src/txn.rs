@@ -16,6 +16,9 @@ use crate::{
     codec, limits, placement,
 };
 
+/// The API keeps this key for the cluster's own use. No prefix covers it, since it has no `{tag}`.
+const RESERVED_KEY: &[u8] = b"\xfflockstep/tokens";
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Txn {
     /// First, so that sequencers can decode it and skip the rest.
@@ -193,6 +196,9 @@ impl Access {
         within("a key", self.key.len(), limits::KEY_BYTES, "bytes")?;
         if self.key.is_empty() {
             return Err(Invalid("a key cannot be empty".into()));
+        }
+        if *self.key == *RESERVED_KEY {
+            return Err(Invalid(format!("the key `{}` is reserved: choose another", self.key)));
         }
         if self.prefix && placement::explicit_tag(&self.key).is_none() {
             let prefix = &self.key;
