@@ -327,7 +327,7 @@ impl Sequencer {
                 self.lane.propose(term, batch, cadence, context)
             }
             (Order::Asks(asks), _) => self.gates.hear(from, asks, context.now),
-            (Order::Grants(grants), _) => self.gateway.hear_grants(grants),
+            (Order::Grants(grants), _) => self.gateway.hear_grants(grants, context),
             (Order::Ran { batch }, _) => self.lane.cadences.hear_ran(batch),
             (Order::Parts { lane, reader, parts, trimmed }, _) if reader == context.lane => {
                 if let Some(deputy) = self.deputy.as_mut().filter(|deputy| deputy.ward == lane) {

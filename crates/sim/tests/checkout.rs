@@ -163,6 +163,17 @@ fn any_was_refused(
 /// Each loop takes 16 ms. If each sequencer could admit one without asking, twelve would run back to back.
 #[test]
 fn endless_loops_through_every_sequencer_at_once_do_not_add_up() {
+    volleys_of_endless_loops(10_000);
+}
+
+/// The story was this short before there were gates. That it no longer holds is known issue T2.
+#[test]
+#[should_panic(expected = "OutOfFuel")]
+fn known_issue_t2_twelve_endless_loops_run_within_four_seconds() {
+    volleys_of_endless_loops(4000);
+}
+
+fn volleys_of_endless_loops(run_ms: u64) {
     let mut world = running(TOPOLOGY, Costs::REALISTIC);
     let volleys = |world: &mut World, millis| {
         for via in TOPOLOGY.sequencers().filter(|_| millis % 1000 == 0) {
@@ -172,7 +183,7 @@ fn endless_loops_through_every_sequencer_at_once_do_not_add_up() {
             send(world, OTHER, via, endless);
         }
     };
-    assert!(checkout(&mut world, 10_000, volleys) < 100 * MS);
+    assert!(checkout(&mut world, run_ms, volleys) < 100 * MS);
     assert!(world.tally().seen[Seen::OutOfFuel] >= 12);
 }
 
@@ -558,17 +569,7 @@ fn a_token_does_not_pay_for_requests_that_timed_out_in_line() {
 /// allowance, and is admitted again.
 #[test]
 fn an_overload_finishes_the_calls_that_it_starts() {
-    overload_with_calls(1);
-}
-
-/// The story above passes by the luck of its seed. That is known issue T2, so this is expected to fail.
-#[test]
-#[should_panic(expected = "the story fails with seed")]
-fn known_issue_t2_an_overload_finishes_its_calls_whatever_the_seed() {
-    for seed in 1..=20 {
-        let played = std::panic::catch_unwind(|| overload_with_calls(seed));
-        assert!(played.is_ok(), "the story fails with seed {seed}");
-    }
+    (1..=20).for_each(overload_with_calls);
 }
 
 fn overload_with_calls(seed: u64) {

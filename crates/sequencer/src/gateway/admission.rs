@@ -71,6 +71,8 @@ pub struct Charge {
     answer_bytes: u32,
     /// What it holds in [`Admission::unreported_records`].
     record: Option<(PartitionId, u32)>,
+    /// While the copy waits at the sequencer's gate: what will join its partitions' lines next.
+    deferred: Option<Part>,
     pub flow: Flow,
     pub route: Route,
 }
@@ -156,7 +158,16 @@ impl Admission {
         let hot = route.hint().is_some() || submission.written.iter().any(is_hot);
         let class = if expected > MAX_LIGHT { Class::Heavy } else { Class::Light };
         let flow = Flow { tenant, kind, class, hot };
-        Charge { allowance, modest: allowance, expected, answer_bytes, record: None, flow, route }
+        Charge {
+            allowance,
+            modest: allowance,
+            expected,
+            answer_bytes,
+            record: None,
+            deferred: None,
+            flow,
+            route,
+        }
     }
 
     /// Whether runs since the charge was made have shown that its answer may be far larger. A line
@@ -266,6 +277,44 @@ impl Admission {
             let bytes = charge.allowance.bytes().min(limits::RECORDED_BYTES);
             (*held, charge.record) = (*held + bytes, Some((partition, bytes as u32)));
         }
+        // The sequencer's gate comes first. Parts that had passed their partitions' gates would gather
+        // behind it, and then reach a partition all at once.
+        let own = parts.pop().expect("the last part is the sequencer's");
+        let count = if self.lines.join(own, (charge.flow, submission.caller.weight), part, context)
+        {
+            self.join_partitions(parts, part, submission, charge, context)
+        } else {
+            charge.deferred = Some(part);
+            1
+        };
+        for &key in submission.written.iter().filter(|_| count > 0) {
+            *self.waiting_writers.entry(key).or_default() += 1;
+        }
+        Ok(count)
+    }
+
+    /// For a copy that has left all its lines. Returns at how many further gates it has to wait.
+    pub fn go_on(
+        &mut self,
+        submission: &Submission,
+        charge: &mut Charge,
+        context: &mut Context,
+    ) -> u16 {
+        let Some(part) = charge.deferred.take() else { return 0 };
+        let mut parts = Admission::parts(submission, charge, charge.expected);
+        parts.pop();
+        self.join_partitions(parts, part, submission, charge, context)
+    }
+
+    #[inline]
+    fn join_partitions(
+        &mut self,
+        mut parts: SmallVec<[(GateId, u32); 4]>,
+        part: Part,
+        submission: &Submission,
+        charge: &Charge,
+        context: &mut Context,
+    ) -> u16 {
         // An epoch's readers of a price list share one copy, and its payers of a fee one sum.
         if let Some((partition, tags)) =
             submission.shareable.filter(|_| charge.flow.class == Class::Light)
@@ -279,11 +328,7 @@ impl Admission {
         }
         let sender = (charge.flow, submission.caller.weight);
         let waits = |&at: &_| !self.lines.join(at, sender, part, context);
-        let count = parts.into_iter().filter(waits).count() as u16;
-        for &key in submission.written.iter().filter(|_| count > 0) {
-            *self.waiting_writers.entry(key).or_default() += 1;
-        }
-        Ok(count)
+        parts.into_iter().filter(waits).count() as u16
     }
 
     /// Ends what a copy holds once it has run, or has been given up.

@@ -19,12 +19,21 @@ use lockstep_model::{
     message::{Addressed, GateId, Pace, fingerprint},
 };
 
-use super::{Answer, Gateway, Handle, Refusal, Request, Stage, Wait, proposals::Member, reply};
+use super::{
+    Answer, Gateway, Handle, Refusal, Request, Stage, Wait, estimates::MAX_SHORT,
+    proposals::Member, reply,
+};
 use crate::context::Context;
 
-/// A copy that passes its allowance gets eight times as much. So a request runs five times at most,
-/// and the runs that are wasted cost a seventh of the last one's allowance.
+/// A copy that passes its allowance gets eight times as much, so a request runs five times at most.
 pub const LEVELS_PER_RAISE: u8 = 3;
+
+/// A long allowance costs its tenant a rest, which holds up the whole line. So a request gets one only
+/// after the largest short allowance has proved too small.
+fn raise(allowance: Allowance) -> Allowance {
+    let max = if allowance < MAX_SHORT { MAX_SHORT } else { Allowance::FULL };
+    allowance.raised_by(LEVELS_PER_RAISE).min(max)
+}
 
 impl Gateway {
     /// Takes note of an epoch. The requests in the batches that it covers are now ordered, and
@@ -170,7 +179,7 @@ impl Gateway {
             ExecResult::OverAllowance => {
                 context.counters.count(Event::AllowanceRaised);
                 request.forget_copy(context.now);
-                request.min_allowance = allowance.raised_by(LEVELS_PER_RAISE).max(cost.0);
+                request.min_allowance = raise(allowance).max(cost.0);
                 self.start_recon_or_offer(slot, context);
             }
             ExecResult::Stale(wanted) => {

@@ -88,7 +88,7 @@ struct Waiter {
 }
 
 /// What joins a line.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Debug)]
 pub enum Part {
     New(Handle),
     /// Of a request that has been through this line, and has passed its allowance. It goes to the

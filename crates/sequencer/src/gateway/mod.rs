@@ -160,7 +160,7 @@ impl Gateway {
         self.throttle_queue.forget_old(context.now, tuning);
         self.admission.tenants.trim(truncation_point, context.now, tuning);
         for handle in self.admission.lines.settle(|it| self.requests.contains(it), context) {
-            self.pass_gate(handle);
+            self.pass_gate(handle, context);
             context.wake_by(context.now);
         }
         self.admission.forget_idle();
@@ -211,10 +211,10 @@ impl Gateway {
         self.start_recon_or_offer(slot, context);
     }
 
-    pub fn hear_grants(&mut self, grants: Vec<Grant>) {
+    pub fn hear_grants(&mut self, grants: Vec<Grant>, context: &mut Context) {
         let mut through = Vec::new();
         self.admission.lines.hear(grants, &mut through);
-        through.into_iter().for_each(|handle| self.pass_gate(handle));
+        through.into_iter().for_each(|handle| self.pass_gate(handle, context));
     }
 
     /// Call it at the end of each turn.
@@ -222,16 +222,20 @@ impl Gateway {
         for handle in self.admission.lines.poll(context) {
             if let Some(Request { charge: Some(charge), .. }) = self.requests.find(handle) {
                 charge.give_up_on_saved();
-                self.pass_gate(handle);
+                self.pass_gate(handle, context);
                 context.wake_by(context.now);
             }
         }
     }
 
-    fn pass_gate(&mut self, handle: Handle) {
+    fn pass_gate(&mut self, handle: Handle, context: &mut Context) {
         let Some(request) = self.requests.find(handle) else { return };
         let Stage::AtGates(_, left) = &mut request.stage else { unreachable!("it is in line") };
         *left -= 1;
+        if *left == 0 {
+            let charge = request.charge.as_mut().expect("it is in line");
+            *left = self.admission.go_on(&request.submission, charge, context);
+        }
         if *left == 0 {
             request.stage = Stage::Ready;
             self.admission.leave_gates(&request.submission);

@@ -39,7 +39,7 @@ pub struct Requests {
 }
 
 /// Finds a request, or nothing once it has been answered.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Debug)]
 #[cfg_attr(test, derive(Default))]
 pub struct Handle {
     pub slot: u32,
