@@ -43,11 +43,15 @@ pub fn routes(frontend: Arc<Frontend>) -> Router {
 }
 
 /// A sequencer may die between committing a change and telling anyone. The others find it here.
+/// This is also how a false copy comes to be overruled.
 pub async fn refresh(frontend: Arc<Frontend>) {
     let Ok(desk) = Desk::new(&frontend) else { return };
+    let mut last_read = Table::default();
     loop {
         let next = Instant::now() + REFRESH_INTERVAL;
-        _ = desk.read(desk.keyring.version(), next).await;
+        if let Ok(table) = desk.read(last_read.clone(), next).await {
+            last_read = table;
+        }
         sleep_until(next).await;
     }
 }
@@ -124,7 +128,7 @@ impl<'a> Desk<'a> {
     ) -> Result<u64, Denial> {
         let deadline = Instant::now() + TIMEOUT;
         loop {
-            let table = self.read(0, deadline).await?.unwrap_or_default();
+            let table = self.read(Table::default(), deadline).await?;
             // The read has brought this node up to date, and the write depends on it. So nobody
             // can make a token after the revocation of their own.
             if by.grant.is_revoked() {
@@ -152,19 +156,24 @@ impl<'a> Desk<'a> {
         }
     }
 
-    /// The catalog's table, which is also put in force here, if it is later than `newer_than`.
-    async fn read(&self, newer_than: u64, deadline: Instant) -> Result<Option<Table>, Denial> {
-        let stored = match self.run(&Txn::read_tokens(catalog_version(newer_than)), deadline).await
-        {
-            Answer::Decided(_, Ok(Output::Module(stored))) => stored,
+    /// The catalog's table, which also overrules this node's copy and its neighbours'. `known` is a
+    /// table that the catalog has held, and so need not send again. A copy will not do for that.
+    async fn read(&self, known: Table, deadline: Instant) -> Result<Table, Denial> {
+        let claims = self.keyring.take_claims();
+        let read = Txn::read_tokens(catalog_version(known.version));
+        let table = match self.run(&read, deadline).await {
+            Answer::Decided(_, Ok(Output::Module(None))) => known,
+            Answer::Decided(_, Ok(Output::Module(Some(stored)))) => {
+                let table = Table::decode(&stored.code).map_err(|error| {
+                    unreachable_table(&format!("a replica's is damaged: {error}"))
+                })?;
+                assert_eq!(catalog_version(table.version), stored.info.version);
+                table
+            }
             answer => return Err(unavailable(answer)),
         };
-        Ok(stored.map(|stored| {
-            let table = Table::decode(&stored.code).expect("only this file writes the table");
-            assert_eq!(catalog_version(table.version), stored.info.version);
-            self.keyring.adopt(table.clone());
-            table
-        }))
+        self.keyring.judge(claims, table.clone());
+        Ok(table)
     }
 
     async fn run(&self, txn: &Txn, deadline: Instant) -> Answer {
@@ -188,10 +197,13 @@ fn invalid(message: String) -> Denial {
 }
 
 fn unavailable(answer: Answer) -> Denial {
-    let why = match answer {
-        Answer::Refused(refusal) => refusal.to_string(),
-        _ => "no answer came in time".into(),
-    };
+    match answer {
+        Answer::Refused(refusal) => unreachable_table(&refusal.to_string()),
+        _ => unreachable_table("no answer came in time"),
+    }
+}
+
+fn unreachable_table(why: &str) -> Denial {
     let message = format!("the table of tokens cannot be reached, and is unchanged: {why}");
     Denial { code: "tokens_unavailable", message, ..Denial::unconfirmed() }
 }

@@ -20,36 +20,26 @@
 //!
 //! # The invariants
 //!
-//! - The version that a process holds never goes down, whatever is delayed or repeated.
+//! - The version that a process holds never goes down, whatever is delayed or repeated, unless
+//!   the catalog has [overruled](crate::copy) a false copy.
 //! - Nodes that are joined by a path of neighbours end up with the newest version among them.
 
-use std::fmt::Display;
+use lockstep_model::{
+    NodeId, Time, Topology, Zone,
+    message::{TableStamp, Tokens},
+    tuning::GossipTuning,
+};
 
-use bytes::Bytes;
-use lockstep_model::{NodeId, Time, Topology, Zone, message::Tokens, tuning::GossipTuning};
+use crate::copy::{TableCopy, Versioned};
 
-/// What gossip needs to know of a table of tokens.
-pub trait Versioned: Sized {
-    type Error: Display;
-
-    fn version(&self) -> u64;
-    fn encode(&self) -> Bytes;
-    fn decode(bytes: &[u8]) -> Result<Self, Self::Error>;
-
-    /// Whether this table should replace `held`.
-    fn supersedes(&self, held: &Self) -> bool {
-        self.version() > held.version()
-    }
-}
-
-/// One node's side of the gossip. The driver holds the table, and lends it to each call.
+/// One node's side of the gossip. The driver holds the copy, and lends it to each call.
 pub struct Gossip {
     tuning: GossipTuning,
     /// The neighbours. The sequencers are asked in rotation.
     sequencers: Vec<NodeId>,
     replicas: Vec<NodeId>,
-    /// The version that every neighbour has been told of.
-    announced: Option<u64>,
+    /// The copy that every neighbour has been told of.
+    announced: Option<TableStamp>,
     is_confirmed: bool,
     ask_at: Time,
     /// At most two for each message of this turn.
@@ -80,47 +70,49 @@ impl Gossip {
         self.ask_at
     }
 
-    /// Whether the node may serve callers, once it has adopted what [`Gossip::hear`] returned.
+    /// Whether the node may serve callers, once the copy that [`Gossip::hear`] left is in force.
     pub fn is_confirmed(&self) -> bool {
         self.is_confirmed
     }
 
-    /// Returns the table that must replace `held`, if the message brought one. A table that cannot
-    /// be read is an error, and confirms nothing.
+    /// A table that cannot be read is an error, and confirms nothing.
     pub fn hear<Table: Versioned>(
         &mut self,
         from: NodeId,
         message: Tokens,
-        held: &Table,
-    ) -> Result<Option<Table>, Table::Error> {
+        copy: &mut TableCopy<Table>,
+    ) -> Result<(), Table::Error> {
+        let held = copy.stamp();
         match message {
             Tokens::Have(theirs) => {
-                let newer = (held.version() > theirs).then(|| held.encode());
+                copy.note_claim(from, theirs);
+                let newer = (held.version > theirs.version).then(|| copy.table().encode());
                 self.replies.push((from, Tokens::Newer(newer)));
-                if theirs > held.version() {
-                    self.replies.push((from, Tokens::Have(held.version())));
+                if theirs.version > held.version {
+                    self.replies.push((from, Tokens::Have(held)));
                 }
-                Ok(None)
             }
             Tokens::Newer(table) => {
-                let table = table.map(|table| Table::decode(&table)).transpose()?;
-                self.is_confirmed |= matches!(from, NodeId::Sequencer(..));
                 // The reply may be to a question that this node asked when it held less.
-                Ok(table.filter(|table| table.supersedes(held)))
+                if let Some(table) = table {
+                    copy.offer(Table::decode(&table)?);
+                }
+                self.is_confirmed |= matches!(from, NodeId::Sequencer(..));
             }
+            Tokens::Overruled { stamp, table } => copy.overrule(stamp, Table::decode(&table)?),
         }
+        Ok(())
     }
 
-    /// What to send in this turn, for a node that holds `version`.
-    pub fn speak(&mut self, now: Time, version: u64) -> Vec<(NodeId, Tokens)> {
-        assert!(self.announced <= Some(version), "the table of tokens went back to {version}");
-        if self.announced.replace(version) != Some(version) {
+    /// What to send in this turn, beside the copy's [verdicts](TableCopy::take_verdicts).
+    pub fn speak(&mut self, now: Time, held: TableStamp) -> Vec<(NodeId, Tokens)> {
+        if self.announced.replace(held) != Some(held) {
             let neighbours = self.sequencers.iter().chain(&self.replicas);
-            self.replies.extend(neighbours.map(|&to| (to, Tokens::Have(version))));
+            self.replies.extend(neighbours.map(|&to| (to, Tokens::Have(held))));
         }
         if now >= self.ask_at {
             self.sequencers.rotate_left(1);
-            self.replies.push((self.sequencers[0], Tokens::Have(version)));
+            self.replies.push((self.sequencers[0], Tokens::Have(held)));
             let GossipTuning { interval, unconfirmed_interval } = self.tuning;
             self.ask_at = now + if self.is_confirmed { interval } else { unconfirmed_interval };
         }

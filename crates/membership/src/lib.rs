@@ -2,9 +2,10 @@
 //! commit.
 //!
 //! - [`fencing`] decides which machine holds each node's name.
-//! - [`gossip`] spreads the table of callers' tokens.
+//! - [`gossip`] spreads the table of callers' tokens, and [`copy`] lets the catalog overrule it.
 //!
 //! Nothing here does I/O or reads a clock, so the real driver and the simulator run the same code.
 
+pub mod copy;
 pub mod fencing;
 pub mod gossip;

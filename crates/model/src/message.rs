@@ -84,10 +84,19 @@ pub struct Addressed<'a> {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Tokens {
-    /// The version of the sender's table of tokens.
-    Have(u64),
+    /// Which table of tokens the sender holds.
+    Have(TableStamp),
     /// The reply: the sender's own table, if that is newer.
     Newer(Option<Bytes>),
+    /// The receiver has claimed to hold `stamp`, but the catalog held `table` after that.
+    Overruled { stamp: TableStamp, table: Bytes },
+}
+
+/// Tells copies of the table of tokens apart, even if they claim the same version.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TableStamp {
+    pub version: u64,
+    pub digest: Digest,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

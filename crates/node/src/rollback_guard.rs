@@ -185,6 +185,14 @@ mod tests {
     }
 
     #[test]
+    fn a_change_to_the_notes_format_comes_with_a_new_version() {
+        let replacement = Replacement { incarnation: Default::default(), node: nodes().remove(0) };
+        let promises = Promises { epochs: PROMISED.lane, ..PROMISED };
+        let note = Note { writer: String::new(), replacements: vec![replacement], promises };
+        lockstep_model::assert_formats!((10, "2f7f7aac428de9fc"), [lockstep_model::NodeId], note);
+    }
+
+    #[test]
     fn a_note_that_cannot_be_written_stops_the_node_as_a_failed_disk_does() {
         let (dir, node) = (tempfile::tempdir().unwrap(), &nodes()[0]);
         let mut rollback_guard =

@@ -123,3 +123,43 @@ impl Membership {
 fn replaced_by(successor: &NodeEntry) -> MembershipError {
     MembershipError::Replaced { name: successor.name, by: successor.api.clone() }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::fs;
+
+    use lockstep_model::codec::FORMAT_VERSION;
+
+    use super::*;
+
+    fn stored_after_a_claim(folder: &Path) -> (NodeId, Vec<u8>) {
+        let name = "seq-0-1".parse().unwrap();
+        let mut membership = Membership::load(folder, name).unwrap();
+        membership.fence.claim(NodeEntry { name, api: "b:1".into(), peer: "b:2".into() }, 2, 77);
+        membership.store_news().unwrap();
+        (name, fs::read(folder.join(FILE)).unwrap())
+    }
+
+    #[test]
+    fn no_flipped_bit_goes_unnoticed() {
+        let folder = tempfile::tempdir().unwrap();
+        let (name, whole) = stored_after_a_claim(folder.path());
+        for bit in 0..8 * whole.len() {
+            let mut damaged = whole.clone();
+            damaged[bit / 8] ^= 1 << (bit % 8);
+            fs::write(folder.path().join(FILE), damaged).unwrap();
+            let loaded = Membership::load(folder.path(), name);
+            assert!(matches!(loaded, Err(MembershipError::Unreadable { .. })), "bit {bit}");
+        }
+    }
+
+    #[test]
+    fn a_change_to_the_files_format_comes_with_a_new_version() {
+        let (_, stored) = stored_after_a_claim(tempfile::tempdir().unwrap().path());
+        let pinned = "[mine]\nnumber = 3\nlot = 77\n\n[[replacements]]\n\n\
+            [replacements.incarnation]\nnumber = 3\nlot = 77\n\n\
+            [replacements.node]\nname = \"seq-0-1\"\napi = \"b:1\"\npeer = \"b:2\"\n\
+            checksum: 1e051d87\n";
+        assert_eq!((FORMAT_VERSION, str::from_utf8(&stored).unwrap()), (10, pinned));
+    }
+}

@@ -5,13 +5,20 @@
 //! and nodes restart from a stored table that may be old. No process may ever go back to an older
 //! version. Then the commits end, but the last split and some loss remain for good. Every node must
 //! come to hold the newest version on its own side, and be confirmed if it can reach a sequencer.
+//!
+//! Then the split heals, and some nodes restart from false tables that claim any version at all.
+//! Sequencers read the catalog, and commit more. Every node must come to hold the catalog's table.
 
-use std::{array::TryFromSliceError, collections::BTreeMap};
+use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use lockstep_membership::gossip::{Gossip, Versioned};
+use lockstep_membership::{
+    copy::{Claims, TableCopy, Versioned},
+    gossip::Gossip,
+};
 use lockstep_model::{
     NodeId, Time, Topology,
+    codec::{self, Malformed},
     message::Tokens,
     tuning::{GossipTuning, Tuning},
 };
@@ -23,27 +30,48 @@ const STORM_US: Micros = 4 * SECOND;
 /// Two sequencers that are alone on their side ask each other only once in each rotation.
 const TIMEOUT_US: Micros = 600 * SECOND;
 
-struct Table(u64);
+/// How long a correction may take, and how often a sequencer reads the catalog meanwhile.
+const CORRECTION_US: Micros = 60 * SECOND;
+const REFRESH_US: Micros = 2 * SECOND;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+struct Table {
+    version: u64,
+    is_false: bool,
+}
+
+impl Table {
+    fn committed(version: u64) -> Table {
+        Table { version, is_false: false }
+    }
+}
 
 impl Versioned for Table {
-    type Error = TryFromSliceError;
+    type Error = Malformed;
 
     fn version(&self) -> u64 {
-        self.0
+        self.version
     }
 
     fn encode(&self) -> Bytes {
-        Bytes::copy_from_slice(&self.0.to_le_bytes())
+        codec::encode(&(self.version, self.is_false))
     }
 
-    fn decode(bytes: &[u8]) -> Result<Table, TryFromSliceError> {
-        Ok(Table(u64::from_le_bytes(bytes.try_into()?)))
+    fn decode(bytes: &[u8]) -> Result<Table, Malformed> {
+        codec::decode(bytes).map(|(version, is_false)| Table { version, is_false })
+    }
+
+    /// The worst case: nothing but the catalog gives a false table away.
+    fn revives(&self, _: &Table) -> bool {
+        false
     }
 }
 
 struct Node {
     gossip: Gossip,
-    held: Table,
+    held: TableCopy<Table>,
+    /// A read of the catalog: when its answer arrives, the claims before it, and the answer.
+    reading: Option<(Micros, Claims, Table)>,
     /// Messages pass only between nodes on the same side of the split.
     side: u64,
 }
@@ -66,7 +94,7 @@ pub(crate) fn play(scenario: &Scenario, tally: &mut Tally) {
     let tuning = Tuning::derive(&scenario.settings).expect("the cores have started").gossip;
     let (lost_percent, nodes, in_flight) = (dice.between(0, 50), BTreeMap::new(), Vec::new());
     let mut cluster = Cluster { topology, tuning, dice, now: 0, nodes, in_flight, lost_percent };
-    topology.nodes().for_each(|name| cluster.start(name, 0, 0));
+    topology.nodes().for_each(|name| cluster.start(name, Table::committed(0), 0));
 
     let (names, sequencers) =
         (Vec::from_iter(topology.nodes()), Vec::from_iter(topology.sequencers()));
@@ -76,13 +104,17 @@ pub(crate) fn play(scenario: &Scenario, tally: &mut Tally) {
         match dice.between(0, 49) {
             0..=3 => {
                 committed += 1;
-                nodes.get_mut(&dice.pick(&sequencers)).expect("a node").held = Table(committed);
+                nodes
+                    .get_mut(&dice.pick(&sequencers))
+                    .expect("a node")
+                    .held
+                    .adopt(Table::committed(committed));
             }
             4..=7 => {
                 let name = dice.pick(&names);
                 let Node { held, side, .. } = &nodes[&name];
-                let (stored, side) = (dice.between(0, held.0), *side);
-                cluster.start(name, stored, side);
+                let (stored, side) = (dice.between(0, held.stamp().version), *side);
+                cluster.start(name, Table::committed(stored), side);
             }
             8 => {
                 let last_side = dice.between(0, 2);
@@ -98,12 +130,50 @@ pub(crate) fn play(scenario: &Scenario, tally: &mut Tally) {
         assert!(cluster.now < TIMEOUT_US, "{name} never got the newest table of tokens");
         cluster.step(tally);
     }
+    cluster.overrule_false_tables(committed, tally);
 }
 
 impl Cluster {
-    fn start(&mut self, name: NodeId, stored: u64, side: u64) {
+    fn overrule_false_tables(&mut self, mut committed: u64, tally: &mut Tally) {
+        let names = Vec::from_iter(self.topology.nodes());
+        let sequencers = Vec::from_iter(self.topology.sequencers());
+        self.nodes.values_mut().for_each(|node| node.side = 0);
+        let calm_at = self.now + STORM_US;
+        let is_wrong = |node: &Node, committed| **node.held.table() != Table::committed(committed);
+        while self.now < calm_at || self.nodes.values().any(|node| is_wrong(node, committed)) {
+            assert!(self.now < calm_at + CORRECTION_US, "a false table of tokens survived");
+            match self.dice.between(0, 49) {
+                0 if self.now < calm_at => {
+                    let near = self.dice.between(0, committed + 3);
+                    let version = self.dice.pick(&[near, committed, u64::MAX]);
+                    let name = self.dice.pick(&names);
+                    self.start(name, Table { version, is_false: true }, 0);
+                }
+                1..=2 if self.now < calm_at => {
+                    committed += 1;
+                    let author = self.nodes.get_mut(&self.dice.pick(&sequencers)).expect("a node");
+                    author.held.adopt(Table::committed(committed));
+                }
+                _ => {}
+            }
+            for name in &sequencers {
+                let Node { held, reading, .. } = self.nodes.get_mut(name).expect("a node");
+                if let Some((_, claims, truth)) = reading.take_if(|(due, ..)| *due <= self.now) {
+                    let before = **held.table();
+                    held.judge(claims, truth);
+                    check_change(*name, before, **held.table());
+                } else if reading.is_none() && self.dice.between(1, REFRESH_US / STEP_US) == 1 {
+                    let due = self.now + self.dice.spread(MS, SECOND);
+                    *reading = Some((due, held.take_claims(), Table::committed(committed)));
+                }
+            }
+            self.step(tally);
+        }
+    }
+
+    fn start(&mut self, name: NodeId, stored: Table, side: u64) {
         let gossip = Gossip::new(name, self.topology, self.tuning, self.dice.any());
-        self.nodes.insert(name, Node { gossip, held: Table(stored), side });
+        self.nodes.insert(name, Node { gossip, held: TableCopy::new(stored), reading: None, side });
     }
 
     fn step(&mut self, tally: &mut Tally) {
@@ -114,14 +184,16 @@ impl Cluster {
                 continue;
             }
             let Node { gossip, held, .. } = nodes.get_mut(&to).expect("a node");
-            if let Some(table) = gossip.hear(from, message, held).expect("a node encoded it") {
-                assert!(table.0 > held.0, "{to} went from version {} to {}", held.0, table.0);
-                *held = table;
+            let before = **held.table();
+            gossip.hear(from, message, held).expect("a node encoded it");
+            check_change(to, before, **held.table());
+            if before != **held.table() {
                 tally.saw(Seen::TokensAdopted);
             }
         }
         for (&from, node) in nodes {
-            for (to, message) in node.gossip.speak(Time { micros: *now }, node.held.0) {
+            let spoken = node.gossip.speak(Time { micros: *now }, node.held.stamp());
+            for (to, message) in spoken.into_iter().chain(node.held.take_verdicts()) {
                 let copies = match dice.percent(self.lost_percent) {
                     true => 0,
                     false => 1 + u64::from(dice.percent(5)),
@@ -146,8 +218,14 @@ impl Cluster {
             let neighbours = self.topology.sequencers().filter(is_neighbour);
             let mut reached =
                 neighbours.map(|it| &self.nodes[&it]).filter(|it| it.side == node.side);
-            reached.any(|other| other.held.0 != node.held.0 || !node.gossip.is_confirmed())
+            reached
+                .any(|other| other.held.stamp() != node.held.stamp() || !node.gossip.is_confirmed())
         };
         self.topology.nodes().find(lags)
     }
+}
+
+fn check_change(name: NodeId, before: Table, after: Table) {
+    let is_in_order = before.is_false || after.version >= before.version;
+    assert!(is_in_order, "{name} went from version {} to {}", before.version, after.version);
 }

@@ -14,7 +14,8 @@ pub fn read(path: &Path) -> io::Result<Option<String>> {
     Ok(Some(unseal(&stored).ok_or_else(damaged)?.into()))
 }
 
-pub(crate) fn unseal(stored: &[u8]) -> Option<&str> {
+/// The text before the checksum, if that is right.
+pub fn unseal(stored: &[u8]) -> Option<&str> {
     let stored = str::from_utf8(stored).ok()?;
     let (text, _) = stored.rsplit_once("checksum: ")?;
     (seal(text) == stored).then_some(text)
@@ -25,6 +26,6 @@ pub fn write(path: &Path, text: &str) -> io::Result<()> {
     files::replace(path, "new", files::USUAL_MODE, seal(text).as_bytes())
 }
 
-pub(crate) fn seal(text: &str) -> String {
+pub fn seal(text: &str) -> String {
     format!("{text}checksum: {:08x}\n", crc32fast::hash(text.as_bytes()))
 }

@@ -4,6 +4,7 @@ use std::{fs, os::unix::fs::PermissionsExt, path::Path};
 
 use lockstep_client::{Answer, Call, Read, Request};
 use lockstep_model::{NodeId, PartitionId, Zone, catalog::TOKENS};
+use lockstep_platform::security::{Table, Versioned};
 use rustix::process::Signal;
 
 use crate::{
@@ -24,6 +25,7 @@ fn a_stranger_can_neither_read_nor_write_nor_deploy() {
     let mut shop = Shop::open(1);
     let forged = shop.root[..shop.root.len() - 1].to_owned();
     let hash = fs::read_to_string(shop.site.path("shop/certs/root.hash")).unwrap();
+    let hash = hash.split_once(' ').unwrap().0.to_owned();
     let as_root = shop.site.env.clone();
     for (ca, token) in
         [("", &*shop.root), (&as_root[0].1, ""), (&as_root[0].1, &forged), (&as_root[0].1, &hash)]
@@ -274,6 +276,43 @@ fn a_sequencer_that_slept_through_a_revocation_runs_nothing_until_it_has_asked()
     assert_eq!(shop.https("seq-0-2", &token, "PUT /v1/keys/k"), 503);
     let _informed = shop.site.spawn("node --dir shop --name seq-0-0");
     eventually(|| shop.https("seq-0-2", &token, "PUT /v1/keys/k") == 401);
+}
+
+#[test]
+fn the_catalog_overrules_a_copy_of_the_tokens_whatever_version_it_claims() {
+    let shop = Shop::open(1);
+    let site = &shop.site;
+    let (stolen, file) =
+        (shop.token("stolen", "--role admin"), site.path("shop/rep-0-2/tokens.json"));
+    eventually(|| site.node("rep-0-2")["counters"]["tokens_version"] == 1);
+    site.signal("rep-0-2", Signal::KILL);
+    eventually(|| site.has_ended("rep-0-2"));
+    // It is whole, so no checksum gives it away, and no version can ever pass it.
+    let mut table = Table::decode(&fs::read(&file).unwrap()).unwrap();
+    table.version = u64::MAX;
+    fs::write(&file, table.encode()).unwrap();
+    let _restarted = site.spawn("node --dir shop --name rep-0-2");
+    site.await_serving("rep-0-2");
+
+    site.expect(0, "token revoke stolen");
+    let later = shop.token("later", "--role admin");
+    for node in &shop.cluster.nodes {
+        let name = node.name.to_string();
+        eventually(|| site.node(&name)["counters"]["tokens_version"] == 3);
+        let codes = [&stolen, &later].map(|token| shop.https(&name, token, "GET /v1/status"));
+        assert_eq!(codes, [401, 200], "{name}");
+    }
+}
+
+#[test]
+fn a_node_does_not_start_with_a_damaged_hash_of_the_root_token() {
+    let site = Site::new();
+    site.expect(0, "plan --port PORT 127.0.0.1 b.invalid c.invalid");
+    site.expect(0, "certs --cluster cluster.toml");
+    let mut stored = fs::read(site.path("certs/root.hash")).unwrap();
+    stored[0] ^= 1;
+    fs::write(site.path("certs/root.hash"), stored).unwrap();
+    site.expect_error("node --cluster cluster.toml --dir data --name seq-0-0", "checksum");
 }
 
 #[test]

@@ -12,6 +12,7 @@ use std::{
 };
 
 use lockstep_model::NodeId;
+use lockstep_storage::sealed;
 use rcgen::{
     BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
     KeyUsagePurpose,
@@ -87,7 +88,7 @@ impl Certs {
         if !self.root_hash().exists() {
             let (token, hash) = table::new_token();
             write(&self.root_token(), SECRET, format!("{token}\n").as_bytes())?;
-            write(&self.root_hash(), PUBLIC, format!("{hash}\n").as_bytes())?;
+            write(&self.root_hash(), PUBLIC, sealed::seal(&format!("{hash} ")).as_bytes())?;
         }
         Ok(())
     }

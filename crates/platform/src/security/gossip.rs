@@ -9,7 +9,7 @@ use std::sync::Arc;
 use lockstep_membership::gossip;
 use lockstep_model::{
     NodeId, Time,
-    message::{Message, Tokens},
+    message::{Message, TableStamp, Tokens},
 };
 
 use super::Keyring;
@@ -18,15 +18,15 @@ use crate::ClusterFile;
 pub struct Gossip {
     keyring: Arc<Keyring>,
     rules: gossip::Gossip,
-    /// The keyring's version in the last turn.
-    version: Option<u64>,
+    /// The keyring's count of news when it was last looked at, and what it held then.
+    seen: Option<(u64, TableStamp)>,
 }
 
 impl Gossip {
     pub fn new(keyring: Arc<Keyring>, me: NodeId, cluster: &ClusterFile) -> Gossip {
         let tuning = cluster.protocol_tuning(me).gossip;
         let rules = gossip::Gossip::new(me, cluster.topology(), tuning, crate::entropy());
-        Gossip { keyring, rules, version: None }
+        Gossip { keyring, rules, seen: None }
     }
 
     pub fn deadline(&self) -> Time {
@@ -34,10 +34,8 @@ impl Gossip {
     }
 
     pub fn hear(&mut self, from: NodeId, message: Tokens) {
-        match self.rules.hear(from, message, &*self.keyring.table()) {
-            Ok(Some(table)) => self.keyring.adopt(table),
-            Ok(None) => {}
-            Err(error) => tracing::warn!("cannot read the tokens from {from}: {error}"),
+        if let Err(error) = self.keyring.update(|copy| self.rules.hear(from, message, copy)) {
+            tracing::warn!("cannot read the tokens from {from}: {error}");
         }
         // Only now, so that no caller is served from the table that the reply has replaced.
         if self.rules.is_confirmed() {
@@ -47,11 +45,21 @@ impl Gossip {
 
     /// What to send in this turn.
     pub fn speak(&mut self, now: Time) -> impl Iterator<Item = (NodeId, Message)> + use<> {
-        if self.version != Some(self.keyring.version()) {
-            // Emptied before the version is read, so that any later change wakes this thread again.
-            self.keyring.changed.take();
-        }
-        let version = *self.version.insert(self.keyring.version());
-        self.rules.speak(now, version).into_iter().map(|(to, it)| (to, Message::Tokens(it)))
+        let mut messages = Vec::new();
+        let held = match self.seen {
+            Some((news, held)) if news == self.keyring.news() => held,
+            _ => {
+                // Emptied before the news is counted, so that any later news wakes this thread again.
+                self.keyring.changed.take();
+                let news = self.keyring.news();
+                let held = self.keyring.update(|copy| {
+                    messages.extend(copy.take_verdicts());
+                    copy.stamp()
+                });
+                self.seen.insert((news, held)).1
+            }
+        };
+        messages.extend(self.rules.speak(now, held));
+        messages.into_iter().map(|(to, it)| (to, Message::Tokens(it)))
     }
 }

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use lockstep_model::NodeId;
+use lockstep_storage::sealed;
 use rustls::{
     ClientConfig, RootCertStore, ServerConfig,
     client::{Resumption, WebPkiServerVerifier, danger::ServerCertVerifier, verify_server_name},
@@ -41,7 +42,12 @@ impl Identity {
         // The parser's own error may quote the file.
         let key = PrivateKeyDer::from_pem_slice(pem.as_bytes())
             .map_err(|_| unusable(&own)("it holds no private key"))?;
-        let root_hash = read(&certs.root_hash())?.trim().into();
+        // With a damaged hash, revoking the root token here would leave it in force elsewhere.
+        let stored = format!("{}\n", read(&certs.root_hash())?.trim());
+        let root_hash = sealed::unseal(stored.as_bytes()).ok_or_else(|| {
+            unusable(&certs.root_hash())("it fails its checksum: copy it again, or delete it")
+        })?;
+        let root_hash = root_hash.trim().into();
         Identity::new(me, roots.into(), chain, key, root_hash).map_err(unusable(&own))
     }
 

@@ -1,7 +1,7 @@
 //! A node's own copy of the table of tokens, against which it checks every call.
 //!
-//! The copy only ever moves to a newer version, and is kept in the node's folder. So a node knows
-//! its callers with every other node down, even after a restart. But it may have slept through a
+//! [`TableCopy`] has the rules by which the copy changes. It is kept in the node's folder, so a node
+//! knows its callers with every other node down, even after a restart. But it may have slept through a
 //! revocation, so it runs no transaction until its copy is *confirmed* by another sequencer's.
 
 use std::{
@@ -18,6 +18,7 @@ use std::{
 };
 
 use crossbeam_channel::{Receiver, Sender};
+use lockstep_membership::copy::{Claims, TableCopy};
 
 use super::{Grant, Identity, Listed, SECRET, Table, Versioned, table, write};
 use crate::{reactor::Inbox, threads};
@@ -28,7 +29,8 @@ const STORE_RETRY: Duration = Duration::from_secs(1);
 pub struct Keyring {
     root_hash: String,
     held: RwLock<Held>,
-    version: AtomicU64,
+    /// Counts the times that the core's thread has been given something to tell.
+    news: AtomicU64,
     stored_version: AtomicU64,
     confirmed: AtomicBool,
     to_store: Sender<()>,
@@ -36,9 +38,8 @@ pub struct Keyring {
     pub(super) changed: Arc<Inbox<()>>,
 }
 
-#[derive(Default)]
 struct Held {
-    table: Arc<Table>,
+    copy: TableCopy<Table>,
     /// By hash. A comparison's timing could only tell of a hash, which opens nothing.
     grants: BTreeMap<String, Arc<Grant>>,
 }
@@ -53,13 +54,12 @@ impl Keyring {
             }
             Table::default()
         });
-        let (version, mut held) = (table.version, Held::default());
-        held.replace(table, &identity.root_hash);
+        let (version, held) = (table.version, Held::new(table, &identity.root_hash));
         let (to_store, changes) = crossbeam_channel::bounded(1);
         let keyring = Arc::new(Keyring {
             root_hash: identity.root_hash.clone(),
             held: held.into(),
-            version: version.into(),
+            news: 0.into(),
             stored_version: version.into(),
             confirmed: false.into(),
             to_store,
@@ -80,11 +80,11 @@ impl Keyring {
     }
 
     pub fn table(&self) -> Arc<Table> {
-        self.held.read().unwrap().table.clone()
+        self.held.read().unwrap().copy.table().clone()
     }
 
-    pub fn version(&self) -> u64 {
-        self.version.load(SeqCst)
+    pub(super) fn news(&self) -> u64 {
+        self.news.load(SeqCst)
     }
 
     /// The version that would be in force after a power cut.
@@ -102,21 +102,57 @@ impl Keyring {
 
     /// Puts a committed table in force, unless one as new already is.
     pub fn adopt(&self, table: Table) {
-        let (mut held, version) = (self.held.write().unwrap(), table.version);
-        if !table.supersedes(&held.table) {
-            return;
+        self.update(|copy| copy.adopt(table));
+    }
+
+    /// Call this before reading the catalog, and [`Keyring::judge`] afterwards.
+    pub fn take_claims(&self) -> Claims {
+        self.update(TableCopy::take_claims)
+    }
+
+    /// Puts the catalog's table in the place of every claimed copy, here and at the neighbours.
+    pub fn judge(&self, claims: Claims, truth: Table) {
+        self.update(|copy| copy.judge(claims, truth));
+        self.wake_gossip();
+    }
+
+    /// If `step` changes the table, the new one is put in force, stored and announced.
+    pub(super) fn update<T>(&self, step: impl FnOnce(&mut TableCopy<Table>) -> T) -> T {
+        let mut held = self.held.write().unwrap();
+        let before = held.copy.stamp();
+        let result = step(&mut held.copy);
+        let after = held.copy.stamp();
+        if after != before {
+            held.put_in_force(&self.root_hash);
+            drop(held);
+            if after.version <= before.version {
+                tracing::warn!(
+                    "this node's table of tokens claimed version {}, and the catalog has overruled it",
+                    before.version
+                );
+            }
+            tracing::info!("version {} of the table of tokens is in force", after.version);
+            _ = self.to_store.try_send(());
+            self.wake_gossip();
         }
-        held.replace(table, &self.root_hash);
-        self.version.store(version, SeqCst);
-        drop(held);
-        tracing::info!("version {version} of the table of tokens is in force");
-        _ = self.to_store.try_send(());
+        result
+    }
+
+    fn wake_gossip(&self) {
+        self.news.fetch_add(1, SeqCst);
         _ = self.changed.offer((), 1);
     }
 }
 
 impl Held {
-    fn replace(&mut self, table: Table, root_hash: &str) {
+    fn new(table: Table, root_hash: &str) -> Held {
+        let mut held = Held { copy: TableCopy::new(table), grants: BTreeMap::new() };
+        held.put_in_force(root_hash);
+        held
+    }
+
+    fn put_in_force(&mut self, root_hash: &str) {
+        let table = self.copy.table();
         let mut before = std::mem::take(&mut self.grants);
         for Listed { name, hash, rights, tenant, weight } in table.in_force(root_hash) {
             let grant =
@@ -125,7 +161,6 @@ impl Held {
             self.grants.insert(hash.into(), grant);
         }
         before.values().for_each(|gone| gone.revoke());
-        self.table = table.into();
     }
 }
 
@@ -147,22 +182,39 @@ fn store(keyring: Weak<Keyring>, path: PathBuf, changes: Receiver<()>) {
 
 #[cfg(test)]
 mod tests {
-    use lockstep_model::Weight;
+    use lockstep_membership::gossip::Gossip;
+    use lockstep_model::{Topology, Weight, message::Tokens};
 
     use super::*;
-    use crate::security::Rights;
+    use crate::{ClusterFile, security::Rights};
+
+    #[test]
+    fn a_revocation_takes_effect_over_a_false_copy_which_cannot_then_come_back() {
+        let table = Table::default().with("stolen", "hash", Rights::ADMIN, Weight::default());
+        let false_table = Table { version: u64::MAX, ..table.clone().unwrap() };
+        let mut copy = TableCopy::new(false_table.clone());
+        copy.adopt(table.unwrap().without("stolen", "root hash").unwrap());
+        assert_eq!(copy.stamp().version, 2);
+
+        let cluster = ClusterFile::local(Topology { partitions: 1, lanes: 1 }, 7000).unwrap();
+        let [me, peer] = [0, 1].map(|at| cluster.nodes[at].name);
+        let mut gossip = Gossip::new(me, cluster.topology(), cluster.protocol_tuning(me).gossip, 0);
+        let another = Table { version: 7, ..false_table };
+        gossip.hear(peer, Tokens::Newer(Some(another.encode())), &mut copy).unwrap();
+        assert_eq!(copy.stamp().version, 2);
+    }
 
     #[test]
     fn a_new_weight_reaches_the_grant_that_an_open_call_holds() {
         let [light, heavy] = [2, 200].map(|number: u8| Weight(number.try_into().unwrap()));
         let table = Table::default().with("checkout", "hash", Rights::ADMIN, light).unwrap();
-        let mut held = Held::default();
-        held.replace(table.clone(), "root hash");
+        let mut held = Held::new(table.clone(), "root hash");
         let grant = held.grants["hash"].clone();
         assert_eq!(grant.weight(), light);
 
         let stored = table.with_weight("checkout", heavy).unwrap().encode();
-        held.replace(Table::decode(&stored).unwrap(), "root hash");
+        held.copy.adopt(Table::decode(&stored).unwrap());
+        held.put_in_force("root hash");
         assert_eq!((grant.weight(), grant.is_revoked()), (heavy, false));
         assert_eq!(held.grants["root hash"].weight(), Weight::default());
     }

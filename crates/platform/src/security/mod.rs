@@ -21,7 +21,7 @@ pub use gossip::Gossip;
 pub use grant::{Grant, Rights, Role};
 pub use identity::Identity;
 pub use keyring::Keyring;
-pub use lockstep_membership::gossip::Versioned;
+pub use lockstep_membership::copy::Versioned;
 use lockstep_storage::files;
 pub use table::{Listed, Table, new_token};
 

@@ -1,6 +1,7 @@
 //! The table of tokens: one value with a version, so that of two copies the newer is always known.
 //!
 //! It holds only hashes. A token is 256 random bits, so a fast hash is as good as a slow one.
+//! It has one encoding, with a checksum, in the catalog, in gossip and in each node's file.
 //!
 //! The root token is not in it. Each node has its hash in a file, so that a new cluster can be used
 //! at all, and so that whoever controls the machines can always get back in.
@@ -9,10 +10,11 @@ use std::collections::BTreeMap;
 
 use base64::{Engine, prelude::BASE64_URL_SAFE_NO_PAD as BASE64};
 use bytes::Bytes;
-use lockstep_membership::gossip::Versioned;
+use lockstep_membership::copy::Versioned;
 use lockstep_model::{Tenant, Weight, limits, txn::validate_name};
+use lockstep_storage::sealed;
 use ring::{digest, rand};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, de};
 
 use super::Rights;
 
@@ -67,11 +69,24 @@ impl Versioned for Table {
     }
 
     fn encode(&self) -> Bytes {
-        serde_json::to_vec(self).expect("every field is plain JSON").into()
+        sealed::seal(&(serde_json::to_string(self).expect("every field is plain JSON") + "\n"))
+            .into()
     }
 
     fn decode(bytes: &[u8]) -> serde_json::Result<Table> {
-        serde_json::from_slice(bytes)
+        let text =
+            sealed::unseal(bytes).ok_or_else(|| de::Error::custom("it fails its checksum"))?;
+        serde_json::from_str(text)
+    }
+
+    /// A token's number tells when it was created. If `earlier` lacks an older one, it was revoked.
+    fn revives(&self, earlier: &Table) -> bool {
+        let was_revoked = |(name, entry): (&String, &Entry)| {
+            u64::from(entry.tenant.0.saturating_sub(Tenant::ROOT.0)) <= earlier.version
+                && earlier.tokens.get(name).is_none_or(|then| then.hash != entry.hash)
+        };
+        self.tokens.iter().any(was_revoked)
+            || !self.revoked_roots.starts_with(&earlier.revoked_roots)
     }
 }
 
@@ -137,4 +152,59 @@ impl Table {
 
 fn unknown(name: &str) -> String {
     format!("no token in force is named {name:.64}")
+}
+
+#[cfg(test)]
+mod tests {
+    use lockstep_model::codec::FORMAT_VERSION;
+
+    use super::*;
+
+    fn with(table: Table, name: &str) -> Table {
+        table.with(name, &format!("hash of {name}"), Rights::ADMIN, Weight::default()).unwrap()
+    }
+
+    #[test]
+    fn no_flipped_bit_goes_unnoticed() {
+        let whole = with(Table::default(), "checkout").encode();
+        for bit in 0..8 * whole.len() {
+            let mut damaged = whole.to_vec();
+            damaged[bit / 8] ^= 1 << (bit % 8);
+            assert!(Table::decode(&damaged).is_err(), "bit {bit}");
+        }
+    }
+
+    #[test]
+    fn a_table_revives_a_token_only_if_no_changes_could_have_led_to_it() {
+        let both = with(with(Table::default(), "kept"), "stolen");
+        let revoked = both.clone().without("stolen", "").unwrap();
+        let replaced = revoked.clone().with("stolen", "new", Rights::ADMIN, Weight::default());
+        let rootless = replaced.clone().unwrap().without(ROOT, "hash of root").unwrap();
+        let history = [Table::default(), both, revoked, replaced.unwrap(), rootless];
+        for (at, table) in history.iter().enumerate() {
+            assert!(!history[..=at].iter().any(|earlier| table.revives(earlier)), "{table:?}");
+        }
+        for (older, newer) in [(1, 2), (1, 3), (3, 4)] {
+            assert!(Table { version: 99, ..history[older].clone() }.revives(&history[newer]));
+        }
+    }
+
+    #[test]
+    fn a_change_to_the_tables_format_comes_with_a_new_version() {
+        let shop = Rights::new("application", vec!["shop.*".into()], true).unwrap();
+        let reader = Rights::new("read-only", Vec::new(), false).unwrap();
+        let table = with(Table::default(), "a").with("b", "2", shop, Weight::default()).unwrap();
+        let table = table.with("c", "3", reader, Weight::default()).unwrap();
+        let table = table.without(ROOT, "hash of root").unwrap();
+        let pinned = concat!(
+            r#"{"version":4,"tokens":{"a":{"tenant":2,"hash":"hash of a","rights":{"role":"admin","#,
+            r#""procedures":[],"read":false},"weight":1},"b":{"tenant":3,"hash":"2","rights":{"#,
+            r#""role":"application","procedures":["shop.*"],"read":true},"weight":1},"c":{"#,
+            r#""tenant":4,"hash":"3","rights":{"role":"read-only","procedures":[],"read":false},"#,
+            r#""weight":1}},"revoked_roots":["hash of root"]}"#,
+            "\nchecksum: 3791804b\n"
+        );
+        assert_eq!((FORMAT_VERSION, str::from_utf8(&table.encode()).unwrap()), (10, pinned));
+        assert_eq!(Table::decode(pinned.as_bytes()).unwrap(), table);
+    }
 }
