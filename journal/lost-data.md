@@ -83,7 +83,7 @@ We expected only the setting to be affected. With incarnations taken out, the mo
 11 or 12 steps, and also with no override at all when another member has an old disk. All three had passed review.
 
 One case remains that no node can see: a node runs on an empty folder for a while, without `replace`, and its own folder then comes back after a reboot. That is an old
-copy although nobody copied it, so the documents and `recover`'s question now name it.
+copy although nobody copied it, so the documents and `recover`'s question named it. It was [the third hole](bugs/l4-stale-folder-votes.md), and the peers can see it.
 
 ## What was run, and what is not done
 

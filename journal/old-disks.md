@@ -49,8 +49,8 @@ forgotten one would listen to a machine that it had promised to ignore.
 Our first version carried on without a note if the file was another user's, on the grounds that losing a note is safe. The
 independent check broke it within minutes: run once under `sudo`, restore the folder, start as usual, and the note that was
 *left behind* vouches for the old disk. Acknowledged writes were lost. We had seen the case and judged it too exotic. Now a
-node removes a note that it cannot keep, or refuses to start. The same hole remains wherever one name alternates between
-two memories, and [promise 7](../docs/guarantees.md) says so.
+node removes a note that it cannot keep, or refuses to start. The same hole remained wherever one name alternates between
+two memories, until [enrolment](bugs/l4-stale-folder-votes.md) closed it.
 
 `bare-majority` is back in the default deck, unchanged. In the simulator, 40% of crashes leave the machine's memory.
 What remains is [a reboot of a majority while a member stays dead](../docs/guarantees.md#where-it-needs-an-operator).

@@ -167,7 +167,7 @@ fn explain(client: &Client, evidence: &Evidence, plan: &Plan) -> String {
         "The epoch log is waiting for recovery peers.\n{}\n\
          Nothing that {} nodes know shows a disk to be old. Not heard from: {}.\n\n\
          Recovery must ASSUME that none of these was restored from a backup, a snapshot or any other\n\
-         copy since it last ran, or put back after its node had run on an empty folder: {}.\n\
+         copy since it last ran: {}.\n\
          If that is true, nothing is lost. If it is false, writes that were acknowledged after epoch \
          {epoch}\nare lost for good, and a node that still has them stops with a fork when it returns.",
         describe(attendance),

@@ -17,7 +17,7 @@
 use std::{collections::VecDeque, time::Duration};
 
 use lockstep_model::{
-    Event, Incarnation, NodeId, Time,
+    Event, NodeId, Time,
     message::{Consensus, RaftKind},
     store::{LogId, LogWrite, StoredLog, Vote},
     tuning::ConsensusTuning,
@@ -91,13 +91,12 @@ impl DurableRaft {
         self.write(write, env);
     }
 
-    /// Records for whom the log is [intact](Vote::intact_for).
-    pub fn mark(&mut self, intact_for: Option<Incarnation>, env: &mut impl Environment) {
-        let vote = &mut self.node.mut_store().vote;
-        if vote.intact_for != intact_for {
-            vote.intact_for = intact_for;
-            let vote = Some(*vote);
-            self.write(LogWrite { vote, ..self.empty_write() }, env);
+    /// Stores the marks and the roster that are kept beside Raft's term and vote.
+    pub fn mark(&mut self, vote: Vote, env: &mut impl Environment) {
+        let stored = std::mem::replace(&mut self.node.mut_store().vote, vote);
+        assert_eq!((vote.term, vote.member), (stored.term, stored.member), "only Raft votes");
+        if vote != stored {
+            self.write(LogWrite { vote: Some(vote), ..self.empty_write() }, env);
         }
     }
 
@@ -229,7 +228,8 @@ impl DurableRaft {
         idle: bool,
         env: &mut impl Environment,
     ) {
-        let (member, mut message) = (message.to, wire::outgoing(message, idle));
+        let roster = self.node.store().vote.roster;
+        let (member, mut message) = (message.to, wire::outgoing(message, idle, roster));
         let owner = if message.kind.is_response() { self.node.raft.id } else { member };
         message.nonce = self.nonces[owner as usize - 1];
         if let RaftKind::Snapshot(_) = message.kind {

@@ -9,6 +9,7 @@
 //! Invariants, asserted here:
 //!
 //! - A member that is still recovering takes no part in Raft.
+//! - The library sees no message that was sent under an earlier [enrolment](crate::trust).
 //! - A member casts no vote for a log below its floor.
 //! - Only a voter campaigns or leads.
 
@@ -17,7 +18,7 @@ mod rejoin;
 use lockstep_model::{
     Event, NodeId, Time,
     message::{Consensus, RaftKind, RaftMessage},
-    store::{EntryId, LogId, StoredLog},
+    store::{EntryId, LogId, Roster, StoredLog},
     tuning::ConsensusTuning,
 };
 use raft::{INVALID_ID, StateRole};
@@ -77,6 +78,7 @@ impl Group {
     ) -> Group {
         let (now, group_size) = (env.now(), members.len());
         let member_index = members.iter().position(|&member| member == env.me()).expect("a member");
+        assert!(group_size <= Roster::MAX_MEMBERS, "the roster has a place for each member");
         let tuning = env.tuning();
         let mut timer = ElectionTimer::new(tuning, member_index, group_size, preferred, now);
         timer.reset(now);
@@ -213,15 +215,20 @@ impl Group {
         let Some(member_index) = self.raft.members.iter().position(|&member| member == from) else {
             return;
         };
+        let is_current = message.roster().is_none_or(|roster| {
+            self.hear_roster(roster, env);
+            !roster.is_behind(&self.log().vote.roster, member_index)
+        });
         match message {
-            Consensus::Raft(_) if self.status == Status::Recovering => {}
+            Consensus::Raft(_) if self.status == Status::Recovering || !is_current => {}
             Consensus::Raft(message) => self.step(member_index, message, env),
-            Consensus::Probe { boot, round, fence } => {
+            Consensus::Probe { boot, round, fence, .. } => {
                 self.answer_probe(member_index, boot, round, fence, env)
             }
-            Consensus::RecoveryResponse { boot, round, response }
+            Consensus::RecoveryResponse { boot, round, mut response, .. }
                 if self.status != Status::Voter =>
             {
+                response.voter &= is_current;
                 self.receive_recovery_response(member_index, (boot, round), response, env)
             }
             Consensus::Resign { term, successor } if term == self.term() => {
@@ -398,7 +405,7 @@ impl Group {
         self.status = self.status.with_synced_log(self.raft.synced_last);
         if self.status == Status::Voter {
             self.proved_old = false;
-            self.raft.mark(Some(self.provenance.incarnation), env);
+            self.raft.mark(self.provenance.caught_up(self.member_index, self.log().vote), env);
         }
     }
 

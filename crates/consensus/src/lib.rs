@@ -28,7 +28,7 @@
 //! |---|---|---|---|---|
 //! | recovering | no | no | no | it learns a term and a *floor* that bound what it promised |
 //! | catching up | yes | for no log below the floor | no | its durable log reaches the floor |
-//! | voter | yes | yes | yes | the process stops |
+//! | voter | yes | yes | yes | the process stops, or hears of a later enrolment of its name |
 //!
 //! # Where the bound comes from
 //!
@@ -37,13 +37,16 @@
 //! - **A fence.** A silent peer may be a leader that still counts an acknowledgement that the
 //!   member has forgotten. The other members *fence* that leader by moving to a new generation of
 //!   terms, after which the old leader can commit nothing more. The epoch log fences itself, and
-//!   also fences the lanes, through [`Group::enter_generation`] and [`Group::accept`].
+//!   also fences the lanes, through [`Group::hear_fences`].
 //! - **The rollback guard.** Before the driver sends a promise, it records [`Group::promised`] in
 //!   the machine's shared memory, which a restore of the disk does not touch. If only the process
 //!   has died, [`Group::recall`] takes that record as the bound, and no peer is needed. A reboot
 //!   loses the record, which is safe, because the member then asks its peers.
 //! - **An operator,** who knows that a disk was not restored: `lockstep recover`, `--trust-disk`
 //!   or the setting `disks_never_restored`. `trust.rs` has the one rule that all three obey.
+//!
+//! The last two speak only for the machine or the folder at hand. If the name has since rejoined
+//! from another, its peers have stored a later *enrolment* of it, and overrule them (`trust.rs`).
 //!
 //! Without any of these the member waits. In the story above, A and B wait for C: the group gives
 //! up availability rather than lose the trade.
@@ -67,6 +70,7 @@
 //! - [`old_disk`](../tests/scripts/old_disk): the story above, and how it ends.
 //! - [`empty_disk`](../tests/scripts/empty_disk): a machine is replaced, and catches up.
 //! - [`former_machine`](../tests/scripts/former_machine): a name returns to a machine that had it.
+//! - [`outdated_folder`](../tests/scripts/outdated_folder): the same, with no command given.
 //! - [`rollback_guard`](../tests/scripts/rollback_guard): a restart that needs no peer.
 //! - [`handover`](../tests/scripts/handover): a leader gives way to a quicker member.
 //! - [`late_append`](../tests/scripts/late_append): a learner is not told what a dead leader sent.

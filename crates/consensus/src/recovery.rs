@@ -42,6 +42,14 @@
 //! A group of three has too few members for that. A lane is fenced by the epoch log instead, which
 //! knows every entry of the lane that was ever acknowledged to a client.
 //!
+//! # Either way, the member enrols first
+//!
+//! Once enough peers have responded to give a bound, the member raises its
+//! [enrolment](crate::trust) above any that they know of. The bound then comes from a later round,
+//! whose probe makes each peer store the enrolment before it responds. With every peer responding,
+//! that is the second round. A fence starts only after a quorum has stored it, so every leader of the
+//! new generation has heard of it from one of its voters.
+//!
 //! # A member that has lost its data counts as a silent one
 //!
 //! The lost disk may have been the only evidence that another member's disk is old. So while a
@@ -58,7 +66,7 @@ mod model_check;
 
 use lockstep_model::{
     message::{Consensus, RecoveryResponse},
-    store::RecoveryBound,
+    store::{RecoveryBound, Roster},
 };
 
 /// The term and index of a log's last entry. Raft calls a log with a higher rank more up to date.
@@ -76,8 +84,8 @@ pub fn first_term_of(generation: u32) -> u64 {
     u64::from(generation) << 32
 }
 
-/// How far a member has recovered. Within one life of the process, the status only moves down this
-/// list.
+/// How far a member has recovered. Within one [enrolment](crate::trust), the status only moves down
+/// this list.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Status {
     /// The member has no bound yet, and ignores Raft's messages.
@@ -156,6 +164,8 @@ pub enum Outcome {
     Pending,
     /// Every peer has responded, and a second round must confirm that none of them has restarted.
     Unconfirmed,
+    /// The member must raise its enrolment before it probes again.
+    Enrol,
     Bounded(RecoveryBound),
     /// Every log is empty, so the member has nothing to have forgotten.
     NewGroup,
@@ -172,12 +182,33 @@ pub struct RecoveryRound {
     responses: Vec<Option<RecoveryResponse>>,
     /// The peers' boot numbers in the last complete round.
     previous_boots: Vec<u64>,
+    /// Whether the probes carry an enrolment that the member has made for this recovery.
+    is_enrolling: bool,
 }
 
 impl RecoveryRound {
     pub fn new(boot: u64, peers: usize) -> RecoveryRound {
         let (responses, previous_boots) = (vec![None; peers], Vec::new());
-        RecoveryRound { boot, round: 0, fence: None, responses, previous_boots }
+        RecoveryRound {
+            boot,
+            round: 0,
+            fence: None,
+            responses,
+            previous_boots,
+            is_enrolling: false,
+        }
+    }
+
+    /// Forgets all that was heard, because the member's name has a later enrolment than it knew.
+    pub fn start_again(&mut self) {
+        self.start_round(None);
+        self.previous_boots.clear();
+        self.is_enrolling = false;
+    }
+
+    /// A peer that has enrolled again since it responded was not the voter that it took itself for.
+    pub fn discount(&mut self, peer: usize) {
+        self.responses[peer].iter_mut().for_each(|response| response.voter = false);
     }
 
     /// The peers whose response in this round, or lack of a response, passes the test.
@@ -188,8 +219,9 @@ impl RecoveryRound {
         (0..self.responses.len()).filter(move |&peer| test(self.responses[peer]))
     }
 
-    pub fn probe(&self) -> Consensus {
-        Consensus::Probe { boot: self.boot, round: self.round, fence: self.fence }
+    pub fn probe(&self, roster: Roster) -> Consensus {
+        let RecoveryRound { boot, round, fence, .. } = *self;
+        Consensus::Probe { boot, round, fence, roster: Box::new(roster) }
     }
 
     /// Gives up on this round and starts another. The new round is a fence if that is permitted and
@@ -206,6 +238,7 @@ impl RecoveryRound {
         nonce: (u64, u64),
         response: RecoveryResponse,
         own_log: OwnLog,
+        status: Status,
     ) -> Outcome {
         if nonce != (self.boot, self.round) {
             return Outcome::Pending;
@@ -218,7 +251,11 @@ impl RecoveryRound {
             return Outcome::Bounded(bound);
         }
 
+        let must_enrol = status == Status::Recovering && !self.is_enrolling;
         let Some(all) = self.responses.iter().copied().collect::<Option<Vec<_>>>() else {
+            if must_enrol && self.voter_quorum().is_some() {
+                return self.enrol();
+            }
             return Outcome::Pending;
         };
         let peers_are_intact = all.iter().all(|response| response.intact);
@@ -227,6 +264,8 @@ impl RecoveryRound {
             Outcome::Bounded(bound_of(&all))
         } else if own_log == OwnLog::Blank && bound_of(&all).floor == EMPTY {
             Outcome::NewGroup
+        } else if must_enrol && self.voter_quorum().is_some() {
+            return self.enrol();
         } else {
             // The round stays open, as it does for a silent peer, and may end in a fence.
             return Outcome::Pending;
@@ -234,8 +273,17 @@ impl RecoveryRound {
         let boots: Vec<u64> = all.iter().map(|response| response.boot).collect();
         let is_confirmed = boots == self.previous_boots;
         self.previous_boots = boots;
+        if must_enrol && matches!(outcome, Outcome::Bounded(_)) {
+            return self.enrol();
+        }
         self.start_round(None);
         if is_confirmed { outcome } else { Outcome::Unconfirmed }
+    }
+
+    fn enrol(&mut self) -> Outcome {
+        self.is_enrolling = true;
+        self.start_round(None);
+        Outcome::Enrol
     }
 
     fn start_round(&mut self, fence: Option<u64>) {

@@ -5,28 +5,52 @@
 //! **A log is trusted only if it has seen everything that its name has done, on any machine.**
 //!
 //! Such a log is *intact*. It gets that mark when its member becomes a voter, and the mark names the
-//! member's [`Incarnation`]. A log can fall behind its name in three ways:
+//! member's [`Incarnation`]. A log can fall behind its name in four ways:
 //!
 //! | How | Who can tell | The log is then |
 //! |---|---|---|
 //! | the disk was emptied | the member: there is no mark | lost |
 //! | the name has been claimed again since | the member: the mark names another incarnation | superseded, which counts as lost |
+//! | the name has taken part on another log since | the peers: they hold a later *enrolment* | outdated, which counts as an old copy that nobody may vouch for |
 //! | an earlier copy was put back | the rollback guard, the peers, or an operator | lost if the guard proves it old, and otherwise intact as far as the member knows |
 //!
 //! A member whose log is lost catches up from voters, and until then counts as a silent member.
 //!
+//! # Enrolment
+//!
+//! A name can leave a folder and return with no command given, as when a volume fails to mount for
+//! one start. Nothing on the first machine changes meanwhile, so only the peers can remember it.
+//!
+//! A member that gets its bound from its peers therefore first raises its
+//! [`Enrolment`](lockstep_model::store::Enrolment), and enough peers to meet every majority store
+//! that ([`crate::recovery`]). Each log keeps a *roster* of the members' latest enrolments, and every
+//! message carries its sender's roster. A member ignores Raft's messages from an earlier enrolment. A
+//! member that hears of a later enrolment of its own name goes back to recovering.
+//!
+//! An enrolment has two numbers, because two things can be left behind:
+//!
+//! - The *serial* rises each time, and voids every rollback guard that the name has left elsewhere.
+//! - The *log number* rises only if the member's log is not trusted, and makes every other log of
+//!   the name outdated. A reboot thus costs a good log nothing, even if power fails again midway.
+//!
+//! A log that has missed a serial is an old copy of the one that enrolled. It is not trusted either,
+//! except by `--trust-disk`, whose purpose is to vote with old copies.
+//!
+//! A member enrols only when its peers are able to give it a bound. So a majority that starts on
+//! empty folders outdates nothing, and serves again once the real folders are back.
+//!
 //! # What an operator's word is worth
 //!
-//! `disks_never_restored`, `lockstep recover` and `--trust-disk` each answer the third question,
-//! which the member cannot answer alone. None of them answers the second, so none of them makes a
-//! superseded log trusted. The operator who gives that word may have forgotten where the name has been.
+//! `disks_never_restored`, `lockstep recover` and `--trust-disk` each answer the last question,
+//! which the member cannot answer alone. None of them makes a superseded or outdated log trusted,
+//! because the operator who gives that word may not know where the name has been.
 //!
-//! The second question has an answer of its own, `replace --adopt-log`: the machines in between never
+//! Those two questions have an answer of their own, `replace --adopt-log`: the machines in between never
 //! took part in the group. The log is then as intact as it was before the name left it.
 
 use lockstep_model::{
     Incarnation,
-    store::{Promise, RecoveryBound, Vote},
+    store::{Promise, RecoveryBound, Roster, Vote},
 };
 
 use crate::recovery::{EMPTY, Rank};
@@ -46,12 +70,28 @@ pub struct Provenance {
 /// What a member concludes from its own disk, before it has asked any peer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Verdict {
-    /// The mark that the log must carry from now on.
-    pub intact_for: Option<Incarnation>,
+    /// With the marks and the roster that the log must carry from now on.
+    pub vote: Vote,
     /// Whether the rollback guard shows the log to be an old copy.
     pub proved_old: bool,
     /// `None` if only the peers can bound what the member has forgotten.
     pub bound: Option<RecoveryBound>,
+}
+
+/// Whether the member with the index `me` has enrolled another log since this one caught up.
+fn is_outdated(me: usize, vote: Vote) -> bool {
+    vote.caught_up_as < vote.roster.0[me].log_number
+}
+
+/// Adds what another node, or the rollback guard, knows of enrolments.
+pub fn hearing(me: usize, vote: Vote, heard: Roster) -> Vote {
+    let is_overtaken = vote.is_overtaken || vote.roster.is_behind(&heard, me);
+    Vote { roster: vote.roster.merged(heard), is_overtaken, ..vote }
+}
+
+/// The marks of a log whose member has a bound, and is about to take part in the group.
+pub fn enrolled(me: usize, vote: Vote) -> Vote {
+    Vote { enrolled_as: vote.roster.0[me].log_number, ..vote }
 }
 
 impl Provenance {
@@ -63,28 +103,63 @@ impl Provenance {
         vote.intact_for.is_some() && !self.is_intact(vote)
     }
 
+    pub fn is_trusted(&self, me: usize, vote: Vote) -> bool {
+        self.is_intact(vote) && !is_outdated(me, vote) && !vote.is_overtaken
+    }
+
+    /// Raises the member's own enrolment, for its peers to store.
+    pub fn enrolling(&self, me: usize, mut vote: Vote) -> Vote {
+        let is_another_log = !self.is_trusted(me, vote);
+        let mine = &mut vote.roster.0[me];
+        mine.serial += 1;
+        mine.log_number += u64::from(is_another_log);
+        vote
+    }
+
+    /// The marks of a log that holds all that its name has acknowledged.
+    pub fn caught_up(&self, me: usize, vote: Vote) -> Vote {
+        let vote = enrolled(me, vote);
+        let (intact_for, caught_up_as) = (Some(self.incarnation), vote.enrolled_as);
+        Vote { intact_for, caught_up_as, is_overtaken: false, ..vote }
+    }
+
+    /// An order to vote with a lost log holds whatever the name turns out to have done elsewhere.
+    pub fn for_log(self, vote: Vote) -> Provenance {
+        let is_forced = self.trust_disk && vote.intact_for.is_none();
+        Provenance { adopt_log: self.adopt_log || is_forced, ..self }
+    }
+
     /// Judges a log that ends at `last`. `guard` is what the last process on this machine promised.
-    pub fn judge(&self, mut vote: Vote, last: Rank, guard: Option<Promise>) -> Verdict {
+    pub fn judge(&self, me: usize, mut vote: Vote, last: Rank, guard: Option<Promise>) -> Verdict {
         // An empty disk is left to the peers: the record may be an earlier cluster's.
         let guard = guard.filter(|_| vote.term > 0);
+        let term = guard.map_or(vote.term, |guard| guard.bound.term.max(vote.term));
+        if let Some(guard) = guard.filter(|_| !self.trust_disk) {
+            vote = hearing(me, vote, guard.roster);
+        }
+        // A guard speaks for one enrolment, and for the log that took part under it.
+        let guard = guard.filter(|guard| {
+            !guard.roster.is_behind(&vote.roster, me)
+                && guard.roster.0[me].log_number == vote.enrolled_as
+        });
         let is_old_copy = |guard: Promise| guard.durable.is_none_or(|durable| last < durable);
         let proved_old = self.is_intact(vote) && guard.is_some_and(is_old_copy) && !self.trust_disk;
         if proved_old {
             vote.intact_for = None;
         }
-        let is_superseded = self.is_superseded(vote);
-        if (is_superseded && self.adopt_log) || (!is_superseded && self.trust_disk) {
-            vote.intact_for = Some(self.incarnation);
+        vote.is_overtaken &= !self.trust_disk;
+        let is_lost = vote.intact_for.is_none();
+        if (!is_lost && self.adopt_log) || (is_lost && self.trust_disk) {
+            vote = self.caught_up(me, vote);
         }
 
         // With an empty log the group may still be new, and must then wait for all of its members.
         let is_vouched_for = self.trust_disk || (self.disks_never_restored && last > EMPTY);
-        let bound = if self.is_intact(vote) && is_vouched_for {
-            let term = guard.map_or(vote.term, |guard| guard.bound.term.max(vote.term));
+        let bound = if self.is_trusted(me, vote) && is_vouched_for {
             Some(RecoveryBound { term, floor: last })
         } else {
             guard.map(|guard| guard.bound)
         };
-        Verdict { intact_for: vote.intact_for, proved_old, bound }
+        Verdict { vote, proved_old, bound }
     }
 }

@@ -7,7 +7,7 @@
 use lockstep_model::{
     codec,
     message::{RaftKind, RaftMessage},
-    store::{Entry, EntryId},
+    store::{Entry, EntryId, Roster},
 };
 use raft::eraftpb::{self, MessageType, Snapshot};
 
@@ -36,7 +36,7 @@ pub fn base_of(snapshot: &Snapshot) -> EntryId {
     codec::decode(&snapshot.data).expect("made by `Log::snapshot_at`")
 }
 
-pub fn outgoing(mut message: eraftpb::Message, idle: bool) -> RaftMessage {
+pub fn outgoing(mut message: eraftpb::Message, idle: bool, roster: Roster) -> RaftMessage {
     let kind = match KINDS.iter().find(|(_, theirs)| *theirs == message.msg_type) {
         Some(&(kind, _)) => kind,
         None => RaftKind::Snapshot(base_of(message.get_snapshot())),
@@ -53,6 +53,7 @@ pub fn outgoing(mut message: eraftpb::Message, idle: bool) -> RaftMessage {
         entries: message.take_entries().into_iter().map(our_entry).collect(),
         idle,
         nonce: 0,
+        roster: Box::new(roster),
     }
 }
 

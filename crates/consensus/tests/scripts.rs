@@ -20,7 +20,8 @@
 //!
 //! Messages and syncs take no time. The output leaves out heartbeats, and any message that repeats
 //! an earlier one of the same command. An entry is shown as `index@term`, and a term of a later
-//! generation as `generation.count`. A command in parentheses prints nothing.
+//! generation as `generation.count`. A roster has each member's enrolment as `serial/log number`.
+//! A command in parentheses prints nothing.
 //!
 //! After a deliberate change, run the tests with `UPDATE_GOLDENFILES=1` and read the difference.
 
@@ -31,7 +32,7 @@ use lockstep_consensus::{Environment, Group, Provenance, generation_of};
 use lockstep_model::{
     Counters, Incarnation, LaneId, NodeId, Settings, Time, Zone,
     message::{Consensus, RaftKind, RaftMessage},
-    store::{Entry, LogId, LogWrite, Promise, StoredLog},
+    store::{Enrolment, Entry, LogId, LogWrite, Promise, StoredLog},
     tuning::{ConsensusTuning, Tuning},
 };
 
@@ -314,7 +315,11 @@ fn describe_write(write: &LogWrite, mine: Incarnation) -> String {
             Some(number) if number == mine.number => "true".into(),
             Some(number) => format!("for incarnation {number}"),
         };
-        format!("term={} vote={choice} intact={intact}", term(vote.term))
+        let enrolled = vote.roster.0.iter().filter(|&&it| it != Enrolment::default());
+        let roster: Vec<_> =
+            enrolled.map(|it| format!("{}/{}", it.serial, it.log_number)).collect();
+        let (term, roster) = (term(vote.term), roster.join(" "));
+        format!("term={term} vote={choice} intact={intact} roster=[{roster}]")
     });
     let appended = (!write.entries.is_empty()).then(|| entries(&write.entries));
     vote.into_iter().chain(appended).collect::<Vec<_>>().join(" ")
@@ -384,6 +389,11 @@ fn former_machine() {
 }
 
 #[test]
+fn outdated_folder() {
+    run_script("outdated_folder");
+}
+
+#[test]
 fn rollback_guard() {
     run_script("rollback_guard");
 }
@@ -401,4 +411,9 @@ fn handover() {
 #[test]
 fn late_append() {
     run_script("late_append");
+}
+
+#[test]
+fn late_append_after_restart() {
+    run_script("late_append_after_restart");
 }

@@ -77,6 +77,8 @@ pub enum Event {
     ProvedOld,
     /// A member started on a log from before its name was last claimed.
     FoundSuperseded,
+    /// A member heard that its name had enrolled again since it did, and stopped taking part.
+    FoundOutdated,
     /// A waiting member of the epoch log took an operator's word, through `lockstep recover`.
     Recovered,
     Fenced,

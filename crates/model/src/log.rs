@@ -115,6 +115,8 @@ pub struct EpochRecord {
     pub generations: Vec<u32>,
     /// The nonces of the requests for a new generation that this epoch grants.
     pub fences: Vec<u64>,
+    /// By lane and zone: the last generation that the sequencer asked for, and so enrolled in.
+    pub enrolled_in: Vec<[u32; Zone::ALL.len()]>,
     /// Nobody needs the log up to this epoch any more.
     pub truncation_point: Epoch,
 }
@@ -214,6 +216,7 @@ impl EpochRecord {
             cuts: vec![Cut::default(); topology.lanes.into()],
             generations: vec![0; topology.lanes.into()],
             fences: Vec::new(),
+            enrolled_in: vec![Default::default(); topology.lanes.into()],
             truncation_point: Epoch(0),
         }
     }

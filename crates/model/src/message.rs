@@ -12,7 +12,7 @@ use crate::{
     log::{Batch, BatchId, Cut, EpochRecord, Part, Stamp},
     slice::{LoanId, Slice},
     stages::ReplicaTimes,
-    store::{Entry, EntryId, LogId},
+    store::{Entry, EntryId, LogId, Roster},
     txn::Access,
 };
 
@@ -108,11 +108,13 @@ pub enum Consensus {
         boot: u64,
         round: u64,
         fence: Option<u64>,
+        roster: Box<Roster>,
     },
     RecoveryResponse {
         boot: u64,
         round: u64,
         response: RecoveryResponse,
+        roster: Box<Roster>,
     },
     /// The leader of this term has stepped down, so there is no need to wait for it.
     Resign {
@@ -120,6 +122,18 @@ pub enum Consensus {
         /// The index of the member that should campaign at once, in a planned handover.
         successor: Option<u8>,
     },
+}
+
+impl Consensus {
+    /// The sender's roster when it made the message.
+    pub fn roster(&self) -> Option<Roster> {
+        match self {
+            Consensus::Raft(RaftMessage { roster, .. })
+            | Consensus::Probe { roster, .. }
+            | Consensus::RecoveryResponse { roster, .. } => Some(**roster),
+            Consensus::Resign { .. } => None,
+        }
+    }
 }
 
 /// The fields of Raft's messages that we use. Raft's own decoder never sees the network.
@@ -137,6 +151,7 @@ pub struct RaftMessage {
     pub idle: bool,
     /// In a response, the sender's nonce. Otherwise, the last nonce heard from the receiver.
     pub nonce: u64,
+    pub roster: Box<Roster>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -75,7 +75,45 @@ pub struct Entry {
     pub data: Bytes,
 }
 
-/// Raft's term, and the member voted for in it, or 0.
+/// How often a member of a Raft group has rejoined with its peers' help. Neither number ever falls.
+/// `lockstep_consensus` explains them, in `trust.rs`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Enrolment {
+    /// Rises each time.
+    pub serial: u64,
+    /// Rises each time that the member rejoins with a log that is not trusted.
+    pub log_number: u64,
+}
+
+impl Enrolment {
+    /// Whether `other` shows that the member has enrolled again since this.
+    pub fn is_behind(self, other: Enrolment) -> bool {
+        self.serial < other.serial || self.log_number < other.log_number
+    }
+}
+
+/// By member index: the latest enrolment that is known of each member of a Raft group.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Roster(pub [Enrolment; Roster::MAX_MEMBERS]);
+
+impl Roster {
+    pub const MAX_MEMBERS: usize = 5;
+
+    /// All that either roster knows.
+    pub fn merged(self, other: Roster) -> Roster {
+        Roster(std::array::from_fn(|member| Enrolment {
+            serial: self.0[member].serial.max(other.0[member].serial),
+            log_number: self.0[member].log_number.max(other.0[member].log_number),
+        }))
+    }
+
+    /// Whether `other` knows of a later enrolment of this member.
+    pub fn is_behind(&self, other: &Roster, member: usize) -> bool {
+        self.0[member].is_behind(other.0[member])
+    }
+}
+
+/// Raft's term, the member voted for in it or 0, and what says whether the log may be trusted.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Vote {
     pub term: u64,
@@ -84,6 +122,14 @@ pub struct Vote {
     /// the log holds all that the member has ever acknowledged. `None` on an empty disk and on one
     /// that was proved old, until the member has caught up. An old copy keeps its mark.
     pub intact_for: Option<Incarnation>,
+    pub roster: Roster,
+    /// The [`Enrolment::log_number`] under which this log last took part in the group.
+    pub enrolled_as: u64,
+    /// The one under which it last caught up. If the roster has a higher one, the log is *outdated*.
+    pub caught_up_as: u64,
+    /// Whether others have known of a later enrolment of the member than this log did, since it last
+    /// caught up. A member stores its enrolment before its peers do, so the name has run elsewhere.
+    pub is_overtaken: bool,
 }
 
 /// A Raft log as read at start-up. It is not read again: what is retained stays in memory.
@@ -97,7 +143,7 @@ pub struct StoredLog {
 }
 
 /// A bound on what a member of a Raft group may have forgotten.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct RecoveryBound {
     /// It has voted in no later term.
     pub term: u64,
@@ -106,12 +152,14 @@ pub struct RecoveryBound {
 }
 
 /// What a member of a Raft group leaves in its machine's memory for its next process.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Promise {
     pub bound: RecoveryBound,
     /// A log that ends before this term and index is an old copy. `None` if the member's log was
     /// not intact to begin with.
     pub durable: Option<(u64, u64)>,
+    /// The promise speaks only for the member's own enrolment in this roster.
+    pub roster: Roster,
 }
 
 /// What a sequencer has promised in each of its groups, if it knows.

@@ -4,8 +4,8 @@
 //! it can tell the next process whether its disk has forgotten anything, when the peers that
 //! would otherwise have to say so are dead.
 //!
-//! Losing a note is always safe. Leaving one that is out of date never is, since it would vouch for
-//! a copy of the disk from its time. A process that can neither keep the note nor remove it must not run.
+//! Losing a note is always safe. One that is out of date would vouch for a copy of the disk from its
+//! time, until the peers said otherwise. A process that can neither keep the note nor remove it must not run.
 
 use std::{
     fs::{self, File},
@@ -139,7 +139,7 @@ fn open_private(path: &Path) -> io::Result<File> {
 mod tests {
     use lockstep_model::{
         Topology,
-        store::{Promise, RecoveryBound},
+        store::{Enrolment, Promise, RecoveryBound, Roster},
     };
 
     use super::*;
@@ -149,6 +149,7 @@ mod tests {
         lane: Some(Promise {
             bound: RecoveryBound { term: 7, floor: (6, 1000) },
             durable: Some((6, 1000)),
+            roster: Roster([Enrolment { serial: 2, log_number: 1 }; Roster::MAX_MEMBERS]),
         }),
         epochs: None,
     };
@@ -189,7 +190,7 @@ mod tests {
         let replacement = Replacement { incarnation: Default::default(), node: nodes().remove(0) };
         let promises = Promises { epochs: PROMISED.lane, ..PROMISED };
         let note = Note { writer: String::new(), replacements: vec![replacement], promises };
-        lockstep_model::assert_formats!((10, "2f7f7aac428de9fc"), [lockstep_model::NodeId], note);
+        lockstep_model::assert_formats!((10, "ae46e838818396c7"), [lockstep_model::NodeId], note);
     }
 
     #[test]

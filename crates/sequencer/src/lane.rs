@@ -14,7 +14,8 @@
 //!
 //! A member that cannot trust its disk may ask the epoch log for a *fence*: an epoch that starts a
 //! new generation of the lane's terms, after which no cut of an older leader counts. That epoch's
-//! cut tells the member exactly what the lane must hold.
+//! cut tells the member exactly what the lane must hold. The epoch also enrols the member, so a peer
+//! that was away learns of the enrolment together with the generation.
 //!
 //! Invariants: a batch is appended at most once. Only committed entries are reported, and within a
 //! term the reported cut never moves back. The log is trimmed only up to the truncation point's
@@ -22,12 +23,12 @@
 
 use std::ops::RangeInclusive;
 
-use lockstep_consensus::{Group, first_term_of};
+use lockstep_consensus::Group;
 use lockstep_model::{
     Event, HashMap, LaneId, NodeId, Time, Topology, Zone, codec,
     log::{Batch, Cut, EpochRecord, LaneEntry, Part},
     message::{Cadence, Order, WantParts},
-    store::{Entry, EntryId, LogId, RecoveryBound, StoredLog},
+    store::{Entry, EntryId, LogId, StoredLog},
 };
 
 use crate::{
@@ -53,8 +54,9 @@ pub struct Lane {
     /// The last index that epochs cover, and when to send the cut again if that stays.
     covered_index: u64,
     resend_cut_at: Time,
-    /// This life's request for a fence, until it is granted, and when it may be sent again.
-    fence: Option<(u64, Time)>,
+    /// Whether this life has been granted a fence, and when it may ask for one again.
+    was_fenced: bool,
+    next_fence_request: Time,
 }
 
 impl Lane {
@@ -73,7 +75,8 @@ impl Lane {
             replied: HashMap::default(),
             covered_index: 0,
             resend_cut_at: context.now,
-            fence: Some((context.boot, context.now)),
+            was_fenced: false,
+            next_fence_request: context.now,
         }
     }
 
@@ -188,12 +191,12 @@ impl Lane {
     pub fn observe(&mut self, record: &EpochRecord, context: &mut Context) {
         let (cut, generation) =
             (record.cuts[context.lane.index()], record.generations[context.lane.index()]);
-        self.group.enter_generation(generation, context);
-        if self.fence.take_if(|(nonce, _)| record.fences.contains(nonce)).is_some() {
-            context.counters.count(Event::Fenced);
-            let floor = (cut.entry.term, cut.entry.index);
-            self.group.accept(RecoveryBound { term: first_term_of(generation), floor }, context);
-        }
+        let is_granted = record.fences.contains(&context.boot);
+        let floor = is_granted.then_some((cut.entry.term, cut.entry.index));
+        let enrolled_in = &record.enrolled_in[context.lane.index()];
+        self.group.hear_fences(generation, enrolled_in, floor, context);
+        context.counters.add(Event::Fenced, usize::from(is_granted));
+        self.was_fenced |= is_granted;
     }
 
     pub fn poll(&mut self, chain: &Chain, context: &mut Context) {
@@ -211,13 +214,14 @@ impl Lane {
         if self.group.log().id_at(trimmable.index) == Some(trimmable) {
             self.group.trim(trimmable.index, context);
         }
-        if let Some((nonce, next)) = &mut self.fence
+        if (!self.was_fenced || self.group.is_recovering())
             && self.group.needs_fence(context.now)
             && let Some(leader) = chain.leader().filter(|_| chain.is_in_touch(context.now))
-            && context.is_due(*next)
+            && context.is_due(self.next_fence_request)
         {
-            *next = context.now + context.tuning.sequencer.ordering.resend_fence_after;
-            context.send(leader, Order::Fence { nonce: *nonce });
+            self.next_fence_request =
+                context.now + context.tuning.sequencer.ordering.resend_fence_after;
+            context.send(leader, Order::Fence { nonce: context.boot });
         }
     }
 

@@ -19,7 +19,9 @@ use std::{collections::BTreeMap, fmt};
 pub use lockstep_consensus::LogEvidence;
 use lockstep_consensus::generation_of;
 use lockstep_model::{
-    Epoch, LaneId, NodeId, Topology, Zone, log::EpochRecord, store::RecoveryBound,
+    Epoch, LaneId, NodeId, Topology, Zone,
+    log::EpochRecord,
+    store::{RecoveryBound, Roster},
 };
 use serde::{Deserialize, Serialize};
 
@@ -71,7 +73,7 @@ pub struct Proof {
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Attendance {
     pub intact: Vec<NodeId>,
-    /// These answered, but have lost their data.
+    /// These answered, but have lost their data, or have a log that is outdated.
     pub lost: Vec<NodeId>,
     pub unreachable: Vec<NodeId>,
 }
@@ -209,8 +211,12 @@ struct Members {
 }
 
 impl Members {
+    /// A member whose log is outdated may not have heard so, but any majority has a member that has.
     fn of(group: String, nodes: Vec<NodeId>, log: impl Fn(NodeId) -> Option<LogEvidence>) -> Self {
-        Members { group, logs: nodes.into_iter().map(|node| (node, log(node))).collect() }
+        let rosters = nodes.iter().filter_map(|&node| Some(log(node)?.roster));
+        let roster = rosters.fold(Roster::default(), Roster::merged);
+        let judged = |(member, node)| (node, log(node).map(|log| log.beside(&roster, member)));
+        Members { group, logs: nodes.into_iter().enumerate().map(judged).collect() }
     }
 
     fn majority(&self) -> usize {

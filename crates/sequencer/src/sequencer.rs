@@ -265,11 +265,11 @@ impl Sequencer {
     }
 
     /// Takes an operator's word in place of the epoch log's recovery peers. Returns false, and does
-    /// nothing, unless this is the process whose evidence was judged and its log is intact.
+    /// nothing, unless this is the process whose evidence was judged and its log is trusted.
     pub fn vouch(&mut self, now: Time, Voucher { boot, bound }: Voucher) -> bool {
         self.context.now = now;
         let Some(EpochMember { group, .. }) = &mut self.epoch_member else { return false };
-        let applies = boot == self.context.boot && group.is_intact();
+        let applies = boot == self.context.boot && group.is_trusted();
         if applies {
             tracing::warn!(?bound, "an operator vouches for this disk");
             self.context.counters.count(Event::Recovered);
@@ -350,7 +350,7 @@ impl Sequencer {
                 epoch_member.hear_synced((from_lane, from.zone()), cut, idle, context)
             }
             (Order::Fence { nonce }, Some(epoch_member)) => {
-                epoch_member.hear_fence(from_lane, nonce)
+                epoch_member.hear_fence((from_lane, from.zone()), nonce)
             }
             (Order::Cut { .. } | Order::SyncedEntry { .. } | Order::Fence { .. }, None) => {}
             (Order::SyncedEpochs { term, leader, records }, _) => {

@@ -106,8 +106,9 @@ impl Image {
                 self.chains[log] = successor.chains[log].clone();
             }
             let is_later = (later.term, later.member != 0) > (earlier.term, earlier.member != 0);
-            self.logs[log].vote =
-                Vote { intact_for: earlier.intact_for, ..if is_later { later } else { earlier } };
+            let Vote { term, member, .. } = if is_later { later } else { earlier };
+            let roster = earlier.roster.merged(later.roster);
+            self.logs[log].vote = Vote { term, member, roster, ..earlier };
         }
         self
     }

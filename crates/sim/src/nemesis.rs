@@ -64,6 +64,7 @@ pub enum Incident {
     LiveReplacement,
     /// A sequencer's name moves to an empty machine or to any that has had it. Once that one has
     /// caught up, a bare majority commits, and the name moves again while the rest of it are paused.
+    /// Half of the time, nobody runs `lockstep replace` for either move.
     ReplaceAndReturn,
     /// `lockstep recover` or a restart with `--trust-disk`, at any moment when it is truthful.
     Meddling,
@@ -253,7 +254,13 @@ impl World {
                 self.replace_alive(node, loyal, span_us);
             }
             Incident::ReplaceAndReturn => {
-                self.replace_onto_any_folder(node);
+                if self.dice.percent(50) {
+                    let may_copy = !self.scenario.settings.disks_never_restored;
+                    let copies_folder = may_copy && self.dice.percent(40);
+                    self.move_away(node, copies_folder);
+                } else {
+                    self.replace_onto_any_folder(node);
+                }
                 self.after(span_us, Event::Return { node, knowing: None });
             }
             Incident::Meddling => self.meddle(node),
@@ -299,7 +306,14 @@ impl World {
             Some(knowing) if self.can_damage(node) => {
                 let span_us = self.dice.between(200 * MS, 1500 * MS);
                 knowing.iter().for_each(|&node| self.pause(node, span_us));
-                self.replace_onto_any_folder(node);
+                if self.machine(node).vacated.is_none() {
+                    self.replace_onto_any_folder(node);
+                } else {
+                    self.move_back(node);
+                    if self.dice.percent(40) {
+                        self.reboot(node);
+                    }
+                }
                 if self.dice.percent(50) {
                     self.after(span_us / 4, Event::Meddle(node));
                 }

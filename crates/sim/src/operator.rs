@@ -38,15 +38,22 @@ impl World {
 
     /// Uses an override although nothing may be waiting for it, where its assumption is true.
     pub(crate) fn meddle(&mut self, node: NodeId) {
-        let is_own_disk = |world: &World, node| world.is_whole(node) || world.is_superseded(node);
+        let is_own_disk = |world: &World, node| {
+            world.is_whole(node) || world.is_superseded(node) || world.machine(node).has_returned
+        };
         if self.dice.percent(50) {
             let sequencers = self.scenario.topology.sequencers();
             let doubted: Vec<_> = sequencers.filter(|&node| !is_own_disk(self, node)).collect();
             self.recover(&doubted);
         } else if is_own_disk(self, node) && self.is_founded(node) {
             self.crash(node, MS);
-            self.machine_mut(node).flag.get_or_insert(Flag::TrustDisk);
+            self.trust_disk(node);
         }
+    }
+
+    /// Gives `--trust-disk` to the sequencer's next starts.
+    pub fn trust_disk(&mut self, node: NodeId) {
+        self.machine_mut(node).flag.get_or_insert(Flag::TrustDisk);
     }
 
     /// Whether each of the sequencer's logs was intact for an earlier incarnation.

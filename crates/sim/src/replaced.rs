@@ -15,7 +15,7 @@ use lockstep_membership::fencing::{Fence, Record, Replacement, Then};
 use lockstep_model::{
     Incarnation, NodeId,
     message::Message,
-    store::{EntryId, LogId},
+    store::{EntryId, LogId, Promises},
 };
 use tracing::info;
 
@@ -35,6 +35,15 @@ pub struct Replaced {
     /// successor.
     loyal: Vec<NodeId>,
     divided_until: Micros,
+}
+
+/// What a name has left on a machine, when it moved away without `lockstep replace`.
+pub struct Vacated {
+    folder: Backup,
+    promised: Promises,
+    /// What the note of promises says of replacements.
+    replacements: Vec<(NodeId, Incarnation)>,
+    was_copied: bool,
 }
 
 /// What a machine knows of replacements.
@@ -58,6 +67,10 @@ impl Identity {
 
     pub fn incarnation(&self) -> Incarnation {
         self.fence.mine()
+    }
+
+    fn replacements(&self) -> Vec<(NodeId, Incarnation)> {
+        self.fence.replacements().iter().map(|it| (it.node.0, it.incarnation)).collect()
     }
 }
 
@@ -106,6 +119,36 @@ impl World {
         info!("has its name claimed again");
         self.machine_mut(node).identity = self.claim(node);
         self.machine_mut(node).former.push(former);
+    }
+
+    /// Kills a node, and starts it on another machine at the same address, with no command. That
+    /// machine's folder is empty, or a copy of the first.
+    pub fn move_away(&mut self, node: NodeId, copies_folder: bool) {
+        self.kill(node, MS);
+        let (machine, folder) = (self.machine(node), self.back_up(node));
+        let vacated = Vacated {
+            folder: folder.clone(),
+            promised: machine.promised,
+            replacements: machine.identity.replacements(),
+            was_copied: copies_folder || !self.is_whole(node),
+        };
+        self.restore(node, if copies_folder { folder } else { Backup::default() }, MS);
+        self.reboot(node);
+        self.machine_mut(node).vacated = Some(vacated);
+    }
+
+    /// Undoes [`World::move_away`]. The first machine has not rebooted, and still has its note.
+    pub fn move_back(&mut self, node: NodeId) {
+        let Some(vacated) = self.machine_mut(node).vacated.take() else { return };
+        self.restore(node, vacated.folder, MS);
+        self.reboot(node);
+        let _tracing = self.tracing_as(node);
+        info!("returns to the machine that it left");
+        let machine = self.machine_mut(node);
+        machine.has_returned = !vacated.was_copied;
+        if vacated.replacements == machine.identity.replacements() {
+            machine.promised = vacated.promised;
+        }
     }
 
     /// How many replaced machines still have a process.

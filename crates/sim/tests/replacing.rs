@@ -4,7 +4,7 @@ use lockstep_model::{
     LaneId, NodeId, Output, Topology,
     txn::{Access, Draft, Mutation, Op},
 };
-use lockstep_sequencer::{Answer, SubmissionId, Wait};
+use lockstep_sequencer::{Answer, SubmissionId, Wait, recovery::Judgement};
 use lockstep_sim::{Backup, MS, SECOND, Scenario, World};
 
 const TOPOLOGY: Topology = Topology { lanes: 1, partitions: 2 };
@@ -110,6 +110,97 @@ fn a_former_machine_does_not_vote_even_where_disks_are_never_restored() {
     let status = world.sequencer_status(moving).unwrap();
     assert!(!status.lane_voter && !status.epoch_voter, "{:?}", status.notes);
 
+    world.demand_serving();
+    let question = ask_for_owner(&mut world, moving);
+    assert_eq!(owner(&mut world, question).as_deref(), Some("bob"));
+    world.settle();
+}
+
+/// A name moves to another machine with no command, and gives the sword to Bob with one peer while
+/// the other is cut off. The name then returns to its first machine, and the peer that knows of Bob
+/// is paused for five seconds. Returns the peer that does not know, and the name that moved.
+fn move_and_return(scenario: Scenario, copies_folder: bool) -> (World, [NodeId; 2]) {
+    let (mut world, [knowing, ignorant, moving]) = running_in(scenario);
+    give_sword(&mut world, knowing, "alice");
+    world.move_away(moving, copies_folder);
+    world.demand("the other machine has caught up", |world| world.is_whole(moving));
+    world.isolate(ignorant, SECOND);
+    give_sword(&mut world, knowing, "bob");
+    world.pause(knowing, 5 * SECOND);
+    world.move_back(moving);
+    (world, [ignorant, moving])
+}
+
+/// The two that run must wait for the paused one, and the cluster must then heal with no operator.
+fn demand_bob(mut world: World, moving: NodeId) {
+    world.run_for(2 * SECOND);
+    let status = world.sequencer_status(moving).unwrap();
+    assert!(!status.lane_voter && !status.epoch_voter, "{:?}", status.notes);
+    world.demand_serving();
+    let question = ask_for_owner(&mut world, moving);
+    assert_eq!(owner(&mut world, question).as_deref(), Some("bob"));
+    world.settle();
+}
+
+#[test]
+fn a_note_that_was_left_behind_does_not_vouch_for_the_folder_beside_it() {
+    for copies_folder in [false, true] {
+        let (world, [_, moving]) = move_and_return(Scenario::calm(1, TOPOLOGY), copies_folder);
+        demand_bob(world, moving);
+    }
+}
+
+#[test]
+fn a_volume_that_mounts_again_does_not_vote_even_where_disks_are_never_restored() {
+    let mut scenario = Scenario::calm(1, TOPOLOGY);
+    scenario.settings.disks_never_restored = true;
+    let (mut world, [ignorant, moving]) = move_and_return(scenario, false);
+    world.kill(ignorant, MS);
+    [ignorant, moving].into_iter().for_each(|node| world.reboot(node));
+    demand_bob(world, moving);
+}
+
+#[test]
+fn a_volume_that_mounts_again_does_not_vote_with_trust_disk() {
+    let (mut world, [_, moving]) = move_and_return(Scenario::calm(1, TOPOLOGY), false);
+    world.reboot(moving);
+    world.trust_disk(moving);
+    demand_bob(world, moving);
+}
+
+#[test]
+fn recover_does_not_count_a_volume_that_has_mounted_again() {
+    let (mut world, [ignorant, moving]) = move_and_return(Scenario::calm(1, TOPOLOGY), false);
+    world.kill(ignorant, MS);
+    [ignorant, moving].into_iter().for_each(|node| world.reboot(node));
+    world.run_for(2 * SECOND);
+    let judgement = world.recover(&Vec::from_iter(TOPOLOGY.replicas()));
+    assert!(matches!(judgement, Judgement::NoMajority(_)), "{judgement:?}");
+    demand_bob(world, moving);
+}
+
+/// With several lanes, an empty member rejoins through the epoch log while a peer hears nothing.
+#[test]
+fn a_peer_that_missed_the_move_learns_of_it_from_the_epoch_log() {
+    let mut world = World::new(Scenario::calm(1, Topology { lanes: 5, partitions: 5 }));
+    world.demand_serving();
+    let lane = LaneId(0);
+    let knowing = world.lane_leader(lane).unwrap();
+    let [ignorant, moving] =
+        [1, 2].map(|steps| NodeId::Sequencer(lane, knowing.zone().plus(steps)));
+    give_sword(&mut world, knowing, "alice");
+    world.kill(ignorant, 5 * SECOND);
+    let returns_at = world.now() + 5 * SECOND;
+    world.move_away(moving, false);
+    world.demand("the other machine has caught up", |world| world.is_whole(moving));
+    give_sword(&mut world, knowing, "bob");
+
+    world.run_for(returns_at - 100 * MS - world.now());
+    world.pause(knowing, 5 * SECOND);
+    world.move_back(moving);
+    world.run_for(3 * SECOND);
+    assert!(!world.sequencer_status(ignorant).unwrap().lane_leader);
+    assert!(!world.sequencer_status(moving).unwrap().lane_voter);
     world.demand_serving();
     let question = ask_for_owner(&mut world, moving);
     assert_eq!(owner(&mut world, question).as_deref(), Some("bob"));

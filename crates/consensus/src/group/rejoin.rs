@@ -9,28 +9,38 @@
 use lockstep_model::{
     Event, Time,
     message::{Consensus, RecoveryResponse},
-    store::{LogId, Promise, RecoveryBound},
+    store::{Enrolment, LogId, Promise, RecoveryBound, Roster, Vote},
 };
-use raft::INVALID_ID;
+use raft::{INVALID_ID, StateRole};
 use serde::{Deserialize, Serialize};
 
 use super::Group;
 use crate::{
     Environment,
-    recovery::{Outcome, OwnLog, Status, first_term_of, generation_of},
+    recovery::{Outcome, OwnLog, Rank, Status, first_term_of, generation_of},
+    trust::{enrolled, hearing},
 };
 
 /// One member's copy of one log. Entries are given by term and index.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LogEvidence {
     pub voter: bool,
-    /// See [`Group::is_intact`].
+    /// See [`Group::is_trusted`].
     pub intact: bool,
     /// Whether the rollback guard showed the disk to be an old copy.
     pub proved_old: bool,
     pub term: u64,
     pub trimmed: (u64, u64),
     pub last: (u64, u64),
+    pub roster: Roster,
+}
+
+impl LogEvidence {
+    /// What the member with this index would say if it had heard of `roster`.
+    pub fn beside(self, roster: &Roster, member: usize) -> LogEvidence {
+        let is_current = !self.roster.is_behind(roster, member);
+        LogEvidence { voter: self.voter && is_current, intact: self.intact && is_current, ..self }
+    }
 }
 
 impl Group {
@@ -38,8 +48,18 @@ impl Group {
         self.status == Status::Voter
     }
 
+    /// Whether the member has no bound yet, and so takes no part in Raft.
+    pub fn is_recovering(&self) -> bool {
+        self.status == Status::Recovering
+    }
+
     /// Whether the log holds all that this member's name has acknowledged, unless it is an old copy.
-    pub fn is_intact(&self) -> bool {
+    pub fn is_trusted(&self) -> bool {
+        self.provenance.is_trusted(self.member_index, self.log().vote)
+    }
+
+    /// Whether the log is trusted, or only outdated. To its peers, an outdated log is an old copy.
+    fn is_intact(&self) -> bool {
         self.provenance.is_intact(self.log().vote)
     }
 
@@ -66,6 +86,13 @@ impl Group {
                 "its log is from before it was replaced, so it waits to catch up from voters \
                  (if this lasts, see docs/replacing.md)"
                     .into()
+            }
+            Status::Recovering if self.is_intact() && !self.is_trusted() && !silent.is_empty() => {
+                format!(
+                    "its name has rejoined since this log last caught up, so it waits to hear from \
+                     {} (if this lasts, see \"An outdated folder\" in docs/runbook.md)",
+                    silent.join(", ")
+                )
             }
             Status::Recovering if has_history && lost_count > self.raft.members.len() / 2 => {
                 "a majority has lost its disks: this needs an operator".into()
@@ -94,11 +121,12 @@ impl Group {
         let base = self.log().base();
         LogEvidence {
             voter: self.is_voter(),
-            intact: self.is_intact(),
+            intact: self.is_trusted(),
             proved_old: self.proved_old,
             term: self.term(),
             trimmed: (base.term, base.index),
             last: self.rank(),
+            roster: self.log().vote.roster,
         }
     }
 
@@ -107,19 +135,21 @@ impl Group {
     pub fn promised(&self) -> Option<Promise> {
         let floor = self.status.promised_floor(self.raft.synced_last)?;
         let durable = self.is_intact().then(|| self.raft.rank_after_crash());
-        Some(Promise { bound: RecoveryBound { term: self.term(), floor }, durable })
+        let bound = RecoveryBound { term: self.term(), floor };
+        Some(Promise { bound, durable, roster: self.log().vote.roster })
     }
 
     /// Uses what is known at start-up without asking the peers: the rollback guard's record of what
     /// the last process [`Group::promised`], and the disk's [`Provenance`](crate::Provenance).
     pub fn recall(&mut self, guard: Option<Promise>, env: &mut impl Environment) {
-        let verdict = self.provenance.judge(self.log().vote, self.rank(), guard);
+        self.provenance = self.provenance.for_log(self.log().vote);
+        let verdict = self.provenance.judge(self.member_index, self.log().vote, self.rank(), guard);
         self.proved_old = verdict.proved_old;
         if self.proved_old {
             tracing::warn!(log = ?self.raft.id, "the disk is an old copy, and must catch up");
             env.counters().count(Event::ProvedOld);
         }
-        self.raft.mark(verdict.intact_for, env);
+        self.raft.mark(verdict.vote, env);
         if self.provenance.is_superseded(self.log().vote) {
             tracing::warn!(log = ?self.raft.id, "the log is from before a replacement, and must catch up");
             env.counters().count(Event::FoundSuperseded);
@@ -128,6 +158,79 @@ impl Group {
             let is_recalled = guard.is_some() && bound.floor <= self.rank();
             env.counters().add(Event::Recalled, usize::from(is_recalled));
             self.accept(bound, env);
+        }
+    }
+
+    /// Takes in what another node knows of enrolments. The write precedes every later promise.
+    pub(super) fn hear_roster(&mut self, heard: Roster, env: &mut impl Environment) {
+        let vote = self.log().vote;
+        let roster = vote.roster.merged(heard);
+        if roster == vote.roster {
+            return;
+        }
+        self.raft.mark(hearing(self.member_index, vote, heard), env);
+        for member in (0..self.heard_at.len()).filter(|&it| vote.roster.is_behind(&roster, it)) {
+            if member == self.member_index {
+                self.withdraw(env);
+            } else {
+                self.discount(member);
+            }
+        }
+        self.advance(env);
+    }
+
+    /// This member's name has enrolled again since the enrolment that the member was acting under,
+    /// so its bound says nothing of what the name has promised. It starts again as after a reboot.
+    fn withdraw(&mut self, env: &mut impl Environment) {
+        if self.status != Status::Recovering {
+            tracing::warn!(log = ?self.raft.id, "its name has rejoined since, so it must recover again");
+            env.counters().count(Event::FoundOutdated);
+            let term = self.term();
+            self.raft.node.raft.become_follower(term, INVALID_ID);
+            (self.status, self.endorsed_in) = (Status::Recovering, None);
+        }
+        self.recovery_round.start_again();
+        (self.round_started_at, self.next_probe) = (env.now(), env.now());
+        let verdict = self.provenance.judge(self.member_index, self.log().vote, self.rank(), None);
+        self.raft.mark(verdict.vote, env);
+        if let Some(bound) = verdict.bound {
+            self.accept(bound, env);
+        }
+    }
+
+    /// Stops counting what a peer said under an earlier enrolment.
+    fn discount(&mut self, member_index: usize) {
+        self.recovery_round.discount(self.peer_number(member_index));
+        let member = member_index as u64 + 1;
+        self.forget_progress(member);
+        let raft = &mut self.raft.node.raft;
+        if raft.state == StateRole::Candidate && raft.prs().votes().contains_key(&member) {
+            raft.become_follower(raft.term, INVALID_ID);
+        }
+    }
+
+    /// Takes in what an epoch says of this lane: its generation, and the last generation that each
+    /// member asked for. `floor` is the lane's cut, if the epoch grants this process a fence.
+    ///
+    /// A fence enrols its asker with the first term of the generation as both numbers, which
+    /// outranks every enrolment that was made through the peers in an earlier generation.
+    pub fn hear_fences(
+        &mut self,
+        generation: u32,
+        enrolled_in: &[u32],
+        floor: Option<Rank>,
+        env: &mut impl Environment,
+    ) {
+        let mut roster = Roster::default();
+        for (enrolment, &generation) in roster.0.iter_mut().zip(enrolled_in) {
+            let number = first_term_of(generation);
+            *enrolment = Enrolment { serial: number, log_number: number };
+        }
+        self.hear_roster(roster, env);
+        self.enter_generation(generation, env);
+        let is_latest = !roster.is_behind(&self.log().vote.roster, self.member_index);
+        if let Some(floor) = floor.filter(|_| is_latest) {
+            self.accept(RecoveryBound { term: first_term_of(generation), floor }, env);
         }
     }
 
@@ -143,7 +246,7 @@ impl Group {
     /// This is the one place where the commit index goes back. When the epoch log fences a lane,
     /// entries that the lane committed but that no epoch covers may be replaced. No client was told
     /// of those entries.
-    pub fn enter_generation(&mut self, generation: u32, env: &mut impl Environment) {
+    pub(super) fn enter_generation(&mut self, generation: u32, env: &mut impl Environment) {
         if generation > generation_of(self.term()) {
             self.raft.restart_in(first_term_of(generation), env);
             self.timer.leader_lost(env.now());
@@ -162,6 +265,7 @@ impl Group {
             Status::Voter => return,
             Status::CatchingUp { .. } => {}
             Status::Recovering => {
+                self.raft.mark(enrolled(self.member_index, self.log().vote), env);
                 self.enter_generation(generation_of(term), env);
                 let raft = &mut self.raft.node.raft;
                 raft.become_follower(term.max(raft.term), INVALID_ID);
@@ -191,9 +295,10 @@ impl Group {
             self.round_started_at = now;
         }
         self.next_probe = now + env.tuning().probe_interval;
-        let probe = self.recovery_round.probe();
+        let probe = self.recovery_round.probe(self.log().vote.roster);
         for peer in self.recovery_round.peers(|heard| heard.is_none_or(|peer| !peer.voter)) {
-            self.raft.send(self.peer(peer), probe.clone(), env);
+            // If the peers stored an enrolment that this disk lost, it would pass for another's.
+            self.raft.send_when_synced(self.peer(peer), probe.clone(), env);
         }
         env.wake_by(self.next_probe);
     }
@@ -205,15 +310,19 @@ impl Group {
         response: RecoveryResponse,
         env: &mut impl Environment,
     ) {
-        let peer = member_index - usize::from(member_index > self.member_index);
+        let peer = self.peer_number(member_index);
         let own_log = OwnLog::of(self.is_intact(), self.status, self.rank());
-        let outcome = self.recovery_round.receive(peer, nonce, response, own_log);
+        let outcome = self.recovery_round.receive(peer, nonce, response, own_log, self.status);
         if outcome != Outcome::Pending {
             self.round_started_at = env.now();
         }
         match outcome {
             Outcome::Pending => {}
             Outcome::Unconfirmed => self.next_probe = env.now(),
+            Outcome::Enrol => {
+                self.raft.mark(self.provenance.enrolling(self.member_index, self.log().vote), env);
+                self.next_probe = env.now();
+            }
             Outcome::Bounded(bound) => self.accept(bound, env),
             Outcome::NewGroup => {
                 // The library takes term 0 for "no term", and cannot send a message in it.
@@ -221,7 +330,8 @@ impl Group {
                     self.raft.restart_in(1, env);
                     self.seen = (1, false);
                 }
-                self.raft.mark(Some(self.provenance.incarnation), env);
+                let intact_for = Some(self.provenance.incarnation);
+                self.raft.mark(Vote { intact_for, ..self.log().vote }, env);
             }
         }
     }
@@ -254,8 +364,14 @@ impl Group {
             voter,
             intact,
         };
-        let reply = Consensus::RecoveryResponse { boot, round, response };
+        let roster = Box::new(self.log().vote.roster);
+        let reply = Consensus::RecoveryResponse { boot, round, response, roster };
         self.raft.send_when_synced(self.raft.members[member_index], reply, env);
+    }
+
+    /// The inverse of [`Group::peer`].
+    fn peer_number(&self, member_index: usize) -> usize {
+        member_index - usize::from(member_index > self.member_index)
     }
 
     /// Makes a leader find out afresh what a follower holds. Raft assumes that a follower keeps

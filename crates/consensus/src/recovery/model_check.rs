@@ -4,8 +4,9 @@
 //! proposals, elections, syncs, restarts and deliveries. A restart may find the member's own disk,
 //! a copy of the disk from any earlier moment, or an empty disk. An operator may give a name to an
 //! empty folder or to any folder that it has had, and may use each of the overrides in
-//! [`crate::trust`], whenever what that override asks them to confirm is true. In every state the
-//! search checks that:
+//! [`crate::trust`], whenever what that override asks them to confirm is true. A name may also move
+//! with no command at all: to an empty folder, to a copy of its folder, or back to a folder that it
+//! left, with or without the rollback guard of that time. In every state the search checks that:
 //!
 //! - no term has had two leaders, and
 //! - every leader holds all the entries that a leader of an earlier term acknowledged.
@@ -24,6 +25,8 @@
 //! - **Raft's messages** stay in the network for ever, so each may arrive late, twice or never, and
 //!   after its sender has restarted. An acknowledgement counts as soon as it is sent, which is the
 //!   worst case, and a leader never discards an acknowledgement.
+//! - **Rosters** travel with probes, responses and votes, and with appends as of their leader's
+//!   election. Real messages spread them sooner.
 //! - **A probe and its response** are one step, at any moment of the round. A late response is thus
 //!   modelled as a member that is slow to ask its next peer. Responses to earlier rounds, which the
 //!   nonce rejects, are not generated.
@@ -45,12 +48,12 @@ use std::sync::Arc;
 
 use lockstep_model::{
     Incarnation,
-    store::{Promise, Vote},
+    store::{Enrolment, Promise, Vote},
 };
 use stateright::{Checker, HasDiscoveries, Model, Property};
 
 use super::*;
-use crate::Provenance;
+use crate::{LogEvidence, Provenance, trust};
 
 const ONE_LEADER: &str = "no term has two leaders";
 const NOTHING_LOST: &str = "no acknowledged entry is lost or replaced";
@@ -102,16 +105,61 @@ impl Log {
     }
 }
 
+/// A [`Roster`] with one byte for each number.
+type SmallRoster = [(u8, u8); MAX_MEMBERS];
+
+fn real_roster(roster: SmallRoster) -> Roster {
+    Roster(roster.map(|(serial, log)| Enrolment { serial: serial.into(), log_number: log.into() }))
+}
+
+fn small_roster(roster: Roster) -> SmallRoster {
+    roster.0.map(|it| (it.serial as u8, it.log_number as u8))
+}
+
+fn merged(one: SmallRoster, other: SmallRoster) -> SmallRoster {
+    small_roster(real_roster(one).merged(real_roster(other)))
+}
+
+fn is_behind(one: SmallRoster, other: SmallRoster, member: u8) -> bool {
+    real_roster(one).is_behind(&real_roster(other), member.into())
+}
+
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 struct Disk {
     term: Term,
     vote: Option<u8>,
     /// The number of the incarnation for which the log is intact.
     intact_for: Option<u8>,
+    roster: SmallRoster,
+    enrolled_as: u8,
+    caught_up_as: u8,
+    is_overtaken: bool,
     log: Log,
     /// Whether the name has taken part on another disk since this one was intact. Only the operator
     /// knows this.
     is_passed_over: bool,
+    /// Whether the name moved to this disk as a copy. Only the operator knows this too.
+    is_copy: bool,
+}
+
+impl Disk {
+    fn marks(&self) -> Vote {
+        Vote {
+            term: real_term(self.term),
+            member: 0,
+            intact_for: self.intact_for.map(real_incarnation),
+            roster: real_roster(self.roster),
+            enrolled_as: self.enrolled_as.into(),
+            caught_up_as: self.caught_up_as.into(),
+            is_overtaken: self.is_overtaken,
+        }
+    }
+
+    fn mark(&mut self, vote: Vote) {
+        self.intact_for = vote.intact_for.map(|it| it.number as u8);
+        (self.roster, self.is_overtaken) = (small_roster(vote.roster), vote.is_overtaken);
+        (self.enrolled_as, self.caught_up_as) = (vote.enrolled_as as u8, vote.caught_up_as as u8);
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -127,10 +175,13 @@ struct Member {
     disk: Disk,
     /// The copy of the disk that will be restored, if this member is to suffer that.
     copy: Option<Disk>,
-    /// The folders of the machines that have had this name, and do not have it now.
-    former: Vec<Disk>,
+    /// The folders of the machines that have had this name, and do not have it now. Each has the
+    /// rollback guard that its machine was left with.
+    former: Vec<(Disk, Option<Promise>)>,
     incarnation: u8,
     boot: u8,
+    /// The flag that the process was started with.
+    flag: Option<Flag>,
     role: Role,
     /// The term whose leader has echoed the member's present nonce.
     endorsed_in: Option<Term>,
@@ -154,6 +205,7 @@ struct Leadership {
     term: Term,
     leader: u8,
     log: [Term; MAX_ENTRIES],
+    roster: SmallRoster,
     /// By member: how many entries the member has acknowledged, while the leader still leads.
     acknowledged: [u8; MAX_MEMBERS],
     /// By member: how many entries the member has reported to a learner.
@@ -168,7 +220,11 @@ struct Ballot {
     term: Term,
     candidate: u8,
     log: [Term; MAX_ENTRIES],
+    roster: SmallRoster,
     voters: u8,
+    /// All that the voters' rosters say, and what each voter's says of the voter.
+    heard: SmallRoster,
+    voted_as: SmallRoster,
 }
 
 /// How often each thing may still happen, and which kinds of step are searched at all.
@@ -182,6 +238,10 @@ struct Budget {
     empty_disks: u8,
     fences: u8,
     replacements: u8,
+    /// Moves of a name without `lockstep replace`.
+    moves: u8,
+    /// Whether a name may move to a copy of its folder. The setting and `--trust-disk` are not safe then.
+    moves_to_copies: bool,
     /// Uses of `lockstep recover`, `--trust-disk` and `--adopt-log`. Like the setting, the first two
     /// are safe only in a search without old disks.
     recovers: u8,
@@ -204,7 +264,7 @@ struct Budget {
 impl Budget {
     /// How often a member may still lose data.
     fn losses(self) -> u8 {
-        self.old_disks + self.empty_disks + self.replacements
+        self.old_disks + self.empty_disks + self.replacements + self.moves
     }
 }
 
@@ -257,9 +317,15 @@ enum FoundDisk {
     ReplacedByEmpty,
     ReplacedInPlace,
     ReplacedByFormer(usize),
+    /// `lockstep node` on another machine, and later on the one that it left.
+    MovedToEmpty,
+    MovedToCopy,
+    MovedBack(usize),
+    /// A former folder under the present machine's rollback guard, as when a volume mounts again.
+    RemountedFormer(usize),
 }
 
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 enum Flag {
     TrustDisk,
     AdoptLog,
@@ -284,6 +350,15 @@ enum Without {
     TrueAdoption,
     /// A follower stays endorsed when it responds to a probe.
     NewNonce,
+    /// A member that recovers keeps the enrolment that it had.
+    Enrolment,
+}
+
+impl Without {
+    /// Enrolment also stops the losses that these searches find without their own safeguard.
+    fn skips_enrolment(self) -> bool {
+        matches!(self, Without::Enrolment | Without::Incarnations | Without::NewNonce)
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -319,7 +394,11 @@ impl State {
     /// Counts an acknowledgement. As in Raft, a leader commits only entries of its own term.
     fn acknowledge(&mut self, id: u8, term: Term, entries: u8) {
         let size = self.members.len();
+        let roster = self.member(id).disk.roster;
         for leader in 0..size as u8 {
+            if is_behind(roster, self.member(leader).disk.roster, id) {
+                continue;
+            }
             let Some(it) = self.leadership(leader).filter(|it| it.term == term) else { continue };
             it.acknowledged[usize::from(id)] = it.acknowledged[usize::from(id)].max(entries);
             let holders = it.acknowledged.iter().filter(|&&held| held >= entries).count();
@@ -377,15 +456,32 @@ impl State {
         let is_free = disk.vote.is_none_or(|vote| vote == candidate);
         if is_free && Log(log).rank() >= disk.log.rank() {
             disk.vote = Some(candidate);
-            self.ballots[ballot].voters |= 1 << id;
+            let (roster, ballot) = (disk.roster, &mut self.ballots[ballot]);
+            ballot.voters |= 1 << id;
+            ballot.heard = merged(ballot.heard, roster);
+            ballot.voted_as[usize::from(id)] = roster[usize::from(id)];
         }
     }
 
     /// A vote that was meant for the candidate's previous life counts too.
     fn has_won(&self, id: u8) -> bool {
+        let known = self.roster_after_votes(id);
+        let counts = |voter: u8, it: &Ballot| {
+            it.voters & 1 << voter != 0 && !is_behind(it.voted_as, known, voter)
+        };
+        let voters = (0..self.members.len() as u8)
+            .filter(|&voter| voter == id || self.ballots_of(id).any(|it| counts(voter, it)));
+        self.is_majority(voters.count())
+    }
+
+    fn ballots_of(&self, id: u8) -> impl Iterator<Item = &Ballot> {
         let term = self.members[usize::from(id)].disk.term;
-        let own = self.ballots.iter().filter(|it| (it.term, it.candidate) == (term, id));
-        self.is_majority(own.fold(1u8 << id, |voters, it| voters | it.voters).count_ones() as usize)
+        self.ballots.iter().filter(move |it| (it.term, it.candidate) == (term, id))
+    }
+
+    fn roster_after_votes(&self, id: u8) -> SmallRoster {
+        let own = self.members[usize::from(id)].disk.roster;
+        self.ballots_of(id).fold(own, |known, it| merged(known, it.heard))
     }
 
     fn has_one_leader_a_term(&self) -> bool {
@@ -417,30 +513,44 @@ impl Search {
                 floor: member.status.promised_floor(log.rank())?,
             },
             durable: member.is_intact().then(|| log.rank()),
+            roster: real_roster(member.disk.roster),
         })
     }
 
-    fn change_disk(&self, state: &mut State, id: u8, found: FoundDisk) {
+    /// Returns the rollback guard that goes with the disk, unless its machine has rebooted.
+    fn change_disk(&self, state: &mut State, id: u8, found: FoundDisk) -> Option<Promise> {
+        use FoundDisk::*;
         let (member, left) = (&mut state.members[usize::from(id)], &mut state.left);
+        let abandoned = (member.disk, Search::promised(member).filter(|_| left.moves > 0));
+        let mut guard = Search::promised(member);
         let (count, disk) = match found {
-            FoundDisk::Current => (&mut left.crashes, member.disk),
-            FoundDisk::Old => (&mut left.old_disks, member.copy.take().expect("there is a copy")),
-            FoundDisk::Empty => (&mut left.empty_disks, Disk::default()),
-            FoundDisk::ReplacedByEmpty => (&mut left.replacements, Disk::default()),
-            FoundDisk::ReplacedInPlace => (&mut left.replacements, member.disk),
-            FoundDisk::ReplacedByFormer(at) => (&mut left.replacements, member.former.remove(at)),
+            Current => (&mut left.crashes, member.disk),
+            Old => (&mut left.old_disks, member.copy.take().expect("there is a copy")),
+            Empty => (&mut left.empty_disks, Disk::default()),
+            ReplacedByEmpty => (&mut left.replacements, Disk::default()),
+            ReplacedInPlace => (&mut left.replacements, member.disk),
+            ReplacedByFormer(at) => (&mut left.replacements, member.former.remove(at).0),
+            MovedToEmpty => (&mut left.moves, Disk::default()),
+            MovedToCopy => (&mut left.moves, Disk { is_copy: true, ..member.disk }),
+            MovedBack(at) => {
+                let disk;
+                (disk, guard) = member.former.remove(at);
+                (&mut left.moves, disk)
+            }
+            RemountedFormer(at) => (&mut left.moves, member.former.remove(at).0),
         };
         *count -= 1;
-        let abandoned = std::mem::replace(&mut member.disk, disk);
-        if matches!(found, FoundDisk::ReplacedByEmpty | FoundDisk::ReplacedByFormer(_)) {
+        member.disk = disk;
+        if !matches!(found, Current | Old | Empty | ReplacedInPlace) {
             member.former.push(abandoned);
         }
-        let is_claim = !matches!(found, FoundDisk::Current | FoundDisk::Old | FoundDisk::Empty);
+        let is_claim = matches!(found, ReplacedByEmpty | ReplacedInPlace | ReplacedByFormer(_));
         member.incarnation += u8::from(is_claim && self.without != Some(Without::Incarnations));
-        if left.replacements == 0 {
+        if left.replacements + left.moves == 0 {
             // No name can return to these any more, so they need not tell states apart.
             state.members.iter_mut().for_each(|member| member.former.clear());
         }
+        guard
     }
 
     /// Mirrors `Group::new` and `Group::recall`.
@@ -448,7 +558,23 @@ impl Search {
         state.left.trusts -= u8::from(flag == Some(Flag::TrustDisk));
         state.left.adoptions -= u8::from(flag == Some(Flag::AdoptLog));
         let member = state.member(id);
-        (member.boot, member.endorsed_in) = (member.boot + 1, None);
+        (member.boot, member.flag) = (member.boot + 1, flag);
+        self.judge(state, id, guard);
+    }
+
+    fn provenance(&self, member: &Member) -> Provenance {
+        Provenance {
+            incarnation: real_incarnation(member.incarnation),
+            disks_never_restored: self.budget.disks_never_restored,
+            trust_disk: member.flag == Some(Flag::TrustDisk),
+            adopt_log: member.flag == Some(Flag::AdoptLog),
+        }
+    }
+
+    /// Begins to recover, with what the member can tell without its peers.
+    fn judge(&self, state: &mut State, id: u8, guard: Option<Promise>) {
+        let member = state.member(id);
+        member.endorsed_in = None;
         let peers = usize::from(self.members - 1);
         member.round = Some(Arc::new(RecoveryRound::new(member.boot.into(), peers)));
         if self.without == Some(Without::Recovery) {
@@ -456,28 +582,52 @@ impl Search {
             return;
         }
         member.status = Status::Recovering;
-        let provenance = Provenance {
-            incarnation: real_incarnation(member.incarnation),
-            disks_never_restored: self.budget.disks_never_restored,
-            trust_disk: flag == Some(Flag::TrustDisk),
-            adopt_log: flag == Some(Flag::AdoptLog),
-        };
-        let Disk { term, intact_for, log, .. } = member.disk;
-        let vote =
-            Vote { term: real_term(term), member: 0, intact_for: intact_for.map(real_incarnation) };
-        let verdict = provenance.judge(vote, log.rank(), guard);
-        member.disk.intact_for = verdict.intact_for.map(|it| it.number as u8);
+        let (vote, last) = (member.disk.marks(), member.disk.log.rank());
+        let verdict = self.provenance(member).judge(id.into(), vote, last, guard);
+        member.disk.mark(verdict.vote);
         if let Some(bound) = verdict.bound {
             self.accept(state, id, bound);
         }
+    }
+
+    /// Mirrors `Group::hear_roster`. Returns whether the sender's own enrolment is its latest.
+    fn hear(&self, state: &mut State, id: u8, from: u8, heard: SmallRoster) -> bool {
+        let disk = &mut state.member(id).disk;
+        let (before, roster) = (disk.roster, merged(disk.roster, heard));
+        disk.mark(trust::hearing(id.into(), disk.marks(), real_roster(heard)));
+        for other in (0..self.members).filter(|&other| is_behind(before, roster, other)) {
+            if other == id {
+                state.sync(id);
+                state.stop_leading(id);
+                self.judge(state, id, None);
+            } else if let Some(round) = &mut state.member(id).round {
+                Arc::make_mut(round).discount(usize::from(other - u8::from(other > id)));
+            }
+        }
+        !is_behind(heard, roster, from)
+    }
+
+    /// Whether a Raft message with this roster reaches the library.
+    fn admits(&self, state: &mut State, id: u8, from: u8, heard: SmallRoster) -> bool {
+        self.hear(state, id, from, heard) && state.member(id).status != Status::Recovering
     }
 
     /// Mirrors `lockstep_sequencer::recovery::judge` and `Sequencer::vouch`.
     fn recover(&self, state: &mut State, absent: u8) -> Option<()> {
         state.left.recovers -= 1;
         let answered = (0..self.members).filter(|&id| id != absent);
+        answered.clone().all(|id| !state.member(id).disk.is_copy).then_some(())?;
         let term = answered.clone().map(|id| real_term(state.member(id).disk.term)).max()?;
-        let intact: Vec<u8> = answered.filter(|&id| state.member(id).is_intact()).collect();
+        let rosters = answered.clone().map(|id| real_roster(state.member(id).disk.roster));
+        let roster = rosters.reduce(Roster::merged)?;
+        let is_trusted = |&id: &u8| {
+            let member = &state.members[usize::from(id)];
+            let vote = member.disk.marks();
+            let intact = self.provenance(member).is_trusted(id.into(), vote);
+            let evidence = LogEvidence { intact, roster: vote.roster, ..LogEvidence::default() };
+            evidence.beside(&roster, id.into()).intact
+        };
+        let intact: Vec<u8> = answered.filter(is_trusted).collect();
         let floor = intact.iter().map(|&id| state.member(id).disk.log.rank()).max()?;
         state.is_majority(intact.len()).then(|| {
             intact.iter().for_each(|&id| self.accept(state, id, RecoveryBound { term, floor }))
@@ -514,14 +664,27 @@ impl Search {
         if left.replacements > 0 {
             restart(FoundDisk::ReplacedByEmpty, Disk::default(), &[false]);
             restart(FoundDisk::ReplacedInPlace, member.disk, &[false]);
-            for (at, &folder) in member.former.iter().enumerate() {
+            for (at, &(folder, _)) in member.former.iter().enumerate() {
                 restart(FoundDisk::ReplacedByFormer(at), folder, &[false]);
             }
+        }
+        // A move that is never undone is only a crash or an empty disk.
+        if left.moves > 1 {
+            restart(FoundDisk::MovedToEmpty, Disk::default(), &[false]);
+        }
+        if left.moves > 1 && left.moves_to_copies {
+            restart(FoundDisk::MovedToCopy, member.disk, &[false]);
+        }
+        for (at, &(folder, _)) in member.former.iter().enumerate().filter(|_| left.moves > 0) {
+            restart(FoundDisk::MovedBack(at), folder, &[false, true]);
+            restart(FoundDisk::RemountedFormer(at), folder, &[true]);
         }
     }
 
     /// Mirrors `Group::accept`.
     fn accept(&self, state: &mut State, id: u8, bound: RecoveryBound) {
+        let disk = &mut state.member(id).disk;
+        disk.mark(trust::enrolled(id.into(), disk.marks()));
         if state.member(id).status == Status::Recovering && self.without != Some(Without::TermBound)
         {
             state.enter_term(id, small_term(bound.term));
@@ -551,18 +714,32 @@ impl Search {
     /// Mirrors `Group::receive_recovery_response`.
     fn probe(&self, state: &mut State, id: u8, peer: u8) {
         let fence = state.member(id).round.as_ref().expect("the member is recovering").fence;
-        let response = self.answer_probe(state, peer, fence);
+        let sent = state.member(id).disk.roster;
+        self.hear(state, peer, id, sent);
+        let mut response = self.answer_probe(state, peer, fence);
+        let roster = state.member(peer).disk.roster;
+        response.voter &= self.hear(state, id, peer, roster);
+        if is_behind(sent, roster, id) {
+            // The member has started again, and the response is to an earlier round.
+            return;
+        }
         let member = state.member(id);
+        let (provenance, status) = (self.provenance(member), member.status);
         let own_log = OwnLog::of(member.is_intact(), member.status, member.disk.log.rank());
         let round = Arc::make_mut(member.round.as_mut().expect("the member is recovering"));
         let (peer, responses) = (usize::from(peer - u8::from(peer > id)), round.responses.clone());
-        let mut outcome = round.receive(peer, (round.boot, round.round), response, own_log);
-        if outcome == Outcome::Unconfirmed && self.without == Some(Without::SecondRound) {
+        let mut outcome = round.receive(peer, (round.boot, round.round), response, own_log, status);
+        let ends_first_round = matches!(outcome, Outcome::Unconfirmed | Outcome::Enrol);
+        if ends_first_round && self.without == Some(Without::SecondRound) {
             round.responses = responses;
-            outcome = round.receive(peer, (round.boot, round.round), response, own_log);
+            outcome = round.receive(peer, (round.boot, round.round), response, own_log, status);
         }
         match outcome {
             Outcome::Pending | Outcome::Unconfirmed => {}
+            Outcome::Enrol if self.without.is_some_and(Without::skips_enrolment) => {}
+            Outcome::Enrol => {
+                member.disk.mark(provenance.enrolling(id.into(), member.disk.marks()))
+            }
             Outcome::Bounded(bound) => self.accept(state, id, bound),
             Outcome::NewGroup => {
                 member.disk.intact_for = Some(member.incarnation);
@@ -644,13 +821,14 @@ impl Model for Search {
     /// among the members whose disks will be restored.
     fn init_states(&self) -> Vec<State> {
         let log = Log::default().with(1);
-        let disk = Disk { term: 1, vote: Some(0), intact_for: Some(0), log, is_passed_over: false };
+        let disk = Disk { term: 1, vote: Some(0), intact_for: Some(0), log, ..Disk::default() };
         let mut acknowledged = [0; MAX_MEMBERS];
         acknowledged[..usize::from(self.members)].fill(1);
         let first = Leadership {
             term: 1,
             leader: 0,
             log: disk.log.0,
+            roster: disk.roster,
             acknowledged,
             reported: acknowledged,
             committed: 1,
@@ -663,6 +841,7 @@ impl Model for Search {
                 former: Vec::new(),
                 incarnation: 0,
                 boot: 1,
+                flag: None,
                 role: if id == 0 { Role::Leader } else { Role::Follower },
                 endorsed_in: (self.budget.has_learner && id != 0).then_some(1),
                 status: Status::Voter,
@@ -691,8 +870,10 @@ impl Model for Search {
             }
             Step::Sync => state.sync(id),
             Step::ReceiveAppend { term, entries } => {
-                let log = Log(state.leaderships.iter().find(|it| it.term == term)?.log);
-                state.receive_append(id, term, log.prefix(entries));
+                let it = *state.leaderships.iter().find(|it| it.term == term)?;
+                if self.admits(&mut state, id, it.leader, it.roster) {
+                    state.receive_append(id, term, Log(it.log).prefix(entries));
+                }
             }
             Step::BeEndorsed => state.member(id).endorsed_in = Some(disk.term),
             Step::Report => state.report(id)?,
@@ -701,16 +882,27 @@ impl Model for Search {
                 state.enter_term(id, disk.term + 1);
                 let member = state.member(id);
                 (member.role, member.disk.vote) = (Role::Candidate, Some(id));
-                let Disk { term, log, .. } = member.disk;
-                state.ballots.push(Ballot { term, candidate: id, log: log.0, voters: 0 });
+                let Disk { term, log: Log(log), roster, .. } = member.disk;
+                let (voters, heard, voted_as) = Default::default();
+                let ballot = Ballot { term, candidate: id, log, roster, voters, heard, voted_as };
+                state.ballots.push(ballot);
             }
-            Step::ReceiveVoteRequest { ballot } => state.receive_vote_request(id, ballot),
+            Step::ReceiveVoteRequest { ballot } => {
+                let Ballot { candidate, roster, .. } = state.ballots[ballot];
+                if self.admits(&mut state, id, candidate, roster) {
+                    state.receive_vote_request(id, ballot);
+                }
+            }
             Step::Win => {
+                let roster = state.roster_after_votes(id);
+                self.hear(&mut state, id, id, roster);
+                (state.member(id).role == Role::Candidate).then_some(())?;
                 state.member(id).role = Role::Leader;
                 state.leaderships.push(Leadership {
                     term: disk.term,
                     leader: id,
                     log: disk.log.with(disk.term).0,
+                    roster,
                     acknowledged: [0; MAX_MEMBERS],
                     reported: [0; MAX_MEMBERS],
                     committed: 0,
@@ -719,8 +911,7 @@ impl Model for Search {
             Step::CopyDisk => state.member(id).copy = Some(disk),
             Step::Restart { found, keeps_guard, flag } => {
                 state.stop_leading(id);
-                let guard = Search::promised(state.member(id)).filter(|_| keeps_guard);
-                self.change_disk(&mut state, id, found);
+                let guard = self.change_disk(&mut state, id, found).filter(|_| keeps_guard);
                 self.start(&mut state, id, guard, flag);
             }
             Step::RecoverTheOthers => self.recover(&mut state, id)?,
@@ -731,17 +922,17 @@ impl Model for Search {
             }
         }
 
-        for member in &mut state.members {
+        for (index, member) in state.members.iter_mut().enumerate() {
             // Mirrors the end of `Group::advance`.
             member.status = member.status.with_synced_log(member.disk.log.rank());
             if member.status == Status::Voter {
-                (member.disk.intact_for, member.round) = (Some(member.incarnation), None);
-                member.disk.is_passed_over = false;
+                member.disk.mark(self.provenance(member).caught_up(index, member.disk.marks()));
+                (member.disk.is_passed_over, member.round) = (false, None);
             } else if member.status != Status::Recovering && !self.budget.lowers_floors {
                 member.round = None;
             }
             if member.status != Status::Recovering {
-                member.former.iter_mut().for_each(|folder| folder.is_passed_over = true);
+                member.former.iter_mut().for_each(|(folder, _)| folder.is_passed_over = true);
             }
             // No response outlives its round, so rounds need no numbers. That keeps states finite.
             if let Some(round) = member.round.as_mut().filter(|round| round.round > 0) {
@@ -791,6 +982,8 @@ const OLD_DISK: Budget = Budget {
     empty_disks: 0,
     fences: 0,
     replacements: 0,
+    moves: 0,
+    moves_to_copies: false,
     recovers: 0,
     trusts: 0,
     adoptions: 0,
@@ -812,6 +1005,7 @@ const OLD_DISK_AND_CRASH: Budget = Budget { crashes: 1, ..NARROW };
 const OLD_AND_EMPTY_DISKS: Budget = Budget { empty_disks: 1, ..NARROW };
 const OLD_DISK_AND_FENCE: Budget = Budget { fences: 1, silences_a_peer: true, ..NARROW };
 const TWO_REPLACEMENTS: Budget = Budget { old_disks: 0, replacements: 2, ..NARROW };
+const TWO_MOVES: Budget = Budget { old_disks: 0, moves: 2, ..NARROW };
 
 #[test]
 fn a_member_with_an_old_disk_must_not_vote_at_once() {
@@ -886,6 +1080,25 @@ fn no_word_of_an_operator_makes_a_superseded_log_trusted() {
 }
 
 #[test]
+fn a_name_that_moves_and_returns_is_not_vouched_for_by_the_guard_that_it_left() {
+    let budget = Budget { moves_to_copies: true, ..TWO_MOVES };
+    assert_safe(3, budget);
+    assert_broken(3, budget, Without::Enrolment, NOTHING_LOST);
+}
+
+#[test]
+fn no_word_of_an_operator_makes_an_outdated_log_trusted() {
+    for budget in [
+        Budget { disks_never_restored: true, ..TWO_MOVES },
+        Budget { recovers: 1, moves_to_copies: true, ..TWO_MOVES },
+        Budget { trusts: 1, ..TWO_MOVES },
+    ] {
+        assert_safe(3, budget);
+        assert_broken(3, budget, Without::Enrolment, NOTHING_LOST);
+    }
+}
+
+#[test]
 fn a_log_may_be_adopted_only_if_no_other_machine_has_taken_part() {
     let budget = Budget { adoptions: 1, disks_never_restored: true, ..TWO_REPLACEMENTS };
     assert_safe(3, budget);
@@ -898,6 +1111,16 @@ fn a_former_machine_must_not_vouch_for_an_old_disk() {
     let budget = Budget { old_disks: 1, ..TWO_REPLACEMENTS };
     assert_safe(3, budget);
     assert_broken(3, budget, Without::Incarnations, NOTHING_LOST);
+}
+
+#[test]
+#[ignore = "searches millions of states"]
+fn a_group_survives_moves_beside_a_crash_or_a_further_move() {
+    for budget in [Budget { crashes: 1, ..TWO_MOVES }, Budget { moves: 3, ..TWO_MOVES }] {
+        assert_safe(3, Budget { moves_to_copies: true, ..budget });
+        assert_safe(3, Budget { disks_never_restored: true, ..budget });
+        assert_safe(3, Budget { recovers: 1, trusts: 1, ..budget });
+    }
 }
 
 #[test]

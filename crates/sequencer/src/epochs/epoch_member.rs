@@ -34,7 +34,7 @@ pub struct EpochMember {
     pacer: Pacer,
     /// The last entry that the lanes' leaders were told is synced.
     reported: EntryId,
-    fences: Vec<(LaneId, u64)>,
+    fences: Vec<((LaneId, Zone), u64)>,
     leader_state: Option<LeaderState>,
     /// The truncation point that the log has been trimmed to.
     trimmed: Epoch,
@@ -115,9 +115,9 @@ impl EpochMember {
         self.releasable[lane.index()] = self.releasable[lane.index()].max(epoch);
     }
 
-    pub fn hear_fence(&mut self, lane: LaneId, nonce: u64) {
-        if self.group.is_leader() && !self.fences.contains(&(lane, nonce)) {
-            self.fences.push((lane, nonce));
+    pub fn hear_fence(&mut self, asker: (LaneId, Zone), nonce: u64) {
+        if self.group.is_leader() && !self.fences.contains(&(asker, nonce)) {
+            self.fences.push((asker, nonce));
         }
     }
 
@@ -209,10 +209,13 @@ impl EpochMember {
                 .collect(),
             generations: last.generations.clone(),
             fences: Vec::new(),
+            enrolled_in: last.enrolled_in.clone(),
             truncation_point: releasable.clamp(last.truncation_point, last.epoch),
         };
-        for (lane, nonce) in self.fences.drain(..) {
-            record.generations[lane.index()] = last.generations[lane.index()] + 1;
+        for ((lane, zone), nonce) in self.fences.drain(..) {
+            let generation = last.generations[lane.index()] + 1;
+            record.generations[lane.index()] = generation;
+            record.enrolled_in[lane.index()][zone.index()] = generation;
             record.fences.push(nonce);
         }
         assert!(record.follows(last), "the epoch log would move back, from {last:?} to {record:?}");
