@@ -26,6 +26,8 @@ pub struct Log {
     base: EntryId,
     entries: VecDeque<(EntryId, Entry)>,
     bytes: usize,
+    /// For each entry, where its data starts in a count that trimming does not change.
+    offsets: VecDeque<u64>,
     members: u64,
 }
 
@@ -56,6 +58,16 @@ impl Log {
         self.bytes
     }
 
+    /// The index up to which the log must be trimmed if at most `bytes` are to stay.
+    pub fn horizon(&self, bytes: usize) -> Option<u64> {
+        let old = self.offsets.partition_point(|&start| self.end_offset() - start > bytes as u64);
+        (old > 0).then_some(self.base.index + old as u64)
+    }
+
+    fn end_offset(&self) -> u64 {
+        self.offsets.front().map_or(0, |first| first + self.bytes as u64)
+    }
+
     pub fn id_at(&self, index: u64) -> Option<EntryId> {
         match index.checked_sub(self.base.index)? {
             0 => Some(self.base),
@@ -76,8 +88,10 @@ impl Log {
                 self.entries.pop_back_if(|(id, _)| id.index >= entry.index)
             {
                 self.bytes -= replaced.data.len();
+                self.offsets.pop_back();
             }
             assert_eq!(entry.index, self.last().index + 1, "a log has no gaps");
+            self.offsets.push_back(self.end_offset());
             self.bytes += entry.data.len();
             self.entries.push_back((self.last().extend(entry), entry.clone()));
         }
@@ -86,12 +100,14 @@ impl Log {
     pub fn trim(&mut self, through: u64) {
         while let Some((id, entry)) = self.entries.pop_front_if(|(id, _)| id.index <= through) {
             self.base = id;
+            self.offsets.pop_front();
             self.bytes -= entry.data.len();
         }
     }
 
     pub fn reset(&mut self, base: EntryId) {
         self.entries.clear();
+        self.offsets.clear();
         (self.base, self.bytes) = (base, 0);
     }
 

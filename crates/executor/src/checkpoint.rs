@@ -160,8 +160,13 @@ impl Checkpoint {
         self.arguments.added()
     }
 
-    /// Makes it durable, and gives its watermark and its encoded label.
-    pub fn store(self, store: &dyn StateStore) -> Result<(Watermark, Bytes), Fault> {
+    /// Makes it durable, and gives its watermark and its encoded label. `on_key` is given each
+    /// key that it writes or deletes, in order.
+    pub fn store(
+        self,
+        store: &dyn StateStore,
+        mut on_key: impl FnMut(&[u8]),
+    ) -> Result<(Watermark, Bytes), Fault> {
         let Checkpoint {
             summary, arguments, write_buffer, records, builds, record_quartiles, ..
         } = self;
@@ -189,8 +194,18 @@ impl Checkpoint {
         let summary_rows = fragments.chain([(layout::SUMMARY, Some(&label[..]))]);
         let builds = builds.iter().map(|(key, code)| (&key[..], code.as_deref()));
         let rows = write_buffer.sorted().chain(writes_of(&records));
-        store.commit(&mut rows.chain(builds).chain(summary_rows))?;
+        let writes = rows.chain(builds).chain(summary_rows);
+        store.commit(&mut writes.inspect(|(key, _)| on_key(key)))?;
         Ok((summary.watermark(), label))
+    }
+}
+
+/// The watermark of the stored checkpoint. `None` if a state transfer left that unfinished.
+pub fn stored_watermark(store: &dyn View) -> Result<Option<Watermark>, Fault> {
+    match store.get(layout::SUMMARY)? {
+        Some(bytes) if *bytes == *TRANSFER_IN_PROGRESS => Ok(None),
+        Some(bytes) => Ok(Some(Label::decode(&bytes)?.watermark)),
+        None => Ok(Some(Watermark::default())),
     }
 }
 
@@ -291,7 +306,7 @@ mod tests {
                 builds,
                 record_quartiles,
             };
-            label = checkpoint.store(&disk).unwrap().1;
+            label = checkpoint.store(&disk, |_| {}).unwrap().1;
             catalog.checkpointed();
         }
         let stored = (1..=6).filter(|&version| read_build(&disk, digest(version)).is_ok());

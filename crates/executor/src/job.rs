@@ -9,15 +9,15 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use lockstep_model::{
-    Change, Digest, NodeId, Settings,
-    message::{Sibling, Watermark},
+    Change, Digest, NodeId, Settings, StateHash,
+    message::{Rows, Watermark},
     store::{Fault, StateStore, View, writes_of},
     txn::Op,
 };
 
 use crate::{
     checkpoint::{self, Checkpoint, Summary},
-    repair::{self, DigestScan, Donation},
+    repair::{self, DigestScan, Donation, KeyRun},
     schedule::{StoredArguments, TaskId},
     state::{CheckpointNumber, LoadGroup, Loaded, Records},
 };
@@ -48,12 +48,15 @@ pub(crate) enum Work {
     Checkpoint {
         checkpoint: Box<Checkpoint>,
         offer: bool,
+        lists_keys: bool,
     },
     /// For a state transfer: commit some rows, and then compute the digests of the next range, if
     /// any.
     Patch {
         stream: usize,
         writes: Vec<Change>,
+        /// Whether to find the weight of the rows that are overwritten.
+        weighs: bool,
         digest_scan: Option<DigestScan>,
     },
     Donate(Donation),
@@ -71,12 +74,14 @@ pub(crate) enum Product {
         checkpoint_number: CheckpointNumber,
         watermark: Watermark,
         offer: Option<(Bytes, Arc<dyn View>)>,
+        keys: Option<Arc<KeyRun>>,
     },
     Patched {
         stream: usize,
+        replaced: StateHash,
         digest_scan: Option<DigestScan>,
     },
-    Donated(NodeId, Sibling),
+    Donated(NodeId, Rows),
     Scrubbed,
 }
 
@@ -107,20 +112,25 @@ impl Job {
             Work::LoadBuild(digest) => {
                 Product::BuildLoaded(digest, checkpoint::read_build(&**store, digest)?)
             }
-            Work::Checkpoint { checkpoint, offer } => {
+            Work::Checkpoint { checkpoint, offer, lists_keys } => {
                 let checkpoint_number = checkpoint.checkpoint_number;
-                let (watermark, summary) = checkpoint.store(&**store)?;
+                let mut keys = lists_keys.then(KeyRun::default);
+                let on_key = |key: &[u8]| keys.iter_mut().for_each(|keys| keys.push(key));
+                let (watermark, summary) = checkpoint.store(&**store, on_key)?;
+                let keys = keys.map(KeyRun::seal);
                 let offer = offer.then(|| (summary, store.clone().snapshot()));
-                Product::Checkpointed { checkpoint_number, watermark, offer }
+                Product::Checkpointed { checkpoint_number, watermark, offer, keys }
             }
-            Work::Patch { stream, writes, digest_scan } => {
+            Work::Patch { stream, writes, weighs, digest_scan } => {
+                let weighed = if weighs { &writes[..] } else { &[] };
+                let replaced = repair::weight_replaced(weighed, &**store)?;
                 if !writes.is_empty() {
                     store.commit(&mut writes_of(&writes))?;
                 }
                 let digest_scan = digest_scan
                     .map(|digest_scan| digest_scan.run(&*store.clone().snapshot()))
                     .transpose()?;
-                Product::Patched { stream, digest_scan }
+                Product::Patched { stream, replaced, digest_scan }
             }
             Work::Donate(donation) => Product::Donated(donation.to, donation.run()?),
             Work::Scrub(summary, view) => {

@@ -34,6 +34,7 @@ mod schedule;
 mod state;
 mod subscription;
 
+pub use checkpoint::stored_watermark;
 pub use job::{Done, Job, Urgency};
 use lockstep_model::{Counters, Epoch, NodeId, message::Message};
 pub use replica::Replica;

@@ -103,11 +103,10 @@ impl Replica {
             (_, Message::Sibling(Sibling::RecordShare(bytes))) => {
                 context.record_shares.set(from.zone(), bytes);
             }
-            (
-                Phase::Transferring(transfer),
-                Message::Sibling(Sibling::Rows { ticket, from: start, until, rows, kept }),
-            ) if from == transfer.donor => {
-                transfer.receive(ticket, start..until, rows, kept, context);
+            (Phase::Transferring(transfer), Message::Sibling(message))
+                if from == transfer.donor =>
+            {
+                transfer.receive(message, context);
             }
             (Phase::Running(running), message) => {
                 let result = running.receive(from, message, context);
@@ -133,8 +132,8 @@ impl Replica {
                 self.phase = Phase::Running(Box::new(Running::new(summary, records, context)));
             }
             (_, Product::Restored(None)) => self.phase = Phase::Stateless,
-            (Phase::Transferring(transfer), Product::Patched { stream, digest_scan }) => {
-                transfer.patched(stream, digest_scan, context);
+            (Phase::Transferring(transfer), Product::Patched { stream, replaced, digest_scan }) => {
+                transfer.patched(stream, replaced, digest_scan, context);
             }
             (Phase::Running(running), product) => running.finished(product, context),
             (_, _) => {}
@@ -161,7 +160,7 @@ impl Replica {
                 context.start(Work::Restore(context.settings.clone()));
                 self.phase = Phase::Restoring;
             }
-            Phase::Transferring(transfer) if transfer.is_hopeless(now) => {
+            Phase::Transferring(transfer) if transfer.is_hopeless(context) => {
                 context.counters.count(Event::TransferAbandoned);
                 context.wake_by(now);
                 self.phase = Phase::Stateless;

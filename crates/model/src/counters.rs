@@ -97,6 +97,8 @@ pub enum Event {
     EntryLearnt,
     /// A sequencer knew from the members' own reports that an epoch was committed.
     EpochLearnt,
+    /// A watermark passed a partition's slowest replica, because a retainer needed its memory back.
+    GaveWay,
     CopiedForward,
     CopyForwardRestored,
     /// A lane's leader began to stand in for its silent ward.
@@ -146,11 +148,15 @@ pub enum Event {
 
     // A replica's upkeep.
     Checkpointed,
+    /// A checkpoint was taken early, because a retainer wanted its memory back.
+    CheckpointedOnRequest,
     CheckpointedMidEpoch,
     RestoredMidEpoch,
     DispatcherChanged,
     SlicesGone,
     TransferStarted,
+    /// A state transfer moved on to a newer checkpoint, and fetches only the rows written since.
+    TransferFollowed,
     TransferAbandoned,
     TransferFinished,
     TransferredRows,

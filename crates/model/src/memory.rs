@@ -53,6 +53,9 @@ pub struct Memory {
     pub inbox_bytes: usize,
     /// The rows that a replica is reading from disk.
     pub load_bytes: usize,
+    /// The keys that a donor has written since the checkpoint that a sibling is fetching. As many
+    /// again may be on their way to that sibling.
+    pub changed_key_bytes: usize,
     /// A replica's compiled modules.
     pub module_bytes: usize,
     /// The blocks, indexes and filters that a replica's store keeps in memory.
@@ -60,8 +63,8 @@ pub struct Memory {
     /// All that callers make a replica's API hold. Replicas only answer questions about themselves.
     pub replica_api_bytes: usize,
 
-    /// The size at which a sequencer's lane takes no more requests. Slices cut from other lanes'
-    /// logs may take as much. See also [`Memory::max_log_bytes`].
+    /// The size at which a sequencer's lane takes no more requests. The slices of the partitions
+    /// that it feeds may take as much. See also [`Memory::max_log_bytes`].
     pub log_bytes: usize,
     /// Requests that a sequencer has accepted and not answered.
     pub pending_bytes: usize,
@@ -90,6 +93,7 @@ impl Memory {
             task_bytes: 2 * part,
             inbox_bytes: part,
             load_bytes: part,
+            changed_key_bytes: part,
             module_bytes: 2 * part,
             store_bytes: part / 2,
             replica_api_bytes: 4 * part,

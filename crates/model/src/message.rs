@@ -1,13 +1,13 @@
 //! What nodes say to each other. Any message may be lost, repeated or delayed.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Allowance, Blob, Digest, Epoch, LaneId, LogTime, NodeId, PartitionId, Row, StateHash, Tenant,
-    Weight, Zone,
+    Allowance, Blob, Change, Digest, Epoch, LaneId, LogTime, NodeId, PartitionId, Reclaim, Row,
+    StateHash, Tenant, Weight, Zone,
     codec::{self, Raw},
     log::{Batch, BatchId, Cut, EpochRecord, Part, Stamp},
     slice::{LoanId, Slice},
@@ -255,6 +255,9 @@ pub enum Order {
         after: Epoch,
     },
     StatusBroadcast(StatusBroadcast),
+    /// The sender's own, and those of the replicas that it feeds. They go with each regular status
+    /// broadcast, for as long as there are any.
+    Reclaims(Reclaims),
     /// From a gateway to the keeper of some gates, and the reply.
     Asks(Vec<Ask>),
     Grants(Vec<Grant>),
@@ -293,6 +296,15 @@ pub struct StatusBroadcast {
     pub light_requests: u32,
     /// The tenants whose long requests it has lately let through its own gate.
     pub long_senders: Vec<Tenant>,
+}
+
+/// What a node asks to be allowed to drop, of the data that it keeps for replay.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Reclaims {
+    /// For a sequencer's log, which is trimmed only behind every partition.
+    pub log: Reclaim,
+    /// For slices and row sets, by the partition that they are kept for.
+    pub partitions: BTreeMap<PartitionId, Reclaim>,
 }
 
 /// A processor whose time is shared: a partition's, or a sequencer's own with its way to the log.
@@ -425,6 +437,8 @@ pub enum Down {
     Forked,
     /// By partition: which of the row sets sent to it can be dropped.
     Watermarks(Vec<Watermark>),
+    /// Somebody [wants](Reclaim) to drop what it keeps for the replica up to this epoch.
+    WantCheckpoint(Epoch),
     /// The sender's own replica is silent. It asks for this one's row sets, for the length of a lease.
     Mirror,
     /// What sequencers have measured, for the replica's [timers](crate::tuning::Tuning::following).
@@ -447,6 +461,8 @@ pub struct Slices {
 pub enum Up {
     /// Subscribes to slices, or keeps the subscription alive and makes room for more.
     Pull { received: Stamp, admitted: Epoch, rewind: bool, health_issue: Option<HealthIssue> },
+    /// For the replica's sent log. It is repeated for as long as it is not empty.
+    Reclaims(Reclaims),
     /// The replica's checkpoint, or with `durable` unset the one that it is fetching.
     Checkpoint { watermark: Watermark, durable: bool },
 }
@@ -524,23 +540,58 @@ pub enum Sibling {
         session: u64,
         summary: Bytes,
     },
-    /// Asks for the stored rows in `from..to`, except those whose digests are in `have`.
+    /// Asks for the stored rows in `from..to`, except those whose digests are in `have`. Without
+    /// `have`, it asks for those that have been written or deleted since the round before.
     WantRows {
         ticket: u64,
+        request: u64,
         from: Blob,
         to: Blob,
-        have: Vec<Digest>,
+        have: Option<Vec<Digest>>,
     },
-    /// Those of `from..until`. `kept` says for each digest in `have` whether the donor has it too.
-    Rows {
+    Rows(Rows),
+    /// Asks what has become of a request for rows. Repeating that would be expensive for both.
+    Remind {
         ticket: u64,
-        from: Blob,
-        until: Blob,
-        rows: Vec<Row>,
-        kept: Vec<bool>,
+        request: u64,
+        attempt: u32,
+    },
+    /// The donor is not working on that request. Any reply is ahead of this one on the link, so if
+    /// none has come it is lost.
+    NotPending {
+        request: u64,
+        attempt: u32,
+    },
+    /// The recipient has finished this round, and asks for a newer checkpoint than `ticket`.
+    WantNewer {
+        ticket: u64,
+        round: u32,
+    },
+    /// That checkpoint is being stored.
+    Preparing,
+    /// The reply. `knows_changes` says whether the donor can tell which rows differ between the two.
+    Newer {
+        ticket: u64,
+        round: u32,
+        summary: Bytes,
+        knows_changes: bool,
     },
     /// The sender's share of memory for idempotency records, in bytes.
     RecordShare(usize),
+}
+
+/// The reply to [`Sibling::WantRows`], for its range up to `until`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Rows {
+    pub request: u64,
+    pub until: Blob,
+    pub rows: Vec<Change>,
+    /// For each digest in `have`: whether the donor has that row too.
+    pub kept: Vec<bool>,
+    /// Whether the partition's watermark has passed the checkpoint, which cannot then be replayed.
+    pub is_outdated: bool,
+    /// Whether the donor will soon be unable to remember all the keys written since the checkpoint.
+    pub has_many_changes: bool,
 }
 
 impl RaftKind {
@@ -564,6 +615,20 @@ impl RowSets {
     }
 }
 
+impl Reclaims {
+    pub fn is_empty(&self) -> bool {
+        self.log.is_empty() && self.partitions.is_empty()
+    }
+
+    /// Adds to what is asked of some partitions.
+    pub fn add(&mut self, more: impl Iterator<Item = (PartitionId, Reclaim)>) {
+        for (partition, reclaim) in more.filter(|(_, reclaim)| !reclaim.is_empty()) {
+            let known = self.partitions.entry(partition).or_default();
+            *known = known.and(reclaim);
+        }
+    }
+}
+
 impl Watermark {
     pub fn covers(&self, epoch: Epoch) -> bool {
         epoch <= self.through && self.open.binary_search(&epoch).is_err()
@@ -572,6 +637,21 @@ impl Watermark {
     /// Whether it covers every epoch that `other` does.
     pub fn includes(&self, other: &Watermark) -> bool {
         self.through >= other.through && !self.open.iter().any(|&epoch| other.covers(epoch))
+    }
+
+    /// Whether it covers every epoch up to this one.
+    pub fn covers_through(&self, epoch: Epoch) -> bool {
+        epoch <= self.through && self.open.first().is_none_or(|&open| open > epoch)
+    }
+
+    /// The watermark that covers what both do.
+    pub fn intersection(&self, other: &Watermark) -> Watermark {
+        let through = self.through.min(other.through);
+        let open = self.open.iter().chain(&other.open).copied();
+        let mut open: Vec<Epoch> = open.filter(|&epoch| epoch <= through).collect();
+        open.sort_unstable();
+        open.dedup();
+        Watermark { through, open }
     }
 
     /// The watermark that covers what either does. Watermarks only ever grow: what was dropped stays gone.

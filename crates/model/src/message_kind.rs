@@ -56,9 +56,10 @@ impl Message {
             | Message::Order(Order::Ping { .. } | Order::Pong { .. }) => Kind::Timing,
             Message::Order(Order::WantParts(_) | Order::WantEpochs { .. })
             | Message::Down(Down::Gone(_) | Down::Forked) => Kind::CatchUp,
-            Message::Order(Order::StatusBroadcast(_) | Order::Subscribe)
+            Message::Order(Order::StatusBroadcast(_) | Order::Reclaims(_) | Order::Subscribe)
             | Message::Down(Down::Watermarks(_) | Down::Mirror | Down::RoundTrip(_))
-            | Message::Up(Up::Checkpoint { .. })
+            | Message::Down(Down::WantCheckpoint(_))
+            | Message::Up(Up::Checkpoint { .. } | Up::Reclaims(_))
             | Message::Tokens(_) => Kind::Status,
             Message::Down(Down::Slices(_)) => Kind::Slices,
             Message::Up(Up::Pull { .. }) => Kind::Pull,

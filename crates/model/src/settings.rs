@@ -29,7 +29,7 @@ pub struct Settings {
     /// The longest time between two checkpoints.
     pub checkpoint_interval: Duration,
     /// How far a partition's slowest replica may fall behind the others' checkpoints and still
-    /// catch up by replay.
+    /// catch up by replay. It is less once the memory is [needed](crate::Reclaim).
     pub replay_epochs: u64,
     /// Rows sent in one message of a state transfer.
     pub fetch_chunk_bytes: usize,

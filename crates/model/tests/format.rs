@@ -16,7 +16,7 @@ use lockstep_model::{
 #[test]
 fn a_change_to_any_format_comes_with_a_new_version() {
     assert_formats! {
-        (10, "9b4d6b67c2b5f9c6"),
+        (10, "3316d3e4ada3dd40"),
         [
             NodeId, LogId, RaftKind, Leg, Trip, HealthIssue, LaneEntry, Consensus, Order, Down, Up, Relayed,
             Sibling, Tokens, GateId, Class, Message, AccessKind, Condition, Mutation, Revision, Op, Txn, Lend, LoanKind, Borrowing,

@@ -19,6 +19,7 @@ use lockstep_model::{
 
 use crate::{
     Effects,
+    dispatch::HeardReclaims,
     path::{Frames, Routes, Tick, Urgency},
 };
 
@@ -42,6 +43,8 @@ pub struct Context {
     pub frames: Frames,
     pub routes: Routes,
     pub tick: Tick,
+    /// From all sequencers, this one included.
+    pub reclaims: HeardReclaims,
     /// The log of each write that is not durable yet, and when the write began, oldest first.
     pub unsynced: VecDeque<(LogId, Time)>,
     pub wake: Time,
@@ -63,6 +66,7 @@ impl Context {
             frames: Frames::default(),
             routes: Routes::new(lane, zone, topology.lanes, now, &tuning.path),
             tick: Tick::new(now),
+            reclaims: HeardReclaims::default(),
             me,
             lane,
             topology,

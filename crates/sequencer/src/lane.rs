@@ -25,9 +25,10 @@ use std::ops::RangeInclusive;
 
 use lockstep_consensus::Group;
 use lockstep_model::{
-    Event, HashMap, LaneId, NodeId, Time, Topology, Zone, codec,
+    Event, HashMap, LaneId, NodeId, Reclaim, Time, Topology, Zone, codec,
     log::{Batch, Cut, EpochRecord, LaneEntry, Part},
     message::{Cadence, Order, WantParts},
+    quota,
     store::{Entry, EntryId, LogId, StoredLog},
 };
 
@@ -83,6 +84,13 @@ impl Lane {
     /// Gateways stop at the log's share. A little more is left for an administrator's requests.
     pub fn is_full(&self, context: &Context) -> bool {
         self.group.log().bytes() > context.settings.memory.log_bytes / 8 * 9
+    }
+
+    /// No tenant is refused while the whole log is within one quota, so that is the log's limit.
+    pub fn reclaim(&self, chain: &Chain, context: &Context) -> Reclaim {
+        Reclaim::within(quota(context.settings.memory.log_bytes, 0), |kept| {
+            Some(chain.covering(context.lane, self.group.log().horizon(kept)?))
+        })
     }
 
     /// Takes a batch for the next tick, at most once: only one leader has `term`, and it takes each number once.

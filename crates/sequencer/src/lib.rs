@@ -89,6 +89,8 @@ pub struct Status {
     /// Known epochs that are not yet cut into slices.
     pub lag_epochs: u64,
     pub log_bytes: u64,
+    /// The slices that its partitions may still ask for.
+    pub slice_bytes: u64,
     /// The copy of another lane's log that this sequencer keeps as that lane's deputy.
     pub ward_log_bytes: u64,
     /// The index up to which that copy has dropped entries.

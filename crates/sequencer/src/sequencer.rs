@@ -16,7 +16,7 @@ use std::time::Duration;
 use lockstep_model::{
     Event, LaneId, LogTime, NodeId, PartitionId, Settings, Time, Topology, Zone,
     log::Batch,
-    message::{HealthIssue, Message, Order, Relayed, Standing, StatusBroadcast},
+    message::{HealthIssue, Message, Order, Reclaims, Relayed, Standing, StatusBroadcast},
     store::{Fault, LogId, Promises},
 };
 
@@ -298,6 +298,7 @@ impl Sequencer {
             lag_epochs: self.chain.head().epoch.0.saturating_sub(self.assembler.done().0),
             truncation_point: self.chain.oldest().epoch,
             log_bytes: self.lane.group.log().bytes() as u64,
+            slice_bytes: self.dispatcher.slice_bytes() as u64,
             ward_log_bytes: self.deputy.as_ref().map_or(0, Deputy::copy_bytes) as u64,
             ward_log_trimmed: self.deputy.as_ref().map_or(0, Deputy::trimmed),
             ward_log_first: self.deputy.as_ref().and_then(Deputy::first_index),
@@ -379,6 +380,7 @@ impl Sequencer {
                 self.gateway.hear_committed(batch, took, context)
             }
             (Order::WantEpochs { after }, _) => self.chain.send_after(from, after, context),
+            (Order::Reclaims(reclaims), _) => context.reclaims.hear(from, reclaims, context.now),
             (Order::StatusBroadcast(broadcast), epoch_member) => {
                 self.chain.hear_of(from, broadcast.head, context);
                 context.routes.hear_standing(
@@ -388,7 +390,6 @@ impl Sequencer {
                     context.now,
                 );
                 self.has_new_standing = true;
-                self.dispatcher.hear_health_issues(&broadcast.health_issues);
                 if let Some(epoch_member) = epoch_member {
                     epoch_member.hear_releasable(from_lane, broadcast.releasable);
                     let ward = context.topology.ward_of(from_lane);
@@ -562,10 +563,22 @@ impl Sequencer {
         }
     }
 
+    /// Asks for what would let this sequencer, and the replicas that it feeds, drop their oldest data.
+    fn reclaim(&mut self) {
+        let context = &mut self.context;
+        context.reclaims.forget_old(context.now, &context.tuning.sequencer.dispatch);
+        let log = self.lane.reclaim(&self.chain, context);
+        let reclaims = Reclaims { log, ..self.dispatcher.reclaims(context) };
+        for node in context.topology.sequencers().filter(|_| !reclaims.is_empty()) {
+            context.send(node, Order::Reclaims(reclaims.clone()));
+        }
+    }
+
     fn broadcast(&mut self) {
         let regular = self.context.is_due(self.next_broadcast);
         if regular {
             self.follow_round_trip();
+            self.reclaim();
         }
         let context = &mut self.context;
         let has_new_role = self.standing.leads != self.lane.group.is_leader();

@@ -209,6 +209,7 @@ fn settings(dice: &mut Dice, bulky: bool) -> Settings {
             record_bytes,
             checkpoint_bytes,
             sent_log_bytes: 4 * checkpoint_bytes,
+            changed_key_bytes: 4 * checkpoint_bytes,
             log_bytes,
             task_bytes: dice.spread(4 << 10, 16 << 20) as usize,
             inbox_bytes: dice.spread(256, 16 << 20) as usize,

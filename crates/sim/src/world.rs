@@ -6,7 +6,11 @@
 use std::{cmp::Ordering, collections::BinaryHeap};
 
 use lockstep_executor::{Done, Job};
-use lockstep_model::{Epoch, NodeId, Zone, message::Message, store::Fault};
+use lockstep_model::{
+    Epoch, NodeId, Zone,
+    message::{Message, Watermark},
+    store::Fault,
+};
 use xxhash_rust::xxh3::Xxh3Default;
 
 use crate::{
@@ -36,6 +40,9 @@ pub struct World {
     pub(crate) has_lent_rot: bool,
     /// The fingerprint of every other loan, and with `false` of every return.
     pub(crate) row_sets: lockstep_model::HashMap<(lockstep_model::slice::LoanId, bool), u64>,
+
+    /// By partition: all that any sequencer has said may be dropped.
+    pub(crate) watermarks: Vec<Watermark>,
 
     pub(crate) machines: Vec<Machine>,
     pub(crate) replaced: Vec<Replaced>,
@@ -131,6 +138,7 @@ impl World {
             healed: false,
             has_lent_rot: false,
             row_sets: Default::default(),
+            watermarks: vec![Watermark::default(); topology.partitions.into()],
             epoch_members: topology.epoch_members(),
             network: Network::new(machines.len(), &scenario, &mut dice),
             machines,

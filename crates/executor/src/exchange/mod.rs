@@ -65,7 +65,8 @@
 //!   and returns follow. A collection takes no lock, and no loan or hosted transaction of its round
 //!   waits for its key. A sum waits only for tasks that are ordered before all that wait for it.
 //! - **Room in the sent log.** A task waits only while an earlier epoch is kept for its receiver.
-//!   Those epochs are finished, so the receiver's next checkpoints free them.
+//!   Those epochs are finished, so the receiver's next checkpoints free them. The sent log asks for
+//!   those checkpoints, and that a third replica which is dead or slow is not waited for.
 //! - **Room in the inbox.** A later task may hold the booking, but never while it waits for any of
 //!   the above. Bookings therefore end, and the oldest task is the next to get one.
 //! - **Cold rows, stored arguments, code and room in the write buffer.** These wait only for the

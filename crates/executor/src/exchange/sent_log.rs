@@ -5,9 +5,10 @@
 //! receiver's [`Watermark`] covers them. Replicas drop them at different times, so they are not
 //! part of the state hash.
 //!
-//! A receiver that has used many row sets takes its checkpoint early, so the log usually stays far
-//! below its share of memory. It fills when a receiver cannot checkpoint, or in a burst of large
-//! loans. The bytes are therefore billed to *accounts*, one for each receiver and [`Payer`], and the
+//! As the log grows it asks its receivers for checkpoints, and then that their slowest replicas be
+//! waited for no longer: see [`SentLog::reclaims`]. So it fills only when a receiver's majority
+//! cannot checkpoint, or in a burst of large loans.
+//! The bytes are therefore billed to *accounts*, one for each receiver and [`Payer`], and the
 //! accounts that fill the log are stopped while the others go on. Rows count as heavy by their
 //! size, if they are more than a light request may move.
 //!
@@ -38,9 +39,9 @@ use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
 use lockstep_model::{
-    Epoch, PartitionId, Tenant,
+    Epoch, PartitionId, Reclaim, Tenant,
     codec::{self, Raw},
-    message::{Fragment, Payer, Watermark, fingerprint},
+    message::{Fragment, Payer, Reclaims, Watermark, fingerprint},
     quota,
     slice::LoanId,
     tuning::ExecutorTuning,
@@ -195,12 +196,23 @@ impl SentLog {
         self.bytes
     }
 
+    /// What the log asks of its receivers. It has asked for all that it takes to bring an account
+    /// back within its quota before that account is [full](SentLog::full).
+    pub fn reclaims(&self, share: usize, tuning: &ExecutorTuning) -> Reclaims {
+        let piles = Vec::from_iter(self.piles.values());
+        let sizes = Vec::from_iter(piles.iter().map(|pile| pile.bytes()));
+        let room = (self.room_for(true, share, tuning).bytes, self.min_quota(share, tuning));
+        let each = Reclaim::for_piles(&sizes, room, |pile, kept| piles[pile].horizon(kept));
+        let mut reclaims = Reclaims::default();
+        reclaims.add(self.piles.keys().copied().zip(each));
+        reclaims
+    }
+
     /// The payers that should send no more to a partition, ascending, given the log's `share` of
     /// memory.
     pub fn full(&self, share: usize, tuning: &ExecutorTuning) -> Vec<(PartitionId, Payer)> {
         let rooms = [false, true].map(|heavy| self.room_for(heavy, share, tuning));
-        // An account may always use its reserve, but is reported before its tasks would have to wait.
-        let min_quota = self.reserved_bytes(share, tuning) / 2;
+        let min_quota = self.min_quota(share, tuning);
         let mut full = Vec::new();
         for (&to, pile) in &self.piles {
             for &Payer { tenant, .. } in pile.billed_bytes.keys() {
@@ -258,6 +270,11 @@ impl SentLog {
         Room { bytes: share - reserve, taken_bytes }
     }
 
+    /// An account may always use its reserve, but is reported before its tasks would have to wait.
+    fn min_quota(&self, share: usize, tuning: &ExecutorTuning) -> usize {
+        self.reserved_bytes(share, tuning) / 2
+    }
+
     /// Each account's part of the reserve.
     fn reserved_bytes(&self, share: usize, tuning: &ExecutorTuning) -> usize {
         let accounts: usize = self.piles.values().map(|pile| pile.billed_bytes.len()).sum();
@@ -270,6 +287,16 @@ impl Pile {
         let sealed = self.sealed.iter().map(|chunk| chunk.row_sets.len());
         let open = self.open.iter().map(|chunk| chunk.row_sets.len());
         sealed.chain(open).chain(self.large.values().map(|(_, row_set)| row_set.len())).sum()
+    }
+
+    /// The epoch up to which row sets must go if at most `bytes` are to stay.
+    fn horizon(&self, bytes: usize) -> Option<Epoch> {
+        let sealed = self.sealed.iter().map(|chunk| (chunk.last, chunk.row_sets.len()));
+        let open = self.open.iter().map(|chunk| (chunk.last, chunk.row_sets.len()));
+        let large = self.large.iter().map(|(id, (_, row_set))| (id.epoch, row_set.len()));
+        let mut pieces = Vec::from_iter(sealed.chain(open).chain(large));
+        pieces.sort_by_key(|&(epoch, _)| epoch);
+        Reclaim::horizon(pieces.into_iter().rev(), bytes)
     }
 
     /// Whether the receiver may still need a row set of an earlier epoch than this.

@@ -4,15 +4,18 @@
 //! slow. So the recipient scans a range of its own store and sends a digest of each row
 //! ([`DigestScan`]). The donor scans the same range, and sends only the rows whose digests are not
 //! among those ([`Donation`]). Both scans are jobs, and each stops after a bounded number of bytes.
+//! Neither is needed for a range that has been copied once, if the donor knows which keys it has
+//! written since.
 
 use std::{ops::Range, sync::Arc};
 
 use lockstep_model::{
-    Blob, Digest, HashMap, NodeId, StateHash,
-    message::Sibling,
+    Blob, Change, Digest, HashMap, NodeId, StateHash,
+    message::Rows,
     store::{Fault, View},
 };
 
+use super::changed_keys::ChangedKeys;
 use crate::{
     checkpoint::weight_of_build,
     state::{hash_of_chunk, layout},
@@ -22,6 +25,8 @@ use crate::{
 const SCAN_CHUNKS: usize = 4;
 /// What a row costs beyond its bytes, so that a chunk of tiny rows stays small.
 const ROW_OVERHEAD_BYTES: usize = 64;
+/// Changed rows are read one by one, and each may take a read from disk.
+const MAX_LOOKUPS: usize = 4096;
 
 /// A range of the recipient's store. Running the scan fills in the digests of the rows there.
 pub struct DigestScan {
@@ -40,11 +45,27 @@ pub struct Digests {
 
 pub struct Donation {
     pub to: NodeId,
-    pub ticket: u64,
     pub view: Arc<dyn View>,
     pub range: Range<Blob>,
-    pub have: Vec<Digest>,
+    pub selection: Selection,
     pub chunk_bytes: usize,
+    /// It has no rows yet, and ends where the range does.
+    pub reply: Rows,
+}
+
+/// Which rows of a range the recipient lacks.
+pub enum Selection {
+    AllBut(Vec<Digest>),
+    Changed(ChangedKeys),
+}
+
+/// The weight of the stored rows that `writes` would replace or delete.
+pub fn weight_replaced(writes: &[Change], store: &dyn View) -> Result<StateHash, Fault> {
+    let mut weight = StateHash::default();
+    for (key, _) in writes {
+        weight += store.get(key)?.map(|value| weight_of(key, &value)).unwrap_or_default();
+    }
+    Ok(weight)
 }
 
 /// What a stored row adds to the stored hash. Nonsense adds nothing, and fails the final check.
@@ -89,26 +110,43 @@ impl DigestScan {
 }
 
 impl Donation {
-    pub fn run(self) -> Result<Sibling, Fault> {
-        let Donation { ticket, view, range, have, chunk_bytes, .. } = self;
-        let Range { start: from, end: to } = range;
-        let places: HashMap<Digest, usize> = have.iter().copied().zip(0..).collect();
-        let (mut rows, mut kept) = (Vec::new(), vec![false; have.len()]);
-        let (mut until, mut sent) = (to.clone(), 0);
-        view.scan(&from, &to, &mut |key, value| {
-            if sent >= chunk_bytes {
-                until = key.into();
-                return false;
+    pub fn run(self) -> Result<Rows, Fault> {
+        let Donation { view, range, selection, chunk_bytes, mut reply, .. } = self;
+        let mut sent = 0;
+        match selection {
+            Selection::AllBut(have) => {
+                let places: HashMap<Digest, usize> = have.iter().copied().zip(0..).collect();
+                reply.kept = vec![false; have.len()];
+                view.scan(&range.start, &range.end, &mut |key, value| {
+                    if sent >= chunk_bytes {
+                        reply.until = key.into();
+                        return false;
+                    }
+                    let digest = (!have.is_empty()).then(|| digest_of(key, value));
+                    match digest.and_then(|digest| places.get(&digest)) {
+                        Some(&place) => reply.kept[place] = true,
+                        None => {
+                            sent += key.len() + value.len() + ROW_OVERHEAD_BYTES;
+                            reply.rows.push((key.into(), Some(value.into())));
+                        }
+                    }
+                    true
+                })?;
             }
-            match (!have.is_empty()).then(|| places.get(&digest_of(key, value))).flatten() {
-                Some(&place) => kept[place] = true,
-                None => {
-                    sent += key.len() + value.len() + ROW_OVERHEAD_BYTES;
-                    rows.push((key.into(), value.into()));
+            Selection::Changed(changed) => {
+                let max_rows = chunk_bytes.div_ceil(ROW_OVERHEAD_BYTES).min(MAX_LOOKUPS);
+                for key in changed.first_within(&range, max_rows + 1) {
+                    if sent >= chunk_bytes || reply.rows.len() == max_rows {
+                        reply.until = key.into();
+                        break;
+                    }
+                    let value = view.get(key)?;
+                    sent +=
+                        key.len() + value.as_deref().map_or(0, <[u8]>::len) + ROW_OVERHEAD_BYTES;
+                    reply.rows.push((key.into(), value));
                 }
             }
-            true
-        })?;
-        Ok(Sibling::Rows { ticket, from, until, rows, kept })
+        }
+        Ok(reply)
     }
 }

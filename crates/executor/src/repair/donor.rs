@@ -4,14 +4,23 @@
 //! fresh checkpoint for each session, and serves all of the session's requests from a snapshot of
 //! that checkpoint. A request names its checkpoint with a ticket, so rows of two checkpoints are
 //! never mixed. The donor never resends: the recipient asks again for whatever is lost.
+//!
+//! The recipient may later move on to a newer checkpoint, which begins another *round*. For that,
+//! the donor remembers which keys it writes. If they pass their share of memory it forgets them all,
+//! and the recipient has to compare the two stores again.
 
 use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
 use bytes::Bytes;
-use lockstep_model::{Blob, Digest, Event, NodeId, Time, message::Sibling, store::View};
+use lockstep_model::{
+    Blob, Digest, Event, NodeId, Time,
+    message::{Rows, Sibling, Watermark},
+    store::View,
+};
 
 use super::{
-    Donation,
+    Donation, KeyRun, Selection,
+    changed_keys::ChangedKeys,
     state_transfer::{STREAMS, ticket_for},
 };
 use crate::{context::Context, job::Work};
@@ -19,7 +28,8 @@ use crate::{context::Context, job::Work};
 #[derive(Default)]
 pub struct Donor {
     sessions: BTreeMap<NodeId, Session>,
-    scans: usize,
+    /// The requests that jobs are working on.
+    scans: Vec<(NodeId, u64)>,
 }
 
 struct Session {
@@ -27,28 +37,71 @@ struct Session {
     heard: Time,
     stage: Stage,
     served: bool,
+    /// The ticket and the number of the round before this one.
+    previous: Option<(u64, u32)>,
+    /// The keys written since the last offer, unless those are too many.
+    written: Option<ChangedKeys>,
 }
 
 enum Stage {
     Asked,
     Checkpointing,
-    Offered { summary: Bytes, view: Arc<dyn View>, ticket: u64 },
+    Offered(Offered),
+}
+
+struct Offered {
+    summary: Bytes,
+    watermark: Watermark,
+    view: Arc<dyn View>,
+    ticket: u64,
+    /// The keys written between the round before and this one, if they are known.
+    changed: Option<ChangedKeys>,
+}
+
+impl Session {
+    fn offered(&self, ticket: u64) -> Option<&Offered> {
+        match &self.stage {
+            Stage::Offered(offered) if offered.ticket == ticket => Some(offered),
+            _ => None,
+        }
+    }
+
+    fn round(&self) -> u32 {
+        self.previous.map_or(0, |(_, round)| round + 1)
+    }
+
+    /// The message that offers this round's checkpoint, once that is stored.
+    fn offer(&self) -> Option<Sibling> {
+        let Stage::Offered(Offered { summary, changed, .. }) = &self.stage else { return None };
+        let (summary, knows_changes) = (summary.clone(), changed.is_some());
+        Some(match self.previous {
+            None => Sibling::Offer { session: self.id, summary },
+            Some((ticket, round)) => Sibling::Newer { ticket, round, summary, knows_changes },
+        })
+    }
 }
 
 impl Donor {
     pub fn want_state(&mut self, from: NodeId, id: u64, context: &mut Context) {
-        match self.sessions.get_mut(&from).filter(|session| session.id == id) {
-            Some(Session { stage: Stage::Offered { summary, .. }, heard, .. }) => {
-                *heard = context.now;
-                context.send(from, Sibling::Offer { session: id, summary: summary.clone() });
-            }
-            Some(session) => session.heard = context.now,
-            None => {
-                _ = self.sessions.insert(
-                    from,
-                    Session { id, heard: context.now, stage: Stage::Asked, served: false },
-                )
-            }
+        let heard = context.now;
+        if let Some(session) = self.sessions.get_mut(&from).filter(|session| session.id == id) {
+            session.heard = heard;
+            session.offer().into_iter().for_each(|offer| context.send(from, offer));
+        } else {
+            let (stage, served) = (Stage::Asked, false);
+            self.sessions
+                .insert(from, Session { id, heard, stage, served, previous: None, written: None });
+        }
+    }
+
+    pub fn want_newer(&mut self, from: NodeId, ticket: u64, round: u32, context: &mut Context) {
+        let Some(session) = self.sessions.get_mut(&from) else { return };
+        if session.round() == round && session.offered(ticket).is_some() {
+            (session.stage, session.previous) = (Stage::Asked, Some((ticket, round)));
+        }
+        if session.previous == Some((ticket, round)) {
+            session.heard = context.now;
+            context.send(from, session.offer().unwrap_or(Sibling::Preparing));
         }
     }
 
@@ -67,44 +120,106 @@ impl Donor {
         asked.map(|session| session.stage = Stage::Checkpointing).count() > 0
     }
 
-    pub fn offer(&mut self, summary: Bytes, view: Arc<dyn View>, context: &mut Context) {
+    /// Whether [`Donor::stored`] must be given the keys of the next checkpoint.
+    pub fn needs_keys(&self) -> bool {
+        self.sessions.values().any(|session| session.written.is_some())
+    }
+
+    /// Notes what a checkpoint has written. Call it before that checkpoint is offered.
+    pub fn stored(&mut self, keys: Option<Arc<KeyRun>>, context: &Context) {
+        let share = context.settings.memory.changed_key_bytes;
+        for Session { written, stage, .. } in self.sessions.values_mut() {
+            let Some(changed) = written else { continue };
+            changed.add(keys.clone().expect("the checkpoint began after the offer"));
+            if changed.bytes() > share && !matches!(stage, Stage::Checkpointing) {
+                *written = None;
+            }
+        }
+    }
+
+    pub fn offer(
+        &mut self,
+        (summary, view): (Bytes, Arc<dyn View>),
+        watermark: &Watermark,
+        context: &mut Context,
+    ) {
         for (&node, session) in &mut self.sessions {
             if matches!(session.stage, Stage::Checkpointing) {
-                session.stage = Stage::Offered {
+                session.stage = Stage::Offered(Offered {
                     summary: summary.clone(),
+                    watermark: watermark.clone(),
                     view: view.clone(),
                     ticket: ticket_for(&summary),
-                };
-                context
-                    .send(node, Sibling::Offer { session: session.id, summary: summary.clone() });
+                    changed: session.written.replace(ChangedKeys::default()),
+                });
+                context.send(node, session.offer().expect("just offered"));
                 context.counters.count(Event::Donated);
             }
         }
     }
 
+    /// `released` is the partition's watermark.
     pub fn want_rows(
         &mut self,
-        to: NodeId,
-        ticket: u64,
-        range: Range<Blob>,
-        have: Vec<Digest>,
+        (to, ticket, request): (NodeId, u64, u64),
+        (range, have): (Range<Blob>, Option<Vec<Digest>>),
+        released: &Watermark,
         context: &mut Context,
     ) {
         let Some(session) = self.sessions.get_mut(&to) else { return };
-        let Stage::Offered { view, ticket: offered, .. } = &session.stage else { return };
-        if *offered != ticket {
+        let Some(Offered { view, watermark, changed, .. }) = session.offered(ticket) else {
             return;
+        };
+        let selection = have.map(Selection::AllBut).or(changed.clone().map(Selection::Changed));
+        if let Some(selection) = selection
+            && self.scans.len() < 2 * STREAMS
+            && !self.scans.contains(&(to, request))
+        {
+            self.scans.push((to, request));
+            let half_share = context.settings.memory.changed_key_bytes / 2;
+            let reply = Rows {
+                request,
+                until: range.end.clone(),
+                rows: Vec::new(),
+                kept: Vec::new(),
+                is_outdated: !watermark.includes(released),
+                has_many_changes: session
+                    .written
+                    .as_ref()
+                    .is_some_and(|it| it.bytes() > half_share),
+            };
+            let (view, chunk_bytes) = (view.clone(), context.settings.fetch_chunk_bytes);
+            context.start(Work::Donate(Donation {
+                to,
+                view,
+                range,
+                selection,
+                chunk_bytes,
+                reply,
+            }));
         }
         (session.heard, session.served) = (context.now, true);
-        if self.scans < 2 * STREAMS {
-            self.scans += 1;
-            let (view, chunk_bytes) = (view.clone(), context.settings.fetch_chunk_bytes);
-            context.start(Work::Donate(Donation { to, ticket, view, range, have, chunk_bytes }));
+    }
+
+    pub fn remind(
+        &mut self,
+        (from, ticket, request): (NodeId, u64, u64),
+        attempt: u32,
+        context: &mut Context,
+    ) {
+        if let Some(session) =
+            self.sessions.get_mut(&from).filter(|it| it.offered(ticket).is_some())
+        {
+            session.heard = context.now;
+            if !self.scans.contains(&(from, request)) {
+                context.send(from, Sibling::NotPending { request, attempt });
+            }
         }
     }
 
-    pub fn scanned(&mut self) {
-        self.scans -= 1;
+    pub fn scanned(&mut self, to: NodeId, rows: Rows, context: &mut Context) {
+        self.scans.retain(|&scan| scan != (to, rows.request));
+        context.send(to, Sibling::Rows(rows));
     }
 
     pub fn forget_abandoned(&mut self, context: &Context) {

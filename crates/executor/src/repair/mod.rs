@@ -7,19 +7,21 @@
 //! - `audit` compares hashes between siblings, and finds the replica that is outvoted.
 //! - `scrub` lets a replica check its own disk when there is no third replica to ask.
 //! - `state_transfer` is the recipient's side, `donor` is the donor's, and `digest_scan` finds the
-//!   rows that differ.
+//!   rows that differ. `changed_keys` lets a transfer follow a donor that goes on writing.
 //!
 //! A wrong row is a fault of the machine and not a broken invariant. It must end in a repair, and
 //! never in a panic.
 
 mod audit;
+mod changed_keys;
 mod digest_scan;
 mod donor;
 mod scrub;
 mod state_transfer;
 
 pub use audit::Audit;
-pub use digest_scan::{DigestScan, Donation};
+pub use changed_keys::KeyRun;
+pub use digest_scan::{DigestScan, Donation, Selection, weight_replaced};
 pub use donor::Donor;
 pub use scrub::{Scrub, scrub};
 pub use state_transfer::{DonorSearch, Offer, StateTransfer};

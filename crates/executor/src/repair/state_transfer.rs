@@ -5,15 +5,22 @@
 //! that differ. So an old disk is cheaper to repair than an empty one, and if the donor dies, a
 //! transfer from the other sibling keeps what has been copied.
 //!
+//! Under load the logs are not kept for as long as a large copy takes, so the checkpoint that was
+//! offered may be useless by the end. A transfer therefore goes in *rounds*, each to a newer
+//! checkpoint. A round first *refreshes* what has been copied, with just the rows that the donor has
+//! written since the round before, and then copies on. It ends when all is copied, or earlier if the
+//! donor cannot remember many more keys. Rounds get shorter as long as rows arrive faster than they
+//! are written, and the last is one whose checkpoint can still be replayed.
+//!
 //! Invariant: a mixture of two states is never executed on. The store is marked unusable before the
 //! first change, and gets the donor's summary only once its rows add up to the donor's state hash.
 
-use std::{ops::Range, time::Duration};
+use std::time::Duration;
 
 use bytes::Bytes;
 use lockstep_model::{
-    Blob, Change, Event, NodeId, Pull, Row, StateHash, Time,
-    message::{Sibling, Watermark, fingerprint},
+    Blob, Change, Event, NodeId, Pull, StateHash, Time,
+    message::{Rows, Sibling, Watermark, fingerprint},
 };
 
 use super::digest_scan::{DigestScan, weight_of};
@@ -45,37 +52,74 @@ pub struct Offer {
 
 pub struct StateTransfer {
     pub donor: NodeId,
+    round: Round,
+    /// Of the rows that have been copied.
+    hash: StateHash,
+    streams: [Stream; STREAMS],
+    stage: Stage,
+    /// Numbers the requests for rows. It starts at random, since replies can outlive a transfer.
+    last_request: u64,
+    /// When the donor last replied. On a slow link one reply waits behind all the others.
+    heard: Time,
+    received_bytes: u64,
+    /// No range is asked for before this.
+    paced_until: Time,
+    /// How many rounds have ended with everything copied, and how long the last of them took.
+    whole_rounds: u32,
+    last_whole_took: Duration,
+}
+
+/// The checkpoint that the store is being turned into.
+struct Round {
+    number: u32,
+    began: Time,
     ticket: u64,
     summary: Bytes,
     watermark: Watermark,
     expected: StateHash,
-    /// Of the ranges done so far.
-    hash: StateHash,
-    /// Where each stream starts, and where the last ends.
-    bounds: Vec<Blob>,
-    streams: [Stream; STREAMS],
-    stage: Stage,
-    received_bytes: u64,
-    /// No range is asked for before this.
-    paced_until: Time,
-    /// By stream. Rows are spread evenly over the slots, so this tells how far the transfer is.
-    steps_done: [u16; STREAMS],
+    is_outdated: bool,
+    /// Not if the donor has just lost track of its keys. It might do so each time, and the copy
+    /// would then never get to its end.
+    may_end_early: bool,
 }
 
-#[derive(PartialEq)]
 enum Stage {
     Marking,
     Copying,
+    /// The round is over, and a newer checkpoint has been wanted since this time.
+    AwaitingNewer(Pull, Time),
     Finishing,
     Finished,
     /// The rows do not add up. All are the donor's, or equal to them, so this store is not in doubt.
     Failed,
 }
 
-enum Stream {
+/// One range of the store, in which `start <= refreshed <= copied <= end`.
+struct Stream {
+    start: Blob,
+    /// The rows before this are those of the round's checkpoint.
+    refreshed: Blob,
+    /// From there to here they are those of the round before.
+    copied: Blob,
+    end: Blob,
+    step: Step,
+}
+
+enum Step {
     AtDisk,
-    Asking { digest_scan: DigestScan, pull: Pull, give_up_at: Time },
+    Asking(Request),
+    /// Until the next round.
     Done,
+}
+
+struct Request {
+    number: u64,
+    /// `None` to refresh.
+    digest_scan: Option<DigestScan>,
+    pull: Pull,
+    /// The attempt in which it was last sent. Later attempts only remind the donor, unless this is unset.
+    sent_in: Option<u32>,
+    first_due: Time,
 }
 
 impl DonorSearch {
@@ -103,111 +147,207 @@ impl DonorSearch {
         tracing::warn!(%donor, epoch = %label.watermark.through, "fetching a sibling's state");
         context.counters.count(Event::TransferStarted);
         let writes = vec![(layout::SUMMARY.into(), Some(TRANSFER_IN_PROGRESS.into()))];
-        context.start(Work::Patch { stream: 0, writes, digest_scan: None });
+        context.start(Work::Patch { stream: 0, writes, weighs: false, digest_scan: None });
+        let bounds: Vec<Blob> = (ROW_BOUNDS.map(Blob::from).into_iter())
+            .chain(label.record_quartiles.map(|expiry| layout::chunk_key(expiry, 0)))
+            .chain([layout::SUMMARY.into()])
+            .collect();
         Some(StateTransfer {
             donor,
-            ticket: ticket_for(&summary),
-            summary,
-            bounds: (ROW_BOUNDS.map(Blob::from).into_iter())
-                .chain(label.record_quartiles.map(|expiry| layout::chunk_key(expiry, 0)))
-                .chain([layout::SUMMARY.into()])
-                .collect(),
-            watermark: label.watermark,
-            expected: label.stored_hash,
+            round: Round::new(0, summary, label, context.now),
             hash: StateHash::default(),
-            streams: std::array::from_fn(|_| Stream::AtDisk),
+            streams: std::array::from_fn(|stream| Stream {
+                start: bounds[stream].clone(),
+                refreshed: bounds[stream].clone(),
+                copied: bounds[stream].clone(),
+                end: bounds[stream + 1].clone(),
+                step: Step::AtDisk,
+            }),
             stage: Stage::Marking,
+            last_request: session,
+            heard: context.now,
             received_bytes: 0,
             paced_until: Time::default(),
-            steps_done: [0; STREAMS],
+            whole_rounds: 0,
+            last_whole_took: Duration::MAX,
         })
     }
 }
 
+impl Round {
+    fn new(number: u32, summary: Bytes, label: Label, began: Time) -> Round {
+        let Label { watermark, stored_hash: expected, .. } = label;
+        let (ticket, is_outdated, may_end_early) = (ticket_for(&summary), false, true);
+        Round { number, began, ticket, summary, watermark, expected, is_outdated, may_end_early }
+    }
+}
+
 impl StateTransfer {
-    /// The watermark of the donor's checkpoint. What comes after it must be kept meanwhile.
+    /// The watermark of the donor's checkpoint. What comes after it should be kept meanwhile.
     pub fn watermark(&self) -> &Watermark {
-        &self.watermark
+        &self.round.watermark
     }
 
     pub fn is_finished(&self) -> bool {
-        self.stage == Stage::Finished
+        matches!(self.stage, Stage::Finished)
     }
 
-    /// Whether the donor has stopped answering, or has sent a damaged state.
-    pub fn is_hopeless(&self, now: Time) -> bool {
-        let is_late =
-            |s: &Stream| matches!(s, Stream::Asking { give_up_at, .. } if now > *give_up_at);
-        self.stage == Stage::Failed || self.streams.iter().any(is_late)
+    /// Whether the donor has stopped answering before all was copied, or has sent a damaged state.
+    pub fn is_hopeless(&self, context: &Context) -> bool {
+        match self.stage {
+            Stage::Failed => true,
+            Stage::AwaitingNewer(..) if self.is_all_copied() => false,
+            _ => self.is_donor_silent(context),
+        }
     }
 
     pub fn progress(&self) -> String {
         let (donor, megabytes) = (self.donor, self.received_bytes >> 20);
-        let steps: u32 = self.steps_done.into_iter().map(u32::from).sum();
+        // Rows are spread evenly over the slots.
+        let steps =
+            |it: &Stream| layout::steps_before(&it.copied) - layout::steps_before(&it.start);
+        let steps: u32 = self.streams.iter().map(steps).map(u32::from).sum();
         let percent = steps * 100 / u32::from(layout::STEPS);
-        format!("fetching state from {donor}: {percent}% done, {megabytes} MiB received")
+        let round = match self.round.number {
+            0 => String::new(),
+            number => format!(", in round {} of following its writes", number + 1),
+        };
+        format!("fetching state from {donor}: {percent}% done, {megabytes} MiB received{round}")
     }
 
+    /// `replaced` is the weight of the copied rows that the job has overwritten.
     pub fn patched(
         &mut self,
         stream: usize,
+        replaced: StateHash,
         digest_scan: Option<DigestScan>,
         context: &mut Context,
     ) {
-        match (&self.stage, digest_scan) {
-            (Stage::Marking, _) => {
-                self.stage = Stage::Copying;
-                for (stream, from) in self.bounds[..STREAMS].iter().enumerate() {
-                    self.patch(stream, Vec::new(), from.clone(), context);
+        self.hash -= replaced;
+        match self.stage {
+            Stage::Marking => self.begin_round(context),
+            Stage::Copying => {
+                let Stream { refreshed, copied, .. } = &self.streams[stream];
+                if digest_scan.is_some() || refreshed < copied {
+                    self.last_request = self.last_request.wrapping_add(1);
+                    let (number, first_due) =
+                        (self.last_request, self.paced_until.max(context.now));
+                    let (pull, sent_in) = (Pull::at(first_due), None);
+                    self.streams[stream].step =
+                        Step::Asking(Request { number, digest_scan, pull, sent_in, first_due });
+                } else {
+                    self.streams[stream].step = Step::Done;
+                    if self.streams.iter().all(|stream| matches!(stream.step, Step::Done)) {
+                        self.end_round(context);
+                    }
                 }
             }
-            (Stage::Copying, Some(digest_scan)) => {
-                let pull = Pull::at(self.paced_until.max(context.now));
-                let give_up_at = pull.due() + context.tuning.pull.donor_timeout;
-                self.streams[stream] = Stream::Asking { digest_scan, pull, give_up_at };
+            Stage::AwaitingNewer(..) | Stage::Failed => {
+                unreachable!("a round ends only when its jobs have")
             }
-            (Stage::Copying, None) => {
-                self.streams[stream] = Stream::Done;
-                if self.streams.iter().all(|stream| matches!(stream, Stream::Done)) {
-                    self.finish(context);
-                }
-            }
-            (Stage::Finishing | Stage::Finished, _) => self.stage = Stage::Finished,
-            (Stage::Failed, _) => unreachable!("a transfer fails only after its last job"),
+            Stage::Finishing | Stage::Finished => self.stage = Stage::Finished,
         }
     }
 
-    /// Takes the donor's rows for `from..until`.
-    pub fn receive(
-        &mut self,
-        ticket: u64,
-        Range { start: from, end: until }: Range<Blob>,
-        rows: Vec<Row>,
-        kept: Vec<bool>,
-        context: &mut Context,
-    ) {
-        let asked = |s: &Stream| matches!(s, Stream::Asking { digest_scan, .. } if digest_scan.from == from);
-        let Some(stream) = self.streams.iter().position(asked).filter(|_| ticket == self.ticket)
-        else {
-            return;
-        };
-        let Stream::Asking { digest_scan, .. } =
-            std::mem::replace(&mut self.streams[stream], Stream::AtDisk)
+    /// Takes in a message from the donor.
+    pub fn receive(&mut self, message: Sibling, context: &mut Context) {
+        let is_awaiting = matches!(self.stage, Stage::AwaitingNewer(..));
+        match message {
+            Sibling::Rows(rows) => self.receive_rows(rows, context),
+            Sibling::NotPending { request, attempt } => {
+                for stream in &mut self.streams {
+                    if let Step::Asking(Request { number, pull, sent_in, .. }) = &mut stream.step
+                        && *number == request
+                        && sent_in.take_if(|sent_in| *sent_in < attempt).is_some()
+                    {
+                        pull.reschedule(context.now);
+                    }
+                }
+            }
+            Sibling::Preparing if is_awaiting => self.heard = context.now,
+            Sibling::Newer { ticket, round, summary, knows_changes }
+                if is_awaiting && (ticket, round) == (self.round.ticket, self.round.number) =>
+            {
+                let Ok(label) = Label::decode(&summary) else { return };
+                let round = Round::new(round + 1, summary, label, context.now);
+                self.round = Round { may_end_early: knows_changes, ..round };
+                context.counters.add(Event::TransferFollowed, usize::from(knows_changes));
+                if !knows_changes {
+                    self.hash = StateHash::default();
+                    self.streams.iter_mut().for_each(|it| it.copied = it.start.clone());
+                }
+                self.begin_round(context);
+            }
+            _ => {}
+        }
+    }
+
+    pub fn poll(&mut self, context: &mut Context) {
+        if self.is_donor_silent(context) {
+            // It is not hopeless, so the store is a whole checkpoint, which may yet be of use.
+            return self.finish(context);
+        }
+        let (ticket, timers) = (self.round.ticket, context.tuning.pull.state);
+        if let Stage::AwaitingNewer(pull, _) = &mut self.stage {
+            if pull.poll(context.now, &timers).is_some() {
+                context.send(self.donor, Sibling::WantNewer { ticket, round: self.round.number });
+            }
+            context.wake_by(pull.due());
+        }
+        for Stream { refreshed, copied, step, .. } in &mut self.streams {
+            let Step::Asking(Request { number, digest_scan, pull, sent_in, .. }) = step else {
+                continue;
+            };
+            if let Some(attempt) = pull.poll(context.now, &timers) {
+                let message = if sent_in.is_some() {
+                    Sibling::Remind { ticket, request: *number, attempt }
+                } else {
+                    *sent_in = Some(attempt);
+                    let scan = digest_scan.as_ref();
+                    let to = scan.map_or(&*copied, |scan| &scan.to).clone();
+                    let have = scan.map(|scan| scan.rows.iter().map(|row| row.digest).collect());
+                    Sibling::WantRows {
+                        ticket,
+                        request: *number,
+                        from: refreshed.clone(),
+                        to,
+                        have,
+                    }
+                };
+                context.send(self.donor, message);
+            }
+            context.wake_by(pull.due());
+        }
+    }
+
+    fn receive_rows(&mut self, reply: Rows, context: &mut Context) {
+        let Rows { request, until, rows: mut writes, kept, is_outdated, has_many_changes } = reply;
+        let asked = |it: &Stream| matches!(&it.step, Step::Asking(it) if it.number == request);
+        let Some(index) = self.streams.iter().position(asked) else { return };
+        let stream = &mut self.streams[index];
+        let Step::Asking(Request { digest_scan, .. }) =
+            std::mem::replace(&mut stream.step, Step::AtDisk)
         else {
             unreachable!("just matched")
         };
-        context.counters.add(Event::TransferredRows, rows.len());
-        let mut writes: Vec<Change> = Vec::with_capacity(rows.len());
-        let bytes: usize = rows.iter().map(|(key, value)| key.len() + value.len()).sum();
-        self.received_bytes += bytes as u64;
-        self.paced_until = self.paced_until.max(context.now)
-            + Duration::from_secs_f64(
-                bytes as f64 / context.tuning.executor.transfer_bytes_per_second,
-            );
-        for (key, value) in rows {
-            self.hash += weight_of(&key, &value);
-            writes.push((key, Some(value)));
+        (self.heard, self.round.is_outdated) = (context.now, self.round.is_outdated | is_outdated);
+        context.counters.add(Event::TransferredRows, writes.len());
+        let mut bytes = 0;
+        for (key, value) in writes.iter().filter_map(|(key, value)| Some((key, value.as_ref()?))) {
+            bytes += key.len() + value.len();
+            self.hash += weight_of(key, value);
         }
+        self.received_bytes += bytes as u64;
+        // The pace spares the donor, but must in the end outrun the donor's own writes.
+        let pace =
+            context.tuning.executor.transfer_bytes_per_second * f64::from(1 + self.whole_rounds);
+        self.paced_until =
+            self.paced_until.max(context.now) + Duration::from_secs_f64(bytes as f64 / pace);
+
+        stream.refreshed = until.clone();
+        let Some(digest_scan) = digest_scan else {
+            return self.patch(index, writes, true, true, context);
+        };
         for (own, kept) in digest_scan.rows.into_iter().zip(kept).filter(|(own, _)| own.key < until)
         {
             if kept {
@@ -220,40 +360,83 @@ impl StateTransfer {
         // The sort is stable, so the donor's row comes before the deletion of the one it replaces.
         writes.sort_by(|a, b| a.0.cmp(&b.0));
         writes.dedup_by(|next, kept| next.0 == kept.0);
-        self.steps_done[stream] =
-            layout::steps_before(&until).saturating_sub(layout::steps_before(&self.bounds[stream]));
-        self.patch(stream, writes, until, context);
+        stream.copied = until;
+        self.patch(index, writes, false, !(has_many_changes && self.round.may_end_early), context);
     }
 
-    pub fn poll(&mut self, context: &mut Context) {
-        for stream in &mut self.streams {
-            let Stream::Asking { digest_scan, pull, .. } = stream else { continue };
-            if pull.poll(context.now, &context.tuning.pull.state).is_some() {
-                context.send(self.donor, request(self.ticket, digest_scan));
-            }
-            context.wake_by(pull.due());
+    /// Commits `writes`. If the stream `goes_on` and has nothing left to refresh, also scans its
+    /// next range.
+    fn patch(
+        &self,
+        stream: usize,
+        writes: Vec<Change>,
+        weighs: bool,
+        goes_on: bool,
+        context: &mut Context,
+    ) {
+        let Stream { refreshed, copied, end, .. } = &self.streams[stream];
+        let digest_scan = (goes_on && refreshed >= copied && copied < end).then(|| DigestScan {
+            from: copied.clone(),
+            to: end.clone(),
+            chunk_bytes: context.settings.fetch_chunk_bytes,
+            rows: Vec::new(),
+        });
+        context.start(Work::Patch { stream, writes, weighs, digest_scan });
+    }
+
+    fn begin_round(&mut self, context: &mut Context) {
+        self.stage = Stage::Copying;
+        for index in 0..STREAMS {
+            let stream = &mut self.streams[index];
+            (stream.refreshed, stream.step) = (stream.start.clone(), Step::AtDisk);
+            self.patch(index, Vec::new(), false, true, context);
         }
     }
 
-    /// Commits `writes`, and goes on from `from` unless the stream ends there.
-    fn patch(&self, stream: usize, writes: Vec<Change>, from: Blob, context: &mut Context) {
-        let (to, chunk_bytes) =
-            (self.bounds[stream + 1].clone(), context.settings.fetch_chunk_bytes);
-        let digest_scan =
-            (from < to).then(|| DigestScan { from, to, chunk_bytes, rows: Vec::new() });
-        context.start(Work::Patch { stream, writes, digest_scan });
-    }
-
-    fn finish(&mut self, context: &mut Context) {
-        if self.hash != self.expected {
-            let StateTransfer { donor, hash, expected, .. } = self;
+    /// A long round is followed by another even if its checkpoint can still be replayed, because the
+    /// restore takes time too. That stops once rounds no longer get much shorter.
+    fn end_round(&mut self, context: &mut Context) {
+        self.stage = Stage::AwaitingNewer(Pull::AT_ONCE, context.now);
+        if !self.is_all_copied() {
+            return;
+        }
+        let StateTransfer { donor, hash, round: Round { expected, began, .. }, .. } = *self;
+        if hash != expected {
             tracing::error!("the rows of {donor} hash to {hash}, not {expected}: trying again");
+            context.counters.count(Event::HashesDiffered);
             self.stage = Stage::Failed;
             return;
         }
+        let took = context.now - began;
+        let before = std::mem::replace(&mut self.last_whole_took, took);
+        self.whole_rounds = self.whole_rounds.saturating_add(1);
+        let could_be_shorter = took > context.tuning.pull.short_round && took < before / 2;
+        if !self.round.is_outdated && !could_be_shorter {
+            self.finish(context);
+        }
+    }
+
+    fn finish(&mut self, context: &mut Context) {
+        assert_eq!(self.hash, self.round.expected, "only a whole checkpoint gets a summary");
         self.stage = Stage::Finishing;
-        let writes = vec![(layout::SUMMARY.into(), Some(self.summary[..].into()))];
-        context.start(Work::Patch { stream: 0, writes, digest_scan: None });
+        let writes = vec![(layout::SUMMARY.into(), Some(self.round.summary[..].into()))];
+        context.start(Work::Patch { stream: 0, writes, weighs: false, digest_scan: None });
+    }
+
+    fn is_all_copied(&self) -> bool {
+        self.streams.iter().all(|stream| stream.copied >= stream.end)
+    }
+
+    fn is_donor_silent(&self, context: &Context) -> bool {
+        let (now, tuning) = (context.now, &context.tuning.pull);
+        let is_late = |asked: Time| now > asked.max(self.heard) + tuning.donor_timeout;
+        match self.stage {
+            Stage::AwaitingNewer(_, since) => {
+                is_late(since) || now > since + tuning.donor_search_lifetime
+            }
+            _ => (self.streams.iter())
+                .any(|stream| matches!(&stream.step, Step::Asking(it) if is_late(it.first_due))),
+        }
     }
 }
 
@@ -261,9 +444,4 @@ impl StateTransfer {
 /// late copy of the first request can make a restarted donor offer another.
 pub fn ticket_for(summary: &[u8]) -> u64 {
     fingerprint(summary)
-}
-
-fn request(ticket: u64, digest_scan: &DigestScan) -> Sibling {
-    let have = digest_scan.rows.iter().map(|row| row.digest).collect();
-    Sibling::WantRows { ticket, from: digest_scan.from.clone(), to: digest_scan.to.clone(), have }
 }

@@ -44,6 +44,7 @@ impl Running {
                     context.tuning = tuning;
                 }
             }
+            Message::Down(Down::WantCheckpoint(through)) => self.asked_through = Some(through),
             Message::Down(Down::Mirror) => self.mirrors.subscribe(from, context),
             Message::Down(Down::Forked) => {
                 return Err(Fault::Fork(format!("{from} has another history than this replica")));
@@ -73,8 +74,17 @@ impl Running {
                     self.donor.want_state(from, session, context);
                 }
             }
-            Message::Sibling(Sibling::WantRows { ticket, from: start, to, have }) => {
-                self.donor.want_rows(from, ticket, start..to, have, context);
+            Message::Sibling(Sibling::WantRows { ticket, request, from: start, to, have }) => {
+                let asker = (from, ticket, request);
+                self.donor.want_rows(asker, (start..to, have), &self.released, context);
+            }
+            Message::Sibling(Sibling::Remind { ticket, request, attempt }) => {
+                self.donor.remind((from, ticket, request), attempt, context);
+            }
+            Message::Sibling(Sibling::WantNewer { ticket, round })
+                if self.is_fit_to_donate(now) =>
+            {
+                self.donor.want_newer(from, ticket, round, context);
             }
             _ => {}
         }

@@ -16,7 +16,7 @@ use std::collections::VecDeque;
 
 use lockstep_model::{
     Epoch, Event, NodeId, Pull, Time, Zone,
-    message::{Leg, Message, ReconQuery, Relayed, RowSetRun, RowSets, Watermark},
+    message::{Leg, Message, ReconQuery, Relayed, RowSetRun, RowSets, Up, Watermark},
     slice::LoanId,
     store::Fault,
 };
@@ -50,6 +50,11 @@ pub struct Running {
     next_checkpoint: Time,
     /// Set from a request for a checkpoint until that one has been started.
     checkpoint_wanted: bool,
+    /// A retainer's request for a checkpoint that covers this epoch, until it has been considered.
+    asked_through: Option<Epoch>,
+    /// The last epoch that was admitted, and since when it has been the last.
+    admitted_since: (Epoch, Time),
+    next_reclaim: Time,
     next_watch: Time,
     oldest_open_when_asked: Epoch,
     /// The slices up to here, and this row set, are said to be gone.
@@ -88,6 +93,9 @@ impl Running {
             checkpointing: false,
             next_checkpoint: now + first_checkpoint,
             checkpoint_wanted: false,
+            asked_through: None,
+            admitted_since: (Epoch(0), now),
+            next_reclaim: now,
             next_watch: now,
             oldest_open_when_asked: Epoch(0),
             gone_through: Epoch(0),
@@ -121,7 +129,7 @@ impl Running {
                 context.counters.count(Event::BuildLoaded);
                 self.scheduler.build_loaded(digest, code);
             }
-            Product::Checkpointed { checkpoint_number, watermark, offer } => {
+            Product::Checkpointed { checkpoint_number, watermark, offer, keys } => {
                 assert!(self.checkpointing, "only a checkpoint that was started can finish");
                 // Senders may have dropped whatever the old watermark covers.
                 assert!(watermark.includes(&self.watermark), "a watermark never goes back");
@@ -133,22 +141,20 @@ impl Running {
                 self.scheduler.arguments_stored();
                 self.scheduler.state_mut().catalog.checkpointed();
                 (self.watermark, self.checkpointing) = (watermark, false);
+                self.donor.stored(keys, context);
                 if let Some((summary, view)) = offer {
                     if self.scrub == Scrub::Wanted {
                         self.scrub = Scrub::Running;
                         context.start(Work::Scrub(summary.clone(), view.clone()));
                     }
-                    self.donor.offer(summary, view, context);
+                    self.donor.offer((summary, view), &self.watermark, context);
                 }
             }
             Product::Scrubbed => {
                 context.counters.count(Event::Scrubbed);
                 self.scrub = Scrub::Passed;
             }
-            Product::Donated(to, rows) => {
-                self.donor.scanned();
-                context.send(to, rows);
-            }
+            Product::Donated(to, rows) => self.donor.scanned(to, rows, context),
             Product::Restored(_) | Product::Patched { .. } => {
                 unreachable!("not started while running")
             }
@@ -163,6 +169,7 @@ impl Running {
         self.send_results(context);
         self.ask_for_row_sets(context);
         self.watch(context);
+        self.reclaim(context);
         self.subscription.poll(self.admitted(), context);
 
         let hash_history = &self.scheduler.hash_history;
@@ -351,6 +358,35 @@ impl Running {
         }
     }
 
+    /// Asks the receivers of the sent log to let it shrink.
+    fn reclaim(&mut self, context: &mut Context) {
+        if context.now < self.next_reclaim {
+            return;
+        }
+        self.next_reclaim = context.now + context.settings.report_interval;
+        let (sent_log, memory) = (&self.scheduler.exchange().sent_log, &context.settings.memory);
+        let reclaims = sent_log.reclaims(memory.sent_log_bytes, &context.tuning.executor);
+        if !reclaims.is_empty() {
+            context.send(self.subscription.dispatcher(), Up::Reclaims(reclaims));
+            context.wake_by(self.next_reclaim);
+        }
+    }
+
+    /// Whether a checkpoint now would free some of what a retainer has asked for. A replica that has
+    /// not got that far waits until it has, unless it has stopped: it may be waiting for the retainer.
+    fn owes_retainer_a_checkpoint(&mut self, context: &Context) -> bool {
+        let admitted = self.admitted();
+        if admitted != self.admitted_since.0 {
+            self.admitted_since = (admitted, context.now);
+        }
+        let Some(asked) = self.asked_through.take() else { return false };
+        let has_stopped = context.now - self.admitted_since.1 > context.settings.report_interval;
+        let open = self.scheduler.hash_history.sums().open().map(|(epoch, _)| epoch);
+        let through = admitted.min(asked);
+        let now = Watermark { through, open: open.take_while(|&it| it <= through).collect() };
+        (admitted >= asked || has_stopped) && !self.watermark.includes(&now)
+    }
+
     fn start_loads(&mut self, context: &mut Context) {
         for digest in self.scheduler.state_mut().catalog.take_build_loads() {
             context.start(Work::LoadBuild(digest));
@@ -372,6 +408,8 @@ impl Running {
         if self.checkpointing {
             return;
         }
+        let is_asked = self.owes_retainer_a_checkpoint(context);
+        context.counters.add(Event::CheckpointedOnRequest, usize::from(is_asked));
         let (settings, cache) = (&context.settings, &self.scheduler.state().cache);
         let tuning = &context.tuning.executor;
         // Written rows cannot be evicted, so a small cache needs them stored sooner.
@@ -389,6 +427,7 @@ impl Running {
         let staggered =
             |bytes: usize| bytes / 16 * tuning.checkpoint_sixteenths[context.me.zone().index()];
         if std::mem::take(&mut self.checkpoint_wanted)
+            || is_asked
             || context.now >= self.next_checkpoint
             || cache.write_buffer_bytes() > staggered(max_bytes)
             || copied_bytes
@@ -408,7 +447,8 @@ impl Running {
                 context.wake_by(context.now);
             }
             let offer = self.donor.checkpointing() || self.scrub == Scrub::Wanted;
-            context.start(Work::Checkpoint { checkpoint, offer });
+            let lists_keys = self.donor.needs_keys();
+            context.start(Work::Checkpoint { checkpoint, offer, lists_keys });
         }
         context.wake_by(self.next_checkpoint);
     }

@@ -111,7 +111,7 @@ pub struct ExecutorTuning {
     /// long.
     pub donor_session_timeout: Duration,
     /// The pace of a state transfer, since the donor is executing too. At the usual rate, 10 GB
-    /// take two and a half minutes.
+    /// take two and a half minutes. It rises with each round that has had to follow a whole copy.
     pub transfer_bytes_per_second: f64,
 }
 

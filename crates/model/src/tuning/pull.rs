@@ -23,8 +23,11 @@ pub struct PullTuning {
     pub subscription_keep_alive: Duration,
     /// The requests of a state transfer. A reply takes a disk scan and can be megabytes long.
     pub state: PullTimers,
-    /// A state transfer is abandoned when one range has gone unanswered for this long.
+    /// A state transfer is abandoned when the donor has sent no reply for this long.
     pub donor_timeout: Duration,
+    /// A round of a state transfer that takes less than this is not followed by another, unless the
+    /// log has moved on.
+    pub short_round: Duration,
     /// A search for a donor starts afresh, under a new session, after this long.
     pub donor_search_lifetime: Duration,
 }
@@ -50,6 +53,7 @@ impl PullTuning {
             subscription_keep_alive: report_interval * 3,
             state: PullTimers::every(report_interval * 7),
             donor_timeout: report_interval * 40,
+            short_round: report_interval * 10,
             donor_search_lifetime: report_interval * 320,
         }
     }

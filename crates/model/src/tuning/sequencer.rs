@@ -141,10 +141,12 @@ pub struct DispatchTuning {
     /// How long a replica's report of its checkpoint is taken to mean that the replica is alive. A
     /// sequencer that has just started waits this long for all three reports.
     pub checkpoint_report_lifetime: Duration,
-    /// How long the log is kept for a replica that is fetching state, which can take minutes.
+    /// How long a [`Reclaim`](crate::Reclaim) counts unless it is repeated.
+    pub reclaim_lifetime: Duration,
+    /// How long the log is kept for a replica that is fetching state, unless its memory is needed.
     pub state_transfer_timeout: Duration,
     /// A partition that holds back the truncation point by this many replay windows has its slices
-    /// copied forward.
+    /// copied forward. That happens sooner if a log's memory is needed.
     pub copy_forward_after_windows: u64,
     /// These two pace a copy-forward at about 25 MB/s, so that it does not delay the lane's
     /// batches.
@@ -249,6 +251,7 @@ impl DispatchTuning {
             subscription_timeout: base.report_interval * 10,
             watermarks_interval: base.report_interval * 10,
             checkpoint_report_lifetime: base.report_interval * 30,
+            reclaim_lifetime: base.report_interval * 5 / 2,
             state_transfer_timeout: Duration::from_secs(15 * 60),
             copy_forward_after_windows: 3,
             copy_forward_entry_bytes: base.limit(256 << 10, 1024),
@@ -298,6 +301,10 @@ pub(super) fn check(tuning: &Tuning, base: &Base) -> Result<(), Inconsistent> {
         (
             ordering.large_reply_bytes <= ordering.parts_reply_bytes,
             "a full reply of parts must count as a large one",
+        ),
+        (
+            dispatch.reclaim_lifetime > 2 * status.heartbeat_interval,
+            "a reclaim must outlast the loss of one repeat",
         ),
         (
             dispatch.window_bytes >= 2 * dispatch.feed_bytes,

@@ -12,7 +12,9 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use lockstep_model::{Epoch, Event, LaneId, PartitionId, Time, log::CopyForward, slice::Slice};
+use lockstep_model::{
+    Epoch, Event, LaneId, PartitionId, Reclaim, Time, log::CopyForward, slice::Slice,
+};
 
 use crate::context::Context;
 
@@ -21,6 +23,7 @@ pub struct SliceBuffer {
     /// Every slice after this epoch that has been assembled, and is not empty, is here.
     base: Epoch,
     slices: VecDeque<Slice>,
+    bytes: usize,
     /// The slices up to here are in a copy-forward that an epoch covers.
     copied_forward: Epoch,
     /// The entries so far of each pass that was seen from its first, by the lane that writes it.
@@ -49,6 +52,15 @@ impl SliceBuffer {
         self.base
     }
 
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
+    /// The epoch up to which slices must go if at most `bytes` are to stay.
+    pub fn horizon(&self, bytes: usize) -> Option<Epoch> {
+        Reclaim::horizon(self.slices.iter().rev().map(|slice| (slice.epoch, slice.bytes())), bytes)
+    }
+
     pub fn copied_forward(&self) -> Epoch {
         self.copied_forward
     }
@@ -57,6 +69,7 @@ impl SliceBuffer {
         let newest = self.slices.back().map(|last| last.epoch);
         assert!(newest < Some(slice.epoch), "the slice of epoch {} is out of order", slice.epoch);
         if slice.epoch > self.base {
+            self.bytes += slice.bytes();
             self.slices.push_back(slice);
         }
     }
@@ -73,7 +86,9 @@ impl SliceBuffer {
 
     pub fn trim(&mut self, through: Epoch) {
         self.base = self.base.max(through);
-        while self.slices.pop_front_if(|slice| slice.epoch <= through).is_some() {}
+        while let Some(slice) = self.slices.pop_front_if(|slice| slice.epoch <= through) {
+            self.bytes -= slice.bytes();
+        }
         // A deputy abandons its pass when the ward returns.
         self.incoming.retain(|_, pass| pass.through >= through);
     }
@@ -85,7 +100,7 @@ impl SliceBuffer {
             through,
             after: self.base,
             slices: Some(self.slices.clone()),
-            bytes_left: self.slices.iter().map(Slice::bytes).sum(),
+            bytes_left: self.bytes,
             written_at: None,
         }
     }
@@ -112,6 +127,7 @@ impl SliceBuffer {
             for slice in
                 copy_forward.slices.into_iter().rev().filter(|slice| slice.epoch <= self.base)
             {
+                self.bytes += slice.bytes();
                 self.slices.push_front(slice);
             }
             self.base = copy_forward.after;

@@ -2,8 +2,9 @@
 //!
 //! A *watermark* names the epochs that a partition will never replay. It never passes what a
 //! majority of the replicas has stored, so losing one replica leaves a sibling that can replay. It
-//! also waits for the third replica, but only for one replay window, so a dead replica does not pin
-//! the log.
+//! also waits for the third replica, which could otherwise not catch up by replay. That wait is
+//! bounded in time, by the replay window, and in bytes: it ends for whatever a retainer
+//! [needs](lockstep_model::Reclaim) to drop. So a dead or slow replica never costs a caller anything.
 //!
 //! That holds only if each watermark is judged against the one before. Sequencers that judged apart
 //! could each rely on a different pair of replicas. So watermarks go through the lane's log, and
@@ -41,39 +42,118 @@ impl Reports {
         self.latest[zone.index()] = Some(Report { watermark, durable, at: now, fetch_began });
     }
 
-    /// The watermark that the reports allow, if any. A checkpoint counts towards the majority only
-    /// if it includes the `current` watermark: one that lacks a dropped row set cannot be replayed.
-    pub fn watermark(&self, current: &Watermark, context: &Context) -> Option<Watermark> {
+    /// The replicas whose stored checkpoints do not cover everything up to `epoch`.
+    pub fn behind(&self, epoch: Epoch, context: &Context) -> impl Iterator<Item = Zone> {
+        Zone::ALL.into_iter().filter(move |zone| {
+            self.latest[zone.index()].as_ref().is_some_and(|report| {
+                report.durable
+                    && report.is_recent(context.now, &context.tuning.sequencer.dispatch)
+                    && !report.watermark.covers_through(epoch)
+            })
+        })
+    }
+
+    /// The most that two replicas have both stored, and the report of the third. A checkpoint counts
+    /// only if it includes the `current` watermark: one that lacks a dropped row set cannot be replayed.
+    ///
+    /// Pairs are compared by how many epochs they cover. A replica that died in the middle of an
+    /// epoch may have got as far as any, but would keep that epoch open for ever.
+    fn majority(&self, current: &Watermark) -> Option<(Watermark, Option<&Report>)> {
+        let report = |zone: Zone| self.latest[zone.index()].as_ref();
+        let counted = |zone| report(zone).filter(|it| it.durable && it.watermark.includes(current));
+        let pairs = Zone::ALL.into_iter().filter_map(|third| {
+            let (first, second) = (counted(third.plus(1))?, counted(third.plus(2))?);
+            Some((first.watermark.intersection(&second.watermark), report(third)))
+        });
+        pairs.max_by_key(|(both, _)| both.through.0 - both.open.len() as u64)
+    }
+
+    /// The epoch that a watermark could reach if it did not wait for the third replica.
+    pub fn stored_through(&self, current: &Watermark) -> Epoch {
+        self.majority(current).map_or(current.through, |(majority, _)| majority.through)
+    }
+
+    /// The watermark that the reports allow, if any. What is up to the epoch `needed` is not kept
+    /// for the third replica.
+    pub fn watermark(
+        &self,
+        current: &Watermark,
+        needed: Epoch,
+        context: &Context,
+    ) -> Option<Watermark> {
         let (now, tuning) = (context.now, &context.tuning.sequencer.dispatch);
-        let counts = |report: &Report| report.durable && report.watermark.includes(current);
-        let mut reports: Vec<&Report> = self.latest.iter().flatten().collect();
-        reports.sort_by_key(|report| std::cmp::Reverse((counts(report), report.watermark.through)));
-        let majority = reports.get(1).filter(|second| counts(second))?.watermark.through;
+        let (majority, third) = self.majority(current)?;
 
         // The third replica is waited for within the replay window. While it fetches state it is
         // waited for beyond that, or it would be stranded again as soon as it had finished.
-        let min = majority.back(context.settings.replay_epochs);
-        let through = match reports.get(2) {
-            Some(third) if third.is_recovering(now, tuning) => {
-                third.watermark.through.min(majority)
-            }
-            Some(third) => third.watermark.through.clamp(min, majority),
-            None if now - self.started < tuning.checkpoint_report_lifetime => return None,
-            None => min,
+        let is_awaited = match third {
+            Some(third) => third.is_recovering(now, tuning),
+            None => now - self.started < tuning.checkpoint_report_lifetime,
         };
-        let reaching = reports.iter().filter(|report| report.watermark.through >= through);
-        let mut open: Vec<Epoch> =
-            reaching.flat_map(|report| &report.watermark.open).copied().collect();
-        open.retain(|&epoch| epoch <= through);
-        open.sort_unstable();
-        open.dedup();
-        Some(Watermark { through, open })
+        let window = majority.through.back(context.settings.replay_epochs);
+        let min = if is_awaited { needed } else { needed.max(window) };
+        let spared = match third.map(|third| &third.watermark) {
+            Some(Watermark { through, open }) if *through >= min.min(majority.through) => {
+                let open = open.iter().copied().filter(|&epoch| epoch > needed).collect();
+                Watermark { through: *through, open }
+            }
+            _ => Watermark { through: min, open: Vec::new() },
+        };
+        Some(majority.intersection(&spared))
     }
 }
 
 impl Report {
-    fn is_recovering(&self, now: Time, tuning: &DispatchTuning) -> bool {
+    fn is_recent(&self, now: Time, tuning: &DispatchTuning) -> bool {
         now - self.at < tuning.checkpoint_report_lifetime
+    }
+
+    fn is_recovering(&self, now: Time, tuning: &DispatchTuning) -> bool {
+        self.is_recent(now, tuning)
             && self.fetch_began.is_some_and(|began| now - began < tuning.state_transfer_timeout)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use lockstep_model::{LaneId, NodeId, Settings, Topology};
+
+    use super::*;
+
+    fn mark(through: u64, open: &[u64]) -> Watermark {
+        Watermark { through: Epoch(through), open: open.iter().copied().map(Epoch).collect() }
+    }
+
+    /// The third report is of a fetch, unless it is `durable`.
+    fn judge(stored: [Watermark; 3], durable: bool, needed: u64) -> Option<Watermark> {
+        let (me, topology) =
+            (NodeId::Sequencer(LaneId(0), Zone(0)), Topology { partitions: 1, lanes: 1 });
+        let context = Context::new(me, topology, Settings::default(), 1, Time::default());
+        let mut reports = Reports::new(context.now);
+        for (zone, watermark) in Zone::ALL.into_iter().zip(stored) {
+            reports.hear(zone, watermark, durable || zone != Zone(2), context.now);
+        }
+        reports.watermark(&Watermark::default(), Epoch(needed), &context)
+    }
+
+    #[test]
+    fn the_third_replica_gives_way_as_far_as_is_needed_and_never_beyond_the_majority() {
+        for durable in [true, false] {
+            let judge =
+                |needed| judge([mark(90, &[]), mark(80, &[70]), mark(10, &[])], durable, needed);
+            assert_eq!(judge(0), Some(mark(10, &[])));
+            assert_eq!(judge(50), Some(mark(50, &[])));
+            assert_eq!(judge(1000), Some(mark(80, &[70])));
+        }
+    }
+
+    #[test]
+    fn a_replica_that_died_in_the_middle_of_an_epoch_does_not_keep_it_open() {
+        for dead in 0..3 {
+            let mut stored = [0; 3].map(|_| mark(100, &[]));
+            stored[dead] = mark(101, &[90]);
+            assert_eq!(judge(stored.clone(), true, 0), Some(mark(100, &[90])));
+            assert_eq!(judge(stored, true, 95), Some(mark(100, &[])));
+        }
     }
 }

@@ -11,7 +11,7 @@ use std::{
 
 use lockstep_consensus::Learner;
 use lockstep_model::{
-    Epoch, Event, NodeId, Pull, Time,
+    Epoch, Event, LaneId, NodeId, Pull, Time,
     log::{EpochRecord, Stamp},
     message::Order,
 };
@@ -69,6 +69,13 @@ impl Chain {
 
     pub fn get(&self, epoch: Epoch) -> Option<&EpochRecord> {
         self.entry(epoch).map(|(record, _)| record)
+    }
+
+    /// The first epoch that covers an entry of a lane, or the newest if none does yet.
+    pub fn covering(&self, lane: LaneId, index: u64) -> Epoch {
+        let before = |(record, _): &(EpochRecord, _)| record.cuts[lane.index()].entry.index < index;
+        let epoch = self.oldest().epoch.0 + self.records.partition_point(before) as u64;
+        Epoch(epoch).min(self.head().epoch)
     }
 
     pub fn stamp_of(&self, epoch: Epoch) -> Option<Stamp> {

@@ -1,0 +1,296 @@
+//! Long outages with small logs. What is kept for a replica that is dead, slow or fetching state
+//! must give way before any caller is refused, and that replica must still catch up under the load.
+
+use std::time::Duration;
+
+use lockstep_model::{
+    Event, LaneId, NodeId, PartitionId, Settings, Topology, Zone,
+    txn::{Access, Check, Condition, Draft, Mutation, Op},
+};
+use lockstep_sequencer::{Answer, SubmissionId, Wait};
+use lockstep_sim::{Backup, MS, Micros, SECOND, Scenario, World};
+
+const SMALL: Topology = Topology { lanes: 1, partitions: 2 };
+const WIDE: Topology = Topology { lanes: 3, partitions: 3 };
+const VIA: NodeId = NodeId::Sequencer(LaneId(0), Zone(0));
+const VICTIM: NodeId = NodeId::Replica(PartitionId(1), Zone(2));
+
+/// Each story sends a request of about this size at this interval: 400 KB a second.
+const VALUE_BYTES: usize = 4000;
+const GAP_US: Micros = 10 * MS;
+/// The load fills a token's quota of this share in under three seconds.
+const SHARE_BYTES: usize = 2 << 20;
+const OUTAGE_US: Micros = 12 * SECOND;
+const FOR_GOOD_US: Micros = 3600 * SECOND;
+
+/// Production's timers and replay window, and no load but the story's.
+fn scenario(topology: Topology) -> Scenario {
+    let mut scenario = Scenario::calm(1, topology);
+    (scenario.settings, scenario.request_gap_us) = (Settings::default(), FOR_GOOD_US);
+    scenario
+}
+
+fn with_small_logs(topology: Topology) -> Scenario {
+    let mut scenario = scenario(topology);
+    scenario.settings.memory.log_bytes = SHARE_BYTES;
+    // Without this, the load alone would make no replica checkpoint before the log is full.
+    scenario.settings.checkpoint_interval = Duration::from_secs(1);
+    scenario
+}
+
+fn running(scenario: Scenario) -> World {
+    let mut world = World::new(scenario);
+    world.demand_serving();
+    world.run_for(SECOND);
+    world
+}
+
+fn update(checks: Vec<Check>, mutations: Vec<Mutation>) -> Draft {
+    Draft { id: None, accesses: Vec::new(), op: Op::Update { checks, mutations } }
+}
+
+fn key(world: &World, partition: u16, name: impl std::fmt::Display) -> String {
+    world.tag_on(PartitionId(partition), &name.to_string())
+}
+
+fn put(key: String, fill: u64, bytes: usize) -> Mutation {
+    Mutation::Put(key.into(), vec![fill as u8; bytes].into())
+}
+
+/// Overwrites a few rows of a partition in turn.
+fn writes_to(partition: u16) -> impl Fn(&World, u64) -> Draft {
+    move |world, number| {
+        update(Vec::new(), vec![put(key(world, partition, number % 7), number, VALUE_BYTES)])
+    }
+}
+
+fn submit(world: &mut World, via: NodeId, draft: Draft, timeout_us: Micros) -> SubmissionId {
+    let txn = world.seal(draft);
+    world.submit(via, &txn, Wait::Outcome, timeout_us)
+}
+
+fn assert_committed(world: &World, sent: &[SubmissionId]) {
+    let answers = sent.iter().map(|&id| world.answer(id));
+    let failed: Vec<_> =
+        answers.filter(|answer| !matches!(answer, Some(Answer::Decided(_, Ok(_))))).collect();
+    assert!(failed.is_empty(), "{} of {} got, first, {:?}", failed.len(), sent.len(), failed[0]);
+}
+
+/// Sends requests through the sequencers in turn until `is_over`, and demands that all commit.
+fn serve_until(
+    world: &mut World,
+    via: &[NodeId],
+    request: impl Fn(&World, u64) -> Draft,
+    is_over: impl Fn(&World) -> bool,
+) {
+    let (mut sent, limit) = (Vec::new(), world.now() + 60 * SECOND);
+    for (number, &via) in (0..).zip(via.iter().cycle()) {
+        if is_over(world) {
+            break;
+        }
+        assert!(world.now() < limit, "it did not end under the load");
+        let draft = request(world, number);
+        sent.push(submit(world, via, draft, 2 * SECOND));
+        world.run_for(GAP_US);
+    }
+    world.run_for(2 * SECOND);
+    assert_committed(world, &sent);
+}
+
+fn serve_through_outage(world: &mut World, via: &[NodeId], request: impl Fn(&World, u64) -> Draft) {
+    let end = world.now() + OUTAGE_US;
+    serve_until(world, via, request, |world| world.now() >= end);
+}
+
+fn store(world: &mut World, rows: impl Iterator<Item = Mutation>, gap_us: Micros) {
+    let mut sent = Vec::new();
+    for row in rows {
+        sent.push(submit(world, VIA, update(Vec::new(), vec![row]), 2 * SECOND));
+        world.run_for(gap_us);
+    }
+    world.run_for(2 * SECOND);
+    assert_committed(world, &sent);
+}
+
+fn is_serving(world: &World, node: NodeId) -> bool {
+    world.replica_status(node).is_some_and(|status| status.serving)
+}
+
+fn count(world: &World, node: NodeId, event: Event) -> u64 {
+    world.replica_status(node).unwrap().counters.get(event)
+}
+
+#[test]
+fn the_log_of_another_lane_gives_way_for_a_dead_replica() {
+    let mut world = running(with_small_logs(WIDE));
+    world.kill(VICTIM, FOR_GOOD_US);
+    serve_through_outage(&mut world, &[VIA], writes_to(0));
+    world.settle();
+}
+
+#[test]
+fn a_dead_partition_is_copied_forward_before_the_log_is_full() {
+    let mut world = running(with_small_logs(WIDE));
+    Zone::ALL
+        .into_iter()
+        .for_each(|it| world.kill(NodeId::Replica(PartitionId(1), it), FOR_GOOD_US));
+    serve_through_outage(&mut world, &[VIA], writes_to(0));
+    world.settle();
+}
+
+#[test]
+fn a_dead_lane_is_copied_forward_before_the_log_is_full() {
+    let mut world = running(with_small_logs(WIDE));
+    Zone::ALL.into_iter().for_each(|it| world.kill(NodeId::Sequencer(LaneId(1), it), FOR_GOOD_US));
+    serve_through_outage(&mut world, &[VIA], writes_to(0));
+    world.settle();
+}
+
+#[test]
+fn a_log_that_fills_asks_for_checkpoints() {
+    let mut scenario = with_small_logs(WIDE);
+    scenario.settings.checkpoint_interval = Duration::from_secs(3600);
+    serve_through_outage(&mut running(scenario), &[VIA], writes_to(0));
+}
+
+/// Reads a row of partition 0 on a host, which is where most of the keys are.
+fn read_on(world: &World, host: u16) -> Draft {
+    let keys = [key(world, 0, "list"), key(world, host, "a"), key(world, host, "b")];
+    Draft { id: None, accesses: keys.map(Access::read).into(), op: Op::Read }
+}
+
+fn with_a_list_to_lend(mut scenario: Scenario) -> World {
+    scenario.settings.memory.sent_log_bytes = SHARE_BYTES;
+    let mut world = running(scenario);
+    let list = put(key(&world, 0, "list"), 0, VALUE_BYTES);
+    store(&mut world, [list].into_iter(), MS);
+    world
+}
+
+#[test]
+fn a_sent_log_gives_way_for_a_dead_replica_of_the_host() {
+    let mut scenario = scenario(WIDE);
+    scenario.settings.memory.checkpoint_bytes = SHARE_BYTES / 4;
+    let mut world = with_a_list_to_lend(scenario);
+    world.kill(VICTIM, FOR_GOOD_US);
+    serve_through_outage(&mut world, &[VIA], |world, _| read_on(world, 1));
+    world.settle();
+}
+
+#[test]
+fn a_sent_log_that_fills_asks_its_many_hosts_for_checkpoints() {
+    let mut scenario = scenario(Topology { lanes: 2, partitions: 9 });
+    scenario.settings.memory.checkpoint_bytes = SHARE_BYTES / 4;
+    let mut world = with_a_list_to_lend(scenario);
+    serve_through_outage(&mut world, &[VIA], |world, at| read_on(world, 1 + (at % 8) as u16));
+}
+
+#[test]
+fn a_lender_that_waits_for_room_and_a_host_that_is_full_of_tasks_do_not_wait_for_each_other() {
+    let mut scenario = scenario(SMALL);
+    // Two seconds of an idle cluster's epochs, so that only a deadlock could outlast the story.
+    scenario.settings.replay_epochs = 20;
+    let memory = &mut scenario.settings.memory;
+    (memory.sent_log_bytes, memory.task_bytes) = (16 * VALUE_BYTES, 8 << 10);
+    let mut world = running(scenario);
+    let lists = Vec::from_iter((0..30).map(|number| key(&world, 0, number)));
+    store(&mut world, lists.iter().map(|list| put(list.clone(), 0, VALUE_BYTES)), MS);
+    world.kill(VICTIM, FOR_GOOD_US);
+
+    // One epoch's loans fill the sent log, and several epochs are admitted before that is reported.
+    let mut sent = Vec::new();
+    for list in lists.iter().cycle().take(150) {
+        let checks = vec![Check { key: list.clone().into(), condition: Condition::Exists }];
+        let puts = ["a", "b", "c"].map(|name| put(key(&world, 1, name), 0, 1));
+        let draft = update(checks, puts.into());
+        sent.push(world.forcing(|world| submit(world, VIA, draft, 20 * SECOND)));
+        world.run_for(150);
+    }
+    world.run_for(20 * SECOND);
+    assert!(world.tally().counters.get(Event::AwaitedSentLog) > 0, "no loan had to wait");
+    sent.retain(|&id| !matches!(world.answer(id), Some(Answer::Refused(_))));
+    assert_committed(&world, &sent);
+    world.settle();
+}
+
+/// No lane's log fills here. The world holds the slices to their share.
+#[test]
+fn slices_that_come_from_many_lanes_give_way_for_a_dead_replica() {
+    let topology = Topology { lanes: 6, partitions: 6 };
+    let mut world = running(with_small_logs(topology));
+    world.kill(VICTIM, FOR_GOOD_US);
+    serve_through_outage(&mut world, &Vec::from_iter(topology.sequencers()), writes_to(1));
+    world.settle();
+}
+
+#[test]
+fn a_partition_that_cannot_checkpoint_is_throttled_before_its_slices_pass_their_share() {
+    let topology = Topology { lanes: 6, partitions: 6 };
+    let mut world = running(with_small_logs(topology));
+    [1, 2]
+        .into_iter()
+        .for_each(|it| world.kill(NodeId::Replica(PartitionId(1), Zone(it)), FOR_GOOD_US));
+    let sequencers = Vec::from_iter(topology.sequencers());
+    for (number, &via) in (0..OUTAGE_US / GAP_US).zip(sequencers.iter().cycle()) {
+        let draft = writes_to(1)(&world, number);
+        submit(&mut world, via, draft, SECOND);
+        world.run_for(GAP_US);
+    }
+    let elsewhere = writes_to(0)(&world, 0);
+    let sent = submit(&mut world, VIA, elsewhere, SECOND);
+    world.run_for(SECOND);
+    assert_committed(&world, &[sent]);
+    world.settle();
+}
+
+/// Even a comparison of the two stores takes several times as long as the log lasts.
+#[test]
+fn a_replica_whose_fetch_outlasts_the_log_catches_up_under_the_load() {
+    for has_old_disk in [false, true] {
+        let mut scenario = with_small_logs(SMALL);
+        scenario.settings.fetch_chunk_bytes = 64;
+        let mut world = running(scenario);
+        let tag = key(&world, 1, "cold");
+        store(&mut world, (0..3000).map(|row| put(format!("{tag}{row}"), row, 200)), MS);
+        let disk = if has_old_disk { world.back_up(VICTIM) } else { Backup::default() };
+        world.restore(VICTIM, disk, OUTAGE_US / 2);
+
+        // Rows are also added and deleted, on both sides of where the copy has got to.
+        let load = |world: &World, number: u64| {
+            let cold = |step| format!("{tag}{}", number * step % 4000);
+            let mut mutations = vec![put(key(world, 1, number % 7), number, VALUE_BYTES)];
+            match number % 20 {
+                0 => mutations.push(Mutation::Delete(cold(13).into())),
+                1 => mutations.push(put(cold(17), number, 200)),
+                _ => {}
+            }
+            update(Vec::new(), mutations)
+        };
+        let began = world.now();
+        serve_until(&mut world, &[VIA], load, |world| is_serving(world, VICTIM));
+        assert!(world.now() - began > OUTAGE_US, "the fetch was too quick to show anything");
+        assert_eq!(count(&world, VICTIM, Event::TransferStarted), 1);
+        world.settle();
+    }
+}
+
+#[test]
+fn a_donor_on_a_slow_link_sends_each_row_once() {
+    const ROWS: u64 = 400;
+    const ROW_BYTES: usize = 20_000;
+    let mut scenario = scenario(SMALL);
+    scenario.costs.link_bytes_per_us = 1;
+    (scenario.settings.fetch_chunk_bytes, scenario.settings.replay_epochs) = (1 << 20, 100);
+    let mut world = running(scenario);
+    let rows: Vec<_> = (0..ROWS).map(|row| put(key(&world, 1, row), row, ROW_BYTES)).collect();
+    store(&mut world, rows.into_iter(), 100 * MS);
+    world.run_for(30 * SECOND);
+
+    world.restore(VICTIM, Backup::default(), MS);
+    let bytes_sent = |world: &World| world.tally().seen[lockstep_sim::Seen::ByteSent];
+    let before = bytes_sent(&world);
+    world.demand("it serves", |world| is_serving(world, VICTIM));
+    let sent = bytes_sent(&world) - before;
+    assert!(sent < ROWS * ROW_BYTES as u64 * 5 / 4, "{sent} bytes were sent");
+    assert_eq!(count(&world, VICTIM, Event::TransferAbandoned), 0);
+}

@@ -1,0 +1,26 @@
+# H1. One dead or recovering replica stopped every request
+
+**How it showed.** Beside 24 MB/s of writes, one dead replica got everything refused after 28 s, for 200 s (`dead_replica_fills_log.py`, `idle_epochs_stall.py`). A replica that
+fetched state did the same (`slow_fetch_fills_log.py`, `pinned_log.py`). Lenders' sent logs filled too (`loans_one_replica_down.py`), and a lender and its host could
+wait for each other until the replica was back (`sent_log_deadlock.py`). On a slow link, a state transfer was abandoned again and again.
+
+**Cause.** The watermark waited for the third replica for a number of epochs, or for 15 minutes, whatever those weighed. The lane that judges it could not know: the bytes
+are in other lanes' logs and other partitions' sent logs. The deadlock had the same cause, since the window was measured from a host that could admit no further epoch.
+And the long wait could not simply go, because a transfer copied one checkpoint, which was useless unless the log was kept for the whole copy.
+
+**Fix.**
+
+- Whoever keeps data sends a *reclaim* (`model/src/reclaim.rs`). At a third of the size at which it would refuse a caller, replicas are asked for checkpoints. At two thirds, the watermark
+  stops waiting for the third replica, and a partition that cannot checkpoint is copied forward, by its lane or its deputy. No watermark passes what two replicas have stored.
+- A full sent log has always reclaimed what its oldest waiting task needs, and that does not depend on the host admitting anything. The watermark also rests on the pair of replicas that covers the most
+  epochs, and no longer on the pair that got furthest. A replica that died in the middle of an epoch kept that epoch open for ever.
+- A transfer goes in rounds. The donor remembers the keys that it writes, and each round fetches only those rows from a newer checkpoint. So it ends whenever rows arrive faster than they are written,
+  however large the store and however short the log. A second comparison of the two stores would not do, since that too takes a time that depends on their size.
+- A recipient no longer repeats a request. It sends a reminder, whose small reply travels behind the rows and so tells whether they were lost.
+
+**Tests.** The stories of `crates/sim/tests/retention.rs`, and unit tests in `reclaim.rs` and `watermarks.rs`. Every run of the simulator now checks that two stored checkpoints include each watermark.
+
+**Cost.** Under heavy writes a replica that restarts must fetch state sooner: after about 400 MB of one lane's log or 75 MB of loans with the default budgets, where it had 20 s.
+A donor may hold 2/64 of its budget in keys. Each further round costs it a checkpoint.
+
+**What is left.** A replica cannot catch up while its partition is written faster than it can fetch, or while the logs last for less time than it takes to read its checkpoint. Nobody is refused for that.
