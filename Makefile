@@ -53,10 +53,13 @@ bugs: build
 	@tools/setup.sh python openssl
 	tests/bugs/run target/release/lockstep $(BUGS) $(FLAGS)
 
-# The independent check of every promise, under random faults.
+# The independent check of every promise, under random faults. `FLAGS=--help` lists its flags.
+CONFORM := target/release/examples/conform;target/go/conform;$(CURDIR)/target/python/bin/python clients/python/tests/conform.py
 promises: build
 	@tools/setup.sh go python
-	PATH="$(CURDIR)/target/python/bin:$$PATH" tests/promises/run.sh target/release/lockstep examples/marketplace/marketplace.wasm $(FLAGS)
+	cargo build $(SELECT) --examples
+	cd clients/go && go build -o ../../target/go/conform ./internal/conform
+	PATH="$(CURDIR)/target/python/bin:$$PATH" PYTHONPATH=clients/python/src CONFORM="$(CONFORM)" tests/promises/run.sh target/release/lockstep examples/marketplace/marketplace.wasm $(FLAGS)
 
 chaos: build checker model-check
 	bin/checker run --seed 2 --lanes 2 --partitions 3 --rounds 2

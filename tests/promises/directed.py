@@ -1,13 +1,14 @@
 """Checks of the rows of promises.md that need no random faults: `python3 directed.py LOCKSTEP PORT [GROUP...]`.
 
-Each line of output is a row, `held` or `BROKEN`, and what was tried. It exits with 1 if any row is broken.
+Each line of output is a row, `held`, `BROKEN` or `unsure`, and what was tried. It exits with 1 if any row is broken.
 """
 import os, sys
 HERE = os.path.dirname(os.path.abspath(__file__))
 sys.path.insert(0, f"{os.path.dirname(HERE)}/bugs")
-from traffic import *
+from stalls import *
+from script_module import SCRIPT_MODULE, arguments
 from urllib.parse import quote
-import base64, contextlib, random, socket
+import base64, contextlib, random, re, socket, traceback
 
 SCRIPT = open(f"{HERE}/script.wasm", "rb").read()
 build = lambda n: SCRIPT.replace("BUILD00000".encode("utf-16le"), f"BUILD{n:05}".encode("utf-16le"))
@@ -73,6 +74,30 @@ class Shop(Tuned):
         link = http.client.HTTPConnection("127.0.0.1", self.ports[node], timeout=3)
         link.request("PUT" if "keys" in path else "GET", path, "1" if "keys" in path else None, headers)
         return link.getresponse().status
+
+
+class FaultyShop(Shop, Faulty):
+    pass
+
+
+def conform_commands():
+    return [line.split() for line in os.environ.get("CONFORM", "").split(";") if line]
+
+
+class Caller:
+    """One of the three clients, through its `conform` program."""
+
+    def __init__(self, command, endpoint):
+        self.name = command[-1]
+        self.process = subprocess.Popen([*command, endpoint], stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
+        assert (line := self.process.stdout.readline().strip()) == "{}", line
+
+    def add(self, key, timeout_ms, **more):
+        print(json.dumps([{"op": "update", "mutations": [["add", key, 1]], "timeout_ms": timeout_ms, **more}]), file=self.process.stdin, flush=True)
+        return json.loads(self.process.stdout.readline())[0]["status"]
+
+    def close(self):
+        self.process.stdin.close(), self.process.wait()
 
 
 def limits():
@@ -526,8 +551,257 @@ def revocation():
         expect("S5", "a new root token works, and the old does not", [word(c.until("GET", "/v1/keys/k", token=t)) for t in (open(f"{c.dir}/certs/root.token").read().strip(), root)], ["committed", "refused:unauthenticated"])
 
 
-groups = {group.__name__: group for group in (limits, keys, drain, revocation, discovery, catalog, lifetime, security, operations, clients, fairness, recovery)}
-for name in sys.argv[3:] or groups:
-    groups[name]()
+def outage():
+    """Payments are saved as a partition or its lane stops, for three times the life of an id."""
+    for how in ("paused", "killed", "without its lane"):
+        with Shop({"request_ttl_s": 8}, partitions=3, lanes=3) as c:
+            down, up = tag_on(1, 3), tag_on(0, 3)
+            shapes = [(down, [down]), (down, [down, up]), (up, [up, down]), (up, [down])]
+            bodies = [{"id": "{%s}order%d" % (home, n), "mutations": [{"key": "{%s}/paid%d" % (tag, n), "add": 1} for tag in tags], "timeout_ms": 500}
+                      for n, (home, tags) in enumerate(shapes * 4)]
+            victims, heard, healed, end = c.replicas[3:6], Counter(), threading.Event(), time.time() + 100
+            def caller(n):
+                send = lambda **more: c.send("POST", "/v1/update", {**bodies[n], **more}, node=random.choice(c.sequencers[:3]))
+                answer = send(saved_only=n % 8 < 4)
+                heard["first " + word(answer)] += 1
+                while answer["status"] != "committed" and time.time() < end:
+                    # Some callers keep repeating, and some wait until they hear that the outage is over.
+                    time.sleep(0.5) if n < 8 else (healed.wait(), time.sleep(0.3))
+                    answer = send()
+                again = send()
+                heard["another position"] += again["status"] == "committed" and again["position"] != answer.get("position")
+            time.sleep(1)
+            c.kill(*victims) if how == "killed" else c.signal(signal.SIGSTOP, *victims)
+            callers = [threading.Thread(target=caller, args=[n]) for n in range(len(bodies))]
+            [t.start() for t in callers], time.sleep(1)
+            c.kill(*c.sequencers[3:6] * (how == "without its lane"))
+            time.sleep(32)
+            c.start(*[name for name in c.names if name not in c.processes]), c.signal(signal.SIGCONT, *victims)
+            healed.set(), [t.join() for t in callers]
+            keys = [m["key"] for body in bodies for m in body["mutations"]]
+            counts = Counter(row["value"] for row in c.read(keys=keys).get("rows", []))
+            expect("A28 G7", f"repeats after a partition was {how} {dict(+heard)}", (dict(counts), heard["another position"]), ({"1": len(keys)}, 0))
+
+
+def phantoms():
+    """Calls whose trial runs wander where the real run never goes, and deposits into long values."""
+    with Shop(partitions=3, lanes=1) as c:
+        assert word(c.until("PUT", "/v1/modules/lazy", SCRIPT_MODULE)) == "committed"
+        for part in range(5):
+            c.update(*[{"key": "{rows}/%d" % (4000 * part + n), "put": "x"} for n in range(4000)])
+        for n in range(40):
+            c.update({"key": "{bytes}/%d" % n, "put": "x" * 250000})
+        detours = {"too many rows": [("scan", "{rows}/")], "too many bytes": [("scan", "{bytes}/")], "a prefix to clear": [("clear", "{rows}/")],
+                   "large values": [("get", "{bytes}/%d" % n) for n in range(40)], "too many keys": [("get", f"k{n}") for n in range(4100)]}
+        call = lambda steps, **more: c.until("POST", "/v1/call", {"procedure": "lazy.run", "args": arguments(steps), "timeout_ms": 8000, **more}, seconds=5)
+        for what, detour in detours.items():
+            seen = Counter()
+            for n, tag in enumerate(("rows", "bytes", *(tag_on(p, 3) for p in range(3)))):
+                c.update({"key": "{%s}summary" % tag, "put": "42"})
+                answer = call([("return_if_exists", "{%s}summary" % tag), *detour], **{"id": f"{what}{n}"} if n % 2 else {})
+                seen[answer.get("result", word(answer))] += 1
+            expect("A7 A18", f"a call that would meet {what} if a row were absent", dict(seen), {"42": 5})
+            expect("A8 A30", f"and one that does meet {what}", word(call([("return_if_exists", "absent"), *detour])), "aborted:too_large")
+        for size in (100, 129, 172, 5000, 120000, 262144):
+            for far in (False, True):
+                key, value = "{%s}/long%d" % (tag_on(far, 3), size), ("stone " * 50000)[:size]
+                c.update({"key": key, "put": value})
+                payer = [{"key": "{%s}/%d" % (tag_on(2, 3), n), "add": -1} for n in range(3 * far)]
+                answers = {word(c.update(*payer, {"key": key, "deposit": amount})) for amount in (5, 7)}
+                expect("A22", f"deposits into {size} bytes, from {'another' if far else 'the same'} partition, keep both value and amount",
+                       (answers, c.value(key) == value + " + 12"), ({"committed"}, True))
+
+
+def absence():
+    """The writes of one replay window are twice what the log may hold."""
+    for row, victims in (("O3", ["rep-1-0"]), ("O3", ["rep-0-0"]), ("O6", ["rep-1-0", "rep-1-1", "rep-1-2"])):
+        with Shop({"memory_mb": 512, "checkpoint_interval_s": 2}, partitions=2, lanes=1) as c:
+            players, others = tags_on(0, 2, 300), tags_on(0, 2, 300, "q")
+            note = lambda payer, _: [{"key": "{%s}/note" % payer, "put": "x" * 20000}]
+            load, checkout = Stream(c, 200, trades(players, players, note, 5000)), Stream(c, 50, trades(others, others, timeout_ms=5000))
+            time.sleep(10)
+            died = time.time()
+            c.kill(*victims), time.sleep(30)
+            control, tally = checkout.between(0, died - 1), checkout.between(died + 1, died + 25)
+            if control.failed < 0.01:
+                expect(row, f"checkout beside 4 MB/s with {victims} dead: {tally}", tally.failed < 0.01, True)
+            else:
+                print(row, f"unsure checkout failed before the fault: {control}")
+            c.start(*victims)
+            expect("B11 O4", "and they catch up under that load", c.ready(*victims), True)
+            load.stop(), checkout.stop()
+            expect("B8 O14", "afterwards", (word(c.update({"key": "{%s}/n" % players[0], "add": 1})), c.run("verify").returncode), ("committed", 0))
+
+
+def fees():
+    with Shop(partitions=4, lanes=1) as c:
+        wallet, ids = "{%s}/fees" % tag_on(0, 4, "h"), []
+        def paying(players):
+            trade = trades(players, players, lambda *_: [{"key": wallet, "deposit": 1}], 3000)
+            def make(number):
+                path, body = trade(number)
+                ids.append(name := body["mutations"][0]["key"] + secrets.token_hex(6))
+                return path, {**body, "id": name}
+            return make
+        for how, seconds in (("paused", 2), ("killed", 10)):
+            others, own = Stream(c, 150, paying(tags_on(1, 4, 500) + tags_on(2, 4, 500))), Stream(c, 150, paying(tags_on(3, 4, 2000)))
+            time.sleep(3)
+            began, victims = time.time(), c.replicas[9:]
+            c.signal(signal.SIGSTOP, *victims) if how == "paused" else c.kill(*victims)
+            time.sleep(seconds)
+            c.signal(signal.SIGCONT, *victims) if how == "paused" else c.start(*victims)
+            c.ready(*c.names), others.stop(), own.stop()
+            tally = others.between(began, began + seconds)
+            expect("B10", f"trades that pay a fee while another partition is {how} for {seconds} s: {tally}", tally.failed < 0.01 and tally.p50 < 500, True)
+        total = c.value(wallet)
+        ran = sum("found" in c.until("GET", "/v1/requests/" + quote(name, safe="")) for name in ids)
+        expect("A21 A24", "the wallet then holds one fee for each trade that ran", total, str(ran))
+
+
+def rot():
+    """A bit flips in a node's copy of the tokens, and in a replica's memory."""
+    with Shop(partitions=1, lanes=1, secure=True) as c:
+        for trial in range(8):
+            token, name = c.grant(f"t{trial}", "admin"), random.choice(c.names[1:])
+            c.kill(name)
+            data = bytearray(open(path := f"{c.dir}/{name}/tokens.json", "rb").read())
+            at = re.search(rb'"version": ?', data).end() if trial < 4 else random.randrange(len(data))
+            data[at] ^= (data[at] ^ ord("9") or 1) if trial < 2 else 1 << random.randrange(4)
+            open(path, "wb").write(data), c.start(name)
+            serves = c.ready(name, seconds=20)
+            time.sleep(2)
+            writes = lambda: {word(c.send("PUT", "/v1/keys/k", b"1", node=node, token=token)) for node in c.sequencers}
+            before, code = writes(), c.run("token", "revoke", f"t{trial}").returncode
+            time.sleep(2)
+            expect("S5 O10", f"a token works, and then is revoked, after damage to byte {at} of {name}'s tokens.json",
+                   (serves, before, code, writes()), (True, {"committed"}, 0, {"refused:unauthenticated"}))
+    with Shop(partitions=1, lanes=1) as c:
+        victim, honest, changed = "rep-0-1", b"731649205817", b"731649205819"
+        c.update({"key": "sum", "put": honest.decode()}), time.sleep(1)
+        c.signal(signal.SIGSTOP, victim)
+        flips, pid = 0, c.processes[victim].pid
+        with open(f"/proc/{pid}/mem", "r+b", buffering=0) as memory:
+            for first, last in re.findall(r"^(\w+)-(\w+) rw-p", open(f"/proc/{pid}/maps").read(), re.M):
+                for at in range(int(first, 16), int(last, 16), 1 << 24):
+                    for found in re.finditer(honest, os.pread(memory.fileno(), min(1 << 24, int(last, 16) - at), at)):
+                        flips += os.pwrite(memory.fileno(), changed, at + found.start()) > 0
+        c.signal(signal.SIGCONT, victim), time.sleep(1)
+        c.update({"key": "sum", "add": 1}), time.sleep(5)
+        caught = bool(re.search("differ|mismatch|checksum", open(f"{c.dir}/{victim}.log").read()))
+        serves, code = c.ready(victim), c.run("verify").returncode
+        c.kill("rep-0-0", "rep-0-2")
+        expect("G16", f"a replica whose memory was changed in {flips} places is caught, and repairs itself",
+               (caught, serves, code, c.value("sum")), (True, True, 0, "731649205818"))
+
+
+def shares():
+    with FaultyShop({"checkpoint_interval_s": 1}, hung_disks=True, partitions=1, lanes=1) as c:
+        checkout = Stream(c, 300, payments(tags_on(0, 1, 500, "a"), tags_on(0, 1, 500, "b"), 2000))
+        time.sleep(3), [c.hang_disk(name) for name in c.replicas], time.sleep(3)
+        began, stored = time.time(), [c.status(name)["durable_epoch"] for name in c.replicas]
+        time.sleep(8)
+        assert stored == [c.status(name)["durable_epoch"] for name in c.replicas], "the checkpoints did not hang"
+        tally = checkout.stop().between(began - 3)
+        [c.free_disk(name) for name in c.replicas]
+        expect("B12", f"checkout while all three replicas' checkpoints hang for 11 s: {tally}", tally.failed < 0.01, True)
+    with Shop({"memory_mb": 512}, partitions=1, lanes=1, secure=True) as c:
+        greedy, modest = (c.grant(name, "admin") for name in ("greedy", "modest"))
+        def hold(head, body):
+            with contextlib.suppress(OSError):
+                link = c.tls.wrap_socket(socket.create_connection(("127.0.0.1", PORT), timeout=5), server_hostname="127.0.0.1")
+                link.sendall(f"{head} HTTP/1.1\r\nhost: x\r\nauthorization: Bearer {greedy}\r\ncontent-length: {body}\r\n\r\n".encode() + bytes(body // 2))
+                return link
+        for what, head, sizes in (("unfinished bodies", "POST /v1/update", [4 << 20] * 20 + [200000] * 60), ("connections", "GET /v1/status", [0] * 1500)):
+            held = [hold(head, size) for size in sizes]
+            large = lambda token: word(c.send("POST", "/v1/update", {"mutations": [{"key": f"v{n}", "put": "x" * 250000} for n in range(4)]}, token=token))
+            own = large(greedy)
+            if own == "committed":
+                print("F9", f"unsure {what} did not fill the token's share")
+            else:
+                expect("F9", f"another token beside one whose {what} have filled its share ({own})", [large(modest) for _ in range(5)], ["committed"] * 5)
+            [link.close() for link in held if link], time.sleep(2)
+
+
+def idle():
+    with Shop(partitions=1, lanes=1) as c:
+        for saved_only in (False, True):
+            heard = Counter()
+            async def burst():
+                links = [await c.connect() for _ in range(20)]
+                body = lambda n: {"mutations": [{"key": f"k{n}", "add": 1}], "saved_only": saved_only}
+                heard.update(map(word, await asyncio.gather(*(c.post(link, "/v1/update", body(n)) for n, link in enumerate(links)))))
+            for _ in range(3):
+                time.sleep(4), asyncio.run(burst())
+            expect("F1", f"bursts of 20 small writes, saved only: {saved_only}: {dict(heard)}", set(heard) - {"committed", "saved"}, set())
+        for victims in (c.replicas, c.sequencers[1:]):
+            c.signal(signal.SIGSTOP, *victims)
+            began, heard = time.time(), [word(c.send("POST", "/v1/update", {"mutations": [{"key": "k", "add": 1}], "timeout_ms": 200})) for _ in range(5)]
+            expect("A15", f"five timeouts of 200 ms while {victims} are paused: {heard}", time.time() - began < 3, True)
+            c.signal(signal.SIGCONT, *victims), c.ready(*c.names)
+
+
+def following():
+    """The three clients, as every sequencer is replaced."""
+    with Shop(partitions=1, lanes=1) as c:
+        callers = [Caller(command, f"127.0.0.1:{PORT}") for command in conform_commands()]
+        for name in c.sequencers:
+            c.kill(name), c.forget_notes(name)
+            c.ports[name] += 100
+            c.processes[name] = subprocess.Popen([BINARY, "replace", name, "--host", "127.0.0.1", "--port", str(c.ports[name]), "--cluster", f"{c.dir}/cluster.toml",
+                                                  "--dir", tempfile.mkdtemp(dir=c.dir)], stderr=subprocess.DEVNULL, stdout=subprocess.DEVNULL)
+            assert c.ready(*c.names), f"{name} was not replaced"
+            for _ in range(24):
+                [caller.add("moving", 3000) for caller in callers], time.sleep(0.5)
+        for caller in callers:
+            expect("C1", f"{caller.name} after all three sequencers have moved", [caller.add("moved", 9000) for _ in range(5)], ["committed"] * 5)
+            caller.close()
+
+
+def copies():
+    """The three clients, against sequencers that only refuse, and that note when each copy comes."""
+    import grpc
+    from concurrent.futures import ThreadPoolExecutor
+    sys.path.insert(0, f"{HERE}/../../clients/python/src")
+    from lockstep.v1 import lockstep_pb2 as pb
+    nodes = [pb.Node(name=f"{kind}-0-{zone}", address=f"127.0.0.1:{PORT + zone + 3 * (kind == 'rep')}", zone=zone, **{group: 0})
+             for kind, group in (("seq", "lane"), ("rep", "partition")) for zone in range(3)]
+    arrivals = {}
+    def refuse(request, _=None):
+        arrivals.setdefault(request.id.decode(), []).append(time.time())
+        code = request.id.decode().split("/")[0]
+        return pb.Answer(sequence=request.sequence, status=pb.STATUS_REFUSED, reason=pb.Reason(code=code, retryable=True, retry_after_ms=10 * (code != "no_leader")))
+    def pipeline(batches, call):
+        call.send_initial_metadata([])
+        return (pb.Answers(answers=map(refuse, batch.requests)) for batch in batches)
+    coding = lambda request, answer: {"request_deserializer": request.FromString, "response_serializer": answer.SerializeToString}
+    server = grpc.server(ThreadPoolExecutor(32), [grpc.method_handlers_generic_handler("lockstep.v1.Lockstep", {
+        "Execute": grpc.unary_unary_rpc_method_handler(refuse, **coding(pb.Request, pb.Answer)),
+        "Pipeline": grpc.stream_stream_rpc_method_handler(pipeline, **coding(pb.Requests, pb.Answers)),
+        "Describe": grpc.unary_unary_rpc_method_handler(lambda *_: pb.Cluster(id="0" * 16, partitions=1, lanes=1, nodes=nodes, request_ttl_s=6), **coding(pb.DescribeRequest, pb.Cluster)),
+        "GetStatus": grpc.unary_unary_rpc_method_handler(lambda *_: pb.NodeStatus(serving=True), **coding(pb.StatusRequest, pb.NodeStatus))})])
+    [server.add_insecure_port(node.address) for node in nodes], server.start()
+    for caller in [Caller(command, nodes[0].address) for command in conform_commands()]:
+        for code in ("overloaded", "hot_key", "over_quota"):
+            ids = [f"{code}/{secrets.token_hex(6)}" for _ in range(20)]
+            answers = {caller.add("k", 2000, id=name) for name in ids}
+            time.sleep(0.5)
+            counts = Counter(len(arrivals[name]) for name in ids)
+            # A slow answer may draw a hedge, but a retry would double every count.
+            expect("C7", f"{caller.name} sends this many copies when told {code}: {dict(counts)}", (answers, counts[1] >= 15), ({"refused"}, True))
+        caller.add("k", 20000, id=(name := f"no_leader/{secrets.token_hex(6)}")), time.sleep(1)
+        span = arrivals[name][-1] - arrivals[name][0]
+        expect("C3", f"{caller.name} has 20 s, ids live for 6, and it sends {len(arrivals[name])} copies in {span:.1f} s", 1 < span < 3.5, True)
+        caller.close()
+    server.stop(0)
+
+
+groups = {group.__name__: group for group in (limits, keys, drain, revocation, discovery, catalog, lifetime, security, operations, clients, fairness, recovery,
+                                              outage, phantoms, absence, fees, rot, shares, idle, following, copies)}
+try:
+    for name in sys.argv[3:] or groups:
+        groups[name]()
+except BaseException:
+    # Without waiting for the threads that send load, which may never end.
+    traceback.print_exc(), atexit._run_exitfuncs(), os._exit(2)
 print("BROKEN: " + " ".join(sorted(set(broken))) if broken else "all held")
 sys.exit(bool(broken))
