@@ -4,6 +4,7 @@ mod bench;
 mod certs;
 mod connect;
 mod exit;
+mod init;
 mod memory;
 mod modules;
 mod new;
@@ -51,6 +52,7 @@ enum Command {
     Certs(certs::Args),
     Token(token::Args),
     Node(node::Args),
+    Init(init::Args),
     Replace(replace::Args),
     Recover(recover::Args),
     Status(status::Args),
@@ -85,6 +87,7 @@ fn run(command: Command) -> anyhow::Result<Exit> {
         Command::Certs(args) => certs::run(args),
         Command::Token(args) => block_on(token::run(args)),
         Command::Node(args) => node::run(args),
+        Command::Init(args) => block_on(init::run(args)),
         Command::Replace(args) => replace::run(args),
         Command::Recover(args) => block_on(recover::run(args)),
         Command::Status(args) => block_on(status::run(args)),

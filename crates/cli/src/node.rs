@@ -17,9 +17,10 @@ use crate::{exit::Exit, memory};
 /// Run one node of a cluster
 #[derive(clap::Args)]
 #[command(after_help = "\
-With an empty or old folder, the node catches up from its peers before it serves. It logs to
-standard error, in as much detail as RUST_LOG asks for. On SIGTERM it hands over and answers what
-is in flight before it stops. On SIGINT it stops at once.
+With an empty or old folder, the node catches up from its peers before it serves. The nodes of a
+new cluster wait for `lockstep init`. A node logs to standard error, in as much detail as RUST_LOG
+asks for. On SIGTERM it hands over and answers what is in flight before it stops. On SIGINT it stops
+at once.
 
 Examples:
   lockstep node --dir /tmp/shop --name rep-0-1

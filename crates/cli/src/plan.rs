@@ -140,6 +140,10 @@ pub fn run(args: Args) -> anyhow::Result<Exit> {
     say(format_args!("\nMake its certificates:  lockstep certs --cluster {out}"));
     say(format_args!("Copy {out} and those to every host, and there run for each of its nodes:"));
     say(format_args!("  lockstep node --cluster {out} --dir DIR --name NODE"));
+    say(format_args!(
+        "When all of them run, found the cluster, once:  lockstep init --endpoint {}",
+        file.nodes[0].api
+    ));
     Ok(Exit::Done)
 }
 

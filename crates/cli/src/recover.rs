@@ -22,6 +22,7 @@ use tokio::time::sleep;
 use crate::{
     connect::{Connection, seconds},
     exit::Exit,
+    init::nodes_of_one_founding,
     output::{note, say},
 };
 
@@ -133,11 +134,14 @@ async fn gather(client: &Client) -> anyhow::Result<Evidence> {
     // This also finds the machines that have replaced others, if the endpoint did not know of them.
     client.statuses(NODE_TIMEOUT).await;
     let mut evidence = Evidence::default();
-    for api::NodeEvidence { node, format_version, role } in
-        client.gather_evidence(NODE_TIMEOUT).await?
-    {
+    let replies = client.gather_evidence(NODE_TIMEOUT).await?;
+    let comparable = nodes_of_one_founding(client).await?;
+    for api::NodeEvidence { node, format_version, role } in replies {
         ensure!(format_version == FORMAT_VERSION, "{node} runs another version: use its program");
         let node: NodeId = node.parse().map_err(anyhow::Error::msg)?;
+        if !comparable.contains(&node) {
+            continue;
+        }
         match role.with_context(|| format!("{node} gave no evidence"))? {
             Role::Sequencer(bytes) => _ = evidence.sequencers.insert(node, codec::decode(&bytes)?),
             Role::ReplicaEpoch(epoch) => _ = evidence.replicas.insert(node, Epoch(epoch)),
@@ -177,7 +181,7 @@ fn explain(client: &Client, evidence: &Evidence, plan: &Plan) -> String {
     )
 }
 
-fn names(nodes: &[NodeId]) -> String {
+pub fn names(nodes: &[NodeId]) -> String {
     let mut names: Vec<String> = nodes.iter().take(MAX_NAMES).map(NodeId::to_string).collect();
     names
         .extend((nodes.len() > MAX_NAMES).then(|| format!("and {} more", nodes.len() - MAX_NAMES)));

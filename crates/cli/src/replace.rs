@@ -11,7 +11,7 @@ use lockstep_model::{NodeId, Topology, Zone};
 use lockstep_node::{NodeError, NodeOptions, claim_name, claimed_address};
 use lockstep_platform::{ClusterFile, NodeEntry};
 
-use crate::{exit::Exit, node::Home, output::note};
+use crate::{exit::Exit, init::nodes_of_one_founding, node::Home, output::note};
 
 /// How long a node has to answer before it counts as dead.
 const TIMEOUT: Duration = Duration::from_secs(3);
@@ -113,7 +113,10 @@ async fn await_replaceable(
             "{name} is answering at {}: check the name, or stop that node first",
             node.address
         );
-        let status_of = |peer| status_of(&reports, peer);
+        // A node of another founding may vote or serve, but holds nothing of this one.
+        let comparable =
+            if accept_data_loss { Vec::new() } else { nodes_of_one_founding(&client).await? };
+        let status_of = |peer| status_of(&reports, peer).filter(|_| comparable.contains(&peer));
         let Some(risk) = risk(client.topology(), name, status_of).filter(|_| !accept_data_loss)
         else {
             return Ok(node.replacements);

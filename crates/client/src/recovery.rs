@@ -1,4 +1,4 @@
-//! The calls behind `lockstep recover`, which only an admin may make. Use that command instead.
+//! The calls behind `lockstep init` and `lockstep recover`. Use those commands instead.
 
 use std::time::Duration;
 
@@ -26,6 +26,38 @@ impl Client {
         let refused = replies.iter().find_map(|reply| refusal(reply.as_ref().err()?));
         let evidence: Vec<_> = replies.into_iter().flatten().collect();
         refused.filter(|_| evidence.is_empty()).map_or(Ok(evidence), Err)
+    }
+
+    /// Asks every node, and gives the standings of those that answer within `timeout`, each under
+    /// its own name. Fails if nodes refuse the token and none accepts it.
+    pub async fn standings(&self, timeout: Duration) -> Result<Vec<api::Standing>, Error> {
+        let ask = async |(node, channel): (api::Node, _)| {
+            let mut stub = RecoveryClient::new(channel);
+            let standing = within(timeout, stub.get_standing(api::StandingRequest {})).await?;
+            let is_its_own =
+                (&standing.cluster, &standing.node) == (&self.cluster().id, &node.name);
+            is_its_own.then_some(standing).ok_or_else(|| tonic::Status::not_found("another node"))
+        };
+        let replies = join_all(self.nodes.channels().into_iter().map(ask)).await;
+        let refused = replies.iter().find_map(|reply| refusal(reply.as_ref().err()?));
+        let standings: Vec<_> = replies.into_iter().flatten().collect();
+        refused.filter(|_| standings.is_empty()).map_or(Ok(standings), Err)
+    }
+
+    /// Offers the node of that name a charter. Gives the charter that it then holds, if it answers
+    /// and holds any. Fails if it refuses the token.
+    pub async fn offer_charter(
+        &self,
+        name: &str,
+        charter: api::Charter,
+        timeout: Duration,
+    ) -> Result<Option<api::Charter>, Error> {
+        let found = self.nodes.channels().into_iter().find(|(node, _)| node.name == name);
+        let Some((_, channel)) = found else { return Ok(None) };
+        match within(timeout, RecoveryClient::new(channel).found(charter)).await {
+            Ok(standing) => Ok(standing.charter),
+            Err(status) => refusal(&status).map_or(Ok(None), Err),
+        }
     }
 
     /// Gives the node of that name a voucher. The error says why the node may not have taken it.

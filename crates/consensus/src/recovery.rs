@@ -57,9 +57,9 @@
 //! and it takes its own floor only from a quorum of voters. Emptying or replacing a machine
 //! therefore never lets a group decide what it could not have decided with that machine turned off.
 //!
-//! A new group is the exception, since all of its disks are empty. A member that finds every log
-//! empty marks its own log as intact, and nobody votes until all members have done so. So once the
-//! group has an entry, a log that is not intact has been lost.
+//! A new group is no exception. Its logs are marked as intact when the cluster is founded (see
+//! `lockstep_membership::founding`), so an empty log without that mark has been lost, and no number
+//! of such logs begins a history.
 
 #[cfg(test)]
 mod model_check;
@@ -141,19 +141,12 @@ impl Status {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum OwnLog {
     Intact,
-    /// The log is not intact, and the member knows that the group has had entries.
     Lost,
-    /// The log is not intact and is empty, so either the data was lost or the group is new.
-    Blank,
 }
 
 impl OwnLog {
-    pub fn of(intact: bool, status: Status, last: Rank) -> OwnLog {
-        match (intact, status, last) {
-            (true, ..) => OwnLog::Intact,
-            (false, Status::Recovering, EMPTY) => OwnLog::Blank,
-            (false, ..) => OwnLog::Lost,
-        }
+    pub fn of(intact: bool) -> OwnLog {
+        if intact { OwnLog::Intact } else { OwnLog::Lost }
     }
 }
 
@@ -167,8 +160,6 @@ pub enum Outcome {
     /// The member must raise its enrolment before it probes again.
     Enrol,
     Bounded(RecoveryBound),
-    /// Every log is empty, so the member has nothing to have forgotten.
-    NewGroup,
 }
 
 /// The responses to one member's current probe. Peers are numbered from zero.
@@ -260,24 +251,21 @@ impl RecoveryRound {
         };
         let peers_are_intact = all.iter().all(|response| response.intact);
         let may_rely_on_peers = own_log == OwnLog::Intact || self.voter_quorum().is_some();
-        let outcome = if peers_are_intact && may_rely_on_peers {
-            Outcome::Bounded(bound_of(&all))
-        } else if own_log == OwnLog::Blank && bound_of(&all).floor == EMPTY {
-            Outcome::NewGroup
-        } else if must_enrol && self.voter_quorum().is_some() {
-            return self.enrol();
-        } else {
+        if !(peers_are_intact && may_rely_on_peers) {
+            if must_enrol && self.voter_quorum().is_some() {
+                return self.enrol();
+            }
             // The round stays open, as it does for a silent peer, and may end in a fence.
             return Outcome::Pending;
-        };
+        }
         let boots: Vec<u64> = all.iter().map(|response| response.boot).collect();
         let is_confirmed = boots == self.previous_boots;
         self.previous_boots = boots;
-        if must_enrol && matches!(outcome, Outcome::Bounded(_)) {
+        if must_enrol {
             return self.enrol();
         }
         self.start_round(None);
-        if is_confirmed { outcome } else { Outcome::Unconfirmed }
+        if is_confirmed { Outcome::Bounded(bound_of(&all)) } else { Outcome::Unconfirmed }
     }
 
     fn enrol(&mut self) -> Outcome {

@@ -131,7 +131,7 @@ impl Provenance {
 
     /// Judges a log that ends at `last`. `guard` is what the last process on this machine promised.
     pub fn judge(&self, me: usize, mut vote: Vote, last: Rank, guard: Option<Promise>) -> Verdict {
-        // An empty disk is left to the peers: the record may be an earlier cluster's.
+        // An empty disk is left to the peers.
         let guard = guard.filter(|_| vote.term > 0);
         let term = guard.map_or(vote.term, |guard| guard.bound.term.max(vote.term));
         if let Some(guard) = guard.filter(|_| !self.trust_disk) {

@@ -215,7 +215,8 @@ impl Runner for World {
         let member = (0..self.machines.len()).find(|&member| name(member).to_string() == first);
         match (command.name.as_str(), member) {
             ("found", None) => {
-                self.machines.resize_with(first.parse()?, Machine::default);
+                let founder = || Machine { disk: StoredLog::of_founder(), ..Machine::default() };
+                self.machines.resize_with(first.parse()?, founder);
                 (0..self.machines.len()).for_each(|member| self.start(member));
                 self.pass_time(200);
                 self.output.clear();

@@ -1,11 +1,12 @@
 //! What the API's threads hand to the core's, and the report that they get back.
 
-use std::{sync::Arc, time::Instant};
+use std::{sync::Arc, task::Waker, time::Instant};
 
 use lockstep_api as api;
 use lockstep_executor::NoHash;
-use lockstep_model::{Blob, Epoch, StateHash, message_kind::SentByKind};
-use lockstep_sequencer::{ContendedSet, Submission, recovery::Voucher};
+use lockstep_membership::founding::Charter;
+use lockstep_model::{Blob, Epoch, NodeId, StateHash, message_kind::SentByKind};
+use lockstep_sequencer::{Answer, ContendedSet, Refusal, Submission, recovery::Voucher};
 use tokio::sync::oneshot;
 
 use crate::vitals::Totals;
@@ -27,6 +28,8 @@ pub enum Command {
     Evidence(oneshot::Sender<Option<api::node_evidence::Role>>),
     /// The reply says whether the node took the voucher.
     Vouch(Voucher, oneshot::Sender<bool>),
+    /// For `lockstep init`. The node publishes its standing if it takes the charter.
+    Found(Charter),
     /// Stop once that costs the clients nothing.
     Drain,
     Stop,
@@ -50,7 +53,7 @@ impl Command {
             Command::Hash(_, reply) => reply.is_closed(),
             Command::Evidence(reply) => reply.is_closed(),
             Command::Vouch(_, reply) => reply.is_closed(),
-            Command::Submit(_) | Command::Drain | Command::Stop => false,
+            Command::Submit(_) | Command::Found(_) | Command::Drain | Command::Stop => false,
         }
     }
 }
@@ -65,6 +68,8 @@ pub struct Traffic {
     pub connections_refused: u64,
     /// What waits to be sent now, to all peers together.
     pub backlog_bytes: u64,
+    /// A node of another founding that is connected now.
+    pub foreigner: Option<NodeId>,
 }
 
 /// Submissions from one caller.
@@ -78,6 +83,13 @@ pub struct Batch {
 }
 
 impl Batch {
+    /// Answers for a node that has no core.
+    pub fn refuse(self, refusal: Refusal) {
+        for (ticket, _) in self.submissions {
+            self.mailbox.put(ticket, Answer::Refused(refusal)).into_iter().for_each(Waker::wake);
+        }
+    }
+
     /// What a request of this encoded size takes while it waits in a batch. Short keys grow the most.
     pub fn bytes_for(request_bytes: usize) -> usize {
         size_of::<(Ticket, Submission)>() + 256 + request_bytes + request_bytes.min(64 << 10)
@@ -115,6 +127,9 @@ impl Report {
             ("peer_messages_dropped", traffic.messages_dropped),
             ("peer_connections_refused", traffic.connections_refused),
         ]);
+        self.notes.extend(traffic.foreigner.map(|peer| {
+            format!("it ignores {peer}, which belongs to another founding of this cluster")
+        }));
         self.sent_by_kind = traffic.sent_by_kind;
         self.sizes.push(("peer_backlog_bytes", traffic.backlog_bytes));
         self

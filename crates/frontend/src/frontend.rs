@@ -10,12 +10,16 @@ use std::{
 use bytes::Bytes;
 use lockstep_api::{self as api, node::Group};
 use lockstep_executor::NoHash;
+use lockstep_membership::founding::Standing;
 use lockstep_model::{
     Blob, Epoch, Memory, NodeId, Tenant, Zone, limits, tuning::IntakeTuning, txn::Txn,
 };
 use lockstep_sequencer::{Answer, Caller, ContendedSet, Submission, Wait};
 use prost::Message;
-use tokio::{sync::oneshot, time};
+use tokio::{
+    sync::{oneshot, watch},
+    time,
+};
 use tokio_rustls::TlsAcceptor;
 use tonic::Status;
 
@@ -80,6 +84,8 @@ pub struct Frontend {
     pub(crate) replacements: Replacements,
     pub(crate) commands: Arc<Commands>,
     pub leader_hint: Arc<LeaderHint>,
+    /// The node keeps it up to date. `None` until it has read its folder.
+    pub standing: watch::Sender<Option<Standing>>,
     pub(crate) tenants: Tenancies,
     pub(crate) tuning: IntakeTuning,
     memory: Memory,
@@ -105,6 +111,7 @@ impl Frontend {
             anyone,
             commands,
             leader_hint: Arc::default(),
+            standing: watch::Sender::new(None),
             tenants: Tenancies::new(api_bytes(me, &memory)),
             memory,
         }

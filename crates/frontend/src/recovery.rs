@@ -1,9 +1,11 @@
 //! A node's side of `lockstep recover`: it gives its evidence, and takes the operator's voucher.
+//! And of `lockstep init`: it gives its standing, and takes a charter.
 //!
-//! Both calls go straight to the core and not through the log, since they are needed exactly when
-//! the log has no quorum. The judgement is in [`lockstep_sequencer::recovery`].
+//! These calls go straight to the core's thread and not through the log, since they are needed
+//! exactly when the log has no quorum. The judgements are in [`lockstep_sequencer::recovery`] and
+//! [`lockstep_membership::founding`].
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use axum::{
     Router,
@@ -12,12 +14,16 @@ use axum::{
     routing::post,
 };
 use lockstep_api::{self as api, recovery_server::SERVICE_NAME};
+use lockstep_membership::founding::{Charter, Standing};
 use lockstep_model::{codec::FORMAT_VERSION, store::RecoveryBound};
 use lockstep_sequencer::recovery::Voucher;
 use prost::Message;
 use tonic::Status;
 
 use crate::{Command, Frontend, frontend::CORE_IS_BUSY, grpc, guard::Denial, wire};
+
+/// How long a node may take to store a charter before the caller is told that it has none.
+const STORE_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub fn routes(frontend: Arc<Frontend>) -> Router {
     Router::new().route(&format!("/{SERVICE_NAME}/{{method}}"), post(call)).with_state(frontend)
@@ -36,6 +42,13 @@ async fn call(
                 vouch(frontend, api::Voucher::decode(encoded).map_err(wire::malformed)?).await
             };
             grpc::unary(request, vouch).await
+        }
+        "GetStanding" => grpc::unary(request, |_| async { standing(frontend) }).await,
+        "Found" => {
+            let found = |encoded| async move {
+                found(frontend, api::Charter::decode(encoded).map_err(wire::malformed)?).await
+            };
+            grpc::unary(request, found).await
         }
         _ => Status::unimplemented(format!("there is no call {method:?}")).into_http(),
     }
@@ -62,4 +75,28 @@ async fn vouch(frontend: &Frontend, voucher: api::Voucher) -> Result<api::Vouche
         )),
         None => Err(Status::unavailable(CORE_IS_BUSY)),
     }
+}
+
+fn standing(frontend: &Frontend) -> Result<api::Standing, Status> {
+    let standing = frontend.standing.borrow().clone();
+    let (ticket, charter) = match standing.ok_or_else(|| Status::unavailable(CORE_IS_BUSY))? {
+        Standing::Empty(ticket) => (ticket, None),
+        Standing::Member(Charter { salt, founders }) => (0, Some(api::Charter { salt, founders })),
+    };
+    let (cluster, node) = (frontend.cluster.id.clone(), frontend.me.to_string());
+    Ok(api::Standing { cluster, node, ticket, charter })
+}
+
+/// Unlike a voucher, it needs no confirmed table of tokens, since a new cluster has none.
+async fn found(frontend: &Frontend, charter: api::Charter) -> Result<api::Standing, Status> {
+    let charter = Charter { salt: charter.salt, founders: charter.founders };
+    if charter.founders.len() != frontend.cluster.nodes.len() {
+        return Err(Status::invalid_argument("the charter is for another number of nodes"));
+    }
+    let mut changes = frontend.standing.subscribe();
+    if matches!(*changes.borrow(), Some(Standing::Empty(ticket)) if charter.has_founder(ticket)) {
+        frontend.commands.post(None, Command::Found(charter));
+        _ = tokio::time::timeout(STORE_TIMEOUT, changes.changed()).await;
+    }
+    standing(frontend)
 }

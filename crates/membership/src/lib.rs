@@ -1,6 +1,7 @@
 //! The protocols that run beside the ordered log, because they must work while the log cannot
 //! commit.
 //!
+//! - [`founding`] begins a cluster's history, once.
 //! - [`fencing`] decides which machine holds each node's name.
 //! - [`gossip`] spreads the table of callers' tokens, and [`copy`] lets the catalog overrule it.
 //!
@@ -8,4 +9,5 @@
 
 pub mod copy;
 pub mod fencing;
+pub mod founding;
 pub mod gossip;

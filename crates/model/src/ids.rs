@@ -128,6 +128,14 @@ pub enum NodeId {
 }
 
 impl NodeId {
+    /// The member of this node's lane or partition that is in `zone`.
+    pub fn in_zone(self, zone: Zone) -> NodeId {
+        match self {
+            NodeId::Sequencer(lane, _) => NodeId::Sequencer(lane, zone),
+            NodeId::Replica(partition, _) => NodeId::Replica(partition, zone),
+        }
+    }
+
     pub fn zone(self) -> Zone {
         match self {
             NodeId::Sequencer(_, zone) | NodeId::Replica(_, zone) => zone,

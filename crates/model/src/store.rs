@@ -132,6 +132,14 @@ pub struct Vote {
     pub is_overtaken: bool,
 }
 
+impl Vote {
+    /// How a founder's logs begin. Nothing else marks a log as intact before its member has caught
+    /// up. The Raft library takes term 0 for "no term", and cannot send a message in it.
+    pub fn of_founder(incarnation: Incarnation) -> Vote {
+        Vote { term: 1, intact_for: Some(incarnation), ..Vote::default() }
+    }
+}
+
 /// A Raft log as read at start-up. It is not read again: what is retained stays in memory.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct StoredLog {
@@ -183,6 +191,11 @@ pub struct LogWrite {
 }
 
 impl StoredLog {
+    /// A log of a cluster that has just been founded.
+    pub fn of_founder() -> StoredLog {
+        StoredLog { vote: Vote::of_founder(Incarnation::default()), ..StoredLog::default() }
+    }
+
     /// The meaning of a write, for stores to be tested against.
     pub fn apply(&mut self, write: &LogWrite) {
         self.vote = write.vote.unwrap_or(self.vote);

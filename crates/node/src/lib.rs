@@ -11,6 +11,7 @@
 
 mod doubted;
 mod drain;
+mod founding;
 mod jobs;
 mod log_writer;
 mod node;

@@ -15,7 +15,7 @@ use lockstep_model::{NodeId, store::Fault};
 use lockstep_sequencer::Provenance;
 use lockstep_storage::{Folder, FolderError, Identity};
 
-use crate::{replica, sequencer, transport::Transport};
+use crate::{founding, replica, sequencer, transport::Transport};
 use lockstep_frontend::{Commands, Frontend, LeaderHint, Server};
 use lockstep_platform::{
     Certs, CertsError, ClusterFile, NodeEntry, address,
@@ -78,6 +78,11 @@ pub enum NodeError {
          {cause}. Remove it, or run the node as the user who owns it"
     )]
     RollbackGuard { path: PathBuf, cause: io::Error },
+    #[error(
+        "{path} should say which founding of the cluster the folder's data belongs to, but {cause}. \
+         Put the file back. Or move the whole folder away, and the node will catch up from its group"
+    )]
+    Founding { path: PathBuf, cause: io::Error },
     #[error(transparent)]
     Folder(#[from] FolderError),
     #[error(transparent)]
@@ -128,14 +133,22 @@ pub fn run_node(cluster: &ClusterFile, options: &NodeOptions) -> Result<(), Node
     if let Protection::Secure(certs) = &options.protection {
         frontend.ca = Some(certs.ca());
     }
+    let record = founding::Record::open(&options.folder, &folder.data_dir())?;
+    let standing = frontend.standing.clone();
+    let publish = |news| drop(standing.send_replace(Some(news)));
+    publish(record.standing());
     let leader_hint = frontend.leader_hint.clone();
     let server = Server::start(api, started, frontend)?;
     server.stop_on_signals()?;
 
     let mut node = Node { name, cluster, known, folder, reactor, transport, commands, leader_hint };
+    let Some(founding) = founding::join(&mut node, record, provenance, publish)? else {
+        tracing::info!("{name} stops, as it was asked to");
+        return Ok(());
+    };
     loop {
         let result = match name {
-            NodeId::Sequencer(..) => sequencer::run(&mut node, provenance),
+            NodeId::Sequencer(..) => sequencer::run(&mut node, founding, provenance),
             NodeId::Replica(..) => replica::run(&mut node),
         };
         let Err(NodeError::Fault(fault @ Fault::Corrupt(_))) = result else {

@@ -59,6 +59,7 @@ pub fn run(node: &mut Node) -> Result<(), NodeError> {
                         .send(core.status(now).received.map(|epoch| Role::ReplicaEpoch(epoch.0)));
                 }
                 Command::Vouch(_, reply) => _ = reply.send(false),
+                Command::Found(_) => {}
                 Command::Drain => {
                     core.drain();
                     drain.begin(now);

@@ -14,6 +14,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
+use lockstep_membership::founding::Founding;
 use lockstep_model::{
     Digest, codec,
     store::{Fault, Promises},
@@ -41,7 +42,7 @@ pub struct RollbackGuard {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 struct Note {
-    /// The kernel's boot and the node's address. A note from any other is void.
+    /// The kernel's boot, the cluster's founding and the node's address. A note from any other is void.
     writer: String,
     /// Ignoring a replaced machine is a promise too.
     replacements: Vec<Replacement>,
@@ -52,12 +53,12 @@ impl RollbackGuard {
     /// `None` if no note can be kept here, and none is left.
     pub fn open(
         dir: &Path,
-        cluster_id: &str,
+        (cluster_id, founding): (&str, Founding),
         node: &NodeEntry,
         known: Replacements,
     ) -> Result<Option<RollbackGuard>, NodeError> {
         let path = path_of(dir, cluster_id, node);
-        if let Ok(rollback_guard) = RollbackGuard::resume(&path, node, &known) {
+        if let Ok(rollback_guard) = RollbackGuard::resume(&path, founding, node, &known) {
             return Ok(Some(rollback_guard));
         }
         if fs::symlink_metadata(&path).is_ok_and(|found| found.is_file()) {
@@ -67,7 +68,7 @@ impl RollbackGuard {
         let warn = |error: &io::Error| {
             tracing::warn!("{}: {error}; a restart will need recovery peers", path.display())
         };
-        Ok(RollbackGuard::resume(&path, node, &known).inspect_err(warn).ok())
+        Ok(RollbackGuard::resume(&path, founding, node, &known).inspect_err(warn).ok())
     }
 
     /// At first, what the last process promised, as far as its note still counts.
@@ -75,12 +76,17 @@ impl RollbackGuard {
         self.note.promises
     }
 
-    fn resume(path: &Path, node: &NodeEntry, known: &Replacements) -> io::Result<RollbackGuard> {
+    fn resume(
+        path: &Path,
+        founding: Founding,
+        node: &NodeEntry,
+        known: &Replacements,
+    ) -> io::Result<RollbackGuard> {
         let file = open_private(path)?;
         let mut stored = Vec::new();
         (&file).take(MAX_BYTES).read_to_end(&mut stored)?;
 
-        let writer = format!("{}{}", fs::read_to_string(BOOT_ID)?, node.peer);
+        let writer = format!("{}{founding} {}", fs::read_to_string(BOOT_ID)?, node.peer);
         let mut note = Note { writer, replacements: known.all(), promises: Promises::default() };
         if let Ok((old, checksum)) = codec::decode::<(Note, Digest)>(&stored)
             && checksum == old.checksum()
@@ -143,6 +149,7 @@ mod tests {
     };
 
     use super::*;
+    use lockstep_membership::founding::Charter;
     use lockstep_platform::{ClusterFile, membership::Membership};
 
     const PROMISED: Promises = Promises {
@@ -154,12 +161,16 @@ mod tests {
         epochs: None,
     };
 
+    fn shop(salt: u64) -> (&'static str, Founding) {
+        ("shop", Charter { salt, founders: Vec::new() }.founding())
+    }
+
     fn nodes() -> Vec<NodeEntry> {
         ClusterFile::local(Topology { partitions: 1, lanes: 1 }, 7000).unwrap().nodes
     }
 
     fn reopen(dir: &Path, node: &NodeEntry, known: Replacements) -> Promises {
-        let mut rollback_guard = RollbackGuard::open(dir, "shop", node, known).unwrap().unwrap();
+        let mut rollback_guard = RollbackGuard::open(dir, shop(1), node, known).unwrap().unwrap();
         let promises = rollback_guard.promises();
         rollback_guard.keep(PROMISED).unwrap();
         promises
@@ -194,10 +205,18 @@ mod tests {
     }
 
     #[test]
+    fn a_note_of_another_founding_does_not_condemn_the_disk() {
+        let (dir, node) = (tempfile::tempdir().unwrap(), &nodes()[0]);
+        reopen(dir.path(), node, Replacements::default());
+        let other = RollbackGuard::open(dir.path(), shop(2), node, Replacements::default());
+        assert_eq!(other.unwrap().unwrap().promises(), Promises::default());
+    }
+
+    #[test]
     fn a_note_that_cannot_be_written_stops_the_node_as_a_failed_disk_does() {
         let (dir, node) = (tempfile::tempdir().unwrap(), &nodes()[0]);
         let mut rollback_guard =
-            RollbackGuard::open(dir.path(), "shop", node, Replacements::default())
+            RollbackGuard::open(dir.path(), shop(1), node, Replacements::default())
                 .unwrap()
                 .unwrap();
         rollback_guard.file = File::options().write(true).open("/dev/full").unwrap();
@@ -213,7 +232,7 @@ mod tests {
         let path = path_of(dir.path(), "shop", node);
         rustix::fs::mkfifoat(rustix::fs::CWD, path, rustix::fs::Mode::RWXU).unwrap();
         assert!(
-            RollbackGuard::open(dir.path(), "shop", node, Replacements::default())
+            RollbackGuard::open(dir.path(), shop(1), node, Replacements::default())
                 .unwrap()
                 .is_none()
         );
@@ -224,7 +243,7 @@ mod tests {
         let (dir, nodes) = (tempfile::tempdir().unwrap(), nodes());
         let mut membership = Membership::load(dir.path(), nodes[1].name).unwrap();
         let mut rollback_guard =
-            RollbackGuard::open(dir.path(), "shop", &nodes[0], membership.known.clone())
+            RollbackGuard::open(dir.path(), shop(1), &nodes[0], membership.known.clone())
                 .unwrap()
                 .unwrap();
         rollback_guard.keep(PROMISED).unwrap();

@@ -1,6 +1,7 @@
 //! The event loop of a sequencer.
 
 use lockstep_api::node_evidence::Role;
+use lockstep_membership::founding::Founding;
 use lockstep_model::codec;
 use lockstep_sequencer::{Boot, Effects, Provenance, Sequencer, Status};
 use lockstep_storage::LogStore;
@@ -15,14 +16,14 @@ use crate::{
 };
 use lockstep_frontend::{Command, Report, Vitals, Waiters};
 
-pub fn run(node: &mut Node, provenance: Provenance) -> Result<(), NodeError> {
+pub fn run(node: &mut Node, founding: Founding, provenance: Provenance) -> Result<(), NodeError> {
     let Node { name, cluster, known, folder, reactor, transport, commands, leader_hint } = node;
     let (store, lane_log, epoch_log) = LogStore::open(&folder.data_dir())?;
     let synced = reactor.inbox();
     let log = LogWriter::start(store, synced.clone());
     let entry = cluster.node(*name).expect("it is running");
     let mut rollback_guard =
-        RollbackGuard::open(SHARED_MEMORY.as_ref(), &cluster.id, entry, known.clone())?;
+        RollbackGuard::open(SHARED_MEMORY.as_ref(), (&cluster.id, founding), entry, known.clone())?;
     let promised = rollback_guard.as_ref().map(RollbackGuard::promises).unwrap_or_default();
     let boot =
         Boot { lane_log, epoch_log, promised, provenance, seed: lockstep_platform::entropy() };
@@ -57,6 +58,7 @@ pub fn run(node: &mut Node, provenance: Provenance) -> Result<(), NodeError> {
                     _ = reply.send(Some(Role::Sequencer(codec::encode(&core.evidence()))));
                 }
                 Command::Vouch(voucher, reply) => _ = reply.send(core.vouch(now, voucher)),
+                Command::Found(_) => {}
                 Command::Drain => {
                     core.drain();
                     drain.begin(now);

@@ -16,7 +16,7 @@ use lockstep_executor::Replica;
 use lockstep_model::{
     LaneId, NodeId, PartitionId, Settings, Time, Topology, Zone, codec,
     message::Message,
-    store::StateStore,
+    store::{StateStore, StoredLog},
     txn::{Access, Draft, Op},
 };
 use lockstep_procedure::Sandbox;
@@ -115,7 +115,8 @@ impl Cluster {
         let nodes = TOPOLOGY.sequencers().chain(replicas).zip(1..).map(|(name, seed)| {
             let settings = Settings::default();
             let core = if let NodeId::Sequencer(..) = name {
-                let boot = Boot { seed, ..Boot::default() };
+                let (lane_log, epoch_log) = (StoredLog::of_founder(), StoredLog::of_founder());
+                let boot = Boot { lane_log, epoch_log, seed, ..Boot::default() };
                 Core::Sequencer(Sequencer::new(name, TOPOLOGY, settings, boot, now).into())
             } else {
                 let path = folder.path().join(name.to_string());

@@ -133,6 +133,26 @@ impl World {
         machine.damage = Some(Damage::Open);
     }
 
+    /// Restarts a sequencer on an empty folder, as if its volume had failed to mount, and returns
+    /// the volume. Any number of nodes may suffer this, but service is owed only after
+    /// [`World::mount`].
+    pub fn unmount(&mut self, node: NodeId) -> Backup {
+        self.kill(node, MS);
+        let volume = self.back_up(node);
+        let machine = self.machine_mut(node);
+        machine.log_disk.replace(Image::default());
+        machine.damage = Some(Damage::Open);
+        volume
+    }
+
+    /// Restarts a sequencer on the volume that [`World::unmount`] took from it.
+    pub fn mount(&mut self, node: NodeId, volume: Backup) {
+        self.kill(node, MS);
+        let machine = self.machine_mut(node);
+        machine.log_disk.replace(volume.logs);
+        machine.damage = None;
+    }
+
     /// Whether [`World::replace`] would be the only loss of this sequencer's data.
     pub(crate) fn can_replace(&self, node: NodeId) -> bool {
         self.is_whole(node)
@@ -140,7 +160,7 @@ impl World {
             && self.is_founded(node)
     }
 
-    /// Whether the sequencer's groups could not be taken for new ones.
+    /// Whether the sequencer's groups are past their first moment, in which they need every founder.
     pub(crate) fn is_founded(&self, node: NodeId) -> bool {
         let is_founded = |group: &[NodeId], log| {
             let has_entries =

@@ -31,6 +31,10 @@ pub struct Chain {
 }
 
 impl LogDisk {
+    pub fn of_founder() -> LogDisk {
+        LogDisk { durable: Image::of_founder(), ..LogDisk::default() }
+    }
+
     /// Queues a write, and returns the id of the entry before its first, and then those of its own.
     pub fn write(&mut self, write: LogWrite) -> Vec<EntryId> {
         let chain = &mut self.written[write.log as usize];
@@ -80,6 +84,11 @@ impl LogDisk {
 }
 
 impl Image {
+    /// What `lockstep init` leaves on a sequencer's disk.
+    pub fn of_founder() -> Image {
+        Image { logs: [(); 2].map(|()| StoredLog::of_founder()), ..Image::default() }
+    }
+
     pub fn log(&self, log: LogId) -> &StoredLog {
         &self.logs[log as usize]
     }

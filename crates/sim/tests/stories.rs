@@ -175,6 +175,28 @@ fn old_disk_does_not_vote(rebooted: bool) {
     world.settle();
 }
 
+/// The server would not even start these cores. They must be safe all the same, since a node that
+/// finds its store corrupt goes on with an empty one.
+#[test]
+fn a_lane_on_empty_logs_begins_no_second_history() {
+    for (topology, rebooted) in [(SMALL, false), (SMALL, true), (WIDE, false), (WIDE, true)] {
+        let mut world = running(topology);
+        let lane = Zone::ALL.map(|zone| NodeId::Sequencer(LaneId(0), zone));
+        let sword = key_on(topology, 0);
+        assert!(committed(&ask(&mut world, lane[0], put(&sword, "alice"), SECOND)));
+
+        let volumes = lane.map(|node| world.unmount(node));
+        lane.into_iter().filter(|_| rebooted).for_each(|node| world.reboot(node));
+        world.run_for(3 * SECOND);
+        assert_eq!(world.lane_leader(LaneId(0)), None);
+
+        lane.into_iter().zip(volumes).for_each(|(node, volume)| world.mount(node, volume));
+        world.demand_serving();
+        assert_eq!(value_of(&mut world, lane[0], &sword), "alice");
+        world.settle();
+    }
+}
+
 /// Two of a lane give the sword to Bob. The power then fails for all but one of the two, which is
 /// paused, and the other comes back on a disk from before. Returns the paused one and the rest.
 fn forget_bobs_sword(world: &mut World, replicas_remember: bool) -> (NodeId, [NodeId; 2]) {

@@ -26,6 +26,26 @@ pub fn write(path: &Path, text: &str) -> io::Result<()> {
     files::replace(path, "new", files::USUAL_MODE, seal(text).as_bytes())
 }
 
+/// As [`write`], but the file holds the text twice, so that it outlives damage to either half.
+pub fn write_doubled(path: &Path, text: &str) -> io::Result<()> {
+    files::replace(path, "new", files::USUAL_MODE, seal(text).repeat(2).as_bytes())
+}
+
+/// Reads what [`write_doubled`] wrote, and mends a damaged half.
+pub fn read_doubled(path: &Path) -> io::Result<Option<String>> {
+    let stored = match fs::read(path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
+        result => result?,
+    };
+    let (first, second) = stored.split_at(stored.len() / 2);
+    let damaged = || io::Error::new(io::ErrorKind::InvalidData, "it fails its checksum");
+    let text = unseal(first).or(unseal(second)).ok_or_else(damaged)?;
+    if first != second {
+        write_doubled(path, text)?;
+    }
+    Ok(Some(text.into()))
+}
+
 pub fn seal(text: &str) -> String {
     format!("{text}checksum: {:08x}\n", crc32fast::hash(text.as_bytes()))
 }

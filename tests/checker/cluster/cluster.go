@@ -35,7 +35,7 @@ type Cluster struct {
 	recorder          *history.Recorder
 }
 
-// Start runs every node. Each node delays what it sends to its peers by linkDelay.
+// Start runs every node, and founds the cluster. Each node delays what it sends to its peers by linkDelay.
 func Start(recorder *history.Recorder, program, dir string, lanes, partitions int, linkDelay time.Duration) (*Cluster, error) {
 	var id [8]byte
 	if _, err := rand.Read(id[:]); err != nil {
@@ -60,6 +60,10 @@ func Start(recorder *history.Recorder, program, dir string, lanes, partitions in
 			c.Stop()
 			return nil, err
 		}
+	}
+	if output, err := exec.Command(program, "init", "--endpoint", c.Nodes[0].Address()).CombinedOutput(); err != nil {
+		c.Stop()
+		return nil, fmt.Errorf("lockstep init: %w: %s", err, output)
 	}
 	return c, nil
 }

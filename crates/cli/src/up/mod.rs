@@ -10,11 +10,16 @@ mod prepare;
 mod processes;
 mod sale;
 
-use std::{fs, path::PathBuf, time::Duration};
+use std::{
+    fs,
+    path::{Path, PathBuf},
+    time::Duration,
+};
 
 use anyhow::bail;
 use clap::value_parser;
 use futures::future::join_all;
+use lockstep_client::{Client, Credentials, Error, Options};
 use lockstep_model::NodeId;
 use lockstep_platform::{Certs, ClusterFile, NodeEntry, Overrides};
 use tokio::{
@@ -23,9 +28,14 @@ use tokio::{
     time::{Instant, sleep, timeout},
 };
 
-use self::{front_door::Targets, prepare::Prepared, processes::Processes};
+use self::{
+    front_door::Targets,
+    prepare::{Prepared, UNFOUNDED},
+    processes::Processes,
+};
 use crate::{
     exit::Exit,
+    init::{self, Progress},
     output::{note, progress, say},
     shape::Shape,
 };
@@ -95,7 +105,7 @@ pub async fn run(args: Args) -> anyhow::Result<Exit> {
 
     let mut processes = Processes::new(&args.dir);
     let life = async {
-        start(&file, &mut processes).await?;
+        start(&file, &args.dir, certs.as_ref(), &mut processes).await?;
         say(format_args!(
             "ready at {endpoint}: {} sequencers and {} replicas, logs in {}, console at {console}",
             sequencers.len(),
@@ -125,8 +135,13 @@ pub async fn run(args: Args) -> anyhow::Result<Exit> {
     Ok(Exit::Done)
 }
 
-/// Starts every node, and waits until each has been seen serving.
-async fn start(file: &ClusterFile, processes: &mut Processes) -> anyhow::Result<()> {
+/// Starts every node, founds a new cluster, and waits until each node has been seen serving.
+async fn start(
+    file: &ClusterFile,
+    dir: &Path,
+    certs: Option<&Certs>,
+    processes: &mut Processes,
+) -> anyhow::Result<()> {
     let bar = progress("starting nodes", Some(file.nodes.len()));
     for node in &file.nodes {
         processes.start(node.name)?;
@@ -137,7 +152,13 @@ async fn start(file: &ClusterFile, processes: &mut Processes) -> anyhow::Result<
     bar.set_message("nodes serving");
     let mut waiting: Vec<_> = file.nodes.iter().collect();
     let mut reminder = Instant::now() + REMINDER_INTERVAL;
+    let (mut is_new, mut client) = (dir.join(UNFOUNDED).exists(), None);
     while let Some(first) = waiting.first() {
+        if is_new && found(&file.nodes[0].api, certs, &mut client).await? {
+            fs::remove_file(dir.join(UNFOUNDED))?;
+            fs::File::open(dir)?.sync_all()?;
+            (is_new, client) = (false, None);
+        }
         bar.set_position((file.nodes.len() - waiting.len()) as u64);
         if Instant::now() >= reminder {
             let (count, name) = (waiting.len(), first.name);
@@ -148,12 +169,32 @@ async fn start(file: &ClusterFile, processes: &mut Processes) -> anyhow::Result<
         sleep(PROBE_INTERVAL).await;
         let probes = waiting.iter().map(|node| timeout(PROBE_TIMEOUT, health::probe(&node.api)));
         let mut answers = join_all(probes).await.into_iter();
-        waiting.retain(|_| !matches!(answers.next(), Some(Ok(Ok(true)))));
+        waiting.retain(|_| is_new || !matches!(answers.next(), Some(Ok(Ok(true)))));
         if let Some((node, status)) = processes.reap().first() {
             bail!("{node} ended while starting ({status}). {}", last_words(processes, *node));
         }
     }
     Ok(())
+}
+
+/// Tries to do what `lockstep init` does, and returns whether the cluster is founded.
+async fn found(
+    endpoint: &str,
+    certs: Option<&Certs>,
+    client: &mut Option<Client>,
+) -> anyhow::Result<bool> {
+    if client.is_none() {
+        let credentials = match certs {
+            Some(certs) => Credentials::new(&certs.ca(), &fs::read_to_string(certs.root_token())?)?,
+            None => Credentials::default(),
+        };
+        match Client::connect_as(endpoint, credentials, Options::default()).await {
+            Err(Error::Unreachable(_)) => {}
+            result => *client = Some(result?),
+        }
+    }
+    let Some(client) = client else { return Ok(false) };
+    Ok(!matches!(init::attempt(client).await?, Progress::WaitsFor(_)))
 }
 
 /// Reports deaths, and carries out the orders of the demo's console.

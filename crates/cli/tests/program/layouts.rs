@@ -17,6 +17,7 @@ fn runs(layout: &str, hosts: usize) {
             );
         }
     }
+    site.expect(0, "init");
     eventually(|| {
         let status = site.command("status").output().unwrap();
         status.stdout.starts_with(b"healthy")

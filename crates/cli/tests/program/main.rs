@@ -4,6 +4,7 @@ mod budgets;
 mod control;
 mod delay;
 mod disks;
+mod founding;
 mod harness;
 mod layouts;
 mod leftovers;

@@ -40,6 +40,7 @@ impl Cluster {
 
         let mut cluster = Cluster { nodes: BTreeMap::new(), file, site };
         cluster.start_all_but(&[]);
+        cluster.site.expect(0, "init");
         topology
             .nodes()
             .for_each(|node| cluster.await_report(&node.to_string(), "\"serving\":true"));

@@ -9,7 +9,7 @@
 use lockstep_model::{
     Event, Time,
     message::{Consensus, RecoveryResponse},
-    store::{Enrolment, LogId, Promise, RecoveryBound, Roster, Vote},
+    store::{Enrolment, LogId, Promise, RecoveryBound, Roster},
 };
 use raft::{INVALID_ID, StateRole};
 use serde::{Deserialize, Serialize};
@@ -71,8 +71,6 @@ impl Group {
         };
         let silent = peers(|heard| heard.is_none());
         let lost = peers(|heard| heard.is_some_and(|peer| !peer.intact));
-        let has_history = self.rank() > (0, 0)
-            || !peers(|heard| heard.is_some_and(|peer| peer.last > (0, 0))).is_empty();
         let lost_count = lost.len() + usize::from(!self.is_intact());
         Some(match self.status {
             Status::Voter => return None,
@@ -94,7 +92,7 @@ impl Group {
                     silent.join(", ")
                 )
             }
-            Status::Recovering if has_history && lost_count > self.raft.members.len() / 2 => {
+            Status::Recovering if lost_count > self.raft.members.len() / 2 => {
                 "a majority has lost its disks: this needs an operator".into()
             }
             Status::Recovering if !silent.is_empty() => format!(
@@ -102,9 +100,7 @@ impl Group {
                  (if that is gone for good, run `lockstep recover`)",
                 silent.join(", ")
             ),
-            Status::Recovering if !has_history || lost_count == 0 => {
-                "comparing its log with its peers'".into()
-            }
+            Status::Recovering if lost_count == 0 => "comparing its log with its peers'".into(),
             Status::Recovering if self.is_intact() => format!(
                 "cannot tell whether its disk is old, and {} lost the data that would show it \
                  ({ADVICE})",
@@ -311,7 +307,7 @@ impl Group {
         env: &mut impl Environment,
     ) {
         let peer = self.peer_number(member_index);
-        let own_log = OwnLog::of(self.is_intact(), self.status, self.rank());
+        let own_log = OwnLog::of(self.is_intact());
         let outcome = self.recovery_round.receive(peer, nonce, response, own_log, self.status);
         if outcome != Outcome::Pending {
             self.round_started_at = env.now();
@@ -324,15 +320,6 @@ impl Group {
                 self.next_probe = env.now();
             }
             Outcome::Bounded(bound) => self.accept(bound, env),
-            Outcome::NewGroup => {
-                // The library takes term 0 for "no term", and cannot send a message in it.
-                if self.term() == 0 {
-                    self.raft.restart_in(1, env);
-                    self.seen = (1, false);
-                }
-                let intact_for = Some(self.provenance.incarnation);
-                self.raft.mark(Vote { intact_for, ..self.log().vote }, env);
-            }
         }
     }
 

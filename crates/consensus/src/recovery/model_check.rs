@@ -38,7 +38,7 @@
 //!   `lockstep replace` never waits, as with `--accept-data-loss`.
 //! - **`lockstep recover`** asks the members in one step, and looks for no proof of an old disk.
 //!
-//! Not covered: trimming and snapshots, the founding of a group, the epoch log's fence of a lane,
+//! Not covered: trimming and snapshots, a group's first election, the epoch log's fence of a lane,
 //! and liveness. The simulator covers those, but not exhaustively.
 //!
 //! Each test gives its bound as a [`Budget`]. The larger bounds, and the group of five, are ignored
@@ -725,7 +725,7 @@ impl Search {
         }
         let member = state.member(id);
         let (provenance, status) = (self.provenance(member), member.status);
-        let own_log = OwnLog::of(member.is_intact(), member.status, member.disk.log.rank());
+        let own_log = OwnLog::of(member.is_intact());
         let round = Arc::make_mut(member.round.as_mut().expect("the member is recovering"));
         let (peer, responses) = (usize::from(peer - u8::from(peer > id)), round.responses.clone());
         let mut outcome = round.receive(peer, (round.boot, round.round), response, own_log, status);
@@ -741,10 +741,6 @@ impl Search {
                 member.disk.mark(provenance.enrolling(id.into(), member.disk.marks()))
             }
             Outcome::Bounded(bound) => self.accept(state, id, bound),
-            Outcome::NewGroup => {
-                member.disk.intact_for = Some(member.incarnation);
-                state.enter_term(id, 1);
-            }
         }
     }
 
@@ -1029,6 +1025,11 @@ fn a_member_must_treat_the_recovered_term_as_voted_in() {
 fn an_empty_member_must_not_count_as_a_recovery_peer() {
     assert_safe(3, OLD_AND_EMPTY_DISKS);
     assert_broken(3, OLD_AND_EMPTY_DISKS, Without::IntactFlag, NOTHING_LOST);
+}
+
+#[test]
+fn a_group_whose_disks_are_all_empty_does_not_begin_again() {
+    assert_safe(3, Budget { proposals: 0, old_disks: 0, empty_disks: 3, ..NARROW });
 }
 
 #[test]

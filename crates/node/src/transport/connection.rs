@@ -8,6 +8,7 @@ use std::{
     time::Duration,
 };
 
+use lockstep_membership::founding::{Charter, Founding};
 use lockstep_model::{NodeId, Time, codec, message::Message};
 use mio::net::TcpStream;
 use serde::{Deserialize, Serialize};
@@ -37,6 +38,19 @@ pub enum Item {
     Message(Message),
     /// All that the sender knows of: first on a connection, and again when it learns of another.
     Replacements(Vec<Replacement>),
+    /// For a peer whose folder is empty.
+    Charter(Charter),
+}
+
+/// Whether the two ends of a connection share a history. If not, no message is heard, but the
+/// connection stays open, so that both can say why.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Kinship {
+    SameFounding,
+    OtherFounding(Founding),
+    PeerIsEmpty,
+    /// This node's own folder is empty. It believes no news, which may be another founding's.
+    Unknown,
 }
 
 /// Why a connection ended.
@@ -74,6 +88,11 @@ pub struct Connection {
     pub peer: Option<NodeId>,
     /// Which machine of that name said hello.
     incarnation: Option<Incarnation>,
+    pub kinship: Kinship,
+    /// A charter that has come, until the transport takes it.
+    pub offered: Option<Charter>,
+    /// Whether the other side has told an empty folder that it is not at its listed address.
+    pub has_moved: bool,
     pub dialled: bool,
     pub outbox: Outbox,
     pub delayed: DelayLine,
@@ -114,6 +133,9 @@ impl Connection {
             remote,
             peer: None,
             incarnation: None,
+            kinship: Kinship::Unknown,
+            offered: None,
+            has_moved: false,
             dialled: false,
             outbox: Outbox::default(),
             delayed: DelayLine::default(),
@@ -137,6 +159,11 @@ impl Connection {
         self.peer
             .zip(self.incarnation)
             .is_some_and(|(peer, its)| membership.fence.ignores(peer, its))
+    }
+
+    /// Whether the other side's messages are delivered.
+    pub fn is_heard(&self, membership: &Membership) -> bool {
+        self.kinship == Kinship::SameFounding && !self.is_superseded(membership)
     }
 
     /// Whether messages may be queued: this side has said hello.
@@ -231,7 +258,7 @@ impl Connection {
             let Some(payload) = frame::take(bytes, hello::MAX_BYTES).map_err(stranger)? else {
                 return Ok(());
             };
-            let (from, incarnation) = me.check(payload).map_err(Ended::Refused)?;
+            let (from, incarnation, founding) = me.check(payload).map_err(Ended::Refused)?;
             if self.tls.as_ref().is_some_and(|tls| !tls.is_of(from)) {
                 return Err(Ended::Refused(format!("it is not {from}, by its certificate")));
             }
@@ -242,22 +269,36 @@ impl Connection {
                 self.say_hello(from, me, membership);
             }
             self.incarnation = Some(incarnation);
+            self.kinship = match (me.founding, founding) {
+                (None, _) => Kinship::Unknown,
+                (Some(_), None) => Kinship::PeerIsEmpty,
+                (Some(mine), Some(its)) if mine == its => Kinship::SameFounding,
+                (Some(_), Some(its)) => Kinship::OtherFounding(its),
+            };
             self.stage = Stage::Greeted;
         }
         self.heard_at = Some(now);
         let from = self.peer.expect("it has said hello");
-        let mut superseded = self.is_superseded(membership);
+        let mut is_heard = self.is_heard(membership);
         while let Some(mut payload) = frame::take(bytes, frame::MAX_PAYLOAD_BYTES)? {
             while !payload.is_empty() {
                 match codec::take(&mut payload)
                     .map_err(|error| Ended::Refused(error.to_string()))?
                 {
-                    Item::Message(_) if superseded => {}
-                    Item::Message(message) => deliver(from, message),
-                    Item::Replacements(heard) => {
-                        membership.fence.learn(heard);
-                        superseded = self.is_superseded(membership);
-                    }
+                    Item::Message(message) if is_heard => deliver(from, message),
+                    Item::Message(_) => {}
+                    Item::Replacements(heard) => match self.kinship {
+                        // An empty folder knows of no claim but its own, by `lockstep replace`.
+                        Kinship::SameFounding | Kinship::PeerIsEmpty => {
+                            membership.fence.learn(heard);
+                            is_heard = self.is_heard(membership);
+                        }
+                        Kinship::Unknown => {
+                            self.has_moved |= heard.iter().any(|it| it.node.name == from)
+                        }
+                        Kinship::OtherFounding(_) => {}
+                    },
+                    Item::Charter(charter) => self.offered = Some(charter),
                 }
             }
         }

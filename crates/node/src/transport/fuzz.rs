@@ -3,7 +3,8 @@
 
 use std::{net, path::Path, sync::LazyLock};
 
-use lockstep_model::{Time, Topology, codec, message::Message};
+use lockstep_membership::founding::Charter;
+use lockstep_model::{NodeId, Time, Topology, codec, message::Message};
 use mio::net::TcpStream;
 
 use super::{
@@ -24,6 +25,12 @@ static SOCKET: LazyLock<net::TcpStream> = LazyLock::new(|| {
     net::TcpStream::connect(listener.local_addr().unwrap()).unwrap()
 });
 
+fn hello_of(node: NodeId) -> Hello {
+    let mut hello = Hello::new(&CLUSTER, node, Default::default());
+    hello.founding = Some(Charter { salt: 0, founders: Vec::new() }.founding());
+    hello
+}
+
 /// Bytes that encode as themselves.
 struct Verbatim<'a>(&'a [u8]);
 
@@ -42,7 +49,7 @@ pub fn peer(greets: bool, payloads: &[&[u8]], noise: &[u8], fragment_bytes: usiz
     let (me, caller) = (CLUSTER.nodes[0].name, CLUSTER.nodes[1].name);
     let (mut outbox, mut wire) = (Outbox::default(), Vec::new());
     if greets {
-        outbox.push(&Hello::new(&CLUSTER, caller, Default::default()).addressed_to(me));
+        outbox.push(&hello_of(caller).addressed_to(me));
     }
     for payload in payloads {
         outbox.close_frame();
@@ -51,7 +58,7 @@ pub fn peer(greets: bool, payloads: &[&[u8]], noise: &[u8], fragment_bytes: usiz
     outbox.write_to(&mut wire).unwrap();
     wire.extend(noise);
 
-    let (hello, now) = (Hello::new(&CLUSTER, me, Default::default()), Time::default());
+    let (hello, now) = (hello_of(me), Time::default());
     let mut membership = Membership::load(Path::new("/nonexistent"), me).unwrap();
     let (stream, remote) = (SOCKET.try_clone().unwrap(), ([127, 0, 0, 1], 1).into());
     let mut connection = Connection::accept(TcpStream::from_std(stream), remote, now).unwrap();

@@ -1,6 +1,7 @@
 //! The first frame in each direction of a connection. It keeps out whoever would compute a
 //! different state from the same messages, or was meant for someone else.
 
+use lockstep_membership::founding::Founding;
 use lockstep_model::{
     NodeId, Topology,
     codec::{self, FORMAT_VERSION},
@@ -21,6 +22,8 @@ pub struct Hello {
     from: NodeId,
     incarnation: Incarnation,
     to: NodeId,
+    /// `None` while the sender's folder is empty.
+    pub founding: Option<Founding>,
 }
 
 impl Hello {
@@ -34,6 +37,7 @@ impl Hello {
             from: me,
             incarnation,
             to: me,
+            founding: None,
         }
     }
 
@@ -42,13 +46,13 @@ impl Hello {
     }
 
     /// Who sent `payload`, or why this node will not talk to it.
-    pub fn check(&self, payload: &[u8]) -> Result<(NodeId, Incarnation), String> {
+    pub fn check(&self, payload: &[u8]) -> Result<(NodeId, Incarnation, Option<Founding>), String> {
         let stranger = |_| "it is not a Lockstep node".to_string();
         let version: u32 = codec::decode(payload).map_err(stranger)?;
         if version != self.version {
             return Err(format!("it has format version {version}, and this node {}", self.version));
         }
-        let Hello { cluster, topology, request_ttl_s, from, incarnation, to, .. } =
+        let Hello { cluster, topology, request_ttl_s, from, incarnation, to, founding, .. } =
             codec::decode(payload).map_err(stranger)?;
         if cluster != self.cluster {
             Err(format!("it is {from} of another cluster, {cluster:?}"))
@@ -59,7 +63,7 @@ impl Hello {
         } else if from == to || !topology.contains(from) {
             Err(format!("it claims to be {from}"))
         } else {
-            Ok((from, incarnation))
+            Ok((from, incarnation, founding))
         }
     }
 }

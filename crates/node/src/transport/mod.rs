@@ -12,6 +12,7 @@
 
 mod connection;
 mod delay;
+mod founding;
 mod frame;
 #[cfg(any(test, fuzzing))]
 pub mod fuzz;
@@ -29,6 +30,7 @@ use delay::Delay;
 use frame::Outbox;
 use hello::Hello;
 use lockstep_frontend::Traffic;
+use lockstep_membership::founding::{Charter, Offer};
 use lockstep_model::{HashMap, NodeId, Time, message::Message};
 use mio::{Interest, Registry, Token, net::TcpListener};
 use peer::{MAX_BACKOFF, Peer, peer_entry};
@@ -82,6 +84,8 @@ pub struct Transport {
     traffic: Traffic,
     identity: Option<Identity>,
     gossip: Option<Gossip>,
+    charter: Option<Charter>,
+    offers: Vec<Offer>,
 }
 
 impl Transport {
@@ -116,6 +120,8 @@ impl Transport {
             traffic: Traffic::default(),
             identity: None,
             gossip: None,
+            charter: None,
+            offers: Vec::new(),
         })
     }
 
@@ -125,7 +131,8 @@ impl Transport {
     }
 
     pub fn traffic(&self) -> Traffic {
-        Traffic { backlog_bytes: self.backlog_bytes() as u64, ..self.traffic }
+        let (backlog_bytes, foreigner) = (self.backlog_bytes() as u64, self.foreigner());
+        Traffic { backlog_bytes, foreigner, ..self.traffic }
     }
 
     fn backlog_bytes(&self) -> usize {
@@ -143,7 +150,8 @@ impl Transport {
         mut deliver: impl FnMut(Time, NodeId, Message),
     ) -> Result<Time, NodeError> {
         let deadline = if self.to_read.is_empty() { deadline } else { Time::default() };
-        let deadline = deadline.min(self.gossip.as_ref().map_or(NEVER, Gossip::deadline));
+        let gossip = self.gossip.as_ref().filter(|_| self.charter.is_some());
+        let deadline = deadline.min(gossip.map_or(NEVER, Gossip::deadline));
         let (now, events) = reactor.wait(deadline.min(self.chores_at).min(self.release_at))?;
         let mut called = false;
         for event in events.iter().filter(|event| event.token() != reactor::WAKE) {
@@ -174,7 +182,8 @@ impl Transport {
 
     /// Ends a turn: queues `messages`, and writes once to each connection that has something.
     pub fn send(&mut self, now: Time, messages: impl Iterator<Item = (NodeId, Message)>) {
-        let gossip = self.gossip.as_mut().map(|gossip| gossip.speak(now));
+        let gossip = self.gossip.as_mut().filter(|_| self.charter.is_some());
+        let gossip = gossip.map(|gossip| gossip.speak(now));
         // Adding up the backlogs visits every peer, so it is done only in a turn that finds a long one.
         let mut total_bytes = None;
         for (to, message) in messages.chain(gossip.into_iter().flatten()) {
@@ -254,13 +263,14 @@ impl Transport {
             Err(ended) => self.close(now, key, ended),
         }
         self.spread_news(now)?;
+        self.compare_foundings(now, key, was_greeted);
         let Some(connection) = self.connections.get(key) else { return Ok(()) };
-        let superseded = connection.is_superseded(&self.membership);
-        if (superseded || connection.tls.is_some()) && connection.has_unsent() {
+        let is_heard = connection.is_heard(&self.membership);
+        if (!is_heard || connection.tls.is_some()) && connection.has_unsent() {
             self.to_write.push(key);
         }
         if let Some(from) = connection.peer
-            && !superseded
+            && is_heard
             && connection.heard_at == Some(now)
         {
             if !was_greeted {

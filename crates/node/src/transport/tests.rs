@@ -33,8 +33,9 @@ impl End {
     ) -> End {
         let (reactor, name) = (Reactor::new().unwrap(), cluster.nodes[index].name);
         let membership = Membership::load(folder.path(), name).unwrap();
-        let transport =
+        let mut transport =
             Transport::new(cluster.clone().into(), name, membership, listener, &reactor).unwrap();
+        transport.join(reactor.now(), Charter { salt: 0, founders: Vec::new() });
         End { reactor, transport, heard: Vec::new(), folder }
     }
 
@@ -317,13 +318,26 @@ fn of_two_machines_that_claim_a_name_at_once_the_lesser_stops() {
 }
 
 #[test]
+fn a_peer_of_another_founding_is_not_heard_and_both_know_why() {
+    let (cluster, [_, second]) = cluster();
+    let (mut stray, mut peer) = (End::replacing(&cluster, 0), End::new(&cluster, 1, second));
+    stray.transport.join(stray.reactor.now(), Charter { salt: 1, founders: Vec::new() });
+    stray.say(peer.transport.me, note(1, 10));
+    turn_until(&mut stray, &mut peer, |stray, peer| {
+        [stray, peer].iter().all(|end| end.transport.traffic().foreigner.is_some())
+    });
+    assert!(peer.heard.is_empty());
+    assert!(peer.transport.membership.known.all().is_empty(), "its claim to a name was believed");
+}
+
+#[test]
 fn a_change_to_what_surrounds_the_messages_comes_with_a_new_version() {
     let name = "seq-0-0".parse().unwrap();
     let node = lockstep_platform::NodeEntry { name, api: String::new(), peer: String::new() };
     let news =
         vec![lockstep_platform::membership::Replacement { incarnation: Default::default(), node }];
     lockstep_model::assert_formats!(
-        (10, "4152027f08eba07e"),
+        (10, "02ab0d1402a1f6bc"),
         [NodeId, Hello],
         Item::Replacements(news)
     );

@@ -1,0 +1,236 @@
+//! A cluster is founded once: volumes that fail to mount, `lockstep init`, and a former cluster's nodes.
+
+use std::{collections::BTreeMap, fs};
+
+use lockstep_model::Topology;
+use lockstep_platform::ClusterFile;
+use rustix::process::Signal;
+use serde_json::Value;
+
+use crate::harness::{Running, Site, eventually};
+
+const SEQUENCERS: [&str; 3] = ["seq-0-0", "seq-0-1", "seq-0-2"];
+const REPLICAS: [&str; 3] = ["rep-0-0", "rep-0-1", "rep-0-2"];
+const ALL: [&str; 6] = ["seq-0-0", "seq-0-1", "seq-0-2", "rep-0-0", "rep-0-1", "rep-0-2"];
+
+struct Cluster {
+    nodes: BTreeMap<&'static str, Running>,
+    file: ClusterFile,
+    site: Site,
+}
+
+impl Cluster {
+    /// Laid out, with no node running.
+    fn planned() -> Cluster {
+        let site = Site::new();
+        let file = ClusterFile::local(Topology { lanes: 1, partitions: 1 }, site.port).unwrap();
+        fs::create_dir(site.path("shop")).unwrap();
+        file.save(&site.path("shop/cluster.toml")).unwrap();
+        Cluster { nodes: BTreeMap::new(), file, site }
+    }
+
+    /// Founded, and the sword is Alice's.
+    fn founded() -> Cluster {
+        let mut cluster = Cluster::planned();
+        cluster.found("alice");
+        cluster
+    }
+
+    fn found(&mut self, owner: &str) {
+        self.start(&ALL);
+        self.site.expect(0, "init");
+        eventually(|| self.succeeds(&format!("put sword {owner}")).is_some());
+    }
+
+    fn start(&mut self, names: &[&'static str]) {
+        for name in names {
+            self.nodes.insert(name, self.site.spawn(&format!("node --dir shop --name {name}")));
+        }
+    }
+
+    /// Stops the nodes, and hides their folders.
+    fn unmount(&mut self, names: &[&'static str]) {
+        for name in names {
+            self.nodes.remove(name);
+            fs::rename(self.site.path("shop").join(name), self.site.path(name)).unwrap();
+        }
+    }
+
+    /// Restarts the nodes on the folders that were hidden.
+    fn mount(&mut self, names: &[&'static str]) {
+        for name in names {
+            self.nodes.remove(name);
+            fs::remove_dir_all(self.site.path("shop").join(name)).unwrap();
+            fs::rename(self.site.path(name), self.site.path("shop").join(name)).unwrap();
+        }
+        self.start(names);
+    }
+
+    fn succeeds(&self, line: &str) -> Option<String> {
+        let output = self.site.command(line).output().unwrap();
+        output.status.success().then(|| String::from_utf8(output.stdout).unwrap().trim().into())
+    }
+
+    fn owner(&self) -> String {
+        let mut owner = None;
+        eventually(|| owner.insert(self.succeeds("get sword")).is_some());
+        owner.flatten().unwrap()
+    }
+
+    /// Waits until the node's entry in `status --json` contains these words.
+    #[track_caller]
+    fn await_report(&self, name: &str, words: &str) {
+        eventually(|| {
+            let status = self.succeeds("status --json").unwrap_or_default();
+            let status: Value = serde_json::from_str(&status).unwrap_or_default();
+            let mut nodes = status["nodes"].as_array().into_iter().flatten();
+            nodes.any(|node| node["name"] == name && node.to_string().contains(words))
+        });
+    }
+
+    fn forget_notes(&self) {
+        for name in SEQUENCERS {
+            _ = fs::remove_file(format!("/dev/shm/lockstep-{}-{name}", self.file.id));
+        }
+    }
+}
+
+impl Drop for Cluster {
+    fn drop(&mut self) {
+        self.nodes.clear();
+        self.forget_notes();
+    }
+}
+
+/// The nodes run on empty folders for a while. They must acknowledge nothing, and do no harm.
+fn volumes_fail_to_mount(names: &[&'static str], note: &str) {
+    let mut cluster = Cluster::founded();
+    cluster.unmount(names);
+    cluster.start(names);
+    cluster.await_report(names[0], note);
+    // Sequencers that have their disks may save a write, and the replicas run it once they can.
+    if names != REPLICAS {
+        assert_eq!(cluster.succeeds("put sword bob --timeout 1 --saved-only"), None);
+    }
+    assert_eq!(cluster.succeeds("get sword --timeout 1"), None);
+    if names != ALL {
+        cluster.site.expect_error("init", "refusing to found the cluster again");
+    }
+    cluster.mount(names);
+    assert_eq!(cluster.owner(), "alice");
+}
+
+#[test]
+fn sequencers_on_empty_folders_begin_no_second_history() {
+    volumes_fail_to_mount(&SEQUENCERS, "shows that the cluster has a history");
+}
+
+#[test]
+fn a_partition_on_empty_folders_waits_for_its_own_disks() {
+    volumes_fail_to_mount(&REPLICAS, "shows that the cluster has a history");
+}
+
+#[test]
+fn one_replica_that_has_its_disk_keeps_the_cluster_from_being_founded_again() {
+    volumes_fail_to_mount(&ALL[..5], "shows that the cluster has a history");
+}
+
+#[test]
+fn a_whole_cluster_on_empty_folders_waits_for_an_operator() {
+    volumes_fail_to_mount(&ALL, "lockstep init");
+}
+
+#[test]
+fn up_founds_only_a_folder_that_it_has_laid_out_itself() {
+    let mut cluster = Cluster::planned();
+    fs::remove_dir_all(cluster.site.path("shop")).unwrap();
+    assert!(cluster.site.up("up --dir shop --partitions 1 --port PORT").stop(Signal::TERM));
+    cluster.file = ClusterFile::load(&cluster.site.path("shop/cluster.toml")).unwrap();
+    cluster.unmount(&ALL);
+    let up = cluster.site.spawn("up --dir shop");
+    ALL.into_iter().for_each(|name| cluster.await_report(name, "lockstep init"));
+    assert_eq!(cluster.site.json(0, "init")["new"], true);
+    assert!(up.stop(Signal::TERM));
+}
+
+#[test]
+fn init_needs_every_node_and_may_race_with_itself() {
+    let mut cluster = Cluster::planned();
+    cluster.start(&ALL[..5]);
+    ALL[..5].iter().for_each(|name| cluster.await_report(name, "lockstep init"));
+    cluster.site.expect_error("init --timeout 0.1", "rep-0-2");
+
+    let rivals = [(); 4].map(|()| cluster.site.spawn("init --json"));
+    cluster.start(&["rep-0-2"]);
+    let foundings = rivals.map(|mut rival| {
+        let said: Value = serde_json::from_reader(rival.0.stdout.take().unwrap()).unwrap();
+        said["founding"].clone()
+    });
+    let again = cluster.site.json(0, "init");
+    assert!(foundings.iter().all(|founding| *founding == again["founding"]), "{foundings:?}");
+    assert_eq!(again["new"], false);
+    ALL.into_iter().for_each(|name| cluster.await_report(name, "\"serving\":true"));
+}
+
+#[test]
+fn a_founding_that_reached_only_the_first_node_completes_by_itself() {
+    let mut cluster = Cluster::planned();
+    cluster.start(&ALL);
+    ALL.into_iter().for_each(|name| cluster.await_report(name, "lockstep init"));
+    let record = |name: &str| cluster.site.path(&format!("shop/{name}/founding"));
+    let records = ALL.map(|name| (record(name), fs::read(record(name)).unwrap()));
+    cluster.site.expect(0, "init");
+
+    // The power fails, as if the others had not been given the charter, and nothing had run.
+    cluster.nodes.clear();
+    cluster.forget_notes();
+    for (path, before) in &records[1..] {
+        fs::write(path, before).unwrap();
+        fs::remove_dir_all(path.with_file_name("data")).unwrap();
+    }
+    cluster.start(&ALL);
+    ALL.into_iter().for_each(|name| cluster.await_report(name, "\"serving\":true"));
+}
+
+/// The former cluster's log is the longer, so by positions alone it would be the best.
+#[test]
+fn a_node_of_a_former_founding_is_refused_by_its_peers_and_by_recover() {
+    let mut cluster = Cluster::founded();
+    (0..20).for_each(|_| _ = cluster.succeeds("put sword alice"));
+    cluster.unmount(&ALL);
+    cluster.found("bob");
+
+    let stranger = "seq-0-2";
+    cluster.nodes.clear();
+    cluster.forget_notes();
+    fs::rename(cluster.site.path("shop").join(stranger), cluster.site.path("own")).unwrap();
+    fs::rename(cluster.site.path(stranger), cluster.site.path("shop").join(stranger)).unwrap();
+    cluster.start(&["seq-0-0", stranger]);
+    cluster.await_report(stranger, "ignores seq-0-0, which belongs to another founding");
+    cluster.await_report("seq-0-0", "ignores seq-0-2, which belongs to another founding");
+    cluster.site.expect_error("recover --accept-data-loss", "different foundings");
+    cluster.site.expect_error("init", "different foundings");
+
+    fs::rename(cluster.site.path("own"), cluster.site.path(stranger)).unwrap();
+    cluster.mount(&[stranger]);
+    cluster.start(&["seq-0-1"]);
+    cluster.start(&REPLICAS);
+    assert_eq!(cluster.owner(), "bob");
+}
+
+#[test]
+fn a_damaged_record_of_the_founding_is_mended_and_a_deleted_one_is_not_made_up() {
+    let mut cluster = Cluster::founded();
+    cluster.nodes.remove("rep-0-0");
+    let path = cluster.site.path("shop/rep-0-0/founding");
+    let sound = fs::read(&path).unwrap();
+    fs::remove_file(&path).unwrap();
+    cluster.site.expect_error("node --dir shop --name rep-0-0", "Put the file back");
+
+    let mut damaged = sound.clone();
+    damaged[12] ^= 1;
+    fs::write(&path, damaged).unwrap();
+    cluster.start(&["rep-0-0"]);
+    cluster.await_report("rep-0-0", "\"serving\":true");
+    assert_eq!(fs::read(&path).unwrap(), sound);
+}

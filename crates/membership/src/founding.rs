@@ -1,0 +1,194 @@
+//! Founding: how a cluster's history begins, and why it begins only once.
+//!
+//! # The problem
+//!
+//! A node on an empty folder cannot tell a new cluster from a volume that failed to mount. Nor can
+//! its peers, if their folders are empty too. And a cluster that is built again from its old cluster
+//! file has the same id as the former one, whose processes may still be alive.
+//!
+//! # The idea
+//!
+//! Only an operator begins a history, with `lockstep init`.
+//!
+//! 1. An empty folder draws a random [`Ticket`]. Its node takes no part in the cluster yet.
+//! 2. `init` asks every node for its [`Standing`], and [`judge`]s the answers. If all folders are
+//!    empty, it writes their tickets into a [`Charter`]. The charter's hash is the [`Founding`] number.
+//! 3. `init` offers the charter to the first node, which takes only one. That settles a race between
+//!    two commands. The others get the winning charter from `init`, or from any peer.
+//! 4. Nodes state their founding number on every connection, and hear only those that share it.
+//!
+//! A folder whose ticket is in the charter is a *founder*. It is older than the founding, so its
+//! name has done nothing in this history, and its empty logs are intact. Any other empty folder has
+//! lost its data, and must catch up.
+//!
+//! # The invariants
+//!
+//! - A name is a founder on one folder only, and that folder never changes its charter.
+//! - No charter is written while any node's folder holds one.
+//! - A group whose folders are all empty stays down, unless they are its founders. Three empty
+//!   replicas could otherwise replay a short log and let it be trimmed, which would leave their real
+//!   disks too far behind to catch up.
+
+use std::{collections::BTreeMap, fmt};
+
+use lockstep_model::{Digest, NodeId, codec};
+use serde::{Deserialize, Serialize};
+
+/// Random. It stands for one folder, from when it was found empty until it has a charter.
+pub type Ticket = u64;
+
+/// Tells apart the histories that have had one cluster id.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Founding(u64);
+
+impl fmt::Display for Founding {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        write!(f, "{:016x}", self.0)
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Charter {
+    /// Random, so that copies of the same empty folders are never founded under one number.
+    pub salt: u64,
+    pub founders: Vec<Ticket>,
+}
+
+impl Charter {
+    pub fn founding(&self) -> Founding {
+        Founding(Digest::of(&[&codec::encode(self)]).short())
+    }
+
+    pub fn has_founder(&self, ticket: Ticket) -> bool {
+        self.founders.contains(&ticket)
+    }
+}
+
+/// What a node's folder says of the founding.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Standing {
+    Empty(Ticket),
+    Member(Charter),
+}
+
+/// A peer's word to a node on an empty folder that the cluster has been founded.
+#[derive(Clone, Debug)]
+pub struct Offer {
+    pub from: NodeId,
+    pub charter: Charter,
+    /// False if the peer called from an unknown place, as a process of a former founding might.
+    pub is_located: bool,
+}
+
+impl Offer {
+    /// Whether `me`, on the folder with this ticket, takes the charter. `trust_disk` is an
+    /// operator's order to go on although the whole group has lost its data.
+    pub fn is_taken_by(&self, me: NodeId, ticket: Ticket, trust_disk: bool) -> bool {
+        let is_in_group = self.from == me.in_zone(self.from.zone());
+        self.charter.has_founder(ticket) || (self.is_located && (is_in_group || trust_disk))
+    }
+}
+
+/// What `lockstep init` makes of the nodes' standings.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Judgement {
+    /// Every folder is empty. A charter may be written only if all nodes have answered, twice alike:
+    /// the answers then describe one moment.
+    Unfounded(Vec<Ticket>),
+    /// The nodes in `waiting` are founders that have not been given the charter yet.
+    Founded {
+        charter: Charter,
+        waiting: Vec<NodeId>,
+    },
+    /// The cluster was founded on other folders than these nodes have now.
+    Emptied {
+        founding: Founding,
+        empty: Vec<NodeId>,
+    },
+    Mixed(Mixed),
+}
+
+/// The members of each founding, if there are several.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Mixed(pub BTreeMap<Founding, Vec<NodeId>>);
+
+pub fn judge(standings: &BTreeMap<NodeId, Standing>) -> Judgement {
+    let (mut members, mut empty, mut found) = (BTreeMap::<_, Vec<_>>::new(), Vec::new(), None);
+    for (&node, standing) in standings {
+        match standing {
+            Standing::Empty(ticket) => empty.push((node, *ticket)),
+            Standing::Member(charter) => {
+                members.entry(found.insert(charter).founding()).or_default().push(node)
+            }
+        }
+    }
+    let Some(charter) = found else {
+        return Judgement::Unfounded(empty.into_iter().map(|(_, ticket)| ticket).collect());
+    };
+    let having = |is_founder| {
+        let nodes = empty.iter().filter(|(_, ticket)| charter.has_founder(*ticket) == is_founder);
+        nodes.map(|&(node, _)| node).collect::<Vec<_>>()
+    };
+    if members.len() > 1 {
+        Judgement::Mixed(Mixed(members))
+    } else if having(false).is_empty() {
+        Judgement::Founded { charter: charter.clone(), waiting: having(true) }
+    } else {
+        Judgement::Emptied { founding: charter.founding(), empty: having(false) }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use lockstep_model::Topology;
+
+    use super::*;
+
+    fn node(name: &str) -> NodeId {
+        name.parse().unwrap()
+    }
+
+    fn charter(salt: u64) -> Charter {
+        Charter { salt, founders: (0..6).collect() }
+    }
+
+    /// Judges six founders that have no charter yet, after some changes.
+    fn judge_with(changes: &[(&str, Standing)]) -> Judgement {
+        let nodes = Topology { lanes: 1, partitions: 1 }.nodes();
+        let mut standings: BTreeMap<_, _> = nodes.zip((0..).map(Standing::Empty)).collect();
+        standings.extend(changes.iter().map(|(name, standing)| (node(name), standing.clone())));
+        judge(&standings)
+    }
+
+    #[test]
+    fn a_founding_that_stopped_half_way_is_completed_and_never_begun_again() {
+        assert_eq!(judge_with(&[]), Judgement::Unfounded(charter(0).founders));
+        let judgement = judge_with(&[("seq-0-0", Standing::Member(charter(1)))]);
+        let Judgement::Founded { charter: found, waiting } = judgement else { panic!() };
+        assert_eq!((found, waiting.len()), (charter(1), 5));
+    }
+
+    #[test]
+    fn one_replica_with_its_folder_is_enough_to_refuse_a_second_founding() {
+        let earlier = Charter { salt: 1, founders: (10..16).collect() };
+        let judgement = judge_with(&[("rep-0-2", Standing::Member(earlier))]);
+        assert!(matches!(judgement, Judgement::Emptied { empty, .. } if empty.len() == 5));
+
+        let [one, other] = [1, 2].map(|salt| Standing::Member(charter(salt)));
+        assert!(matches!(judge_with(&[("seq-0-0", one), ("rep-0-0", other)]), Judgement::Mixed(_)));
+    }
+
+    #[test]
+    fn a_folder_that_is_no_founder_joins_only_through_a_known_member_of_its_group() {
+        let takes = |from, is_located, ticket, trust_disk| {
+            let offer = Offer { from: node(from), charter: charter(1), is_located };
+            offer.is_taken_by(node("rep-0-0"), ticket, trust_disk)
+        };
+        assert!(takes("seq-0-0", false, 3, false));
+        assert!(takes("rep-0-1", true, 99, false));
+        assert!(!takes("rep-0-1", false, 99, false));
+        assert!(!takes("rep-1-1", true, 99, false));
+        assert!(!takes("seq-0-0", true, 99, false));
+        assert!(takes("seq-0-0", true, 99, true));
+    }
+}

@@ -1,0 +1,72 @@
+//! Keeps foundings apart, and carries the charter to nodes on empty folders.
+//!
+//! `lockstep_membership::founding` has the rules. A transport begins without a charter, and hears
+//! no message until [`Transport::join`].
+
+use std::{io, mem};
+
+use lockstep_membership::founding::{Charter, Offer};
+use lockstep_model::{NodeId, Time};
+
+use super::{Item, Transport, connection::Kinship, peer_entry};
+
+impl Transport {
+    /// From now on hears the nodes that have this charter. Every open connection began with a hello
+    /// that said otherwise, so all are closed.
+    pub fn join(&mut self, now: Time, charter: Charter) {
+        self.hello.founding = Some(charter.founding());
+        self.charter = Some(charter);
+        for key in self.connections.iter().map(|(key, _)| key).collect::<Vec<_>>() {
+            self.close(now, key, io::Error::other("this node has joined a founding").into());
+        }
+        self.peers.clear();
+    }
+
+    /// The charters that peers have offered since the last call, while this node has none.
+    pub fn take_offers(&mut self) -> Vec<Offer> {
+        mem::take(&mut self.offers)
+    }
+
+    /// Dials the peer if there is no connection to it, so that the two greet each other.
+    pub fn call_on(&mut self, name: NodeId) {
+        let peer = peer_entry(&mut self.peers, &self.cluster, &self.membership, name);
+        if peer.active.is_none() && peer.waiting.is_empty() {
+            self.outbox_to(name).push(&Item::Replacements(Vec::new()));
+        }
+    }
+
+    /// A connected node of another founding, if there is any.
+    pub(super) fn foreigner(&self) -> Option<NodeId> {
+        let mut connections = self.connections.iter().map(|(_, connection)| connection);
+        connections.find(|it| matches!(it.kinship, Kinship::OtherFounding(_)))?.peer
+    }
+
+    /// Acts on what has just been read from a connection.
+    pub(super) fn compare_foundings(&mut self, now: Time, key: usize, was_greeted: bool) {
+        let Some(connection) = self.connections.get_mut(key) else { return };
+        let Some(from) = connection.peer else { return };
+        let offered = connection.offered.take();
+        match (connection.kinship, &self.charter) {
+            (_, None) => {
+                let is_located = connection.dialled || connection.has_moved;
+                self.offers.extend(offered.map(|charter| Offer { from, charter, is_located }));
+            }
+            (Kinship::PeerIsEmpty, Some(charter)) if !was_greeted => {
+                connection.outbox.push(&Item::Charter(charter.clone()));
+            }
+            (Kinship::OtherFounding(its), Some(charter)) if !was_greeted => {
+                let (mine, remote) = (charter.founding(), connection.remote);
+                self.traffic.connections_refused += 1;
+                self.complain(
+                    now,
+                    format_args!(
+                        "refused the peer at {remote}: it is {from} of another founding of this \
+                         cluster, {its}, and this node belongs to {mine}. One of the two runs on a \
+                         former cluster's folder"
+                    ),
+                );
+            }
+            _ => {}
+        }
+    }
+}
