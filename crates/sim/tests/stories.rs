@@ -641,11 +641,21 @@ fn a_replica_fetches_more_records_of_one_expiry_than_fit_in_a_frame() {
     let mut world = running_with_small_frames();
     let (via, key) = (NodeId::Sequencer(LaneId(0), Zone(0)), tag_on(0));
     assert!(committed(&ask(&mut world, via, put(&key, &"x".repeat(60_000)), SECOND)));
+    let read = |number| Draft { id: Some(format!("{key}{number}").into()), ..get(&key) };
+    let mut submitted = Vec::new();
     for number in 0..80 {
-        let txn = world.seal(Draft { id: Some(format!("{key}{number}").into()), ..get(&key) });
-        world.submit(via, &txn, Wait::Saved, SECOND);
+        let txn = world.seal(read(number));
+        submitted.push(world.submit(via, &txn, Wait::Saved, SECOND));
         // Few enough at a time that their execution results fit in a frame.
         world.run_for(2 * MS);
+    }
+    // Answers this large are about all that the gate admits, so it may refuse a few.
+    for (number, submission_id) in submitted.into_iter().enumerate() {
+        world.demand("it is answered", |world| world.answer(submission_id).is_some());
+        if matches!(world.answer(submission_id), Some(Answer::Refused(Refusal::OverShare { .. }))) {
+            world.run_for(200 * MS);
+            assert!(committed(&ask(&mut world, via, read(number), SECOND)));
+        }
     }
     world.run_for(5 * SECOND);
 
