@@ -387,6 +387,21 @@ fn a_caller_who_waits_only_until_saved_is_not_slowed_by_the_full_allowance() {
     assert!(world.now() - began < 50 * 15 * MS, "{} us", world.now() - began);
 }
 
+#[test]
+fn writes_that_wait_only_until_saved_are_not_refused_for_coming_together() {
+    let mut world = quiet(TOPOLOGY, |it| it.costs = SLOW);
+    trade(&mut world, 1000, |_, _| {});
+    let submit = |number| {
+        let txn = world.seal(spin(&format!("{{log{number}}}"), 1));
+        world.submit_as(OTHER, VIA, &txn, Wait::Saved, SECOND)
+    };
+    let burst: Vec<_> = (0..20).map(submit).collect();
+    world.run_for(SECOND);
+    for answer in burst.into_iter().map(|submission_id| world.answer(submission_id)) {
+        assert!(matches!(answer, Some(Answer::Saved(_) | Answer::Decided(_, Ok(_)))), "{answer:?}");
+    }
+}
+
 /// Each write is small beside what a partition can do, but together they are twice what the lane's
 /// sequencers can carry.
 #[test]

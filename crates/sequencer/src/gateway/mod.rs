@@ -434,11 +434,21 @@ impl Gateway {
         if let Some(reason) = self.admission.throttle_reason(submission, charge.payer(), context) {
             return self.throttle(slot, reason, charge.payer(), context);
         }
+        let plain = charge;
         self.admission.widen(submission, &mut charge, context);
-        let is_readmitted = *copies > 0 && last_flow == Some(charge.flow);
-        let part = if is_readmitted { Part::Readmitted(handle) } else { Part::New(handle) };
-        let refusable = *live_copies == 0 && !is_readmitted;
-        let stage = match self.admission.enter(part, submission, &mut charge, refusable, context) {
+        let mut enter = |charge: &mut Charge| {
+            let is_readmitted = *copies > 0 && last_flow == Some(charge.flow);
+            let part = if is_readmitted { Part::Readmitted(handle) } else { Part::New(handle) };
+            let refusable = *live_copies == 0 && !is_readmitted;
+            self.admission.enter(part, submission, charge, refusable, context)
+        };
+        let mut entered = enter(&mut charge);
+        if entered.is_err() && charge.flow != plain.flow {
+            // There is no room for the price of being saved, so its caller waits for the outcome.
+            charge = plain;
+            entered = enter(&mut charge);
+        }
+        let stage = match entered {
             Ok(0) => {
                 self.ready.push(handle);
                 Stage::Ready
