@@ -12,8 +12,8 @@ use std::{
 
 use lockstep_executor::{Effects, Replica};
 use lockstep_model::{
-    Blob, Change, Epoch, Event, ExecResult, Halt, LaneId, LogTime, NodeId, Output, PartitionId,
-    Runtime, Settings, Time, Topology, Workspace, Zone,
+    Allowance, Blob, Change, Epoch, Event, ExecResult, Halt, LaneId, LogTime, NodeId, Output,
+    PartitionId, Runtime, Settings, Time, Topology, Workspace, Zone,
     catalog::Module,
     codec::{self, Raw},
     log::{BatchId, Section, Stamp},
@@ -97,6 +97,47 @@ fn row_sets_that_found_the_inbox_full_are_asked_for_without_waiting_for_a_timer(
         cluster.settle();
     }
     assert_eq!(cluster.replicas[HOME.index()].status(cluster.now).complete, Epoch(5));
+}
+
+#[test]
+fn a_call_that_must_compile_its_module_lets_later_short_calls_go_first() {
+    /// Notes the modules of its calls, and never keeps `cold` compiled.
+    struct Forgetful(Arc<Mutex<Vec<String>>>);
+    impl Runtime for Forgetful {
+        fn call(
+            &mut self,
+            module: &Module,
+            _: &Blob,
+            _: &[Blob],
+            _: &mut Workspace,
+        ) -> Result<Blob, Halt> {
+            self.0.lock().unwrap().push(module.info.name.to_string());
+            Ok(Blob::default())
+        }
+        fn must_compile(&self, module: &Module) -> bool {
+            *module.info.name == *b"cold"
+        }
+    }
+    let (mut cluster, calls) = (Cluster::new(), Arc::default());
+    let (me, runtime) = (NodeId::Replica(HOST, Zone(0)), Box::new(Forgetful(Arc::clone(&calls))));
+    cluster.replicas[HOST.index()] =
+        Replica::new(me, TOPOLOGY, settings(), runtime, 1, cluster.now);
+    cluster.settle();
+    let order = |cluster: &mut Cluster, op| {
+        let mut txn = Draft { id: None, accesses: Vec::new(), op }.seal(0).unwrap();
+        txn.read_write_set.allowance = Allowance::MIN;
+        cluster.order_locals([txn, add(&[(BOB, 1)], 0)]);
+    };
+    for name in ["cold", "warm"] {
+        order(&mut cluster, Op::Deploy { name: name.into(), version: 1, code: name.into() });
+    }
+    cluster.settle();
+    for name in ["cold", "cold", "warm"] {
+        let (module, procedure) = (name.into(), "run".into());
+        order(&mut cluster, Op::Call { module, procedure, args: Vec::new(), discover: false });
+    }
+    cluster.settle();
+    assert_eq!(*calls.lock().unwrap(), ["warm", "cold", "cold"]);
 }
 
 /// Orders two trades, and gives the home's messages: the loan for the first, and a renewal for the second.

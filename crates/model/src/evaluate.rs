@@ -20,6 +20,12 @@ pub trait Runtime: Send {
         args: &[Blob],
         workspace: &mut Workspace,
     ) -> Result<Blob, Halt>;
+
+    /// Whether a call would first have to compile the module, which no allowance covers. This may
+    /// decide when a call runs, and never its result.
+    fn must_compile(&self, _module: &Module) -> bool {
+        false
+    }
 }
 
 /// Runs a transaction, other than a change to the catalog, at `position`.

@@ -1,8 +1,7 @@
 //! The functions that a procedure can import. `docs/procedures.md` specifies them.
 //!
-//! Each pays fuel for what it did once it returns, so that a loop of host calls ends as soon as a
-//! loop of instructions would. That is safe because no one of them can do more than the limits on
-//! rows and strings allow.
+//! Each pays fuel before it does the work, so that no call does more than its allowance covers. A
+//! gate admits thousands of cheap calls at once, and even one unpaid function in each would add up.
 
 use std::mem;
 
@@ -10,7 +9,7 @@ use lockstep_model::{AbortCode, Blob, Halt};
 use wasmi::{Caller, Engine, Error, Linker, Memory, TrapCode};
 
 use crate::{
-    call::{Call, Handle, NONE, Result, Stop},
+    call::{Call, Fuel, Handle, NONE, Result, Stop},
     growth::Growth,
 };
 
@@ -81,11 +80,12 @@ fn metered<T>(
         None => (&mut [][..], caller.data_mut()),
     };
     let result = match host.call.as_deref_mut() {
-        Some(call) => function(Guest { call, memory }).and_then(|value| {
-            let owed = HOST_CALL_FUEL + mem::take(&mut call.owed_fuel);
-            let left = fuel.checked_sub(owed as u64);
-            Ok((value, left.ok_or_else(|| Stop::out_of_fuel(call.workspace.allowance().fuel()))?))
-        }),
+        Some(call) => {
+            call.fuel = Fuel { left: fuel, given: call.workspace.allowance().fuel() };
+            let paid = call.fuel.pay(HOST_CALL_FUEL);
+            paid.and_then(|()| function(Guest { call, memory }))
+                .map(|value| (value, call.fuel.left))
+        }
         None => Err(Stop::trap("only a procedure can call the host")),
     };
     match result {
@@ -112,41 +112,41 @@ impl Guest<'_> {
     }
 
     fn get(&mut self, key: Handle) -> Result<Handle> {
-        let Call { workspace, strings, owed_fuel, .. } = self.at(key);
-        match workspace.get(row_key(strings.get(key)?, owed_fuel))? {
+        let Call { workspace, strings, fuel, .. } = self.at(key);
+        match workspace.get(row_key(strings.get(key)?, fuel)?)? {
             Some(value) => strings.add(value.clone()),
             None => Ok(NONE),
         }
     }
 
     fn put(&mut self, key: Handle, value: Handle) -> Result<()> {
-        let Call { workspace, strings, owed_fuel, .. } = self.at(key);
+        let Call { workspace, strings, fuel, .. } = self.at(key);
         let value = if value == NONE { None } else { Some(strings.get(value)?.clone()) };
-        Ok(workspace.set(row_key(strings.get(key)?, owed_fuel), value)?)
+        Ok(workspace.set(row_key(strings.get(key)?, fuel)?, value)?)
     }
 
     fn get_number(&mut self, key: Handle, absent: i64) -> Result<i64> {
-        let Call { workspace, strings, owed_fuel, .. } = self.at(key);
-        Ok(workspace.get_number(row_key(strings.get(key)?, owed_fuel))?.unwrap_or(absent))
+        let Call { workspace, strings, fuel, .. } = self.at(key);
+        Ok(workspace.get_number(row_key(strings.get(key)?, fuel)?)?.unwrap_or(absent))
     }
 
     fn add(&mut self, key: Handle, amount: i64) -> Result<i64> {
-        let Call { workspace, strings, owed_fuel, .. } = self.at(key);
-        Ok(workspace.add(row_key(strings.get(key)?, owed_fuel), amount)?)
+        let Call { workspace, strings, fuel, .. } = self.at(key);
+        Ok(workspace.add(row_key(strings.get(key)?, fuel)?, amount)?)
     }
 
     fn deposit(&mut self, key: Handle, amount: i64) -> Result<()> {
-        let Call { workspace, strings, owed_fuel, .. } = self.at(key);
-        Ok(workspace.deposit(row_key(strings.get(key)?, owed_fuel), amount)?)
+        let Call { workspace, strings, fuel, .. } = self.at(key);
+        Ok(workspace.deposit(row_key(strings.get(key)?, fuel)?, amount)?)
     }
 
     /// Returns the handle of the number of rows. Each row's key and value have the next two.
     fn scan(&mut self, prefix: Handle) -> Result<Handle> {
-        let Call { workspace, strings, owed_fuel, .. } = self.at(prefix);
-        let prefix = row_key(strings.get(prefix)?, owed_fuel);
+        let Call { workspace, strings, fuel, .. } = self.at(prefix);
+        let prefix = row_key(strings.get(prefix)?, fuel)?;
+        fuel.pay(workspace.key_count() * (2 + prefix.len() / COPIED_BYTES_PER_FUEL))?;
         let rows = workspace.scan(prefix)?;
-        let passed_fuel = 2 + prefix.len() / COPIED_BYTES_PER_FUEL;
-        *owed_fuel += rows.len() * ROW_FUEL + workspace.key_count() * passed_fuel;
+        fuel.pay(rows.len() * ROW_FUEL)?;
         let count = strings.add(itoa::Buffer::new().format(rows.len()).into())?;
         for (key, value) in rows {
             strings.add(key)?;
@@ -157,9 +157,8 @@ impl Guest<'_> {
 }
 
 #[inline]
-fn row_key<'a>(key: &'a Blob, owed_fuel: &mut usize) -> &'a [u8] {
-    *owed_fuel += ROW_FUEL + key.len();
-    key
+fn row_key<'a>(key: &'a Blob, fuel: &mut Fuel) -> Result<&'a [u8]> {
+    fuel.pay(ROW_FUEL + key.len()).map(|()| &key[..])
 }
 
 // Aborts.
@@ -199,7 +198,7 @@ impl Guest<'_> {
 
     fn equal(&mut self, left: Handle, right: Handle) -> Result<u32> {
         let (left, right) = (self.call.strings.get(left)?, self.call.strings.get(right)?);
-        self.call.owed_fuel += left.len().min(right.len()) / COPIED_BYTES_PER_FUEL;
+        self.call.fuel.pay(left.len().min(right.len()) / COPIED_BYTES_PER_FUEL)?;
         Ok((left == right).into())
     }
 
@@ -207,14 +206,16 @@ impl Guest<'_> {
         let string = self.call.strings.get(string)?;
         let plain = |byte: &u8| byte.is_ascii_alphanumeric() || matches!(byte, b'_' | b'-' | b'.');
         let fits = (1..=lockstep_model::limits::NAME_BYTES).contains(&string.len());
-        self.call.owed_fuel += if fits { string.len() } else { 0 };
+        self.call.fuel.pay(if fits { string.len() } else { 0 })?;
         Ok((fits && string.iter().all(plain)).into())
     }
 
     fn find(&mut self, string: Handle, byte: u32, start: u32) -> Result<i32> {
         let rest = self.call.strings.get(string)?.get(start as usize..).unwrap_or_default();
-        let found = rest.iter().position(|&other| u32::from(other) == byte);
-        self.call.owed_fuel += found.unwrap_or(rest.len());
+        // The price is known only afterwards, so the search stops where the fuel would.
+        let mut affordable = rest.iter().take(self.call.fuel.left as usize + 1);
+        let found = affordable.position(|&other| u32::from(other) == byte);
+        self.call.fuel.pay(found.unwrap_or(rest.len()))?;
         Ok(found.map_or(-1, |at| (start as usize + at) as i32))
     }
 
@@ -222,7 +223,7 @@ impl Guest<'_> {
         let string = self.call.strings.get(string)?.clone();
         let end = string.len().min(end as usize);
         let part = &string[end.min(start as usize)..end];
-        self.call.owed_fuel += part.len() / COPIED_BYTES_PER_FUEL;
+        self.call.fuel.pay(part.len() / COPIED_BYTES_PER_FUEL)?;
         self.call.strings.add_copy(part)
     }
 
@@ -248,10 +249,10 @@ impl Guest<'_> {
         c: Handle,
         d: Handle,
     ) -> Result<Handle> {
-        let Call { strings, scratch, owed_fuel, .. } = self.call;
+        let Call { strings, scratch, fuel, .. } = self.call;
         let template = read(self.memory, template, bytes)?;
-        // Reserved first, because decoding the largest template would outlast the fuel.
         strings.reserve(2 * template.len())?;
+        fuel.pay(2 * template.len())?;
         let mut parts = [a, b, c, d].into_iter().take_while(|&part| part != NONE).fuse();
         scratch.clear();
         for character in utf16(template) {
@@ -259,6 +260,7 @@ impl Guest<'_> {
                 && let Some(part) = parts.next()
             {
                 strings.reserve(strings.get(part)?.len())?;
+                fuel.check(strings.get(part)?.len() / COPIED_BYTES_PER_FUEL)?;
                 scratch.extend_from_slice(strings.get(part)?);
             } else if character.is_ascii() {
                 scratch.push(character as u8);
@@ -266,7 +268,7 @@ impl Guest<'_> {
                 scratch.extend_from_slice(character.encode_utf8(&mut [0; 4]).as_bytes());
             }
         }
-        *owed_fuel += 2 * template.len() + scratch.len() / COPIED_BYTES_PER_FUEL;
+        fuel.pay(scratch.len() / COPIED_BYTES_PER_FUEL)?;
         strings.add(scratch[..].into())
     }
 
@@ -277,10 +279,10 @@ impl Guest<'_> {
     }
 
     fn buffer_append(&mut self, buffer: u32, string: Handle) -> Result<()> {
-        let Call { strings, buffers, owed_fuel, .. } = self.call;
+        let Call { strings, buffers, fuel, .. } = self.call;
         let bytes = strings.get(string)?.len();
         strings.reserve(bytes)?;
-        *owed_fuel += bytes / COPIED_BYTES_PER_FUEL;
+        fuel.pay(bytes / COPIED_BYTES_PER_FUEL)?;
         find_buffer(buffers, buffer)?.extend_from_slice(strings.get(string)?);
         Ok(())
     }
@@ -292,13 +294,14 @@ impl Guest<'_> {
     }
 
     fn memory_read(&mut self, address: u32, bytes: u32) -> Result<Handle> {
-        self.call.owed_fuel += bytes as usize / COPIED_BYTES_PER_FUEL;
-        self.call.strings.add_copy(read(self.memory, address, bytes)?)
+        let source = read(self.memory, address, bytes)?;
+        self.call.fuel.pay(source.len() / COPIED_BYTES_PER_FUEL)?;
+        self.call.strings.add_copy(source)
     }
 
     fn memory_write(&mut self, string: Handle, address: u32) -> Result<()> {
         let string = self.call.strings.get(string)?;
-        self.call.owed_fuel += string.len() / COPIED_BYTES_PER_FUEL;
+        self.call.fuel.pay(string.len() / COPIED_BYTES_PER_FUEL)?;
         let target = self.memory.get_mut(address as usize..address as usize + string.len());
         target.ok_or_else(outside_memory)?.copy_from_slice(string);
         Ok(())
@@ -323,4 +326,34 @@ fn outside_memory() -> Box<Stop> {
 fn utf16(bytes: &[u8]) -> impl Iterator<Item = char> {
     let units = bytes.as_chunks().0.iter().map(|&unit| u16::from_le_bytes(unit));
     char::decode_utf16(units).map(|decoded| decoded.unwrap_or(char::REPLACEMENT_CHARACTER))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Whether a function, with a string and a memory of 1 MiB but only a little fuel, leaves a trace.
+    fn works_unpaid<T>(function: impl FnOnce(&mut Guest) -> Result<T>) -> bool {
+        let (mut call, mut memory) = (Call::default(), b"%\0".repeat(1 << 19));
+        call.strings.set_arguments(&[vec![b'x'; 1 << 20].into()]);
+        call.buffers.push(Vec::new());
+        call.fuel = Fuel { left: 1000, given: 1000 };
+        let stop = function(&mut Guest { call: &mut call, memory: &mut memory }).err();
+        assert!(matches!(stop.as_deref(), Some(Stop::Failed(AbortCode::OutOfFuel, _))));
+        let has_copied = call.strings.get(2).is_ok() || call.scratch.len() > 1000;
+        has_copied || !call.buffers[0].is_empty() || memory[0] != b'%'
+    }
+
+    #[test]
+    fn a_function_that_cannot_be_paid_for_does_none_of_its_work() {
+        assert!(!works_unpaid(|guest| guest.format(0, 1 << 20, NONE, NONE, NONE, NONE)));
+        assert!(!works_unpaid(|guest| guest.format(0, 2, 1, NONE, NONE, NONE)));
+        assert!(!works_unpaid(|guest| guest.slice(1, 0, u32::MAX)));
+        assert!(!works_unpaid(|guest| guest.buffer_append(1, 1)));
+        assert!(!works_unpaid(|guest| guest.memory_read(0, 1 << 20)));
+        assert!(!works_unpaid(|guest| guest.memory_write(1, 0)));
+        assert!(!works_unpaid(|guest| guest.find(1, 0, 0)));
+        assert!(!works_unpaid(|guest| guest.equal(1, 1)));
+        assert!(!works_unpaid(|guest| guest.get(1)));
+    }
 }

@@ -58,8 +58,7 @@ pub struct Call {
     pub buffers: Vec<Vec<u8>>,
     /// Where `format` builds its result.
     pub scratch: Vec<u8>,
-    /// Fuel that the running host function has used and not yet paid.
-    pub owed_fuel: usize,
+    pub fuel: Fuel,
     /// The key or prefix that was used last, to tell where a failure happened.
     pub last_key: Handle,
 }
@@ -73,8 +72,27 @@ impl Call {
         self.buffers = Vec::new();
         self.scratch.clear();
         self.scratch.shrink_to(lockstep_model::limits::KEY_BYTES);
-        self.owed_fuel = 0;
         self.last_key = NONE;
+    }
+}
+
+/// The call's fuel, while a host function runs.
+#[derive(Default)]
+pub struct Fuel {
+    pub left: u64,
+    pub given: u64,
+}
+
+impl Fuel {
+    /// Fails if the call could not pay that much.
+    #[inline]
+    pub fn check(&self, amount: usize) -> Result<()> {
+        if amount as u64 <= self.left { Ok(()) } else { Err(Stop::out_of_fuel(self.given)) }
+    }
+
+    #[inline]
+    pub fn pay(&mut self, amount: usize) -> Result<()> {
+        self.check(amount).map(|()| self.left -= amount as u64)
     }
 }
 

@@ -6,7 +6,11 @@
 
 use std::collections::BTreeMap;
 
-use lockstep_model::{AbortCode, Blob, limits::RESULT_BYTES, txn::validate_name};
+use lockstep_model::{
+    AbortCode, Blob,
+    limits::{MESSAGE_BYTES, RESULT_BYTES},
+    txn::validate_name,
+};
 use wasmi::{
     CompilationMode, Config, CustomFuelCosts, Engine, Error, Linker, Module, OperatorCost, Store,
     TrapCode, TypedFunc,
@@ -112,7 +116,9 @@ impl Program {
                 instance.run(entry, arguments, call, fuel, self.instance_fuel)
             }
             None => {
-                let names = self.procedure_names().join(", ");
+                // A message has no room for more, and the call pays for none of this.
+                let names = self.procedures.keys().take(MESSAGE_BYTES / 2).map(Blob::to_string);
+                let names = names.collect::<Vec<_>>().join(", ");
                 let reason = format!("does not exist: the module has {names}");
                 (Err(Box::new(Stop::Failed(AbortCode::UnknownProcedure, reason))), 0)
             }

@@ -84,6 +84,10 @@ impl Runtime for Sandbox {
         call.clear();
         result
     }
+
+    fn must_compile(&self, module: &Module) -> bool {
+        !self.cache.iter().rev().any(|(digest, _)| *digest == module.info.digest)
+    }
 }
 
 /// Makes a failure name the procedure, the reason and the key.

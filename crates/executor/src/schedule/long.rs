@@ -5,6 +5,9 @@
 //! for as long as they had been gathering. So after each long run, short tasks have twice its work
 //! to themselves, if they can use it.
 //!
+//! A call whose module must be compiled is long too, whatever its allowance. Its sender pays for that
+//! only afterwards, since an allowance must not depend on what one replica has cached.
+//!
 //! Ready tasks never conflict, so their order affects no outcome.
 
 use std::collections::VecDeque;
@@ -16,7 +19,7 @@ use super::{Scheduler, TaskId};
 /// About a millisecond.
 const MAX_SHORT: Allowance = Allowance::at_level(6);
 
-/// The ready tasks whose allowance lets them run for long.
+/// The ready tasks that may run for long.
 #[derive(Default)]
 pub struct LongTasks {
     pub ready: VecDeque<TaskId>,
@@ -44,6 +47,16 @@ impl Scheduler {
         }
         let is_due = self.performer.total_work >= self.long.due_at_work
             || (self.ready.is_empty() && !has_more);
-        self.long.ready.pop_front_if(|_| is_due).or_else(|| self.ready.pop_front())
+        let long = self.long.ready.pop_front_if(|_| is_due);
+        self.performer.has_long_turn = long.is_some();
+        if long.is_some_and(|mut id| !is_long(&mut id)) {
+            // It is here to compile. The others like it try again, since they may want the same
+            // module. So a burst costs one compilation for each module, and long tasks get ahead.
+            let waiting = std::mem::take(&mut self.long.ready);
+            for mut id in waiting {
+                if is_long(&mut id) { &mut self.long.ready } else { &mut self.ready }.push_back(id);
+            }
+        }
+        long.or_else(|| self.ready.pop_front())
     }
 }

@@ -363,6 +363,7 @@ impl Scheduler {
                 true => self.apply_sum(id),
                 false => self.performer.attempt(task, sent, turn.runtime, turn.counters),
             };
+            self.performer.has_long_turn = false;
             match attempt {
                 Ok(change) => self.finish(id, change, turn),
                 Err(Need::RowSet(row_set)) => self.await_row_set(id, row_set),
@@ -375,6 +376,7 @@ impl Scheduler {
                     self.let_arguments_be_stored(id);
                 }
                 Err(Need::Arguments) => self.request_arguments(id),
+                Err(Need::LongTurn) => self.long.ready.push_back(id),
                 Err(Need::Code) => self.loads.awaiting_code.push(id),
                 Err(Need::Ration) => {
                     turn.counters.count(Event::AwaitedRation);

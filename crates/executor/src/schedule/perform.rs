@@ -16,7 +16,7 @@ use lockstep_model::{
     evaluate,
     message::{Addressed, Payer},
     slice::{Envelope, LoanId, LoanUse},
-    txn::IdempotencyRecord,
+    txn::{IdempotencyRecord, Op},
 };
 use smallvec::{SmallVec, smallvec};
 
@@ -40,6 +40,8 @@ pub enum Need {
     Arguments,
     /// The code of its module, which a roll-back has restored and which is being loaded.
     Code,
+    /// A turn among the [long tasks](super::long), since its module must be compiled.
+    LongTurn,
     /// A part of the [ration](super::ration) for rewriting long values.
     Ration,
 }
@@ -93,6 +95,8 @@ pub struct Performer {
     pub outgoing: Outgoing,
     /// Of all the results so far.
     pub total_work: u64,
+    /// Whether the task that is attempted has waited for its turn among the long ones.
+    pub has_long_turn: bool,
     pub stopwatch: Stopwatch,
     /// What the task that has just finished deposits into this partition's keys, for the scheduler.
     pub deposits: Amounts,
@@ -109,6 +113,7 @@ impl Performer {
             exchange,
             outgoing,
             total_work,
+            has_long_turn: false,
             stopwatch,
             deposits,
             topology,
@@ -190,6 +195,15 @@ impl Performer {
         let mut awaited = borrowing.awaited().map(|used| task.row_set(used.loan));
         if let Some(late) = awaited.find(|&id| inbox.get(id).is_none()) {
             return Err(Need::RowSet(late));
+        }
+        if !self.has_long_turn
+            && let Op::Call { module, procedure, .. } = &txn.op
+            && state
+                .catalog
+                .callable(module, procedure, position)
+                .is_ok_and(|it| runtime.must_compile(it))
+        {
+            return Err(Need::LongTurn);
         }
         const HERE: &str = "all its loans are here";
         workspace.reset(txn.read_write_set.allowance);

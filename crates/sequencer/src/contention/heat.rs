@@ -102,6 +102,26 @@ struct Sighting {
 }
 
 impl Tag {
+    #[cfg(test)]
+    pub fn with_work(work: u32) -> Tag {
+        let (name, fingerprint, hot_until, sightings, writes, deposits) = Default::default();
+        let (home, (crossings, tracked_since, hint, seat)) = (PartitionId(0), Default::default());
+        Tag {
+            name,
+            fingerprint,
+            home,
+            hot_until,
+            sightings,
+            writes,
+            deposits,
+            crossings,
+            tracked_since,
+            work,
+            hint,
+            seat,
+        }
+    }
+
     #[inline]
     pub fn is_collector(&self) -> bool {
         self.deposits > DEPOSITS_PER_WRITE * self.writes.max(1)

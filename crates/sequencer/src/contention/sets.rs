@@ -33,6 +33,8 @@ use crate::components::Components;
 const JOINS_AT: [u32; 3] = [2, 8, 64];
 /// And it is good if no more than one in this many is.
 const GOOD_AT: [u32; 3] = [1, 4, 512];
+/// Twice what it takes to halve 65,536 groups down to one.
+const MAX_STEPS: usize = 32;
 /// One tag or group dwarfs another if it has this many times the transactions.
 const DWARFS_AT: u32 = 8;
 /// About so many of each tag's pairs are looked at, so that a dense crowd is quick to cluster.
@@ -180,9 +182,17 @@ impl Clustering<'_> {
     }
 
     /// Takes steps until no group can join another, and gives the final tallies.
+    ///
+    /// Groups that all want to join halve in number with each step. But a hub among groups that do
+    /// not would take in one a step, and each step goes through all the tags. So their number
+    /// is bounded. Sets are only advice, and a group that is left out keeps its own.
     fn merge(&mut self, joins_at: u32, max_work: f32) -> Vec<Tally> {
+        let mut steps = 0..MAX_STEPS;
         loop {
             let tallies = self.tally(max_work);
+            if steps.next().is_none() {
+                return tallies;
+            }
             let mut works: Vec<_> = tallies.iter().map(|tally| tally.transactions).collect();
             let mut has_merged = false;
             for (group, tally) in tallies.iter().enumerate() {
@@ -339,4 +349,18 @@ impl Set {
             bridges_per_second: heat.per_second(self.bridges),
         }
     }
+}
+
+#[test]
+fn a_hub_that_takes_in_one_group_a_step_does_not_make_the_work_quadratic() {
+    const SPOKES: u32 = 2000;
+    let (hub, spoke) = (Tag::with_work(0), Tag::with_work(3 * SPOKES));
+    let tags: Vec<_> = [&hub].into_iter().chain([&spoke; SPOKES as usize]).collect();
+    let (groups, bridges) =
+        (Components::new(tags.len()), (1..=SPOKES).map(|it| (0, it, it)).collect());
+    let mut clustering = Clustering { tags, settled: LogTime::default(), groups, bridges };
+    clustering.merge(JOINS_AT[0], f32::INFINITY);
+    // Each step has joined one spoke, and gone through all of them.
+    let steps = SPOKES as usize - clustering.bridges.len();
+    assert!((1..=32).contains(&steps), "{steps}");
 }

@@ -1,0 +1,18 @@
+# V6. Work was done before it was paid for
+
+**How it showed.** 3,000 of the cheapest calls froze a partition for 35 s, and blocked a revocation, by having `format` decode 16 MB (`tests/bugs/unpaid_host_call.py`).
+Calls that took turns among ten large modules did the same (`module_thrash.py`). And 5,000 groups of busy tags that shared one tag stopped every sequencer at once (`star_of_hot_tags.py`).
+
+**Cause.** A gate admits thousands of calls before it hears what the first one cost, so whatever an allowance does not bound is multiplied. Host functions paid fuel
+afterwards, and compiling was reported afterwards. Forming contended sets joined one group to the hub in each step, and each step went through all tags.
+
+**Fix.**
+- Every host function pays before it works (`procedure/abi.rs`). The prices are the same. The error for an unknown procedure no longer lists 10,000 names first.
+- Compiling cannot be part of an allowance, which must not depend on one replica's cache. So a call that must compile waits among the long tasks, which get a third of a
+  busy partition's time (`executor/schedule/long.rs`). Calls that wait for the same module share one compilation. The sender pays afterwards, as before.
+- Clustering takes at most 32 steps a pass, which is twice what halving needs (`sequencer/contention/sets.rs`).
+
+**Test.** `a_function_that_cannot_be_paid_for_does_none_of_its_work`, `a_call_that_must_compile_its_module_lets_later_short_calls_go_first` and
+`a_hub_that_takes_in_one_group_a_step_does_not_make_the_work_quadratic`.
+
+**Cost.** Each call looks its module up once more. The first call after a deploy may wait behind long tasks. A hub's set may leave out groups that it would have taken in.
