@@ -74,8 +74,8 @@ pub enum NodeError {
     #[error(transparent)]
     Membership(#[from] MembershipError),
     #[error(
-        "cannot remove {path}, which an earlier run left and this one would put out of date: \
-         {cause}. Remove it, or run the node as the user who owns it"
+        "cannot remove or void {path}, which an earlier run left and this one would put out of \
+         date: {cause}. Remove it, or run the node as the user who owns it"
     )]
     RollbackGuard { path: PathBuf, cause: io::Error },
     #[error(

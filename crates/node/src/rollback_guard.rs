@@ -5,7 +5,9 @@
 //! would otherwise have to say so are dead.
 //!
 //! Losing a note is always safe. One that is out of date would vouch for a copy of the disk from its
-//! time, until the peers said otherwise. A process that can neither keep the note nor remove it must not run.
+//! time, until the peers said otherwise. A process that can neither keep the note nor remove it must
+//! mark it as void. That happens if the file is another user's, who may be a stranger or may have run
+//! this node before.
 
 use std::{
     fs::{self, File},
@@ -32,6 +34,8 @@ use lockstep_platform::{
 pub const SHARED_MEMORY: &str = "/dev/shm";
 const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
 const MAX_BYTES: u64 = 1 << 20;
+/// Follows a note's name in that of a mark which voids the note.
+const VOID: &str = ".void-";
 
 pub struct RollbackGuard {
     path: PathBuf,
@@ -50,7 +54,7 @@ struct Note {
 }
 
 impl RollbackGuard {
-    /// `None` if no note can be kept here, and none is left.
+    /// `None` if no note can be kept here, and none that counts is left.
     pub fn open(
         dir: &Path,
         (cluster_id, founding): (&str, Founding),
@@ -63,6 +67,7 @@ impl RollbackGuard {
         }
         if fs::symlink_metadata(&path).is_ok_and(|found| found.is_file()) {
             fs::remove_file(&path)
+                .or_else(|_| mark_void(&path))
                 .map_err(|cause| NodeError::RollbackGuard { path: path.clone(), cause })?;
         }
         let warn = |error: &io::Error| {
@@ -88,7 +93,9 @@ impl RollbackGuard {
 
         let writer = format!("{}{founding} {}", fs::read_to_string(BOOT_ID)?, node.peer);
         let mut note = Note { writer, replacements: known.all(), promises: Promises::default() };
+        let marks = void_marks(path)?;
         if let Ok((old, checksum)) = codec::decode::<(Note, Digest)>(&stored)
+            && marks.is_empty()
             && checksum == old.checksum()
             && (&old.writer, &old.replacements) == (&note.writer, &note.replacements)
         {
@@ -96,6 +103,7 @@ impl RollbackGuard {
         }
         let rollback_guard = RollbackGuard { path: path.into(), file, known: known.clone(), note };
         rollback_guard.write()?;
+        marks.iter().for_each(|mark| _ = fs::remove_file(mark));
         Ok(rollback_guard)
     }
 
@@ -124,6 +132,30 @@ fn path_of(dir: &Path, cluster_id: &str, node: &NodeEntry) -> PathBuf {
     dir.join(format!("lockstep-{}-{}", cluster_id.replace('/', "_"), node.name))
 }
 
+/// Leaves a mark beside a note that cannot be removed, under a name that nobody can take first.
+fn mark_void(note: &Path) -> io::Result<()> {
+    // A stranger's mark will not do, since the stranger could take it away.
+    let is_own = |mark: &PathBuf| fs::symlink_metadata(mark).is_ok_and(|it| is_own_file(&it));
+    if void_marks(note)?.iter().any(is_own) {
+        return Ok(());
+    }
+    let mark = format!("{}{VOID}{:016x}", note.display(), lockstep_platform::entropy());
+    File::options().write(true).create_new(true).mode(0o600).open(mark).map(drop)
+}
+
+fn void_marks(note: &Path) -> io::Result<Vec<PathBuf>> {
+    let start = format!("{}{VOID}", note.display());
+    let mut marks = Vec::new();
+    for entry in fs::read_dir(note.parent().expect("a note is in a directory"))? {
+        marks.extend(Some(entry?.path()).filter(|it| it.to_string_lossy().starts_with(&start)));
+    }
+    Ok(marks)
+}
+
+fn is_own_file(found: &fs::Metadata) -> bool {
+    found.is_file() && found.uid() == rustix::process::geteuid().as_raw()
+}
+
 /// Anyone may create files in shared memory, so only one of this user's own will do.
 fn open_private(path: &Path) -> io::Result<File> {
     let file = File::options()
@@ -134,8 +166,7 @@ fn open_private(path: &Path) -> io::Result<File> {
         .mode(0o600)
         .custom_flags(OFlags::NOFOLLOW.bits().cast_signed())
         .open(path)?;
-    let found = file.metadata()?;
-    if !found.is_file() || found.uid() != rustix::process::geteuid().as_raw() {
+    if !is_own_file(&file.metadata()?) {
         return Err(io::Error::other("it is not a file of this user's"));
     }
     Ok(file)
@@ -224,6 +255,16 @@ mod tests {
         for part in ["the disk failed", "lockstep-shop-seq-0-0", "No space left"] {
             assert!(last_words.contains(part), "{last_words}");
         }
+    }
+
+    #[test]
+    fn a_note_that_another_user_could_only_mark_as_void_does_not_count_for_its_owner() {
+        let (dir, node) = (tempfile::tempdir().unwrap(), &nodes()[0]);
+        let reopen = || reopen(dir.path(), node, Replacements::default());
+        reopen();
+        (0..2).for_each(|_| mark_void(&path_of(dir.path(), "shop", node)).unwrap());
+        assert_eq!(fs::read_dir(dir.path()).unwrap().count(), 2);
+        assert_eq!([reopen(), reopen()], [Promises::default(), PROMISED]);
     }
 
     #[test]
