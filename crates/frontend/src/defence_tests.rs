@@ -14,7 +14,7 @@ use crate::{
     tests::frontend,
     *,
 };
-use lockstep_platform::{address, reactor::Reactor};
+use lockstep_platform::{address, reactor::Reactor, security::Rights};
 
 const MOMENT: Duration = Duration::from_millis(100);
 const FOR_EVER: Duration = Duration::from_secs(3600);
@@ -118,4 +118,28 @@ async fn revocation_wakes_and_ends_a_pipeline_on_which_nothing_is_happening() {
     frontend.anyone.revoke();
     let heard = tokio::time::timeout(Duration::from_secs(60), listening).await.unwrap().unwrap();
     assert!(matches!(&heard[..], [Err(end)] if end.code() == tonic::Code::Unauthenticated));
+}
+
+#[tokio::test]
+async fn status_names_no_key_to_a_token_that_may_not_read() {
+    let frontend = frontend("seq-0-0", &Reactor::new().unwrap());
+    for may_read in [true, false] {
+        let rights = Rights::new("application", vec!["shop.buy".into()], may_read).unwrap();
+        let grant = Grant::new("checkout", rights, frontend.anyone.tenant).into();
+        let client = Client { grant, ..Client::anyone(&frontend) };
+        let core = async {
+            let reply = loop {
+                match frontend.commands.take().pop() {
+                    Some(Command::Report(reply)) => break reply,
+                    _ => tokio::task::yield_now().await,
+                }
+            };
+            let notes = vec!["`{bob}/`crown`/a` is stuck".into()];
+            let busiest_keys = vec![("{bob}/crown".into(), 9)];
+            _ = reply.send(Report { notes, busiest_keys, ..Report::default() });
+        };
+        let (status, ()) = tokio::join!(frontend.status(&client), core);
+        let text = json::status(&status).to_string();
+        assert_eq!(text.matches("crown").count(), if may_read { 2 } else { 0 }, "{text}");
+    }
 }

@@ -321,8 +321,23 @@ impl Frontend {
         sizes.into_iter().map(|(name, bytes)| (name, bytes as u64))
     }
 
-    pub(crate) async fn status(&self, tenancy: &Tenancy) -> api::NodeStatus {
-        let report = self.report(tenancy).await;
+    /// A report that names no key or tag, unless the client may read.
+    pub(crate) async fn report_for(&self, client: &Client) -> Report {
+        let mut report = self.report(&client.tenancy).await;
+        if !client.grant.rights.may_read() {
+            (report.busiest_keys, report.contended_sets) = Default::default();
+            for note in &mut report.notes {
+                // A note quotes keys in backticks, which a key may hold too.
+                if let (Some(first), Some(last)) = (note.find('`'), note.rfind('`')) {
+                    note.replace_range(first..=last, "...");
+                }
+            }
+        }
+        report
+    }
+
+    pub(crate) async fn status(&self, client: &Client) -> api::NodeStatus {
+        let report = self.report_for(client).await;
         let counters = report.counts.iter().chain(&report.sizes);
         let counters = counters.map(|&(name, value)| (name.into(), value));
         let totals = report.totals.filter(|_| matches!(self.me, NodeId::Sequencer(..)));

@@ -69,9 +69,7 @@ async fn call(
             framing::respond(answers.map_ok(frame))
         }
         "Describe" => unary(request, |_| async { Ok(frontend.describe()) }).await,
-        "GetStatus" => {
-            unary(request, |_| async { Ok(frontend.status(&client.tenancy).await) }).await
-        }
+        "GetStatus" => unary(request, |_| async { Ok(frontend.status(client).await) }).await,
         "GetHash" => {
             let hash = |encoded| async move {
                 frontend

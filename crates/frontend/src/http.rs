@@ -371,7 +371,7 @@ async fn cluster(frontend: Shared) -> Reply {
 }
 
 async fn status(Caller { frontend, client }: Caller) -> Reply {
-    Reply(StatusCode::OK, json::status(&frontend.status(&client.tenancy).await))
+    Reply(StatusCode::OK, json::status(&frontend.status(&client).await))
 }
 
 async fn hash(Caller { frontend, client }: Caller, Params(at): Params<AtEpoch>) -> Handled {
@@ -393,8 +393,11 @@ async fn hash(Caller { frontend, client }: Caller, Params(at): Params<AtEpoch>) 
 }
 
 async fn ready(frontend: Shared, known: Option<Extension<Client>>) -> (StatusCode, String) {
-    let tenancy = known.as_ref().map_or(&frontend.tenants.strangers, |client| &client.tenancy);
-    match frontend.report(tenancy).await {
+    let report = match &known {
+        Some(client) => frontend.report_for(client).await,
+        None => frontend.report(&frontend.tenants.strangers).await,
+    };
+    match report {
         report if report.serving => (StatusCode::OK, "ok\n".into()),
         _ if known.is_none() => (StatusCode::SERVICE_UNAVAILABLE, "not serving\n".into()),
         report => {
