@@ -70,7 +70,7 @@ chaos: build checker model-check
 	bin/checker run --seed 7 --lanes 3 --partitions 2
 	bin/checker run --seed 8 --lanes 2 --partitions 3 --delay-ms 3 --require-contention --rounds 4 --faults stale-hints,stop-cadence-leader,lose-zone,storm
 	@$(MAKE) --no-print-directory mixes
-	@$(MAKE) --no-print-directory hostile SECONDS=128
+	@$(MAKE) --no-print-directory hostile SECONDS=132
 	@$(MAKE) --no-print-directory hostile-wide
 
 # Honest loads, beside which checkout must never be refused. MIX names some, and OTHER is a program to compare with.

@@ -279,6 +279,47 @@ var attacks = map[string]func(*attacker){
 			return err
 		})
 	},
+	// Calls whose responses stay unsent: with the longest paths, with errors that could quote such a
+	// path, and with a pipeline's path spelt in escapes.
+	"paths": func(a *attacker) {
+		query, method := "?"+strings.Repeat("x", 60_000), strings.Repeat("%01", 20_000)
+		var held atomic.Int64
+		hoard := func(token, outcome string, most int64, calls func(*rawLink)) {
+			a.keep(a.connect(token, http2), 1, func(c *client, _ *rand.Rand) error {
+				var links []*rawLink
+				for ; int64(len(links)) < most && held.Add(1) <= maxHeldConnections(); a.count(outcome) {
+					l, err := openLink(c)
+					if err != nil {
+						return err
+					}
+					// The first call makes the connection the token's.
+					l.call("HEAD", "/v1/cluster", endStream)
+					if l.awaitResponse() == nil {
+						calls(l)
+						l.Flush()
+					}
+					links = append(links, l)
+				}
+				<-a.ctx.Done()
+				return nil
+			})
+		}
+		hoard(application, "paths_held", 3000, func(l *rawLink) {
+			for i := 0; i < 4; i++ {
+				l.call("GET", []string{"/v1/cluster", "/openapi.json"}[i%2]+query, endStream)
+			}
+		})
+		hoard(readOnly, "errors_left_unread", 2, func(l *rawLink) {
+			for i := 0; i < 4000; i++ {
+				l.call("POST", "/lockstep.v1.Lockstep/"+method, endStream)
+			}
+		})
+		hoard(readOnly, "escaped_pipelines", 100, func(l *rawLink) {
+			for i := 0; i < 256; i++ {
+				l.frame(frameData, 0, l.call("POST", "/lockstep.v1.Lockstep/%50ipeline", 0), append(grpcHeader(128<<10), 'x'))
+			}
+		})
+	},
 	// Idle connections that have sent large headers, all on one sequencer, and handshakes on the rest.
 	"connections": func(a *attacker) {
 		headers := []byte("X-Padding: " + strings.Repeat("x", 60_000) + "\r\n\r\n")
