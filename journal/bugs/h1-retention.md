@@ -14,6 +14,7 @@ And the long wait could not simply go, because a transfer copied one checkpoint,
   stops waiting for the third replica, and a partition that cannot checkpoint is copied forward, by its lane or its deputy. No watermark passes what two replicas have stored.
 - A full sent log has always reclaimed what its oldest waiting task needs, and that does not depend on the host admitting anything. The watermark also rests on the pair of replicas that covers the most
   epochs, and no longer on the pair that got furthest. A replica that died in the middle of an epoch kept that epoch open for ever.
+  And a replica that has stopped behind the watermark fetches state, or with a sibling dead its partition would have only one checkpoint that counts.
 - A transfer goes in rounds. The donor remembers the keys that it writes, and each round fetches only those rows from a newer checkpoint. So it ends whenever rows arrive faster than they are written,
   however large the store and however short the log. A second comparison of the two stores would not do, since that too takes a time that depends on their size.
 - A recipient no longer repeats a request. It sends a reminder, whose small reply travels behind the rows and so tells whether they were lost.

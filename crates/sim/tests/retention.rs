@@ -294,3 +294,33 @@ fn a_donor_on_a_slow_link_sends_each_row_once() {
     assert!(sent < ROWS * ROW_BYTES as u64 * 5 / 4, "{sent} bytes were sent");
     assert_eq!(count(&world, VICTIM, Event::TransferAbandoned), 0);
 }
+
+/// While it stays there, no watermark can move if one of its siblings dies.
+#[test]
+fn a_replica_that_is_full_of_tasks_does_not_stay_behind_its_partitions_watermark() {
+    let mut scenario = scenario(SMALL);
+    (scenario.settings.memory.task_bytes, scenario.settings.replay_epochs) = (8 << 10, 1);
+    scenario.settings.checkpoint_interval = Duration::from_millis(200);
+    let mut world = running(scenario);
+    let siblings = [0, 1].map(|zone| NodeId::Replica(PartitionId(1), Zone(zone)));
+
+    // The siblings get all these epochs in one feed, so they admit further before they are full.
+    siblings.into_iter().for_each(|node| world.isolate(node, 100 * MS));
+    Zone::ALL
+        .into_iter()
+        .for_each(|it| world.kill(NodeId::Replica(PartitionId(0), it), FOR_GOOD_US));
+    for _ in 0..200 {
+        let draft = read_on(&world, 1);
+        world.forcing(|world| submit(world, VIA, draft, SECOND));
+        world.run_for(150);
+    }
+    world.run_for(2 * SECOND);
+    let checkpointed = |world: &World, node| world.replica_status(node).map(|it| it.checkpointed);
+    assert!(checkpointed(&world, VICTIM) < checkpointed(&world, siblings[1]), "it is not behind");
+
+    world.kill(siblings[0], FOR_GOOD_US);
+    world.demand("its checkpoint counts again", |world| {
+        checkpointed(world, VICTIM) == checkpointed(world, siblings[1])
+    });
+    world.settle();
+}

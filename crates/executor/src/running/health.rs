@@ -17,8 +17,13 @@ impl Running {
     /// Whether the replica needs a slice or a row set that its sender has dropped. Only then may a
     /// state transfer overwrite its checkpoint, which could otherwise be one of the two that the
     /// partition's watermark rests on.
+    ///
+    /// The same goes for a replica that has stopped short of the watermark. Its checkpoints count for
+    /// nothing, so with a sibling dead the watermark cannot move, and its tasks may wait for a lender
+    /// that waits for just that.
     pub fn is_stranded(&self) -> bool {
         self.subscription.received() < self.gone_through
+            || self.has_stopped_short
             || self.gone_row_set.is_some_and(|id| self.scheduler.exchange().inbox.awaits(id))
     }
 
@@ -77,6 +82,15 @@ impl Running {
         let over_quota: Vec<_> = records.map(|(tenant, _)| tenant).collect();
         let is_troubled = !stuck.is_empty() || !full.is_empty() || !over_quota.is_empty();
         is_troubled.then_some(HealthIssue::Partial { stuck, has_stopped, full, over_quota })
+    }
+
+    pub(super) fn note_progress(&mut self, context: &Context) {
+        let admitted = self.admitted();
+        if admitted != self.admitted_since.0 {
+            self.admitted_since = (admitted, context.now);
+        }
+        self.has_stopped_short = admitted < self.released.through
+            && context.now - self.admitted_since.1 > context.tuning.executor.max_stop_behind;
     }
 
     pub(super) fn is_fit_to_donate(&self, now: Time) -> bool {

@@ -54,6 +54,8 @@ pub struct Running {
     asked_through: Option<Epoch>,
     /// The last epoch that was admitted, and since when it has been the last.
     admitted_since: (Epoch, Time),
+    /// Whether it has long admitted nothing, though the partition's watermark is further on.
+    has_stopped_short: bool,
     next_reclaim: Time,
     next_watch: Time,
     oldest_open_when_asked: Epoch,
@@ -95,6 +97,7 @@ impl Running {
             checkpoint_wanted: false,
             asked_through: None,
             admitted_since: (Epoch(0), now),
+            has_stopped_short: false,
             next_reclaim: now,
             next_watch: now,
             oldest_open_when_asked: Epoch(0),
@@ -165,6 +168,7 @@ impl Running {
     /// itself.
     pub fn poll(&mut self, winding_down: bool, context: &mut Context) -> Result<(), Fault> {
         self.execute(context)?;
+        self.note_progress(context);
         self.run_recon_queries(context);
         self.send_results(context);
         self.ask_for_row_sets(context);
@@ -375,12 +379,9 @@ impl Running {
     /// Whether a checkpoint now would free some of what a retainer has asked for. A replica that has
     /// not got that far waits until it has, unless it has stopped: it may be waiting for the retainer.
     fn owes_retainer_a_checkpoint(&mut self, context: &Context) -> bool {
-        let admitted = self.admitted();
-        if admitted != self.admitted_since.0 {
-            self.admitted_since = (admitted, context.now);
-        }
         let Some(asked) = self.asked_through.take() else { return false };
-        let has_stopped = context.now - self.admitted_since.1 > context.settings.report_interval;
+        let (admitted, since) = self.admitted_since;
+        let has_stopped = context.now - since > context.settings.report_interval;
         let open = self.scheduler.hash_history.sums().open().map(|(epoch, _)| epoch);
         let through = admitted.min(asked);
         let now = Watermark { through, open: open.take_while(|&it| it <= through).collect() };

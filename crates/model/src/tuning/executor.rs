@@ -107,6 +107,8 @@ pub struct ExecutorTuning {
     /// Behind an epoch that stays open, finished epochs beyond this many are merged, and their
     /// hashes are given up.
     pub max_unmerged_epochs: usize,
+    /// A replica that admits nothing for this long, behind its partition's watermark, fetches state.
+    pub max_stop_behind: Duration,
     /// A snapshot pins disk space, so a donor lets it go once the recipient has been silent this
     /// long.
     pub donor_session_timeout: Duration,
@@ -162,6 +164,7 @@ impl ExecutorTuning {
             dispute_grace: 40 * round_trip,
             hash_history_epochs: base.limit(16_384, 2048),
             max_unmerged_epochs: base.limit(4096, 64),
+            max_stop_behind: 30 * report_interval,
             donor_session_timeout: 150 * report_interval,
             transfer_bytes_per_second: 64e6,
         }
