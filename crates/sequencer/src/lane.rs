@@ -87,6 +87,7 @@ impl Lane {
     }
 
     /// No tenant is refused while the whole log is within one quota, so that is the log's limit.
+    /// Large requests stop an eighth short of it.
     pub fn reclaim(&self, chain: &Chain, context: &Context) -> Reclaim {
         Reclaim::within(quota(context.settings.memory.log_bytes, 0), |kept| {
             Some(chain.covering(context.lane, self.group.log().horizon(kept)?))

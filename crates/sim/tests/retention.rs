@@ -324,3 +324,22 @@ fn a_replica_that_is_full_of_tasks_does_not_stay_behind_its_partitions_watermark
     });
     world.settle();
 }
+
+#[test]
+fn a_bulk_load_that_outruns_the_checkpoints_leaves_room_for_the_same_tokens_small_requests() {
+    let mut scenario = scenario(SMALL);
+    scenario.settings.memory.log_bytes = SHARE_BYTES;
+    scenario.costs.disk_bytes_per_us = 1;
+    let mut world = running(scenario);
+    let mut small = Vec::new();
+    for number in 0..500 {
+        let large = update(Vec::new(), vec![put(key(&world, 0, number), number, 40_000)]);
+        submit(&mut world, VIA, large, 2 * SECOND);
+        let draft = update(Vec::new(), vec![put(key(&world, 1, number), number, 1)]);
+        small.push(submit(&mut world, VIA, draft, 2 * SECOND));
+        world.run_for(GAP_US);
+    }
+    world.run_for(2 * SECOND);
+    assert!(world.tally().counters.get(Event::ThrottledLogFull) > 0, "the log did not fill");
+    assert_committed(&world, &small);
+}

@@ -29,6 +29,8 @@ use crate::{contention::Route, context::Context};
 
 /// About what a slice in a copy-forward takes besides its transactions.
 const SLICE_OVERHEAD_BYTES: usize = 64;
+/// A larger request cannot use all of its tenant's quota of the log. A trade takes a few hundred bytes.
+const MAX_SMALL_BYTES: usize = 4 << 10;
 /// Sequencers spend a unit of work on this many bytes.
 const BYTES_PER_UNIT: usize = 512;
 /// A query's hops follow each other faster than an ask is answered.
@@ -96,8 +98,10 @@ pub enum ThrottleReason {
     /// The tenant has used its quota of the idempotency records that the request would add to.
     OverQuota(PartitionId),
     BusyCatalog,
-    /// The tenant has used its quota of this lane's log.
-    LogFull,
+    /// The tenant has used its quota of this lane's log, or the part that large requests may use.
+    LogFull {
+        is_large: bool,
+    },
     /// No lane has a known leader, or no epochs are arriving.
     NoLeader,
     /// The request's flow has no room at this gate. This one refuses at once, and has no queue.
@@ -456,8 +460,10 @@ impl Admission {
         }
         let (used, room) = (outlook.log_bytes, context.settings.memory.log_bytes);
         let held = self.tenants.account(submission.caller.tenant).logged_bytes.min(used);
-        (held >= quota(room, used - held) && !submission.is_urgent)
-            .then_some(ThrottleReason::LogFull)
+        // The last eighth of a tenant's quota is for its small requests.
+        let is_large = submission.encoded.len() > MAX_SMALL_BYTES;
+        let max_held = quota(room, used - held) / 8 * if is_large { 7 } else { 8 };
+        (held >= max_held && !submission.is_urgent).then_some(ThrottleReason::LogFull { is_large })
     }
 
     /// What the request's partitions have reported that would hold it up.
@@ -517,7 +523,7 @@ impl ThrottleReason {
     pub fn event(self) -> Event {
         match self {
             ThrottleReason::NoLeader => Event::ThrottledNoLeader,
-            ThrottleReason::LogFull => Event::ThrottledLogFull,
+            ThrottleReason::LogFull { .. } => Event::ThrottledLogFull,
             ThrottleReason::Unavailable(_) => Event::ThrottledUnavailable,
             ThrottleReason::Behind(_) => Event::ThrottledBehind,
             ThrottleReason::Stuck { .. } => Event::ThrottledStuck,
@@ -546,7 +552,7 @@ impl ThrottleReason {
             ThrottleReason::Behind(_)
             | ThrottleReason::SentLogFull(..)
             | ThrottleReason::BusyCatalog
-            | ThrottleReason::LogFull => Refusal::Overloaded,
+            | ThrottleReason::LogFull { .. } => Refusal::Overloaded,
             ThrottleReason::NoLeader => Refusal::NoLeader,
         }
     }
@@ -575,7 +581,9 @@ impl ThrottleReason {
                 )
             }
             ThrottleReason::BusyCatalog => "too many deploys are in flight".into(),
-            ThrottleReason::LogFull => format!("{caller} has used its quota of the lane's log"),
+            ThrottleReason::LogFull { .. } => {
+                format!("{caller} has used its quota of the lane's log")
+            }
             ThrottleReason::NoLeader => "no lane or no epoch leader is in touch".into(),
             ThrottleReason::GateFull(gate, Flow { hot, class, .. }) => {
                 let what = match (hot, class) {
