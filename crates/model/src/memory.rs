@@ -66,6 +66,8 @@ pub struct Memory {
     /// The size at which a sequencer's lane takes no more requests. The slices of the partitions
     /// that it feeds may take as much. See also [`Memory::max_log_bytes`].
     pub log_bytes: usize,
+    /// The epochs that are not trimmed yet, and what the log's entries take besides their bytes.
+    pub epoch_bytes: usize,
     /// Requests that a sequencer has accepted and not answered.
     pub pending_bytes: usize,
     /// All that callers make a sequencer's API hold: connections, requests and unread answers.
@@ -98,6 +100,7 @@ impl Memory {
             store_bytes: part / 2,
             replica_api_bytes: 4 * part,
             log_bytes: 8 * part,
+            epoch_bytes: 2 * part,
             pending_bytes: 4 * part,
             // The largest gRPC message must fit in one tenant's quota, even at the smallest budget.
             sequencer_api_bytes: 23 * part,

@@ -37,6 +37,12 @@ use crate::{
     epochs::Chain, path::Urgency,
 };
 
+/// An epoch is held twice, in the chain and in the epoch log, with a cut for each lane.
+const EPOCH_BYTES: usize = 512;
+const CUT_BYTES: usize = 128;
+/// For an entry's place in the log, and for its like in the copy of the ward's log.
+const ENTRY_BYTES: usize = 256;
+
 pub struct Lane {
     pub group: Group,
     /// For a leader: the last batch taken from each life of each sequencer, in `taken_term`.
@@ -89,9 +95,22 @@ impl Lane {
     /// No tenant is refused while the whole log is within one quota, so that is the log's limit.
     /// Large requests stop an eighth short of it.
     pub fn reclaim(&self, chain: &Chain, context: &Context) -> Reclaim {
-        Reclaim::within(quota(context.settings.memory.log_bytes, 0), |kept| {
+        let (memory, bytes) = (&context.settings.memory, self.epoch_bytes(chain, context));
+        let for_entries = Reclaim::within(quota(memory.log_bytes, 0), |kept| {
             Some(chain.covering(context.lane, self.group.log().horizon(kept)?))
-        })
+        });
+        for_entries.and(Reclaim::within(memory.epoch_bytes, |kept| {
+            let epochs = || kept as u64 * chain.untrimmed() / bytes as u64;
+            (bytes > kept).then(|| chain.head().epoch.back(epochs()))
+        }))
+    }
+
+    /// About the memory that the untrimmed order takes, besides the bytes of the entries. Under a
+    /// light load, it is over ten times as much as those.
+    pub fn epoch_bytes(&self, chain: &Chain, context: &Context) -> usize {
+        let (log, lanes) = (self.group.log(), usize::from(context.topology.lanes));
+        let entries = (log.last().index - log.base().index) as usize;
+        chain.untrimmed() as usize * (EPOCH_BYTES + lanes * CUT_BYTES) + entries * ENTRY_BYTES
     }
 
     /// Takes a batch for the next tick, at most once: only one leader has `term`, and it takes each number once.

@@ -559,6 +559,7 @@ impl Sequencer {
             log_time: self.chain.is_in_touch(self.context.now).then_some(head.time),
             head: head.epoch,
             log_bytes: group.log().bytes(),
+            epoch_bytes: self.lane.epoch_bytes(&self.chain, &self.context),
             handed_over: group.handed_over_in().map(|term| (self.context.lane, term)),
         }
     }

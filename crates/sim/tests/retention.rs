@@ -343,3 +343,56 @@ fn a_bulk_load_that_outruns_the_checkpoints_leaves_room_for_the_same_tokens_smal
     assert!(world.tally().counters.get(Event::ThrottledLogFull) > 0, "the log did not fill");
     assert_committed(&world, &small);
 }
+
+/// With room for 600 to 800 epochs.
+fn with_few_epochs() -> Scenario {
+    let mut scenario = scenario(WIDE);
+    scenario.settings.memory.epoch_bytes = 700 << 10;
+    scenario
+}
+
+fn untrimmed_epochs(world: &World) -> u64 {
+    let status = world.sequencer_status(VIA).unwrap();
+    status.epoch.0 - status.truncation_point.0
+}
+
+#[test]
+fn epochs_give_way_for_a_dead_replica() {
+    let mut world = running(with_few_epochs());
+    world.kill(VICTIM, FOR_GOOD_US);
+    serve_through_outage(&mut world, &[VIA], writes_to(0));
+    assert!(untrimmed_epochs(&world) < 800);
+}
+
+/// A lane and its deputy are both down, so nothing is trimmed.
+fn with_epochs_that_cannot_be_trimmed() -> World {
+    let mut scenario = with_few_epochs();
+    scenario.topology = Topology { lanes: 5, partitions: 5 };
+    let mut world = running(scenario);
+    for node in
+        [1, 2].into_iter().flat_map(|lane| Zone::ALL.map(|it| NodeId::Sequencer(LaneId(lane), it)))
+    {
+        world.kill(node, FOR_GOOD_US);
+    }
+    for _ in 0..OUTAGE_US / GAP_US {
+        let draft = update(Vec::new(), vec![put(key(&world, 0, "a"), 0, 1)]);
+        submit(&mut world, VIA, draft, SECOND);
+        world.run_for(GAP_US);
+    }
+    world
+}
+
+#[test]
+fn a_light_load_is_refused_once_epochs_that_cannot_be_trimmed_fill_their_share() {
+    let mut world = with_epochs_that_cannot_be_trimmed();
+    assert!((400..800).contains(&untrimmed_epochs(&world)), "{}", untrimmed_epochs(&world));
+    world.settle();
+}
+
+#[test]
+#[should_panic = "idle epochs have passed the share"]
+fn known_issue_v8_idle_epochs_that_cannot_be_trimmed_stay_within_their_share() {
+    let mut world = with_epochs_that_cannot_be_trimmed();
+    world.run_for(60 * SECOND);
+    assert!(untrimmed_epochs(&world) < 800, "idle epochs have passed the share");
+}

@@ -67,6 +67,11 @@ impl Chain {
         &self.records[0].0
     }
 
+    /// How many epochs there are after the truncation point.
+    pub fn untrimmed(&self) -> u64 {
+        self.records.len() as u64 - 1
+    }
+
     pub fn get(&self, epoch: Epoch) -> Option<&EpochRecord> {
         self.entry(epoch).map(|(record, _)| record)
     }

@@ -102,6 +102,8 @@ pub enum ThrottleReason {
     LogFull {
         is_large: bool,
     },
+    /// The epochs that cannot be trimmed have used their share of memory.
+    EpochsFull,
     /// No lane has a known leader, or no epochs are arriving.
     NoLeader,
     /// The request's flow has no room at this gate. This one refuses at once, and has no queue.
@@ -458,6 +460,9 @@ impl Admission {
         if outlook.log_time.is_none() || !outlook.leaders.iter().any(Option::is_some) {
             return Some(ThrottleReason::NoLeader);
         }
+        if outlook.epoch_bytes > context.settings.memory.epoch_bytes && !submission.is_urgent {
+            return Some(ThrottleReason::EpochsFull);
+        }
         let (used, room) = (outlook.log_bytes, context.settings.memory.log_bytes);
         let held = self.tenants.account(submission.caller.tenant).logged_bytes.min(used);
         // The last eighth of a tenant's quota is for its small requests.
@@ -523,7 +528,7 @@ impl ThrottleReason {
     pub fn event(self) -> Event {
         match self {
             ThrottleReason::NoLeader => Event::ThrottledNoLeader,
-            ThrottleReason::LogFull { .. } => Event::ThrottledLogFull,
+            ThrottleReason::LogFull { .. } | ThrottleReason::EpochsFull => Event::ThrottledLogFull,
             ThrottleReason::Unavailable(_) => Event::ThrottledUnavailable,
             ThrottleReason::Behind(_) => Event::ThrottledBehind,
             ThrottleReason::Stuck { .. } => Event::ThrottledStuck,
@@ -552,6 +557,7 @@ impl ThrottleReason {
             ThrottleReason::Behind(_)
             | ThrottleReason::SentLogFull(..)
             | ThrottleReason::BusyCatalog
+            | ThrottleReason::EpochsFull
             | ThrottleReason::LogFull { .. } => Refusal::Overloaded,
             ThrottleReason::NoLeader => Refusal::NoLeader,
         }
@@ -583,6 +589,9 @@ impl ThrottleReason {
             ThrottleReason::BusyCatalog => "too many deploys are in flight".into(),
             ThrottleReason::LogFull { .. } => {
                 format!("{caller} has used its quota of the lane's log")
+            }
+            ThrottleReason::EpochsFull => {
+                "the logs have not been trimmed for too many epochs".into()
             }
             ThrottleReason::NoLeader => "no lane or no epoch leader is in touch".into(),
             ThrottleReason::GateFull(gate, Flow { hot, class, .. }) => {

@@ -110,6 +110,8 @@ pub struct Outlook {
     pub head: Epoch,
     /// Of this sequencer's own lane.
     pub log_bytes: usize,
+    /// See [`Memory::epoch_bytes`](lockstep_model::Memory::epoch_bytes).
+    pub epoch_bytes: usize,
     /// This sequencer's lane, and its last term that ended in a planned handover.
     pub handed_over: Option<(LaneId, u64)>,
 }

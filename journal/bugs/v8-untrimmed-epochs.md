@@ -1,0 +1,14 @@
+# V8. Untrimmed epochs had no share of memory
+
+**How it showed.** While the logs could not be trimmed, a light load took a sequencer to 591 MiB of 512 in twelve minutes, and its log counted 34 (`untrimmed_epochs_memory.py`).
+
+**Cause.** Only the bytes of a lane's entries were counted. With one small request in each epoch, the epochs and the bookkeeping for each entry take over ten times as much.
+
+**Fix.** They have a share of 2/64, which is reclaimed by the rule of [H1](h1-retention.md). If that frees nothing, requests are refused once the share is full.
+
+**Tests.** `epochs_give_way_for_a_dead_replica` and `a_light_load_is_refused_once_epochs_that_cannot_be_trimmed_fill_their_share`, in `crates/sim/tests/retention.rs`.
+
+**Cost.** While nothing can be trimmed, a lightly loaded cluster now serves for about 250,000 epochs with the default budget and two lanes, which is 20 minutes or more.
+
+**What is left.** A cluster that refuses everything still cuts ten epochs a second, by which nodes know that they are in touch. By arithmetic that adds 30 to 60 MB an hour.
+A test that is expected to fail shows it.
