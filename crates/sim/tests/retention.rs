@@ -396,3 +396,25 @@ fn known_issue_v8_idle_epochs_that_cannot_be_trimmed_stay_within_their_share() {
     world.run_for(60 * SECOND);
     assert!(untrimmed_epochs(&world) < 800, "idle epochs have passed the share");
 }
+
+/// The world holds the lender to its share, and to one row set more.
+#[test]
+fn large_loans_to_many_hosts_stay_within_the_sent_logs_share() {
+    const HOSTS: u16 = 24;
+    let mut scenario = scenario(Topology { lanes: 2, partitions: HOSTS + 1 });
+    scenario.settings.memory.sent_log_bytes = 400_000;
+    let mut world = running(scenario);
+    let list = put(key(&world, 0, "list"), 0, 70_000);
+    store(&mut world, [list].into_iter(), MS);
+    let mut sent = Vec::new();
+    for host in 1..=HOSTS {
+        let draft = read_on(&world, host);
+        sent.push(world.forcing(|world| submit(world, VIA, draft, 10 * SECOND)));
+        world.run_for(GAP_US);
+    }
+    world.run_for(10 * SECOND);
+    sent.retain(|&id| !matches!(world.answer(id), Some(Answer::Refused(_))));
+    assert!(sent.len() > usize::from(HOSTS) / 2, "only {} were admitted", sent.len());
+    assert_committed(&world, &sent);
+    world.settle();
+}

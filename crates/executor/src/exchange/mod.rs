@@ -64,7 +64,7 @@
 //!   writing to one host only. So loans go out first, hosted transactions then run in log order,
 //!   and returns follow. A collection takes no lock, and no loan or hosted transaction of its round
 //!   waits for its key. A sum waits only for tasks that are ordered before all that wait for it.
-//! - **Room in the sent log.** A task waits only while an earlier epoch is kept for its receiver.
+//! - **Room in the sent log.** A task waits only while an earlier epoch is kept, for its receiver or others.
 //!   Those epochs are finished, so the receiver's next checkpoints free them. The sent log asks for
 //!   those checkpoints, and that a third replica which is dead or slow is not waited for.
 //! - **Room in the inbox.** A later task may hold the booking, but never while it waits for any of

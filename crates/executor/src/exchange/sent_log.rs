@@ -34,12 +34,14 @@
 //! - A row set is dropped only if a watermark covers it, and the watermarks only grow.
 //! - Once nothing is free, an account that has used its part of the reserve adds only row sets of
 //!   the oldest epoch that is kept for its receiver.
+//! - No heavy row set is added while those of earlier epochs for other receivers fill the room. That
+//!   leaves out receivers that are *stalled*, so that a dead partition does not stop the others' loans.
 
 use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
 use lockstep_model::{
-    Epoch, PartitionId, Reclaim, Tenant,
+    Epoch, PartitionId, Reclaim, Tenant, Time,
     codec::{self, Raw},
     message::{Fragment, Payer, Reclaims, Watermark, fingerprint},
     quota,
@@ -76,6 +78,12 @@ struct Pile {
     /// The accounts. Row sets are dropped by the chunk, so a tenant's part of the light or
     /// heavy bytes that are kept is estimated from its part of those that were sent.
     billed_bytes: BTreeMap<Payer, usize>,
+    /// The oldest reclaim that the receiver has not met, and when it was first made.
+    #[serde(skip)]
+    owed: Option<(Epoch, Time)>,
+    /// Whether that is so long ago that the receiver seems unable to checkpoint.
+    #[serde(skip)]
+    is_stalled: bool,
 }
 
 /// The part of the share that light rows, or heavy ones, may fill.
@@ -198,13 +206,20 @@ impl SentLog {
 
     /// What the log asks of its receivers. It has asked for all that it takes to bring an account
     /// back within its quota before that account is [full](SentLog::full).
-    pub fn reclaims(&self, share: usize, tuning: &ExecutorTuning) -> Reclaims {
+    pub fn reclaims(&mut self, share: usize, now: Time, tuning: &ExecutorTuning) -> Reclaims {
         let piles = Vec::from_iter(self.piles.values());
         let sizes = Vec::from_iter(piles.iter().map(|pile| pile.bytes()));
         let room = (self.room_for(true, share, tuning).bytes, self.min_quota(share, tuning));
         let each = Reclaim::for_piles(&sizes, room, |pile, kept| piles[pile].horizon(kept));
         let mut reclaims = Reclaims::default();
         reclaims.add(self.piles.keys().copied().zip(each));
+        for (to, pile) in &mut self.piles {
+            let needed = reclaims.partitions.get(to).map_or(Epoch(0), |reclaim| reclaim.needed);
+            let unmet = |&(epoch, _): &(Epoch, Time)| !pile.dropped.covers_through(epoch);
+            pile.owed = pile.owed.filter(unmet).or(Some((needed, now)).filter(unmet));
+            pile.is_stalled =
+                pile.owed.is_some_and(|(_, at)| now - at > tuning.receiver_stalled_after);
+        }
         reclaims
     }
 
@@ -251,7 +266,14 @@ impl SentLog {
             || self.piles.get(&to).is_none_or(|pile| {
                 pile.billed(payer) <= self.reserved_bytes(share, tuning)
                     || !pile.keeps_before(epoch)
-            })
+            }) && !(payer.heavy && self.soon_freed_by_others(to, epoch) >= room.bytes)
+    }
+
+    /// The heavy bytes for other receivers that can checkpoint, and need nothing of `epoch` to free some.
+    fn soon_freed_by_others(&self, to: PartitionId, epoch: Epoch) -> usize {
+        let others = self.piles.iter().filter(|&(&other, pile)| other != to && !pile.is_stalled);
+        let heavy = others.map(|(_, pile)| (pile, pile.all_billed(true)));
+        heavy.filter(|&(pile, bytes)| bytes > 0 && pile.keeps_before(epoch)).map(|it| it.1).sum()
     }
 
     #[inline]
@@ -505,6 +527,19 @@ mod tests {
         [3, 5, 7].into_iter().for_each(|epoch| send(log, 0, GAME, epoch, 10));
         send(log, 0, GAME, 9, SHARE);
         assert_eq!((1..).find(|&it| !has_heavy_room(log, 0, GAME, it)), Some(4));
+    }
+
+    #[test]
+    fn the_first_heavy_row_set_for_a_receiver_waits_for_the_others_unless_they_have_stalled() {
+        let log = &mut SentLog::default();
+        (1..=4).for_each(|to| send(log, to, GAME, 2, SHARE));
+        assert!(has_heavy_room(log, 5, GAME, 2), "it could be waiting for itself");
+        assert!(!has_heavy_room(log, 5, GAME, 3));
+        assert!(has_room(log, 5, GAME, 3));
+        for seconds in [0, 60] {
+            log.reclaims(SHARE, Time { micros: seconds * 1_000_000 }, &default_tuning());
+            assert_eq!(has_heavy_room(log, 5, GAME, 3), seconds > 0);
+        }
     }
 
     #[test]

@@ -368,8 +368,10 @@ impl Running {
             return;
         }
         self.next_reclaim = context.now + context.settings.report_interval;
-        let (sent_log, memory) = (&self.scheduler.exchange().sent_log, &context.settings.memory);
-        let reclaims = sent_log.reclaims(memory.sent_log_bytes, &context.tuning.executor);
+        let (sent_log, memory) =
+            (&mut self.scheduler.exchange_mut().sent_log, &context.settings.memory);
+        let reclaims =
+            sent_log.reclaims(memory.sent_log_bytes, context.now, &context.tuning.executor);
         if !reclaims.is_empty() {
             context.send(self.subscription.dispatcher(), Up::Reclaims(reclaims));
             context.wake_by(self.next_reclaim);

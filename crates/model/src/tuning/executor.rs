@@ -74,6 +74,8 @@ pub struct ExecutorTuning {
     pub sent_log_chunk_bytes: usize,
     /// The sent log's budget divided by this is kept for the receivers and tenants that use little.
     pub sent_log_reserve_divisor: usize,
+    /// Loans to other partitions no longer wait for a receiver that has left a reclaim unmet this long.
+    pub receiver_stalled_after: Duration,
     /// A larger loan goes home before it is lent again.
     pub max_renewed_bytes: usize,
     /// How long a host remembers a returned loan's rows, for a renewal that is still on its way.
@@ -149,6 +151,7 @@ impl ExecutorTuning {
             max_resent_bytes: base.limit(4 << 20, 16 << 10),
             sent_log_chunk_bytes: base.limit(16 << 10, 64),
             sent_log_reserve_divisor: 8,
+            receiver_stalled_after: 30 * report_interval,
             max_renewed_bytes: base.limit(64 << 10, 256),
             returned_loan_retention: 10 * round_trip + 2 * epoch_interval,
 
