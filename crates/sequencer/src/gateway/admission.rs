@@ -463,11 +463,15 @@ impl Admission {
         if outlook.epoch_bytes > context.settings.memory.epoch_bytes && !submission.is_urgent {
             return Some(ThrottleReason::EpochsFull);
         }
-        let (used, room) = (outlook.log_bytes, context.settings.memory.log_bytes);
-        let held = self.tenants.account(submission.caller.tenant).logged_bytes.min(used);
-        // The last eighth of a tenant's quota is for its small requests.
+        // The last eighth of a tenant's quota is for its small requests. Large ones that waited are
+        // let go all at once, and would overrun it before the first of them showed in the log.
         let is_large = submission.encoded.len() > MAX_SMALL_BYTES;
-        let max_held = quota(room, used - held) / 8 * if is_large { 7 } else { 8 };
+        let account = self.tenants.account(submission.caller.tenant);
+        let under_way = if is_large { account.bytes_under_way(outlook.head) } else { 0 };
+        let (used, room) = (outlook.log_bytes + under_way, context.settings.memory.log_bytes);
+        let held = account.logged_bytes.min(used);
+        let max_held =
+            quota(room, outlook.log_bytes.saturating_sub(held)) / 8 * if is_large { 7 } else { 8 };
         (held >= max_held && !submission.is_urgent).then_some(ThrottleReason::LogFull { is_large })
     }
 

@@ -9,6 +9,8 @@ use super::estimates::Estimates;
 
 /// A tenant's bytes in the log are counted in steps of this many epochs.
 const LOGGED_STEP_EPOCHS: u64 = 16;
+/// A request is taken to be in the log this many epochs after it was sent.
+const UNDER_WAY_EPOCHS: usize = 4;
 /// Estimates take requests to learn, so they are kept this many times as long as other traffic.
 const ESTIMATE_MEMORIES: u32 = 300;
 
@@ -22,6 +24,8 @@ pub struct Account {
     logged: VecDeque<(Epoch, usize)>,
     pub logged_bytes: usize,
     logged_at: Time,
+    /// The bytes sent in each of the last few epochs.
+    under_way: [(Epoch, usize); UNDER_WAY_EPOCHS],
 }
 
 impl Tenants {
@@ -42,9 +46,18 @@ impl Tenants {
 }
 
 impl Account {
+    /// The bytes that may not have reached the log yet.
+    pub fn bytes_under_way(&self, head: Epoch) -> usize {
+        let recent =
+            self.under_way.iter().filter(|(sent, _)| *sent > head.back(UNDER_WAY_EPOCHS as u64));
+        recent.map(|(_, bytes)| bytes).sum()
+    }
+
     #[inline]
     pub fn note_logged(&mut self, bytes: usize, head: Epoch, now: Time) {
         (self.logged_bytes, self.logged_at) = (self.logged_bytes + bytes, now);
+        let (epoch, sent) = &mut self.under_way[head.0 as usize % UNDER_WAY_EPOCHS];
+        (*epoch, *sent) = (head, if *epoch == head { *sent + bytes } else { bytes });
         match self.logged.back_mut().filter(|(last, _)| head <= *last) {
             Some((_, total)) => *total += bytes,
             None => self.logged.push_back((Epoch(head.0 + LOGGED_STEP_EPOCHS), bytes)),
