@@ -41,7 +41,7 @@ RANDOM = {
     "doctor": ["-worlds", "mix,fee,tally", "-faults", "storm,majority", "-seconds", "30", "-doctor"],
 }
 # The groups of directed.py with their cores, the longest first.
-DIRECTED = {"recovery": 4, "absence": 2, "outage": 1, "lifetime": 2, "fairness": 4, "operations": 2, "rot": 1, "clients": 2, "following": 1, "security": 1, "shares": 2,
+DIRECTED = {"recovery": 4, "fairness": 4, "absence": 2, "outage": 1, "lifetime": 2, "operations": 2, "rot": 1, "clients": 2, "following": 1, "security": 1, "shares": 2,
             "revocation": 2, "fees": 2, "limits": 2, "phantoms": 1, "drain": 2, "keys": 1, "catalog": 1, "discovery": 2, "copies": 1, "idle": 1}
 
 
@@ -65,8 +65,9 @@ def run_all(waiting, logs):
             os.killpg(child.pid, number)
     try:
         while waiting or running:
-            while waiting and slots and min(waiting[0][1], most) <= len(idle):
-                name, count, command = waiting.pop(0)
+            while slots and (part := next((it for it in waiting if min(it[1], most) <= len(idle)), None)):
+                waiting.remove(part)
+                name, count, command = part
                 cores, idle, slot = idle[:count], idle[count:], slots.pop(0)
                 with open(logs / f"{name}.log", "w") as log:
                     command = command(args.port + PORTS_EACH * slot)
