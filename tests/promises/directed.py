@@ -494,8 +494,8 @@ def drain():
         threading.Thread(target=listen, daemon=True).start()
         for command in [[BINARY, "get", "k", "--endpoint"]] + [line.split() for line in os.environ.get("CONFORM", "").split(";") if line]:
             seen.clear()  # the token is too long to hide in a few hundred compressed bytes
-            subprocess.run([*command, f"127.0.0.1:{PORT + 190}"], env={"LOCKSTEP_TOKEN": secrets.token_hex(2000)}, input=b"", capture_output=True, timeout=60)
-            expect("C5", f"{command[0]} has a token and no CA", 0 < sum(map(len, seen)) < 1000, True)
+            subprocess.run([*command, f"127.0.0.1:{PORT + 190}"], env={**os.environ, "LOCKSTEP_TOKEN": secrets.token_hex(2000)}, input=b"", capture_output=True, timeout=60)
+            expect("C5", f"{command} has a token and no CA", 0 < sum(map(len, seen)) < 1000, True)
 
 
 def revocation():
