@@ -21,6 +21,7 @@
 use bytes::Bytes;
 use lockstep_model::{
     Blob, Change, Digest, LogTime, Settings, StateHash,
+    ageing::RecordAges,
     catalog::{BuildChange, Catalog},
     codec, limits,
     log::Stamp,
@@ -43,6 +44,7 @@ pub struct Summary {
     pub time: LogTime,
     pub sums: Sums,
     pub retired_records: StateHash,
+    pub record_ages: RecordAges,
     pub catalog: Catalog,
     /// Unfinished, in the order of admission.
     pub tasks: Vec<Task>,
@@ -225,7 +227,8 @@ pub fn restore(store: &dyn View, settings: &Settings) -> Result<Option<(Summary,
         }
     };
     summary.catalog.restore_code(|digest| read_build(store, digest))?;
-    let mut records = Records::new(settings, summary.retired_records);
+    let mut records =
+        Records::new(settings, summary.retired_records).with_ages(summary.record_ages.clone());
     store.scan(layout::RECORDS, layout::BUILDS, &mut |key, chunk| {
         records.restore(layout::chunk_expiry(key).expect("the key of a chunk"), chunk);
         true

@@ -283,9 +283,14 @@ impl Replica {
             old != watermark
                 || context.now - *at >= context.tuning.executor.checkpoint_report_interval
         }) {
+            let serving = match &self.phase {
+                Phase::Running(running) => running.serving(context),
+                _ => None,
+            };
             for zone in Zone::ALL {
                 let dispatcher = NodeId::Sequencer(context.feeding_lane(), zone);
-                context.send(dispatcher, Up::Checkpoint { watermark: watermark.clone(), durable });
+                let watermark = watermark.clone();
+                context.send(dispatcher, Up::Checkpoint { watermark, durable, serving });
             }
             self.reported = Some((watermark.clone(), context.now));
         }

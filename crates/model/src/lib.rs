@@ -4,6 +4,7 @@
 //! crate defines both sides of it: what is in the log ([`txn`], [`log`]) and what one transaction
 //! does ([`evaluate()`]). It also holds what the nodes say to each other ([`message`]).
 
+pub mod ageing;
 mod allowance;
 pub mod blob;
 mod by_epoch;

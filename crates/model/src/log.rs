@@ -7,7 +7,9 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Digest, Epoch, LaneId, LogTime, NodeId, PartitionId, Topology, Zone, codec,
+    Digest, Epoch, LaneId, LogTime, NodeId, PartitionId, Topology, Zone,
+    ageing::ServiceMark,
+    codec,
     message::Watermark,
     slice::Slice,
     store::{Entry, EntryId},
@@ -20,6 +22,8 @@ pub enum LaneEntry {
     CopyForward(CopyForward),
     /// The watermark of every partition that the lane feeds, or of every one that its ward feeds.
     Watermarks(Vec<(PartitionId, Watermark)>),
+    /// For each partition that the lane feeds and that has served.
+    ServiceMarks(Vec<(PartitionId, ServiceMark)>),
 }
 
 /// An epoch's cross-partition transactions are ordered and planned in this many *rounds*, one after
@@ -181,6 +185,7 @@ impl Part {
                 copy_forward.slices.iter().map(Slice::bytes).sum()
             }
             Some(LaneEntry::Watermarks(watermarks)) => size_of_val(&watermarks[..]),
+            Some(LaneEntry::ServiceMarks(marks)) => size_of_val(&marks[..]),
             None => 0,
         };
         size_of::<Part>() + content

@@ -464,7 +464,14 @@ pub enum Up {
     /// For the replica's sent log. It is repeated for as long as it is not empty.
     Reclaims(Reclaims),
     /// The replica's checkpoint, or with `durable` unset the one that it is fetching.
-    Checkpoint { watermark: Watermark, durable: bool },
+    Checkpoint { watermark: Watermark, durable: bool, serving: Option<Serving> },
+}
+
+/// A replica's word that it is up to date, for its partition's [service marks](crate::ageing).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Serving {
+    /// The time of the newest epoch that has been unfinished for long.
+    pub newest_stuck: Option<LogTime>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -66,12 +66,18 @@ impl Settings {
         self.epoch_interval.max(self.report_interval)
     }
 
-    /// When an idempotency record made at `made` stops counting. It outlives every copy submitted
-    /// within `request_ttl` of the first, and the time is rounded up so that records expire in bulk.
+    /// The earliest time at which an idempotency record made at `made` stops counting: an outage
+    /// [postpones](crate::ageing) that. It outlives every copy submitted within `request_ttl` of the
+    /// first, and the time is rounded up so that records expire in bulk.
     pub fn record_expiry(&self, made: LogTime) -> LogTime {
         let step_ms = self.expiry_step_ms();
         let rounded = LogTime { millis: (made.millis / step_ms + 1) * step_ms };
-        rounded + self.request_ttl + self.copy_lifetime
+        rounded + self.record_life()
+    }
+
+    /// For how long a record counts while its partition serves.
+    pub fn record_life(&self) -> Duration {
+        self.request_ttl + self.copy_lifetime
     }
 
     /// The time between two expiries.

@@ -19,6 +19,7 @@ use smallvec::SmallVec;
 
 use crate::{
     Allowance, Blob, Change, Digest, Epoch, LogTime, PartitionId, Tenant,
+    ageing::ServiceMark,
     codec::{self, Raw, shared::Shared},
     log::{BatchId, ROUNDS, Section},
     txn::{Access, IdempotencyRecord},
@@ -34,6 +35,8 @@ pub struct Slice {
     pub cross_partition: u32,
     /// The local transactions, with the envelope of each section's first.
     pub locals: Vec<(Envelope, Section)>,
+    /// A slice may hold nothing else.
+    pub service_mark: Option<ServiceMark>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

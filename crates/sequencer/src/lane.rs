@@ -341,7 +341,8 @@ fn part_for(reader: LaneId, lane: LaneId, whole: &Part, topology: Topology) -> P
             whole.content.clone()
         }
         Some(LaneEntry::Watermarks(_)) => whole.content.clone(),
-        Some(LaneEntry::CopyForward(_)) | None => None,
+        Some(LaneEntry::ServiceMarks(_)) if reader == lane => whole.content.clone(),
+        Some(LaneEntry::CopyForward(_) | LaneEntry::ServiceMarks(_)) | None => None,
     };
     Part { content, ..*whole }
 }

@@ -428,6 +428,10 @@ impl Sequencer {
         if head == Some(assembler.done()) {
             dispatcher.release_log(lane, assembler, chain, context);
         }
+        if in_touch {
+            let is_down = |partition| self.gateway.admission.is_down(partition);
+            dispatcher.service.poll(is_down, chain.head().time, lane, context);
+        }
         if let Some(deputy) = &mut self.deputy {
             deputy.poll(self.gateway.admission.health.silence(deputy.ward), lane, chain, context);
         }

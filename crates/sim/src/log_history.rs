@@ -6,7 +6,8 @@
 use std::collections::{BTreeMap, HashSet};
 
 use lockstep_model::{
-    Digest, Epoch, HashMap, LaneId, NodeId, Topology,
+    Digest, Epoch, HashMap, LaneId, NodeId, PartitionId, Topology,
+    ageing::ServiceMark,
     log::{Batch, Cut, EpochRecord, LaneEntry, Stamp},
     store::{Entry, EntryId},
 };
@@ -20,6 +21,14 @@ pub struct LogHistory {
     history: Vec<Digest>,
     head: EpochRecord,
     batches: HashSet<(NodeId, u64, u64)>,
+}
+
+/// What an epoch holds that decides outcomes.
+#[derive(Default)]
+pub struct Contents {
+    pub batches: Vec<Batch>,
+    /// The last for each partition.
+    pub service_marks: BTreeMap<PartitionId, ServiceMark>,
 }
 
 impl LogHistory {
@@ -65,8 +74,8 @@ impl LogHistory {
     }
 
     /// Takes a node's word that `stamp` is committed. Returns the epochs that this adds to history,
-    /// oldest first, each with its batches.
-    pub fn release(&mut self, mut stamp: Stamp) -> Vec<(EpochRecord, Vec<Batch>)> {
+    /// oldest first, each with its contents.
+    pub fn release(&mut self, mut stamp: Stamp) -> Vec<(EpochRecord, Contents)> {
         let mut records = Vec::new();
         while stamp.epoch > self.head.epoch {
             let Some((record, _)) = self.candidates.get(&(stamp.epoch, stamp.hash)) else {
@@ -84,37 +93,41 @@ impl LogHistory {
         records.into_iter().rev().map(|record| self.append(record)).collect()
     }
 
-    fn append(&mut self, record: EpochRecord) -> (EpochRecord, Vec<Batch>) {
+    fn append(&mut self, record: EpochRecord) -> (EpochRecord, Contents) {
         let (epoch, head) = (record.epoch, &self.head);
         let step_ms = record.time.millis.checked_sub(head.time.millis);
         assert!(matches!(step_ms, Some(..=1000)), "log time goes back or leaps in epoch {epoch}");
         assert!(record.truncation_point <= epoch, "the truncation point is ahead of epoch {epoch}");
 
         let cuts = |lane: LaneId| (head.cuts[lane.index()], record.cuts[lane.index()]);
-        let batches: Vec<Batch> =
-            record.lane_order().flat_map(|lane| self.between(lane, cuts(lane))).collect();
-        for Batch { id, .. } in &batches {
+        let mut contents = Contents::default();
+        for entry in record.lane_order().flat_map(|lane| self.between(lane, cuts(lane))) {
+            match entry {
+                LaneEntry::Batch(batch) => contents.batches.push(batch),
+                LaneEntry::ServiceMarks(marks) => contents.service_marks.extend(marks),
+                _ => {}
+            }
+        }
+        for Batch { id, .. } in &contents.batches {
             let fresh = self.batches.insert((id.origin, id.boot, id.number));
             assert!(fresh, "{id:?} is in the log twice");
         }
         self.history.push(record.stamp().hash);
         self.head = record.clone();
-        (record, batches)
+        (record, contents)
     }
 
-    fn between(&self, lane: LaneId, (after, through): (Cut, Cut)) -> Vec<Batch> {
-        let (mut id, mut batches) = (through.entry, Vec::new());
+    fn between(&self, lane: LaneId, (after, through): (Cut, Cut)) -> Vec<LaneEntry> {
+        let (mut id, mut entries) = (through.entry, Vec::new());
         while id.index > after.entry.index {
             let Some((entry, previous)) = self.entries.get(&(lane, id.hash)) else {
                 panic!("an epoch covers {id:?} of lane {lane}, which no member has written");
             };
-            if let Some(LaneEntry::Batch(batch)) = LaneEntry::of(entry) {
-                batches.push(batch);
-            }
+            entries.extend(LaneEntry::of(entry));
             id = *previous;
         }
         assert_eq!(id, after.entry, "lane {lane} has lost an entry that an epoch covers");
-        batches.reverse();
-        batches
+        entries.reverse();
+        entries
     }
 }

@@ -8,20 +8,23 @@ use std::collections::BTreeMap;
 use lockstep_model::{
     Blob, Digest, Epoch, ExecResult, HashMap, LogTime, NodeId, PartitionId, Position, Settings,
     Slot, StateHash, Topology, Workspace,
+    ageing::RecordAges,
     catalog::Catalog,
     codec, evaluate,
     log::{self, Batch, EpochRecord},
     txn::{IdempotencyRecord, Txn},
 };
 
-use crate::procedures::Procedures;
+use crate::{log_history::Contents, procedures::Procedures};
 
 pub struct Oracle {
     topology: Topology,
     settings: Settings,
     rows: BTreeMap<Blob, Blob>,
-    /// With the time at which each is forgotten.
+    /// With the earliest expiry of each.
     records: HashMap<(Slot, Digest), (IdempotencyRecord, LogTime)>,
+    /// By partition.
+    ages: Vec<RecordAges>,
     catalog: Catalog,
     current: Vec<StateHash>,
     /// By epoch, then by partition.
@@ -49,6 +52,7 @@ impl Oracle {
             settings,
             rows: BTreeMap::new(),
             records: HashMap::default(),
+            ages: vec![RecordAges::default(); topology.partitions.into()],
             catalog: Catalog::default(),
             current: empty.clone(),
             hashes: vec![empty],
@@ -69,7 +73,11 @@ impl Oracle {
         self.catalog.find(module.as_bytes(), end).map_or(0, |module| module.info.version)
     }
 
-    pub fn run_epoch(&mut self, record: &EpochRecord, batches: &[Batch]) -> Vec<Run> {
+    pub fn run_epoch(&mut self, record: &EpochRecord, contents: &Contents) -> Vec<Run> {
+        let Contents { batches, service_marks } = contents;
+        for (partition, &mark) in service_marks {
+            self.ages[partition.index()].advance(mark, record.time, &self.settings);
+        }
         let mut envelopes = Vec::new();
         for (batch, offsets) in log::order(batches) {
             let locals = batch.locals.iter().map(|(_, section)| section);
@@ -116,8 +124,11 @@ impl Oracle {
         workspace.set_allowance(txn.read_write_set.allowance);
         workspace.check_partitions(&txn.read_write_set, self.topology);
         let request = txn.read_write_set.request;
-        let prior = request.and_then(|request| self.records.get(&(request.slot, request.id)));
-        let prior = prior.filter(|(_, expiry)| *expiry > time).map(|(record, _)| record.clone());
+        let prior = request.and_then(|request| {
+            let (record, bucket) = self.records.get(&(request.slot, request.id))?;
+            let ages = &self.ages[self.topology.partition_of_slot(request.slot).index()];
+            ages.is_live(*bucket, time).then(|| record.clone())
+        });
 
         let (exec_result, record) =
             evaluate(txn, at, expired, prior, &mut workspace, &self.catalog, &mut Procedures);

@@ -6,9 +6,13 @@
 //! - Can it catch up by replay, or does it need a state transfer? See [`Running::is_stranded`].
 //! - Should an operator count it as serving? See [`Running::impediment`].
 //! - Should sequencers hold back requests for it? See [`Running::health_issue`].
+//! - Could a caller learn an outcome from it, so that records may age? See [`Running::serving`].
 //! - Could a sibling catch up from a copy of its state? See [`Running::is_fit_to_donate`].
 
-use lockstep_model::{Epoch, StateHash, Time, message::HealthIssue};
+use lockstep_model::{
+    Epoch, StateHash, Time,
+    message::{HealthIssue, Serving},
+};
 
 use super::Running;
 use crate::{context::Context, schedule::NoHash};
@@ -91,6 +95,14 @@ impl Running {
         }
         self.has_stopped_short = admitted < self.released.through
             && context.now - self.admitted_since.1 > context.tuning.executor.max_stop_behind;
+    }
+
+    /// `None` unless it answers new requests as they come.
+    pub fn serving(&self, context: &Context) -> Option<Serving> {
+        let now = context.now;
+        let serves = !self.audit.is_mute(now) && self.subscription.is_current(self.admitted(), now);
+        let wait = context.tuning.executor.hold_records_after;
+        serves.then(|| Serving { newest_stuck: self.scheduler.newest_unfinished_for(wait) })
     }
 
     pub(super) fn is_fit_to_donate(&self, now: Time) -> bool {

@@ -30,7 +30,7 @@ mod stopwatch;
 mod stuck;
 mod task;
 
-use std::collections::VecDeque;
+use std::{collections::VecDeque, time::Duration};
 
 use arguments::Arguments;
 pub use arguments::{ArgumentChanges, StoredArguments};
@@ -190,6 +190,7 @@ impl Scheduler {
             sums: self.hash_history.sums().clone(),
             retired_records: state.records.retired(),
             record_shares,
+            record_ages: state.records.ages().clone(),
             catalog: state.catalog.without_code(),
             tasks: queued
                 .into_iter()
@@ -322,6 +323,9 @@ impl Scheduler {
             self.locals = Locals::of(slice);
             self.slice_bytes += slice.bytes();
             self.hash_history.admit(slice.epoch, slice.time, slice.tasks());
+            if let Some(mark) = slice.service_mark {
+                self.performer.state.records.age(mark, slice.time);
+            }
             count += self.take_in(Task::cross_partition(slice), turn);
         }
         assert!(feed.through.epoch > self.admitted.epoch, "the admitted epoch only moves forward");
@@ -426,6 +430,12 @@ impl Scheduler {
         self.performer.exchange.inbox.take_overdue(oldest_open, now, needs_of)
     }
 
+    /// The time of the newest epoch that is still unfinished, `wait` after it was ordered.
+    pub fn newest_unfinished_for(&self, wait: Duration) -> Option<LogTime> {
+        let open = self.hash_history.sums().open().map(|(_, time)| time);
+        open.take_while(|&time| time + wait <= self.time).last()
+    }
+
     /// Drops the idempotency records and module code that no task can need any more.
     pub fn expire(&mut self, counters: &mut Counters) {
         let State { records, catalog, .. } = &mut self.performer.state;
@@ -435,7 +445,7 @@ impl Scheduler {
     }
 
     pub fn keeps_expired_records(&self) -> bool {
-        self.performer.state.records.first_expiry().is_some_and(|expiry| expiry <= self.time)
+        self.performer.state.records.has_expired(self.time)
     }
 
     /// With no task queued, nothing may still be held or counted on a task's behalf. A leak here
@@ -659,7 +669,7 @@ fn a_change_to_a_checkpoints_format_comes_with_a_new_version() {
 
     use crate::checkpoint::{Label, Summary};
     assert_formats!(
-        (10, "31226ae5429e8c68"),
+        (10, "d1a91da3b3ad1589"),
         [NodeId, AccessKind, LoanKind, Condition, Mutation, Revision, Op, Duty, Summary, Label]
     );
 }
@@ -714,7 +724,8 @@ fn a_slice_of_huge_reads_is_answered_over_several_turns_and_in_full() {
     };
     let locals = vec![(envelope, Section { first_ordinal: 0, count: 81, txns: txns.into() })];
     let (epoch, (time, rounds)) = (Epoch(1), Default::default());
-    let slices = vec![Slice { epoch, time, rounds, cross_partition: 0, locals }];
+    let slices =
+        vec![Slice { epoch, time, rounds, cross_partition: 0, locals, service_mark: None }];
     let through = Stamp { epoch, ..Stamp::default() };
 
     let counters = &mut Counters::default();

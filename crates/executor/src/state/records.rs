@@ -1,8 +1,8 @@
 //! Idempotency records: 1.2 million a partition at peak, each read at most a few times.
 //!
 //! As rows they would double the work of a checkpoint. Instead they are appended to a bucket per
-//! expiry time, stored as a few large chunks, and dropped a bucket at a time. Whether a record
-//! counts depends only on log time, so replicas need not drop them in step.
+//! earliest expiry, stored as a few large chunks, and dropped a bucket at a time. Whether a record
+//! counts [depends only on the log](lockstep_model::ageing), so replicas need not drop them in step.
 //!
 //! A burst can put any amount in one bucket, so a bucket is a run of pages. That bounds both an
 //! offset in the index and a stored chunk.
@@ -13,6 +13,7 @@ use std::{collections::BTreeMap, ops::RangeBounds};
 
 use lockstep_model::{
     Blob, Change, Digest, LogTime, Settings, StateHash, Tenant, Zone,
+    ageing::{RecordAges, ServiceMark},
     codec::{self, Raw},
     quota,
     txn::IdempotencyRecord,
@@ -27,7 +28,8 @@ const INDEX_BYTES: usize = 24;
 
 pub struct Records {
     settings: Settings,
-    /// By expiry.
+    ages: RecordAges,
+    /// By earliest expiry.
     buckets: BTreeMap<LogTime, Bucket>,
     pages: Slab<Page>,
     /// An id has at most one entry, its newest.
@@ -95,6 +97,7 @@ impl Records {
     pub fn new(settings: &Settings, retired: StateHash) -> Records {
         Records {
             settings: settings.clone(),
+            ages: RecordAges::default(),
             buckets: BTreeMap::new(),
             pages: Slab::new(),
             index: Index::new(),
@@ -105,6 +108,20 @@ impl Records {
             unstored_bytes: 0,
             encoded: Vec::new(),
         }
+    }
+
+    /// With the ages that a checkpoint holds.
+    pub fn with_ages(self, ages: RecordAges) -> Records {
+        Records { ages, ..self }
+    }
+
+    pub fn ages(&self) -> &RecordAges {
+        &self.ages
+    }
+
+    /// Takes in the mark of a slice with this time.
+    pub fn age(&mut self, mark: ServiceMark, time: LogTime) {
+        self.ages.advance(mark, time, &self.settings);
     }
 
     pub fn bytes(&self) -> usize {
@@ -127,8 +144,9 @@ impl Records {
         [(Tenant::ANYONE, 100 * self.bytes / room)].into_iter().chain(named)
     }
 
-    pub fn first_expiry(&self) -> Option<LogTime> {
-        self.buckets.keys().next().copied()
+    /// Whether any records that no longer count at `now` are still here.
+    pub fn has_expired(&self, now: LogTime) -> bool {
+        self.buckets.range(..=now).any(|(&bucket, _)| !self.ages.is_live(bucket, now))
     }
 
     pub fn retired(&self) -> StateHash {
@@ -144,7 +162,7 @@ impl Records {
     #[inline]
     pub fn get(&self, id: Digest, time: LogTime) -> Option<IdempotencyRecord> {
         let place = self.find(id)?;
-        let live = self.pages[place.page as usize].expiry > time;
+        let live = self.ages.is_live(self.pages[place.page as usize].expiry, time);
         live.then(|| codec::decode(self.at(place)).expect("records are encoded here"))
     }
 
@@ -184,11 +202,13 @@ impl Records {
     /// Drops the buckets that have expired by `now`, except those that an unfinished transaction
     /// could still read or add to. `open` holds the times of those, ascending. Returns how many.
     pub fn expire(&mut self, now: LogTime, open: impl Iterator<Item = LogTime>) -> usize {
-        let mut open = open.peekable();
+        let open = Vec::from_iter(open);
+        self.ages.compact(now, &open);
+        let mut open = open.into_iter().peekable();
         let mut unneeded = Vec::new();
         for &expiry in self.buckets.keys().take_while(|&&expiry| expiry <= now) {
             while open.next_if(|&time| self.settings.record_expiry(time) < expiry).is_some() {}
-            if open.peek().is_none_or(|&time| time >= expiry) {
+            if !self.ages.is_live(expiry, open.peek().copied().unwrap_or(now)) {
                 unneeded.push(expiry);
             }
         }
@@ -348,7 +368,11 @@ mod tests {
         for mut records in [records, restored] {
             assert!((0..count).map(record).all(|made| records.get(made.id, time) == Some(made)));
             assert!(records.take_changes().is_empty());
-            assert_eq!(records.expire(settings.record_expiry(time), std::iter::empty()), 1);
+            let mark = ServiceMark { served: 2 * settings.request_ttl, held_through: None };
+            let (first, last) = (time + settings.copy_lifetime, time + mark.served);
+            [first, last].into_iter().for_each(|time| records.age(mark, time));
+            assert_eq!(records.expire(last, std::iter::empty()), 0);
+            assert_eq!(records.expire(last + settings.epoch_interval, std::iter::empty()), 1);
             assert_eq!((records.bytes(), records.retired()), (0, hash));
             assert_eq!(records.get(record(count - 1).id, time), None);
             assert_eq!(records.take_changes(), deleted);

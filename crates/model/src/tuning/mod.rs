@@ -63,6 +63,7 @@ pub struct Base {
     /// See [`Settings::copy_lifetime`]. What may age a request before it is read is a fraction of
     /// it.
     pub copy_lifetime: Duration,
+    pub request_ttl: Duration,
     limit_divisor: u32,
 }
 
@@ -80,6 +81,7 @@ impl Tuning {
             idle_epoch_interval: settings.idle_epoch_interval(),
             election_timeout: settings.election_timeout,
             copy_lifetime: settings.copy_lifetime,
+            request_ttl: settings.request_ttl,
             limit_divisor: settings.limit_divisor,
         };
         require(base.limit_divisor > 0, "limits cannot be divided by zero")?;

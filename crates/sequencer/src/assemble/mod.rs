@@ -21,6 +21,7 @@ use std::{
 
 use lockstep_model::{
     Epoch, Event, LaneId, LogTime, NodeId, PartitionId, Time, Topology,
+    ageing::ServiceMark,
     codec::Raw,
     log::{
         self, Batch, BatchId, CopyForward, EpochRecord, LaneEntry, Offsets, Part, ROUNDS, Section,
@@ -78,6 +79,7 @@ struct Draft {
     rounds: [(Vec<u8>, HostedDraft); ROUNDS],
     cross_partition: u32,
     locals: Vec<(Envelope, Section)>,
+    service_mark: Option<ServiceMark>,
 }
 
 /// Where a cross-partition transaction is in the log.
@@ -99,12 +101,19 @@ impl Draft {
     }
 
     fn finish(self, record: &EpochRecord) -> Slice {
-        let Draft { rounds, cross_partition, locals } = self;
+        let Draft { rounds, cross_partition, locals, service_mark } = self;
         let rounds = rounds.map(|(lends, hosted)| Round {
             lends: lends.into_boxed_slice().into(),
             hosted: hosted.finish(),
         });
-        Slice { epoch: record.epoch, time: record.time, rounds, cross_partition, locals }
+        Slice {
+            epoch: record.epoch,
+            time: record.time,
+            rounds,
+            cross_partition,
+            locals,
+            service_mark,
+        }
     }
 }
 
@@ -181,6 +190,7 @@ impl Assembler {
         // A deputy has whole entries of its ward, which also hold what other lanes need.
         let feeds = |partition| context.topology.dispatcher_of(partition) == self.reader;
         let (mut batches, mut copy_forwards, mut watermarks) = (Vec::new(), Vec::new(), Vec::new());
+        let mut marks = Vec::new();
         for lane in record.lane_order() {
             for entry in self.parts[lane.index()].take(record.cuts[lane.index()].entry) {
                 match entry {
@@ -190,6 +200,7 @@ impl Assembler {
                     }
                     LaneEntry::CopyForward(_) => {}
                     LaneEntry::Watermarks(new) => watermarks.extend(new),
+                    LaneEntry::ServiceMarks(new) => marks.extend(new),
                 }
             }
         }
@@ -197,7 +208,7 @@ impl Assembler {
         let own = |batch: &Batch| batch.id.origin == context.me && record.time <= batch.deadline;
         let own_batches = log::order(&batches).filter(|(batch, _)| own(batch));
         let own_batches = own_batches.map(|(batch, offsets)| (batch.id, offsets)).collect();
-        let (slices, loan_counts) = slice(record, &batches, context.topology, self.reader);
+        let (slices, loan_counts) = slice(record, &batches, &marks, context.topology, self.reader);
         Some(Assembled {
             epoch: record.epoch,
             time: record.time,
@@ -215,10 +226,14 @@ impl Assembler {
 fn slice(
     record: &EpochRecord,
     batches: &[Batch],
+    marks: &[(PartitionId, ServiceMark)],
     topology: Topology,
     lane: LaneId,
 ) -> (Vec<(PartitionId, Slice)>, LoanCounts) {
     let mut drafts = BTreeMap::<PartitionId, Draft>::new();
+    for &(partition, mark) in marks.iter().filter(|(it, _)| topology.dispatcher_of(*it) == lane) {
+        drafts.entry(partition).or_default().service_mark = Some(mark);
+    }
     let envelope = |batch: &Batch, offsets: Offsets, ordinal| Envelope {
         index: offsets.index_of(ordinal),
         batch: batch.id,

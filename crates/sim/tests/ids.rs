@@ -1,0 +1,139 @@
+//! An id takes effect once, and its caller learns the outcome, after outages that are many times as
+//! long as an id's life.
+
+use std::time::Duration;
+
+use lockstep_model::{
+    LaneId, NodeId, Output, PartitionId, Topology, Zone,
+    txn::{Access, Draft, Mutation, Op},
+};
+use lockstep_sequencer::{Answer, Wait};
+use lockstep_sim::{Kind, MS, Micros, SECOND, Scenario, World};
+
+const TOPOLOGY: Topology = Topology { lanes: 2, partitions: 2 };
+const VIA: NodeId = NodeId::Sequencer(LaneId(1), Zone(0));
+/// Of a record: `request_ttl` and `copy_lifetime` together.
+const LIFE: Micros = 6 * SECOND;
+const OUTAGE: Micros = 4 * LIFE;
+
+/// Gives a wallet on each partition. With `is_busy`, others write all the time.
+fn running(is_busy: bool) -> (World, [String; 2]) {
+    let mut scenario = Scenario::calm(1, TOPOLOGY);
+    scenario.settings.request_ttl = Duration::from_secs(4);
+    scenario.settings.copy_lifetime = Duration::from_secs(2);
+    scenario.kinds = enum_map::EnumMap::from_fn(|kind| u64::from(kind == Kind::BlindWrite));
+    scenario.request_gap_us = if is_busy { 10 * MS } else { SECOND };
+    let mut world = World::new(scenario);
+    world.demand_serving();
+    world.run_for(SECOND);
+    let wallets = [0, 1].map(|home| {
+        let mut keys = (0..).map(|number| format!("{{wallet{number}}}"));
+        keys.find(|key| TOPOLOGY.partition_of(key.as_bytes()).0 == home).unwrap()
+    });
+    (world, wallets)
+}
+
+/// Adds 1 to each wallet, under an id on the partition of the first.
+fn payment(wallets: &[String]) -> Draft {
+    let mutations = wallets.iter().map(|it| Mutation::Add(it.clone().into(), 1)).collect();
+    let op = Op::Update { checks: Vec::new(), mutations };
+    Draft { id: Some(format!("{}order-1", wallets[0]).into()), accesses: Vec::new(), op }
+}
+
+fn ask(world: &mut World, draft: Draft, wait: Wait) -> Answer {
+    let txn = world.seal(draft);
+    let submission_id = world.submit(VIA, &txn, wait, SECOND);
+    world.demand("it is answered", |world| world.answer(submission_id).is_some());
+    world.answer(submission_id).unwrap().clone()
+}
+
+fn is_on_record(world: &mut World, payment: &Draft) -> bool {
+    match ask(world, Draft { op: Op::LookUp, ..payment.clone() }, Wait::Outcome) {
+        Answer::Decided(_, Ok(Output::IdempotencyRecord(found))) => found.is_some(),
+        other => panic!("a look-up got {other:?}"),
+    }
+}
+
+fn pause(world: &mut World, partition: u16) {
+    for zone in Zone::ALL {
+        world.pause(NodeId::Replica(PartitionId(partition), zone), OUTAGE);
+    }
+}
+
+/// Sits out the outage. The payment must then be on record, not run again, and be forgotten in time.
+fn assert_paid_once(mut world: World, wallets: &[String]) {
+    world.run_for(OUTAGE);
+    world.demand_serving();
+    // The ages of records are part of a checkpoint.
+    world.run_for(SECOND);
+    TOPOLOGY.replicas().for_each(|node| world.crash(node, 10 * MS));
+    world.run_for(SECOND);
+    world.demand_serving();
+    world.run_for(500 * MS);
+
+    let payment = payment(wallets);
+    assert!(is_on_record(&mut world, &payment));
+    assert!(matches!(ask(&mut world, payment.clone(), Wait::Outcome), Answer::Decided(_, Ok(_))));
+    let accesses = wallets.iter().map(|it| Access::read(it.clone())).collect();
+    let read = ask(&mut world, Draft { id: None, accesses, op: Op::Read }, Wait::Outcome);
+    let Answer::Decided(_, Ok(Output::Rows(rows))) = read else { panic!("{read:?}") };
+    assert!(rows.len() == wallets.len() && rows.iter().all(|(_, coins)| **coins == *b"1"));
+
+    world.run_for(LIFE + SECOND);
+    assert!(!is_on_record(&mut world, &payment));
+    world.settle();
+}
+
+#[test]
+fn a_payment_that_is_saved_as_its_partition_stops_runs_once() {
+    let (mut world, wallets) = running(false);
+    pause(&mut world, 0);
+    assert!(matches!(ask(&mut world, payment(&wallets[..1]), Wait::Saved), Answer::Saved(_)));
+    assert_paid_once(world, &wallets[..1]);
+}
+
+#[test]
+fn a_payment_that_waits_on_a_healthy_partition_for_a_dead_one_runs_once() {
+    let (mut world, wallets) = running(false);
+    pause(&mut world, 1);
+    assert!(matches!(ask(&mut world, payment(&wallets), Wait::Saved), Answer::Saved(_)));
+    assert_paid_once(world, &wallets);
+}
+
+/// The payment has run and is in every checkpoint, but its answer may have been lost.
+#[test]
+fn a_payment_just_before_an_outage_of_either_of_its_partitions_runs_once() {
+    for partition in [0, 1] {
+        let (mut world, wallets) = running(false);
+        assert!(matches!(ask(&mut world, payment(&wallets), Wait::Outcome), Answer::Decided(..)));
+        world.run_for(SECOND);
+        pause(&mut world, partition);
+        assert_paid_once(world, &wallets);
+    }
+}
+
+#[test]
+fn a_payment_just_before_an_outage_of_its_lane_runs_once() {
+    let (mut world, wallets) = running(false);
+    assert!(matches!(ask(&mut world, payment(&wallets[..1]), Wait::Outcome), Answer::Decided(..)));
+    let lane = TOPOLOGY.dispatcher_of(PartitionId(0));
+    Zone::ALL.into_iter().for_each(|zone| world.kill(NodeId::Sequencer(lane, zone), OUTAGE));
+    assert_paid_once(world, &wallets[..1]);
+}
+
+#[test]
+fn a_healthy_partitions_records_stop_growing_while_a_payment_waits_for_a_dead_one() {
+    let (mut world, wallets) = running(true);
+    let bytes = |world: &World| {
+        world.replica_status(NodeId::Replica(PartitionId(0), Zone(0))).unwrap().record_bytes
+    };
+    world.run_for(2 * LIFE);
+    let usual = bytes(&world);
+    pause(&mut world, 1);
+    assert_eq!(ask(&mut world, payment(&wallets), Wait::Outcome), Answer::Unknown);
+    world.run_for(OUTAGE - SECOND);
+    assert!((usual..usual * 5 / 2).contains(&bytes(&world)), "{} after {usual}", bytes(&world));
+    world.run_for(2 * LIFE);
+    assert!(bytes(&world) < usual * 5 / 4, "{} after {usual}", bytes(&world));
+    world.settle();
+}
