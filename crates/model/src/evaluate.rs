@@ -1,9 +1,11 @@
 //! What one transaction does, given its rows. Replicas and the serial oracle both call this.
 
 use crate::{
-    Abort, AbortCode, Blob, ExecResult, Halt, Outcome, Output, Position, Wanted, Workspace,
+    Abort, AbortCode, Blob, ExecResult, Halt, Outcome, Output, Position, Workspace,
     catalog::{Catalog, Module},
-    codec, limits,
+    codec,
+    discovery::Discovery,
+    limits,
     txn::{AccessKind, Check, Condition, IdempotencyRecord, Mutation, Op, ReadWriteSet, Txn},
 };
 
@@ -55,23 +57,25 @@ pub fn evaluate(
     if txn.op.discovers() {
         workspace.note_undeclared();
     }
+    if let Discovery::Traced(tracing) = &txn.discovery {
+        workspace.trace_beyond(&tracing.declared);
+    }
     let mut result = run(&txn.op, position, workspace, catalog, runtime);
     if request.is_some() {
         result = result.and_then(fit_record);
     }
-    let mut wanted = workspace.take_touched();
-    wanted.truncate(limits::KEYS);
-    let wanted_bytes = wanted.iter().map(|access| access.key.len()).sum();
+    let wanted = txn.discovery.wanted(&txn.read_write_set.accesses, workspace, &mut result);
+    let wanted_bytes = wanted.iter().flat_map(|it| &it.accesses).map(|it| it.key.len()).sum();
     workspace.note_returned(result.as_ref().map_or(0, bytes_of).max(wanted_bytes));
     let is_over_allowance = workspace.is_over_allowance();
-    if result.is_err() || !wanted.is_empty() || is_over_allowance {
+    if result.is_err() || wanted.is_some() || is_over_allowance {
         workspace.discard_changes();
     }
     if is_over_allowance {
         return (ExecResult::OverAllowance, None);
     }
-    if !wanted.is_empty() {
-        return (ExecResult::Stale(Wanted { accesses: wanted, depth: workspace.depth() }), None);
+    if let Some(wanted) = wanted {
+        return (ExecResult::Stale(wanted), None);
     }
     let outcome: Outcome = match result {
         Ok(output) => Ok(output),

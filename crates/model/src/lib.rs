@@ -13,6 +13,7 @@ pub mod clock;
 pub mod codec;
 mod counters;
 mod deposit;
+pub mod discovery;
 mod evaluate;
 mod hash;
 mod ids;

@@ -15,8 +15,8 @@ use crate::{
 pub enum ExecResult {
     /// The final answer. For a repeated request it is that of the first copy, position included.
     Decided(Position, Outcome),
-    /// Reconnaissance was out of date: the call wanted other keys too. Nothing was written or
-    /// recorded.
+    /// Reconnaissance was wrong: the call wanted other keys too, or had been given too many. Nothing
+    /// was written or recorded.
     Stale(Wanted),
     /// The copy needed more than its allowance. Nothing was written or recorded.
     OverAllowance,
@@ -29,11 +29,14 @@ pub enum ExecResult {
 /// What a stale run found out.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Wanted {
-    /// The accesses that it had not declared.
+    /// The accesses that it had not declared, or its [trace](crate::discovery) if it was traced.
     pub accesses: Vec<Access>,
     /// How many reads, writes and scans it made before the first of those. A run that declares them
-    /// makes more, unless the data or the procedure has changed.
+    /// makes more, unless the data or the procedure has changed. Of a trace, how many accesses come
+    /// before the first that was not declared.
     pub depth: u32,
+    /// Whether it passed a limit, perhaps only by its guesses. It then gives no accesses.
+    pub is_too_large: bool,
 }
 
 pub type Outcome = Result<Output, Abort>;

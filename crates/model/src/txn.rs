@@ -13,7 +13,9 @@ use smallvec::SmallVec;
 use crate::{
     Allowance, Blob, Digest, PartitionId, Position, Slot, Tenant, Topology, blob,
     catalog::{self, Revision},
-    codec, limits, placement,
+    codec,
+    discovery::Discovery,
+    limits, placement,
 };
 
 /// The API keeps this key for the cluster's own use. No prefix covers it, since it has no `{tag}`.
@@ -24,6 +26,7 @@ pub struct Txn {
     /// First, so that sequencers can decode it and skip the rest.
     pub read_write_set: ReadWriteSet,
     pub op: Op,
+    pub discovery: Discovery,
 }
 
 /// The planner only passes keys on, so its keys are [`Raw`](codec::Raw) and point into the log.
@@ -262,7 +265,8 @@ impl Txn {
     pub fn encode_for(&self, tenant: Tenant, out: &mut Vec<u8>) {
         let ReadWriteSet { allowance, tenant: _, request, accesses, everywhere } =
             &self.read_write_set;
-        codec::append(out, &(allowance, tenant, request, accesses, everywhere, &self.op));
+        codec::append(out, &(allowance, tenant, request, accesses, everywhere));
+        codec::append(out, &(&self.op, &self.discovery));
     }
 
     /// Changes the allowance of an encoded transaction.
@@ -274,13 +278,14 @@ impl Txn {
     /// Reads the table of tokens, if its version is later than `newer_than`. No draft can do that.
     pub fn read_tokens(newer_than: u32) -> Txn {
         let op = Op::ReadModule { name: catalog::TOKENS.into(), newer_than };
-        Txn { read_write_set: ReadWriteSet::default(), op }
+        Txn { read_write_set: ReadWriteSet::default(), op, discovery: Discovery::Declared }
     }
 
     /// Makes `table` this version of the table of tokens, if the version is the next one.
     pub fn write_tokens(version: u32, table: Bytes) -> Txn {
         let op = Op::Deploy { name: catalog::TOKENS.into(), version, code: table };
-        Txn { read_write_set: ReadWriteSet { everywhere: true, ..ReadWriteSet::default() }, op }
+        let read_write_set = ReadWriteSet { everywhere: true, ..ReadWriteSet::default() };
+        Txn { read_write_set, op, discovery: Discovery::Declared }
     }
 }
 
@@ -409,6 +414,7 @@ impl Draft {
                 ..ReadWriteSet::default()
             },
             op,
+            discovery: Discovery::Declared,
         })
     }
 }

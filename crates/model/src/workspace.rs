@@ -10,7 +10,9 @@
 use std::{collections::BTreeMap, ops::Bound};
 
 use crate::{
-    Abort, AbortCode, Allowance, Amount, Blob, Row, Size, Topology, blob, deposit, limits,
+    Abort, AbortCode, Allowance, Amount, Blob, Row, Size, Topology, blob, deposit,
+    discovery::Trace,
+    limits,
     txn::{Access, ReadWriteSet},
 };
 
@@ -56,6 +58,8 @@ pub struct Workspace {
     recon: bool,
     /// See [`Wanted::depth`](crate::Wanted::depth).
     depth: u32,
+    trace: Option<Box<Trace>>,
+    has_scanned: bool,
 }
 
 #[derive(Debug)]
@@ -77,6 +81,7 @@ impl Workspace {
         (self.read, self.written, self.returned_bytes, self.fuel, self.overhead_fuel) =
             Default::default();
         (self.touched, self.recon, self.depth) = (None, false, 0);
+        (self.trace, self.has_scanned) = (None, false);
     }
 
     /// A workspace for reconnaissance, in which nothing is undeclared.
@@ -152,6 +157,19 @@ impl Workspace {
     /// Lets a run go on past undeclared keys, to learn all that it wants.
     pub(crate) fn note_undeclared(&mut self) {
         self.touched = Some(Vec::new());
+    }
+
+    /// Has the run [traced](crate::discovery). `declared` are its caller's accesses.
+    pub(crate) fn trace_beyond(&mut self, declared: &[Access]) {
+        self.trace = Some(Box::new(Trace::beyond(declared)));
+    }
+
+    pub(crate) fn take_trace(&mut self) -> Vec<Access> {
+        self.trace.take().expect("the run is traced").into_accesses()
+    }
+
+    pub(crate) fn has_scanned(&self) -> bool {
+        self.has_scanned
     }
 
     /// Declares one key and gives its value. Returns whether the key is new here.
@@ -312,6 +330,7 @@ impl Workspace {
     /// The rows that start with `prefix`, in key order.
     pub fn scan(&mut self, prefix: &[u8]) -> Result<Vec<Row>, Halt> {
         self.touch(self.readable.covers(prefix), || Access::read(prefix).as_prefix())?;
+        self.has_scanned = true;
         Ok(self.rows_under(prefix))
     }
 
@@ -407,9 +426,12 @@ impl Workspace {
     }
 
     #[inline]
-    fn touch(&mut self, allowed: bool, access: impl FnOnce() -> Access) -> Result<(), Halt> {
+    fn touch(&mut self, allowed: bool, access: impl Fn() -> Access) -> Result<(), Halt> {
+        let traced = self.trace.as_mut().map(|trace| trace.note(access()));
         if allowed && !self.recon {
-            self.depth += u32::from(self.touched.as_ref().is_some_and(Vec::is_empty));
+            if self.touched.as_ref().is_some_and(Vec::is_empty) {
+                self.depth = traced.unwrap_or(self.depth + 1);
+            }
             return Ok(());
         }
         let access = access();
@@ -431,10 +453,10 @@ impl Cell {
 
 /// Sorted, and none starts with another. So only the last one at or before a key can cover it.
 #[derive(Debug, Default)]
-struct Prefixes(Vec<Blob>);
+pub(crate) struct Prefixes(Vec<Blob>);
 
 impl Prefixes {
-    fn insert(&mut self, prefix: &Blob) {
+    pub(crate) fn insert(&mut self, prefix: &Blob) {
         if !self.covers(prefix) {
             let start = self.0.partition_point(|other| other < prefix);
             let covered = self.0[start..].partition_point(|other| other.starts_with(prefix));
@@ -443,7 +465,7 @@ impl Prefixes {
     }
 
     #[inline]
-    fn covers(&self, key: &[u8]) -> bool {
+    pub(crate) fn covers(&self, key: &[u8]) -> bool {
         let end = self.0.partition_point(|prefix| **prefix <= *key);
         self.0[..end].last().is_some_and(|prefix| key.starts_with(prefix))
     }

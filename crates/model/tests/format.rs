@@ -3,6 +3,7 @@
 use lockstep_model::{
     AbortCode, ExecResult, NodeId, Outcome, Output, assert_formats,
     catalog::Revision,
+    discovery::Discovery,
     log::LaneEntry,
     message::{
         Addressed, Class, Consensus, Down, GateId, HealthIssue, Leg, Message, Order, RaftKind,
@@ -16,10 +17,10 @@ use lockstep_model::{
 #[test]
 fn a_change_to_any_format_comes_with_a_new_version() {
     assert_formats! {
-        (10, "3316d3e4ada3dd40"),
+        (10, "de922a6a5baf8139"),
         [
             NodeId, LogId, RaftKind, Leg, Trip, HealthIssue, LaneEntry, Consensus, Order, Down, Up, Relayed,
-            Sibling, Tokens, GateId, Class, Message, AccessKind, Condition, Mutation, Revision, Op, Txn, Lend, LoanKind, Borrowing,
+            Sibling, Tokens, GateId, Class, Message, AccessKind, Condition, Mutation, Revision, Op, Discovery, Txn, Lend, LoanKind, Borrowing,
             Inherited, Renewal, AbortCode, Output, Outcome, ExecResult, Addressed
         ]
     }

@@ -59,6 +59,7 @@ impl Runtime for Procedures {
             (b"hand_over", [from, to]) => hand_over(rows, salt, from, to)?,
             (b"chase", [start, next]) => chase(rows, start, next)?,
             (b"walk", [tags, steps]) => walk(rows, number(tags), number(steps))?,
+            (b"total", [summary, sources @ ..]) => total(rows, summary, sources)?,
             (b"fill", [prefix, count, bytes]) => fill(rows, prefix, number(count), number(bytes))?,
             (b"spin", [key, fuel]) => spin(rows, key, number(fuel))?,
             _ => return Err(Halt::abort(AbortCode::UnknownProcedure, procedure.to_string())),
@@ -148,6 +149,22 @@ fn walk(rows: &mut Workspace, tags: u64, steps: u64) -> Result<u64, Halt> {
         }
     }
     Ok(steps)
+}
+
+/// Gives the summary if there is one, and otherwise counts the rows of some keys and prefixes. A
+/// trial run takes the summary for absent, so reconnaissance finds all of those.
+fn total(rows: &mut Workspace, summary: &[u8], sources: &[Blob]) -> Result<u64, Halt> {
+    if let Some(summary) = rows.get(summary)? {
+        return Ok(number(summary));
+    }
+    let mut count = 0;
+    for source in sources {
+        count += match source.ends_with(b"/") {
+            true => rows.scan(source)?.len() as u64,
+            false => u64::from(rows.get(source)?.is_some()),
+        };
+    }
+    Ok(count)
 }
 
 fn fill(rows: &mut Workspace, prefix: &[u8], count: u64, bytes: u64) -> Result<u64, Halt> {

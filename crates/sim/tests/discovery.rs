@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use lockstep_model::{
-    Event, LaneId, NodeId, Output, Topology, Zone,
+    AbortCode, Event, LaneId, NodeId, Output, Topology, Zone, limits,
     message::ReconQuery,
     txn::{Draft, Mutation, Op},
 };
@@ -130,4 +130,85 @@ fn a_query_does_not_carry_a_large_value_if_the_call_can_do_without() {
 #[test]
 fn a_long_trail_behind_a_large_value_costs_one_stale_run() {
     assert_eq!(walk_past_a_large_value(2, 60).1, 1);
+}
+
+/// Puts more under the prefix than a transaction may read.
+fn overfill(world: &mut World, prefix: &str) {
+    for row in 0..=limits::TXN_BYTES / limits::VALUE_BYTES {
+        let rows = [(format!("{prefix}{row}"), "x".repeat(limits::VALUE_BYTES))];
+        assert!(matches!(ask(world, put(rows)), Answer::Decided(_, Ok(_))));
+    }
+}
+
+fn total_of(summary: &str, sources: &[String]) -> Op {
+    let args = [summary].into_iter().chain(sources.iter().map(|it| &**it)).map(Into::into);
+    Op::Call {
+        module: "shop".into(),
+        procedure: "total".into(),
+        args: args.collect(),
+        discover: true,
+    }
+}
+
+/// The total, or `None` if the call aborted as too large.
+fn total(answer: &Answer) -> Option<u64> {
+    match answer {
+        Answer::Decided(_, Ok(Output::Value(it))) => it.to_string().split_once(':')?.1.parse().ok(),
+        Answer::Decided(_, Err(abort)) if abort.code == AbortCode::TooLarge => None,
+        other => panic!("{other:?}"),
+    }
+}
+
+fn keys(count: usize) -> Vec<String> {
+    (0..count).map(|number| format!("{{t{}}}/k{number}", number as u64 % TAGS)).collect()
+}
+
+#[test]
+fn a_call_is_too_large_only_by_the_rows_that_it_touches() {
+    let mut world = running();
+    overfill(&mut world, "{t0}/log/");
+    let sources = [keys(100), vec!["{t0}/log/".into()], keys(200)].concat();
+    for tag in 0..TAGS {
+        let summary = format!("{{t{tag}}}/summary");
+        assert_eq!(total(&ask(&mut world, total_of(&summary, &sources))), None);
+        ask(&mut world, put([(summary.clone(), "42".into())]));
+        assert_eq!(total(&ask(&mut world, total_of(&summary, &sources))), Some(42));
+    }
+}
+
+#[test]
+fn a_call_has_too_many_keys_only_if_it_touches_them() {
+    let mut world = running();
+    ask(&mut world, put([("{t0}/summary".into(), "42".into()), ("{t0}/k0".into(), "1".into())]));
+    let mut ask = |summary, count| total(&ask(&mut world, total_of(summary, &keys(count))));
+    assert_eq!(ask("{t0}/none", limits::KEYS - 1), Some(1));
+    assert_eq!(ask("{t0}/none", limits::KEYS), None);
+    assert_eq!(ask("{t0}/none", 3 * limits::KEYS), None);
+    assert_eq!(ask("{t0}/summary", 3 * limits::KEYS), Some(42));
+}
+
+/// The summary appears at each stage of the search in turn.
+#[test]
+fn a_call_aborts_as_too_large_only_at_a_position_where_it_is() {
+    let mut world = running();
+    overfill(&mut world, "{t0}/log/");
+    let mut totals = Vec::new();
+    for delay in 0..40 {
+        let summary = format!("{{t1}}/summary{delay}");
+        let call = send(&mut world, total_of(&summary, &["{t0}/log/".into()]));
+        let stale_runs = count(&world, Event::StaleRun) + delay % 8;
+        world.demand("the search goes on", |world| {
+            count(world, Event::StaleRun) >= stale_runs || world.answer(call).is_some()
+        });
+        world.run_for(delay / 8 * 3 * MS);
+        let Answer::Decided(written, _) = ask(&mut world, put([(summary, "42".into())])) else {
+            panic!("the summary was not written")
+        };
+        world.demand("it is answered", |world| world.answer(call).is_some());
+        let answer = world.answer(call).unwrap();
+        let Answer::Decided(position, _) = answer else { panic!("{answer:?}") };
+        assert_eq!(total(answer), (written < *position).then_some(42), "with delay {delay}");
+        totals.push(total(answer));
+    }
+    assert!(totals.contains(&None) && totals.contains(&Some(42)));
 }

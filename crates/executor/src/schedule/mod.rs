@@ -663,14 +663,18 @@ fn a_change_to_a_checkpoints_format_comes_with_a_new_version() {
     use lockstep_model::{
         NodeId, assert_formats,
         catalog::Revision,
+        discovery::Discovery,
         slice::LoanKind,
         txn::{AccessKind, Condition, Mutation, Op},
     };
 
     use crate::checkpoint::{Label, Summary};
     assert_formats!(
-        (10, "d1a91da3b3ad1589"),
-        [NodeId, AccessKind, LoanKind, Condition, Mutation, Revision, Op, Duty, Summary, Label]
+        (10, "0d2e9930de718622"),
+        [
+            NodeId, AccessKind, LoanKind, Condition, Mutation, Revision, Op, Discovery, Duty,
+            Summary, Label
+        ]
     );
 }
 

@@ -196,7 +196,9 @@ impl Task {
                 let portions = lend.portions.iter().flat_map(|portion| &portion.accesses);
                 lend.accesses.iter().chain(portions).map(key).sum()
             }
-            Duty::Run(Run { txn, .. }) => txn.read_write_set.accesses.iter().map(key).sum(),
+            Duty::Run(Run { txn, .. }) => {
+                txn.read_write_set.accesses.iter().map(key).sum::<usize>() + txn.discovery.bytes()
+            }
             Duty::Deposit(sum) => key(&sum.access),
         };
         size_of::<Task>() + keys + self.argument_bytes()

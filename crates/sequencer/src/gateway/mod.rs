@@ -49,6 +49,7 @@ mod lines;
 mod proposals;
 mod recon;
 mod request;
+mod search;
 mod submission;
 mod tenants;
 mod throttle_queue;
@@ -593,6 +594,7 @@ impl Gateway {
         let recon = request.recon.as_mut().expect("the request discovers its keys");
         let allowance = charge.allowance.min(ReconQuery::MAX_ALLOWANCE);
         if recon.is_optimistic
+            || recon.is_searching()
             || allowance < request.min_allowance
             || self.admission.health_issue(&request.submission, charge.payer()).is_some()
         {

@@ -24,21 +24,31 @@
 //! every run before it does not count towards that, since it may just be finding the next key. Each
 //! such run is admitted and charged like a new request, and none is sent after the call's deadline.
 //!
+//! What has been found is partly guessed. If the call turns out too large with it, all of it is
+//! dropped, and a [`Search`] finds the keys that the call really needs.
+//!
 //! Invariant: a query affects only how soon a call succeeds, and never its outcome.
 
 use lockstep_model::{
-    Allowance, Event, NodeId, PartitionId, Time, Wanted, Zone, limits,
+    Allowance, Event, NodeId, PartitionId, Time, Wanted, Zone,
+    discovery::Discovery,
+    limits,
     message::{Message, ReconQuery, Relayed, Trip},
     txn::{Access, Op},
 };
 
-use super::{Submission, exec_results::LEVELS_PER_RAISE};
+use super::{Submission, exec_results::LEVELS_PER_RAISE, search::Search};
 use crate::context::Context;
 
 #[derive(Default)]
 pub struct Recon {
     /// The accesses that have been found, and that the submission does not declare yet.
     found: Vec<Access>,
+    /// The caller's own accesses, once the submission has others too.
+    declared: Option<Vec<Access>>,
+    /// Whether the last run was too large, and no search has begun.
+    is_too_large: bool,
+    search: Option<Search>,
     /// The greatest [`Wanted::depth`] so far, and the stale runs that did not pass it.
     depth: Option<u32>,
     stale_runs: u32,
@@ -133,12 +143,23 @@ impl Recon {
     }
 
     /// Notes a stale run, and returns whether to try again.
-    pub fn went_stale(&mut self, Wanted { accesses, depth }: Wanted, context: &Context) -> bool {
-        self.found = accesses;
-        self.is_optimistic &= self.depth.is_none();
-        self.stale_runs += u32::from(Some(depth) <= self.depth);
-        self.depth = self.depth.max(Some(depth));
+    pub fn went_stale(&mut self, wanted: Wanted, context: &Context) -> bool {
+        // Each run that is too large halves the guesses, so there are few of those in a row.
+        if !wanted.is_too_large {
+            self.is_optimistic &= self.depth.is_none();
+            self.stale_runs += u32::from(Some(wanted.depth) <= self.depth);
+            self.depth = self.depth.max(Some(wanted.depth));
+        }
+        match &mut self.search {
+            Some(search) => search.learn(wanted),
+            None => (self.found, self.is_too_large) = (wanted.accesses, wanted.is_too_large),
+        }
         self.stale_runs < context.tuning.sequencer.gateway.max_stale_runs
+    }
+
+    /// A query would bring back the guesses that the search has dropped.
+    pub fn is_searching(&self) -> bool {
+        self.search.is_some()
     }
 
     /// Ends any query, and gives the caller's submission with all that has been found since.
@@ -147,9 +168,19 @@ impl Recon {
         let (mut txn, mut accesses) = (old.txn(), std::mem::take(&mut self.found));
         accesses.extend_from_slice(&txn.read_write_set.accesses);
         Access::normalize(&mut accesses);
-        self.has_found_keys |= accesses != txn.read_write_set.accesses;
-        if accesses.len() <= limits::KEYS {
-            txn.read_write_set.accesses = accesses;
+        let is_too_large = std::mem::take(&mut self.is_too_large) || accesses.len() > limits::KEYS;
+        if accesses != txn.read_write_set.accesses {
+            let before = std::mem::replace(&mut txn.read_write_set.accesses, accesses);
+            self.declared.get_or_insert(before);
+            (txn.discovery, self.has_found_keys) = (Discovery::Guessed, true);
+        }
+        if is_too_large {
+            let declared =
+                self.declared.take().expect("only guesses make a run stale for its size");
+            (self.search, self.depth) = (Some(Search::new(declared)), None);
+        }
+        if let Some(search) = &self.search {
+            search.declare(&mut txn);
         }
         Submission::new(&txn, context.topology, old.wait, old.timeout, old.caller)
     }

@@ -1,0 +1,82 @@
+//! Finds the keys of a call whose guesses have made it too large, from the
+//! [traces](lockstep_model::discovery) of its runs.
+//!
+//! Declaring only what is certain would take a run for each key. So a run also declares the guesses
+//! that follow in the trace: half as many after a run that was too large, and twice as many after
+//! one that was not.
+
+use std::collections::BTreeSet;
+
+use lockstep_model::{
+    Wanted,
+    discovery::{Discovery, Tracing},
+    limits,
+    txn::{Access, Txn},
+};
+
+pub struct Search {
+    tracing: Tracing,
+    /// That of the last run that was not too large, and how much of it that run had declared.
+    trace: Vec<Access>,
+    fitted: usize,
+    /// How much of the trace the next run declares.
+    length: usize,
+    max_guesses: usize,
+}
+
+impl Search {
+    /// Starts again from what the caller `declared`.
+    pub fn new(declared: Vec<Access>) -> Search {
+        let tracing = Tracing { declared, too_large: None };
+        Search { tracing, trace: Vec::new(), fitted: 0, length: 0, max_guesses: limits::KEYS }
+    }
+
+    /// Takes in what the last run found.
+    pub fn learn(&mut self, Wanted { accesses, depth, is_too_large }: Wanted) {
+        self.tracing.too_large = None;
+        if !is_too_large {
+            self.trace = accesses;
+            let room = self.room();
+            self.fitted = room.min(depth as usize);
+            self.max_guesses = (2 * self.max_guesses + 1).min(limits::KEYS);
+            self.length = room.min(self.fitted + 1 + self.max_guesses);
+            if room == self.fitted && room < self.trace.len() {
+                self.give_up();
+            }
+        } else if self.length > self.fitted + 1 {
+            self.max_guesses = (self.length - self.fitted - 1) / 2;
+            self.length = self.fitted + 1 + self.max_guesses;
+        } else if self.length > self.fitted {
+            self.give_up();
+        } else {
+            // What used to fit has grown, and the call may no longer need it.
+            (self.fitted, self.length) = (0, 0);
+        }
+    }
+
+    /// Gives the transaction the accesses for its next run.
+    pub fn declare(&self, txn: &mut Txn) {
+        txn.read_write_set.accesses = self.tracing.with(&self.trace[..self.length]);
+        txn.discovery = Discovery::Traced(Box::new(self.tracing.clone()));
+    }
+
+    /// The certain accesses do not fit. The next run aborts, if it still needs them.
+    fn give_up(&mut self) {
+        self.tracing.too_large = Some(Tracing::digest(&self.trace[..=self.fitted]));
+        self.length = self.fitted;
+    }
+
+    /// How much of the trace can be declared within the limit on keys.
+    fn room(&self) -> usize {
+        let mut names = BTreeSet::from_iter(self.tracing.declared.iter().map(name));
+        let fitting = self.trace.iter().take_while(|access| {
+            names.insert(name(access));
+            names.len() <= limits::KEYS
+        });
+        fitting.count()
+    }
+}
+
+fn name(access: &Access) -> (&[u8], bool) {
+    (&access.key, access.prefix)
+}
