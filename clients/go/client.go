@@ -110,14 +110,14 @@ func (c *Client) Modules(ctx context.Context) ([]Module, error) {
 func (c *Client) Deploy(ctx context.Context, name string, code []byte) (Module, error) {
 	modules, err := c.Modules(ctx)
 	if err != nil {
-		return Module{}, err
+		return Module{}, notSent(err)
 	}
 	// Naming the version keeps a late copy from undoing a newer deploy. The current version is
 	// tried first, since that commits only if it has this very code.
-	version := uint32(1)
+	version, exists := uint32(1), false
 	for _, module := range modules {
 		if module.Name == name {
-			version = module.Version
+			version, exists = module.Version, true
 		}
 	}
 	deploy := func(version uint32) ([]Module, error) {
@@ -126,11 +126,23 @@ func (c *Client) Deploy(ctx context.Context, name string, code []byte) (Module, 
 	}
 	if modules, err = deploy(version); errors.Is(err, ErrAborted) {
 		modules, err = deploy(version + 1)
+	} else if exists {
+		err = notSent(err)
 	}
 	if err != nil {
 		return Module{}, err
 	}
 	return modules[0], nil
+}
+
+// notSent is for the steps of a deploy that change nothing. If one has no outcome, the change
+// itself is never sent.
+func notSent(err error) error {
+	if !errors.Is(err, ErrSaved) && !errors.Is(err, ErrUnknown) {
+		return err
+	}
+	message := "the module's current version could not be read in time, so the change was not sent: try again"
+	return failure(verdict(pb.Status_STATUS_REFUSED, "catalog_unavailable", message, true), nil)
 }
 
 func (c *Client) modules(ctx context.Context, request *pb.Request) ([]Module, error) {

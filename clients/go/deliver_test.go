@@ -156,3 +156,19 @@ func TestOverloadIsReportedWithTheClustersAdvice(t *testing.T) {
 		t.Errorf("the message is %q", err)
 	}
 }
+
+func TestADeployThatWasNeverSentIsRefused(t *testing.T) {
+	listing := &pb.Answer{Status: pb.Status_STATUS_COMMITTED, Modules: []*pb.Module{{Name: "shop", Version: 1}}}
+	// Either the listing is saved, or the try of the current version is.
+	for _, answers := range [][]*pb.Answer{{saved}, {listing, saved}} {
+		s := serve(t, 600, append(answers, hotKey, hotKey, hotKey))
+		client, err := Connect(context.Background(), s.cluster.Nodes[0].Address, Config{})
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer client.Close()
+		if _, err = client.Deploy(context.Background(), "shop", nil); !errors.Is(err, ErrRefused) {
+			t.Errorf("got %v", err)
+		}
+	}
+}

@@ -140,3 +140,16 @@ def test_one_bare_key_is_not_taken_for_a_list_of_letters() -> None:
 
     with pytest.raises(TypeError, match="give a list"):
         asyncio.run(story())
+
+
+LISTING = pb.Answer(status=pb.STATUS_COMMITTED, modules=[pb.Module(name="shop", version=1)])
+
+
+@pytest.mark.parametrize("before", [[], [LISTING]], ids=["the listing", "the current version"])
+def test_a_deploy_that_was_never_sent_is_refused(before: list[pb.Answer]) -> None:
+    async def story() -> None:
+        async with scripted([*before, SAVED, HOT_KEY, HOT_KEY, HOT_KEY], []) as client:
+            await client.deploy("shop", b"")
+
+    with pytest.raises(lockstep.Refused):
+        asyncio.run(story())

@@ -8,7 +8,7 @@ use crate::output::note;
 
 pub const HELP: &str = "\
 Exit codes:
-  0  done: committed, saved, or all hashes equal
+  0  done: committed, saved if --saved-only asked for that, or all hashes equal
   1  error: bad input, a busy port or folder, a failed disk
   2  the command line is wrong
   3  aborted: it ran and changed nothing
@@ -35,10 +35,11 @@ pub enum Exit {
 impl Exit {
     pub fn of(answer: &Answer) -> Exit {
         match answer {
-            Answer::Committed(_) | Answer::Saved(_) => Exit::Done,
+            Answer::Committed(_) => Exit::Done,
             Answer::Aborted(..) => Exit::Aborted,
             Answer::Refused(_) => Exit::Refused,
-            Answer::Unknown(_) => Exit::Unknown,
+            // What is saved may yet abort, and has given no result.
+            Answer::Saved(_) | Answer::Unknown(_) => Exit::Unknown,
         }
     }
 
@@ -57,4 +58,11 @@ impl From<Exit> for ExitCode {
     fn from(exit: Exit) -> ExitCode {
         ExitCode::from(exit as u8)
     }
+}
+
+#[test]
+fn a_command_that_got_no_outcome_has_not_succeeded() {
+    let saved = Answer::Saved(Default::default());
+    assert_eq!(Exit::of(&saved), Exit::Unknown);
+    assert_eq!(Exit::report(&saved.committed().unwrap_err().into()), Exit::Unknown);
 }

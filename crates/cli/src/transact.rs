@@ -217,7 +217,7 @@ impl Once {
         if let (Answer::Unknown(_) | Answer::Saved(_), Some(id)) = (&answer, request.get_id()) {
             note(format_args!("to learn its outcome, repeat it with --id '{}'", legible(id)));
         }
-        Ok(exit)
+        Ok(if self.saved_only && matches!(answer, Answer::Saved(_)) { Exit::Done } else { exit })
     }
 }
 

@@ -182,7 +182,7 @@ impl Client {
     pub async fn deploy(&self, name: &str, code: impl Into<Bytes>) -> Result<Committed, Error> {
         // Naming the version keeps a late copy of this deploy from undoing a newer one.
         let code = code.into();
-        let version = match self.list_modules().await?.iter().find(|module| module.name == name) {
+        let version = match self.current_version(name).await? {
             Some(module) if module.digest == Digest::of(&[&code]).to_string() => module.version,
             Some(module) => module.version + 1,
             None => 1,
@@ -196,9 +196,7 @@ impl Client {
     /// One call rolls back at most once, however often the client resends it. A second call without
     /// `to` goes further back, so after an unknown answer, list the modules before calling again.
     pub async fn roll_back(&self, name: &str, to: Option<u32>) -> Result<Committed, Error> {
-        let modules = self.list_modules().await?;
-        let current = modules.iter().find(|module| module.name == name);
-        let version = current.map_or(1, |module| module.version + 1);
+        let version = self.current_version(name).await?.map_or(1, |module| module.version + 1);
         self.execute(Request::roll_back(name, to, version)).await.committed()
     }
 
@@ -214,7 +212,7 @@ impl Client {
     async fn set_disabled(&self, procedure: &str, disabled: bool) -> Result<Committed, Error> {
         // The server explains a name that is malformed or unknown.
         let (name, short) = procedure.split_once('.').unwrap_or_default();
-        let version = match self.list_modules().await?.iter().find(|module| module.name == name) {
+        let version = match self.current_version(name).await? {
             Some(module) if module.disabled.iter().any(|it| it == short) == disabled => {
                 module.version
             }
@@ -222,6 +220,19 @@ impl Client {
             None => 1,
         };
         self.execute(Request::set_disabled(procedure, disabled, version)).await.committed()
+    }
+
+    /// For a change to a module. If this fails the change is not sent, so it fails as a refusal.
+    async fn current_version(&self, name: &str) -> Result<Option<api::Module>, Error> {
+        let answer = match self.execute(Request::list_modules()).await {
+            Answer::Saved(_) | Answer::Unknown(_) => {
+                let message = "the module's current version could not be read in time, so the \
+                               change was not sent: try again";
+                Answer::Refused(answer::reason("catalog_unavailable", message, true))
+            }
+            answer => answer,
+        };
+        Ok(answer.committed()?.modules.into_iter().find(|module| module.name == name))
     }
 
     /// What became of a request id. `None` means that it has not run so far, or is forgotten.

@@ -6,7 +6,7 @@ use std::{collections::BTreeSet, time::Duration};
 
 use fake::{Cluster, Manner, TIMEOUT_SHORT};
 use futures::future::join_all;
-use lockstep_client::{Answer, Call, Client, Options, Read, Request, Update};
+use lockstep_client::{Answer, Call, Client, Error, Options, Read, Request, Update};
 use lockstep_model::PartitionId;
 
 fn write() -> Request {
@@ -228,4 +228,22 @@ async fn hashes_pass_only_if_all_were_compared_and_equal() {
 
     cluster.set("rep-0-2", Manner::HangUp);
     assert!(!compare().await.passed_without(2), "one replica agrees with nobody");
+}
+
+#[tokio::test]
+async fn a_change_whose_listing_has_no_outcome_is_refused() {
+    let cluster = Cluster::start(1).await;
+    let client = cluster.client(Options { timeout: TIMEOUT_SHORT, ..Options::default() }).await;
+    for manner in [Manner::Save, Manner::Silent] {
+        cluster.set_all(manner);
+        let changes = tokio::join!(
+            client.deploy("shop", "code"),
+            client.roll_back("shop", None),
+            client.disable("shop.trade"),
+        );
+        for result in <[_; 3]>::from(changes) {
+            let Err(Error::NotCommitted(answer)) = result else { panic!("{result:?}") };
+            assert!(matches!(*answer, Answer::Refused(_)), "{answer}");
+        }
+    }
 }

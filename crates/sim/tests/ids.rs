@@ -137,3 +137,19 @@ fn a_healthy_partitions_records_stop_growing_while_a_payment_waits_for_a_dead_on
     assert!(bytes(&world) < usual * 5 / 4, "{} after {usual}", bytes(&world));
     world.settle();
 }
+
+/// *Saved* would pass for success, or for news of the payment that is looked up.
+#[test]
+fn what_only_reads_is_not_answered_saved_when_its_partition_stops() {
+    let (mut world, wallets) = running(false);
+    // An administrator's request has the full allowance, as these do.
+    let look_up = world.seal(Draft { op: Op::LookUp, ..payment(&wallets[..1]) });
+    let listing = world.seal(Draft { id: None, accesses: Vec::new(), op: Op::ListModules });
+    let accesses = vec![Access::read(wallets[0].clone())];
+    let read = world.seal(Draft { id: None, accesses, op: Op::Read });
+    [0, 1].into_iter().for_each(|partition| pause(&mut world, partition));
+    let sent = [look_up, listing, read]
+        .map(|txn| world.forcing(|world| world.submit(VIA, &txn, Wait::Outcome, SECOND)));
+    world.run_for(2 * SECOND);
+    assert_eq!(sent.map(|it| world.answer(it)), [Some(&Answer::Unknown); 3]);
+}

@@ -1,5 +1,6 @@
 """The client's methods."""
 
+from contextlib import suppress
 from pathlib import Path
 from typing import Self
 
@@ -9,10 +10,12 @@ from ._answer import (
     Error,
     Module,
     Position,
+    Unknown,
     committed,
     failure,
     module,
     position,
+    verdict,
 )
 from ._deliver import deliver
 from ._node import Access, describe
@@ -108,12 +111,21 @@ class Client:
 
         # Naming the version keeps a late copy from undoing a newer deploy. The current version is
         # tried first, since that commits only if it has this very code.
-        current = (await self.modules(timeout=timeout)).get(name)
-        version = current.version if current else 1
         try:
-            return await deploy_as(version)
+            current = (await self.modules(timeout=timeout)).get(name)
+            if current:
+                with suppress(Aborted):
+                    return await deploy_as(current.version)
+        except Unknown as error:
+            # Neither of those steps can change anything.
+            message = "the module's current version could not be read in time: try again"
+            raise failure(verdict(pb.STATUS_REFUSED, "catalog_unavailable", message)) from error
+        if current:
+            return await deploy_as(current.version + 1)
+        try:
+            return await deploy_as(1)
         except Aborted:
-            return await deploy_as(version + 1)
+            return await deploy_as(2)
 
     async def _commit(self, request: pb.Request, timeout_s: float) -> pb.Answer:
         answer = await deliver(self._routes, request, timeout_s)

@@ -55,7 +55,7 @@ impl Gateway {
             for (&Member { handle, allowance, .. }, ordinal) in proposal.members.iter().zip(0..) {
                 // A run that may turn out stale, or pass its allowance, promises nothing.
                 let request = self.requests.find(handle).filter(|_| allowance == Allowance::FULL);
-                let Some(request) = request.filter(|request| request.recon.is_none()) else {
+                let Some(request) = request.filter(|it| it.submission.can_be_saved()) else {
                     continue;
                 };
                 let position = *request

@@ -199,6 +199,14 @@ impl Submission {
         codec::decode(&self.encoded).expect("encoded here")
     }
 
+    /// Whether its place in the order is worth telling. A call that discovers its keys may go stale,
+    /// and a read or a look-up is nothing without its result.
+    #[inline]
+    pub(super) fn can_be_saved(&self) -> bool {
+        let has_effect = self.recorded_on.is_some() || self.partitions.is_empty();
+        !self.discovers && (has_effect || self.wait == Wait::Saved)
+    }
+
     /// Its partition, if it names just one.
     #[inline]
     pub(super) fn only_partition(&self) -> Option<PartitionId> {
