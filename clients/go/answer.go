@@ -14,7 +14,8 @@ import (
 var (
 	// ErrAborted means that the request ran and changed nothing.
 	ErrAborted = errors.New("aborted")
-	// ErrRefused means that every copy that was sent has had no effect, and never will.
+	// ErrRefused means that every copy that this call sent has had no effect, and never will. An
+	// earlier call with the same id may have.
 	ErrRefused = errors.New("refused")
 	// ErrUnknown means that it may have taken effect, or may yet. Send it again with the same id.
 	ErrUnknown = errors.New("unknown")

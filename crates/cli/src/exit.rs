@@ -12,7 +12,7 @@ Exit codes:
   1  error: bad input, a busy port or folder, a failed disk
   2  the command line is wrong
   3  aborted: it ran and changed nothing
-  4  refused: it has had no effect, and never will
+  4  refused: this attempt had no effect; an earlier one with the same --id may have
   5  unknown: it may have taken effect; repeat it with the same --id
   6  the cluster cannot be reached
   7  get: a key does not exist

@@ -216,6 +216,8 @@ impl Once {
         let exit = report(&answer, &self.connection);
         if let (Answer::Unknown(_) | Answer::Saved(_), Some(id)) = (&answer, request.get_id()) {
             note(format_args!("to learn its outcome, repeat it with --id '{}'", legible(id)));
+        } else if self.id.is_some() && matches!(&answer, Answer::Refused(why) if why.retryable) {
+            note("an earlier attempt with this id may still take effect: repeat it to find out");
         }
         Ok(if self.saved_only && matches!(answer, Answer::Saved(_)) { Exit::Done } else { exit })
     }

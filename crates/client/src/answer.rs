@@ -16,7 +16,8 @@ pub enum Answer {
     Aborted(Position, Reason),
     /// It is durable, and ordered at or before this position. Send it again for its outcome.
     Saved(Position),
-    /// Every copy that was sent has had no effect, and never will.
+    /// Every copy that this call sent has had no effect, and never will. An earlier call with the
+    /// same id may have.
     Refused(Reason),
     /// It may have taken effect, or may yet. Send it again with the same id.
     Unknown(Reason),

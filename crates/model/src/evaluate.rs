@@ -132,6 +132,7 @@ fn answer_from_record(
             let outcome = codec::decode(&prior.outcome).expect("records hold encoded outcomes");
             ExecResult::Decided(prior.position, outcome)
         }
+        _ if txn.op == Op::Recall => return Some(ExecResult::NotOnRecord),
         _ => return None,
     };
     workspace.reset(txn.read_write_set.allowance);
@@ -169,7 +170,9 @@ fn run(
         Op::ReadModule { name, newer_than } => {
             Ok(Output::Module(catalog.read(name, *newer_than, position)))
         }
-        Op::Deploy { .. } | Op::Revise { .. } | Op::LookUp => unreachable!("these touch no rows"),
+        Op::Deploy { .. } | Op::Revise { .. } | Op::LookUp | Op::Recall => {
+            unreachable!("these touch no rows")
+        }
     }
 }
 

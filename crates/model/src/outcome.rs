@@ -24,6 +24,8 @@ pub enum ExecResult {
     Expired,
     /// The id belongs to a different request. Nothing was written or recorded.
     IdReused,
+    /// A [recall](crate::txn::Op::Recall) found no record. Nothing was written or recorded.
+    NotOnRecord,
 }
 
 /// What a stale run found out.

@@ -110,6 +110,9 @@ pub enum Op {
         name: Blob,
         newer_than: u32,
     },
+    /// Stands in for a request that may not leave a record. It is answered from the request's
+    /// record, as a repeat is, and otherwise does nothing. No caller can send it.
+    Recall,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -334,7 +337,7 @@ impl Op {
     /// Checks the operation's own limits and adds the accesses that follow from it.
     fn validate(&self, accesses: &mut Vec<Access>) -> Result<(), Invalid> {
         match self {
-            Op::Read | Op::ListModules | Op::LookUp => {}
+            Op::Read | Op::ListModules | Op::LookUp | Op::Recall => {}
             Op::Update { checks, mutations } => {
                 accesses.extend(checks.iter().map(|check| Access::read(check.key.clone())));
                 for mutation in mutations {

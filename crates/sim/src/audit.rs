@@ -101,7 +101,10 @@ impl Audit {
             .is_some_and(|sent| {
                 let ReadWriteSet { allowance, tenant, .. } = run.txn.read_write_set;
                 let declared = ReadWriteSet { allowance, tenant, ..sent.read_write_set.clone() };
-                sent.op == run.txn.op && (sent.op.discovers() || declared == run.txn.read_write_set)
+                let is_recall = run.txn.op == Op::Recall && !run.took_effect;
+                is_recall
+                    || sent.op == run.txn.op
+                        && (sent.op.discovers() || declared == run.txn.read_write_set)
             });
         assert!(faithful, "nobody submitted what ran at {position}: {:?}", run.txn);
         let tenant_of =
@@ -157,7 +160,10 @@ impl Audit {
                 let last = |run: &Run| {
                     !matches!(
                         run.exec_result,
-                        ExecResult::Stale(_) | ExecResult::Expired | ExecResult::OverAllowance
+                        ExecResult::Stale(_)
+                            | ExecResult::Expired
+                            | ExecResult::OverAllowance
+                            | ExecResult::NotOnRecord
                     )
                 };
                 assert!(runs.any(|run| run.position <= *position && last(run)), "{}", unfounded());
@@ -227,6 +233,6 @@ fn count(run: &Run, tally: &mut Tally) {
             }
             _ => {}
         },
-        ExecResult::Decided(..) => {}
+        ExecResult::Decided(..) | ExecResult::NotOnRecord => {}
     }
 }

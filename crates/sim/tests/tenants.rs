@@ -156,8 +156,10 @@ fn only_the_token_that_fills_a_partition_with_records_is_refused_and_a_warning_c
     assert_eq!(refusal, Some(Answer::Refused(Refusal::RecordQuota(PartitionId(0)))));
     assert!(warned);
 
-    // A sequencer cannot tell a repeat from a new request, but a look-up still gives the outcome.
-    assert_eq!(ask(&mut world, HOSTILE, recorded_read(0)), refusal.clone().unwrap());
+    // A repeat needs no room, so it gets its outcome, and so does a look-up.
+    assert!(committed(&ask(&mut world, HOSTILE, recorded_read(0))));
+    let other = Draft { id: recorded_read(0).id, ..put(&key, vec![1]) };
+    assert_eq!(ask(&mut world, HOSTILE, other), Answer::Refused(Refusal::IdReused));
     let look_up = Draft { op: Op::LookUp, accesses: Vec::new(), ..recorded_read(0) };
     let found = ask(&mut world, HOSTILE, look_up);
     assert!(matches!(found, Answer::Decided(_, Ok(Output::IdempotencyRecord(Some(_))))));

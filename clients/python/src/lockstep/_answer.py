@@ -60,7 +60,7 @@ class Aborted(Error):
 
 
 class Refused(Error):
-    """Every copy that was sent has had no effect, and never will."""
+    """No copy that this call sent has any effect. An earlier call with the same id may have."""
 
 
 class Unknown(Error):

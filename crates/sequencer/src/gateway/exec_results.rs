@@ -146,7 +146,7 @@ impl Gateway {
             ExecResult::OverAllowance => {
                 estimate.learn_bound(allowance.raised_by(1).max(cost.0), context.now)
             }
-            ExecResult::IdReused | ExecResult::Expired => {}
+            ExecResult::IdReused | ExecResult::NotOnRecord | ExecResult::Expired => {}
         }
         if let Some(charge) = charge.filter(|_| is_latest_copy && !submission.is_urgent) {
             self.admission.settle(submission, &charge, (cost.0.min(allowance), cost.1), context);
@@ -165,6 +165,12 @@ impl Gateway {
                 self.finish(slot, Answer::Unknown, context)
             }
             ExecResult::IdReused => self.finish(slot, Answer::Refused(Refusal::IdReused), context),
+            ExecResult::NotOnRecord => {
+                // No copy was live when the recall took over, and no recall has an effect.
+                request.live_copies = 0;
+                let refusal = Refusal::RecordQuota(request.submission.partitions[0]);
+                self.finish(slot, Answer::Refused(refusal), context)
+            }
             ExecResult::Expired => {
                 context.counters.count(Event::ExpiredCopy);
                 request.forget_copy(context.now);

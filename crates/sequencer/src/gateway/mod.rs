@@ -495,9 +495,14 @@ impl Gateway {
         context.counters.add(Event::Throttled, usize::from(since == context.now));
         request.stage = Stage::Throttled(reason, since);
         let queue = Queue { throttle_reason: reason, payer, refusable: request.live_copies == 0 };
-        // Records expire over minutes, so waiting would only gather a burst that overshoots the quota.
-        let is_lasting = matches!(reason, ThrottleReason::OverQuota(_));
-        if queue.refusable && (is_lasting || self.throttle_queue.turns_away(queue)) {
+        if queue.refusable && matches!(reason, ThrottleReason::OverQuota(_)) {
+            // Records expire over minutes, so waiting would only gather a burst that overshoots the
+            // quota. But the request may be a repeat, which needs no room and is owed its outcome.
+            let recall = request.submission.recall(context.topology);
+            (request.recon, request.min_allowance) = (None, recall.min_allowance);
+            self.requests.replace_submission(slot, recall);
+            self.offer(slot, context);
+        } else if queue.refusable && self.throttle_queue.turns_away(queue) {
             context.counters.count(Event::ThrottleQueueFull);
             let wait = context.tuning.sequencer.admission.max_throttle_wait;
             self.finish(slot, Answer::Refused(reason.refusal(wait)), context);

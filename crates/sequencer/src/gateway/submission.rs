@@ -150,7 +150,7 @@ impl Submission {
         };
         let size = Size { rows: read_write_set.accesses.len(), bytes: encoded.len() };
         let min_allowance = Allowance::covering(size, 0);
-        let record = read_write_set.request.filter(|_| txn.op != Op::LookUp);
+        let record = read_write_set.request.filter(|_| !matches!(txn.op, Op::LookUp | Op::Recall));
         let is_on_catalog = txn.op.is_on_catalog() && read_write_set.request.is_none();
         let recorded_on = record.map(|request| topology.partition_of_slot(request.slot));
         let (likely_host, shareable) = match partitions[..] {
@@ -187,6 +187,15 @@ impl Submission {
     /// them, which must cope with several large requests at once whenever a gate has changed hands.
     pub fn forced(self) -> Submission {
         Submission { min_allowance: Allowance::FULL, is_forced: true, ..self }
+    }
+
+    /// The [recall](Op::Recall) that stands in for it.
+    pub(super) fn recall(&self, topology: Topology) -> Submission {
+        let ReadWriteSet::<Blob> { request, .. } =
+            codec::decode(&self.encoded).expect("encoded here");
+        let read_write_set = ReadWriteSet { request, ..ReadWriteSet::default() };
+        let txn = Txn { read_write_set, op: Op::Recall, discovery: Default::default() };
+        Submission::new(&txn, topology, Wait::Outcome, self.timeout, self.caller)
     }
 
     /// The first of its keys for which `is_it` holds. Its arguments are not decoded.
