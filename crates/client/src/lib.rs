@@ -157,6 +157,15 @@ impl Client {
     }
 
     fn enqueue(&self, request: Request, done: impl FnOnce(Answer, Instant) + Send + 'static) {
+        if request.is_unrepeatable {
+            self.room.add_permits(1);
+            let message =
+                "this client may send a change twice, so name the version that it creates";
+            return done(
+                Answer::Refused(answer::reason("invalid", message, false)),
+                Instant::now(),
+            );
+        }
         let submission = Submission { request: request.identified(), done: Box::new(done) };
         if let Err(unsent) = self.submissions.send(submission) {
             self.room.add_permits(1);

@@ -37,6 +37,8 @@ pub struct Request {
     /// The rank of the list that holds that key. See [`Request::touch`].
     tag_rank: u8,
     writes: bool,
+    /// Whether it changes a module without naming a version, so that each copy could take effect.
+    pub(crate) is_unrepeatable: bool,
     pub(crate) saved_only: bool,
     pub(crate) timeout: Option<Duration>,
 }
@@ -61,6 +63,10 @@ impl Request {
         Request { field, body, ..Default::default() }
     }
 
+    fn change(field: u32, body: Vec<u8>, version: u32) -> Request {
+        Request { is_unrepeatable: version == 0, ..Request::new(field, body) }
+    }
+
     pub fn list_modules() -> Request {
         Request::new(LIST_MODULES, Vec::new())
     }
@@ -70,24 +76,28 @@ impl Request {
     }
 
     /// Creates exactly this version. [`Client::deploy`](crate::Client::deploy) finds the next one.
-    /// Do not pass 0: the client may send a request twice, and a late copy could undo a newer deploy.
+    /// Version 0 is refused: the client may send a request twice, and a late copy could undo a newer deploy.
     pub fn deploy(name: &str, code: Bytes, version: u32) -> Request {
-        Request::new(DEPLOY, api::Deploy { name: name.into(), code, version }.encode_to_vec())
+        Request::change(
+            DEPLOY,
+            api::Deploy { name: name.into(), code, version }.encode_to_vec(),
+            version,
+        )
     }
 
     /// Creates exactly this version, with the code of version `to`, or by default the code that was
-    /// replaced when the current code was deployed. Do not pass version 0: the client may send a
+    /// replaced when the current code was deployed. Version 0 is refused: the client may send a
     /// request twice, and each copy would roll back once.
     pub fn roll_back(name: &str, to: Option<u32>, version: u32) -> Request {
         let roll_back = api::RollBack { name: name.into(), to: to.unwrap_or(0), version };
-        Request::new(ROLL_BACK, roll_back.encode_to_vec())
+        Request::change(ROLL_BACK, roll_back.encode_to_vec(), version)
     }
 
-    /// Creates exactly this version of the module, with `MODULE.PROCEDURE` disabled or enabled. Do
-    /// not pass version 0: a late copy could undo a newer change.
+    /// Creates exactly this version of the module, with `MODULE.PROCEDURE` disabled or enabled.
+    /// Version 0 is refused: a late copy could undo a newer change.
     pub fn set_disabled(procedure: &str, disabled: bool, version: u32) -> Request {
         let switch = api::ProcedureSwitch { procedure: procedure.into(), version };
-        Request::new(if disabled { DISABLE } else { ENABLE }, switch.encode_to_vec())
+        Request::change(if disabled { DISABLE } else { ENABLE }, switch.encode_to_vec(), version)
     }
 
     /// Sets the id under which the request takes effect at most once. Start it with the `{tag}` of

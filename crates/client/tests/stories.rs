@@ -247,3 +247,16 @@ async fn a_change_whose_listing_has_no_outcome_is_refused() {
         }
     }
 }
+
+#[tokio::test]
+async fn a_change_that_names_no_version_is_never_sent() {
+    let cluster = Cluster::start(1).await;
+    let client = cluster.client(Options::default()).await;
+    for change in [
+        Request::deploy("shop", "code".into(), 0),
+        Request::roll_back("shop", None, 0),
+        Request::set_disabled("shop.trade", true, 0),
+    ] {
+        assert_eq!(code(&client.execute(change).await), "invalid");
+    }
+}

@@ -5,6 +5,9 @@
 //! from those: list, create the next version, and start again if another change came first. Every
 //! step is an operation on the catalog, so none needs a particular partition or waits for a lock.
 //!
+//! "Whichever is next" must be settled while its caller still waits. A copy that lay unread beyond
+//! its timeout would otherwise undo whatever the caller did after giving up on it.
+//!
 //! Invariant: no change enters the log before the version that precedes it exists. Only then do all
 //! its copies fare alike. One that came too early would abort, and a later copy of it could commit.
 
@@ -18,7 +21,7 @@ use lockstep_model::{
     limits,
     txn::{Draft, Op},
 };
-use lockstep_sequencer::{Answer, Wait};
+use lockstep_sequencer::{Answer, Submission, Wait};
 
 use crate::{Client, Frontend, convert};
 
@@ -26,12 +29,18 @@ use crate::{Client, Frontend, convert};
 type Stop = Box<api::Answer>;
 
 /// `request` is a change to a module that has passed [`convert::transaction`].
-pub async fn deploy(frontend: &Frontend, request: api::Request, client: &Client) -> api::Answer {
+/// It has reached this machine no earlier than `unread_since`.
+pub async fn deploy(
+    frontend: &Frontend,
+    request: api::Request,
+    unread_since: Instant,
+    client: &Client,
+) -> api::Answer {
     let deadline = Instant::now() + convert::timeout(&request);
     let op = convert::transaction(&request).expect("it passed before").op;
     let wait = if request.saved_only { Wait::Saved } else { Wait::Outcome };
     drop(request);
-    match (Change { frontend, client, deadline }).make(op, wait).await {
+    match (Change { frontend, client, deadline }).make(op, wait, unread_since).await {
         Ok(answer) => convert::answer(answer),
         Err(stop) => *stop,
     }
@@ -44,16 +53,14 @@ struct Change<'a> {
 }
 
 impl Change<'_> {
-    async fn make(&self, mut op: Op, wait: Wait) -> Result<Answer, Stop> {
+    async fn make(&self, mut op: Op, wait: Wait, unread_since: Instant) -> Result<Answer, Stop> {
         let (name, named_version) = target(&mut op);
         let (name, named_version) = (name.clone(), *named_version);
         if let Op::Deploy { code, .. } = &op {
             procedures_of(code.clone()).await?;
         }
+        let mut modules = self.list((named_version == 0).then_some(unread_since)).await?;
         loop {
-            let Output::Modules(modules) = self.read(Op::ListModules).await? else {
-                return Err(unavailable());
-            };
             let current = modules.iter().find(|module| module.name == name);
             if current.is_none() && !matches!(op, Op::Deploy { .. }) {
                 return Err(refusal("not_deployed", format!("no module `{name}` is deployed")));
@@ -90,7 +97,10 @@ impl Change<'_> {
             let may_retry = !matches!(op, Op::Revise { revision: Revision::RollBack { .. }, .. });
             match self.run(op.clone(), Wait::Outcome).await {
                 Answer::Decided(_, Err(abort))
-                    if may_retry && abort.code == AbortCode::VersionConflict => {}
+                    if may_retry && abort.code == AbortCode::VersionConflict =>
+                {
+                    modules = self.list(None).await?
+                }
                 answer => return Ok(answer),
             }
         }
@@ -111,7 +121,7 @@ impl Change<'_> {
             return Ok(());
         }
         let read = Op::ReadModule { name: name.clone(), newer_than: 0 };
-        let Output::Module(Some(module)) = self.read(read).await? else {
+        let Output::Module(Some(module)) = self.read(read, None).await? else {
             return Err(unavailable());
         };
         let known = procedures_of(module.code).await?;
@@ -123,11 +133,25 @@ impl Change<'_> {
         Err(refusal("not_deployed", message))
     }
 
-    async fn read(&self, op: Op) -> Result<Output, Stop> {
+    /// Gives the modules as they were at some time before the deadline.
+    async fn list(&self, unread_since: Option<Instant>) -> Result<Vec<ModuleInfo>, Stop> {
+        match self.read(Op::ListModules, unread_since).await? {
+            Output::Modules(modules) if Instant::now() < self.deadline => Ok(modules),
+            _ => Err(unavailable()),
+        }
+    }
+
+    /// With `unread_since`, the time for which the request lay unread counts against its timeout.
+    async fn read(&self, op: Op, unread_since: Option<Instant>) -> Result<Output, Stop> {
         if Instant::now() >= self.deadline {
             return Err(unavailable());
         }
-        match self.run(op, Wait::Outcome).await {
+        let submission = self.submission(op, Wait::Outcome);
+        let (submission, arrived) = match unread_since {
+            Some(since) => (submission.timed_from_arrival(), since),
+            None => (submission, Instant::now()),
+        };
+        match self.frontend.submit_one(submission, arrived).await {
             Answer::Decided(_, Ok(output)) => Ok(output),
             refused @ Answer::Refused(_) => Err(convert::answer(refused).into()),
             _ => Err(unavailable()),
@@ -135,10 +159,13 @@ impl Change<'_> {
     }
 
     async fn run(&self, op: Op, wait: Wait) -> Answer {
+        self.frontend.submit_one(self.submission(op, wait), Instant::now()).await
+    }
+
+    fn submission(&self, op: Op, wait: Wait) -> Submission {
         let txn = Draft { id: None, accesses: Vec::new(), op }.seal(0).expect("it passed before");
         let timeout = self.deadline.saturating_duration_since(Instant::now());
-        let submission = self.frontend.submission(&txn, wait, timeout, self.client.caller());
-        self.frontend.submit_one(submission, Instant::now()).await
+        self.frontend.submission(&txn, wait, timeout, self.client.caller())
     }
 }
 

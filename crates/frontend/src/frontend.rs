@@ -255,7 +255,7 @@ impl Frontend {
                 (convert::answer(answer), reservation)
             }
             Route::Deploy(request) => {
-                (Box::pin(deploy::deploy(self, *request, client)).await, None)
+                (Box::pin(deploy::deploy(self, *request, unread_since, client)).await, None)
             }
             Route::Refuse(answer) => (*answer, None),
         };

@@ -73,6 +73,28 @@ fn a_copy_that_waits_at_a_paused_sequencer_does_not_run_once_its_id_is_forgotten
 }
 
 #[test]
+fn a_change_that_waits_at_a_paused_sequencer_beyond_its_timeout_does_not_undo_a_later_one() {
+    let site = Site::new();
+    let _up = site.up("up --dir shop --port PORT");
+    fs::write(site.path("shop.wasm"), MARKETPLACE).unwrap();
+    site.expect(0, &format!("deploy {}", site.path("shop.wasm").display()));
+
+    let mut sequencers = ["seq-0-0", "seq-0-1", "seq-0-2"].map(|name| site.node(name));
+    sequencers.sort_by_key(|node| node["lane_leader"] == true || node["epoch_leader"] == true);
+    let pid = Pid::from_raw(sequencers[0]["pid"].as_i64().unwrap() as i32).unwrap();
+    kill_process(pid, Signal::STOP).unwrap();
+    let held = send(&sequencers[0], "POST /v1/procedures/shop.trade/disable?timeout_ms=2000", "");
+    thread::sleep(Duration::from_secs(3));
+    site.expect(0, "disable shop.trade");
+    site.expect(0, "enable shop.trade");
+    kill_process(pid, Signal::CONT).unwrap();
+
+    let answer = answer(held);
+    assert!(answer["status"] == "refused" && answer["reason"]["retryable"] == true, "{answer}");
+    assert_eq!(site.json(0, "modules")["modules"][0]["version"], 3);
+}
+
+#[test]
 fn a_sequencer_that_wakes_does_not_hang_up_on_callers_that_it_had_just_accepted() {
     let site = Site::new();
     let _up = site.up("up --dir shop --port PORT");

@@ -37,6 +37,7 @@ pub struct Task {
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
+#[allow(clippy::large_enum_variant, reason = "most tasks are runs, and a box would cost each one")]
 pub enum Duty {
     Run(Run),
     Lend(Lend),

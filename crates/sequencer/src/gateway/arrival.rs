@@ -34,6 +34,8 @@ pub struct ArrivalClock {
     copy_lifetime: Duration,
     /// Running time in which all that clients sent during a pause is read.
     backlog_lasts: Duration,
+    /// The most by which the driver overstates the wait of a request that it read at once.
+    max_idle_wait: Duration,
     clock: RunningClock,
     /// The newest epoch's time at the end of the last two turns, the earlier first.
     known: [LogTime; 2],
@@ -52,6 +54,7 @@ impl ArrivalClock {
         ArrivalClock {
             copy_lifetime: settings.copy_lifetime,
             backlog_lasts: tuning.pause_backlog_lasts,
+            max_idle_wait: tuning.max_idle_wait,
             clock: RunningClock::new(now, tuning.max_turn_gap),
             known: Default::default(),
             pauses: VecDeque::new(),
@@ -66,6 +69,14 @@ impl ArrivalClock {
         let life_left = self.copy_lifetime.saturating_sub(waited + waited / 2);
         let deadline = self.earliest(head, now) + life_left;
         (!life_left.is_zero() && deadline >= head).then_some(deadline)
+    }
+
+    /// How much of its timeout a request has used up unread: all of a pause that it may have lain
+    /// through, or as much of `waited` as is certain.
+    pub fn delay(&mut self, waited: Duration, now: Time) -> Duration {
+        self.advance(now);
+        let paused = self.pauses.front().map_or(Duration::ZERO, |pause| now - pause.began);
+        paused.max(waited.saturating_sub(self.max_idle_wait))
     }
 
     /// The log's time now, or before the oldest pause whose backlog may still be unread.
@@ -139,6 +150,19 @@ mod tests {
         run(&mut clock, 2000..=2000, 0);
         assert_eq!(run(&mut clock, 2100..=2100, 600_000), 2000);
         assert_eq!(run(&mut clock, 602_200..=602_200, 0), 900);
+    }
+
+    #[test]
+    fn a_pause_or_a_long_wait_is_a_delay_and_an_idle_socket_is_not() {
+        let mut clock = started();
+        let delay_ms = |clock: &mut ArrivalClock, waited_s, millis: u64| {
+            clock.delay(Duration::from_secs(waited_s), Time { micros: 1000 * millis }).as_millis()
+        };
+        run(&mut clock, 0..=1000, 0);
+        assert_eq!([2, 10].map(|waited_s| delay_ms(&mut clock, waited_s, 1000)), [0, 4000]);
+        assert_eq!(delay_ms(&mut clock, 5, 4000), 3000);
+        run(&mut clock, 4000..=7000, 0);
+        assert_eq!(delay_ms(&mut clock, 2, 7000), 0);
     }
 
     #[test]

@@ -183,7 +183,7 @@ impl Gateway {
     pub fn submit(
         &mut self,
         submission_id: SubmissionId,
-        submission: Submission,
+        mut submission: Submission,
         waited: Duration,
         log_time: LogTime,
         context: &mut Context,
@@ -203,6 +203,13 @@ impl Gateway {
         let Some(deadline) = self.arrival.deadline(waited, log_time, context.now) else {
             return reply(submission_id, Answer::Refused(Refusal::Late), context);
         };
+        if submission.is_timed_from_arrival {
+            let delay = self.arrival.delay(waited, context.now);
+            let Some(left) = submission.timeout.checked_sub(delay) else {
+                return reply(submission_id, Answer::Refused(Refusal::Late), context);
+            };
+            submission.timeout = left;
+        }
         self.next_expiry = self.next_expiry.min(context.now + submission.timeout);
         if !submission.discovers {
             self.busiest.see(&submission, context.now);

@@ -70,6 +70,7 @@ pub struct Submission {
     /// Whether it changes the catalog without bringing new code.
     pub(super) is_remedy: bool,
     pub(super) is_forced: bool,
+    pub(super) is_timed_from_arrival: bool,
     pub(super) discovers: bool,
     pub(super) wait: Wait,
     pub(super) timeout: Duration,
@@ -176,6 +177,7 @@ impl Submission {
             written: written.map(|access| fingerprint(&access.key)).collect(),
             tags,
             is_forced: false,
+            is_timed_from_arrival: false,
             discovers: txn.op.discovers(),
             wait,
             timeout,
@@ -187,6 +189,12 @@ impl Submission {
     /// them, which must cope with several large requests at once whenever a gate has changed hands.
     pub fn forced(self) -> Submission {
         Submission { min_allowance: Allowance::FULL, is_forced: true, ..self }
+    }
+
+    /// Makes its timeout count from when it may have reached this machine, and not from when it is
+    /// read. This is for what no id protects from running after its caller has given up.
+    pub fn timed_from_arrival(self) -> Submission {
+        Submission { is_timed_from_arrival: true, ..self }
     }
 
     /// The [recall](Op::Recall) that stands in for it.
