@@ -16,13 +16,13 @@ const VIA: NodeId = NodeId::Sequencer(LaneId(1), Zone(0));
 const LIFE: Micros = 6 * SECOND;
 const OUTAGE: Micros = 4 * LIFE;
 
-/// Gives a wallet on each partition. With `is_busy`, others write all the time.
-fn running(is_busy: bool) -> (World, [String; 2]) {
+/// Gives a wallet on each partition.
+fn running() -> (World, [String; 2]) {
     let mut scenario = Scenario::calm(1, TOPOLOGY);
     scenario.settings.request_ttl = Duration::from_secs(4);
     scenario.settings.copy_lifetime = Duration::from_secs(2);
     scenario.kinds = enum_map::EnumMap::from_fn(|kind| u64::from(kind == Kind::BlindWrite));
-    scenario.request_gap_us = if is_busy { 10 * MS } else { SECOND };
+    scenario.request_gap_us = SECOND;
     let mut world = World::new(scenario);
     world.demand_serving();
     world.run_for(SECOND);
@@ -86,7 +86,7 @@ fn assert_paid_once(mut world: World, wallets: &[String]) {
 
 #[test]
 fn a_payment_that_is_saved_as_its_partition_stops_runs_once() {
-    let (mut world, wallets) = running(false);
+    let (mut world, wallets) = running();
     pause(&mut world, 0);
     assert!(matches!(ask(&mut world, payment(&wallets[..1]), Wait::Saved), Answer::Saved(_)));
     assert_paid_once(world, &wallets[..1]);
@@ -94,7 +94,7 @@ fn a_payment_that_is_saved_as_its_partition_stops_runs_once() {
 
 #[test]
 fn a_payment_that_waits_on_a_healthy_partition_for_a_dead_one_runs_once() {
-    let (mut world, wallets) = running(false);
+    let (mut world, wallets) = running();
     pause(&mut world, 1);
     assert!(matches!(ask(&mut world, payment(&wallets), Wait::Saved), Answer::Saved(_)));
     assert_paid_once(world, &wallets);
@@ -104,7 +104,7 @@ fn a_payment_that_waits_on_a_healthy_partition_for_a_dead_one_runs_once() {
 #[test]
 fn a_payment_just_before_an_outage_of_either_of_its_partitions_runs_once() {
     for partition in [0, 1] {
-        let (mut world, wallets) = running(false);
+        let (mut world, wallets) = running();
         assert!(matches!(ask(&mut world, payment(&wallets), Wait::Outcome), Answer::Decided(..)));
         world.run_for(SECOND);
         pause(&mut world, partition);
@@ -114,7 +114,7 @@ fn a_payment_just_before_an_outage_of_either_of_its_partitions_runs_once() {
 
 #[test]
 fn a_payment_just_before_an_outage_of_its_lane_runs_once() {
-    let (mut world, wallets) = running(false);
+    let (mut world, wallets) = running();
     assert!(matches!(ask(&mut world, payment(&wallets[..1]), Wait::Outcome), Answer::Decided(..)));
     let lane = TOPOLOGY.dispatcher_of(PartitionId(0));
     Zone::ALL.into_iter().for_each(|zone| world.kill(NodeId::Sequencer(lane, zone), OUTAGE));
@@ -123,25 +123,31 @@ fn a_payment_just_before_an_outage_of_its_lane_runs_once() {
 
 #[test]
 fn a_healthy_partitions_records_stop_growing_while_a_payment_waits_for_a_dead_one() {
-    let (mut world, wallets) = running(true);
-    let bytes = |world: &World| {
+    let (mut world, wallets) = running();
+    let other = world.tag_on(PartitionId(0), "other");
+    // Writes steadily to partition 0, and then gives the size of its records.
+    let write_for = |world: &mut World, span_us| {
+        for _ in 0..span_us / (20 * MS) {
+            let txn = world.seal(Draft { id: None, ..payment(std::slice::from_ref(&other)) });
+            world.submit(VIA, &txn, Wait::Outcome, SECOND);
+            world.run_for(20 * MS);
+        }
         world.replica_status(NodeId::Replica(PartitionId(0), Zone(0))).unwrap().record_bytes
     };
-    world.run_for(2 * LIFE);
-    let usual = bytes(&world);
+    let usual = write_for(&mut world, LIFE + SECOND);
     pause(&mut world, 1);
     assert_eq!(ask(&mut world, payment(&wallets), Wait::Outcome), Answer::Unknown);
-    world.run_for(OUTAGE - SECOND);
-    assert!((usual..usual * 5 / 2).contains(&bytes(&world)), "{} after {usual}", bytes(&world));
-    world.run_for(2 * LIFE);
-    assert!(bytes(&world) < usual * 5 / 4, "{} after {usual}", bytes(&world));
+    let during = write_for(&mut world, OUTAGE - 2 * SECOND);
+    assert!((usual..usual * 5 / 2).contains(&during), "{during} after {usual}");
+    let after = write_for(&mut world, 2 * LIFE);
+    assert!(after < usual * 5 / 4, "{after} after {usual}");
     world.settle();
 }
 
 /// *Saved* would pass for success, or for news of the payment that is looked up.
 #[test]
 fn what_only_reads_is_not_answered_saved_when_its_partition_stops() {
-    let (mut world, wallets) = running(false);
+    let (mut world, wallets) = running();
     // An administrator's request has the full allowance, as these do.
     let look_up = world.seal(Draft { op: Op::LookUp, ..payment(&wallets[..1]) });
     let listing = world.seal(Draft { id: None, accesses: Vec::new(), op: Op::ListModules });
