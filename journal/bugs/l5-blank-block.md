@@ -20,6 +20,7 @@ corrupt. During each, it spoils every subset of the blocks being written: the lo
 `a_log_whose_end_is_blank_does_not_vote_even_if_disks_are_never_restored` uses real processes.
 
 **Cost.** Two syncs for each write and not one, so a trade waits for four in a row and not two. Each write also stores one more block, or rarely two. The log is no larger, but for a file of 16 KiB.
+With `examples/disks.rs` on a shared disk, the median write of 2 KB went from 0.26 to 0.63 ms, and of 60 KB from 0.23 to 0.40 ms. While that disk was busy, both went from 4 to 8 ms.
 The figures in the documents were measured before this.
 
 **What it cannot see.** Both files going back together is an old copy of the disk, which [other rules](../old-disks.md) cover. Damage to the last record and to the newest slot, both at once, looks the same.

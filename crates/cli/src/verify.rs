@@ -1,4 +1,5 @@
-//! `lockstep verify`: compares the replicas' state hashes at one epoch.
+//! `lockstep verify`: has each replica check its stored rows against its state hash, and compares
+//! the hashes at one epoch.
 //!
 //! The epoch is that of a fresh ordered read, so it covers everything acknowledged before. A replica
 //! that was not compared never counts as agreeing.
@@ -19,8 +20,9 @@ const TABLE_LINES: usize = 20;
 /// Check that the replicas of every partition hold the same state
 #[derive(clap::Args)]
 #[command(after_help = "\
-Safe to run under load. Exits 0 only if every replica was compared and equals its siblings, 8 if
-some could not be compared, and 9 if some differ.")]
+Each replica reads its whole store, in the background. Safe to run under load. Exits 0 only if every
+replica was compared and equals its siblings, 8 if some could not be compared, and 9 if some differ or
+have damaged rows. Those then repair themselves.")]
 pub struct Args {
     /// How long to wait for replicas that are running but behind
     #[arg(long, value_name = "SECONDS", default_value = "20", value_parser = seconds)]
@@ -31,14 +33,17 @@ pub struct Args {
 
 pub async fn run(args: Args) -> anyhow::Result<Exit> {
     let client = args.connection.open().await?;
-    let spinner = progress("comparing hashes", None);
-    let comparison = client.compare_hashes(args.timeout).await?;
+    let spinner = progress("checking rows and comparing hashes", None);
+    let comparison = client.verify(args.timeout).await?;
     drop(spinner);
 
     let (epoch, mismatched) = (comparison.epoch, comparison.mismatched());
     let (all, missing) = (comparison.replicas.len(), comparison.missing().count());
+    let damaged: Vec<_> = comparison.damaged().map(|replica| &replica.node.name[..]).collect();
     let (exit, verdict) = if comparison.passed() {
         (Exit::Done, format!("ok: all {all} replicas match their siblings"))
+    } else if !damaged.is_empty() {
+        (Exit::CheckFailed, format!("DAMAGED: the stored rows of {}", damaged.join(", ")))
     } else if mismatched.is_empty() {
         (Exit::Incomplete, format!("INCOMPLETE: {missing} of {all} replicas gave no hash"))
     } else {
@@ -54,6 +59,7 @@ pub async fn run(args: Args) -> anyhow::Result<Exit> {
             "verified": comparison.passed(),
             "epoch": epoch,
             "mismatched": mismatched,
+            "damaged": damaged,
             "replicas": comparison.replicas.iter().map(replica).collect::<Vec<_>>(),
         }));
     } else {
@@ -72,6 +78,7 @@ fn print_hashes(comparison: &Comparison) {
         let partition = group[0].partition;
         let (rank, verdict) = match group.iter().all(|replica| replica.hash.is_ok()) {
             _ if mismatched.contains(&partition) => (0, "DIFFERENT"),
+            _ if group.iter().any(|replica| replica.damaged) => (0, "DAMAGED"),
             false => (1, "INCOMPLETE"),
             true => (2, "equal"),
         };

@@ -9,6 +9,7 @@ use futures::future::join_all;
 use lockstep_api::{self as api, node::Group};
 use lockstep_model::{Epoch, PartitionId, Topology};
 use tokio::time::{Instant, sleep};
+use tonic::Code;
 
 use crate::{
     Client, Error, Read,
@@ -17,6 +18,8 @@ use crate::{
 
 /// A replica itself waits for two seconds to reach the epoch.
 const HASH_TIMEOUT: Duration = Duration::from_secs(5);
+/// The longest wait for replicas that say that they are reading their stores.
+const SCRUB_TIMEOUT: Duration = Duration::from_secs(3600);
 const NEWS_TIMEOUT: Duration = Duration::from_secs(2);
 const PAUSE_BETWEEN_ROUNDS: Duration = Duration::from_millis(250);
 
@@ -35,6 +38,9 @@ pub struct ReplicaHash {
     pub hash: Result<String, String>,
     /// Whether its process answers at all.
     pub alive: bool,
+    /// Whether it found its stored rows damaged. Only [`Client::verify`] has them checked.
+    pub damaged: bool,
+    scrubbing: bool,
 }
 
 impl Comparison {
@@ -60,6 +66,10 @@ impl Comparison {
         self.hashes().into_iter().filter(|(_, hashes)| differ(hashes)).map(|(id, _)| id).collect()
     }
 
+    pub fn damaged(&self) -> impl Iterator<Item = &ReplicaHash> {
+        self.replicas.iter().filter(|replica| replica.damaged)
+    }
+
     /// The replicas that could not be compared.
     pub fn missing(&self) -> impl Iterator<Item = &ReplicaHash> {
         self.replicas.iter().filter(|replica| replica.hash.is_err())
@@ -79,11 +89,27 @@ impl Client {
     /// replaced, tries again at a newer epoch until `max_wait` runs out. A mismatch is returned at
     /// once.
     pub async fn compare_hashes(&self, max_wait: Duration) -> Result<Comparison, Error> {
-        let deadline = Instant::now() + max_wait;
+        self.compare(max_wait, false).await
+    }
+
+    /// As [`Client::compare_hashes`], but each replica first checks all its stored rows against its
+    /// hash. The time that this takes does not count against `max_wait`.
+    pub async fn verify(&self, max_wait: Duration) -> Result<Comparison, Error> {
+        self.compare(max_wait, true).await
+    }
+
+    async fn compare(&self, max_wait: Duration, scrubs: bool) -> Result<Comparison, Error> {
+        let (started, mut first_epoch) = (Instant::now(), None);
+        let mut deadline = started + max_wait;
         loop {
             let replacements = self.nodes.replacements();
-            let round = self.compare_once().await;
+            let round = self.compare_once(scrubs.then_some(&mut first_epoch)).await;
+            let is_scrubbing = round.iter().flat_map(Comparison::missing).any(|it| it.scrubbing);
+            if is_scrubbing && started.elapsed() < SCRUB_TIMEOUT {
+                deadline = Instant::now() + max_wait.max(PAUSE_BETWEEN_ROUNDS);
+            }
             let settled = match &round {
+                Ok(round) if round.damaged().next().is_some() => true,
                 Ok(round) if round.passed() || !round.mismatched().is_empty() => true,
                 Ok(round) if round.missing().all(|replica| !replica.alive) => {
                     // Only their addresses are known to be dead. Any node may know of newer ones.
@@ -99,13 +125,21 @@ impl Client {
         }
     }
 
-    async fn compare_once(&self) -> Result<Comparison, Error> {
+    /// With `first_epoch`, demands a scrub since then.
+    async fn compare_once(
+        &self,
+        first_epoch: Option<&mut Option<Epoch>>,
+    ) -> Result<Comparison, Error> {
         let epoch = self.execute(Read::new().key("verify")).await.committed()?.position.epoch;
+        let scrubbed_since = first_epoch.map_or(0, |first| first.get_or_insert(epoch).0);
         let replicas = self.nodes.stubs().into_iter().filter_map(|(node, mut stub)| {
             let Some(Group::Partition(partition)) = node.group else { return None };
             Some(async move {
-                let request = api::HashRequest { epoch: epoch.0 };
-                let hash = match within(HASH_TIMEOUT, stub.get_hash(request)).await {
+                let request = api::HashRequest { epoch: epoch.0, scrubbed_since };
+                let answer = within(HASH_TIMEOUT, stub.get_hash(request)).await;
+                let [damaged, scrubbing] = [Code::DataLoss, Code::Aborted]
+                    .map(|code| answer.as_ref().is_err_and(|status| status.code() == code));
+                let hash = match answer {
                     Ok(hash) if (hash.partition, hash.epoch) == (partition, epoch.0) => {
                         Ok(hash.hash)
                     }
@@ -117,7 +151,7 @@ impl Client {
                 let alive = hash.is_ok()
                     || within(HASH_TIMEOUT, stub.get_status(api::StatusRequest {})).await.is_ok();
                 let partition = PartitionId(partition as u16);
-                ReplicaHash { node, partition, hash, alive }
+                ReplicaHash { node, partition, hash, alive, damaged, scrubbing }
             })
         });
         Ok(Comparison { epoch, replicas: join_all(replicas).await, topology: self.topology() })

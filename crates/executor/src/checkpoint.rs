@@ -34,7 +34,11 @@ use serde::{Deserialize, Serialize};
 use crate::{
     exchange::{Holding, SentLog},
     schedule::{ArgumentChanges, Scheduler, Sums, Task},
-    state::{CheckpointNumber, RecordShares, Records, WriteBuffer, layout},
+    state::{
+        CheckpointNumber, RecordShares, Records, WriteBuffer,
+        checksum::{self, Checked},
+        layout,
+    },
 };
 
 /// All of a checkpoint but its rows, records and builds. The default is the empty database.
@@ -170,8 +174,18 @@ impl Checkpoint {
         mut on_key: impl FnMut(&[u8]),
     ) -> Result<(Watermark, Bytes), Fault> {
         let Checkpoint {
-            summary, arguments, write_buffer, records, builds, record_quartiles, ..
+            summary,
+            arguments,
+            write_buffer,
+            mut records,
+            builds,
+            record_quartiles,
+            ..
         } = self;
+        write_buffer.check()?;
+        for (key, chunk) in &mut records {
+            *chunk = chunk.take().map(|chunk| checksum::add(key, &chunk));
+        }
         let builds: Vec<_> =
             builds.into_iter().map(|(it, code)| (layout::build_key(it), code)).collect();
         let mut rest = codec::encode(&summary);
@@ -229,7 +243,7 @@ pub fn restore(store: &dyn View, settings: &Settings) -> Result<Option<(Summary,
     summary.catalog.restore_code(|digest| read_build(store, digest))?;
     let mut records =
         Records::new(settings, summary.retired_records).with_ages(summary.record_ages.clone());
-    store.scan(layout::RECORDS, layout::BUILDS, &mut |key, chunk| {
+    Checked(store).scan(layout::RECORDS, layout::BUILDS, &mut |key, chunk| {
         records.restore(layout::chunk_expiry(key).expect("the key of a chunk"), chunk);
         true
     })?;

@@ -62,6 +62,10 @@ pub(crate) enum Work {
     Donate(Donation),
     /// A stored summary, and a snapshot of the store that holds it.
     Scrub(Bytes, Arc<dyn View>),
+    /// The same, for an operator.
+    Inspect(Bytes, Arc<dyn View>),
+    /// A scrub of the store itself, while no other job runs.
+    Recheck,
 }
 
 pub(crate) enum Product {
@@ -83,6 +87,8 @@ pub(crate) enum Product {
     },
     Donated(NodeId, Rows),
     Scrubbed,
+    Inspected,
+    Rechecked,
 }
 
 impl Job {
@@ -136,6 +142,10 @@ impl Job {
             Work::Scrub(summary, view) => {
                 repair::scrub(&summary, &*view).map(|()| Product::Scrubbed)?
             }
+            Work::Inspect(summary, view) => {
+                repair::scrub(&summary, &*view).map(|()| Product::Inspected)?
+            }
+            Work::Recheck => repair::scrub_stored(&**store).map(|()| Product::Rechecked)?,
         }))
     }
 }

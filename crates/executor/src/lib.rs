@@ -39,6 +39,7 @@ pub use job::{Done, Job, Urgency};
 use lockstep_model::{Counters, Epoch, NodeId, message::Message};
 pub use replica::Replica;
 pub use schedule::NoHash;
+pub use state::checksum;
 
 #[derive(Default)]
 pub struct Effects {

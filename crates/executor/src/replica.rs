@@ -8,6 +8,8 @@
 //!                                                    +----------------+
 //! ```
 //!
+//! A running replica that comes under suspicion goes back to `Restoring`, by way of a scrub.
+//!
 //! A state transfer rewrites the store that loads and checkpoints use, so a transfer starts only
 //! while no job is running. Until a donor has made an offer, a running replica keeps its state: its
 //! checkpoint may be one that the partition still depends on.
@@ -16,7 +18,7 @@ use std::time::Duration;
 
 use lockstep_model::{
     Counters, Epoch, Event, NodeId, Runtime, Settings, StateHash, Time, Topology, Zone,
-    message::{Message, Sibling, Up, Watermark},
+    message::{Message, Relayed, Sibling, Up, Watermark},
     store::Fault,
     tuning::Tuning,
 };
@@ -41,6 +43,8 @@ pub struct Replica {
     reported: Option<(Watermark, Time)>,
     /// When to tell the siblings this replica's share for records again.
     next_record_share: Time,
+    /// Suspicion is ignored until then, so that a lasting difference cannot keep the partition down.
+    next_recheck: Time,
     draining: bool,
     fault: Option<Fault>,
 }
@@ -48,6 +52,11 @@ pub struct Replica {
 enum Phase {
     Restoring,
     Running(Box<Running>),
+    /// See [`Replica::recheck`]. The scrub waits for the running jobs to end.
+    Rechecking {
+        since: Time,
+        has_begun: bool,
+    },
     /// An unfinished state transfer has left the store a mixture of two states.
     Stateless,
     Transferring(Box<StateTransfer>),
@@ -88,6 +97,7 @@ impl Replica {
             offer: None,
             reported: None,
             next_record_share: now,
+            next_recheck: now,
             draining: false,
             fault: None,
         }
@@ -107,6 +117,9 @@ impl Replica {
                 if from == transfer.donor =>
             {
                 transfer.receive(message, context);
+            }
+            (Phase::Running(_), Message::Relay { body, .. }) if *body == Relayed::Suspect => {
+                self.recheck()
             }
             (Phase::Running(running), message) => {
                 let result = running.receive(from, message, context);
@@ -134,6 +147,14 @@ impl Replica {
             (_, Product::Restored(None)) => self.phase = Phase::Stateless,
             (Phase::Transferring(transfer), Product::Patched { stream, replaced, digest_scan }) => {
                 transfer.patched(stream, replaced, digest_scan, context);
+            }
+            (Phase::Rechecking { since, .. }, Product::Rechecked) => {
+                let tuning = &context.tuning.executor;
+                let rest = (now - *since) * tuning.recheck_rest_factor;
+                self.next_recheck = now + rest.max(tuning.min_recheck_rest);
+                context.counters.count(Event::Scrubbed);
+                context.start(Work::Restore(context.settings.clone()));
+                self.phase = Phase::Restoring;
             }
             (Phase::Running(running), product) => running.finished(product, context),
             (_, _) => {}
@@ -166,7 +187,11 @@ impl Replica {
                 self.phase = Phase::Stateless;
             }
             Phase::Transferring(transfer) => transfer.poll(context),
-            Phase::Restoring | Phase::Stateless => {}
+            Phase::Rechecking { has_begun, .. } if !*has_begun && context.running_jobs == 0 => {
+                *has_begun = true;
+                context.start(Work::Recheck);
+            }
+            Phase::Restoring | Phase::Stateless | Phase::Rechecking { .. } => {}
         }
         self.report_checkpoint();
         self.report_record_share();
@@ -204,6 +229,18 @@ impl Replica {
         }
     }
 
+    /// Succeeds once the rows of a checkpoint of epoch `since` or later have been found to add up to
+    /// its hash. If they do not, the job that reads them fails.
+    pub fn inspect(&mut self, now: Time, since: Epoch) -> Result<(), NoHash> {
+        match &mut self.phase {
+            Phase::Running(running) if since <= running.scheduler.hash_history.complete() => {
+                running.inspection.demand(since, now)
+            }
+            Phase::Running(_) => Err(NoHash::NotYet),
+            _ => Err(NoHash::NotServing),
+        }
+    }
+
     /// The counters of [`Replica::status`], without the cost of the rest.
     pub fn counters(&self) -> &Counters {
         &self.context.counters
@@ -213,6 +250,9 @@ impl Replica {
         let mut status = Status { counters: self.context.counters.clone(), ..Status::default() };
         match &self.phase {
             Phase::Restoring => status.notes.push("reading its checkpoint".into()),
+            Phase::Rechecking { .. } => {
+                status.notes.push("ALARM: replicas' results differed: checking its rows".into())
+            }
             Phase::Stateless => status.notes.push("has no state: looking for a donor".into()),
             Phase::Transferring(transfer) => status.notes.push(transfer.progress()),
             Phase::Running(running) => {
@@ -248,6 +288,17 @@ impl Replica {
         status
     }
 
+    /// A sequencer has seen two copies of a result or a loan differ, and cannot tell which is wrong.
+    /// The fault may be in memory or in the store. So the replica stops answering, forgets what it has
+    /// in memory, scrubs its store, and replays.
+    fn recheck(&mut self) {
+        let now = self.context.now;
+        if now >= self.next_recheck {
+            tracing::error!("replicas' results differed: checking the stored rows, and replaying");
+            self.phase = Phase::Rechecking { since: now, has_begun: false };
+        }
+    }
+
     /// Looks for a donor while one is needed. A running replica keeps its state until an offer
     /// comes.
     fn search_for_donor(&mut self) {
@@ -255,7 +306,7 @@ impl Replica {
         let needed = match &self.phase {
             Phase::Running(running) => running.is_stranded(),
             Phase::Stateless => true,
-            Phase::Restoring | Phase::Transferring(_) => false,
+            Phase::Restoring | Phase::Transferring(_) | Phase::Rechecking { .. } => false,
         };
         if !needed {
             (self.donor_search, self.offer) = (None, None);
@@ -277,7 +328,7 @@ impl Replica {
         let (watermark, durable) = match &self.phase {
             Phase::Running(running) => (&running.watermark, true),
             Phase::Transferring(transfer) => (transfer.watermark(), false),
-            Phase::Restoring | Phase::Stateless => return,
+            Phase::Restoring | Phase::Stateless | Phase::Rechecking { .. } => return,
         };
         if self.reported.as_ref().is_none_or(|(old, at)| {
             old != watermark

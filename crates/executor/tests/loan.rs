@@ -402,6 +402,7 @@ impl Cluster {
                 }
                 Relayed::RowSets { row_sets, .. } => (*to, show_row_sets(from, row_sets)),
                 Relayed::ReconQuery(_) => unreachable!("every key is declared"),
+                Relayed::Suspect => unreachable!("only sequencers send that"),
             },
             Message::ExecResults { exec_results, .. } => {
                 let results = codec::each(exec_results).map(show_result);

@@ -18,12 +18,20 @@ use crate::{
 /// The core spends about as long on this many bytes of a request as on one small request.
 const BYTES_PER_WEIGHT: usize = 4096;
 
+#[derive(Clone, Copy)]
+pub struct HashQuery {
+    /// Without one, the replica's newest.
+    pub epoch: Option<Epoch>,
+    /// The replica's stored rows must have passed a scrub at this epoch or later.
+    pub scrubbed_since: Option<Epoch>,
+}
+
 pub enum Command {
     /// Only of a sequencer.
     Submit(Batch),
     Report(oneshot::Sender<Report>),
-    /// Only of a replica. Without an epoch, at its newest.
-    Hash(Option<Epoch>, oneshot::Sender<Result<(Epoch, StateHash), NoHash>>),
+    /// Only of a replica.
+    Hash(HashQuery, oneshot::Sender<Result<(Epoch, StateHash), NoHash>>),
     /// For `lockstep recover`. A replica has no evidence until it has read its checkpoint.
     Evidence(oneshot::Sender<Option<api::node_evidence::Role>>),
     /// The reply says whether the node took the voucher.

@@ -25,7 +25,7 @@ use tonic::Status;
 
 use crate::vitals;
 use crate::{
-    Batch, Client, Command, Commands, Report,
+    Batch, Client, Command, Commands, HashQuery, Report,
     budget::{LARGE_BYTES, Reservation},
     convert, deploy, guard,
     leader_hint::LeaderHint,
@@ -370,12 +370,18 @@ impl Frontend {
     }
 
     /// Epoch 0 means the newest.
-    pub(crate) async fn hash(&self, tenancy: &Tenancy, epoch: u64) -> Result<api::Hash, Status> {
+    pub(crate) async fn hash(
+        &self,
+        tenancy: &Tenancy,
+        request: api::HashRequest,
+    ) -> Result<api::Hash, Status> {
         let NodeId::Replica(partition, _) = self.me else {
             let message = format!("{} is a sequencer and holds no state: ask a replica", self.me);
             return Err(Status::failed_precondition(message));
         };
-        let wanted = (epoch > 0).then_some(Epoch(epoch));
+        let [epoch, scrubbed_since] =
+            [request.epoch, request.scrubbed_since].map(|it| (it > 0).then_some(Epoch(it)));
+        let wanted = HashQuery { epoch, scrubbed_since };
         let deadline = Instant::now() + HASH_TIMEOUT;
         loop {
             let reply = self.query_for(tenancy, |reply| Command::Hash(wanted, reply)).await;
@@ -391,10 +397,12 @@ impl Frontend {
             };
             let message = error.to_string();
             match error {
-                NoHash::NotYet if Instant::now() < deadline => {
+                NoHash::NotYet | NoHash::Scrubbing if Instant::now() < deadline => {
                     time::sleep(HASH_POLL_INTERVAL).await
                 }
                 NoHash::NotYet => return Err(Status::deadline_exceeded(message)),
+                NoHash::Scrubbing => return Err(Status::aborted(message)),
+                NoHash::Damaged => return Err(Status::data_loss(message)),
                 NoHash::Forgotten => return Err(Status::out_of_range(message)),
                 NoHash::NotServing => return Err(Status::unavailable(message)),
             }

@@ -75,7 +75,7 @@ async fn call(
                 frontend
                     .hash(
                         &client.tenancy,
-                        api::HashRequest::decode(encoded).map_err(wire::malformed)?.epoch,
+                        api::HashRequest::decode(encoded).map_err(wire::malformed)?,
                     )
                     .await
             };

@@ -375,8 +375,9 @@ async fn status(Caller { frontend, client }: Caller) -> Reply {
 }
 
 async fn hash(Caller { frontend, client }: Caller, Params(at): Params<AtEpoch>) -> Handled {
+    let request = api::HashRequest { epoch: at.epoch, scrubbed_since: 0 };
     let api::Hash { partition, epoch, hash } =
-        frontend.hash(&client.tenancy, at.epoch).await.map_err(|error| {
+        frontend.hash(&client.tenancy, request).await.map_err(|error| {
             let (http, code, retryable) = match error.code() {
                 tonic::Code::FailedPrecondition => {
                     (StatusCode::MISDIRECTED_REQUEST, "not_a_replica", false)

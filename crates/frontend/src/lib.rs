@@ -52,7 +52,7 @@ mod workers;
 
 use std::sync::Arc;
 
-pub use command::{Batch, Command, Report, Traffic};
+pub use command::{Batch, Command, HashQuery, Report, Traffic};
 pub use frontend::Frontend;
 pub use json::{answer as answer_json, data as data_json, tokens as tokens_json};
 pub use leader_hint::LeaderHint;

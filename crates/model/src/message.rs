@@ -489,6 +489,8 @@ pub enum Relayed {
         gone: Option<LoanId>,
     },
     ReconQuery(ReconQuery),
+    /// A sequencer has seen two replicas differ in a result or a loan that rests on the receiver's rows.
+    Suspect,
 }
 
 /// Some of the bytes of a large row set.

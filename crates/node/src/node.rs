@@ -146,10 +146,11 @@ pub fn run_node(cluster: &ClusterFile, options: &NodeOptions) -> Result<(), Node
         tracing::info!("{name} stops, as it was asked to");
         return Ok(());
     };
+    let mut inspected = None;
     loop {
         let result = match name {
             NodeId::Sequencer(..) => sequencer::run(&mut node, founding, provenance),
-            NodeId::Replica(..) => replica::run(&mut node),
+            NodeId::Replica(..) => replica::run(&mut node, &mut inspected),
         };
         let Err(NodeError::Fault(fault @ Fault::Corrupt(_))) = result else {
             return result.inspect(|()| tracing::info!("{name} stops, as it was asked to"));

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use lockstep_api::node_evidence::Role;
-use lockstep_executor::{Effects, Job, Replica, Status, Urgency};
-use lockstep_model::store::StateStore;
+use lockstep_executor::{Effects, Job, NoHash, Replica, Status, Urgency};
+use lockstep_model::{Epoch, store::StateStore};
 use lockstep_procedure::Sandbox;
 use lockstep_storage::RocksStore;
 
@@ -15,9 +15,12 @@ use crate::{
     jobs::{self, Pool},
     node::Node,
 };
-use lockstep_frontend::{Command, Report, Vitals};
+use lockstep_frontend::{Command, HashQuery, Report, Vitals};
 
-pub fn run(node: &mut Node) -> Result<(), NodeError> {
+/// `inspected` is the latest epoch since which anyone has demanded a scrub. A core runs again only
+/// after damage, so every demand from before this run has failed, however well the repair goes.
+pub fn run(node: &mut Node, inspected: &mut Option<Epoch>) -> Result<(), NodeError> {
+    let failed = *inspected;
     let Node { name, cluster, folder, reactor, transport, commands, .. } = node;
     let (topology, settings) = (cluster.topology(), cluster.settings_of(*name));
     let store = RocksStore::open_with_cache(&folder.data_dir(), settings.memory.store_bytes)?;
@@ -50,9 +53,17 @@ pub fn run(node: &mut Node) -> Result<(), NodeError> {
                     let report = report(core.status(now)).with_traffic(transport.traffic());
                     _ = reply.send(vitals.add_to(report, reactor));
                 }
-                Command::Hash(epoch, reply) => {
+                Command::Hash(HashQuery { epoch, scrubbed_since }, reply) => {
+                    let scrubbed = match scrubbed_since {
+                        Some(_) if scrubbed_since <= failed => Err(NoHash::Damaged),
+                        Some(since) => core.inspect(now, since),
+                        None => Ok(()),
+                    };
+                    if scrubbed == Err(NoHash::Scrubbing) {
+                        *inspected = scrubbed_since.max(*inspected);
+                    }
                     let epoch = epoch.unwrap_or_else(|| core.status(now).complete);
-                    _ = reply.send(core.hash_at(epoch).map(|hash| (epoch, hash)));
+                    _ = reply.send(scrubbed.and(core.hash_at(epoch)).map(|hash| (epoch, hash)));
                 }
                 Command::Evidence(reply) => {
                     _ = reply

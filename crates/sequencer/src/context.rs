@@ -11,8 +11,8 @@ use std::{collections::VecDeque, time::Duration};
 
 use lockstep_consensus::Provenance;
 use lockstep_model::{
-    Counters, LaneId, NodeId, Settings, Time, Topology,
-    message::{Consensus, Message},
+    Counters, LaneId, NodeId, PartitionId, Settings, Time, Topology, Zone,
+    message::{Consensus, Message, Relayed},
     store::{Fault, LogId, LogWrite},
     tuning::{ConsensusTuning, Tuning},
 };
@@ -125,6 +125,15 @@ impl Context {
             self.wake_by(deadline);
         }
         self.now >= deadline
+    }
+
+    /// Tells a partition's replicas that one of them may be wrong. If this is lost, the next
+    /// difference tells them again.
+    pub fn suspect(&mut self, partition: PartitionId) {
+        for via in Zone::ALL {
+            let (from, to) = (self.me, NodeId::Replica(partition, via));
+            self.send(from, Message::Relay { from, to, via, body: Box::new(Relayed::Suspect) });
+        }
     }
 
     /// Stops the node: going on could give a wrong answer.

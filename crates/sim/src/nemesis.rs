@@ -68,7 +68,7 @@ pub enum Incident {
     ReplaceAndReturn,
     /// `lockstep recover` or a restart with `--trust-disk`, at any moment when it is truthful.
     Meddling,
-    /// A replica's store fails its checksums. A log that does is discarded, like an empty disk.
+    /// A replica's store fails its checksums, or one row in it does. A log that does is discarded, like an empty disk.
     Corruption,
     SilentRot,
 }
@@ -264,6 +264,7 @@ impl World {
                 self.after(span_us, Event::Return { node, knowing: None });
             }
             Incident::Meddling => self.meddle(node),
+            Incident::Corruption if self.dice.percent(50) && self.flip(node, span_us) => {}
             Incident::Corruption => {
                 self.machine(node).state_disk.state().defect = Some(Defect::Corrupt);
                 self.machine_mut(node).damage = Some(Damage::Hidden);
@@ -352,10 +353,25 @@ impl World {
         }
     }
 
-    /// Only a blind key rots, because a wrong value that is read gives a wrong answer, and no
-    /// promise covers that. One machine at most, so that a majority is right.
+    /// Any stored row may change, and no answer may be wrong for that.
+    fn flip(&mut self, node: NodeId, span_us: Micros) -> bool {
+        let disk = self.machine(node).state_disk.clone();
+        let has_flipped = self.machine(node).rot.is_none() && disk.flip(&mut self.dice);
+        if has_flipped {
+            self.flipped.push(node);
+            let machine = self.machine_mut(node);
+            (machine.rot, machine.damage) = (Some(Rot::Flipped), Some(Damage::Hidden));
+            // A restart empties the cache, so that the row is read.
+            self.after_on(0, node, Local::Crash { down_us: span_us / 20 });
+        }
+        has_flipped
+    }
+
+    /// Only a blind key rots along with its checksum, because such a value gives a wrong answer if it
+    /// is read, and no promise covers that. One machine at most, so that a majority is right.
     fn rot(&mut self, node: NodeId, span_us: Micros) {
-        let first = self.machines.iter().all(|machine| machine.rot.is_none());
+        let first = self.machine(node).rot.is_none()
+            && self.machines.iter().all(|machine| machine.rot.is_none_or(|it| it == Rot::Flipped));
         let disk = &self.machine(node).state_disk;
         if first && (0..self.scenario.tags).any(|tag| disk.rot(&blind_key(tag))) {
             let machine = self.machine_mut(node);

@@ -6,12 +6,13 @@ use std::{
     sync::{Arc, Mutex, MutexGuard},
 };
 
+use lockstep_executor::checksum;
 use lockstep_model::{
     Blob,
     store::{Fault, StateStore, View, Write},
 };
 
-use crate::cost::Meter;
+use crate::{cost::Meter, dice::Dice};
 
 /// Shared between the disk, its snapshots and its backups until one of them changes.
 pub type Rows = Arc<BTreeMap<Blob, Blob>>;
@@ -47,12 +48,30 @@ impl StateDisk {
         self.state.lock().expect("one thread")
     }
 
-    /// Changes the stored value of a user's key behind the replica's back, if it is stored.
+    /// Changes the stored value of a user's key behind the replica's back, if it is stored. The row
+    /// gets a fitting checksum, as if it had changed before that was computed.
     pub fn rot(&self, key: &[u8]) -> bool {
         let mut state = self.state();
         let mut rows = Arc::make_mut(&mut state.rows).iter_mut();
-        let Some((_, value)) = rows.find(|(stored, _)| stored.ends_with(key)) else { return false };
-        *value = value.iter().map(|byte| byte ^ 0x10).collect::<Vec<u8>>().into();
+        let Some((key, stored)) = rows.find(|(stored, _)| stored.ends_with(key)) else {
+            return false;
+        };
+        let value = stored[..stored.len() - checksum::BYTES].iter().map(|byte| byte ^ 0x10);
+        *stored = checksum::add(key, &value.collect::<Vec<u8>>());
+        true
+    }
+
+    /// Flips a bit in one of the stored rows or idempotency records, if there are any.
+    pub fn flip(&self, dice: &mut Dice) -> bool {
+        let mut state = self.state();
+        let rows = Arc::make_mut(&mut state.rows).iter_mut();
+        let mut rows: Vec<_> = rows.filter(|(key, _)| key[0] <= 0x80).collect();
+        let Some(last) = (rows.len() as u64).checked_sub(1) else { return false };
+        let (_, stored) = &mut rows[dice.between(0, last) as usize];
+        let mut bytes = stored.to_vec();
+        let at = dice.between(0, bytes.len() as u64 - 1) as usize;
+        bytes[at] ^= 1;
+        **stored = bytes.into();
         true
     }
 

@@ -98,10 +98,23 @@ func (c *Cluster) Sequencers() []*Node { return c.Nodes[:Zones*len(c.Lanes)] }
 
 func (c *Cluster) Replicas() []*Node { return c.Nodes[Zones*len(c.Lanes):] }
 
-// Verify runs `lockstep verify`, as an operator would.
+// Verify runs `lockstep verify`, as an operator would. It reads every stored row, so it may be the
+// first to meet a flipped bit. It may blame a flipped node once, and must then pass.
 func (c *Cluster) Verify() {
 	verify := exec.Command(c.program, "verify", "--timeout", "60", "--endpoint", c.Nodes[0].Address())
-	if output, err := verify.CombinedOutput(); err != nil {
+	output, err := verify.CombinedOutput()
+	if err == nil {
+		return
+	}
+	_, damaged, isExcused := strings.Cut(string(output), "DAMAGED: the stored rows of ")
+	for _, node := range c.Nodes {
+		if strings.Contains(damaged, node.Name) {
+			isExcused, node.flipped = isExcused && node.flipped, false
+		}
+	}
+	if isExcused && !strings.Contains(string(output), "DIFFERENT") {
+		c.Verify()
+	} else {
 		c.recorder.Incident("lockstep verify: %v\n%s", err, output)
 	}
 }

@@ -78,6 +78,7 @@ func (n *Node) Twin() error {
 // Flip changes one bit in each of up to three files, and says where. It leaves the zeros at a
 // file's end alone, since those are probably unused.
 func (n *Node) Flip(random *rand.Rand) (places []string, err error) {
+	n.flipped = true
 	var files []string
 	err = filepath.WalkDir(n.path(""), func(path string, entry fs.DirEntry, err error) error {
 		if err == nil && entry.Type().IsRegular() {

@@ -23,6 +23,8 @@ type Node struct {
 	index   int
 	host    string
 	process *process
+	// Whether Flip has damaged it, and `lockstep verify` has not yet said so.
+	flipped bool
 }
 
 type process struct {

@@ -16,6 +16,7 @@ mod procedures;
 mod recovering;
 mod replacing;
 mod rolling;
+mod rows;
 mod secure_shop;
 mod security;
 mod slow;

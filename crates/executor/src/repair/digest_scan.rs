@@ -18,7 +18,7 @@ use lockstep_model::{
 use super::changed_keys::ChangedKeys;
 use crate::{
     checkpoint::weight_of_build,
-    state::{hash_of_chunk, layout},
+    state::{checksum, hash_of_chunk, layout},
 };
 
 /// A scan reads this many times what one message may carry, since most of it is not sent.
@@ -72,6 +72,7 @@ pub fn weight_replaced(writes: &[Change], store: &dyn View) -> Result<StateHash,
 pub fn weight_of(key: &[u8], value: &[u8]) -> StateHash {
     match layout::user_key(key) {
         Some(user_key) => {
+            let Ok(value) = checksum::check(key, value) else { return StateHash::default() };
             // A large value cancels its stub, so that neither can go missing unnoticed.
             let mut weight = StateHash::of_row(user_key, value);
             if key[0] & layout::LARGE != 0 {
@@ -82,7 +83,7 @@ pub fn weight_of(key: &[u8], value: &[u8]) -> StateHash {
         None if key.starts_with(layout::BUILDS) => weight_of_build(key, Digest::of(&[value])),
         // The label vouches for these.
         None if key.starts_with(layout::FRAGMENTS) => StateHash::default(),
-        None => hash_of_chunk(value).unwrap_or_default(),
+        None => checksum::check(key, value).ok().and_then(hash_of_chunk).unwrap_or_default(),
     }
 }
 

@@ -5,7 +5,7 @@
 //! a *state transfer*, in which a *recipient* copies the checkpoint of a sibling, the *donor*.
 //!
 //! - `audit` compares hashes between siblings, and finds the replica that is outvoted.
-//! - `scrub` lets a replica check its own disk when there is no third replica to ask.
+//! - `scrub` lets a replica check its own disk against its hash.
 //! - `state_transfer` is the recipient's side, `donor` is the donor's, and `digest_scan` finds the
 //!   rows that differ. `changed_keys` lets a transfer follow a donor that goes on writing.
 //!
@@ -23,5 +23,5 @@ pub use audit::Audit;
 pub use changed_keys::KeyRun;
 pub use digest_scan::{DigestScan, Donation, Selection, weight_replaced};
 pub use donor::Donor;
-pub use scrub::{Scrub, scrub};
+pub use scrub::{Inspection, Scrub, scrub, scrub_stored};
 pub use state_transfer::{DonorSearch, Offer, StateTransfer};

@@ -143,7 +143,7 @@ impl Running {
                     self.recon_queries.push_back((from, context.now, recon_query));
                 }
             }
-            (Relayed::WantRowSets { .. }, NodeId::Sequencer(..)) => {}
+            (Relayed::WantRowSets { .. }, NodeId::Sequencer(..)) | (Relayed::Suspect, _) => {}
         }
     }
 }

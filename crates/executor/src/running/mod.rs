@@ -29,7 +29,7 @@ use crate::{
     job::{Product, Work},
     mirrors::Mirrors,
     recon,
-    repair::{Audit, Donor, Scrub},
+    repair::{Audit, Donor, Inspection, Scrub},
     schedule::{Scheduler, Turn},
     state::Records,
     subscription::Subscription,
@@ -43,6 +43,7 @@ pub struct Running {
     pub audit: Audit,
     donor: Donor,
     scrub: Scrub,
+    pub inspection: Inspection,
     /// That of the stored checkpoint.
     pub watermark: Watermark,
     has_starved_ready: bool,
@@ -90,6 +91,7 @@ impl Running {
             pace_meter: PaceMeter::new(),
             donor: Donor::default(),
             scrub: Scrub::Unneeded,
+            inspection: Inspection::default(),
             watermark,
             has_starved_ready: false,
             checkpointing: false,
@@ -150,6 +152,9 @@ impl Running {
                         self.scrub = Scrub::Running;
                         context.start(Work::Scrub(summary.clone(), view.clone()));
                     }
+                    if self.inspection.begin(self.watermark.through, context.now) {
+                        context.start(Work::Inspect(summary.clone(), view.clone()));
+                    }
                     self.donor.offer((summary, view), &self.watermark, context);
                 }
             }
@@ -157,8 +162,11 @@ impl Running {
                 context.counters.count(Event::Scrubbed);
                 self.scrub = Scrub::Passed;
             }
+            Product::Inspected => {
+                self.inspection.pass(context.now, context.tuning.executor.min_inspection_rest);
+            }
             Product::Donated(to, rows) => self.donor.scanned(to, rows, context),
-            Product::Restored(_) | Product::Patched { .. } => {
+            Product::Restored(_) | Product::Patched { .. } | Product::Rechecked => {
                 unreachable!("not started while running")
             }
         }
@@ -429,6 +437,7 @@ impl Running {
         // Siblings write the same, and would otherwise all get there at the same moment.
         let staggered =
             |bytes: usize| bytes / 16 * tuning.checkpoint_sixteenths[context.me.zone().index()];
+        let wants_scrub = self.scrub == Scrub::Wanted || self.inspection.is_wanted();
         if std::mem::take(&mut self.checkpoint_wanted)
             || is_asked
             || context.now >= self.next_checkpoint
@@ -439,7 +448,7 @@ impl Running {
             || self.scheduler.has_arguments_to_store()
             || self.scheduler.has_spent_ration()
             || self.donor.needs_checkpoint()
-            || self.scrub == Scrub::Wanted
+            || wants_scrub
         {
             self.next_checkpoint = context.now + settings.checkpoint_interval;
             self.checkpointing = true;
@@ -449,7 +458,7 @@ impl Running {
             if checkpoint.stored_arguments() > 0 || self.scheduler.has_ready() {
                 context.wake_by(context.now);
             }
-            let offer = self.donor.checkpointing() || self.scrub == Scrub::Wanted;
+            let offer = self.donor.checkpointing() || wants_scrub;
             let lists_keys = self.donor.needs_keys();
             context.start(Work::Checkpoint { checkpoint, offer, lists_keys });
         }

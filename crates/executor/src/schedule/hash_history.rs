@@ -26,6 +26,10 @@ pub enum NoHash {
     Forgotten,
     #[error("the replica is not serving")]
     NotServing,
+    #[error("the replica is still checking its stored rows")]
+    Scrubbing,
+    #[error("its stored data was damaged: it has set that aside, and fetches a sibling's")]
+    Damaged,
 }
 
 pub struct HashHistory {

@@ -10,7 +10,7 @@ use lockstep_model::{
     tag_of,
 };
 
-use super::layout;
+use super::{checksum::Checked, layout};
 
 /// A tag's first load reads this much. That is all of a typical tag, after which the cache also
 /// knows which keys do *not* exist, and a new key costs no read.
@@ -128,6 +128,6 @@ impl LoadGroup {
     /// Gives a result for every load. The first always makes progress.
     pub fn run(self, store: &dyn View) -> impl Iterator<Item = Result<Loaded, Fault>> {
         let mut read = Size::default();
-        self.loads.into_iter().map(move |load| load.run(store, &mut read, self.allowance))
+        self.loads.into_iter().map(move |load| load.run(&Checked(store), &mut read, self.allowance))
     }
 }

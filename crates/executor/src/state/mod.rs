@@ -9,6 +9,7 @@
 //! updates the state hash.
 
 mod cache;
+pub mod checksum;
 mod coverage;
 mod index;
 pub mod layout;

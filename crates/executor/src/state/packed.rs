@@ -40,16 +40,16 @@ impl<'a> PackedRow<'a> {
     #[inline]
     pub fn write(self, bytes: &mut [u8]) {
         let (header, rest) = bytes.split_at_mut(HEADER_BYTES);
-        header.copy_from_slice(&self.header(0));
+        header.copy_from_slice(&self.header(0, 0));
         let (key, value) = rest.split_at_mut(self.key.len());
         key.copy_from_slice(self.key);
         value.copy_from_slice(self.value.unwrap_or_default());
     }
 
-    /// What comes before the key and the value, if the key is lengthened by `more_key_bytes`.
+    /// What comes before the key and the value, if they are lengthened by so many bytes.
     #[inline]
-    pub fn header(self, more_key_bytes: usize) -> [u8; HEADER_BYTES] {
-        let value = self.value.map_or(0, |value| value.len() + 1);
+    pub fn header(self, more_key_bytes: usize, more_value_bytes: usize) -> [u8; HEADER_BYTES] {
+        let value = self.value.map_or(0, |value| value.len() + more_value_bytes + 1);
         let lengths = (self.key.len() + more_key_bytes) | value << 12;
         (lengths as u64 | u64::from(self.checkpoint_number.0) << 32).to_le_bytes()
     }

@@ -4,9 +4,12 @@
 //! each write goes straight into one of many piles by the start of its stored key, and each pile is
 //! later sorted within the processor's cache.
 
-use lockstep_model::{blob, store::Write};
+use lockstep_model::{
+    blob,
+    store::{Fault, Write},
+};
 
-use super::{layout, packed::PackedRow};
+use super::{checksum, layout, packed::PackedRow};
 
 /// A longer run of rows is not moved to make room. One tag's writes all go to one pile, and moving
 /// tens of megabytes would stall the replica.
@@ -76,20 +79,32 @@ impl WriteBuffer {
     #[inline]
     fn append(&mut self, head: [u8; 4], tag: &[u8], row: PackedRow) {
         let pile = &mut self.piles[usize::from(head[0])];
-        let bytes = head.len() + tag.len() + row.bytes();
+        let bytes = head.len() + tag.len() + row.bytes() + row.value.map_or(0, |_| checksum::BYTES);
         if pile.open.spare_capacity_mut().len() < bytes {
             pile.make_room(bytes);
         }
         let run = &mut pile.open;
-        run.extend_from_slice(&row.header(head.len() + tag.len()));
+        run.extend_from_slice(&row.header(head.len() + tag.len(), checksum::BYTES));
+        let key_at = run.len();
         run.extend_from_slice(&head);
         run.extend_from_slice(tag);
         run.extend_from_slice(row.key);
-        run.extend_from_slice(row.value.unwrap_or_default());
+        if let Some(value) = row.value {
+            let checksum = checksum::of(&run[key_at..], value);
+            run.extend_from_slice(value);
+            run.extend_from_slice(&checksum);
+        }
         self.bytes += bytes;
     }
 
-    /// The last write to each stored key, in key order.
+    /// A row whose key has changed here would be stored elsewhere, and leave its old value in force.
+    pub fn check(&self) -> Result<(), Fault> {
+        let rows = self.piles.iter().flat_map(Pile::runs).flat_map(|run| PackedRow::read_all(run));
+        let mut stored = rows.filter_map(|row| Some((row.key, row.value?)));
+        stored.try_for_each(|(key, value)| checksum::check(key, value).map(drop))
+    }
+
+    /// The last write to each stored key, in key order, with its checksum.
     pub fn sorted(&self) -> impl Iterator<Item = Write<'_>> {
         self.piles.iter().flat_map(sorted)
     }
@@ -124,4 +139,22 @@ fn start_of(key: &[u8]) -> u128 {
         padded
     });
     u128::from_be_bytes(start) >> 32 << 32
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::state::CheckpointNumber;
+
+    #[test]
+    fn a_key_that_changes_before_its_checkpoint_is_noticed() {
+        let mut buffer = WriteBuffer::new();
+        let checkpoint_number = CheckpointNumber(1);
+        buffer.push(b"k", PackedRow { key: b"key", value: Some(b"v"), checkpoint_number }, false);
+        assert_eq!(buffer.check(), Ok(()));
+        let run = &mut buffer.piles[usize::from(layout::tag_head(b"k")[0])].open;
+        let key_end = run.len() - checksum::BYTES - 1;
+        run[key_end - 1] ^= 1;
+        assert!(buffer.check().is_err());
+    }
 }

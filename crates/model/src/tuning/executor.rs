@@ -107,6 +107,12 @@ pub struct ExecutorTuning {
     pub dispute_interval: Duration,
     /// A replica goes mute once a dispute has been open for this long.
     pub dispute_grace: Duration,
+    /// After a scrub for `lockstep verify`, the next waits this long, or as long as that one took.
+    pub min_inspection_rest: Duration,
+    /// After a scrub on suspicion, which stops the replica, it ignores suspicion for this long, or
+    /// for so many times what the scrub took.
+    pub min_recheck_rest: Duration,
+    pub recheck_rest_factor: u32,
     /// Epochs whose state hashes are remembered.
     pub hash_history_epochs: usize,
     /// Behind an epoch that stays open, finished epochs beyond this many are merged, and their
@@ -169,6 +175,9 @@ impl ExecutorTuning {
             dispute_delay: round_trip,
             dispute_interval: 10 * round_trip,
             dispute_grace: 40 * round_trip,
+            min_inspection_rest: Duration::from_secs(1),
+            min_recheck_rest: Duration::from_secs(30),
+            recheck_rest_factor: 10,
             hash_history_epochs: base.limit(16_384, 2048),
             max_unmerged_epochs: base.limit(4096, 64),
             max_stop_behind: 30 * report_interval,

@@ -20,7 +20,7 @@ use lockstep_model::{
     ByEpoch, Epoch, Event, HashMap, LaneId, NodeId, PartitionId, Recent,
     codec::{self, Raw},
     message::{Leg, Message, RowSetRun, RowSets, fingerprint},
-    slice::{LoanId, LoanNumber},
+    slice::{LoanId, LoanNumber, RowSet},
 };
 
 use super::Dispatcher;
@@ -230,6 +230,11 @@ impl Seen {
         let (seen, copy) = (&mut self.row_sets[leg as usize], fingerprint(row_set) as u32);
         if seen.is_some_and(|first| first != copy) {
             tracing::error!(?id, ?leg, "two replicas sent different row sets");
+            // A return is a host's work, and nothing here says whose. The results will differ too.
+            let loan = codec::decode::<RowSet>(row_set).ok().filter(|_| leg == Leg::Loans);
+            if let Some((key, _)) = loan.as_ref().and_then(|loan| loan.rows.first()) {
+                context.suspect(context.topology.partition_of(key));
+            }
             context.counters.count(Event::CopiesDiffered);
         }
         let is_first = seen.is_none();

@@ -3,7 +3,8 @@
 //! First comes the epoch that covers the batch. A request in it is then durable and ordered, and is
 //! *saved* if its copy is sure to run to an outcome. Then each of three replicas sends an execution
 //! result. The gateway acts on the first, so the fastest replica sets the latency, and compares the
-//! others with it to detect replicas that have diverged.
+//! others with it to detect replicas that have diverged. If two differ, every partition that the
+//! request names is told to check itself, since a host may only be passing on a wrong loan.
 //!
 //! A result is either an outcome or word that the copy did nothing: it ran too late, needed a
 //! larger allowance, or needed other keys. Such a copy is no longer live, and the request is sent
@@ -78,7 +79,7 @@ impl Gateway {
         context: &mut Context,
     ) {
         // The quickest replica gives the answers, so it is the one that sets the pace.
-        let mut pace = Some(pace);
+        let (host, mut pace) = (pace.0, Some(pace));
         for Addressed {
             boot,
             batch: number,
@@ -91,7 +92,7 @@ impl Gateway {
             let Some(proposal) = self.proposals.get(number).filter(|_| boot == context.boot) else {
                 continue;
             };
-            let Member { handle, allowance, first_exec_result } =
+            let Member { handle, allowance, partitions, first_exec_result } =
                 &mut proposal.members[ordinal as usize];
             let copy = fingerprint(exec_result);
             match *first_exec_result {
@@ -103,6 +104,7 @@ impl Gateway {
                         "two replicas gave different execution results"
                     );
                     context.counters.count(Event::CopiesDiffered);
+                    partitions.iter().chain([&host]).for_each(|&it| context.suspect(it));
                 }
                 None => {
                     *first_exec_result = Some(copy);

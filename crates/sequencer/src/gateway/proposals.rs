@@ -24,6 +24,7 @@ use lockstep_model::{
     tuning::GatewayTuning,
     txn::Txn,
 };
+use smallvec::SmallVec;
 
 use super::{Handle, Outlook, Request, timeline::Timeline};
 use crate::{
@@ -88,6 +89,8 @@ pub struct Proposal {
 pub struct Member {
     pub handle: Handle,
     pub allowance: Allowance,
+    /// Those whose rows its result may rest on.
+    pub partitions: SmallVec<[PartitionId; 4]>,
     /// Its fingerprint, once it has come.
     pub first_exec_result: Option<u64>,
 }
@@ -161,7 +164,8 @@ impl Builders {
         codec::append(&mut draft.txns, &Raw(&submission.encoded));
         let start = draft.txns.len() - submission.encoded.len();
         Txn::set_allowance(&mut draft.txns[start..], allowance);
-        draft.members.push(Member { handle, allowance, first_exec_result: None });
+        let partitions = submission.partitions.clone();
+        draft.members.push(Member { handle, allowance, partitions, first_exec_result: None });
         builder.bytes += submission.encoded.len();
         builder.deadline = Some(builder.deadline.map_or(*deadline, |other| other.min(*deadline)));
         builder.retries = builder.retries.max(*live_copies);

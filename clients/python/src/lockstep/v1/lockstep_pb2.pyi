@@ -401,10 +401,12 @@ class ContendedSet(_message.Message):
     def __init__(self, busiest_tag: _Optional[bytes] = ..., tags: _Optional[int] = ..., host: _Optional[int] = ..., writes_per_second: _Optional[int] = ..., bridges_per_second: _Optional[int] = ...) -> None: ...
 
 class HashRequest(_message.Message):
-    __slots__ = ("epoch",)
+    __slots__ = ("epoch", "scrubbed_since")
     EPOCH_FIELD_NUMBER: _ClassVar[int]
+    SCRUBBED_SINCE_FIELD_NUMBER: _ClassVar[int]
     epoch: int
-    def __init__(self, epoch: _Optional[int] = ...) -> None: ...
+    scrubbed_since: int
+    def __init__(self, epoch: _Optional[int] = ..., scrubbed_since: _Optional[int] = ...) -> None: ...
 
 class Hash(_message.Message):
     __slots__ = ("partition", "epoch", "hash")

@@ -1,0 +1,107 @@
+//! One replica's stored row changes or vanishes, and the store's own checksums still fit.
+
+use std::{
+    io::{BufRead, BufReader},
+    sync::mpsc,
+    thread,
+};
+
+use lockstep_model::store::{StateStore, View};
+use lockstep_storage::RocksStore;
+use rustix::process::Signal;
+
+use crate::harness::{Running, Site, eventually};
+
+const VICTIM: &str = "rep-0-0";
+
+/// Starts a cluster in which the sword is Ann's, but for the victim's row, which `edit` has changed.
+fn cluster_with(edit: fn(Vec<u8>) -> Option<Vec<u8>>) -> (Running, Running, Site) {
+    let site = Site::new();
+    let up = site.up("up --dir shop --partitions 1 --lanes 1 --port PORT");
+    site.expect(0, "put sword ann");
+    // This makes every replica store the row.
+    site.expect(0, "verify --timeout 120");
+    site.signal(VICTIM, Signal::KILL);
+    eventually(|| site.has_ended(VICTIM));
+
+    let store = RocksStore::open(&site.path(&format!("shop/{VICTIM}/data"))).unwrap();
+    let mut rows = Vec::new();
+    let mut collect = |key: &[u8], value: &[u8]| {
+        rows.extend(key.ends_with(b"sword").then(|| (key.to_vec(), value.to_vec())));
+        true
+    };
+    store.scan(&[], &[0x80], &mut collect).unwrap();
+    let [(key, value)] = rows.try_into().unwrap();
+    store.commit(&mut [(&key[..], edit(value).as_deref())].into_iter()).unwrap();
+    drop(store);
+
+    let victim = site.watch(site.command(&format!("node --dir shop --name {VICTIM}")));
+    site.await_serving(VICTIM);
+    (victim, up, site)
+}
+
+fn change(mut value: Vec<u8>) -> Option<Vec<u8>> {
+    value[2] ^= 2;
+    Some(value)
+}
+
+/// The owner, if a read finds one.
+fn owner(site: &Site) -> Option<String> {
+    let output = site.command("get sword").output().unwrap();
+    output.status.success().then(|| String::from_utf8(output.stdout).unwrap().trim().into())
+}
+
+/// Waits until the victim has logged all these words, in order, and runs `meanwhile` until then.
+fn await_words(victim: &mut Running, words: &'static [&str], meanwhile: impl Fn()) {
+    let mut lines = BufReader::new(victim.0.stderr.take().unwrap()).lines().map_while(Result::ok);
+    let (found, is_found) = mpsc::channel();
+    thread::spawn(move || {
+        _ = found.send(words.iter().all(|words| lines.any(|line| line.contains(words))));
+        lines.for_each(drop);
+    });
+    eventually(|| {
+        meanwhile();
+        is_found.try_recv() == Ok(true)
+    });
+}
+
+#[test]
+fn a_replica_does_not_answer_from_a_changed_row() {
+    let (mut victim, _up, site) = cluster_with(change);
+    await_words(&mut victim, &["has changed"], || {
+        assert!(owner(&site).is_none_or(|owner| owner == "ann"));
+    });
+    site.expect(0, "verify --timeout 120");
+}
+
+#[test]
+fn verify_fails_on_a_changed_or_missing_row_that_nobody_has_read() {
+    for edit in [change, |_| None] {
+        let (_victim, _up, site) = cluster_with(edit);
+        assert_eq!(site.json(9, "verify --timeout 120")["damaged"][0], VICTIM);
+        site.expect(0, "verify --timeout 120");
+        assert_eq!(owner(&site).as_deref(), Some("ann"));
+    }
+}
+
+#[test]
+fn differing_results_make_the_replicas_check_their_rows() {
+    let (mut victim, _up, site) = cluster_with(|_| None);
+    await_words(&mut victim, &["results differed", "the stored rows hash to"], || _ = owner(&site));
+    site.expect(0, "verify --timeout 120");
+}
+
+/// This is what is left of known issue R2, so the test is expected to fail.
+#[test]
+#[should_panic(expected = "the sword has no owner")]
+fn known_issue_r2_a_replica_does_not_answer_as_if_a_vanished_row_had_never_been() {
+    let (_victim, _up, site) = cluster_with(|_| None);
+    ["rep-0-1", "rep-0-2"].into_iter().for_each(|name| site.signal(name, Signal::KILL));
+    eventually(|| {
+        let output = site.command("get sword --json").output().unwrap();
+        let answer = String::from_utf8(output.stdout).unwrap();
+        let has_committed = answer.contains("committed");
+        assert!(!has_committed || answer.contains("ann"), "the sword has no owner");
+        has_committed
+    });
+}
