@@ -80,7 +80,8 @@ pub fn run(node: &mut Node, founding: Founding, provenance: Provenance) -> Resul
         waiters.answer(effects.answers.drain(..), |wait, answer| vitals.answered(wait, answer));
         transport.send(now, effects.messages.drain(..));
         vitals.tick(now, reactor, || core.status(now).counters);
-        let serving = || core.status(now).serving;
+        // A log that was vouched for may serve without having caught up with anyone.
+        let serving = || !provenance.trust_disk && core.status(now).serving;
         doubted.review(now, || Progress { serving: serving(), reached: written, durable });
         if drain.is_over(now, core.is_drained(), &mut deadline) {
             return Ok(());
