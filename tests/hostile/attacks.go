@@ -283,28 +283,29 @@ var attacks = map[string]func(*attacker){
 	// path, and with a pipeline's path spelt in escapes.
 	"paths": func(a *attacker) {
 		query, method := "?"+strings.Repeat("x", 60_000), strings.Repeat("%01", 20_000)
-		var held atomic.Int64
-		hoard := func(token, outcome string, most int64, calls func(*rawLink)) {
+		// The connections come first, while the token has room for them.
+		hoard := func(token, outcome string, most int, calls func(*rawLink)) {
 			a.keep(a.connect(token, http2), 1, func(c *client, _ *rand.Rand) error {
 				var links []*rawLink
-				for ; int64(len(links)) < most && held.Add(1) <= maxHeldConnections(); a.count(outcome) {
+				for len(links) < most && time.Since(a.onset) < 1500*time.Millisecond {
 					l, err := openLink(c)
 					if err != nil {
 						return err
 					}
-					// The first call makes the connection the token's.
 					l.call("HEAD", "/v1/cluster", endStream)
-					if l.awaitResponse() == nil {
-						calls(l)
-						l.Flush()
-					}
+					l.awaitResponse()
 					links = append(links, l)
+				}
+				for _, l := range links {
+					if calls(l); l.Flush() == nil {
+						a.count(outcome)
+					}
 				}
 				<-a.ctx.Done()
 				return nil
 			})
 		}
-		hoard(application, "paths_held", 3000, func(l *rawLink) {
+		hoard(application, "paths_held", int(maxHeldConnections())/len(a.Access.Sequencers), func(l *rawLink) {
 			for i := 0; i < 4; i++ {
 				l.call("GET", []string{"/v1/cluster", "/openapi.json"}[i%2]+query, endStream)
 			}
@@ -312,9 +313,12 @@ var attacks = map[string]func(*attacker){
 		hoard(readOnly, "errors_left_unread", 2, func(l *rawLink) {
 			for i := 0; i < 4000; i++ {
 				l.call("POST", "/lockstep.v1.Lockstep/"+method, endStream)
+				if i%16 == 0 {
+					sleep(a.ctx, time.Millisecond) // so that each call ends, and only its error remains
+				}
 			}
 		})
-		hoard(readOnly, "escaped_pipelines", 100, func(l *rawLink) {
+		hoard(readOnly, "escaped_pipelines", 2, func(l *rawLink) {
 			for i := 0; i < 256; i++ {
 				l.frame(frameData, 0, l.call("POST", "/lockstep.v1.Lockstep/%50ipeline", 0), append(grpcHeader(128<<10), 'x'))
 			}
