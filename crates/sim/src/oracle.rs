@@ -26,6 +26,8 @@ pub struct Oracle {
     /// By partition.
     ages: Vec<RecordAges>,
     catalog: Catalog,
+    /// By partition: the sizes of the eight largest outcomes that it has recorded, largest first.
+    pub largest_records: Vec<[usize; 8]>,
     current: Vec<StateHash>,
     /// By epoch, then by partition.
     hashes: Vec<Vec<StateHash>>,
@@ -54,6 +56,7 @@ impl Oracle {
             records: HashMap::default(),
             ages: vec![RecordAges::default(); topology.partitions.into()],
             catalog: Catalog::default(),
+            largest_records: vec![[0; 8]; topology.partitions.into()],
             current: empty.clone(),
             hashes: vec![empty],
             exec_results: HashMap::default(),
@@ -148,6 +151,9 @@ impl Oracle {
         if let Some((request, record)) = request.zip(record) {
             took_effect = true;
             let partition = self.topology.partition_of_slot(request.slot);
+            let largest = &mut self.largest_records[partition.index()];
+            largest[7] = largest[7].max(record.outcome.len());
+            largest.sort_unstable_by(|a, b| b.cmp(a));
             self.current[partition.index()] += StateHash::of_record(&codec::encode(&record));
             let expiry = self.settings.record_expiry(time);
             self.records.insert((request.slot, request.id), (record, expiry));
