@@ -29,7 +29,7 @@ The rows with LZ4 use it on the last level only. Loading the store in key order,
 does, took 1.9 / 4.4 CPU-seconds by ingestion and wrote each byte once. By write batch with universal
 compaction it took 5.8 / 22.6, and wrote each byte almost four times.
 
-**The choice** is the last row. What we learned:
+**The choice** was the last row, until its [use of the disk](bugs/h15-disk-amplification.md) made us change to levelled compaction. What we learned:
 
 - We expected ingestion to be the big win. In steady state it is only 15-20%. The style of
   compaction matters more: random keys make every checkpoint overlap everything, and levelled

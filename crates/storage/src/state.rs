@@ -194,8 +194,14 @@ fn options(cache_bytes: usize) -> Result<Options, Fault> {
     let mut options = Options::default();
     options.set_env(&env);
     options.set_block_based_table_factory(&table);
-    options.set_compaction_style(DBCompactionStyle::Universal);
-    options.set_level_zero_file_num_compaction_trigger(8);
+    // Universal compaction costs less, but keeps dead rows for longer and then rewrites the whole
+    // store at once. In levels they are about a tenth of the store, and each step rewrites a few files.
+    options.set_compaction_style(DBCompactionStyle::Level);
+    options.set_level_compaction_dynamic_level_bytes(true);
+    options.set_level_zero_file_num_compaction_trigger(4);
+    options.set_max_bytes_for_level_base(32 << 20);
+    options.set_target_file_size_base(16 << 20);
+    options.set_target_file_size_multiplier(2);
     options.set_compression_type(DBCompressionType::None);
     // Small, steady writes, so that another process's fsync never queues behind a whole table.
     options.set_bytes_per_sync(1 << 20);
@@ -283,4 +289,36 @@ fn fault_of_opening(error: rocksdb::Error) -> Fault {
     let is_missing = error.kind() == ErrorKind::NotFound
         || ["No such file", "CURRENT: does not exist"].iter().any(|it| error.as_ref().contains(it));
     if is_missing { Fault::Corrupt(error.into_string()) } else { fault(error) }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+
+    use lockstep_model::store::writes_of;
+    use rocksdb::WaitForCompactOptions;
+
+    use super::*;
+
+    #[test]
+    fn items_that_change_hands_leave_few_dead_rows_on_disk() {
+        const ITEMS: usize = 4000;
+        const ITEM_BYTES: usize = 1000;
+        let (dir, mut rng) = (tempfile::tempdir().unwrap(), fastrand::Rng::with_seed(1));
+        let store = RocksStore::open(dir.path()).unwrap();
+        let mut owners = vec![0; ITEMS];
+        for step in 0..60 {
+            let mut writes = BTreeMap::new();
+            for item in (0..ITEMS).filter(|item| step == 0 || item % 20 == step % 20) {
+                let key = |owner: u32| Blob::from(format!("{owner:010}/{item}"));
+                writes.insert(key(owners[item]), None);
+                owners[item] = rng.u32(..);
+                writes.insert(key(owners[item]), Some(vec![0; ITEM_BYTES].into()));
+            }
+            store.commit(&mut writes_of(&Vec::from_iter(writes))).unwrap();
+            store.db.wait_for_compact(&WaitForCompactOptions::default()).unwrap();
+            let bytes: usize = store.db.live_files().unwrap().iter().map(|file| file.size).sum();
+            assert!(bytes < ITEMS * ITEM_BYTES * 3 / 2, "{bytes} bytes after step {step}");
+        }
+    }
 }
