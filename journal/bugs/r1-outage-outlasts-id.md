@@ -16,7 +16,7 @@ for the whole partition would let a healthy partition's records grow for as long
 **Tests.** The stories of `crates/sim/tests/ids.rs`, and the unit tests of `ageing.rs`. The four stories of payments fail if records expire by log time.
 
 **Cost.** A new kind of log entry, and a field in slices, checkpoints and replicas' reports. Records live up to 19 s longer, which is 3% more memory. During an outage, and for one
-`request_ttl_s` afterwards, healthy partitions keep up to twice their usual records. They did so before only while a transaction was stuck. Each new outage holds all the records
+`request_ttl_s` afterwards, healthy partitions keep up to twice their usual records. They did so before only while a transaction was stuck. As before, they keep more if further transactions keep getting stuck. Each new outage holds all the records
 of its moment, so a partition that is down most of the time, but keeps coming back, slows ageing everywhere. Nothing ages while the feeding lane has no leader or a full log.
 In both cases the quota of records still bounds memory, by refusing writes.
 

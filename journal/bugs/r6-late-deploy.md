@@ -7,9 +7,9 @@ the bad code again (`late_deploy.py`).
 The Rust client also let a caller pass version 0, and then hedged it.
 
 **Fix.** The listing of such a change is timed from the request's arrival (`ArrivalClock::delay`), and no listing is used after the deadline. Once the version is named, a late copy is
-harmless. The Rust client refuses version 0. Go and Python never send it.
+harmless. The Rust client refuses version 0. Go and Python never send it. Changes to tokens had the same fault: a late revocation ended a newer token of the same name. They are timed alike.
 
-**Tests.** `a_change_that_waits_at_a_paused_sequencer_beyond_its_timeout_does_not_undo_a_later_one` with real processes, a unit test in `gateway/arrival.rs`, and
+**Tests.** `a_change_that_waits_at_a_paused_sequencer_beyond_its_timeout_does_not_undo_a_later_one` and its like for a revocation in `control.rs`, both with real processes, a unit test in `gateway/arrival.rs`, and
 `a_change_that_names_no_version_is_never_sent` for the client.
 
 **Cost.** For 2 s after a pause, a sequencer refuses such changes if their timeout is shorter than the pause. A pause counts in full, unless checking the code takes those 2 s. Any other wait is known only to within

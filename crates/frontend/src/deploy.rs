@@ -141,17 +141,11 @@ impl Change<'_> {
         }
     }
 
-    /// With `unread_since`, the time for which the request lay unread counts against its timeout.
     async fn read(&self, op: Op, unread_since: Option<Instant>) -> Result<Output, Stop> {
         if Instant::now() >= self.deadline {
             return Err(unavailable());
         }
-        let submission = self.submission(op, Wait::Outcome);
-        let (submission, arrived) = match unread_since {
-            Some(since) => (submission.timed_from_arrival(), since),
-            None => (submission, Instant::now()),
-        };
-        match self.frontend.submit_one(submission, arrived).await {
+        match self.frontend.submit_one(self.submission(op, Wait::Outcome), unread_since).await {
             Answer::Decided(_, Ok(output)) => Ok(output),
             refused @ Answer::Refused(_) => Err(convert::answer(refused).into()),
             _ => Err(unavailable()),
@@ -159,7 +153,7 @@ impl Change<'_> {
     }
 
     async fn run(&self, op: Op, wait: Wait) -> Answer {
-        self.frontend.submit_one(self.submission(op, wait), Instant::now()).await
+        self.frontend.submit_one(self.submission(op, wait), None).await
     }
 
     fn submission(&self, op: Op, wait: Wait) -> Submission {

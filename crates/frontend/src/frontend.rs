@@ -189,7 +189,16 @@ impl Frontend {
     }
 
     /// Submits for the node itself, which waits behind no tenant and is never short of room.
-    pub(crate) async fn submit_one(&self, submission: Submission, arrived: Instant) -> Answer {
+    /// With `unread_since`, the time for which a caller's request lay unread counts against the timeout.
+    pub(crate) async fn submit_one(
+        &self,
+        submission: Submission,
+        unread_since: Option<Instant>,
+    ) -> Answer {
+        let (submission, arrived) = match unread_since {
+            Some(since) => (submission.timed_from_arrival(), since),
+            None => (submission, Instant::now()),
+        };
         self.submit_for(&self.tenants.node, submission, 0, arrived).await.0
     }
 

@@ -49,7 +49,7 @@ pub async fn refresh(frontend: Arc<Frontend>) {
     let mut last_read = Table::default();
     loop {
         let next = Instant::now() + REFRESH_INTERVAL;
-        if let Ok(table) = desk.read(last_read.clone(), next).await {
+        if let Ok(table) = desk.read(last_read.clone(), next, None).await {
             last_read = table;
         }
         sleep_until(next).await;
@@ -127,8 +127,13 @@ impl<'a> Desk<'a> {
         edit: impl Fn(Table) -> Result<Table, String>,
     ) -> Result<u64, Denial> {
         let deadline = Instant::now() + TIMEOUT;
+        // A change that lay unread beyond its timeout could undo what its caller has done since.
+        let mut unread_since = Some(by.backlog.since());
         loop {
-            let table = self.read(Table::default(), deadline).await?;
+            let table = self.read(Table::default(), deadline, unread_since.take()).await?;
+            if Instant::now() >= deadline {
+                return Err(unavailable(Answer::Unknown));
+            }
             // The read has brought this node up to date, and the write depends on it. So nobody
             // can make a token after the revocation of their own.
             if by.grant.is_revoked() {
@@ -136,7 +141,7 @@ impl<'a> Desk<'a> {
             }
             let next = edit(table).map_err(invalid)?;
             let write = Txn::write_tokens(catalog_version(next.version), next.encode());
-            match self.run(&write, deadline).await {
+            match self.run(&write, deadline, None).await {
                 Answer::Decided(_, Ok(_)) => {
                     let version = next.version;
                     self.keyring.adopt(next);
@@ -158,10 +163,15 @@ impl<'a> Desk<'a> {
 
     /// The catalog's table, which also overrules this node's copy and its neighbours'. `known` is a
     /// table that the catalog has held, and so need not send again. A copy will not do for that.
-    async fn read(&self, known: Table, deadline: Instant) -> Result<Table, Denial> {
+    async fn read(
+        &self,
+        known: Table,
+        deadline: Instant,
+        unread_since: Option<std::time::Instant>,
+    ) -> Result<Table, Denial> {
         let claims = self.keyring.take_claims();
         let read = Txn::read_tokens(catalog_version(known.version));
-        let table = match self.run(&read, deadline).await {
+        let table = match self.run(&read, deadline, unread_since).await {
             Answer::Decided(_, Ok(Output::Module(None))) => known,
             Answer::Decided(_, Ok(Output::Module(Some(stored)))) => {
                 let table = Table::decode(&stored.code).map_err(|error| {
@@ -176,10 +186,15 @@ impl<'a> Desk<'a> {
         Ok(table)
     }
 
-    async fn run(&self, txn: &Txn, deadline: Instant) -> Answer {
+    async fn run(
+        &self,
+        txn: &Txn,
+        deadline: Instant,
+        unread_since: Option<std::time::Instant>,
+    ) -> Answer {
         let timeout = deadline.saturating_duration_since(Instant::now());
         let submission = self.frontend.submission(txn, Wait::Outcome, timeout, NODE);
-        self.frontend.submit_one(submission, Instant::now().into()).await
+        self.frontend.submit_one(submission, unread_since).await
     }
 }
 

@@ -1,12 +1,15 @@
 //! What an operator does about bad code or a hostile token, also while a partition is down.
 
-use std::fs;
+use std::{fs, io::Write, thread, time::Duration};
 
 use lockstep_model::{NodeId, PartitionId, Zone};
-use rustix::process::Signal;
+use rustix::process::{Pid, Signal, kill_process};
 use serde_json::json;
 
-use crate::{harness::eventually, secure_shop::Shop};
+use crate::{
+    harness::eventually,
+    secure_shop::{Shop, ask},
+};
 
 /// A module that has none of the marketplace's procedures: `(func (export "p") (param i32))`.
 const BAD_BUILD: &[u8] = b"\0asm\x01\0\0\0\x01\x05\x01\x60\x01\x7f\0\x03\x02\x01\0\x07\x05\x01\x01p\0\0\x0a\x04\x01\x02\0\x0b";
@@ -120,4 +123,26 @@ fn a_roll_back_and_a_disabled_procedure_outlive_a_restart_and_mistakes_are_expla
     site.expect(0, "rollback marketplace --to 3");
     site.expect(0, "enable marketplace.view");
     site.expect(0, "verify");
+}
+
+#[test]
+fn a_revocation_that_waits_at_a_paused_sequencer_does_not_end_a_later_token_of_that_name() {
+    let shop = Shop::open(1);
+    let site = &shop.site;
+    shop.token("game", "--role read-only");
+    let pid = Pid::from_raw(site.node("seq-0-2")["pid"].as_i64().unwrap() as i32).unwrap();
+    let mut stream = shop.connect_tls("seq-0-2").unwrap();
+    stream.flush().unwrap();
+    stream.sock.set_read_timeout(None).unwrap();
+    kill_process(pid, Signal::STOP).unwrap();
+    let root = shop.root.clone();
+    let held = thread::spawn(move || ask(stream, &root, "DELETE /v1/tokens/game"));
+    // A change to the tokens is tried for 10 s.
+    thread::sleep(Duration::from_secs(11));
+    site.expect(0, "token revoke game");
+    shop.token("game", "--role read-only");
+    kill_process(pid, Signal::CONT).unwrap();
+
+    assert_ne!(held.join().unwrap(), 200);
+    site.expect(0, "get {ann}/coins --token-file game");
 }
