@@ -152,8 +152,19 @@ fn risk<'a>(
     match name {
         NodeId::Replica(partition, _) => {
             let siblings = Zone::ALL.map(|zone| NodeId::Replica(partition, zone));
-            (count(&siblings, |status| status.serving) == 0)
-                .then(|| format!("no other replica of partition {partition} is serving"))
+            // What a sibling holds only in memory is no copy.
+            let is_copy =
+                |it: &NodeStatus| it.serving && it.counters.get("restartable") == Some(&1);
+            if count(&siblings, |status| status.serving) == 0 {
+                Some(format!("no other replica of partition {partition} is serving"))
+            } else {
+                (count(&siblings, is_copy) == 0).then(|| {
+                    format!(
+                        "no other replica of partition {partition} is known to have stored a \
+                         checkpoint that it could restart from"
+                    )
+                })
+            }
         }
         NodeId::Sequencer(lane, _) => {
             // Voters have forgotten nothing. If they are a majority without this node, then one of
@@ -183,6 +194,7 @@ mod tests {
             serving: true,
             lane_voter: true,
             epoch_voter: true,
+            counters: [("restartable".into(), 1)].into(),
             ..NodeStatus::default()
         };
         let waiting = NodeStatus::default();
@@ -198,5 +210,13 @@ mod tests {
         assert!(risk("seq-0-1", &["seq-1-0", "seq-1-1"]).unwrap().contains("the epoch log"));
         // This sequencer is no member of the epoch log.
         assert_eq!(risk("seq-0-0", &["seq-1-0", "seq-1-1", "seq-1-2"]), None);
+    }
+
+    #[test]
+    fn a_sibling_that_serves_only_from_memory_is_no_copy() {
+        let counters = [("restartable".into(), 0)].into();
+        let status = NodeStatus { serving: true, counters, ..NodeStatus::default() };
+        let (topology, name) = (Topology { lanes: 1, partitions: 1 }, "rep-0-0".parse().unwrap());
+        assert!(risk(topology, name, |_| Some(&status)).unwrap().contains("could restart from"));
     }
 }

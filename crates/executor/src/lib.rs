@@ -54,6 +54,8 @@ pub struct Status {
     /// Every transaction up to this epoch has run.
     pub complete: Epoch,
     pub checkpointed: Epoch,
+    /// Whether it could restart from that checkpoint by replay, with no sibling's help.
+    pub restartable: bool,
     /// The newest epoch that it has been fed, which is therefore committed. `None` until it has
     /// read its checkpoint.
     pub received: Option<Epoch>,

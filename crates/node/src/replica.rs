@@ -110,6 +110,7 @@ fn report(status: Status) -> Report {
             ("record_bytes", status.record_bytes),
             ("record_quota_percent", status.record_quota_percent),
             ("sent_log_bytes", status.sent_log_bytes),
+            ("restartable", status.restartable.into()),
             ("hash_disputes", status.hash_disputes),
         ],
         ..Report::default()

@@ -32,6 +32,11 @@ impl World {
         self.machine_mut(node).disk_slow_until = self.now + span_us;
     }
 
+    /// The replica's store still reads, but finishes no write.
+    pub fn hang_checkpoints(&mut self, node: NodeId, span_us: Micros) {
+        self.machine_mut(node).checkpoints_hang_until = self.now + span_us;
+    }
+
     /// Call it as a sequencer's turn begins.
     pub(crate) fn note_submissions(&mut self, node: NodeId) {
         let index = self.index(node);

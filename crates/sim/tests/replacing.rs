@@ -1,7 +1,7 @@
 //! A machine is replaced, and later returns: with its process still alive, or to take its name back.
 
 use lockstep_model::{
-    LaneId, NodeId, Output, Topology,
+    LaneId, NodeId, Output, PartitionId, Topology, Zone,
     txn::{Access, Draft, Mutation, Op},
 };
 use lockstep_sequencer::{Answer, SubmissionId, Wait, recovery::Judgement};
@@ -204,5 +204,20 @@ fn a_peer_that_missed_the_move_learns_of_it_from_the_epoch_log() {
     world.demand_serving();
     let question = ask_for_owner(&mut world, moving);
     assert_eq!(owner(&mut world, question).as_deref(), Some("bob"));
+    world.settle();
+}
+
+/// `lockstep replace` relies on this to leave a partition a copy on some disk.
+#[test]
+fn a_replica_whose_disk_hangs_serves_but_is_not_restartable() {
+    let (mut world, _) = running();
+    let [hung, sibling] = [0, 1].map(|zone| NodeId::Replica(PartitionId(0), Zone(zone)));
+    let is_restartable = |world: &World, node| world.replica_status(node).unwrap().restartable;
+    assert!(is_restartable(&world, hung));
+
+    world.hang_checkpoints(hung, 5 * SECOND);
+    world.demand("its siblings release the log", |world| !is_restartable(world, hung));
+    assert!(world.replica_status(hung).unwrap().serving && is_restartable(&world, sibling));
+    world.demand("it stores a checkpoint", |world| is_restartable(world, hung));
     world.settle();
 }

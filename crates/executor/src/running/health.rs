@@ -4,6 +4,7 @@
 //! dispute with a sibling about its hash. Each question has its own answer here:
 //!
 //! - Can it catch up by replay, or does it need a state transfer? See [`Running::is_stranded`].
+//! - Could it do so after a restart? See [`Running::is_restartable`].
 //! - Should an operator count it as serving? See [`Running::impediment`].
 //! - Should sequencers hold back requests for it? See [`Running::health_issue`].
 //! - Could a caller learn an outcome from it, so that records may age? See [`Running::serving`].
@@ -29,6 +30,12 @@ impl Running {
         self.subscription.received() < self.gone_through
             || self.has_stopped_short
             || self.gone_row_set.is_some_and(|id| self.scheduler.exchange().inbox.awaits(id))
+    }
+
+    /// Whether all that came after its stored checkpoint is still kept for it. A replica whose disk
+    /// has fallen behind serves from memory, but would need a sibling after a restart.
+    pub fn is_restartable(&self) -> bool {
+        self.knows_released && self.watermark.includes(&self.released)
     }
 
     pub fn lag_epochs(&self, now: Time) -> u64 {

@@ -30,7 +30,7 @@ impl Running {
             Message::Down(Down::Watermarks(watermarks)) => {
                 self.scheduler.trim_sent_log(&watermarks);
                 if let Some(own) = watermarks.get(context.partition.index()) {
-                    self.released = self.released.union(own);
+                    (self.released, self.knows_released) = (self.released.union(own), true);
                 }
             }
             Message::Down(Down::Gone(through)) if self.subscription.received() < through => {

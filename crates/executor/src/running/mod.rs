@@ -65,6 +65,8 @@ pub struct Running {
     gone_row_set: Option<LoanId>,
     /// The partition's watermark: what others need no longer keep for it.
     released: Watermark,
+    /// Whether a dispatcher has stated that watermark since this replica started.
+    knows_released: bool,
     /// Waiting their turn or a cold row, with the sequencer that sent each and when it came.
     recon_queries: VecDeque<(NodeId, Time, ReconQuery)>,
 }
@@ -106,6 +108,7 @@ impl Running {
             gone_through: Epoch(0),
             gone_row_set: None,
             released: Watermark::default(),
+            knows_released: false,
             recon_queries: VecDeque::new(),
         }
     }

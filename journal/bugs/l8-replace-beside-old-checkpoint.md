@@ -1,0 +1,14 @@
+# L8. `replace` removed the last replicas that could replay
+
+**How it showed.** One replica's disk hung, so it served from memory while its siblings' checkpoints let the log be trimmed beyond its own. Both siblings then stopped and
+were replaced, with no flag. When the survivor restarted, the partition was lost.
+
+**Cause.** `replace` asked only whether a sibling was `serving`, which judges its memory.
+
+**Fix.** A replica reports whether it is `restartable`: whether its stored checkpoint includes the partition's watermark, so that all that came after it is still kept.
+`replace` waits for a sibling that both serves and is restartable. A replica that has not heard the watermark since it started does not count.
+
+**Tests.** The story `a_replica_whose_disk_hangs_serves_but_is_not_restartable`, `a_sibling_that_serves_only_from_memory_is_no_copy` in the command, and the script
+`replace_beside_old_checkpoint`.
+
+**Cost.** `replace` may wait for a sibling's next checkpoint, where it used to go on.
