@@ -62,8 +62,7 @@ pub fn run(args: Args) -> anyhow::Result<Exit> {
     let options = NodeOptions { adopt_log, ..home.options(name) };
     let listed = file.node(name).ok_or(NodeError::UnknownNode(name))?;
     let port = u32::from(port.unwrap_or(listed.api_port()));
-    let node =
-        NodeEntry { name, api: format!("{host}:{port}"), peer: format!("{host}:{}", port + 1) };
+    let node = NodeEntry::at(name, &host, port).map_err(anyhow::Error::msg)?;
 
     // A folder that was itself replaced while it was down does not know that.
     let is_restart = match claimed_address(&options)? {

@@ -2,7 +2,7 @@
 //!
 //! The token can be given only together with a CA, so it never travels in the clear.
 
-use std::{env, fs, path::Path};
+use std::{env, fs, path::Path, time::Duration};
 
 use tonic::{
     Request, Status,
@@ -12,6 +12,9 @@ use tonic::{
 };
 
 use crate::Error;
+
+/// A frozen node's kernel accepts a connection and then says nothing, and no reset may ever follow.
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// A channel that sends the token with every call.
 pub(crate) type Signed = InterceptedService<Channel, Bearer>;
@@ -63,7 +66,10 @@ impl Credentials {
             .map_err(|_| Error::Unreachable(format!("`{address}` is not HOST:PORT")))?;
         let Some(ca) = &self.ca else { return Ok(endpoint) };
         let host = endpoint.uri().host().unwrap_or_default().trim_matches(['[', ']']);
-        let tls = ClientTlsConfig::new().ca_certificate(ca.clone()).domain_name(host);
+        let tls = ClientTlsConfig::new()
+            .ca_certificate(ca.clone())
+            .domain_name(host)
+            .timeout(HANDSHAKE_TIMEOUT);
         endpoint.tls_config(tls).map_err(|error| {
             Error::Credentials(crate::nodes::explain(&Status::from_error(error.into())))
         })

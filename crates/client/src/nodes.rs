@@ -12,6 +12,9 @@ use crate::{Client, Credentials, Error, credentials::Signed, tokens::refusal};
 
 const DESCRIBE_TIMEOUT: Duration = Duration::from_secs(5);
 
+/// Nothing can listen here.
+const NOWHERE: &str = "127.0.0.1:0";
+
 type Stub = LockstepClient<Signed>;
 
 pub(crate) struct Nodes {
@@ -33,7 +36,9 @@ struct Place {
 
 impl Place {
     fn new(node: &api::Node, credentials: &Credentials) -> Result<Place, Error> {
-        let endpoint = endpoint(&node.address, credentials)?;
+        // One address that cannot be read must not cost the whole cluster.
+        let endpoint =
+            endpoint(&node.address, credentials).or_else(|_| endpoint(NOWHERE, credentials))?;
         Ok(Place { node: node.clone(), channel: endpoint.connect_lazy(), endpoint })
     }
 }
@@ -154,4 +159,20 @@ pub(crate) async fn within<T>(
 pub(crate) fn explain(status: &tonic::Status) -> String {
     let causes = std::iter::successors(std::error::Error::source(status), |cause| cause.source());
     causes.last().map_or_else(|| status.message().into(), ToString::to_string)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_tls_handshake_that_gets_no_answer_is_given_up() {
+        let frozen = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let ca = concat!(env!("CARGO_MANIFEST_DIR"), "/../../tests/end-to-end/other-ca.pem");
+        let credentials = Credentials::new(ca.as_ref(), "token").unwrap();
+        let endpoint = endpoint(&frozen.local_addr().unwrap().to_string(), &credentials).unwrap();
+        // The limit is only there so that a broken test ends.
+        let ended = tokio::time::timeout(Duration::from_secs(60), endpoint.connect()).await;
+        assert!(ended.expect("it still waits").is_err());
+    }
 }

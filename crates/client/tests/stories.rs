@@ -260,3 +260,11 @@ async fn a_change_that_names_no_version_is_never_sent() {
         assert_eq!(code(&client.execute(change).await), "invalid");
     }
 }
+
+#[tokio::test]
+async fn a_node_whose_address_cannot_be_read_is_only_one_dead_node() {
+    let cluster = Cluster::described_as(600, 1, |it| it.nodes[5].address = "::1:7400".into()).await;
+    let client = cluster.client(Options::default()).await;
+    let statuses = client.statuses(Duration::from_secs(10)).await;
+    assert_eq!(statuses.iter().filter(|report| report.status.is_err()).count(), 1);
+}

@@ -101,6 +101,19 @@ pub struct NodeEntry {
 }
 
 impl NodeEntry {
+    /// A node that serves clients at `port` of `host`, and its peers at the next port. An IPv6
+    /// address may come with its brackets or without.
+    pub fn at(name: NodeId, host: &str, port: u32) -> Result<NodeEntry, String> {
+        let host = if host.parse::<std::net::Ipv6Addr>().is_ok() {
+            format!("[{host}]")
+        } else {
+            host.into()
+        };
+        let (api, peer) = (format!("{host}:{port}"), format!("{host}:{}", port + 1));
+        check_address(name, &api).and(check_address(name, &peer))?;
+        Ok(NodeEntry { name, api, peer })
+    }
+
     pub fn api_port(&self) -> u16 {
         self.api.rsplit(':').next().and_then(|port| port.parse().ok()).expect("HOST:PORT")
     }
@@ -140,8 +153,7 @@ impl ClusterFile {
         let mut nodes = Vec::new();
         for (name, host) in topology.nodes().zip(hosts.iter().cycle()) {
             let port = next_port.entry(host).or_insert(u32::from(base_port));
-            let (api, peer) = (format!("{host}:{port}"), format!("{host}:{}", *port + 1));
-            nodes.push(NodeEntry { name, api, peer });
+            nodes.push(NodeEntry::at(name, host, *port).map_err(ClusterFileError::Layout)?);
             *port += 2;
         }
         let Topology { partitions, lanes } = topology;
@@ -241,11 +253,7 @@ impl ClusterFile {
                 return Err(format!("{name} is listed twice"));
             }
             for address in [api, peer] {
-                if !is_host_and_port(address) {
-                    return Err(format!(
-                        "the address `{address}` of {name} is not HOST:PORT with a port of 1-65535"
-                    ));
-                }
+                check_address(*name, address)?;
                 if !addresses.insert(address) {
                     return Err(format!("the address `{address}` of {name} is used twice"));
                 }
@@ -256,6 +264,12 @@ impl ClusterFile {
             None => Ok(()),
         }
     }
+}
+
+fn check_address(name: NodeId, address: &str) -> Result<(), String> {
+    is_host_and_port(address).then_some(()).ok_or_else(|| {
+        format!("the address `{address}` of {name} is not HOST:PORT with a port of 1-65535")
+    })
 }
 
 fn is_host_and_port(address: &str) -> bool {
@@ -292,6 +306,17 @@ mod tests {
     use super::*;
 
     const SMALL: Topology = Topology { partitions: 2, lanes: 1 };
+
+    #[test]
+    fn a_node_gets_only_an_address_that_clients_can_read() {
+        let at = |host| NodeEntry::at("rep-0-0".parse().unwrap(), host, 7400).map(|node| node.api);
+        for host in ["::1", "[::1]"] {
+            assert_eq!(at(host).unwrap(), "[::1]:7400");
+        }
+        for host in ["fe80::1%eth0", "b7:7400", "http://b7", ""] {
+            assert!(at(host).is_err(), "{host}");
+        }
+    }
 
     #[test]
     fn a_saved_file_loads_the_same_with_its_settings() {

@@ -66,6 +66,15 @@ impl Cluster {
     }
 
     pub async fn remembering_ids_for(request_ttl_s: u32, lanes: u16) -> Cluster {
+        Cluster::described_as(request_ttl_s, lanes, |_| {}).await
+    }
+
+    /// `change` alters what the nodes say of the cluster.
+    pub async fn described_as(
+        request_ttl_s: u32,
+        lanes: u16,
+        change: fn(&mut api::Cluster),
+    ) -> Cluster {
         let mut cluster = api::Cluster {
             partitions: lanes.into(),
             lanes: lanes.into(),
@@ -87,6 +96,7 @@ impl Cluster {
             });
             listeners.push(listener);
         }
+        change(&mut cluster);
         let serve = |(about, listener): (&api::Node, TcpListener)| {
             let leader = about.group == Some(Group::Lane(about.zone));
             let node = Node { cluster: cluster.clone(), leader, state: Arc::default() };
