@@ -207,6 +207,21 @@ tests:
           - exp_labels: {cluster: a, partition: "3", severity: ticket, runbook: over-quota}
             exp_annotations: {summary: A token has used 60% of its quota of idempotency records on partition 3.}
 
+  - name: certificates that will expire are reported once for the cluster
+    interval: 1m
+    input_series:
+      - {series: 'lockstep_certificate_expiring{cluster="a", node="seq-0-0"}', values: 0 0 1 1}
+      - {series: 'lockstep_certificate_expiring{cluster="a", node="rep-0-0"}', values: 0 0 1 1}
+    alert_rule_test:
+      - eval_time: 1m
+        alertname: LockstepCertificatesExpiring
+        exp_alerts: []
+      - eval_time: 3m
+        alertname: LockstepCertificatesExpiring
+        exp_alerts:
+          - exp_labels: {cluster: a, severity: ticket, runbook: expiring-certificates}
+            exp_annotations: {summary: The certificates of 2 nodes end within 60 days.}
+
   - name: a machine that is slow most of the time is named, and one with a slow spell is not
     interval: 1m
     input_series:

@@ -115,6 +115,12 @@ groups:
         annotations:
           summary: A token has used {{ $value }}% of its quota of idempotency records on partition {{ $labels.partition }}.
 
+      - alert: LockstepCertificatesExpiring
+        expr: sum by (cluster) (lockstep_certificate_expiring) > 0
+        labels: {severity: ticket, runbook: expiring-certificates}
+        annotations:
+          summary: The certificates of {{ $value }} nodes end within 60 days.
+
       - alert: LockstepHotKey
         expr: sum by (cluster) (rate(lockstep_refusals_total{reason="hot_key"}[1m])) > 0
         for: 2m

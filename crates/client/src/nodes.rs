@@ -1,17 +1,27 @@
 //! Finding the cluster, and asking each of its nodes how it is.
 
-use std::{sync::RwLock, time::Duration};
+use std::{
+    pin::pin,
+    sync::{
+        RwLock,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use futures::future::{join_all, select_ok};
 use lockstep_api::{self as api, lockstep_client::LockstepClient};
 use lockstep_model::Topology;
-use tokio::runtime::Handle;
+use tokio::{runtime::Handle, sync::Semaphore};
 use tonic::transport::{Channel, Endpoint};
 
 use crate::{Client, Credentials, Error, credentials::Signed, tokens::refusal};
 
 const DESCRIBE_TIMEOUT: Duration = Duration::from_secs(5);
 
+/// How many nodes are first asked at a time, and how long a silent one holds up the next.
+const MAX_CONNECTING: usize = 32;
+const CONNECTING_PATIENCE: Duration = Duration::from_millis(400);
 /// Nothing can listen here.
 const NOWHERE: &str = "127.0.0.1:0";
 
@@ -25,6 +35,8 @@ pub(crate) struct Nodes {
     places: RwLock<Vec<Place>>,
     /// Where the channels live. One made on a fork's runtime would end with it, for everyone.
     home: Handle,
+    /// Whether every node has been asked something, so that most have a connection.
+    has_asked_all: AtomicBool,
 }
 
 struct Place {
@@ -70,7 +82,14 @@ impl Nodes {
         let places = cluster.nodes.iter().map(|node| Place::new(node, &credentials));
         let places = RwLock::new(places.collect::<Result<_, _>>()?);
         let topology = Topology { partitions, lanes };
-        Ok(Nodes { cluster, topology, credentials, places, home: Handle::current() })
+        Ok(Nodes {
+            cluster,
+            topology,
+            credentials,
+            places,
+            home: Handle::current(),
+            has_asked_all: false.into(),
+        })
     }
 
     /// Where the node at this index of `cluster.nodes` is now.
@@ -86,6 +105,21 @@ impl Nodes {
 
     pub fn stubs(&self) -> Vec<(api::Node, Stub)> {
         self.channels().into_iter().map(|(node, channel)| (node, Stub::new(channel))).collect()
+    }
+
+    /// Asks every node, and gives the answers in the order of `cluster.nodes`.
+    ///
+    /// Hundreds of handshakes that share a thread would all end together, after their timeouts. So
+    /// at first only a few nodes are asked at a time. `ask` must start its timeout when it is polled.
+    pub async fn ask_all<Asking: Future>(
+        &self,
+        ask: impl FnMut((api::Node, Signed)) -> Asking,
+    ) -> Vec<Asking::Output> {
+        let asks: Vec<_> = self.channels().into_iter().map(ask).collect();
+        if self.has_asked_all.swap(true, Relaxed) {
+            return join_all(asks).await;
+        }
+        join_paced(asks, CONNECTING_PATIENCE).await
     }
 
     /// Asks a node for its status, and for new addresses if that shows that it knows of some.
@@ -123,16 +157,31 @@ impl Client {
     pub async fn statuses(&self, timeout: Duration) -> Vec<NodeReport> {
         loop {
             let known = self.nodes.replacements();
-            let ask = async |(node, mut stub)| {
-                let status = self.nodes.status(&mut stub, timeout).await;
+            let ask = async |(node, channel)| {
+                let status = self.nodes.status(&mut Stub::new(channel), timeout).await;
                 NodeReport { node, status: status.map_err(|status| explain(&status)) }
             };
-            let reports = join_all(self.nodes.stubs().into_iter().map(ask)).await;
+            let reports = self.nodes.ask_all(ask).await;
             if self.nodes.replacements() == known {
                 return reports;
             }
         }
     }
+}
+
+/// Runs [`MAX_CONNECTING`] tasks at a time, not counting those that have taken longer than `patience`.
+async fn join_paced<Task: Future>(tasks: Vec<Task>, patience: Duration) -> Vec<Task::Output> {
+    let slots = &Semaphore::new(MAX_CONNECTING);
+    let run = |task| async move {
+        let (slot, mut task) = (slots.acquire().await, pin!(task));
+        let early = tokio::time::timeout(patience, &mut task).await;
+        drop(slot);
+        match early {
+            Ok(output) => output,
+            Err(_) => task.await,
+        }
+    };
+    join_all(tasks.into_iter().map(run)).await
 }
 
 fn endpoint(address: &str, credentials: &Credentials) -> Result<Endpoint, Error> {
@@ -163,7 +212,25 @@ pub(crate) fn explain(status: &tonic::Status) -> String {
 
 #[cfg(test)]
 mod tests {
+    use std::cell::Cell;
+
     use super::*;
+
+    #[tokio::test]
+    async fn few_nodes_are_first_asked_at_a_time_and_silent_ones_hold_up_no_other() {
+        let (running, most) = (&Cell::new(0), &Cell::new(0));
+        let ask = async |_| {
+            running.set(running.get() + 1);
+            most.set(most.get().max(running.get()));
+            tokio::task::yield_now().await;
+            running.set(running.get() - 1);
+        };
+        join_paced((0..630).map(ask).collect(), Duration::from_secs(3600)).await;
+        assert_eq!(most.get(), MAX_CONNECTING);
+
+        let all_asked = &tokio::sync::Barrier::new(100);
+        join_paced((0..100).map(async |_| all_asked.wait().await).collect(), Duration::ZERO).await;
+    }
 
     #[tokio::test]
     async fn a_tls_handshake_that_gets_no_answer_is_given_up() {

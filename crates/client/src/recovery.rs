@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use futures::future::join_all;
 use lockstep_api::{self as api, recovery_client::RecoveryClient};
 
 use crate::{
@@ -22,7 +21,7 @@ impl Client {
             within(timeout, RecoveryClient::new(channel).get_evidence(api::EvidenceRequest {}))
                 .await
         };
-        let replies = join_all(self.nodes.channels().into_iter().map(ask)).await;
+        let replies = self.nodes.ask_all(ask).await;
         let refused = replies.iter().find_map(|reply| refusal(reply.as_ref().err()?));
         let evidence: Vec<_> = replies.into_iter().flatten().collect();
         refused.filter(|_| evidence.is_empty()).map_or(Ok(evidence), Err)
@@ -38,7 +37,7 @@ impl Client {
                 (&standing.cluster, &standing.node) == (&self.cluster().id, &node.name);
             is_its_own.then_some(standing).ok_or_else(|| tonic::Status::not_found("another node"))
         };
-        let replies = join_all(self.nodes.channels().into_iter().map(ask)).await;
+        let replies = self.nodes.ask_all(ask).await;
         let refused = replies.iter().find_map(|reply| refusal(reply.as_ref().err()?));
         let standings: Vec<_> = replies.into_iter().flatten().collect();
         refused.filter(|_| standings.is_empty()).map_or(Ok(standings), Err)

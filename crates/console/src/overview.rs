@@ -155,6 +155,9 @@ impl Overview {
     fn worry(&self, reports: &[NodeReport]) -> Option<String> {
         let named = |state| list(self.members().filter(|m| m.state == state).map(|m| &m.name));
         let short = reports.iter().filter(|r| r.status.as_ref().is_ok_and(is_short_of_disk));
+        let expiring = reports
+            .iter()
+            .filter(|r| r.status.as_ref().is_ok_and(|it| counter(it, "certificate_expiring") > 0));
         let refused = self.traffic.refused;
         [
             (list(self.hashes.differing.iter()), "state hashes differ in partition"),
@@ -164,6 +167,7 @@ impl Overview {
             (list(short.map(|report| &report.node.name)), "the disk is nearly full at"),
             (named(State::Lagging), "lagging:"),
             ((refused > 0).then(|| format!("{refused} requests a second")), "refusing"),
+            (list(expiring.map(|report| &report.node.name)), "certificates expire soon at"),
         ]
         .into_iter()
         .find_map(|(whom, what)| Some(format!("{what} {}", whom?)))

@@ -4,7 +4,7 @@ use std::{
     future::poll_fn,
     path::PathBuf,
     sync::{Arc, atomic::Ordering::Relaxed},
-    time::{Duration, Instant},
+    time::{Duration, Instant, SystemTime},
 };
 
 use bytes::Bytes;
@@ -36,7 +36,7 @@ use crate::{
 use lockstep_platform::{
     ClusterFile, NodeEntry,
     membership::Replacements,
-    security::{Grant, Identity, Keyring, Rights},
+    security::{Expiry, Grant, Identity, Keyring, Rights},
 };
 
 /// The least time between two of one tenant's queries, so that a flood of them costs the core little.
@@ -78,6 +78,7 @@ pub struct Frontend {
     /// Both are set in a secure cluster. In an open one, every caller has the grant `anyone`.
     pub(crate) tls: Option<TlsAcceptor>,
     pub(crate) keyring: Option<Arc<Keyring>>,
+    pub(crate) expiry: Option<Expiry>,
     /// The CA's certificate, with which the console reaches the other nodes.
     pub ca: Option<PathBuf>,
     pub(crate) anyone: Arc<Grant>,
@@ -107,6 +108,7 @@ impl Frontend {
             replacements,
             tls: None,
             keyring: None,
+            expiry: None,
             ca: None,
             anyone,
             commands,
@@ -119,6 +121,7 @@ impl Frontend {
 
     pub fn secure(&mut self, identity: &Identity, keyring: Arc<Keyring>) {
         (self.tls, self.keyring) = (Some(identity.for_clients.clone().into()), Some(keyring));
+        self.expiry = Some(identity.expiry);
     }
 
     pub(crate) fn own_address(&self) -> String {
@@ -297,6 +300,9 @@ impl Frontend {
         report.sizes.extend(self.memory_sizes());
         report.sizes.extend(self.cluster.settings.link_delay_us.map(|us| ("link_delay_us", us)));
         report.counts.push(("api_refusals", self.tenants.refusals.load(Relaxed)));
+        let warning = self.expiry.and_then(|expiry| expiry.warning(SystemTime::now()));
+        report.sizes.push(("certificate_expiring", warning.is_some().into()));
+        report.notes.extend(warning);
         if let Some(keyring) = &self.keyring {
             report.sizes.push(("tokens_version", keyring.stored_version()));
             if !keyring.is_confirmed() {

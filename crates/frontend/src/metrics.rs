@@ -41,6 +41,7 @@ const SIZES: &[(&str, &str)] = &[
     ),
     ("sent_log_bytes", "Loans and returns kept for other partitions to replay"),
     ("hash_disputes", "Siblings whose state hash differs from this replica's now"),
+    ("certificate_expiring", "1 if the node's certificate ends within 60 days, or has ended"),
     ("slow", "1 if the sequencer has lately been much slower than another member of its lane"),
 ];
 

@@ -8,7 +8,7 @@ use std::{
     net::{SocketAddr, TcpListener},
     path::PathBuf,
     sync::Arc,
-    time::Instant,
+    time::{Instant, SystemTime},
 };
 
 use lockstep_model::{NodeId, store::Fault};
@@ -126,6 +126,9 @@ pub fn run_node(cluster: &ClusterFile, options: &NodeOptions) -> Result<(), Node
     let mut frontend = Frontend::new(cluster.clone(), name, known.clone(), commands.clone());
     let mut transport = Transport::new(cluster.clone(), name, membership, peers, &reactor)?;
     if let Some(tls) = tls {
+        if let Some(warning) = tls.expiry.warning(SystemTime::now()) {
+            tracing::warn!("{name}: {warning}");
+        }
         let keyring = Keyring::open(&options.folder, &tls, reactor.inbox());
         frontend.secure(&tls, keyring.clone());
         transport.secure(tls, Some(Gossip::new(keyring, name, &cluster)));

@@ -1,11 +1,14 @@
 //! What a node proves itself with, and checks others against. Read once, when it starts.
 
-use std::sync::Arc;
+use std::{
+    sync::Arc,
+    time::{Duration, SystemTime},
+};
 
 use lockstep_model::NodeId;
 use lockstep_storage::sealed;
 use rustls::{
-    ClientConfig, RootCertStore, ServerConfig,
+    CertificateError, ClientConfig, RootCertStore, ServerConfig,
     client::{Resumption, WebPkiServerVerifier, danger::ServerCertVerifier, verify_server_name},
     crypto::{CryptoProvider, ring},
     pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime, pem::PemObject},
@@ -21,7 +24,34 @@ pub struct Identity {
     /// These two demand the other side's certificate as well.
     pub accepting: Arc<ServerConfig>,
     pub dialling: Arc<ClientConfig>,
+    pub expiry: Expiry,
     pub(super) root_hash: String,
+}
+
+/// When the node's certificate ends. From then on nobody can open a connection to the node.
+#[derive(Clone, Copy)]
+pub struct Expiry(SystemTime);
+
+impl Expiry {
+    const NOTICE_DAYS: u64 = 60;
+    const DAY_S: u64 = 86_400;
+
+    pub fn has_come(self, now: SystemTime) -> bool {
+        now > self.0
+    }
+
+    /// What an operator should know, if the end is near or past.
+    pub fn warning(self, now: SystemTime) -> Option<String> {
+        let when = match self.0.duration_since(now).map(|left| left.as_secs() / Expiry::DAY_S) {
+            Ok(Expiry::NOTICE_DAYS..) => return None,
+            Ok(0) => "expires within a day".into(),
+            Ok(days) => format!("expires within {} days", days + 1),
+            Err(_) => "has expired".into(),
+        };
+        Some(format!(
+            "its certificate {when}: renew it with `lockstep certs`, and restart the node"
+        ))
+    }
 }
 
 /// No host can have this name, so no host's name can pass for a node's.
@@ -81,7 +111,18 @@ impl Identity {
         let (own, rest) = chain.split_first().ok_or("it holds no certificate")?;
         let of_servers =
             WebPkiServerVerifier::builder_with_provider(roots.clone(), provider.clone()).build()?;
-        of_servers.verify_server_cert(own, rest, &certified_name(me), &[], UnixTime::now())?;
+        let verify = |at| of_servers.verify_server_cert(own, rest, &certified_name(me), &[], at);
+        verify(UnixTime::now())?;
+        // The library tells the date only when it refuses a certificate.
+        let far_future = UnixTime::since_unix_epoch(Duration::from_secs(1 << 40));
+        let end = match verify(far_future) {
+            Err(rustls::Error::InvalidCertificate(CertificateError::ExpiredContext {
+                not_after,
+                ..
+            })) => not_after,
+            _ => far_future,
+        };
+        let expiry = Expiry(SystemTime::UNIX_EPOCH + Duration::from_secs(end.as_secs()));
 
         let server = ServerConfig::builder_with_provider(provider.clone())
             .with_protocol_versions(&[&TLS13])?;
@@ -106,6 +147,7 @@ impl Identity {
             for_clients: for_clients.into(),
             accepting: accepting.into(),
             dialling: dialling.into(),
+            expiry,
             root_hash,
         })
     }
@@ -119,5 +161,29 @@ impl Identity {
         let certificate = session.peer_certificates().and_then(<[_]>::first);
         let parsed = certificate.and_then(|der| ParsedCertificate::try_from(der).ok());
         parsed.is_some_and(|parsed| verify_server_name(&parsed, &certified_name(node)).is_ok())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use lockstep_model::Topology;
+
+    use super::*;
+    use crate::ClusterFile;
+
+    #[test]
+    fn a_certificate_gives_notice_of_its_end() {
+        let cluster = ClusterFile::local(Topology { partitions: 1, lanes: 1 }, 7000).unwrap();
+        let folder = tempfile::tempdir().unwrap();
+        let certs = Certs(folder.path().into());
+        certs.issue(&cluster, &[]).unwrap();
+        let expiry = Identity::load(&certs, cluster.nodes[0].name).unwrap().expiry;
+        let on_day = |day: u32| SystemTime::now() + Duration::from_secs(Expiry::DAY_S) * day;
+
+        assert_eq!(expiry.warning(on_day(Certs::NODE_DAYS - 70)), None);
+        let near = on_day(Certs::NODE_DAYS - 10);
+        assert!(expiry.warning(near).unwrap().contains("expires within") && !expiry.has_come(near));
+        let past = on_day(Certs::NODE_DAYS + 1);
+        assert!(expiry.warning(past).unwrap().contains("has expired") && expiry.has_come(past));
     }
 }

@@ -19,7 +19,7 @@ use std::{
 pub use authority::Certs;
 pub use gossip::Gossip;
 pub use grant::{Grant, Rights, Role};
-pub use identity::Identity;
+pub use identity::{Expiry, Identity};
 pub use keyring::Keyring;
 pub use lockstep_membership::copy::Versioned;
 use lockstep_storage::files;
