@@ -10,6 +10,7 @@ use futures::{FutureExt, StreamExt, stream};
 use lockstep_api as api;
 use lockstep_model::Tenant;
 use prost::Message;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 use crate::{
     budget::{PoolAccount, Purpose},
@@ -23,7 +24,7 @@ use crate::{
 use lockstep_platform::{
     address,
     reactor::Reactor,
-    security::{Certs, Identity, Keyring},
+    security::{Certs, Identity, Keyring, Rights},
 };
 
 /// Only ever reached by a test that has failed.
@@ -57,6 +58,9 @@ struct Node {
 
 impl Node {
     fn start(unused_time: Duration, prepare: impl FnOnce(&mut Frontend, &Reactor)) -> Node {
+        // These tests together open more connections than the usual soft limit allows.
+        let maximum = getrlimit(Resource::Nofile).maximum;
+        _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
         let (reactor, listener) = (Reactor::new().unwrap(), address::listen_anywhere());
         let mut frontend = smallest_sequencer(&reactor);
         prepare(&mut frontend, &reactor);
@@ -275,6 +279,22 @@ fn status_metrics_and_administration_are_served_when_the_pool_is_full() {
     // The call gets as far as an open cluster lets it.
     link.call("/v1/tokens", END_STREAM);
     assert!(String::from_utf8_lossy(&link.next_of(DATA).unwrap()).contains("not_secure"));
+}
+
+#[test]
+fn status_calls_of_a_token_without_room_do_not_push_out_other_callers_handshakes() {
+    let node = Node::start(FOR_EVER, |frontend, _| {
+        let rights = Rights::new("read-only", Vec::new(), false).unwrap();
+        frontend.anyone = Grant::new("dashboard", rights, Tenant::ANYONE).into();
+    });
+    let (mut slow, _everything) = (node.link(WIDE_OPEN), node.anyone.account.charge(1 << 40));
+    let watch = |_| {
+        let mut link = node.link(WIDE_OPEN);
+        assert_eq!(link.burst("/v1/cluster", 1), 1);
+        link
+    };
+    let _more_than_there_are_places_for: Vec<_> = (0..300).map(watch).collect();
+    assert_eq!(slow.burst("/healthz", 1), 1);
 }
 
 #[test]

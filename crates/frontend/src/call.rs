@@ -149,8 +149,11 @@ fn admit(
     let is_settled = connection.settle(&client.tenancy);
     let is_authorised = guard::authorize(&site.frontend, &client.grant, head);
     // The other errands are served on a stranger's connection too, for as long as that lasts.
-    if !is_settled && (errand == Errand::Ordinary || is_authorised.is_err()) {
+    let is_turned_away = !is_settled && (errand == Errand::Ordinary || is_authorised.is_err());
+    if is_turned_away || !is_settled && !client.is_admin() {
         connection.note_refusal();
+    }
+    if is_turned_away {
         return Err(no_room(site));
     }
     is_authorised?;

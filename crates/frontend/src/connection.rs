@@ -178,6 +178,7 @@ impl Connection {
         self.was_refused.load(Relaxed)
     }
 
+    /// Makes it give way before other strangers, so that a token without room pushes out nobody else.
     pub fn note_refusal(&self) {
         self.was_refused.store(true, Relaxed);
     }
