@@ -24,4 +24,8 @@ And the long wait could not simply go, because a transfer copied one checkpoint,
 **Cost.** Under heavy writes a replica that restarts must fetch state sooner: after about 400 MB of one lane's log or 75 MB of loans with the default budgets, where it had 20 s.
 A donor may hold 2/64 of its budget in keys. Each further round costs it a checkpoint.
 
-**What is left.** A replica cannot catch up while its partition is written faster than it can fetch, or while the logs last for less time than it takes to read its checkpoint. Nobody is refused for that.
+**Where the two demands conflict.** If a log fills faster than the shortest round, the replica can catch up only if callers are slowed. At first it never was waited for, and two seeds in 1,500, whose sent logs
+were smaller than one row set, went on fetching for ever. So a replica whose rounds have stopped getting shorter, or that is stranded again at once, asks to be waited for (`repair/patience.rs`).
+Each wait is at most 15 s, and all fall within one minute in ten. Callers notice only if they fill a whole quota in that time: 40 MB/s of log or 8 MB/s of loans at the very least, with the default budgets.
+
+**What is left.** A replica cannot catch up while its partition is written faster than it can fetch. Nobody is refused for that.

@@ -27,7 +27,7 @@ use crate::{
     Effects, Status,
     context::Context,
     job::{Done, Product, Work},
-    repair::{DonorSearch, Offer, StateTransfer},
+    repair::{DonorSearch, Offer, Patience, StateTransfer},
     running::Running,
     schedule::NoHash,
     state::RecordShares,
@@ -40,6 +40,7 @@ pub struct Replica {
     donor_search: Option<DonorSearch>,
     /// An offer that waits for the running jobs to end.
     offer: Option<Offer>,
+    patience: Patience,
     reported: Option<(Watermark, Time)>,
     /// When to tell the siblings this replica's share for records again.
     next_record_share: Time,
@@ -95,6 +96,7 @@ impl Replica {
             phase: Phase::Restoring,
             donor_search: None,
             offer: None,
+            patience: Patience::default(),
             reported: None,
             next_record_share: now,
             next_recheck: now,
@@ -116,7 +118,7 @@ impl Replica {
             (Phase::Transferring(transfer), Message::Sibling(message))
                 if from == transfer.donor =>
             {
-                transfer.receive(message, context);
+                transfer.receive(message, &mut self.patience, context);
             }
             (Phase::Running(_), Message::Relay { body, .. }) if *body == Relayed::Suspect => {
                 self.recheck()
@@ -146,7 +148,7 @@ impl Replica {
             }
             (_, Product::Restored(None)) => self.phase = Phase::Stateless,
             (Phase::Transferring(transfer), Product::Patched { stream, replaced, digest_scan }) => {
-                transfer.patched(stream, replaced, digest_scan, context);
+                transfer.patched(stream, replaced, digest_scan, &mut self.patience, context);
             }
             (Phase::Rechecking { since, .. }, Product::Rechecked) => {
                 let tuning = &context.tuning.executor;
@@ -178,6 +180,7 @@ impl Replica {
             Phase::Running(running) => running.poll(self.offer.is_some(), context)?,
             Phase::Transferring(transfer) if transfer.is_finished() => {
                 context.counters.count(Event::TransferFinished);
+                self.patience.transfer_finished(context);
                 context.start(Work::Restore(context.settings.clone()));
                 self.phase = Phase::Restoring;
             }
@@ -318,6 +321,7 @@ impl Replica {
             && let Some(transfer) = donor_search.accept(offer, context)
         {
             (self.phase, self.donor_search) = (Phase::Transferring(Box::new(transfer)), None);
+            self.patience.transfer_started(context);
         } else {
             donor_search.poll(context);
         }
@@ -331,6 +335,9 @@ impl Replica {
             Phase::Transferring(transfer) => (transfer.watermark(), false),
             Phase::Restoring | Phase::Stateless | Phase::Rechecking { .. } => return,
         };
+        if self.reported.as_ref().is_some_and(|(old, _)| old != watermark) {
+            self.patience.moved_on(context);
+        }
         if self.reported.as_ref().is_none_or(|(old, at)| {
             old != watermark
                 || context.now - *at >= context.tuning.executor.checkpoint_report_interval

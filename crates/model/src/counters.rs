@@ -157,6 +157,8 @@ pub enum Event {
     TransferStarted,
     /// A state transfer moved on to a newer checkpoint, and fetches only the rows written since.
     TransferFollowed,
+    /// A replica that could not catch up otherwise asked to be waited for, at the expense of callers.
+    AskedForPatience,
     TransferAbandoned,
     TransferFinished,
     TransferredRows,

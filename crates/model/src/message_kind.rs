@@ -59,7 +59,7 @@ impl Message {
             Message::Order(Order::StatusBroadcast(_) | Order::Reclaims(_) | Order::Subscribe)
             | Message::Down(Down::Watermarks(_) | Down::Mirror | Down::RoundTrip(_))
             | Message::Down(Down::WantCheckpoint(_))
-            | Message::Up(Up::Checkpoint { .. } | Up::Reclaims(_))
+            | Message::Up(Up::Checkpoint { .. } | Up::Reclaims(_) | Up::WaitFor(_))
             | Message::Tokens(_) => Kind::Status,
             Message::Down(Down::Slices(_)) => Kind::Slices,
             Message::Up(Up::Pull { .. }) => Kind::Pull,

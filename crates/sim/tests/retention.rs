@@ -418,3 +418,26 @@ fn large_loans_to_many_hosts_stay_within_the_sent_logs_share() {
     assert_committed(&world, &sent);
     world.settle();
 }
+
+/// Here the log lasts for less time than a round takes, since the donor cannot remember its keys.
+#[test]
+fn a_replica_that_is_left_behind_in_every_round_is_waited_for_briefly() {
+    let mut scenario = with_small_logs(SMALL);
+    (scenario.settings.fetch_chunk_bytes, scenario.settings.memory.changed_key_bytes) = (64, 0);
+    let mut world = running(scenario);
+    let tag = key(&world, 1, "cold");
+    store(&mut world, (0..1000).map(|row| put(format!("{tag}{row}"), row, 50)), MS);
+    let disk = world.back_up(VICTIM);
+    world.restore(VICTIM, disk, OUTAGE_US);
+
+    let mut number = 0;
+    world.demand("it serves", |world| {
+        number += 1;
+        let load =
+            update(Vec::new(), vec![put(key(world, 1, number % 7), number, 5 * VALUE_BYTES)]);
+        submit(world, VIA, load, SECOND);
+        is_serving(world, VICTIM)
+    });
+    assert!(count(&world, VICTIM, Event::AskedForPatience) > 0, "it caught up unaided");
+    world.settle();
+}

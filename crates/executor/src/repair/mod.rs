@@ -8,6 +8,7 @@
 //! - `scrub` lets a replica check its own disk against its hash.
 //! - `state_transfer` is the recipient's side, `donor` is the donor's, and `digest_scan` finds the
 //!   rows that differ. `changed_keys` lets a transfer follow a donor that goes on writing.
+//! - `patience` is for a recipient that cannot catch up even so.
 //!
 //! A wrong row is a fault of the machine and not a broken invariant. It must end in a repair, and
 //! never in a panic.
@@ -16,6 +17,7 @@ mod audit;
 mod changed_keys;
 mod digest_scan;
 mod donor;
+mod patience;
 mod scrub;
 mod state_transfer;
 
@@ -23,5 +25,6 @@ pub use audit::Audit;
 pub use changed_keys::KeyRun;
 pub use digest_scan::{DigestScan, Donation, Selection, weight_replaced};
 pub use donor::Donor;
+pub use patience::Patience;
 pub use scrub::{Inspection, Scrub, scrub, scrub_stored};
 pub use state_transfer::{DonorSearch, Offer, StateTransfer};

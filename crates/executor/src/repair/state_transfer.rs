@@ -23,7 +23,10 @@ use lockstep_model::{
     message::{Rows, Sibling, Watermark, fingerprint},
 };
 
-use super::digest_scan::{DigestScan, weight_of};
+use super::{
+    Patience,
+    digest_scan::{DigestScan, weight_of},
+};
 use crate::{
     checkpoint::{Label, TRANSFER_IN_PROGRESS},
     context::Context,
@@ -102,6 +105,8 @@ struct Stream {
     /// From there to here they are those of the round before.
     copied: Blob,
     end: Blob,
+    /// When the round last refreshed any of it.
+    refreshed_at: Time,
     step: Step,
 }
 
@@ -161,6 +166,7 @@ impl DonorSearch {
                 refreshed: bounds[stream].clone(),
                 copied: bounds[stream].clone(),
                 end: bounds[stream + 1].clone(),
+                refreshed_at: context.now,
                 step: Step::AtDisk,
             }),
             stage: Stage::Marking,
@@ -221,6 +227,7 @@ impl StateTransfer {
         stream: usize,
         replaced: StateHash,
         digest_scan: Option<DigestScan>,
+        patience: &mut Patience,
         context: &mut Context,
     ) {
         self.hash -= replaced;
@@ -238,7 +245,7 @@ impl StateTransfer {
                 } else {
                     self.streams[stream].step = Step::Done;
                     if self.streams.iter().all(|stream| matches!(stream.step, Step::Done)) {
-                        self.end_round(context);
+                        self.end_round(patience, context);
                     }
                 }
             }
@@ -250,7 +257,7 @@ impl StateTransfer {
     }
 
     /// Takes in a message from the donor.
-    pub fn receive(&mut self, message: Sibling, context: &mut Context) {
+    pub fn receive(&mut self, message: Sibling, patience: &mut Patience, context: &mut Context) {
         let is_awaiting = matches!(self.stage, Stage::AwaitingNewer(..));
         match message {
             Sibling::Rows(rows) => self.receive_rows(rows, context),
@@ -269,6 +276,9 @@ impl StateTransfer {
                 if is_awaiting && (ticket, round) == (self.round.ticket, self.round.number) =>
             {
                 let Ok(label) = Label::decode(&summary) else { return };
+                if !knows_changes && self.round.is_outdated {
+                    patience.set_back(context.now - self.round.began, context);
+                }
                 let round = Round::new(round + 1, summary, label, context.now);
                 self.round = Round { may_end_early: knows_changes, ..round };
                 context.counters.add(Event::TransferFollowed, usize::from(knows_changes));
@@ -346,6 +356,7 @@ impl StateTransfer {
 
         stream.refreshed = until.clone();
         let Some(digest_scan) = digest_scan else {
+            stream.refreshed_at = context.now;
             return self.patch(index, writes, true, true, context);
         };
         for (own, kept) in digest_scan.rows.into_iter().zip(kept).filter(|(own, _)| own.key < until)
@@ -361,7 +372,11 @@ impl StateTransfer {
         writes.sort_by(|a, b| a.0.cmp(&b.0));
         writes.dedup_by(|next, kept| next.0 == kept.0);
         stream.copied = until;
-        self.patch(index, writes, false, !(has_many_changes && self.round.may_end_early), context);
+        // Rounds that only refreshed would never get to the end.
+        let Round { began, may_end_early, .. } = self.round;
+        let has_copied_enough = context.now - stream.refreshed_at >= stream.refreshed_at - began;
+        let stops = has_many_changes && may_end_early && has_copied_enough;
+        self.patch(index, writes, false, !stops, context);
     }
 
     /// Commits `writes`. If the stream `goes_on` and has nothing left to refresh, also scans its
@@ -389,14 +404,17 @@ impl StateTransfer {
         for index in 0..STREAMS {
             let stream = &mut self.streams[index];
             (stream.refreshed, stream.step) = (stream.start.clone(), Step::AtDisk);
+            stream.refreshed_at = self.round.began;
             self.patch(index, Vec::new(), false, true, context);
         }
     }
 
     /// A long round is followed by another even if its checkpoint can still be replayed, because the
     /// restore takes time too. That stops once rounds no longer get much shorter.
-    fn end_round(&mut self, context: &mut Context) {
+    fn end_round(&mut self, patience: &mut Patience, context: &mut Context) {
         self.stage = Stage::AwaitingNewer(Pull::AT_ONCE, context.now);
+        let Round { number, is_outdated, .. } = self.round;
+        tracing::info!(number, is_outdated, "a round of the state transfer has ended");
         if !self.is_all_copied() {
             return;
         }
@@ -413,6 +431,8 @@ impl StateTransfer {
         let could_be_shorter = took > context.tuning.pull.short_round && took < before / 2;
         if !self.round.is_outdated && !could_be_shorter {
             self.finish(context);
+        } else if self.round.is_outdated && took > before / 4 * 3 {
+            patience.set_back(took, context);
         }
     }
 

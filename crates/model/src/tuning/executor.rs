@@ -120,6 +120,12 @@ pub struct ExecutorTuning {
     pub max_unmerged_epochs: usize,
     /// A replica that admits nothing for this long, behind its partition's watermark, fetches state.
     pub max_stop_behind: Duration,
+    /// The least and the most that a replica which cannot catch up otherwise asks to be waited for.
+    pub min_patience: Duration,
+    pub max_patience: Duration,
+    /// It asks only for the first `patience_spell` of each `patience_interval`.
+    pub patience_spell: Duration,
+    pub patience_interval: Duration,
     /// A snapshot pins disk space, so a donor lets it go once the recipient has been silent this
     /// long.
     pub donor_session_timeout: Duration,
@@ -181,6 +187,10 @@ impl ExecutorTuning {
             hash_history_epochs: base.limit(16_384, 2048),
             max_unmerged_epochs: base.limit(4096, 64),
             max_stop_behind: 30 * report_interval,
+            min_patience: Duration::from_secs(1),
+            max_patience: Duration::from_secs(15),
+            patience_spell: Duration::from_secs(60),
+            patience_interval: Duration::from_secs(600),
             donor_session_timeout: 150 * report_interval,
             transfer_bytes_per_second: 64e6,
         }

@@ -4,7 +4,8 @@
 //! majority of the replicas has stored, so losing one replica leaves a sibling that can replay. It
 //! also waits for the third replica, which could otherwise not catch up by replay. That wait is
 //! bounded in time, by the replay window, and in bytes: it ends for whatever a retainer
-//! [needs](lockstep_model::Reclaim) to drop. So a dead or slow replica never costs a caller anything.
+//! [needs](lockstep_model::Reclaim) to drop. So a dead or slow replica costs callers nothing.
+//! The exception is a replica that could otherwise never catch up: see `executor/src/repair/patience.rs`.
 //!
 //! That holds only if each watermark is judged against the one before. Sequencers that judged apart
 //! could each rely on a different pair of replicas. So watermarks go through the lane's log, and
@@ -16,6 +17,8 @@ use crate::context::Context;
 
 pub struct Reports {
     started: Time,
+    /// Until then, no reclaim ends the wait for the third replica.
+    patient_until: Time,
     /// By zone.
     latest: [Option<Report>; 3],
 }
@@ -30,7 +33,11 @@ struct Report {
 
 impl Reports {
     pub fn new(now: Time) -> Reports {
-        Reports { started: now, latest: Default::default() }
+        Reports { started: now, patient_until: now, latest: Default::default() }
+    }
+
+    pub fn wait_until(&mut self, time: Time) {
+        self.patient_until = self.patient_until.max(time);
     }
 
     pub fn hear(&mut self, zone: Zone, watermark: Watermark, durable: bool, now: Time) {
@@ -83,6 +90,7 @@ impl Reports {
     ) -> Option<Watermark> {
         let (now, tuning) = (context.now, &context.tuning.sequencer.dispatch);
         let (majority, third) = self.majority(current)?;
+        let needed = if now < self.patient_until { Epoch(0) } else { needed };
 
         // The third replica is waited for within the replay window. While it fetches state it is
         // waited for beyond that, or it would be stranded again as soon as it had finished.
