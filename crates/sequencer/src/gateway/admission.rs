@@ -47,6 +47,8 @@ pub struct Admission {
     pub health: Health,
     /// How many of the requests that wait at gates write each key, by its fingerprint.
     waiting_writers: HashMap<u64, u32>,
+    /// What each flow has waiting at the sequencer's gate for a partition's. It takes up room there already.
+    deferred_work: HashMap<(GateId, Flow), u64>,
     /// The largest idempotency records that each flow's copies in flight could leave. A replica
     /// reports a used-up quota only afterwards, so this is how far a flow can overshoot it.
     unreported_records: HashMap<(PartitionId, Flow), usize>,
@@ -73,8 +75,9 @@ pub struct Charge {
     answer_bytes: u32,
     /// What it holds in [`Admission::unreported_records`].
     record: Option<(PartitionId, u32)>,
-    /// While the copy waits at the sequencer's gate: what will join its partitions' lines next.
-    deferred: Option<Part>,
+    /// While the copy waits at the sequencer's gate: what will join its partitions' lines next, and
+    /// the need with which it counts in [`Admission::deferred_work`].
+    deferred: Option<(Part, Allowance)>,
     pub flow: Flow,
     pub route: Route,
 }
@@ -133,6 +136,7 @@ impl Admission {
             tenants: Tenants::default(),
             health: Health::new(topology, tuning.status.report_lifetime),
             waiting_writers: HashMap::default(),
+            deferred_work: HashMap::default(),
             unreported_records: HashMap::default(),
             shared: Box::new([Default::default(); 256]),
             catalog_bytes: 0,
@@ -270,7 +274,10 @@ impl Admission {
         }
         let mut parts = Admission::parts(submission, charge, charge.expected);
         for &(gate, _) in parts.iter().filter(|_| refusable) {
-            self.lines.is_full(gate, charge.flow, context).map_or(Ok(()), |it| Err((gate, it)))?;
+            let deferred = self.deferred_work.get(&(gate, charge.flow)).copied().unwrap_or(0);
+            if let Some(wait) = self.lines.is_full(gate, charge.flow, deferred, context) {
+                return Err((gate, wait));
+            }
         }
         if let Some(partition) = submission.recorded_on {
             let held = self.unreported_records.entry((partition, charge.flow)).or_default();
@@ -290,7 +297,10 @@ impl Admission {
         {
             self.join_partitions(parts, part, submission, charge, context)
         } else {
-            charge.deferred = Some(part);
+            charge.deferred = Some((part, charge.expected));
+            for (gate, work) in parts {
+                *self.deferred_work.entry((gate, charge.flow)).or_default() += u64::from(work);
+            }
             1
         };
         for &key in submission.written.iter().filter(|_| count > 0) {
@@ -306,10 +316,22 @@ impl Admission {
         charge: &mut Charge,
         context: &mut Context,
     ) -> u16 {
-        let Some(part) = charge.deferred.take() else { return 0 };
+        self.end_deferral(submission, charge);
+        let Some((part, _)) = charge.deferred.take() else { return 0 };
         let mut parts = Admission::parts(submission, charge, charge.expected);
         parts.pop();
         self.join_partitions(parts, part, submission, charge, context)
+    }
+
+    #[inline]
+    fn end_deferral(&mut self, submission: &Submission, charge: &Charge) {
+        let Some((_, need)) = charge.deferred else { return };
+        for (gate, work) in Admission::parts(submission, charge, need) {
+            if gate != GateId::Sequencer {
+                let deferred = self.deferred_work.get_mut(&(gate, charge.flow));
+                *deferred.expect("it was deferred") -= u64::from(work);
+            }
+        }
     }
 
     #[inline]
@@ -340,6 +362,7 @@ impl Admission {
     /// Ends what a copy holds once it has run, or has been given up.
     #[inline]
     pub fn release(&mut self, submission: &Submission, charge: &Charge) {
+        self.end_deferral(submission, charge);
         self.catalog_bytes -= if submission.is_urgent { submission.encoded.len() } else { 0 };
         if let Some((partition, bytes)) = charge.record {
             let held = self.unreported_records.get_mut(&(partition, charge.flow));
@@ -350,6 +373,7 @@ impl Admission {
     /// Call it a few times a second.
     pub fn forget_idle(&mut self) {
         self.unreported_records.retain(|_, held| *held > 0);
+        self.deferred_work.retain(|_, work| *work > 0);
     }
 
     /// Notes that a request which had to wait at gates waits no more.
@@ -511,6 +535,7 @@ impl Admission {
     pub fn assert_drained(&self) {
         assert_eq!(self.catalog_bytes, 0, "the catalog's window has leaked");
         assert!(self.unreported_records.is_empty(), "the room for records has leaked");
+        assert!(self.deferred_work.is_empty(), "the room at a gate has leaked");
         assert!(self.waiting_writers.is_empty(), "a key is awaited by a request that has ended");
     }
 

@@ -151,19 +151,31 @@ impl Lines {
     }
 
     /// If the flow has no room at the gate, about how long it would take to serve what is waiting.
+    /// `deferred` is the flow's work that has yet to join this line.
     #[inline]
-    pub fn is_full(&self, gate: GateId, flow: Flow, context: &Context) -> Option<Duration> {
-        let view = Some(&self.gates[self.index(gate)]).filter(|view| view.waiters > 0)?;
-        let line = view.accounts.get(&flow.tenant)?.lines.get(&flow)?;
-        let stood = context.now - line.waiters.front()?.joined;
-        let waiting =
-            view.pace.of(flow, gate).time_for(line.waiting.max(line.asked - line.granted));
+    pub fn is_full(
+        &self,
+        gate: GateId,
+        flow: Flow,
+        deferred: u64,
+        context: &Context,
+    ) -> Option<Duration> {
+        let view =
+            Some(&self.gates[self.index(gate)]).filter(|it| it.waiters > 0 || deferred > 0)?;
+        let line = view.accounts.get(&flow.tenant).and_then(|account| account.lines.get(&flow));
+        let (stood, work, rest) = match line.map(|line| (line, line.waiters.front())) {
+            Some((line, Some(first))) => {
+                (context.now - first.joined, line.waiting.max(line.asked - line.granted), line.rest)
+            }
+            _ => Default::default(),
+        };
+        let waiting = view.pace.of(flow, gate).time_for(work + deferred);
         let tuning = &context.tuning.sequencer.admission;
         // A few heavy requests would be all the room, and they may have to sit out a rest.
         let times = if flow.class == Class::Heavy { HEAVY_ROOMS } else { 1 };
         let max_wait = tuning.max_throttle_wait * times;
-        let is_full = waiting > tuning.room * times || stood.max(line.rest) > max_wait;
-        is_full.then(|| waiting.max(if line.rest.is_zero() { stood } else { line.rest }))
+        let is_full = waiting > tuning.room * times || stood.max(rest) > max_wait;
+        is_full.then(|| waiting.max(if rest.is_zero() { stood } else { rest }))
     }
 
     /// Adds a part to its line, and returns whether it is through. If not, it is handed back by
@@ -519,7 +531,7 @@ mod tests {
         let through = lines.settle(|handle| handle.slot != 1, &mut context);
         assert_eq!(through.iter().map(|it| it.slot).collect::<Vec<_>>(), [2]);
         context.now = context.now + Duration::from_secs(60);
-        assert_eq!(lines.is_full(gate, flow, &context), None);
+        assert_eq!(lines.is_full(gate, flow, 0, &context), None);
         assert!(!lines.is_busy(gate));
     }
 }
