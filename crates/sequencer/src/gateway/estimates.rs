@@ -65,12 +65,12 @@ impl Estimate {
     pub fn quote(&self, min: Allowance) -> (Allowance, Allowance) {
         match self.levels[usize::from(self.is_expensive || min > MAX_LIGHT)] {
             level if level < NEGLIGIBLE_LEVEL => (min, min),
-            // A raise stops here so as not to make the request long, and slack must not undo that.
-            level if min == MAX_SHORT && level.round() as u8 <= min.level() => (min, min),
             level => {
                 let typical = Allowance::at_level(level.round() as u8);
                 // Only a request that is charged for the longest run may have one.
                 let slack = u8::from(typical.raised_by(1) < Allowance::FULL);
+                // A raise stops short of making the request long, and slack must not undo that.
+                let slack = slack * u8::from(typical != MAX_SHORT || min <= MAX_LIGHT);
                 (typical.max(min), typical.raised_by(slack).max(min))
             }
         }
