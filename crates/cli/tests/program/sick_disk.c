@@ -3,6 +3,7 @@
 
 #define _GNU_SOURCE
 #include <errno.h>
+#include <fcntl.h>
 #include <stdio.h>
 #include <string.h>
 #include <sys/stat.h>
@@ -18,6 +19,14 @@ static int fails(int fd, const char *trigger, int error) {
 
 int fsync(int fd) { return fails(fd, "syncs-fail", EIO) ? -1 : syscall(SYS_fsync, fd); }
 
+// RocksDB syncs its manifest before and after it links a new table. Only the second sync lists it.
+static __thread int has_linked;
+
+int link(const char *from, const char *to) {
+    has_linked = 1;
+    return syscall(SYS_linkat, AT_FDCWD, from, AT_FDCWD, to, 0);
+}
+
 static int is_manifest(int fd) {
     char name[64], path[4096] = {0};
     snprintf(name, sizeof name, "/proc/self/fd/%d", fd);
@@ -25,7 +34,10 @@ static int is_manifest(int fd) {
 }
 
 int fdatasync(int fd) {
-    if (fails(fd, "manifest-syncs-fail", EIO) && is_manifest(fd)) return -1;
+    if (has_linked && is_manifest(fd)) {
+        has_linked = 0;
+        if (fails(fd, "manifest-syncs-fail", EIO)) return -1;
+    }
     return fails(fd, "syncs-fail", EIO) ? -1 : syscall(SYS_fdatasync, fd);
 }
 
