@@ -15,7 +15,15 @@ Once the oldest unfinished epoch is 128 back, a depositor joins the last sum in 
 
 What remains is a stuck tag under which ever new keys get deposits. Those cannot merge, nor can the collections of a host that runs but cannot be heard. Both are throttled once they take a quarter of the share for tasks.
 
+**The wallet's own partition.** While that was down, every depositor was refused, though none needs anything from it (`fee_wallet_down.py`). Gateways now admit a request that only deposits there,
+and let it skip that partition's gate. A request without an id keeps its record beside its first key that is no deposit.
+
+This part is bounded in bytes, and so **stays open** for a long enough outage. Each collection waits in the partition's slices and in its host's sent log. The sequencers that keep the slices,
+or their deputy, say in their status broadcast whether they have room for more. Neither can merge what it keeps: the partition's replicas may have stopped at three different epochs, each needs
+exactly the sums after its own, and a host does not know where the wallet has readers. Running totals for each host and key would get round that. They would be new state that is hashed and never expires, and were not built.
+
 **Tests.** `fees_go_on_in_bounded_memory_while_…` in `crates/sim/tests/deposits.rs`, for a paused and a dead partition. Each demands every fee through an outage in which the wallet's replicas restart and one loses its disk.
-Both fail on the old code. Seeds with small limits merge after 4 epochs, and every hash that a replica gives is compared with the serial run's.
+`fees_go_on_while_…` do the same without the wallet's partition, and without its lane. All fail on the old code. Seeds with small limits merge after 4 epochs, and every hash that a replica gives is compared with the serial run's.
 
 **Cost.** One more task for each key that a queued transaction or a collection deposits into, unless it joins another's. The wallet's partition has no hash for the epochs of an outage, so its replicas compare again only after it.
+A wallet's partition that returns must first replay the collections that were kept for it, and its other keys wait for that.

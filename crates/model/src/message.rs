@@ -292,6 +292,7 @@ pub struct StatusBroadcast {
     /// The same for the ward of the sender's lane, while the sender stands in for it.
     pub ward_releasable: Option<Epoch>,
     pub health_issues: Vec<(PartitionId, HealthIssue)>,
+    pub room_for_deposits: RoomForDeposits,
     /// How many light requests the sender has had since its last broadcast.
     pub light_requests: u32,
     /// The tenants whose long requests it has lately let through its own gate.
@@ -305,6 +306,15 @@ pub struct Reclaims {
     pub log: Reclaim,
     /// For slices and row sets, by the partition that they are kept for.
     pub partitions: BTreeMap<PartitionId, Reclaim>,
+}
+
+/// Whether a sequencer can keep the slices of further deposits for partitions that are down.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RoomForDeposits {
+    /// For the partitions that its lane feeds.
+    pub own: bool,
+    /// For those of its lane's ward, while that is silent.
+    pub ward: bool,
 }
 
 /// A processor whose time is shared: a partition's, or a sequencer's own with its way to the log.

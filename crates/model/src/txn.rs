@@ -382,7 +382,9 @@ impl Draft {
         let Draft { id, mut accesses, op } = self;
         op.validate(&mut accesses)?;
         accesses.iter().try_for_each(Access::validate)?;
-        let first_slot = accesses.first().map(|access| Slot::of_key(&access.key));
+        // A record beside a fee wallet would make the request wait for the wallet's partition.
+        let first = accesses.iter().find(|access| !access.is_deposit()).or(accesses.first());
+        let first_slot = first.map(|access| Slot::of_key(&access.key));
         Access::normalize(&mut accesses);
         within("a transaction", accesses.len(), limits::KEYS, "keys")?;
 

@@ -111,6 +111,14 @@ impl Deputy {
         Some(dispatcher.releasable(assembler.done()))
     }
 
+    /// Only a member that stands in has anything to say against it.
+    pub fn has_room_for_deposits(&self, context: &Context) -> bool {
+        self.stand_in.as_ref().is_none_or(|StandIn { assembler, dispatcher }| {
+            !assembler.is_stalled(context.now)
+                && dispatcher.has_room_for_deposits(|_| true, context)
+        })
+    }
+
     /// What an operator should know.
     pub fn note(&self) -> Option<String> {
         let ward = self.stand_in.as_ref().map(|_| self.ward)?;

@@ -16,7 +16,9 @@ use std::time::Duration;
 use lockstep_model::{
     Event, LaneId, LogTime, NodeId, PartitionId, Settings, Time, Topology, Zone,
     log::Batch,
-    message::{HealthIssue, Message, Order, Reclaims, Relayed, Standing, StatusBroadcast},
+    message::{
+        HealthIssue, Message, Order, Reclaims, Relayed, RoomForDeposits, Standing, StatusBroadcast,
+    },
     store::{Fault, LogId, Promises},
 };
 
@@ -398,7 +400,8 @@ impl Sequencer {
                     }
                 }
                 self.gates.hear_broadcast(from, &broadcast, context);
-                self.gateway.admission.hear(from, broadcast.health_issues, context.now);
+                let StatusBroadcast { health_issues, room_for_deposits, .. } = broadcast;
+                self.gateway.admission.hear(from, health_issues, room_for_deposits, context.now);
             }
         }
     }
@@ -621,6 +624,7 @@ impl Sequencer {
             releasable: self.dispatcher.releasable(self.assembler.done()),
             ward_releasable: self.deputy.as_ref().and_then(Deputy::releasable),
             health_issues: self.health_issues.clone(),
+            room_for_deposits: self.room_for_deposits(),
             long_senders: self.gates.long_senders(),
             light_requests: std::mem::take(&mut self.gateway.light_requests),
         };
@@ -633,6 +637,18 @@ impl Sequencer {
                 context
                     .send(NodeId::Sequencer(lane, context.routes.source(lane)), Order::Subscribe);
             }
+        }
+    }
+
+    fn room_for_deposits(&self) -> RoomForDeposits {
+        let context = &self.context;
+        let is_down = |partition| {
+            self.health_issues.iter().any(|(it, issue)| *it == partition && issue.stops_all())
+        };
+        RoomForDeposits {
+            own: !self.assembler.is_stalled(context.now)
+                && self.dispatcher.has_room_for_deposits(is_down, context),
+            ward: self.deputy.as_ref().is_some_and(|deputy| deputy.has_room_for_deposits(context)),
         }
     }
 }

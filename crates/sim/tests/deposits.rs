@@ -26,7 +26,9 @@ fn started(scenario: Scenario) -> World {
 
 fn send(world: &mut World, accesses: Vec<Access>, op: Op) -> SubmissionId {
     let txn = world.seal(Draft { id: None, accesses, op });
-    world.submit(VIA, &txn, Wait::Outcome, 10 * SECOND)
+    let is_up = world.sequencer_status(VIA).is_some();
+    let via = if is_up { VIA } else { NodeId::Sequencer(LaneId(1), Zone(0)) };
+    world.submit(via, &txn, Wait::Outcome, 10 * SECOND)
 }
 
 /// Takes a fee from a wallet on each of these partitions. The first holds the request's record.
@@ -182,6 +184,105 @@ fn fees_go_on_in_bounded_memory_while_a_partition_that_owes_one_is_paused() {
 #[test]
 fn fees_go_on_in_bounded_memory_while_a_partition_that_owes_one_is_dead() {
     fees_go_on_through_an_outage(|world, node| world.crash(node, 3600 * SECOND));
+}
+
+/// The wallet's partition is fed by lane 0, and the payers' by the other two.
+fn three_lanes() -> Scenario {
+    Scenario::calm(1, Topology { lanes: 3, partitions: 3 })
+}
+
+fn fees_go_on_without_the_wallet(stop: impl Fn(&mut World)) {
+    let (mut world, payers): (_, [&[u16]; 3]) = (started(three_lanes()), [&[1], &[2], &[1, 2]]);
+    let mut paid = fees_commit(&mut world, &payers, SECOND);
+    stop(&mut world);
+    paid += fees_commit(&mut world, &payers, 5 * SECOND);
+    // The sums that this replica keeps must come back from its disk.
+    world.crash(replicas_of(1)[0], 50 * MS);
+    paid += fees_commit(&mut world, &payers, 5 * SECOND);
+    let read = read_fees(&mut world);
+    let refusal = Answer::Refused(Refusal::PartitionUnavailable(PartitionId(0)));
+    assert_eq!(answer_to(&mut world, read), refusal);
+
+    world.heal();
+    paid += fees_commit(&mut world, &payers, 3 * SECOND);
+    world.demand_serving();
+    let read = read_fees(&mut world);
+    assert_eq!(commits(&mut world, read), paid.to_string());
+    world.settle();
+}
+
+#[test]
+fn fees_go_on_while_the_wallets_partition_is_paused() {
+    fees_go_on_without_the_wallet(|world| {
+        replicas_of(0).into_iter().for_each(|node| world.pause(node, 3600 * SECOND));
+    });
+}
+
+#[test]
+fn fees_go_on_while_the_wallets_partition_is_dead() {
+    fees_go_on_without_the_wallet(|world| {
+        replicas_of(0).into_iter().for_each(|node| world.crash(node, 3600 * SECOND));
+    });
+}
+
+#[test]
+fn fees_go_on_while_the_lane_that_feeds_the_wallets_partition_is_dead() {
+    fees_go_on_without_the_wallet(|world| {
+        for zone in Zone::ALL {
+            world.crash(NodeId::Sequencer(LaneId(0), zone), 3600 * SECOND);
+        }
+        // The epoch log may need a new leader.
+        world.run_for(SECOND);
+    });
+}
+
+/// Kills these nodes, on which the wallet depends, in a cluster whose logs are small.
+fn without_the_wallet_for_long(nodes: [NodeId; 3]) -> World {
+    let mut scenario = three_lanes();
+    scenario.settings.memory.log_bytes = 256 << 10;
+    let mut world = started(scenario);
+    nodes.into_iter().for_each(|node| world.crash(node, 3600 * SECOND));
+    world.run_for(SECOND);
+    world
+}
+
+#[test]
+fn fees_for_a_wallet_that_stays_away_are_refused_before_they_fill_a_log() {
+    for nodes in [replicas_of(0), Zone::ALL.map(|zone| NodeId::Sequencer(LaneId(0), zone))] {
+        let (mut world, mut paid) = (without_the_wallet_for_long(nodes), 0);
+        let refusal = loop {
+            let payment = pay(&mut world, &[1], 1);
+            match answer_to(&mut world, payment) {
+                Answer::Decided(_, Ok(_)) => paid += 1,
+                other => break other,
+            }
+            assert!(paid < 1000, "the wallet's slices have no bound");
+        };
+        assert_eq!(refusal, Answer::Refused(Refusal::PartitionUnavailable(PartitionId(0))));
+        assert!(paid > 100, "only {paid} fees were taken");
+
+        // What has been kept does not stop the logs from being trimmed.
+        let key = world.tag_on(PartitionId(1), "bulk");
+        for _ in 0..200 {
+            let put = Mutation::Put(key.clone().into(), vec![b'x'; 4000].into());
+            let put = send(&mut world, Vec::new(), update([put]));
+            commits(&mut world, put);
+            world.run_for(100 * MS);
+        }
+        world.heal();
+        world.demand_serving();
+        let read = read_fees(&mut world);
+        assert_eq!(commits(&mut world, read), paid.to_string());
+        world.settle();
+    }
+}
+
+/// Nothing merges the collections that are kept for a partition which is down.
+#[test]
+#[should_panic(expected = "PartitionUnavailable")]
+fn known_issue_h2_fees_go_on_however_long_the_wallets_own_partition_stays_away() {
+    let mut world = without_the_wallet_for_long(replicas_of(0));
+    fees_commit(&mut world, &[&[1], &[2]], 20 * SECOND);
 }
 
 #[test]

@@ -155,6 +155,9 @@ pub struct DispatchTuning {
     /// batches.
     pub copy_forward_entry_bytes: usize,
     pub copy_forward_interval: Duration,
+    /// Partitions that are down take deposits until their slices fill this fraction of the log's
+    /// share. Two copy-forwards of that much, and two of a ward's, fit in the log's spare room.
+    pub deposits_divisor: usize,
 
     /// How long a routed row set is remembered. A later copy is passed on again, which is harmless.
     pub deduplicate_for: Duration,
@@ -260,6 +263,7 @@ impl DispatchTuning {
             copy_forward_after_windows: 3,
             copy_forward_entry_bytes: base.limit(256 << 10, 1024),
             copy_forward_interval: base.report_interval / 10,
+            deposits_divisor: 8,
             deduplicate_for: base.round_trip * 20,
         }
     }

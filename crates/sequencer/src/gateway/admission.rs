@@ -13,7 +13,9 @@ use std::time::Duration;
 
 use lockstep_model::{
     Allowance, Event, HashMap, NodeId, PartitionId, Tenant, Time, Topology, limits,
-    message::{Class, Flow, GateId, HealthIssue, Payer, fingerprint, for_deposits},
+    message::{
+        Class, Flow, GateId, HealthIssue, Payer, RoomForDeposits, fingerprint, for_deposits,
+    },
     quota, tag_of,
 };
 use smallvec::SmallVec;
@@ -78,6 +80,8 @@ pub struct Charge {
     /// While the copy waits at the sequencer's gate: what will join its partitions' lines next, and
     /// the need with which it counts in [`Admission::deferred_work`].
     deferred: Option<(Part, Allowance)>,
+    /// Whether it only deposits on a partition that is down, and so passes no gate for its deposits.
+    skips_gates: bool,
     pub flow: Flow,
     pub route: Route,
 }
@@ -117,6 +121,17 @@ impl Charge {
     /// For a copy that is to go without its full allowance. It then pays afterwards.
     pub fn give_up_on_saved(&mut self) {
         (self.allowance, self.expected) = (self.modest, Allowance::MIN);
+    }
+
+    /// The partitions whose gates the copy must pass. That of one which is down may never answer.
+    #[inline]
+    fn gated<'a>(
+        &self,
+        submission: &'a Submission,
+    ) -> impl Iterator<Item = PartitionId> + Clone + use<'a> {
+        let skips_gates = self.skips_gates;
+        let partitions = submission.partitions.iter().copied();
+        partitions.filter(move |&it| !(skips_gates && submission.does_without(it)))
     }
 
     /// By whom the copy's memory is held.
@@ -168,6 +183,8 @@ impl Admission {
         let hot = route.hint().is_some() || submission.written.iter().any(is_hot);
         let class = if expected > MAX_LIGHT { Class::Heavy } else { Class::Light };
         let flow = Flow { tenant, kind, class, hot };
+        let skips_gates =
+            submission.partitions.iter().any(|&it| submission.does_without(it) && self.is_down(it));
         Charge {
             allowance,
             modest: allowance,
@@ -175,6 +192,7 @@ impl Admission {
             answer_bytes,
             record: None,
             deferred: None,
+            skips_gates,
             flow,
             route,
         }
@@ -209,7 +227,7 @@ impl Admission {
         if wanted <= charge.allowance || self.health_issue(submission, heavy).is_some() {
             return;
         }
-        let mut gates = submission.partitions.iter().map(|&it| GateId::Partition(it));
+        let mut gates = charge.gated(submission).map(GateId::Partition);
         let saved = Flow { class: Class::Saved, ..charge.flow };
         let is_crowded = |gate| {
             !self.lines.has_overdraft(gate, charge.flow, 1) || self.lines.was_crowded(gate, saved)
@@ -234,9 +252,9 @@ impl Admission {
         need: Allowance,
     ) -> SmallVec<[(GateId, u32); 4]> {
         let host = charge.route.hint().unwrap_or(submission.likely_host);
-        let lenders = submission.partitions.iter().filter(|&&it| it != host);
+        let lenders = charge.gated(submission).filter(|&it| it != host);
         let lent = need.per_partition(submission.partitions.len()).work();
-        let mut parts: SmallVec<_> = lenders.map(|&it| (GateId::Partition(it), lent)).collect();
+        let mut parts: SmallVec<_> = lenders.map(|it| (GateId::Partition(it), lent)).collect();
         // Only the host finds out that what its lenders have sent is too much.
         let hosted = need.work().max(lent * parts.len() as u32 / 2);
         // What passes through sequencers: the request, and its answer or about half of what may be lent.
@@ -507,6 +525,12 @@ impl Admission {
                 .health
                 .health_issue(partition)?
             {
+                HealthIssue::Unavailable | HealthIssue::Behind
+                    if submission.does_without(partition)
+                        && self.health.has_room_for_deposits(partition) =>
+                {
+                    return None;
+                }
                 HealthIssue::Unavailable => return Some(ThrottleReason::Unavailable(partition)),
                 HealthIssue::Behind => return Some(ThrottleReason::Behind(partition)),
                 HealthIssue::Partial { stuck, has_stopped, full, over_quota } => {
@@ -543,9 +567,10 @@ impl Admission {
         &mut self,
         from: NodeId,
         health_issues: Vec<(PartitionId, HealthIssue)>,
+        room_for_deposits: RoomForDeposits,
         now: Time,
     ) {
-        self.health.hear(from, health_issues, now);
+        self.health.hear(from, health_issues, room_for_deposits, now);
         if self.undelivered_bytes != [0; 2] && self.down().next().is_none() {
             self.undelivered_bytes = [0; 2];
         }

@@ -6,12 +6,17 @@
 //! so it counts as unavailable. Otherwise a dead lane would look like a healthy one, and requests
 //! for its partitions would enter the log and hold keys on other partitions.
 //!
+//! A partition that is down still takes *deposits*, since no depositor waits for it. Each leaves a few
+//! bytes in the partition's slices, so that lasts while the sequencers that keep those have room.
+//!
 //! A report ages only while this sequencer is running. After a pause, the silence was its own.
 
 use std::time::Duration;
 
 use lockstep_model::{
-    LaneId, NodeId, PartitionId, Time, Topology, clock::RunningClock, message::HealthIssue,
+    LaneId, NodeId, PartitionId, Time, Topology,
+    clock::RunningClock,
+    message::{HealthIssue, RoomForDeposits},
 };
 
 pub struct Health {
@@ -32,6 +37,7 @@ struct Report {
     /// The value of `Health::listened` when the report came.
     heard: Duration,
     health_issues: Vec<(PartitionId, HealthIssue)>,
+    room_for_deposits: RoomForDeposits,
 }
 
 impl Health {
@@ -53,6 +59,7 @@ impl Health {
         &mut self,
         from: NodeId,
         health_issues: Vec<(PartitionId, HealthIssue)>,
+        room_for_deposits: RoomForDeposits,
         now: Time,
     ) {
         let NodeId::Sequencer(lane, zone) = from else {
@@ -60,7 +67,7 @@ impl Health {
         };
         self.age(now);
         self.reports[lane.index()][zone.index()] =
-            Some(Report { heard: self.listened.running(), health_issues });
+            Some(Report { heard: self.listened.running(), health_issues, room_for_deposits });
         self.judge_all();
     }
 
@@ -78,6 +85,22 @@ impl Health {
     #[inline]
     pub fn health_issue(&self, partition: PartitionId) -> Option<&HealthIssue> {
         self.health_issues[partition.index()].as_ref()
+    }
+
+    /// Whether all who keep the partition's slices have room for more deposits while it is down. If
+    /// its lane is silent, that is the lane's deputy.
+    pub fn has_room_for_deposits(&self, partition: PartitionId) -> bool {
+        let lane = self.topology.dispatcher_of(partition);
+        let all_say = |lane, has_room: fn(RoomForDeposits) -> bool| {
+            self.recent(lane).map(|report| has_room(report.room_for_deposits)).min()
+        };
+        let of_deputy = || all_say(self.topology.deputy_of(lane)?, |room| room.ward);
+        all_say(lane, |room| room.own).or_else(of_deputy).unwrap_or(false)
+    }
+
+    fn recent(&self, lane: LaneId) -> impl Iterator<Item = &Report> + Clone {
+        let reports = self.reports[lane.index()].iter().flatten();
+        reports.filter(|report| self.listened.running() - report.heard < self.report_lifetime)
     }
 
     /// How long no member of the lane has been heard from.
@@ -131,12 +154,9 @@ impl Health {
 
     /// What each recent report says of the partition.
     fn views(&self, partition: PartitionId) -> impl Iterator<Item = Option<&HealthIssue>> + Clone {
-        let reports = self.reports[self.topology.dispatcher_of(partition).index()].iter().flatten();
-        reports.filter(|report| self.listened.running() - report.heard < self.report_lifetime).map(
-            move |report| {
-                report.health_issues.iter().find(|(named, _)| *named == partition).map(|(_, it)| it)
-            },
-        )
+        self.recent(self.topology.dispatcher_of(partition)).map(move |report| {
+            report.health_issues.iter().find(|(named, _)| *named == partition).map(|(_, it)| it)
+        })
     }
 }
 
@@ -151,7 +171,12 @@ mod tests {
     fn hear_lanes(health: &mut Health, lanes: &[u16], millis: u64) {
         for &lane in lanes {
             let from = NodeId::Sequencer(LaneId(lane), Zone(0));
-            health.hear(from, Vec::new(), Time { micros: 1000 * millis });
+            health.hear(
+                from,
+                Vec::new(),
+                RoomForDeposits { own: true, ward: true },
+                Time { micros: 1000 * millis },
+            );
         }
     }
 

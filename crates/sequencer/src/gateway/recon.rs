@@ -113,7 +113,9 @@ impl Recon {
             }
         };
         // Any partition can make the first run, and one that the call needs anyway is up.
-        let partition = next_partition(&recon_query, context).unwrap_or(submission.partitions[0]);
+        let needed = submission.partitions.iter().find(|&&it| !submission.does_without(it));
+        let partition = next_partition(&recon_query, context)
+            .unwrap_or(*needed.expect("the partition of its record is needed"));
         (recon_query, partition)
     }
 

@@ -49,10 +49,13 @@ pub struct Submission {
     /// partition.
     pub(super) partitions: SmallVec<[PartitionId; 4]>,
     named_partitions: u16,
+    hint: Option<PartitionId>,
     /// Where it will run unless it shares a key or gets a hint.
     pub(super) likely_host: PartitionId,
     /// A partition that it only copies from or deposits into, and a fingerprint of its tags there.
     pub(super) shareable: Option<(PartitionId, u64)>,
+    /// The partitions on which it only deposits. It runs and is answered without them.
+    only_deposits_on: SmallVec<[PartitionId; 1]>,
     /// The fingerprints of the keys that it writes. A deposit is no write.
     pub(super) written: SmallVec<[u64; 4]>,
     pub(super) tags: SmallVec<[TagUse; 2]>,
@@ -158,7 +161,9 @@ impl Submission {
             [] | [_] => (partitions.first().copied().unwrap_or_default(), None),
             _ => roles(&tags, recorded_on, topology),
         };
+        let request_on = read_write_set.request.map(|it| topology.partition_of_slot(it.slot));
         Submission {
+            only_deposits_on: only_deposits_on(&tags, request_on, topology),
             encoded,
             recorded_on,
             likely_host,
@@ -174,6 +179,7 @@ impl Submission {
             is_urgent: is_on_catalog && caller.is_admin,
             named_partitions: partitions.len() as u16,
             partitions,
+            hint: None,
             written: written.map(|access| fingerprint(&access.key)).collect(),
             tags,
             is_forced: false,
@@ -241,12 +247,32 @@ impl Submission {
             || self.partitions[..self.named_partitions.into()].contains(&partition)
     }
 
+    /// Whether it can run while this partition is down.
+    #[inline]
+    pub(super) fn does_without(&self, partition: PartitionId) -> bool {
+        self.only_deposits_on.contains(&partition) && self.hint != Some(partition)
+    }
+
     /// Makes admission count the hinted host among its partitions. It must hold no charge.
     #[inline]
     pub(super) fn set_hint(&mut self, hint: Option<PartitionId>) {
+        self.hint = hint;
         self.partitions.truncate(self.named_partitions.into());
         self.partitions.extend(hint.filter(|host| !self.partitions.contains(host)));
     }
+}
+
+fn only_deposits_on(
+    tags: &[TagUse],
+    request_on: Option<PartitionId>,
+    topology: Topology,
+) -> SmallVec<[PartitionId; 1]> {
+    let home = |used: &TagUse| topology.partition_of_slot(Slot::of_fingerprint(used.fingerprint));
+    let is_needed = |partition| {
+        request_on == Some(partition)
+            || tags.iter().any(|used| !used.is_deposit && home(used) == partition)
+    };
+    tags.iter().filter(|used| used.is_deposit).map(home).filter(|&it| !is_needed(it)).collect()
 }
 
 /// Guesses, as the planner would decide for a lone transaction, its `likely_host` and `shareable`.
