@@ -47,6 +47,7 @@ const HASH_POLL_INTERVAL: Duration = Duration::from_millis(10);
 pub(crate) const CORE_IS_BUSY: &str = "the node is starting, repairing its folder or overloaded";
 
 /// What is to be done with a request.
+#[expect(clippy::large_enum_variant, reason = "nearly every request is submitted")]
 pub(crate) enum Route {
     Submit(Submission),
     Deploy(Box<api::Request>),

@@ -6,8 +6,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Allowance, Blob, Change, Digest, Epoch, LaneId, LogTime, NodeId, PartitionId, Reclaim, Row,
-    StateHash, Tenant, Weight, Zone,
+    Allowance, Blob, Change, Digest, Epoch, Fingerprints, LaneId, LogTime, NodeId, PartitionId,
+    Reclaim, Row, StateHash, Tenant, Weight, Zone,
     codec::{self, Raw},
     log::{Batch, BatchId, Cut, EpochRecord, Part, Stamp},
     slice::{LoanId, Slice},
@@ -427,8 +427,7 @@ pub enum HealthIssue {
     Behind,
     /// It can take other requests than these. All are ascending.
     Partial {
-        /// Transactions that write these tags, given by [`fingerprint`], have waited a long time.
-        stuck: Vec<u64>,
+        stuck: Box<StuckLocks>,
         /// Whether epochs have stopped completing. If not, those queues are only too long.
         has_stopped: bool,
         /// It has no room to keep more row sets for these partitions on behalf of these payers.
@@ -436,6 +435,18 @@ pub enum HealthIssue {
         /// These tenants have used up their quota of records. [`Tenant::ANYONE`] stands for all.
         over_quota: Vec<Tenant>,
     },
+}
+
+/// What requests would wait for on a replica, each given by its [`fingerprint`].
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StuckLocks {
+    /// The tags and the digests of request ids that are written by tasks which have waited long.
+    pub locks: Fingerprints,
+    /// The keys that such tasks read, and the tags in which they read a prefix. Only writers wait.
+    pub read_keys: Fingerprints,
+    pub scanned_tags: Fingerprints,
+    /// The tags that can take no more deposits either.
+    pub deposits: Fingerprints,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -738,6 +749,24 @@ impl std::fmt::Display for GateId {
     }
 }
 
+impl StuckLocks {
+    pub fn is_empty(&self) -> bool {
+        self.size() == 0
+    }
+
+    pub fn add_all(&mut self, other: &StuckLocks) {
+        self.locks.add_all(&other.locks);
+        self.read_keys.add_all(&other.read_keys);
+        self.scanned_tags.add_all(&other.scanned_tags);
+        self.deposits.add_all(&other.deposits);
+    }
+
+    fn size(&self) -> usize {
+        let StuckLocks { locks, read_keys, scanned_tags, deposits } = self;
+        locks.size() + read_keys.size() + scanned_tags.size() + deposits.size()
+    }
+}
+
 impl HealthIssue {
     /// Whether the replica can take no request at all.
     pub fn stops_all(&self) -> bool {
@@ -754,7 +783,7 @@ impl HealthIssue {
     ) -> Option<HealthIssue> {
         let severity = |report: &Option<&HealthIssue>| {
             report.map(|health_issue| match health_issue {
-                HealthIssue::Partial { stuck, full, .. } => (full.len(), stuck.len()),
+                HealthIssue::Partial { stuck, full, .. } => (full.len(), stuck.size()),
                 HealthIssue::Behind => (usize::MAX, 0),
                 HealthIssue::Unavailable => (usize::MAX, 1),
             })
@@ -766,7 +795,7 @@ impl HealthIssue {
                 && !theirs.is_empty()
                 && let HealthIssue::Partial { over_quota, .. } =
                     health_issue.get_or_insert(HealthIssue::Partial {
-                        stuck: Vec::new(),
+                        stuck: Box::default(),
                         has_stopped: false,
                         full: Vec::new(),
                         over_quota: Vec::new(),
@@ -820,12 +849,6 @@ impl ReconQuery {
 #[inline]
 pub fn fingerprint(bytes: &[u8]) -> u64 {
     xxhash_rust::xxh3::xxh3_64(bytes)
-}
-
-/// What a replica reports as stuck, in addition to a tag's fingerprint, to stop deposits too.
-#[inline]
-pub fn for_deposits(tag_fingerprint: u64) -> u64 {
-    !tag_fingerprint
 }
 
 macro_rules! wrap {

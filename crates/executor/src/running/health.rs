@@ -72,7 +72,7 @@ impl Running {
     /// Why sequencers should hold back requests, if they should.
     pub(super) fn health_issue(&mut self, context: &Context) -> Option<HealthIssue> {
         let now = context.now;
-        let (stuck, has_stopped) = self.scheduler.stuck_tags(now);
+        let (stuck, has_stopped) = self.scheduler.stuck_locks(now);
         if self.audit.is_mute(now) || self.subscription.lag(self.admitted(), now).is_none() {
             return Some(HealthIssue::Unavailable);
         } else if !self.subscription.is_current(self.admitted(), now) {
@@ -92,7 +92,12 @@ impl Running {
         let records = records.filter(|&(_, percent)| percent >= 100 && !defers);
         let over_quota: Vec<_> = records.map(|(tenant, _)| tenant).collect();
         let is_troubled = !stuck.is_empty() || !full.is_empty() || !over_quota.is_empty();
-        is_troubled.then_some(HealthIssue::Partial { stuck, has_stopped, full, over_quota })
+        is_troubled.then(|| HealthIssue::Partial {
+            stuck: stuck.into(),
+            has_stopped,
+            full,
+            over_quota,
+        })
     }
 
     pub(super) fn note_progress(&mut self, context: &Context) {

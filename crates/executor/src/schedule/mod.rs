@@ -631,7 +631,7 @@ impl Scheduler {
         self.task_work -= u64::from(work);
         self.performer.exchange.inbox.end_booking(id);
         if stuck {
-            self.stuck.freed(&task);
+            self.stuck.freed(&task, &locks, &self.locks);
             self.arguments.storable_bytes -= storable_bytes;
         }
         match task.is_sum() {

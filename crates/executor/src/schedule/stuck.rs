@@ -1,12 +1,17 @@
-//! Finds the tags whose lock queues are not moving, so that sequencers can throttle requests for
-//! them.
+//! Finds the lock queues that are not moving, so that sequencers can throttle requests for them.
 //!
 //! Once a request is in the log it cannot be refused, and behind a dead partition it would only
-//! lengthen a queue. So a task that has been queued for long counts as *stuck*, and the replica
-//! reports the tags that stuck tasks write. It reports none while it goes on completing epochs. The
-//! queues are then only long, as those of a new crowd are until the gateways have found it.
-//! But epochs can also complete more slowly than they come, for good. So the replica does report its
-//! tags once its oldest unfinished epoch is far behind, or the backlog would have no bound in time.
+//! lengthen a queue, and hold its other keys. So a task that has been queued for long counts as
+//! *stuck*, and the replica reports the locks that stuck tasks hold or await, however many there are:
+//!
+//! - The tags that they write, which stand for their keys, and their request ids. These stop everyone.
+//! - The keys and prefixes that they read. These stop writers, since one that queued for a price list
+//!   would hold up all its later readers.
+//!
+//! The replica reports none while it goes on completing epochs. The queues are then only long, as
+//! those of a new crowd are until the gateways have found it. But epochs can also complete more
+//! slowly than they come, for good. So once its oldest unfinished epoch is far behind, it reports the
+//! written locks with the longest queues, or the backlog would have no bound in time.
 //!
 //! A depositor does not wait in such a queue, and the amounts that wait for one key are merged. So
 //! deposits into a stuck tag go on, however long it stays stuck. But each further *key* takes a sum
@@ -21,16 +26,23 @@ use std::{cmp::Reverse, collections::VecDeque};
 
 use indexmap::IndexMap;
 use lockstep_model::{
-    Epoch, Time,
-    message::{fingerprint, for_deposits},
+    Epoch, Fingerprints, Time,
+    message::{StuckLocks, fingerprint},
     tag_of,
     tuning::ExecutorTuning,
 };
 
-use super::{Scheduler, Task, TaskId, task::Duty};
+use super::{
+    Scheduler, Task, TaskId,
+    locks::{Claims, Kind, Locks, Mode},
+    task::Duty,
+};
 
 /// About the least that [`Task::bytes`] gives for a sum.
 const MIN_SUM_BYTES: usize = size_of::<Task>();
+
+/// By fingerprint. No count is zero.
+type Counts = IndexMap<u64, usize, foldhash::fast::RandomState>;
 
 #[derive(Default)]
 pub struct Stuck {
@@ -39,10 +51,16 @@ pub struct Stuck {
     /// The oldest open epoch, and when it was first seen to be that.
     oldest_open: Option<(Epoch, Time)>,
     has_stopped: bool,
-    /// How many stuck tasks write each tag, by its fingerprint.
-    writers: IndexMap<u64, u32, foldhash::fast::RandomState>,
+    /// How many stuck tasks claim each tag, and each request id, for writing.
+    tags: Counts,
+    ids: Counts,
+    /// How many claim each key, and each whole tag, for reading.
+    read_keys: Counts,
+    scanned_tags: Counts,
     /// The bytes of the stuck sums and collections of each tag.
-    sum_bytes: IndexMap<u64, usize, foldhash::fast::RandomState>,
+    sum_bytes: Counts,
+    /// The last report, until something changes.
+    report: Option<StuckLocks>,
 }
 
 impl Stuck {
@@ -52,22 +70,72 @@ impl Stuck {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.writers.is_empty()
+        let Stuck { tags, ids, read_keys, scanned_tags, sum_bytes, .. } = self;
+        [tags, ids, read_keys, scanned_tags, sum_bytes].iter().all(|counts| counts.is_empty())
     }
 
-    /// A task that was stuck has finished.
-    pub fn freed(&mut self, task: &Task) {
-        for tag in written_tags(task) {
-            self.writers[&tag] -= 1;
-            if self.writers[&tag] == 0 {
-                self.writers.swap_remove(&tag);
+    /// A task that was stuck has finished, and has yet to release its locks.
+    pub fn freed(&mut self, task: &Task, claims: &Claims, locks: &Locks) {
+        self.count(task, claims, locks, |counts, name, amount| {
+            counts[&name] -= amount;
+            if counts[&name] == 0 {
+                counts.swap_remove(&name);
             }
+        });
+    }
+
+    /// Calls `change` for everything that a stuck task adds to the counts.
+    fn count(
+        &mut self,
+        task: &Task,
+        claims: &Claims,
+        locks: &Locks,
+        change: impl Fn(&mut Counts, u64, usize),
+    ) {
+        self.report = None;
+        for &(lock, mode) in claims {
+            let (kind, name) = locks.name_of(lock);
+            let counts = match (kind, mode) {
+                (Kind::Tag, Mode::IntendExclusive | Mode::Exclusive) => &mut self.tags,
+                (Kind::Tag, Mode::Shared) => &mut self.scanned_tags,
+                (Kind::Key, Mode::Shared) => &mut self.read_keys,
+                (Kind::Request, _) => &mut self.ids,
+                _ => continue,
+            };
+            change(counts, fingerprint(name), 1);
         }
-        if let Some(tag) = deposit_tag(task) {
-            self.sum_bytes[&tag] -= task.bytes();
-            if self.sum_bytes[&tag] == 0 {
-                self.sum_bytes.swap_remove(&tag);
-            }
+        let first = task.own_accesses().next().filter(|_| !matches!(task.duty, Duty::Run(_)));
+        if let Some(deposit) = first.filter(|access| access.is_deposit()) {
+            change(&mut self.sum_bytes, fingerprint(tag_of(&deposit.key)), task.bytes());
+        }
+    }
+
+    /// `sum_room` is the bytes that stuck sums may take.
+    fn make_report(&self, max_listed: usize, sum_room: usize) -> StuckLocks {
+        // One request and its repeat are no long queue.
+        let ids = self.ids.iter().filter(|&(_, &count)| self.has_stopped || count > 2);
+        let mut ranked: Vec<_> =
+            self.tags.iter().chain(ids).map(|(&name, &count)| (Reverse(count), name)).collect();
+        if ranked.len() > max_listed {
+            ranked.select_nth_unstable(max_listed);
+        }
+        if !self.has_stopped {
+            ranked.truncate(max_listed);
+        }
+        let locks = Vec::from_iter(ranked.into_iter().map(|(_, name)| name));
+
+        let is_full = self.sum_bytes.values().sum::<usize>() > sum_room;
+        let is_greedy = |bytes| is_full && bytes > sum_room / self.sum_bytes.len();
+        let greedy = self.sum_bytes.iter().filter(|&(_, &bytes)| is_greedy(bytes));
+        let read = |counts: &Counts| match self.has_stopped {
+            true => Fingerprints::new(&Vec::from_iter(counts.keys().copied()), max_listed),
+            false => Fingerprints::default(),
+        };
+        StuckLocks {
+            locks: Fingerprints::new(&locks, max_listed),
+            read_keys: read(&self.read_keys),
+            scanned_tags: read(&self.scanned_tags),
+            deposits: Fingerprints::new(&Vec::from_iter(greedy.map(|(&tag, _)| tag)), max_listed),
         }
     }
 }
@@ -80,58 +148,37 @@ impl Scheduler {
         if self.stuck.has_stopped { 0.0 } else { ((used - 0.25) / 0.75).clamp(0.0, 1.0) }
     }
 
-    /// Sorted fingerprints. If there are too many, those with the longest queues. Also says whether
-    /// epochs have stopped completing.
-    pub fn stuck_tags(&mut self, now: Time) -> (Vec<u64>, bool) {
-        let ExecutorTuning { stuck_after, max_backlog, max_stuck_tags, .. } = self.tuning;
-        let Stuck { young, oldest_open, has_stopped, writers, sum_bytes } = &mut self.stuck;
+    /// Also says whether epochs have stopped completing.
+    pub fn stuck_locks(&mut self, now: Time) -> (StuckLocks, bool) {
+        let ExecutorTuning { stuck_after, max_backlog, max_listed_locks, .. } = self.tuning;
+        let stuck = &mut self.stuck;
         while let Some((_, id, order)) =
-            young.pop_front_if(|(since, ..)| now - *since > stuck_after)
+            stuck.young.pop_front_if(|(since, ..)| now - *since > stuck_after)
         {
             // Task ids are reused, so the order tells whether this is still the same task.
             if let Some(queued) = self.tasks.get_mut(id.0).filter(|queued| queued.order == order) {
                 queued.stuck = true;
                 self.arguments.count_as_storable(queued);
-                written_tags(&queued.task).for_each(|tag| *writers.entry(tag).or_default() += 1);
-                if let Some(tag) = deposit_tag(&queued.task) {
-                    *sum_bytes.entry(tag).or_default() += queued.bytes;
-                }
+                stuck.count(&queued.task, &queued.locks, &self.locks, |counts, name, amount| {
+                    *counts.entry(name).or_default() += amount
+                });
             }
         }
         let (open, ordered) = self.hash_history.sums().oldest().unzip();
-        if oldest_open.map(|(epoch, _)| epoch) != open {
-            *oldest_open = open.map(|epoch| (epoch, now));
+        if stuck.oldest_open.map(|(epoch, _)| epoch) != open {
+            stuck.oldest_open = open.map(|epoch| (epoch, now));
         }
-        *has_stopped = oldest_open.is_some_and(|(_, since)| now - since > stuck_after);
+        let has_stopped = stuck.oldest_open.is_some_and(|(_, since)| now - since > stuck_after);
+        if std::mem::replace(&mut stuck.has_stopped, has_stopped) != has_stopped {
+            stuck.report = None;
+        }
         let is_far_behind = ordered.is_some_and(|ordered| self.time > ordered + max_backlog);
-        if !*has_stopped && !is_far_behind {
-            return (Vec::new(), false);
+        if !has_stopped && !is_far_behind {
+            return (StuckLocks::default(), false);
         }
-        let mut ranked: Vec<_> =
-            writers.iter().map(|(&tag, &count)| (Reverse(count), tag)).collect();
-        if ranked.len() > max_stuck_tags {
-            ranked.select_nth_unstable(max_stuck_tags);
-        }
-        let mut tags: Vec<u64> = ranked.iter().take(max_stuck_tags).map(|&(_, tag)| tag).collect();
-        let room = self.memory.task_bytes.min(self.tuning.max_unfinished_tasks * MIN_SUM_BYTES) / 4;
-        if sum_bytes.values().sum::<usize>() > room {
-            let greedy = sum_bytes.iter().filter(|(_, bytes)| **bytes > room / sum_bytes.len());
-            tags.extend(greedy.map(|(&tag, _)| for_deposits(tag)).take(max_stuck_tags));
-        }
-        tags.sort_unstable();
-        (tags, *has_stopped)
+        let room = self.memory.task_bytes.min(self.tuning.max_unfinished_tasks * MIN_SUM_BYTES);
+        let report =
+            stuck.report.take().unwrap_or_else(|| stuck.make_report(max_listed_locks, room / 4));
+        (stuck.report.insert(report).clone(), has_stopped)
     }
-}
-
-/// The tag of a sum or of a collection.
-fn deposit_tag(task: &Task) -> Option<u64> {
-    let access = task.own_accesses().next().filter(|_| !matches!(task.duty, Duty::Run(_)))?;
-    access.is_deposit().then(|| fingerprint(tag_of(&access.key)))
-}
-
-fn written_tags(task: &Task) -> impl Iterator<Item = u64> {
-    let mut last = None;
-    let written = task.locked_accesses().filter(|access| access.may_change());
-    let tags = written.map(|access| fingerprint(tag_of(&access.key)));
-    tags.filter(move |&tag| last.replace(tag) != Some(tag))
 }

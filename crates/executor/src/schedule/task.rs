@@ -113,7 +113,7 @@ impl Task {
 
     /// The accesses that it locks. A depositor leaves that to the [`Sum`] of each key.
     #[inline]
-    pub fn locked_accesses(&self) -> impl Iterator<Item = &Access> {
+    fn locked_accesses(&self) -> impl Iterator<Item = &Access> {
         self.own_accesses().filter(|access| !access.is_deposit() || self.is_sum())
     }
 

@@ -49,8 +49,9 @@ pub struct ExecutorTuning {
     /// While the oldest unfinished epoch is further back than this, the deposits that wait for one
     /// key are merged across epochs, and the hashes of those epochs are given up.
     pub merge_sums_after_epochs: u64,
-    /// The most tags that a replica reports as stuck.
-    pub max_stuck_tags: usize,
+    /// The most stuck locks that a replica reports exactly. Further ones go into a filter, or are left
+    /// out if their queues are only long.
+    pub max_listed_locks: usize,
     /// Loads that one job runs, one after another.
     pub loads_per_job: usize,
     /// Tags that the cache considers for eviction in one turn.
@@ -155,7 +156,7 @@ impl ExecutorTuning {
             stuck_after: 8 * round_trip + 2 * epoch_interval,
             max_backlog: base.report_interval * 10,
             merge_sums_after_epochs: base.limit(128, 4) as u64,
-            max_stuck_tags: base.limit(256, 2),
+            max_listed_locks: base.limit(256, 2),
             loads_per_job: base.limit(16, 1),
             max_eviction_steps: base.limit(2048, 16),
 

@@ -13,9 +13,7 @@ use std::time::Duration;
 
 use lockstep_model::{
     Allowance, Event, HashMap, NodeId, PartitionId, Tenant, Time, Topology, limits,
-    message::{
-        Class, Flow, GateId, HealthIssue, Payer, RoomForDeposits, fingerprint, for_deposits,
-    },
+    message::{Class, Flow, GateId, HealthIssue, Payer, RoomForDeposits, fingerprint},
     quota, tag_of,
 };
 use smallvec::SmallVec;
@@ -93,7 +91,7 @@ pub enum ThrottleReason {
     Unavailable(PartitionId),
     /// The partition is replaying what it missed.
     Behind(PartitionId),
-    /// One of the request's tags has long been waiting there for another partition, and either the
+    /// One of the request's tags or keys, or its id, has long been waiting there for another partition, and either the
     /// partition has stopped completing epochs, or the tag's queue is only too long.
     Stuck {
         partition: PartitionId,
@@ -537,11 +535,7 @@ impl Admission {
                     (stuck, *has_stopped, full, over_quota)
                 }
             };
-            let mut tags = submission.tags.iter().map(|used| match used.is_deposit {
-                true => for_deposits(used.fingerprint),
-                false => used.fingerprint,
-            });
-            if let Some(tag) = tags.find(|tag| stuck.binary_search(tag).is_ok()) {
+            if let Some(tag) = submission.first_stuck(stuck, partition, self.topology) {
                 return Some(ThrottleReason::Stuck { partition, tag, has_stopped });
             }
             let mut others = submission.partitions.iter().filter(|&&to| to != partition);
@@ -627,10 +621,11 @@ impl ThrottleReason {
             ThrottleReason::Unavailable(partition) => format!("partition {partition} is down"),
             ThrottleReason::Behind(partition) => format!("partition {partition} is catching up"),
             ThrottleReason::Stuck { tag, .. } => {
-                let is_it =
-                    |key: &[u8]| [tag, for_deposits(tag)].contains(&fingerprint(tag_of(key)));
-                let key = submission.find_key(is_it).unwrap_or_default();
-                format!("`{key}` is stuck behind another partition")
+                match submission.find_key(|key| [key, tag_of(key)].map(fingerprint).contains(&tag))
+                {
+                    Some(key) => format!("`{key}` is stuck behind another partition"),
+                    None => "a request's id is stuck behind another partition".into(),
+                }
             }
             ThrottleReason::SentLogFull(partition, to) => {
                 format!("partition {partition} keeps too many loans to partition {to} for {caller}")

@@ -16,7 +16,7 @@ use std::time::Duration;
 use lockstep_model::{
     LaneId, NodeId, PartitionId, Time, Topology,
     clock::RunningClock,
-    message::{HealthIssue, RoomForDeposits},
+    message::{HealthIssue, RoomForDeposits, StuckLocks},
 };
 
 pub struct Health {
@@ -131,23 +131,22 @@ impl Health {
     /// A partition may die when its last loan has reached only some of the host's replicas. The
     /// others then have more tags stuck, and would queue the requests for those until it is back.
     fn add_stuck_tags(&mut self, partition: PartitionId) {
-        let tags = self.views(partition).flat_map(|view| match view {
-            Some(HealthIssue::Partial { stuck, has_stopped: true, .. }) => stuck.as_slice(),
-            _ => &[],
-        });
-        let tags: Vec<u64> = tags.copied().collect();
-        if !tags.is_empty()
+        let mut all = StuckLocks::default();
+        for view in self.views(partition) {
+            if let Some(HealthIssue::Partial { stuck, has_stopped: true, .. }) = view {
+                all.add_all(stuck);
+            }
+        }
+        if !all.is_empty()
             && let HealthIssue::Partial { stuck, has_stopped, .. } =
                 self.health_issues[partition.index()].get_or_insert(HealthIssue::Partial {
-                    stuck: Vec::new(),
+                    stuck: Box::default(),
                     has_stopped: true,
                     full: Vec::new(),
                     over_quota: Vec::new(),
                 })
         {
-            stuck.extend(tags);
-            stuck.sort_unstable();
-            stuck.dedup();
+            stuck.add_all(&all);
             *has_stopped = true;
         }
     }

@@ -12,7 +12,7 @@ use std::time::Duration;
 use lockstep_model::{
     Allowance, Blob, Outcome, PartitionId, Position, Size, Slot, Tenant, Topology, Weight, catalog,
     codec,
-    message::{GateId, fingerprint},
+    message::{GateId, StuckLocks, fingerprint},
     tag_of,
     txn::{Op, ReadWriteSet, Txn},
 };
@@ -59,6 +59,8 @@ pub struct Submission {
     /// The fingerprints of the keys that it writes. A deposit is no write.
     pub(super) written: SmallVec<[u64; 4]>,
     pub(super) tags: SmallVec<[TagUse; 2]>,
+    /// The partition that locks its request id, and the fingerprint of that lock.
+    id_lock: Option<(PartitionId, u64)>,
     /// The partition on which it would leave an idempotency record.
     pub(super) recorded_on: Option<PartitionId>,
     /// A hash of its procedure, or else of its kind of operation, by which costs are estimated.
@@ -163,6 +165,7 @@ impl Submission {
         };
         let request_on = read_write_set.request.map(|it| topology.partition_of_slot(it.slot));
         Submission {
+            id_lock: request_on.zip(read_write_set.request.map(|it| fingerprint(&it.id.0))),
             only_deposits_on: only_deposits_on(&tags, request_on, topology),
             encoded,
             recorded_on,
@@ -245,6 +248,30 @@ impl Submission {
     pub(super) fn names(&self, partition: PartitionId) -> bool {
         self.partitions.is_empty()
             || self.partitions[..self.named_partitions.into()].contains(&partition)
+    }
+
+    /// The fingerprint of a tag, key or id for which it would wait on this partition.
+    pub(super) fn first_stuck(
+        &self,
+        stuck: &StuckLocks,
+        partition: PartitionId,
+        topology: Topology,
+    ) -> Option<u64> {
+        let is_stuck = |used: &&TagUse| match used.is_deposit {
+            true => stuck.deposits.contains(used.fingerprint),
+            false => {
+                stuck.locks.contains(used.fingerprint)
+                    || (used.writes && stuck.scanned_tags.contains(used.fingerprint))
+            }
+        };
+        // A filter may claim what is not in it, so it is asked as little as possible.
+        let is_here = |used: &&TagUse| {
+            topology.partition_of_slot(Slot::of_fingerprint(used.fingerprint)) == partition
+        };
+        let tag = self.tags.iter().filter(is_here).find(is_stuck).map(|used| used.fingerprint);
+        let id = self.id_lock.filter(|&(on, id)| on == partition && stuck.locks.contains(id));
+        let written = || self.written.iter().copied().find(|&key| stuck.read_keys.contains(key));
+        tag.or(id.map(|(_, id)| id)).or_else(written)
     }
 
     /// Whether it can run while this partition is down.

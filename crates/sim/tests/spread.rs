@@ -1,0 +1,152 @@
+//! Partition 2 stops while a transaction with it holds locks on partition 0. The requests that would
+//! queue behind those locks must stay out of the log, or they would stop the healthy partitions too.
+
+use lockstep_model::{
+    Blob, LaneId, NodeId, PartitionId, Topology, Zone,
+    txn::{Access, Check, Condition, Draft, Mutation, Op},
+};
+use lockstep_sequencer::{Answer, Refusal, SubmissionId, Wait};
+use lockstep_sim::{MS, SECOND, Scenario, World};
+
+const VIA: NodeId = NodeId::Sequencer(LaneId(0), Zone(0));
+const HEALTHY: NodeId = NodeId::Replica(PartitionId(0), Zone(0));
+const REFUSED: Answer = Answer::Refused(Refusal::PartitionUnavailable(PartitionId(0)));
+
+fn calm() -> Scenario {
+    let scenario = Scenario::calm(1, Topology { lanes: 1, partitions: 3 });
+    Scenario { request_gap_us: 100 * SECOND, ..scenario }
+}
+
+/// Stops partition 2, and orders a transaction before anyone has noticed.
+fn stuck_on(scenario: Scenario, draft: impl Fn(&World) -> Draft) -> World {
+    let mut world = World::new(scenario);
+    world.demand_serving();
+    world.run_for(SECOND);
+    for zone in Zone::ALL {
+        world.pause(NodeId::Replica(PartitionId(2), zone), 3600 * SECOND);
+    }
+    let draft = draft(&world);
+    world.forcing(|world| send(world, draft));
+    world.run_for(SECOND);
+    assert!(task_bytes(&world) > 0, "nothing is stuck");
+    world
+}
+
+fn key(world: &World, partition: u16, name: &str) -> Blob {
+    world.tag_on(PartitionId(partition), name).into()
+}
+
+fn adds(keys: impl IntoIterator<Item = Blob>) -> Draft {
+    let mutations = keys.into_iter().map(|key| Mutation::Add(key, 1)).collect();
+    Draft { id: None, accesses: Vec::new(), op: Op::Update { checks: Vec::new(), mutations } }
+}
+
+fn read(keys: impl IntoIterator<Item = Blob>) -> Draft {
+    Draft { id: None, accesses: keys.into_iter().map(Access::read).collect(), op: Op::Read }
+}
+
+fn send(world: &mut World, draft: Draft) -> SubmissionId {
+    let txn = world.seal(draft);
+    world.submit(VIA, &txn, Wait::Outcome, 2 * SECOND)
+}
+
+fn ask(world: &mut World, draft: Draft) -> Answer {
+    let id = send(world, draft);
+    world.demand("it is answered", |world| world.answer(id).is_some());
+    world.answer(id).unwrap().clone()
+}
+
+fn task_bytes(world: &World) -> u64 {
+    world.replica_status(HEALTHY).unwrap().task_bytes
+}
+
+/// Demands that all are refused, and that none has joined a queue.
+#[track_caller]
+fn all_are_kept_out(world: &mut World, drafts: Vec<Draft>) {
+    let before = task_bytes(world);
+    let send_one = |draft| {
+        world.run_for(MS);
+        send(world, draft)
+    };
+    let sent = Vec::from_iter(drafts.into_iter().map(send_one));
+    world.run_for(3 * SECOND);
+    sent.into_iter().for_each(|id| assert_eq!(world.answer(id), Some(&REFUSED)));
+    assert_eq!(task_bytes(world), before);
+}
+
+#[track_caller]
+fn other_trades_commit(world: &mut World) {
+    for number in 0..100 {
+        let trade = adds([0, 1].map(|on| key(world, on, &format!("other{number}"))));
+        let answer = ask(world, trade);
+        assert!(matches!(answer, Answer::Decided(_, Ok(_))), "another trade got {answer:?}");
+    }
+}
+
+fn players(world: &World, count: usize) -> impl Iterator<Item = Blob> {
+    (0..count).map(|number| key(world, 0, &format!("player{number}")))
+}
+
+#[test]
+fn trades_with_any_of_thousands_of_stuck_players_are_kept_out() {
+    let reward = |world: &World| adds(players(world, 2000).chain([key(world, 2, "far")]));
+    let mut world = stuck_on(calm(), reward);
+    let trade = |player| adds([player, key(&world, 1, "buyer")]);
+    let trades = players(&world, 2000).map(trade).collect();
+    all_are_kept_out(&mut world, trades);
+    other_trades_commit(&mut world);
+    world.settle();
+}
+
+#[test]
+fn look_ups_and_other_uses_of_a_stuck_id_are_kept_out() {
+    let id = |world: &World| Some(key(world, 0, "order"));
+    let payment =
+        |world: &World| Draft { id: id(world), ..adds([0, 2].map(|on| key(world, on, "a"))) };
+    let mut world = stuck_on(calm(), payment);
+    let look_up = Draft { id: id(&world), accesses: Vec::new(), op: Op::LookUp };
+    let reuse = Draft { id: id(&world), ..adds([key(&world, 1, "b")]) };
+    all_are_kept_out(&mut world, vec![look_up.clone(), reuse, look_up]);
+    other_trades_commit(&mut world);
+    world.settle();
+}
+
+#[test]
+fn reads_behind_a_deposit_that_has_aborted_are_kept_out() {
+    let keys = [(0, "wallet"), (0, "neighbour"), (2, "far")];
+    let mut world = stuck_on(calm(), |world| read(keys.map(|(on, name)| key(world, on, name))));
+    let wallet = key(&world, 0, "wallet");
+    let checks = vec![Check { key: key(&world, 0, "payer"), condition: Condition::Exists }];
+    let op = Op::Update { checks, mutations: vec![Mutation::Deposit(wallet.clone(), 1)] };
+    let answer = ask(&mut world, Draft { id: None, accesses: Vec::new(), op });
+    assert!(matches!(answer, Answer::Decided(_, Err(_))), "{answer:?}");
+    world.run_for(SECOND);
+    all_are_kept_out(&mut world, vec![read([wallet]); 3]);
+    other_trades_commit(&mut world);
+    world.settle();
+}
+
+#[test]
+fn a_change_to_a_price_list_that_a_stuck_transaction_reads_is_kept_out_and_its_readers_are_not() {
+    for is_scan in [false, true] {
+        let mut world = stuck_on(calm(), |world| {
+            let prices = Access { prefix: is_scan, ..Access::read(key(world, 0, "prices")) };
+            let others = read([(0, "a"), (0, "b"), (2, "far")].map(|(on, it)| key(world, on, it)));
+            Draft { accesses: [others.accesses, vec![prices]].concat(), ..others }
+        });
+        let prices = key(&world, 0, "prices");
+        all_are_kept_out(&mut world, vec![adds([prices.clone()])]);
+        assert!(matches!(ask(&mut world, read([prices])), Answer::Decided(_, Ok(_))));
+        world.settle();
+    }
+}
+
+/// The locks of a stuck transaction stay in memory, and here take all the share for tasks.
+#[test]
+#[should_panic(expected = "another trade got")]
+fn known_issue_h3_a_stuck_transaction_with_very_many_keys_holds_up_no_other() {
+    let mut scenario = calm();
+    scenario.settings.memory.task_bytes = 256 << 10;
+    let reward = |world: &World| adds(players(world, 2000).chain([key(world, 2, "far")]));
+    other_trades_commit(&mut stuck_on(scenario, reward));
+}
