@@ -236,6 +236,21 @@ fn fees_go_on_while_the_lane_that_feeds_the_wallets_partition_is_dead() {
     });
 }
 
+#[test]
+fn a_wallet_that_returns_to_more_collections_than_it_can_queue_catches_up_while_fees_go_on() {
+    let mut scenario = three_lanes();
+    scenario.settings.memory.task_bytes = 128 << 10;
+    let (mut world, payers): (_, [&[u16]; 2]) = (started(scenario), [&[1], &[2]]);
+    replicas_of(0).into_iter().for_each(|node| world.crash(node, 3600 * SECOND));
+    let mut paid = fees_commit(&mut world, &payers, 40 * SECOND);
+    world.heal();
+    paid += fees_commit(&mut world, &payers, 3 * SECOND);
+    assert!(replicas_of(0).iter().all(|&node| world.replica_status(node).unwrap().serving));
+    let read = read_fees(&mut world);
+    assert_eq!(commits(&mut world, read), paid.to_string());
+    world.settle();
+}
+
 /// Kills these nodes, on which the wallet depends, in a cluster whose logs are small.
 fn without_the_wallet_for_long(nodes: [NodeId; 3]) -> World {
     let mut scenario = three_lanes();
