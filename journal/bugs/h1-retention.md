@@ -20,6 +20,9 @@ And the long wait could not simply go, because a transfer copied one checkpoint,
 - A recipient no longer repeats a request. It sends a reminder, whose small reply travels behind the rows and so tells whether they were lost.
 
 **Tests.** The stories of `crates/sim/tests/retention.rs`, and unit tests in `reclaim.rs` and `watermarks.rs`. Every run of the simulator now checks that two stored checkpoints include each watermark.
+The replica of `slow_fetch_fills_log.py` is now slowed three times as much, because its fetch had come to end before the script did.
+With budgets of 512 MiB and 12 MB/s of writes, a replica of 550 MB was dead for ten minutes, and then caught up in 5 s on its old disk and in 11 s on an empty one. Nothing was refused, and no node passed 270 MiB.
+An earlier run, whose cores were shared with other large clusters, had 11% refused, probably because memory comes back only as fast as replicas checkpoint.
 
 **Cost.** Under heavy writes a replica that restarts must fetch state sooner: after about 400 MB of one lane's log or 75 MB of loans with the default budgets, where it had 20 s.
 A donor may hold 2/64 of its budget in keys. Each further round costs it a checkpoint.
