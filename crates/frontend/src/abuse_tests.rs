@@ -290,7 +290,7 @@ fn status_calls_of_a_token_without_room_do_not_push_out_other_callers_handshakes
     let (mut slow, _everything) = (node.link(WIDE_OPEN), node.anyone.account.charge(1 << 40));
     let watch = |_| {
         let mut link = node.link(WIDE_OPEN);
-        assert_eq!(link.burst("/v1/cluster", 1), 1);
+        assert_eq!(link.burst("/healthz", 1), 1);
         link
     };
     let _more_than_there_are_places_for: Vec<_> = (0..300).map(watch).collect();

@@ -145,7 +145,7 @@ fn admit(
     client: &mut Client,
     head: &mut Parts,
 ) -> Result<Payment, Denial> {
-    let (site, errand) = (&connection.site, guard::errand(head.uri.path()));
+    let (site, errand) = (&connection.site, guard::errand(head.uri.path(), client.is_admin()));
     let is_settled = connection.settle(&client.tenancy);
     let is_authorised = guard::authorize(&site.frontend, &client.grant, head);
     // The other errands are served on a stranger's connection too, for as long as that lasts.

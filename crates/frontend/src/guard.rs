@@ -71,13 +71,13 @@ pub enum Errand {
     Administration,
 }
 
-pub fn errand(path: &str) -> Errand {
+pub fn errand(path: &str, is_admin: bool) -> Errand {
     match path {
         _ if need(path) == Need::Admin => Errand::Administration,
-        "/healthz" | "/readyz" | "/metrics" | "/v1/status" | "/v1/cluster" | "/v1/overview" => {
-            Errand::Monitoring
-        }
-        "/lockstep.v1.Lockstep/GetStatus" | "/lockstep.v1.Lockstep/Describe" => Errand::Monitoring,
+        "/healthz" | "/readyz" | "/metrics" | "/v1/status" | "/v1/overview" => Errand::Monitoring,
+        "/lockstep.v1.Lockstep/GetStatus" => Errand::Monitoring,
+        // A client asks this as it connects. Only an administrator's must go on without room.
+        "/v1/cluster" | "/lockstep.v1.Lockstep/Describe" if is_admin => Errand::Monitoring,
         _ => Errand::Ordinary,
     }
 }
