@@ -16,6 +16,6 @@ Within one founding, `recover` still compares positions. Two logs that agree in 
 stops with a fork.
 
 **Tests.** `a_node_of_a_former_founding_is_refused_by_its_peers_and_by_recover` on real processes, `a_peer_of_another_founding_is_not_heard_and_both_know_why` in the transport, and
-`a_note_of_another_founding_does_not_condemn_the_disk`. The script is `stray_status_broadcast`, which now founds its second cluster with `init`.
+`a_note_of_another_founding_does_not_condemn_the_disk`. The scripts are `stray_status_broadcast`, which now founds its second cluster with `init`, and `recover_mixes_histories`.
 
 **Cost.** The hello grows by nine bytes.
