@@ -127,7 +127,7 @@ print(f"{version}, from seed {args.seed}, on {len(os.sched_getaffinity(0))} core
 with contextlib.closing(run_all(parts(), logs)) as ended:
     for name, took, output in ended:
         lines = (read_directed if name in DIRECTED else read_random)(name, output)
-        lines += [f"it did not finish: {output.strip().splitlines()[-1]}"] * (name in unfinished)
+        lines += [f"it did not finish, or left ids unjudged: {output.strip().splitlines()[-1]}"] * (name in unfinished)
         print(f"{name}, {took:.0f} s", *(f"    {line[:300]}" for line in lines), sep="\n", flush=True)
 
 table = tomllib.loads((HERE.parent / "bugs/bugs.toml").read_text())
