@@ -17,3 +17,8 @@ failed on 15 seeds of 40, and with only the second on 5 of 20. Two attempts to s
 
 **Cost.** A request that has to wait at both kinds of gate waits for one after the other. A call that needs between a quarter and a half of the limits may get the full allowance where it used to get half.
 The other easings of T2 remain, and are among the known issues.
+
+## The stories of handovers
+
+They allowed one request to be sent again in the whole cluster, because a follower's batch can cross a handover. One of them has three handovers, so it passed only while at most one was crossed.
+The check now goes by lane: the old leader, where the trades enter, may send nothing again, nor may a lane without a handover, and a lane with one may send one request again.

@@ -166,14 +166,30 @@ fn slow_machines_are_routed_around(groups: u64, choose: impl Fn(&Market) -> Vec<
         println!("{slow:?} get {slowness:?}");
         slow.iter().for_each(|&node| market.world.slow_down(node, slowness, FOR_GOOD));
 
-        // The background load also enters at followers, whose batches may cross a handover.
-        // It is so light that only one request can be on its way.
+        // The background load also enters at followers, whose batches may cross their lane's handover.
+        // It is so light that only one request can be on its way to each leader. Trades enter at the
+        // leaders, which must send nothing twice.
         if !has_background {
             TOPOLOGY.sequencers().for_each(|node| market.world.reserve(node, 3 * SECOND));
         }
+        let resubmitted = |market: &Market, node| {
+            market.world.sequencer_status(node).unwrap().counters.get(Event::Resubmitted)
+        };
+        let before: Vec<_> =
+            TOPOLOGY.sequencers().map(|it| (it, resubmitted(&market, it))).collect();
+        let leaders: Vec<_> = (0..TOPOLOGY.lanes).map(|lane| market.leader(lane)).collect();
         let handover = market.trade(3 * SECOND);
         assert_eq!(handover.uncommitted, 0);
-        assert!(handover.count(Event::Resubmitted) <= u64::from(has_background), "{handover}");
+        for ((lane, leader), members) in (0..).zip(leaders).zip(before.chunks(3)) {
+            let again =
+                members.iter().map(|&(node, count)| (node, resubmitted(&market, node) - count));
+            let may_cross = has_background && market.leader(lane) != leader;
+            assert!(again.clone().any(|it| it == (leader, 0)), "{leader}: {handover}");
+            assert!(
+                again.map(|it| it.1).sum::<u64>() <= may_cross.into(),
+                "lane {lane}: {handover}"
+            );
+        }
         assert!((1..=groups).contains(&handover.count(Event::HandedOver)), "{handover}");
         assert_eq!(handover.count(Event::Elected), handover.count(Event::HandedOver));
 
