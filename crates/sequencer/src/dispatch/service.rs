@@ -42,7 +42,7 @@ impl Service {
         lane: &mut Lane,
         context: &mut Context,
     ) {
-        if time < self.last_look + context.settings.report_interval {
+        if time < self.last_look + context.tuning.sequencer.dispatch.service_look_interval {
             return;
         }
         for partition in context.topology.all_partitions() {
