@@ -32,6 +32,8 @@ pub struct DurableRaft {
     pub members: Vec<NodeId>,
     pub node: RawNode<Log>,
     unsynced: VecDeque<Unsynced>,
+    /// The size of the entries in `unsynced`.
+    pub unsynced_bytes: usize,
     /// The [`Log::rank`] of what is durable.
     pub synced_last: Rank,
     /// The term that is durable.
@@ -47,6 +49,7 @@ pub struct DurableRaft {
 /// A write that the disk has not finished.
 struct Unsynced {
     since: Time,
+    bytes: usize,
     /// The term, and the end of the log, that are durable once this write is.
     term: u64,
     last: Rank,
@@ -74,6 +77,7 @@ impl DurableRaft {
             members,
             node,
             unsynced: VecDeque::new(),
+            unsynced_bytes: 0,
             synced_last,
             appended_from: None,
         }
@@ -166,6 +170,7 @@ impl DurableRaft {
     pub fn synced(&mut self, env: &mut impl Environment) {
         let write = self.unsynced.pop_front().expect("a write was outstanding");
         (self.synced_term, self.synced_last) = (write.term, write.last);
+        self.unsynced_bytes -= write.bytes;
         if let Some(batch) = write.batch {
             self.node.on_persist_ready(batch);
         }
@@ -248,7 +253,16 @@ impl DurableRaft {
     fn write(&mut self, write: LogWrite, env: &mut impl Environment) {
         let (since, last) = (env.now(), self.node.store().rank());
         let term = self.node.store().vote.term;
-        self.unsynced.push_back(Unsynced { since, term, last, batch: None, held: Vec::new() });
+        let bytes = write.entries.iter().map(|entry| entry.data.len()).sum();
+        self.unsynced_bytes += bytes;
+        self.unsynced.push_back(Unsynced {
+            since,
+            bytes,
+            term,
+            last,
+            batch: None,
+            held: Vec::new(),
+        });
         env.write(write);
     }
 

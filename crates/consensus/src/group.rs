@@ -12,8 +12,13 @@
 //! - The library sees no message that was sent under an earlier [enrolment](crate::trust).
 //! - A member casts no vote for a log below its floor.
 //! - Only a voter campaigns or leads.
+//!
+//! A member whose disk has stalled answers only heartbeats. Any other answer would wait for the
+//! disk, in memory. To its peers, that looks like lost messages, which they send again.
 
 mod rejoin;
+
+use std::time::Duration;
 
 use lockstep_model::{
     Event, NodeId, Time,
@@ -144,6 +149,28 @@ impl Group {
         self.raft.appended_from.take()
     }
 
+    /// How long a write has been waiting, if the disk has stalled.
+    pub fn disk_stall(&self, now: Time) -> Option<Duration> {
+        let max_delay = self.tuning.max_disk_delay.max(self.timer.timeout(now) * 5 / 4);
+        Some(self.raft.disk_delay(now)).filter(|&delay| delay > max_delay)
+    }
+
+    /// Whether the message would only add to what waits for a disk that is not keeping up.
+    fn must_shed(&self, message: &Consensus, now: Time) -> bool {
+        let is_stalled = || self.disk_stall(now).is_some();
+        match message {
+            Consensus::Raft(message) => match message.kind {
+                RaftKind::Append | RaftKind::Snapshot(_) => {
+                    self.raft.unsynced_bytes > self.tuning.max_unsynced_bytes || is_stalled()
+                }
+                RaftKind::PreVote | RaftKind::Vote => is_stalled(),
+                _ => false,
+            },
+            Consensus::Probe { .. } => is_stalled(),
+            Consensus::RecoveryResponse { .. } | Consensus::Resign { .. } => false,
+        }
+    }
+
     pub fn is_idle(&self) -> bool {
         self.timer.idle
     }
@@ -220,6 +247,7 @@ impl Group {
             !roster.is_behind(&self.log().vote.roster, member_index)
         });
         match message {
+            _ if self.must_shed(&message, env.now()) => env.counters().count(Event::ShedForDisk),
             Consensus::Raft(_) if self.status == Status::Recovering || !is_current => {}
             Consensus::Raft(message) => self.step(member_index, message, env),
             Consensus::Probe { boot, round, fence, .. } => {
@@ -278,8 +306,7 @@ impl Group {
         self.heard_at[self.member_index] = now;
         let max_wait = self.timer.timeout(now) * 5 / 4;
         let in_touch = self.heard_at.iter().filter(|&&heard| now - heard < max_wait).count();
-        let slow =
-            !overslept && self.raft.disk_delay(now) > self.tuning.max_disk_delay.max(max_wait);
+        let slow = !overslept && self.disk_stall(now).is_some();
         if in_touch <= self.heard_at.len() / 2 || slow {
             let (log, term) = (self.raft.id, self.term());
             tracing::warn!(?log, term, "resigning: no majority is in touch, or the disk is slow");

@@ -79,6 +79,8 @@ pub enum Event {
     FoundSuperseded,
     /// A member heard that its name had enrolled again since it did, and stopped taking part.
     FoundOutdated,
+    /// A member dropped a message of its group, because too much was waiting for its disk.
+    ShedForDisk,
     /// A waiting member of the epoch log took an operator's word, through `lockstep recover`.
     Recovered,
     Fenced,

@@ -1,7 +1,8 @@
 //! Group commit for a sequencer's logs: whatever is written while one sync is under way shares the
 //! next. Writes become durable in order, and are reported only once they are.
 //!
-//! The queue's bound is the core's own, which holds every unsynced entry and limits its log.
+//! The queue's bound is the core's own, which takes no more entries while too many wait here, or
+//! while one has waited too long.
 
 use std::{
     mem,

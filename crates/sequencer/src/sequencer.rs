@@ -282,7 +282,11 @@ impl Sequencer {
 
     pub fn status(&self, now: Time) -> Status {
         let epoch_group = self.epoch_member.as_ref().map(|epoch_member| &epoch_member.group);
+        let stall = self.disk_stall(now);
         let impediments = [
+            stall.map(|wait| {
+                format!("its disk has stalled: a write has waited {} s", wait.as_secs())
+            }),
             self.gateway.draining.then(|| "draining: it was told to stop".into()),
             self.lane.group.impediment().map(|why| format!("lane: {why}")),
             epoch_group.and_then(|group| group.impediment()).map(|why| format!("epoch log: {why}")),
@@ -294,8 +298,8 @@ impl Sequencer {
             serving: impediments.iter().all(Option::is_none),
             lane_leader: self.lane.group.is_leader(),
             epoch_leader: epoch_group.is_some_and(|group| group.is_leader()),
-            lane_voter: self.lane.group.is_voter(),
-            epoch_voter: epoch_group.is_some_and(|group| group.is_voter()),
+            lane_voter: self.lane.group.is_voter() && stall.is_none(),
+            epoch_voter: epoch_group.is_some_and(|group| group.is_voter()) && stall.is_none(),
             epoch: self.chain.head().epoch,
             lag_epochs: self.chain.head().epoch.0.saturating_sub(self.assembler.done().0),
             truncation_point: self.chain.oldest().epoch,
@@ -523,8 +527,11 @@ impl Sequencer {
 
     fn standing(&self) -> Standing {
         let (now, tuning) = (self.context.now, &self.context.tuning);
-        let is_feeding =
-            self.chain.is_in_touch(now) && !self.assembler.is_stalled(now) && !self.is_replaying();
+        // With a stalled disk it takes no entries, and so has no parts to pass on.
+        let is_feeding = self.chain.is_in_touch(now)
+            && !self.assembler.is_stalled(now)
+            && !self.is_replaying()
+            && self.disk_stall(now).is_none();
         let is_voter = self.lane.group.is_voter()
             && self.epoch_member.as_ref().is_none_or(|member| member.group.is_voter());
         Standing {
@@ -538,6 +545,12 @@ impl Sequencer {
             round_trip: self.speed.round_trip(now, &tuning.path),
             sync_time: self.speed.sync_time(),
         }
+    }
+
+    /// Both logs are on one disk.
+    fn disk_stall(&self, now: Time) -> Option<Duration> {
+        let epochs = self.epoch_member.as_ref().and_then(|member| member.group.disk_stall(now));
+        self.lane.group.disk_stall(now).max(epochs)
     }
 
     fn is_replaying(&self) -> bool {

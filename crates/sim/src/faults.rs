@@ -79,6 +79,11 @@ impl World {
         machine.paused_until = machine.paused_until.max(until);
     }
 
+    /// No write of a sequencer's logs finishes, and none fails. Its process runs on.
+    pub fn hang_disk(&mut self, node: NodeId, span_us: Micros) {
+        self.machine_mut(node).disk_hung_until = self.now + span_us;
+    }
+
     /// Loses what one node sends to another.
     pub fn cut(&mut self, from: NodeId, to: NodeId, span_us: Micros) {
         let link = self.network.link(self.index(from), self.index(to));
@@ -214,7 +219,7 @@ impl World {
             }
             let machine = self.machine_mut(node);
             (machine.down_until, machine.paused_until, machine.disk_slow_until) = (0, 0, 0);
-            machine.slowness = None;
+            (machine.slowness, machine.disk_hung_until) = (None, 0);
             machine.state_disk.state().defect.take_if(|defect| *defect != Defect::Corrupt);
             machine.flag.take_if(|it| *it == Flag::TrustDisk);
             machine.process.iter_mut().for_each(|process| process.ambush = None);

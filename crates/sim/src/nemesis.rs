@@ -51,6 +51,7 @@ pub enum Incident {
     /// For seconds, a machine is slow and never silent. A leader then hands over.
     SlowMachine,
 
+    /// If it lasts longer than a second, a sequencer's disk hangs altogether.
     SlowDisk,
     DiskFailure,
     EmptyDisk,
@@ -226,6 +227,9 @@ impl World {
                 self.slow_down(node, slowness, 3 * SECOND + span_us);
             }
 
+            Incident::SlowDisk if span_us > SECOND && matches!(node, NodeId::Sequencer(..)) => {
+                self.hang_disk(node, span_us)
+            }
             Incident::SlowDisk => self.machine_mut(node).disk_slow_until = until,
             Incident::DiskFailure => {
                 let defect = Defect::CommitFails { applied: self.dice.percent(50) };

@@ -280,7 +280,7 @@ impl Group {
 
     /// Asks the peers whose response is missing or may yet improve, if it is time to.
     pub(super) fn probe(&mut self, env: &mut impl Environment) {
-        if !env.is_due(self.next_probe) {
+        if !env.is_due(self.next_probe) || self.disk_stall(env.now()).is_some() {
             return;
         }
         let now = env.now();

@@ -23,9 +23,11 @@ pub struct ConsensusTuning {
     pub silence_memory_factor: u32,
     /// The longest that a live leader's silences can make the timeout.
     pub max_stretched_timeout: Duration,
-    /// A leader resigns when a write has waited this long for its disk. A leader can commit without
-    /// its own disk, so nothing else stops its writes from piling up.
+    /// A disk has *stalled* once a write has waited this long for it. A leader then resigns, and a
+    /// follower takes no more entries, since nothing else stops their writes from piling up.
     pub max_disk_delay: Duration,
+    /// A follower also takes no more entries while this much of them waits for its disk.
+    pub max_unsynced_bytes: usize,
     /// A leader hands over by choice only after leading for this long.
     pub min_tenure: Duration,
     /// How often a recovering member repeats its probe.
@@ -53,6 +55,7 @@ impl ConsensusTuning {
             silence_memory_factor: 50,
             max_stretched_timeout: base.election_timeout * 8,
             max_disk_delay: base.report_interval * 10,
+            max_unsynced_bytes: (base.log_bytes / 2).max(4 << 20),
             min_tenure: base.report_interval * 20,
             probe_interval: base.round_trip * 5,
             fence_after: base.report_interval * 5,

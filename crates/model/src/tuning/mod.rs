@@ -64,6 +64,8 @@ pub struct Base {
     /// it.
     pub copy_lifetime: Duration,
     pub request_ttl: Duration,
+    /// A sequencer's share of memory for its lane's log.
+    pub log_bytes: usize,
     limit_divisor: u32,
 }
 
@@ -75,6 +77,7 @@ pub struct Inconsistent(&'static str);
 impl Tuning {
     pub fn derive(settings: &Settings) -> Result<Tuning, Inconsistent> {
         let base = Base {
+            log_bytes: settings.memory.log_bytes,
             round_trip: settings.round_trip,
             report_interval: settings.report_interval,
             epoch_interval: settings.epoch_interval,

@@ -1,0 +1,45 @@
+//! A sequencer's disk stops finishing writes, and its process runs on.
+
+use lockstep_model::{LaneId, NodeId, Topology};
+use lockstep_sim::{SECOND, Scenario, World};
+
+const LANE: LaneId = LaneId(0);
+
+/// Hangs the disk of a lane's leader, or of a follower, for a minute.
+fn with_hung_disk(lanes: u16, steps_from_leader: u32) -> (World, NodeId) {
+    let mut world = World::new(Scenario::calm(1, Topology { lanes, partitions: 2 }));
+    world.demand_serving();
+    world.run_for(SECOND);
+    let leader = world.lane_leader(LANE).unwrap();
+    let hung = NodeId::Sequencer(LANE, leader.zone().plus(steps_from_leader));
+    world.hang_disk(hung, 60 * SECOND);
+    world.run_for(3 * SECOND);
+    (world, hung)
+}
+
+#[test]
+fn a_sequencer_whose_disk_hangs_says_so_and_serves_again_once_it_moves() {
+    for (lanes, steps_from_leader) in [(1, 0), (1, 1), (2, 1)] {
+        let (mut world, hung) = with_hung_disk(lanes, steps_from_leader);
+        let status = world.sequencer_status(hung).unwrap();
+        assert!(!status.serving && !status.lane_voter && !status.epoch_voter);
+        assert!(status.notes[0].starts_with("its disk has stalled"), "{:?}", status.notes);
+        let leader = world.lane_leader(LANE).unwrap();
+        assert!(world.sequencer_status(leader).unwrap().serving);
+
+        world.hang_disk(hung, 0);
+        world.demand_serving();
+        world.settle();
+    }
+}
+
+#[test]
+fn nothing_piles_up_behind_a_hung_disk() {
+    let (mut world, hung) = with_hung_disk(1, 1);
+    let before = world.sequencer_status(hung).unwrap();
+    world.run_for(10 * SECOND);
+    let after = world.sequencer_status(hung).unwrap();
+    assert!(after.epoch > before.epoch);
+    assert_eq!(after.log_bytes, before.log_bytes);
+    world.settle();
+}
