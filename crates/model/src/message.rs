@@ -258,6 +258,13 @@ pub enum Order {
     /// The sender's own, and those of the replicas that it feeds. They go with each regular status
     /// broadcast, for as long as there are any.
     Reclaims(Reclaims),
+    /// A replica's [`Up::Checkpoint`], passed on to the lane's leader, which may be cut off from it.
+    Checkpoint {
+        replica: (PartitionId, Zone),
+        watermark: Watermark,
+        durable: bool,
+        serving: Option<Serving>,
+    },
     /// From a gateway to the keeper of some gates, and the reply.
     Asks(Vec<Ask>),
     Grants(Vec<Grant>),
@@ -287,10 +294,9 @@ pub struct WantParts {
 pub struct StatusBroadcast {
     pub standing: Standing,
     pub head: Epoch,
-    /// The partitions that the sender's lane feeds do not need the log up to here.
-    pub releasable: Epoch,
-    /// The same for the ward of the sender's lane, while the sender stands in for it.
-    pub ward_releasable: Option<Epoch>,
+    /// By lane: the partitions that it feeds do not need the log up to here. The sender passes on
+    /// what it has heard, since the epoch leader may be cut off from that lane.
+    pub releasable: Vec<Epoch>,
     pub health_issues: Vec<(PartitionId, HealthIssue)>,
     pub room_for_deposits: RoomForDeposits,
     /// How many light requests the sender has had since its last broadcast.
@@ -393,6 +399,8 @@ pub struct Pace {
 pub struct Standing {
     /// Whether it assembles the newest epochs, and so has their parts and row sets to pass on.
     pub is_feeding: bool,
+    /// Whether it has lately assembled the very newest epoch, as a leader must to write watermarks.
+    pub is_level: bool,
     /// Whether it leads its lane.
     pub leads: bool,
     /// Whether it is much slower than another member of its lane.

@@ -9,15 +9,19 @@
 //! It tells the epoch leader how much of the log may be trimmed, and tells every gateway which
 //! partitions are unhealthy.
 //!
+//! A leader can keep its majority and still be cut off from those whose news lets the logs be trimmed.
+//! So the others pass that news on, and a lane's leader that cannot assemble gives up the lead.
+//!
 //! Invariant: every submission gets exactly one answer, and is pending in the gateway until then.
 
 use std::time::Duration;
 
 use lockstep_model::{
-    Event, LaneId, LogTime, NodeId, PartitionId, Settings, Time, Topology, Zone,
+    Epoch, Event, LaneId, LogTime, NodeId, PartitionId, Settings, Time, Topology, Zone,
     log::Batch,
     message::{
         HealthIssue, Message, Order, Reclaims, Relayed, RoomForDeposits, Standing, StatusBroadcast,
+        Up,
     },
     store::{Fault, LogId, Promises},
 };
@@ -60,6 +64,10 @@ pub struct Sequencer {
     standing: Standing,
     /// Whether a status broadcast has come since the sources were last chosen.
     has_new_standing: bool,
+    /// By lane: the most of the log that its partitions are known to have released.
+    releasable: Vec<Epoch>,
+    /// When this sequencer had last assembled the newest epoch, or when it started.
+    level_at: Time,
 }
 
 impl Sequencer {
@@ -90,6 +98,8 @@ impl Sequencer {
             health_issues: Vec::new(),
             standing: Standing::default(),
             has_new_standing: false,
+            releasable: vec![Epoch(0); topology.lanes.into()],
+            level_at: now,
             context,
         }
     }
@@ -133,6 +143,13 @@ impl Sequencer {
                 self.receive_order(from, lane, message)
             }
             (Message::Up(message), NodeId::Replica(partition, zone)) => {
+                if let Up::Checkpoint { ref watermark, durable, serving } = message
+                    && let Some(leader) = self.lane.group.leader().filter(|&it| it != context.me)
+                {
+                    let (replica, watermark) = ((partition, zone), watermark.clone());
+                    context
+                        .send(leader, Order::Checkpoint { replica, watermark, durable, serving });
+                }
                 self.dispatcher.receive(partition, zone, message, context);
             }
             (Message::RowSets(row_sets), _) => {
@@ -387,7 +404,10 @@ impl Sequencer {
             }
             (Order::WantEpochs { after }, _) => self.chain.send_after(from, after, context),
             (Order::Reclaims(reclaims), _) => context.reclaims.hear(from, reclaims, context.now),
-            (Order::StatusBroadcast(broadcast), epoch_member) => {
+            (Order::Checkpoint { replica, watermark, durable, serving }, _) => {
+                self.dispatcher.overhear(replica, watermark, durable, serving, context)
+            }
+            (Order::StatusBroadcast(broadcast), _) => {
                 self.chain.hear_of(from, broadcast.head, context);
                 context.routes.hear_standing(
                     from_lane,
@@ -396,12 +416,8 @@ impl Sequencer {
                     context.now,
                 );
                 self.has_new_standing = true;
-                if let Some(epoch_member) = epoch_member {
-                    epoch_member.hear_releasable(from_lane, broadcast.releasable);
-                    let ward = context.topology.ward_of(from_lane);
-                    if let Some((ward, epoch)) = ward.zip(broadcast.ward_releasable) {
-                        epoch_member.hear_releasable(ward, epoch);
-                    }
+                for (known, &heard) in self.releasable.iter_mut().zip(&broadcast.releasable) {
+                    *known = heard.max(*known);
                 }
                 self.gates.hear_broadcast(from, &broadcast, context);
                 let StatusBroadcast { health_issues, room_for_deposits, .. } = broadcast;
@@ -415,11 +431,13 @@ impl Sequencer {
         // This comes before the gateway acts, because a handover would lose that turn's batch.
         if self.context.is_due(self.next_broadcast) {
             self.give_way_if_slow();
+            self.give_way_if_behind();
         }
         let Sequencer { context, chain, assembler, dispatcher, lane, .. } = self;
         lane.poll(chain, context);
         if let Some(epoch_member) = &mut self.epoch_member {
-            epoch_member.poll(chain, context);
+            let releasable = self.releasable.iter().copied().min().expect("there is a lane");
+            epoch_member.poll(chain, releasable, context);
         }
 
         dispatcher.assemble(assembler, chain, context, |assembled, context| {
@@ -433,6 +451,7 @@ impl Sequencer {
         dispatcher.feed(chain, assembler.done(), head, context);
         // A new watermark builds on the last one, which may be in any epoch up to the head.
         if head == Some(assembler.done()) {
+            self.level_at = context.now;
             dispatcher.release_log(lane, assembler, chain, context);
         }
         if in_touch {
@@ -504,9 +523,29 @@ impl Sequencer {
             speed.gave_way(LogId::Epochs, now, &path);
         }
         if let Some(successor) = speed.successor(LogId::Lane, sibling, now, &path)
+            && context.routes.standing(successor, now, &status).is_some_and(|it| it.is_level)
             && lane.hand_over(successor, context)
         {
             speed.gave_way(LogId::Lane, now, &path);
+        }
+    }
+
+    /// Only a leader that is level with the newest epoch writes watermarks. One that has not been for
+    /// a long while, unlike a sibling, would let every lane's log fill up.
+    fn give_way_if_behind(&mut self) {
+        let context = &mut self.context;
+        let (now, status) = (context.now, context.tuning.sequencer.status);
+        if now - self.level_at < 2 * status.stand_in_after {
+            return;
+        }
+        let siblings = [1, 2].map(|steps| context.me.zone().plus(steps));
+        for sibling in siblings.map(|zone| NodeId::Sequencer(context.lane, zone)) {
+            let standing = context.routes.standing(sibling, now, &status);
+            if standing.is_some_and(|it| it.is_level && it.latency.is_some())
+                && self.lane.hand_over(sibling, context)
+            {
+                return;
+            }
         }
     }
 
@@ -536,6 +575,7 @@ impl Sequencer {
             && self.epoch_member.as_ref().is_none_or(|member| member.group.is_voter());
         Standing {
             is_feeding,
+            is_level: now - self.level_at < tuning.sequencer.status.stand_in_after,
             leads: self.lane.group.is_leader(),
             is_slow: self.speed.is_slow(now),
             latency: self
@@ -631,11 +671,15 @@ impl Sequencer {
             self.next_broadcast = context.now + context.tuning.sequencer.status.heartbeat_interval;
         }
         self.standing = self.standing();
+        let own = (self.context.lane, self.dispatcher.releasable(self.assembler.done()));
+        let ward = self.deputy.as_ref().and_then(|it| Some((it.ward, it.releasable()?)));
+        for (lane, epoch) in ward.into_iter().chain([own]) {
+            self.releasable[lane.index()] = self.releasable[lane.index()].max(epoch);
+        }
         let broadcast = StatusBroadcast {
             standing: self.standing,
             head: self.chain.head().epoch,
-            releasable: self.dispatcher.releasable(self.assembler.done()),
-            ward_releasable: self.deputy.as_ref().and_then(Deputy::releasable),
+            releasable: self.releasable.clone(),
             health_issues: self.health_issues.clone(),
             room_for_deposits: self.room_for_deposits(),
             long_senders: self.gates.long_senders(),

@@ -21,6 +21,8 @@ pub struct Reports {
     patient_until: Time,
     /// By zone.
     latest: [Option<Report>; 3],
+    /// By zone: when a report last came from the replica itself.
+    heard_directly: [Option<Time>; 3],
 }
 
 struct Report {
@@ -33,7 +35,8 @@ struct Report {
 
 impl Reports {
     pub fn new(now: Time) -> Reports {
-        Reports { started: now, patient_until: now, latest: Default::default() }
+        let (latest, heard_directly) = Default::default();
+        Reports { started: now, patient_until: now, latest, heard_directly }
     }
 
     pub fn wait_until(&mut self, time: Time) {
@@ -41,6 +44,28 @@ impl Reports {
     }
 
     pub fn hear(&mut self, zone: Zone, watermark: Watermark, durable: bool, now: Time) {
+        self.heard_directly[zone.index()] = Some(now);
+        self.note(zone, watermark, durable, now);
+    }
+
+    /// Takes in a report that a sibling has passed on. It may be older than one that came directly,
+    /// so it counts only once those have stopped. Returns whether it did.
+    pub fn overhear(
+        &mut self,
+        zone: Zone,
+        watermark: Watermark,
+        durable: bool,
+        context: &Context,
+    ) -> bool {
+        let overdue = context.tuning.sequencer.dispatch.checkpoint_report_lifetime / 2;
+        let counts = self.heard_directly[zone.index()].is_none_or(|at| context.now - at >= overdue);
+        if counts {
+            self.note(zone, watermark, durable, context.now);
+        }
+        counts
+    }
+
+    fn note(&mut self, zone: Zone, watermark: Watermark, durable: bool, now: Time) {
         let earlier = self.latest[zone.index()].take();
         let is_new_fetch = !durable
             && earlier.as_ref().is_none_or(|old| old.durable || old.watermark != watermark);

@@ -27,9 +27,8 @@ use crate::{
 
 pub struct EpochMember {
     pub group: Group,
-    /// By lane: the best cut reported, and how much of the log its partitions have released.
+    /// By lane: the best cut reported.
     cuts: Vec<Cut>,
-    releasable: Vec<Epoch>,
     learners: Vec<Learner<EntryId>>,
     pacer: Pacer,
     /// The last entry that the lanes' leaders were told is synced.
@@ -57,7 +56,6 @@ impl EpochMember {
         members.contains(&context.me).then(|| EpochMember {
             group: Group::new(LogId::Epochs, members, 0, stored, context),
             cuts: vec![Cut::default(); lanes],
-            releasable: vec![Epoch(0); lanes],
             learners: vec![Learner::new(Zone::ALL.len()); lanes],
             pacer: Pacer::new(lanes),
             reported: EntryId::default(),
@@ -111,17 +109,14 @@ impl EpochMember {
         }
     }
 
-    pub fn hear_releasable(&mut self, lane: LaneId, epoch: Epoch) {
-        self.releasable[lane.index()] = self.releasable[lane.index()].max(epoch);
-    }
-
     pub fn hear_fence(&mut self, asker: (LaneId, Zone), nonce: u64) {
         if self.group.is_leader() && !self.fences.contains(&(asker, nonce)) {
             self.fences.push((asker, nonce));
         }
     }
 
-    pub fn poll(&mut self, chain: &Chain, context: &mut Context) {
+    /// No partition needs the log up to the epoch `releasable`.
+    pub fn poll(&mut self, chain: &Chain, releasable: Epoch, context: &mut Context) {
         self.group.poll(context);
         self.trim(chain.oldest().epoch, context);
         self.report_synced(chain, context);
@@ -135,7 +130,7 @@ impl EpochMember {
             _ => self.begin_leader_state(context),
         };
         self.announce(&mut leader_state, chain, context);
-        self.cut(&mut leader_state, context);
+        self.cut(&mut leader_state, releasable, context);
         self.leader_state = Some(leader_state);
     }
 
@@ -176,7 +171,7 @@ impl EpochMember {
         }
     }
 
-    fn cut(&mut self, leader_state: &mut LeaderState, context: &mut Context) {
+    fn cut(&mut self, leader_state: &mut LeaderState, releasable: Epoch, context: &mut Context) {
         let (now, last, tuning) =
             (context.now, &leader_state.last, context.tuning.sequencer.ordering);
         // A cut from before a lane's fence may name entries that the lane has since discarded.
@@ -199,7 +194,6 @@ impl EpochMember {
         // Log time advances by what has elapsed here, so leaders' clocks need not agree. It counts
         // whole milliseconds, and the remainder stays in `clock` for the next epoch.
         let elapsed = Duration::from_millis((now - leader_state.clock).as_millis() as u64);
-        let releasable = self.releasable.iter().copied().min().expect("there is a lane");
         let mut record = EpochRecord {
             epoch: last.epoch.next(),
             time: last.time + elapsed.min(tuning.max_time_step),
