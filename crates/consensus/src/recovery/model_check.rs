@@ -180,7 +180,7 @@ struct Member {
     former: Vec<(Disk, Option<Promise>)>,
     incarnation: u8,
     boot: u8,
-    /// The flag that the process was started with.
+    /// The flag that the process was started with, while it may yet have to judge its log again.
     flag: Option<Flag>,
     role: Role,
     /// The term whose leader has echoed the member's present nonce.
@@ -482,6 +482,17 @@ impl State {
     fn roster_after_votes(&self, id: u8) -> SmallRoster {
         let own = self.members[usize::from(id)].disk.roster;
         self.ballots_of(id).fold(own, |known, it| merged(known, it.heard))
+    }
+
+    /// Whether any disk or message knows of a later enrolment of this member than the member does.
+    fn can_overtake(&self, id: u8) -> bool {
+        let disks = self.members.iter().flat_map(|member| {
+            member.former.iter().map(|(folder, _)| folder).chain(&member.copy).chain([&member.disk])
+        });
+        let ballots = self.ballots.iter().flat_map(|it| [it.roster, it.heard]);
+        let sent = self.leaderships.iter().map(|it| it.roster).chain(ballots);
+        let own = self.members[usize::from(id)].disk.roster;
+        disks.map(|disk| disk.roster).chain(sent).any(|other| is_behind(own, other, id))
     }
 
     fn has_one_leader_a_term(&self) -> bool {
@@ -933,6 +944,11 @@ impl Model for Search {
             // No response outlives its round, so rounds need no numbers. That keeps states finite.
             if let Some(round) = member.round.as_mut().filter(|round| round.round > 0) {
                 Arc::make_mut(round).round = 0;
+            }
+        }
+        for id in 0..self.members {
+            if state.member(id).flag.is_some() && !state.can_overtake(id) {
+                state.member(id).flag = None;
             }
         }
         state.leaderships.sort_unstable();
