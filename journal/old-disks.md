@@ -52,6 +52,11 @@ independent check broke it within minutes: run once under `sudo`, restore the fo
 node removes a note that it cannot keep, or refuses to start. The same hole remained wherever one name alternates between
 two memories, until [enrolment](bugs/l4-stale-folder-votes.md) closed it.
 
+The wait is forced even if A never stops, and only B reboots beside the dead C (`tests/bugs/reboot_waits.py`). In the second history C is not dead, but cut off from A.
+While B is silent to A, B and C elect a leader and acknowledge a trade. C is then paused, and B reboots on an earlier copy. A has seen the same in both, and B's disk is the same.
+A lease would not help, since B and C may wait for any lease to end. A and B could agree beforehand that C does not count until both readmit it, and A alone could then vouch for B.
+But if A then died and C returned, two members with their disks could not serve. That only moves the wait from a reboot to a crash.
+
 `bare-majority` is back in the default deck, unchanged. In the simulator, 40% of crashes leave the machine's memory.
 What remains is [a reboot of a majority while a member stays dead](../docs/guarantees.md#where-it-needs-an-operator).
 We first advised replacing the dead member to end that wait. That advice [lost acknowledged writes](lost-data.md).
