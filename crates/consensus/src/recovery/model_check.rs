@@ -532,7 +532,9 @@ impl Search {
     fn change_disk(&self, state: &mut State, id: u8, found: FoundDisk) -> Option<Promise> {
         use FoundDisk::*;
         let (member, left) = (&mut state.members[usize::from(id)], &mut state.left);
-        let abandoned = (member.disk, Search::promised(member).filter(|_| left.moves > 0));
+        // A guard stays with its machine, where the next process overwrites it.
+        let leaves_guard = left.moves > 0 && !matches!(found, RemountedFormer(_));
+        let abandoned = (member.disk, Search::promised(member).filter(|_| leaves_guard));
         let mut guard = Search::promised(member);
         let (count, disk) = match found {
             Current => (&mut left.crashes, member.disk),
