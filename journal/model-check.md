@@ -40,6 +40,9 @@ counterexample. Every search allows one proposal and one election, unless the ro
 | 3, an old and an empty disk | 6,312,223 | | |
 | 3, an old disk, two elections | 14,238,635 | | |
 
+[Enrolment](bugs/l4-stale-folder-votes.md) has since added searches in which a name moves two or three times, of up to 3.5 million states. It also made the
+others two to three times as large, and the largest now has 41 million states.
+
 A narrow search leaves out some kinds of step, which its `Budget` names. Searches of under a million states
 are ordinary tests, and `make model-check` runs the others, in about three minutes on a busy machine.
 
@@ -59,6 +62,6 @@ states, mostly because elections interleave with two members' recovery rounds. H
 - The model rewrites Raft and the few lines that apply a bound to it. A mistake in `group/rejoin.rs`
   is left to the golden scripts and the simulator.
 - The epoch log's fence of a lane, the founding of a group and snapshots are not modelled.
-- The group of five has been searched with one old disk, though it should survive two.
+- The group of five has been searched with one old disk, though it should survive two, and not with a name that moves.
 - The assertions cover what a member stores and sends. That a leader counts its own write only after
   the sync is checked by the simulator alone.
