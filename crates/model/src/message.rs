@@ -258,7 +258,7 @@ pub enum Order {
     /// The sender's own, and those of the replicas that it feeds. They go with each regular status
     /// broadcast, for as long as there are any.
     Reclaims(Reclaims),
-    /// A replica's [`Up::Checkpoint`], passed on to the lane's leader, which may be cut off from it.
+    /// A replica's [`Up::Checkpoint`], passed on to the lane's leader, if that misses reports.
     Checkpoint {
         replica: (PartitionId, Zone),
         watermark: Watermark,
@@ -401,6 +401,8 @@ pub struct Standing {
     pub is_feeding: bool,
     /// Whether it has lately assembled the very newest epoch, as a leader must to write watermarks.
     pub is_level: bool,
+    /// Whether some replica of its lane's partitions has stopped reporting its checkpoints to it.
+    pub misses_reports: bool,
     /// Whether it leads its lane.
     pub leads: bool,
     /// Whether it is much slower than another member of its lane.

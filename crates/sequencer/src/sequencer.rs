@@ -145,6 +145,8 @@ impl Sequencer {
             (Message::Up(message), NodeId::Replica(partition, zone)) => {
                 if let Up::Checkpoint { ref watermark, durable, serving } = message
                     && let Some(leader) = self.lane.group.leader().filter(|&it| it != context.me)
+                    && (context.routes.standing(leader, now, &context.tuning.sequencer.status))
+                        .is_some_and(|standing| standing.misses_reports)
                 {
                     let (replica, watermark) = ((partition, zone), watermark.clone());
                     context
@@ -575,6 +577,7 @@ impl Sequencer {
             && self.epoch_member.as_ref().is_none_or(|member| member.group.is_voter());
         Standing {
             is_feeding,
+            misses_reports: self.dispatcher.misses_reports(&self.context),
             is_level: now - self.level_at < tuning.sequencer.status.stand_in_after,
             leads: self.lane.group.is_leader(),
             is_slow: self.speed.is_slow(now),

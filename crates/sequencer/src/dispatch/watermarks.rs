@@ -57,12 +57,16 @@ impl Reports {
         durable: bool,
         context: &Context,
     ) -> bool {
-        let overdue = context.tuning.sequencer.dispatch.checkpoint_report_lifetime / 2;
-        let counts = self.heard_directly[zone.index()].is_none_or(|at| context.now - at >= overdue);
+        let counts = self.misses(zone, context);
         if counts {
             self.note(zone, watermark, durable, context.now);
         }
         counts
+    }
+
+    pub fn misses(&self, zone: Zone, context: &Context) -> bool {
+        let silence = context.now - self.heard_directly[zone.index()].unwrap_or(self.started);
+        silence >= context.tuning.sequencer.dispatch.checkpoint_report_lifetime / 2
     }
 
     fn note(&mut self, zone: Zone, watermark: Watermark, durable: bool, now: Time) {
