@@ -23,4 +23,7 @@ corrupt. During each, it spoils every subset of the blocks being written: the lo
 With `examples/disks.rs` on a shared disk, the median write of 2 KB went from 0.26 to 0.63 ms, and of 60 KB from 0.23 to 0.40 ms. While that disk was busy, both went from 4 to 8 ms.
 The figures in the documents were measured before this.
 
-**What it cannot see.** Both files going back together is an old copy of the disk, which [other rules](../old-disks.md) cover. Damage to the last record and to the newest slot, both at once, looks the same.
+**What it cannot see.** Both files going back together is an old copy of the disk, which [other rules](../old-disks.md) cover.
+
+**Found later.** A disk that spoilt both blocks of its last write, the record and its slot, still lost that record unseen. But a slot is written only after its record is synced, so a torn slot
+always has a record beyond the other slot's end. A bad slot without one is now damage (`damage_to_all_that_the_last_write_changed_is_reported_or_loses_nothing`). The price is that rot in the older slot sets a sound log aside.

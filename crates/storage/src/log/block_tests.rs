@@ -1,12 +1,20 @@
 //! Every block of a log spoilt in every way: by damage after a write, and by a power cut during one.
 //! These tests know only which blocks a write changes, and that segments are synced first.
 
-use std::{collections::BTreeMap, ffi::OsString, fs, path::Path};
+use std::{
+    collections::BTreeMap,
+    ffi::{OsStr, OsString},
+    fs,
+    path::Path,
+};
 
 use lockstep_model::store::{Entry, EntryId, Fault, LogId, LogWrite, StoredLog};
 use tempfile::TempDir;
 
-use super::{LogStore, end::BLOCK_BYTES};
+use super::{
+    LogStore,
+    end::{BLOCK_BYTES, NAME, SLOT_BYTES},
+};
 
 const SEGMENT_BYTES: u64 = 4 * BLOCK_BYTES as u64;
 /// Records that share a block, cross into the next, fill several, and open new segments.
@@ -128,6 +136,40 @@ fn damage_to_any_block_is_reported_or_loses_nothing() {
     assert!(reported > 100 && harmless > 100, "{reported} and {harmless}");
 }
 
+/// A failing disk is likeliest to spoil what it wrote last, which is a record and its note.
+#[test]
+fn damage_to_all_that_the_last_write_changed_is_reported_or_loses_nothing() {
+    for (step, [(before, _), (after, log)]) in writes().into_iter().enumerate() {
+        for how in SPOILS {
+            let mut files = after.clone();
+            for (name, file) in &mut files {
+                for at in changed_blocks(&before[name], file) {
+                    spoil(file, at, how);
+                }
+            }
+            match recover(&files) {
+                Ok(found) => assert!(found == log, "write {step}, {how:?}: records are lost"),
+                Err(fault) => assert!(matches!(fault, Fault::Corrupt(_)), "{fault}"),
+            }
+        }
+    }
+}
+
+#[test]
+fn a_power_cut_may_spoil_the_note_that_a_start_writes() {
+    for (step, [_, (files, log)]) in writes().into_iter().enumerate() {
+        let dir = lay_out(&files);
+        let (store, ..) = LogStore::open_with(dir.path(), SEGMENT_BYTES).unwrap();
+        let first_block = store.end_file.newest_slot * SLOT_BYTES / BLOCK_BYTES;
+        drop(store);
+        for how in SPOILS {
+            let mut files = read(dir.path());
+            spoil(files.get_mut(OsStr::new(NAME)).unwrap(), first_block, how);
+            assert!(recover(&files) == Ok(log.clone()), "write {step}, {how:?}");
+        }
+    }
+}
+
 #[test]
 fn a_power_cut_may_spoil_every_block_that_is_being_written() {
     for (step, [(mut disk, old), (after, new)]) in writes().into_iter().enumerate() {
@@ -135,10 +177,7 @@ fn a_power_cut_may_spoil_every_block_that_is_being_written() {
         changed.sort_by_key(|(name, _)| !is_segment(name));
         for (name, written) in changed {
             let before = disk[name].clone();
-            let block = |file: &[u8], at| file.chunks(BLOCK_BYTES).nth(at).map(<[u8]>::to_vec);
-            let blocks = 0..written.len().div_ceil(BLOCK_BYTES);
-            let blocks: Vec<_> =
-                blocks.filter(|&at| block(written, at) != block(&before, at)).collect();
+            let blocks = changed_blocks(&before, written);
             // Any subset of the blocks fails: it is spoilt, or never reaches the disk.
             for subset in 0..1 << blocks.len() {
                 for how in SPOILS.map(Some).into_iter().chain([None]) {
@@ -147,7 +186,7 @@ fn a_power_cut_may_spoil_every_block_that_is_being_written() {
                         spoil(&mut torn, at, how.unwrap_or(Spoil::Blank));
                         let former = block(&before, at).filter(|_| how.is_none());
                         let former = former.unwrap_or_default();
-                        torn[at * BLOCK_BYTES..][..former.len()].copy_from_slice(&former);
+                        torn[at * BLOCK_BYTES..][..former.len()].copy_from_slice(former);
                     }
                     // A file that was to grow may keep its old length.
                     for length in [before.len(), torn.len()] {
@@ -161,6 +200,15 @@ fn a_power_cut_may_spoil_every_block_that_is_being_written() {
             disk.insert(name.clone(), written.clone());
         }
     }
+}
+
+fn block(file: &[u8], at: usize) -> Option<&[u8]> {
+    file.chunks(BLOCK_BYTES).nth(at)
+}
+
+fn changed_blocks(before: &[u8], after: &[u8]) -> Vec<usize> {
+    let blocks = 0..after.len().div_ceil(BLOCK_BYTES);
+    blocks.filter(|&at| block(after, at) != block(before, at)).collect()
 }
 
 fn is_segment(name: &OsString) -> bool {

@@ -8,8 +8,12 @@
 //! usually begins in the block where earlier ones end. So the note also holds the acknowledged bytes of
 //! that block, its *tail*, and recovery puts them back. Notes go to two slots in turn.
 //!
-//! Invariant: no write touches a block that holds the only copy of an acknowledged byte, or the newest
-//! note.
+//! A slot is written only once the record that it describes is synced. So a torn slot always has a record
+//! to show for it, beyond the other slot's end. A bad slot without one is damage, which may have taken
+//! the last record too.
+//!
+//! Invariant: no write touches a block that holds the only copy of an acknowledged byte, or the only
+//! note of where the records before the last one end.
 
 use std::{
     fs::{self, File},
@@ -24,7 +28,7 @@ use crate::files::{self, disk_fault};
 
 pub const BLOCK_BYTES: usize = 4096;
 /// A slot holds a CRC-32 of the rest, the segment's number, the offset, and the tail.
-const SLOT_BYTES: usize = 2 * BLOCK_BYTES;
+pub const SLOT_BYTES: usize = 2 * BLOCK_BYTES;
 pub const NAME: &str = "end";
 
 /// The default is that of a log with no records.
@@ -37,8 +41,10 @@ pub struct End {
 
 pub struct EndFile {
     file: File,
-    newest_slot: usize,
+    pub(super) newest_slot: usize,
     pub end: End,
+    /// Whether one of the slots was unreadable when the file was opened.
+    pub had_bad_slot: bool,
 }
 
 impl End {
@@ -76,26 +82,31 @@ impl EndFile {
             Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error),
             Err(_) if has_segments => return Err(corrupt()),
             Err(_) => {
-                let mut new = End::default().encode();
-                new.resize(2 * SLOT_BYTES, 0);
+                let mut slot = End::default().encode();
+                slot.resize(SLOT_BYTES, 0);
+                let new = slot.repeat(2);
                 files::replace(&path, "new", files::USUAL_MODE, &new).map(|()| new)
             }
             Ok(stored) => Ok(stored),
         };
         let stored = stored.map_err(disk_fault(&path))?;
         let slots = stored.chunks(SLOT_BYTES).take(2).enumerate();
-        let (newest_slot, end) = slots
-            .filter_map(|(slot, bytes)| Some((slot, End::decode(bytes)?)))
+        let sound: Vec<_> =
+            slots.filter_map(|(slot, bytes)| Some((slot, End::decode(bytes)?))).collect();
+        let had_bad_slot = sound.len() < 2;
+        let (newest_slot, end) = sound
+            .into_iter()
             .max_by_key(|(_, end)| (end.segment, end.offset))
             .ok_or_else(corrupt)?;
         let file = File::options().write(true).open(&path).map_err(disk_fault(&path))?;
-        Ok(EndFile { file, newest_slot, end })
+        Ok(EndFile { file, newest_slot, end, had_bad_slot })
     }
 
     /// Durably notes that the log now ends with `bytes`, which are at `offset` and have been synced.
     /// They follow the former end, or begin at a block's start.
     pub fn advance(&mut self, segment: u64, offset: u64, bytes: &[u8]) -> io::Result<()> {
         let end = &mut self.end;
+        let former = (end.segment, end.offset);
         (end.segment, end.offset) = (segment, offset + bytes.len() as u64);
         let tail_bytes = end.offset as usize % BLOCK_BYTES;
         if tail_bytes <= bytes.len() {
@@ -104,7 +115,10 @@ impl EndFile {
         end.tail.extend_from_slice(&bytes[bytes.len().saturating_sub(tail_bytes)..]);
         assert_eq!(end.tail.len(), tail_bytes, "records are written without gaps");
 
-        self.newest_slot = 1 - self.newest_slot;
+        // A start may note the same end again. It goes where it was, so that the other slot stays behind.
+        if former != (end.segment, end.offset) {
+            self.newest_slot = 1 - self.newest_slot;
+        }
         self.file.write_all_at(&end.encode(), (self.newest_slot * SLOT_BYTES) as u64)?;
         self.file.sync_data()
     }

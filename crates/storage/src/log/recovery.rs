@@ -15,7 +15,7 @@ use lockstep_model::{codec::FORMAT_VERSION, store::Fault};
 
 use super::{
     contents::Contents,
-    end::{BLOCK_BYTES, EndFile},
+    end::{self, BLOCK_BYTES, EndFile},
     janitor::segment_path,
     record,
     salt::Salt,
@@ -67,6 +67,10 @@ pub fn recover(dir: &Path) -> Result<(Salt, Contents, File, EndFile), Fault> {
         let why = format!("it was synced up to byte {offset}, and those records are not all there");
         return Err(Fault::Corrupt(format!("{}: {why}", path.display())));
     }
+    if found == durable && end_file.had_bad_slot {
+        let why = "half of it is damaged, so the log's last record may be lost";
+        return Err(Fault::Corrupt(format!("{}: {why}", dir.join(end::NAME).display())));
+    }
     if !contents.logs.iter().all(|log| log.is_whole()) {
         return Err(Fault::Corrupt(format!("{}: the oldest segment is missing", dir.display())));
     }
@@ -82,7 +86,9 @@ pub fn recover(dir: &Path) -> Result<(Salt, Contents, File, EndFile), Fault> {
         file.write_all_at(&newest[from..], from as u64)?;
         file.sync_data()?;
         files::sync_dir(dir)?;
-        end_file.advance(found.0, from as u64, &newest[from..])?;
+        if !newest.is_empty() {
+            end_file.advance(found.0, from as u64, &newest[from..])?;
+        }
         Ok(file)
     };
     let file = reopen().map_err(disk_fault(&path))?;
