@@ -52,7 +52,7 @@ fn next_write(id: LogId, log: &StoredLog, rng: &mut fastrand::Rng) -> LogWrite {
     let data = vec![rng.u8(..); rng.usize(..90)].into();
     LogWrite {
         log: id,
-        vote: (rng.u8(..4) == 0).then_some(Vote { term: last, member: 1, intact_for: Some(Default::default()) }),
+        vote: (rng.u8(..4) == 0).then_some(Vote { term: last, member: 1, ..Vote::default() }),
         clear: false,
         base: (rng.u8(..8) == 0).then_some(base),
         entries: vec![Entry { index: last + 1, term: 1, data }],
