@@ -15,11 +15,12 @@ A sync of RocksDB's manifest failed. The scripts are `edited_identity.py`, `empt
 | a missing file, while running | stops the node as a failed disk does. Tables are staged in `data` itself, so there is no empty folder to remove |
 | a table that the system refuses to open, which RocksDB calls corruption | stops the node |
 | a table that RocksDB removed after a failed sync of its manifest | is put back at the next start, from the name that it was staged under. RocksDB checks its unique id |
+| tables that RocksDB deleted because its manifest had lost its end | stay. Each commit saves the manifest's last 32 KiB in `data/tail`, and a start puts that back. If more is lost, the store is set aside |
 | a state transfer whose rows do not add up | is tried again. The fault is the donor's, and the recipient used to delete its own store |
 | a bad checksum, a file missing at the start, a failed scrub, an outvoted hash | sets the store aside |
 | a state transfer over an old checkpoint | is unchanged. It starts only when that checkpoint cannot replay and a sibling has offered one that can |
 
 **Tests.** `logs_that_all_seem_damaged_are_kept_and_can_be_put_back` and `a_failed_sync_of_the_manifest_costs_a_replica_no_data`, with real processes. The unit tests in
-`storage/src/folder.rs`, `storage/tests/state.rs` and `node/src/doubted.rs`. The simulator now fails a seed in which a sibling's rot makes a replica give up its own store.
+`storage/src/folder.rs`, `storage/tests/state.rs` and `node/src/doubted.rs`. `a_manifest_that_has_lost_its_end_costs_no_commit` lost a table before `data/tail`. The simulator now fails a seed in which a sibling's rot makes a replica give up its own store.
 
-**Cost.** A node that repairs itself holds two copies until it has caught up and, for a replica, taken a checkpoint.
+**Cost.** A node that repairs itself holds two copies until it has caught up and, for a replica, taken a checkpoint. Each commit of a replica takes two more syncs, for `data/tail`.

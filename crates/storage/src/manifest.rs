@@ -4,12 +4,73 @@
 //! for recycled write-ahead logs it loops for ever, and given zeros it skips the rest of the block
 //! without a word and applies the edits after it. So we walk the headers first. The checksums are
 //! left to RocksDB.
+//!
+//! It also takes any bad end for a torn write, goes back to an older state, and deletes the newer
+//! tables. Yet each edit rewrites the disk block in which earlier ones end, so one power cut can spoil
+//! many. So after each commit the manifest's last block, its *tail*, is copied to a file of its own,
+//! and a start puts it back.
 
-use std::{fs, path::Path};
+use std::{
+    fs::{self, File},
+    io::{self, Read, Seek, SeekFrom},
+    os::unix::fs::FileExt,
+    path::Path,
+};
 
 use lockstep_model::store::Fault;
 
+use crate::files::{self, disk_fault};
+
 const BLOCK_BYTES: usize = 32 << 10;
+/// It holds a CRC-32 of the rest, the tail's offset, the line in `CURRENT`, and the tail.
+const TAIL: &str = "tail";
+
+/// Durably copies the tail. Only one thread at a time may do so.
+pub fn save_tail(dir: &Path) -> io::Result<()> {
+    let name = fs::read_to_string(dir.join("CURRENT"))?;
+    let mut manifest = match File::open(dir.join(name.trim_end())) {
+        // RocksDB has just begun another.
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(()),
+        opened => opened?,
+    };
+    let last_byte = manifest.metadata()?.len().saturating_sub(1);
+    let offset = manifest.seek(SeekFrom::Start(last_byte - last_byte % BLOCK_BYTES as u64))?;
+    let mut rest = [&offset.to_le_bytes(), name.as_bytes()].concat();
+    manifest.read_to_end(&mut rest)?;
+    let stored = [&crc32fast::hash(&rest).to_le_bytes(), &rest[..]].concat();
+    files::replace(&dir.join(TAIL), "new", files::USUAL_MODE, &stored)
+}
+
+/// Puts the tail back, if it is the current manifest's and differs from what that holds.
+pub fn mend(dir: &Path) -> Result<(), Fault> {
+    let Ok(name) = fs::read_to_string(dir.join("CURRENT")) else { return Ok(()) };
+    let (copy, path) = (dir.join(TAIL), dir.join(name.trim_end()));
+    let corrupt = |path: &Path, why| Fault::Corrupt(format!("{}: {why}", path.display()));
+    let stored = match fs::read(&copy) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(()),
+        read => read.map_err(disk_fault(&copy))?,
+    };
+    let (offset, rest) = unseal(&stored).ok_or_else(|| corrupt(&copy, "it fails its checksum"))?;
+    let is_whole_name = name.ends_with('\n');
+    let Some(tail) = rest.strip_prefix(name.as_bytes()).filter(|_| is_whole_name) else {
+        return Ok(());
+    };
+    let Ok(manifest) = fs::read(&path) else { return Ok(()) };
+    let found = manifest.get(offset as usize..).ok_or_else(|| corrupt(&path, "it is too short"))?;
+    if found.starts_with(tail) {
+        return Ok(());
+    }
+    tracing::warn!("the end of {} was damaged: writing it again", path.display());
+    let file = File::options().write(true).open(&path).map_err(disk_fault(&path))?;
+    file.write_all_at(tail, offset).and_then(|()| file.sync_data()).map_err(disk_fault(&path))
+}
+
+fn unseal(stored: &[u8]) -> Option<(u64, &[u8])> {
+    let (checksum, rest) = stored.split_first_chunk()?;
+    let (offset, named_tail) = rest.split_first_chunk()?;
+    (crc32fast::hash(rest) == u32::from_le_bytes(*checksum))
+        .then_some((u64::from_le_bytes(*offset), named_tail))
+}
 
 /// A manifest that cannot be found or read is also left to RocksDB, which reports it well.
 pub fn check(dir: &Path) -> Result<(), Fault> {

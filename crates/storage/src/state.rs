@@ -14,7 +14,7 @@ use std::{
     io::{self, Read},
     path::{Path, PathBuf},
     sync::{
-        Arc,
+        Arc, Mutex,
         atomic::{AtomicU64, Ordering},
     },
     thread,
@@ -48,6 +48,7 @@ pub struct RocksStore {
     db: DB,
     options: Options,
     commits: AtomicU64,
+    saving_tail: Mutex<()>,
 }
 
 impl RocksStore {
@@ -59,6 +60,7 @@ impl RocksStore {
     /// Like [`RocksStore::open`], with `cache_bytes` for blocks, indexes and filters together.
     pub fn open_with_cache(dir: &Path, cache_bytes: usize) -> Result<RocksStore, Fault> {
         files::create_dir(dir).map_err(disk_fault(dir))?;
+        manifest::mend(dir)?;
         manifest::check(dir)?;
         let mut options = options(cache_bytes)?;
         // Tables with no manifest are a damaged store, not a new one.
@@ -66,7 +68,8 @@ impl RocksStore {
         let staged = files_of_kind(dir, STAGED)?;
         let db = open_with_staged(&options, dir, &staged)?;
         staged.iter().try_for_each(fs::remove_file).map_err(disk_fault(dir))?;
-        Ok(RocksStore { db, options, commits: AtomicU64::new(0) })
+        manifest::save_tail(dir).map_err(disk_fault(dir))?;
+        Ok(RocksStore { db, options, commits: AtomicU64::new(0), saving_tail: Mutex::new(()) })
     }
 
     fn wait_for_compaction(&self) -> Result<(), Fault> {
@@ -124,7 +127,9 @@ impl StateStore for RocksStore {
         self.wait_for_compaction()?;
         let mut ingestion = IngestExternalFileOptions::default();
         ingestion.set_move_files(true);
-        self.db.ingest_external_file_opts(&ingestion, vec![path]).map_err(fault)
+        self.db.ingest_external_file_opts(&ingestion, vec![path]).map_err(fault)?;
+        let _alone = self.saving_tail.lock().expect("no thread has panicked");
+        manifest::save_tail(self.db.path()).map_err(disk_fault(self.db.path()))
     }
 
     fn snapshot(self: Arc<Self>) -> Arc<dyn View> {

@@ -93,19 +93,18 @@ proptest! {
     }
 
     #[test]
-    fn a_damaged_file_gives_an_error_or_an_older_state(seed: u64) {
+    fn a_damaged_file_is_reported_or_harmless(seed: u64) {
         let (dir, rng) = (tempfile::tempdir().unwrap(), &mut Rng::with_seed(seed));
-        let (mut rows, mut history) = (Rows::new(), vec![Rows::new()]);
+        let mut rows = Rows::new();
         for _ in 0..2 {
             let store = RocksStore::open(dir.path()).unwrap();
             for _ in 0..rng.usize(1..7) {
                 commit_some(&store, &mut rows, rng);
-                history.push(rows.clone());
             }
         }
         damage_one_file(dir.path(), rng);
         match RocksStore::open(dir.path()).and_then(|store| read_all(&store)) {
-            Ok(found) => prop_assert!(history.contains(&found)),
+            Ok(found) => prop_assert!(found == rows),
             Err(fault) => prop_assert!(matches!(fault, Fault::Corrupt(_)), "{fault}"),
         }
     }
@@ -230,5 +229,28 @@ fn a_table_that_a_failed_ingestion_removed_is_put_back_and_no_other_passes_for_i
     for _ in 0..2 {
         let rows = read_all(&RocksStore::open(dir.path()).unwrap()).unwrap();
         assert_eq!(Vec::from_iter(rows.into_keys()), ["a".into(), Blob::from("b")]);
+    }
+}
+
+/// RocksDB takes a bad end of its manifest for a torn write, and deletes the tables that it listed.
+#[test]
+fn a_manifest_that_has_lost_its_end_costs_no_commit() {
+    for (kept_percent, is_cut) in [(95, true), (60, true), (95, false), (60, false), (0, false)] {
+        let dir = tempfile::tempdir().unwrap();
+        let store = RocksStore::open(dir.path()).unwrap();
+        ["a", "b", "c"].into_iter().for_each(|key| put(&store, key).unwrap());
+        drop(store);
+        let name = fs::read_to_string(dir.path().join("CURRENT")).unwrap();
+        let path = dir.path().join(name.trim_end());
+        let mut manifest = fs::read(&path).unwrap();
+        let length = manifest.len();
+        manifest.truncate(length * kept_percent / 100);
+        if !is_cut {
+            manifest.resize(length, 0);
+        }
+        fs::write(&path, manifest).unwrap();
+
+        let rows = read_all(&RocksStore::open(dir.path()).unwrap()).unwrap();
+        assert_eq!((rows.len(), tables(dir.path()).len()), (3, 3), "{kept_percent}% were left");
     }
 }
