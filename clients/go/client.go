@@ -64,7 +64,8 @@ func (c *Client) Execute(ctx context.Context, op Operation, options ...Option) (
 }
 
 // Save is like Execute, but returns as soon as the request is durable and ordered, at or before the
-// position. It may yet abort. Execute it under the same id to learn its outcome.
+// position. It may yet abort. With an id of yours, which another request may have, Save waits for
+// the outcome all the same.
 func (c *Client) Save(ctx context.Context, op Operation, options ...Option) (Position, error) {
 	request := build(op, options)
 	request.SavedOnly = true

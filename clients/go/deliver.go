@@ -104,10 +104,11 @@ func deliver(ctx context.Context, rs *routes, request *pb.Request) *pb.Answer {
 func send(ctx context.Context, rs *routes, r *route, request *pb.Request, answerBy time.Time) *pb.Answer {
 	sent := time.Now()
 	answer, err := r.stub.Execute(ctx, &pb.Request{
-		Id:        request.Id,
-		SavedOnly: request.SavedOnly,
-		TimeoutMs: uint32(clamp(answerBy.Sub(sent), time.Millisecond, time.Minute).Milliseconds()),
-		Operation: request.Operation,
+		Id:         request.Id,
+		IdIsRandom: request.IdIsRandom,
+		SavedOnly:  request.SavedOnly,
+		TimeoutMs:  uint32(clamp(answerBy.Sub(sent), time.Millisecond, time.Minute).Milliseconds()),
+		Operation:  request.Operation,
 	})
 	rs.settle(r, answer, time.Since(sent))
 	if err != nil {

@@ -138,6 +138,7 @@ func build(op Operation, options []Option) *pb.Request {
 	}
 	if writes && len(request.Id) == 0 {
 		request.Id = []byte(NewID(string(firstKey(request))))
+		request.IdIsRandom = true
 	}
 	return request
 }

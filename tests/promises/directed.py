@@ -118,7 +118,7 @@ def limits():
         for key in ("", {"base64": base64.b64encode(b"\xfflockstep/tokens").decode()}):
             expect("A30", f"the key {key}", (word(c.update(put(key))), word(c.read(keys=[key])), word(c.call(("get", "v", ""), deposits=[key]))), (invalid,) * 3)
         expect("A30", "a prefix without a tag", word(c.read(prefixes=["{a"])), invalid)
-        for more in ({}, {"saved_only": True, "id": "{big0}1"}):
+        for more in ({}, {"saved_only": True, "id": "{big0}1", "id_is_random": True}):
             for spread in (1, 31):
                 rows = [put("{big%d}/%d" % (n % spread, n), chr(97 + n % 26) * 262144) for n in range(31)]
                 more = {**more, "id": more["id"] + str(spread)} if more else more
@@ -557,7 +557,7 @@ def outage():
         with Shop({"request_ttl_s": 8}, partitions=3, lanes=3) as c:
             down, up = tag_on(1, 3), tag_on(0, 3)
             shapes = [(down, [down]), (down, [down, up]), (up, [up, down]), (up, [down])]
-            bodies = [{"id": "{%s}order%d" % (home, n), "mutations": [{"key": "{%s}/paid%d" % (tag, n), "add": 1} for tag in tags], "timeout_ms": 500}
+            bodies = [{"id": "{%s}order%d" % (home, n), "id_is_random": n % 8 < 4, "mutations": [{"key": "{%s}/paid%d" % (tag, n), "add": 1} for tag in tags], "timeout_ms": 500}
                       for n, (home, tags) in enumerate(shapes * 4)]
             victims, heard, healed, end = c.replicas[3:6], Counter(), threading.Event(), time.time() + 100
             def caller(n):

@@ -192,7 +192,7 @@ struct Once {
     /// Take effect at most once under this id, however often it is repeated [default: a fresh one]
     #[arg(long)]
     id: Option<OsString>,
-    /// Return as soon as it is saved, without waiting for its outcome
+    /// Return as soon as it is saved, without waiting for its outcome. No effect with --id
     #[arg(long)]
     saved_only: bool,
     /// How long to keep trying

@@ -32,6 +32,8 @@ pub struct Request {
     field: u32,
     body: Vec<u8>,
     id: Id,
+    /// Whether [`Request::identified`] made the id.
+    id_is_random: bool,
     /// The tag of the first key, where a generated id is placed.
     tag: Id,
     /// The rank of the list that holds that key. See [`Request::touch`].
@@ -103,11 +105,12 @@ impl Request {
     /// Sets the id under which the request takes effect at most once. Start it with the `{tag}` of
     /// one of the request's keys, and no other partition is involved.
     pub fn id(mut self, id: impl AsRef<[u8]>) -> Request {
-        self.id = Id::from_slice(id.as_ref());
+        (self.id, self.id_is_random) = (Id::from_slice(id.as_ref()), false);
         self
     }
 
     /// Asks for an answer as soon as the request is saved, without waiting for its outcome.
+    /// With an [id](Request::id) of yours, which another request may have, it waits all the same.
     pub fn saved_only(mut self) -> Request {
         self.saved_only = true;
         self
@@ -136,6 +139,7 @@ impl Request {
         }
         let random: [u8; RANDOM_DIGITS] = rand::random::<u128>().to_le_bytes();
         self.id.extend_from_slice(&random.map(|byte| DIGITS[usize::from(byte % 64)]));
+        self.id_is_random = true;
         self
     }
 
@@ -162,12 +166,14 @@ impl Request {
             + delimited(self.id.len())
             + encoding::bool::encoded_len(3, &self.saved_only)
             + encoding::uint32::encoded_len(4, &timeout_ms)
+            + encoding::bool::encoded_len(14, &self.id_is_random)
             + delimited(self.body.len());
         open(frame, 1, length);
         encoding::uint64::encode(1, &sequence, frame);
         append(frame, 2, &self.id);
         encoding::bool::encode(3, &self.saved_only, frame);
         encoding::uint32::encode(4, &timeout_ms, frame);
+        encoding::bool::encode(14, &self.id_is_random, frame);
         append(frame, self.field, &self.body);
     }
 
@@ -447,12 +453,21 @@ mod tests {
             let expected = api::Request {
                 sequence: 300,
                 id: "mine".into(),
+                id_is_random: false,
                 saved_only: true,
                 timeout_ms: 9000,
                 operation: Some(operation),
             };
             assert_eq!(on_the_wire(request.id("mine").saved_only()), expected);
         }
+    }
+
+    #[test]
+    fn only_an_id_that_the_client_made_is_called_random() {
+        let write = || Request::from(Update::new().add("k", 1));
+        assert!(on_the_wire(write().identified()).id_is_random);
+        assert!(!on_the_wire(write().id("mine").identified()).id_is_random);
+        assert!(!on_the_wire(write().identified().id("mine")).id_is_random);
     }
 
     #[test]

@@ -167,12 +167,11 @@ impl Frontend {
             Ok(txn) if txn.op.changes_catalog() => Route::Deploy(request.clone().into()),
             Ok(txn) => {
                 let wait = if request.saved_only { Wait::Saved } else { Wait::Outcome };
-                Route::Submit(self.submission(
-                    &txn,
-                    wait,
-                    convert::timeout(request),
-                    client.caller(),
-                ))
+                let timeout = convert::timeout(request);
+                let submission = self.submission(&txn, wait, timeout, client.caller());
+                // A write without an id has just been given a random one.
+                let is_random = request.id.is_empty() || request.id_is_random;
+                Route::Submit(if is_random { submission.with_random_id() } else { submission })
             }
         }
     }

@@ -161,10 +161,16 @@ impl Caller {
     }
 
     async fn run(&self, options: Options, operation: Operation) -> api::Answer {
-        let Options { id, saved_only, timeout_ms } = options;
+        let Options { id, id_is_random, saved_only, timeout_ms } = options;
         let operation = Some(operation);
-        let request =
-            api::Request { sequence: 0, id: id.into(), saved_only, timeout_ms, operation };
+        let request = api::Request {
+            sequence: 0,
+            id: id.into(),
+            id_is_random,
+            saved_only,
+            timeout_ms,
+            operation,
+        };
         self.execute(request).await
     }
 }
@@ -217,6 +223,7 @@ impl<S: Sync, T: DeserializeOwned> FromRequestParts<S> for Params<T> {
 #[serde(default, deny_unknown_fields)]
 struct Options {
     id: String,
+    id_is_random: bool,
     saved_only: bool,
     timeout_ms: u32,
 }

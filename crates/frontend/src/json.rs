@@ -131,15 +131,17 @@ macro_rules! body {
         #[serde(default, deny_unknown_fields)]
         pub struct $name {
             id: Data,
+            id_is_random: bool,
             saved_only: bool,
             timeout_ms: u32,
             $($field: $kind),*
         }
 
         impl From<$name> for api::Request {
-            fn from($name { id, saved_only, timeout_ms, $($field),* }: $name) -> api::Request {
+            fn from(body: $name) -> api::Request {
+                let $name { id: Data(id), id_is_random, saved_only, timeout_ms, $($field),* } = body;
                 let operation = Some($operation);
-                api::Request { sequence: 0, id: id.0, saved_only, timeout_ms, operation }
+                api::Request { sequence: 0, id, id_is_random, saved_only, timeout_ms, operation }
             }
         }
     };

@@ -157,16 +157,10 @@ impl Audit {
                 self.told = self.told.max(Some(*position));
             }
             Answer::Saved(position) => {
-                let last = |run: &Run| {
-                    !matches!(
-                        run.exec_result,
-                        ExecResult::Stale(_)
-                            | ExecResult::Expired
-                            | ExecResult::OverAllowance
-                            | ExecResult::NotOnRecord
-                    )
+                let decides = |run: &Run| {
+                    run.position <= *position && matches!(run.exec_result, ExecResult::Decided(..))
                 };
-                assert!(runs.any(|run| run.position <= *position && last(run)), "{}", unfounded());
+                assert!(runs.any(decides), "{}", unfounded());
                 self.told = self.told.max(Some(*position));
             }
             Answer::Refused(refusal) => {

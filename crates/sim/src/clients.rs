@@ -1,11 +1,14 @@
 //! Clients that never wait for each other. They hedge, retry through other sequencers, and repeat
 //! requests long after the answer, so that copies of one id race and outlive its record.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use enum_map::EnumMap;
 use lockstep_model::{
-    LogTime, NodeId, Tenant, codec,
+    Digest, LogTime, NodeId, Tenant, codec,
     txn::{Draft, Txn},
 };
 use lockstep_sequencer::{Answer, Caller, Submission, SubmissionId, Wait};
@@ -26,6 +29,8 @@ pub struct Clients {
     workload: Workload,
     kinds: EnumMap<Kind, u64>,
     waiting: BTreeMap<SubmissionId, Attempt>,
+    /// The ids that no second request is given.
+    random_ids: BTreeSet<Digest>,
     /// The mean gap between requests, and until when it holds.
     pace: (Micros, Micros),
 }
@@ -39,14 +44,19 @@ pub struct Attempt {
 impl Clients {
     pub fn new(scenario: &Scenario, dice: Dice) -> Clients {
         let workload = Workload::new(dice, scenario.tags);
-        Clients { workload, kinds: scenario.kinds, waiting: BTreeMap::new(), pace: (0, 0) }
+        let (waiting, random_ids) = Default::default();
+        Clients { workload, kinds: scenario.kinds, waiting, random_ids, pace: (0, 0) }
     }
 }
 
 impl World {
     pub fn seal(&mut self, draft: Draft) -> Txn {
         let nonce = u128::from(self.dice.any()) << 64 | u128::from(self.dice.any());
-        draft.seal(nonce).expect("the simulator's requests are valid")
+        let is_random = draft.id.as_ref().is_none_or(workload::is_random);
+        let txn = draft.seal(nonce).expect("the simulator's requests are valid");
+        let request = txn.read_write_set.request.filter(|_| is_random);
+        self.clients.random_ids.extend(request.map(|it| it.id));
+        txn
     }
 
     /// Gives a request to a sequencer. If that is down, the answer is [`Answer::Unknown`].
@@ -85,6 +95,9 @@ impl World {
             is_admin: tenant <= Tenant::ROOT,
         };
         let submission = Submission::new(txn, self.scenario.topology, wait, timeout, caller);
+        let request = txn.read_write_set.request;
+        let is_random = request.is_some_and(|it| self.clients.random_ids.contains(&it.id));
+        let submission = if is_random { submission.with_random_id() } else { submission };
         let submission = if self.is_forcing { submission.forced() } else { submission };
         self.arrive((via, connection), Request { submission_id, submission, timeout });
         submission_id

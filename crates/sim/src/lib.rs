@@ -46,7 +46,7 @@ pub use slowness::Slowness;
 pub use sweep::{Failure, Sweep, sweep};
 pub use tally::{Seen, Tally};
 pub use traffic::Traffic;
-pub use workload::Kind;
+pub use workload::{Kind, RANDOM};
 pub use world::World;
 
 /// The world's own time, which no node can read.

@@ -63,6 +63,13 @@ pub struct Workload {
     bulk_left: u32,
 }
 
+/// Ends an id that stands for a random one: its caller says so, and no other request is given it.
+pub const RANDOM: &str = "-random";
+
+pub fn is_random(id: &Blob) -> bool {
+    id.ends_with(RANDOM.as_bytes())
+}
+
 /// Written without being read and under no declared prefix, so no answer depends on its value.
 pub fn blind_key(tag: u64) -> Blob {
     format!("{{t{tag}}}{BLIND_SUFFIX}").into()
@@ -107,10 +114,10 @@ impl Workload {
     pub fn draft(&mut self, kind: Kind, version: u32) -> Draft {
         let mut draft = self.anonymous(kind, version);
         draft.id = match (kind, self.dice.between(0, 99)) {
-            (Kind::LookUp, _) => Some(self.old_id()),
+            (Kind::LookUp, _) => Some(self.old_id(|_| true)),
             // An id could take the write to another partition, and with it a rotten value.
             (Kind::BlindWrite, _) | (_, 0..30) => None,
-            (_, 30..34) => Some(self.old_id()),
+            (_, 30..34) => Some(self.old_id(|id| !is_random(id))),
             _ => Some(self.new_id(draft.accesses.first())),
         };
         draft
@@ -291,7 +298,10 @@ impl Workload {
     }
 
     fn new_id(&mut self, first: Option<&Access>) -> Blob {
-        let serial = self.ids.len();
+        let serial = match self.ids.len() {
+            even if even % 2 == 0 => even.to_string(),
+            odd => format!("{odd}{RANDOM}"),
+        };
         let id = Blob::from(match (first, self.dice.percent(60)) {
             (Some(access), true) => format!("{}#{serial}", access.key),
             (None, true) => format!("{{t{}}}#{serial}", self.tag()),
@@ -301,9 +311,10 @@ impl Workload {
         id
     }
 
-    fn old_id(&mut self) -> Blob {
+    fn old_id(&mut self, is_fit: fn(&Blob) -> bool) -> Blob {
         let back = self.dice.spread(1, 500) as usize;
-        self.ids.iter().nth_back(back - 1).cloned().unwrap_or_else(|| self.new_id(None))
+        let old = self.ids.iter().rev().skip(back - 1).find(|id| is_fit(id));
+        old.cloned().unwrap_or_else(|| self.new_id(None))
     }
 
     fn several<T>(&mut self, mut one: impl FnMut(&mut Self) -> T) -> Vec<T> {

@@ -4,11 +4,11 @@
 use std::time::Duration;
 
 use lockstep_model::{
-    LaneId, NodeId, Output, PartitionId, Topology, Zone,
+    LaneId, NodeId, Output, PartitionId, Tenant, Topology, Zone,
     txn::{Access, Draft, Mutation, Op},
 };
-use lockstep_sequencer::{Answer, Wait};
-use lockstep_sim::{Kind, MS, Micros, SECOND, Scenario, World};
+use lockstep_sequencer::{Answer, Refusal, Wait};
+use lockstep_sim::{Kind, MS, Micros, RANDOM, SECOND, Scenario, World};
 
 const TOPOLOGY: Topology = Topology { lanes: 2, partitions: 2 };
 const VIA: NodeId = NodeId::Sequencer(LaneId(1), Zone(0));
@@ -37,7 +37,7 @@ fn running() -> (World, [String; 2]) {
 fn payment(wallets: &[String]) -> Draft {
     let mutations = wallets.iter().map(|it| Mutation::Add(it.clone().into(), 1)).collect();
     let op = Op::Update { checks: Vec::new(), mutations };
-    Draft { id: Some(format!("{}order-1", wallets[0]).into()), accesses: Vec::new(), op }
+    Draft { id: Some(format!("{}order-1{RANDOM}", wallets[0]).into()), accesses: Vec::new(), op }
 }
 
 fn ask(world: &mut World, draft: Draft, wait: Wait) -> Answer {
@@ -158,4 +158,37 @@ fn what_only_reads_is_not_answered_saved_when_its_partition_stops() {
         .map(|txn| world.forcing(|world| world.submit(VIA, &txn, Wait::Outcome, SECOND)));
     world.run_for(2 * SECOND);
     assert_eq!(sent.map(|it| world.answer(it)), [Some(&Answer::Unknown); 3]);
+}
+
+/// A token takes an id. Then `payer` sends a payment under it, with the allowance that *saved* needs.
+fn pay_under_a_taken_id(payer: Tenant, wait: Wait, is_partition_paused: bool) -> Answer {
+    let (mut world, wallets) = running();
+    let id = Some(format!("{}order-17", wallets[0]).into());
+    let payment = world.seal(Draft { id: id.clone(), ..payment(&wallets[..1]) });
+    let accesses = vec![Access::read(wallets[0].clone())];
+    let view = world.seal(Draft { id, accesses, op: Op::Read });
+    let taken = world.submit_as(Tenant(7), VIA, &view, Wait::Outcome, SECOND);
+    world.run_for(SECOND);
+    assert!(matches!(world.answer(taken), Some(Answer::Decided(_, Ok(_)))));
+    if is_partition_paused {
+        pause(&mut world, 0);
+    }
+    let sent = world.forcing(|world| world.submit_as(payer, VIA, &payment, wait, SECOND));
+    world.run_for(2 * SECOND);
+    world.answer(sent).unwrap().clone()
+}
+
+#[test]
+fn a_payment_under_a_taken_id_is_refused_and_not_saved() {
+    for payer in [Tenant(7), Tenant(8)] {
+        let answer = pay_under_a_taken_id(payer, Wait::Saved, false);
+        assert_eq!(answer, Answer::Refused(Refusal::IdReused));
+    }
+}
+
+#[test]
+fn a_payment_under_a_taken_id_is_not_saved_at_its_timeout() {
+    for wait in [Wait::Saved, Wait::Outcome] {
+        assert_eq!(pay_under_a_taken_id(Tenant(8), wait, true), Answer::Unknown);
+    }
 }

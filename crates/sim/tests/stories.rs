@@ -8,7 +8,7 @@ use lockstep_model::{
     txn::{Access, Check, Condition, Draft, Mutation, Op},
 };
 use lockstep_sequencer::{Answer, Refusal, SubmissionId, Wait, recovery::Judgement};
-use lockstep_sim::{Backup, MS, Micros, SECOND, Scenario, Seen, World};
+use lockstep_sim::{Backup, MS, Micros, RANDOM, SECOND, Scenario, Seen, World};
 
 const SMALL: Topology = Topology { lanes: 1, partitions: 2 };
 const WIDE: Topology = Topology { lanes: 3, partitions: 4 };
@@ -565,7 +565,7 @@ fn a_shared_loan_that_fits_in_no_frame_arrives_though_its_senders_die_in_turn() 
     let via = NodeId::Sequencer(LaneId(0), Zone(0));
     assert!(committed(&ask(&mut world, via, hoard(false), SECOND)));
     // A copy that is to be saved has the full allowance, so neither half is left out of the loan.
-    let id = |half| Some(format!("{}half-{half}", tag_on(1)).into());
+    let id = |half| Some(format!("{}half-{half}{RANDOM}", tag_on(1)).into());
     let halves = [0, 1].map(|half| Draft { id: id(half), ..borrow_half(half) });
     let txns = halves.clone().map(|half| world.seal(half));
     world.run_for(SECOND);
@@ -641,7 +641,7 @@ fn a_replica_fetches_more_records_of_one_expiry_than_fit_in_a_frame() {
     let mut world = running_with_small_frames();
     let (via, key) = (NodeId::Sequencer(LaneId(0), Zone(0)), tag_on(0));
     assert!(committed(&ask(&mut world, via, put(&key, &"x".repeat(60_000)), SECOND)));
-    let read = |number| Draft { id: Some(format!("{key}{number}").into()), ..get(&key) };
+    let read = |number| Draft { id: Some(format!("{key}{number}{RANDOM}").into()), ..get(&key) };
     let mut submitted = Vec::new();
     for number in 0..80 {
         let txn = world.seal(read(number));

@@ -87,10 +87,10 @@ var (
 // honest is a history that keeps every promise, with handles on the parts that tests doctor.
 type honest struct {
 	story
-	write, read, repeat, reuse, savedWrite, savedLookUp, refusedLookUp, keys *Attempt
-	stamp, tally, secondClaim, poorBuyer, market, inOutage, skip             *Attempt
-	returned, lastHash                                                       *Hash
-	outage                                                                   *Outage
+	write, read, repeat, reuse, loser, savedWrite, savedLookUp, refusedLookUp, keys *Attempt
+	stamp, tally, secondClaim, poorBuyer, market, inOutage, skip                    *Attempt
+	returned, lastHash                                                              *Hash
+	outage                                                                          *Outage
 }
 
 func newHonest() *honest {
@@ -120,7 +120,7 @@ func newHonest() *honest {
 	h.send("tally", "", count1("", "2"), failed(Unknown, "no_answer"))
 	h.send("tally", "", count1("", "3"), failed(Refused, "no_leader"))
 	h.send("tally", Rival, count1("raced", "4"), done)
-	h.send("tally", Rival, count1("raced", "5"), Answer{Status: Saved})
+	h.loser = h.send("tally", Rival, count1("raced", "5"), failed(Unknown, "no_answer"))
 	h.tally = h.send("tally", Final, readAll, rows("{a}1", "1", "{a}2", "1", "{a}4", "1", "{b}1", "1", "{b}2", "1", "{b}4", "1"))
 
 	h.add(Event{World: &World{Name: "gold", Style: Few, Market: true}})
@@ -177,6 +177,9 @@ func TestDoctoredHistoriesAreRejected(t *testing.T) {
 		}},
 		{"one position twice", "positions", func(h *honest) { h.read.Answer.Position = h.write.Answer.Position }},
 		{"a saved write vanishes", "saved", func(h *honest) { h.savedLookUp.Answer.Found, h.keys.Answer.Rows[0].Value = nil, "new" }},
+		{"the loser of an id is saved", "saved tally", func(h *honest) {
+			h.loser.HTTPStatus, h.loser.Answer = http.StatusAccepted, Answer{Status: Saved, Position: h.tally.Answer.Position}
+		}},
 		{"a saved write leaves only its record", "porcupine replay", func(h *honest) { h.keys.Answer.Rows[0].Value = "new" }},
 		{"a write runs after its saved position", "saved", func(h *honest) { h.savedLookUp.Answer.Found.Position = &Position{Epoch: 7} }},
 		{"a refused write takes effect", "porcupine replay", func(h *honest) { h.keys.Answer.Rows[1].Value = "refused" }},

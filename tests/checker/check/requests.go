@@ -18,7 +18,7 @@ func saved(r *record, v *Verdict) {
 					continue
 				}
 				acks++
-				if user.outcome == nil && user == i.owner() {
+				if user.outcome == nil {
 					v.fail("%v was saved at %v and has no outcome", user, attempt.Answer.Position)
 				} else if user.outcome != nil && attempt.Answer.Position.Before(user.position()) {
 					v.fail("%v was saved at %v, and ran later", user, attempt.Answer.Position)
@@ -122,7 +122,7 @@ func tally(r *record, v *Verdict) {
 				v.fail("%v took effect %s times", t, effects)
 			case effects == "1" && t.refused():
 				v.fail("%v was refused, and took effect", t)
-			case effects == "" && acked && (t.Purpose != Rival || t.outcome != nil):
+			case effects == "" && acked:
 				v.fail("%v was acknowledged, and took no effect", t)
 			}
 			delete(rows, first)

@@ -43,6 +43,7 @@ type Request struct {
 // Body is what a POST carries.
 type Body struct {
 	ID           string     `json:"id,omitempty"`
+	IDIsRandom   bool       `json:"id_is_random,omitempty"`
 	SavedOnly    bool       `json:"saved_only,omitempty"`
 	TimeoutMs    int        `json:"timeout_ms,omitempty"`
 	Keys         []string   `json:"keys,omitempty"`

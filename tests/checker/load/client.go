@@ -47,6 +47,8 @@ func pick[T any](c *client, choices ...T) T { return choices[c.Intn(len(choices)
 
 func (l *Load) newOperation(world string, purpose Purpose, request Request) operation {
 	request.TimeoutMs = firstTimeoutMs
+	// Only these two purposes take an id that another request can have taken first.
+	request.IDIsRandom = request.ID != "" && request.Kind != LookUp && purpose != Reuse && purpose != Rival
 	return operation{number: l.unique(), world: world, purpose: purpose, request: request}
 }
 

@@ -34,7 +34,7 @@ func (m message) nested(field protowire.Number, inner message) message {
 }
 
 func encodeRequest(sequence uint64, r Request) message {
-	m := message{}.number(1, sequence).text(2, r.ID).flag(3, r.SavedOnly).number(4, uint64(r.TimeoutMs))
+	m := message{}.number(1, sequence).text(2, r.ID).flag(3, r.SavedOnly).number(4, uint64(r.TimeoutMs)).flag(14, r.IDIsRandom)
 	switch r.Kind {
 	case Read:
 		return m.nested(5, message{}.text(1, r.Keys...).text(2, r.Prefixes...))

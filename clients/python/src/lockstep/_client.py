@@ -75,7 +75,8 @@ class Client:
     ) -> Position:
         """Returns as soon as the request is durable and ordered, at or before this position.
 
-        It may yet abort. Execute it under the same id to learn its outcome.
+        It may yet abort. With an id of yours, which another request may have, this waits for the
+        outcome all the same.
         """
         request = build(operation, id)
         request.saved_only = True

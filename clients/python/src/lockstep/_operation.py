@@ -130,6 +130,7 @@ def build(operation: Operation, id: Data | None) -> pb.Request:
     request.id = b"" if id is None else encode(id)
     if writes and not request.id:
         request.id = new_id(first_key(request))
+        request.id_is_random = True
     return request
 
 

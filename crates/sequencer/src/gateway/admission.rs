@@ -217,8 +217,9 @@ impl Admission {
     #[inline]
     pub fn widen(&mut self, submission: &Submission, charge: &mut Charge, context: &mut Context) {
         let estimate = *self.tenants.account(charge.flow.tenant).estimates.of(submission.kind);
-        let is_to_be_saved =
-            submission.wait == Wait::Saved && !submission.discovers && !estimate.has_been_long();
+        let is_to_be_saved = submission.wait == Wait::Saved
+            && submission.can_be_saved()
+            && !estimate.has_been_long();
         let wanted =
             if is_to_be_saved { Allowance::FULL } else { estimate.generous().min(MAX_GENEROUS) };
         let heavy = Payer { heavy: true, ..charge.payer() };

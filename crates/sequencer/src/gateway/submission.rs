@@ -63,6 +63,8 @@ pub struct Submission {
     id_lock: Option<(PartitionId, u64)>,
     /// The partition on which it would leave an idempotency record.
     pub(super) recorded_on: Option<PartitionId>,
+    /// Whether a different request may have left a record under its id. It would then not run.
+    may_lose_id: bool,
     /// A hash of its procedure, or else of its kind of operation, by which costs are estimated.
     /// A request that is heavy by its own size counts as another kind for each size.
     pub(super) kind: u8,
@@ -85,8 +87,8 @@ pub struct Submission {
 /// Every submission gets exactly one answer, at the latest when its timeout has passed.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Answer {
-    /// Durable, and ordered at or before this position. The outcome was not asked for, or was not
-    /// known in time.
+    /// Durable, and sure to commit or abort at or before this position. The outcome was not asked
+    /// for, or was not known in time.
     Saved(Position),
     /// Committed or aborted.
     Decided(Position, Outcome),
@@ -169,6 +171,7 @@ impl Submission {
             only_deposits_on: only_deposits_on(&tags, request_on, topology),
             encoded,
             recorded_on,
+            may_lose_id: recorded_on.is_some(),
             likely_host,
             shareable,
             kind: (kind_of(txn) as u8)
@@ -206,6 +209,12 @@ impl Submission {
         Submission { is_timed_from_arrival: true, ..self }
     }
 
+    /// Says that its id was drawn at random for this very request, so that it can be saved.
+    #[inline]
+    pub fn with_random_id(self) -> Submission {
+        Submission { may_lose_id: false, ..self }
+    }
+
     /// The [recall](Op::Recall) that stands in for it.
     pub(super) fn recall(&self, topology: Topology) -> Submission {
         let ReadWriteSet::<Blob> { request, .. } =
@@ -226,11 +235,12 @@ impl Submission {
     }
 
     /// Whether its place in the order is worth telling. A call that discovers its keys may go stale,
-    /// and a read or a look-up is nothing without its result.
+    /// a chosen id may turn out to be another request's, and a read or a look-up is nothing without
+    /// its result.
     #[inline]
     pub(super) fn can_be_saved(&self) -> bool {
         let has_effect = self.recorded_on.is_some() || self.partitions.is_empty();
-        !self.discovers && (has_effect || self.wait == Wait::Saved)
+        !self.discovers && !self.may_lose_id && (has_effect || self.wait == Wait::Saved)
     }
 
     /// Its partition, if it names just one.
