@@ -35,8 +35,8 @@ pub struct Args {
     ///
     /// The last resort when a majority has lost its disks. Try `lockstep recover` first. If this disk
     /// is old or empty, acknowledged writes can be lost, so this needs --accept-data-loss. It does
-    /// not apply to a log from before the node was last replaced, or last started empty: see
-    /// `lockstep replace --adopt-log`.
+    /// not apply to a log from before the node was last replaced, or last rejoined through its
+    /// peers: see `lockstep replace --adopt-log`.
     #[arg(long)]
     trust_disk: bool,
     /// Accept that --trust-disk can lose acknowledged writes

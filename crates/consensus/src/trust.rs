@@ -33,8 +33,8 @@
 //! - The *log number* rises only if the member's log is not trusted, and makes every other log of
 //!   the name outdated. A reboot thus costs a good log nothing, even if power fails again midway.
 //!
-//! A log that has missed a serial is an old copy of the one that enrolled. It is not trusted either,
-//! except by `--trust-disk`, whose purpose is to vote with old copies.
+//! A log that has missed a serial is outdated too. It may be a backup, but it may also be the original
+//! of a copy that has taken part since, which an operator would take for the node's own disk.
 //!
 //! A member enrols only when its peers are able to give it a bound. So a majority that starts on
 //! empty folders outdates nothing, and serves again once the real folders are back.
@@ -147,7 +147,6 @@ impl Provenance {
         if proved_old {
             vote.intact_for = None;
         }
-        vote.is_overtaken &= !self.trust_disk;
         let is_lost = vote.intact_for.is_none();
         if (!is_lost && self.adopt_log) || (is_lost && self.trust_disk) {
             vote = self.caught_up(me, vote);

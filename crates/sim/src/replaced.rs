@@ -43,7 +43,8 @@ pub struct Vacated {
     promised: Promises,
     /// What the note of promises says of replacements.
     replacements: Vec<(NodeId, Incarnation)>,
-    was_copied: bool,
+    /// Whether the folder held all that the name had acknowledged.
+    was_whole: bool,
 }
 
 /// What a machine knows of replacements.
@@ -130,7 +131,7 @@ impl World {
             folder: folder.clone(),
             promised: machine.promised,
             replacements: machine.identity.replacements(),
-            was_copied: copies_folder || !self.is_whole(node),
+            was_whole: self.is_whole(node),
         };
         self.restore(node, if copies_folder { folder } else { Backup::default() }, MS);
         self.reboot(node);
@@ -145,7 +146,7 @@ impl World {
         let _tracing = self.tracing_as(node);
         info!("returns to the machine that it left");
         let machine = self.machine_mut(node);
-        machine.has_returned = !vacated.was_copied;
+        machine.has_returned = vacated.was_whole;
         if vacated.replacements == machine.identity.replacements() {
             machine.promised = vacated.promised;
         }

@@ -169,6 +169,15 @@ fn a_volume_that_mounts_again_does_not_vote_with_trust_disk() {
 }
 
 #[test]
+fn a_folder_whose_copy_has_taken_part_does_not_vote_with_trust_disk() {
+    let (mut world, [_, moving]) = move_and_return(Scenario::calm(1, TOPOLOGY), true);
+    world.run_for(500 * MS);
+    world.kill(moving, MS);
+    world.trust_disk(moving);
+    demand_bob(world, moving);
+}
+
+#[test]
 fn recover_does_not_count_a_volume_that_has_mounted_again() {
     let (mut world, [ignorant, moving]) = move_and_return(Scenario::calm(1, TOPOLOGY), false);
     world.kill(ignorant, MS);

@@ -240,7 +240,7 @@ struct Budget {
     replacements: u8,
     /// Moves of a name without `lockstep replace`.
     moves: u8,
-    /// Whether a name may move to a copy of its folder. The setting and `--trust-disk` are not safe then.
+    /// Whether a name may move to a copy of its folder. That makes the setting untrue.
     moves_to_copies: bool,
     /// Uses of `lockstep recover`, `--trust-disk` and `--adopt-log`. Like the setting, the first two
     /// are safe only in a search without old disks.
@@ -651,7 +651,7 @@ impl Search {
     fn restarts_of(&self, member: &Member, left: Budget, add: &mut impl FnMut(Step)) {
         let mut restart = |found, disk: Disk, guards: &[bool]| {
             // The operator takes a disk with a mark for the node's own, and not a copy or a blank.
-            let may_trust = left.trusts > 0 && disk.intact_for.is_some();
+            let may_trust = left.trusts > 0 && disk.intact_for.is_some() && !disk.is_copy;
             let may_adopt = left.adoptions > 0
                 && (!disk.is_passed_over || self.without == Some(Without::TrueAdoption));
             let flags = [
@@ -686,7 +686,7 @@ impl Search {
             restart(FoundDisk::MovedToEmpty, Disk::default(), &[false]);
         }
         if left.moves > 1 && left.moves_to_copies {
-            restart(FoundDisk::MovedToCopy, member.disk, &[false]);
+            restart(FoundDisk::MovedToCopy, Disk { is_copy: true, ..member.disk }, &[false]);
         }
         for (at, &(folder, _)) in member.former.iter().enumerate().filter(|_| left.moves > 0) {
             restart(FoundDisk::MovedBack(at), folder, &[false, true]);
@@ -1110,7 +1110,7 @@ fn no_word_of_an_operator_makes_an_outdated_log_trusted() {
     for budget in [
         Budget { disks_never_restored: true, ..TWO_MOVES },
         Budget { recovers: 1, moves_to_copies: true, ..TWO_MOVES },
-        Budget { trusts: 1, ..TWO_MOVES },
+        Budget { trusts: 1, moves_to_copies: true, ..TWO_MOVES },
     ] {
         assert_safe(3, budget);
         assert_broken(3, budget, Without::Enrolment, NOTHING_LOST);
@@ -1138,7 +1138,7 @@ fn a_group_survives_moves_beside_a_crash_or_a_further_move() {
     for budget in [Budget { crashes: 1, ..TWO_MOVES }, Budget { moves: 3, ..TWO_MOVES }] {
         assert_safe(3, Budget { moves_to_copies: true, ..budget });
         assert_safe(3, Budget { disks_never_restored: true, ..budget });
-        assert_safe(3, Budget { recovers: 1, trusts: 1, ..budget });
+        assert_safe(3, Budget { recovers: 1, trusts: 1, moves_to_copies: true, ..budget });
     }
 }
 
