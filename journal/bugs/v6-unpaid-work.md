@@ -16,3 +16,6 @@ afterwards, and compiling was reported afterwards. Forming contended sets joined
 `a_hub_that_takes_in_one_group_a_step_does_not_make_the_work_quadratic`.
 
 **Cost.** Each call looks its module up once more. The first call after a deploy may wait behind long tasks. A hub's set may leave out groups that it would have taken in.
+
+**A hole in the first fix.** Calls that declared no keys still froze a partition, because reconnaissance compiled without a pause (`tests/bugs/discovery_thrash.py`). It now compiles
+one module in a turn, and then leaves twice that turn's length to others (`executor/recon.rs`). Test: that script, and `a_turn_compiles_one_module_and_then_leaves_twice_its_length_to_others`.

@@ -9,12 +9,57 @@
 //! that it reads is given as an answer. If its keys turn out to be wrong, the run in the order says
 //! so and the call is tried again.
 
+use std::time::Duration;
+
 use lockstep_model::{
-    Epoch, PartitionId, Position, Row, Runtime, Size, Topology, Workspace, message::ReconQuery,
-    txn::Access,
+    Epoch, PartitionId, Position, Row, Runtime, Size, Time, Topology, Workspace,
+    message::ReconQuery, txn::Access,
 };
 
 use crate::state::{LoadGroup, State};
+
+const LATEST: Position = Position { epoch: Epoch(u64::MAX), index: 0 };
+/// Longer than any compilation, so that only a pause of the process is cut short by it.
+const MAX_COMPILE_TIME: Duration = Duration::from_millis(250);
+
+/// Keeps compiling for queries to a third of the time. No allowance covers it, and a gate admits
+/// thousands of queries at once. So after a turn that has compiled, others have twice its length.
+#[derive(Default)]
+pub struct Compiling {
+    /// When the present or the last turn began, if it has compiled.
+    began: Option<Time>,
+    due: Time,
+}
+
+impl Compiling {
+    pub fn begin_turn(&mut self, now: Time) {
+        if let Some(began) = self.began.take() {
+            self.due = now + 2 * (now - began).min(MAX_COMPILE_TIME);
+        }
+    }
+
+    /// Returns false if no module may be compiled now.
+    pub fn start(&mut self, now: Time) -> bool {
+        let is_due = self.began.is_none() && now >= self.due;
+        if is_due {
+            (self.began, self.due) = (Some(now), now);
+        }
+        is_due
+    }
+
+    pub fn next_turn(&self) -> Time {
+        self.due
+    }
+}
+
+pub fn must_compile(recon_query: &ReconQuery, state: &State, runtime: &dyn Runtime) -> bool {
+    let ReconQuery { module, procedure, .. } = recon_query;
+    !state.catalog.lacks_code(module, LATEST)
+        && state
+            .catalog
+            .callable(module, procedure, LATEST)
+            .is_ok_and(|it| runtime.must_compile(it))
+}
 
 /// Reads the rows that the query lacks from this partition and runs the procedure again, until the
 /// missing rows are all elsewhere, the hop has used up its runs, or the query its allowance.
@@ -25,8 +70,7 @@ pub fn advance(
     partition: PartitionId,
     runtime: &mut dyn Runtime,
 ) -> Result<(), LoadGroup> {
-    let latest = Position { epoch: Epoch(u64::MAX), index: 0 };
-    if state.catalog.lacks_code(&recon_query.module, latest) {
+    if state.catalog.lacks_code(&recon_query.module, LATEST) {
         // The code is being loaded already, so the query has only to wait.
         return Err(LoadGroup { loads: Vec::new(), allowance: recon_query.allowance });
     }
@@ -63,7 +107,7 @@ pub fn advance(
         for (key, value) in recon_query.known.iter().flat_map(|(_, rows)| rows) {
             view.give_row(key.clone(), value.clone());
         }
-        match state.catalog.callable(&recon_query.module, &recon_query.procedure, latest) {
+        match state.catalog.callable(&recon_query.module, &recon_query.procedure, LATEST) {
             Ok(module) => {
                 // Whether it commits or aborts, only the keys matter.
                 let _ = runtime.call(module, &recon_query.procedure, &recon_query.args, &mut view);
@@ -170,5 +214,17 @@ mod tests {
         let touched = (3..200).map(|end| Access::read(&key[..end]).as_prefix());
         let recon_query = gather(rows, touched.collect(), Allowance::at_level(7));
         assert_eq!((recon_query.ran_out, recon_query.known.len()), (true, 3));
+    }
+
+    #[test]
+    fn a_turn_compiles_one_module_and_then_leaves_twice_its_length_to_others() {
+        let (mut compiling, at) = (Compiling::default(), |ms: u64| Time { micros: 1000 * ms });
+        let mut turn = |ms| {
+            compiling.begin_turn(at(ms));
+            (0..10).filter(|_| compiling.start(at(ms))).count()
+        };
+        assert_eq!([0, 30, 89, 90].map(&mut turn), [1, 0, 0, 1]);
+        // A pause of the process is not taken for a compilation.
+        assert_eq!([60_000, 60_500].map(turn), [0, 1]);
     }
 }

@@ -69,6 +69,7 @@ pub struct Running {
     knows_released: bool,
     /// Waiting their turn or a cold row, with the sequencer that sent each and when it came.
     recon_queries: VecDeque<(NodeId, Time, ReconQuery)>,
+    recon_compiling: recon::Compiling,
 }
 
 impl Running {
@@ -110,6 +111,7 @@ impl Running {
             released: Watermark::default(),
             knows_released: false,
             recon_queries: VecDeque::new(),
+            recon_compiling: Default::default(),
         }
     }
 
@@ -264,6 +266,7 @@ impl Running {
     }
 
     fn run_recon_queries(&mut self, context: &mut Context) {
+        self.recon_compiling.begin_turn(context.now);
         for (to, came, mut recon_query) in std::mem::take(&mut self.recon_queries) {
             if context.now - came > context.tuning.sequencer.gateway.recon_timeout {
                 continue;
@@ -275,6 +278,14 @@ impl Running {
                 continue;
             }
             let state = self.scheduler.state_mut();
+            if recon::must_compile(&recon_query, state, &*context.runtime) {
+                let may_compile = self.recon_compiling.start(context.now);
+                context.wake_by(self.recon_compiling.next_turn());
+                if !may_compile {
+                    self.recon_queries.push_back((to, came, recon_query));
+                    continue;
+                }
+            }
             match recon::advance(
                 &mut recon_query,
                 state,
