@@ -14,3 +14,8 @@ remain, the connection is closed. A pipeline also kept the list of its last burs
 
 **Cost.** A client that has over 32 calls at once and then goes quiet pays for one more handshake. A pipeline that shares a connection with such bursts may be cut,
 and its client must send the unanswered requests again.
+
+**The first fix failed honest calls.** With a `GOAWAY` at nearly every burst, 4,002 of 128,347 plain gRPC calls from Python failed. That library answers a ping ahead of the
+calls that it has queued. The node's HTTP/2 library stops taking calls at that answer, and then took their frames for a protocol error, which ended all open calls. Now the node
+sends a `GOAWAY` of its own a second earlier (`frontend/socket.rs`). Test: `calls_that_a_client_had_queued_when_it_was_asked_to_go_are_served`. A client that is paused for just
+that second can still meet the error, and must send its calls again, as our clients do.

@@ -15,5 +15,9 @@ strangers' calls, so no token's share has changed.
 `status_metrics_and_administration_are_served_when_the_pool_is_full`, `no_number_of_other_tokens_takes_an_administrators_room` and
 `the_refusals_of_a_pipeline_fit_in_what_it_has_reserved`.
 
-**Cost.** Calls without a token have a quarter of their former room. An administrator's transactions, roll-backs included, still draw on the tokens' pool: if very
+**Cost.** Calls without a token have a quarter of their former room. An administrator's deploys and other transactions still draw on the tokens' pool: if very
 many hostile tokens have filled it, revoke them first.
+
+**Two holes in the first fix.** Roll-backs and disabling found no room either, and an open cluster has no token to revoke first (`tests/bugs/rollback_without_room.py`). They
+now have the administrators' room (`frontend/guard.rs`, `client/urgent.rs`). And an administrator's connection without room was the first to give way to a crowd of silent
+strangers. It is now the last: `a_crowd_of_strangers_does_not_push_out_an_administrator_who_has_no_room`. A flood can still cut a handshake short, before any token is shown.

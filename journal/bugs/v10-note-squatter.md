@@ -10,4 +10,5 @@ that may be the note of a run under that user, and would vouch for an old disk i
 **Test.** The script, which needs two users, and `a_note_that_another_user_could_only_mark_as_void_does_not_count_for_its_owner`.
 
 **Cost.** A local user can deprive a sequencer of its note, so that a restart needs recovery peers, as it does after a reboot. A user who fills `/dev/shm` with files, so that no
-mark fits, can still block a start.
+mark fits, can still block a start (`tests/bugs/note_squatter_fills_shm.py`, expected to fail). Starting without the mark could lose writes,
+since the file cannot be told from the note of a run under that user.

@@ -17,3 +17,7 @@ none: with a flipped bit, revoking the root token at that node would have left i
 processes. `no_flipped_bit_goes_unnoticed`, for the table and for `membership`. Every seed of the simulator now restarts nodes from false tables.
 
 **Cost.** Gossip's question is 16 bytes longer. A whole but false copy is believed for a few seconds, or for as long as no partition runs, on nodes that know no better.
+
+**A hole in the first fix.** When every node restarted from an old copy, or none, the sequencers confirmed each other, and a revoked administrator wrote until the catalog had been
+read (`tests/bugs/old_token_copies.py`). Now a sequencer serves only once it has read the catalog, or holds the same copy as one that has. Gossip has one more message for that.
+Test: `sequencers_whose_copies_all_lack_a_revocation_run_nothing_until_they_have_read_the_catalog`. Cost: after a restart of all sequencers, none serves until a partition runs.

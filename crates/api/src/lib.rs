@@ -8,6 +8,9 @@ pub const MAX_MESSAGE_BYTES: usize = 32 << 20;
 /// What a node says, with `UNAUTHENTICATED`, of a token that is not in force there.
 pub const BAD_TOKEN: &str = "the token is unknown or revoked";
 
+/// With this metadata, an administrator's `Execute` may draw on the room outside the tokens' pool.
+pub const URGENT_HEADER: &str = "lockstep-urgent";
+
 /// The proto files as an encoded `FileDescriptorSet`, for reflection.
 pub const DESCRIPTORS: &[u8] = tonic::include_file_descriptor_set!("descriptors");
 

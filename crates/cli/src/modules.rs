@@ -29,7 +29,7 @@ impl List {
     pub async fn run(self) -> anyhow::Result<Exit> {
         const HEADING: &str =
             "NAME\tVERSION\tCODE OF\tDIGEST\tBYTES\tPOSITION\tDISABLED\tRESTORABLE";
-        let answer = self.connection.open().await?.execute(Request::list_modules()).await;
+        let answer = self.connection.open().await?.execute_urgently(Request::list_modules()).await;
         match &answer {
             Answer::Committed(listing) if !self.connection.json => {
                 table([HEADING.into()].into_iter().chain(listing.modules.iter().map(line)));

@@ -30,6 +30,7 @@ mod recovery;
 mod request;
 mod routes;
 mod tokens;
+mod urgent;
 
 use std::{
     sync::Arc,
@@ -184,7 +185,7 @@ impl Client {
     }
 
     pub async fn list_modules(&self) -> Result<Vec<api::Module>, Error> {
-        Ok(self.execute(Request::list_modules()).await.committed()?.modules)
+        Ok(self.execute_urgently(Request::list_modules()).await.committed()?.modules)
     }
 
     /// Makes `code` the current version of a module, unless it is that already.
@@ -206,7 +207,7 @@ impl Client {
     /// `to` goes further back, so after an unknown answer, list the modules before calling again.
     pub async fn roll_back(&self, name: &str, to: Option<u32>) -> Result<Committed, Error> {
         let version = self.current_version(name).await?.map_or(1, |module| module.version + 1);
-        self.execute(Request::roll_back(name, to, version)).await.committed()
+        self.execute_urgently(Request::roll_back(name, to, version)).await.committed()
     }
 
     /// Makes calls of `MODULE.PROCEDURE` abort with `procedure_disabled`, until it is enabled.
@@ -228,12 +229,12 @@ impl Client {
             Some(module) => module.version + 1,
             None => 1,
         };
-        self.execute(Request::set_disabled(procedure, disabled, version)).await.committed()
+        self.execute_urgently(Request::set_disabled(procedure, disabled, version)).await.committed()
     }
 
     /// For a change to a module. If this fails the change is not sent, so it fails as a refusal.
     async fn current_version(&self, name: &str) -> Result<Option<api::Module>, Error> {
-        let answer = match self.execute(Request::list_modules()).await {
+        let answer = match self.execute_urgently(Request::list_modules()).await {
             Answer::Saved(_) | Answer::Unknown(_) => {
                 let message = "the module's current version could not be read in time, so the \
                                change was not sent: try again";

@@ -58,6 +58,10 @@ struct Node {
 
 impl Node {
     fn start(unused_time: Duration, prepare: impl FnOnce(&mut Frontend, &Reactor)) -> Node {
+        Node::start_with(Retirement { unused_time, notice_time: MOMENT }, prepare)
+    }
+
+    fn start_with(retirement: Retirement, prepare: impl FnOnce(&mut Frontend, &Reactor)) -> Node {
         // These tests together open more connections than the usual soft limit allows.
         let maximum = getrlimit(Resource::Nofile).maximum;
         _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
@@ -66,7 +70,6 @@ impl Node {
         prepare(&mut frontend, &reactor);
         let (address, anyone) = (listener.local_addr().unwrap(), Client::anyone(&frontend));
         let strangers = frontend.tenants.strangers.memory.clone();
-        let retirement = Retirement { unused_time, notice_time: MOMENT };
         let limits = Limits { retirement, stranger_time: FOR_EVER, ..Limits::default() };
         let server = Server::start_with(listener, Instant::now(), frontend, limits).unwrap();
         Node { address, anyone, strangers, _alive: (server, reactor) }
@@ -186,6 +189,21 @@ fn a_connection_gives_back_the_tables_of_a_burst_and_a_modest_one_is_left_alone(
 }
 
 #[test]
+fn calls_that_a_client_had_queued_when_it_was_asked_to_go_are_served() {
+    let node =
+        Node::start_with(Retirement { unused_time: MOMENT, notice_time: FOR_EVER }, |_, _| {});
+    let mut link = node.link(WIDE_OPEN);
+    link.burst("/", 500);
+    while !link.was_asked_to_go {
+        link.next().unwrap();
+    }
+    // Like gRPC's clients, it answers any ping that came with that before it sends its calls.
+    link.frame(PING, 0, 0, &[0; 8]);
+    link.next_of(PING).unwrap();
+    assert_eq!(link.burst("/", 10), 10);
+}
+
+#[test]
 fn clients_that_each_had_one_burst_do_not_use_up_their_token() {
     let node = Node::open();
     let mut connected = Vec::new();
@@ -295,6 +313,16 @@ fn status_calls_of_a_token_without_room_do_not_push_out_other_callers_handshakes
     };
     let _more_than_there_are_places_for: Vec<_> = (0..300).map(watch).collect();
     assert_eq!(slow.burst("/healthz", 1), 1);
+}
+
+#[test]
+fn a_crowd_of_strangers_does_not_push_out_an_administrator_who_has_no_room() {
+    let node = Node::open();
+    let (mut admin, _everything) = (node.link(WIDE_OPEN), node.anyone.account.charge(1 << 40));
+    assert_eq!(admin.burst("/v1/cluster", 1), 1);
+    let mut crowd: Vec<_> = (0..300).map(|_| node.link(WIDE_OPEN)).collect();
+    crowd[0].await_end();
+    assert_eq!(admin.burst("/v1/cluster", 1), 1);
 }
 
 #[test]

@@ -145,13 +145,15 @@ fn admit(
     client: &mut Client,
     head: &mut Parts,
 ) -> Result<Payment, Denial> {
-    let (site, errand) = (&connection.site, guard::errand(head.uri.path(), client.is_admin()));
+    let (site, errand) = (&connection.site, guard::errand(head, client.is_admin()));
     let is_settled = connection.settle(&client.tenancy);
     let is_authorised = guard::authorize(&site.frontend, &client.grant, head);
     // The other errands are served on a stranger's connection too, for as long as that lasts.
     let is_turned_away = !is_settled && (errand == Errand::Ordinary || is_authorised.is_err());
     if is_turned_away || !is_settled && !client.is_admin() {
         connection.note_refusal();
+    } else if !is_settled {
+        connection.note_administrator();
     }
     if is_turned_away {
         return Err(no_room(site));

@@ -24,7 +24,11 @@ use std::{
     time::{Duration, Instant},
 };
 
-use axum::{Router, body::Body, http::Request};
+use axum::{
+    Router,
+    body::Body,
+    http::{Request, Version},
+};
 use futures::{FutureExt, future::BoxFuture};
 use hyper::service::service_fn;
 use hyper_util::{
@@ -125,6 +129,8 @@ pub struct Connection {
     crowded: Notify,
     /// Whether it has shown a token that had no room for it.
     was_refused: AtomicBool,
+    /// Whether it has served an administrator who had no room for it.
+    has_administrator: AtomicBool,
     open_calls: AtomicUsize,
     /// Those of the open calls that may last for ever.
     open_streams: AtomicUsize,
@@ -156,6 +162,7 @@ impl Connection {
             home: OnceLock::new(),
             crowded: Notify::new(),
             was_refused: false.into(),
+            has_administrator: false.into(),
             open_calls: 0.into(),
             open_streams: 0.into(),
             prepaid_places: Semaphore::new(PREPAID_CALLS).into(),
@@ -181,6 +188,15 @@ impl Connection {
     /// Makes it give way before other strangers, so that a token without room pushes out nobody else.
     pub fn note_refusal(&self) {
         self.was_refused.store(true, Relaxed);
+    }
+
+    pub fn has_administrator(&self) -> bool {
+        self.has_administrator.load(Relaxed)
+    }
+
+    /// Makes it give way after other strangers, so that no crowd of them cuts a revocation short.
+    pub fn note_administrator(&self) {
+        self.has_administrator.store(true, Relaxed);
     }
 
     /// Who pays for the connection, and for those of its calls that have no token.
@@ -329,9 +345,10 @@ impl Connection {
             .initial_stream_window_size(STREAM_WINDOW_BYTES as u32)
             .initial_connection_window_size(CONNECTION_WINDOW_BYTES as u32);
         let stream = Watched::new(stream, self.backlog.clone());
-        let socket = Socket { stream, tcp_of, flow: self.flow.clone() };
+        let socket = Socket { stream, tcp_of, flow: self.flow.clone(), unsent: &[] };
         let connection = self.clone();
         let service = service_fn(move |request: Request<_>| {
+            connection.flow.is_http2.store(request.version() == Version::HTTP_2, Relaxed);
             let response = call::start(connection.clone(), request.map(Body::new), encrypted);
             response.map(Ok::<_, Infallible>)
         });
@@ -339,10 +356,18 @@ impl Connection {
         tokio::select! {
             biased;
             result = &mut serving => return result,
-            () = self.time_to_retire() => serving.as_mut().graceful_shutdown(),
+            () = self.time_to_retire() => self.flow.must_warn.store(true, Relaxed),
+        }
+        // Most clients end the connection themselves once they are warned.
+        let notice_time = self.site.limits.retirement.notice_time;
+        let warning_time = notice_time / 5;
+        tokio::select! {
+            biased;
+            result = &mut serving => return result,
+            () = sleep_while_running(warning_time) => serving.as_mut().graceful_shutdown(),
         }
         let overdue = async {
-            sleep_while_running(self.site.limits.retirement.notice_time).await;
+            sleep_while_running(notice_time - warning_time).await;
             review_until(|| self.is_overdue()).await
         };
         tokio::select! {

@@ -26,7 +26,7 @@ use tonic::Status;
 use crate::vitals;
 use crate::{
     Batch, Client, Command, Commands, HashQuery, Report,
-    budget::{LARGE_BYTES, Reservation},
+    budget::{LARGE_BYTES, PoolAccount, Reservation},
     convert, deploy, guard,
     leader_hint::LeaderHint,
     mailbox::{Mailbox, Ticket},
@@ -202,20 +202,22 @@ impl Frontend {
             Some(since) => (submission.timed_from_arrival(), since),
             None => (submission, Instant::now()),
         };
-        self.submit_for(&self.tenants.node, submission, 0, arrived).await.0
+        let node = &self.tenants.node;
+        self.submit_for(node, &node.memory, submission, 0, arrived).await.0
     }
 
     async fn submit_for(
         &self,
         tenancy: &Tenancy,
+        account: &Arc<PoolAccount>,
         submission: Submission,
         request_bytes: usize,
         arrived: Instant,
     ) -> (Answer, Option<Reservation>) {
-        let mailbox = Mailbox::new(&tenancy.memory);
+        let mailbox = Mailbox::new(account);
         let ticket = Ticket { sequence: 0, request_bytes, received: Instant::now() };
         // The submission takes the place of a body that had reserved at least as much.
-        let reservation = tenancy.memory.charge(Batch::bytes_for(request_bytes));
+        let reservation = account.charge(Batch::bytes_for(request_bytes));
         let submissions = vec![(ticket, submission)];
         let batch = Batch { mailbox: mailbox.clone(), submissions, arrived, reservation };
         self.submit(tenancy, batch);
@@ -262,8 +264,9 @@ impl Frontend {
         let arrived = if has_id { unread_since } else { Instant::now() };
         let (answer, reservation) = match route {
             Route::Submit(submission) => {
+                let Client { tenancy, account, .. } = client;
                 let (answer, reservation) =
-                    self.submit_for(&client.tenancy, submission, request_bytes, arrived).await;
+                    self.submit_for(tenancy, account, submission, request_bytes, arrived).await;
                 (convert::answer(answer), reservation)
             }
             Route::Deploy(request) => {
@@ -305,10 +308,10 @@ impl Frontend {
         report.notes.extend(warning);
         if let Some(keyring) = &self.keyring {
             report.sizes.push(("tokens_version", keyring.stored_version()));
-            if !keyring.is_confirmed() {
-                report.serving = false;
-                report.notes.push(guard::UNCONFIRMED.into());
-            }
+        }
+        if let Some(doubt) = guard::doubt_about_tokens(self) {
+            report.serving = false;
+            report.notes.push(doubt.into());
         }
         report
     }

@@ -22,7 +22,9 @@ use lockstep_platform::{
     security::{Grant, Role},
 };
 
-pub const UNCONFIRMED: &str = "it has not yet compared its tokens with a sequencer's";
+const UNCONFIRMED: &str = "it has not yet compared its tokens with a sequencer's";
+const UNCHECKED: &str = "it has not yet compared its tokens with the catalog's, for which some \
+                         partition must run";
 const NO_ROOM: &str = "this token has used its share of the node's memory: try again later";
 /// Room comes back as the token's requests are answered, and nearly all are answered within this.
 const NO_ROOM_RETRY_AFTER: Duration = Duration::from_millis(100);
@@ -67,17 +69,25 @@ fn need(path: &str) -> Need {
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Errand {
     Ordinary,
+    /// Watching the node, and for an administrator also taking bad code out of service.
     Monitoring,
     Administration,
 }
 
-pub fn errand(path: &str, is_admin: bool) -> Errand {
+pub fn errand(call: &Parts, is_admin: bool) -> Errand {
+    let path = call.uri.path();
+    // Only the body of `Execute` says what it is for, and that needs room first.
+    let steers_modules = path == "/v1/modules"
+        || call.method == Method::POST && path.starts_with("/v1/modules/")
+        || path.starts_with("/v1/procedures/")
+        || path == "/lockstep.v1.Lockstep/Execute" && call.headers.contains_key(api::URGENT_HEADER);
     match path {
         _ if need(path) == Need::Admin => Errand::Administration,
         "/healthz" | "/readyz" | "/metrics" | "/v1/status" | "/v1/overview" => Errand::Monitoring,
         "/lockstep.v1.Lockstep/GetStatus" => Errand::Monitoring,
         // A client asks this as it connects. Only an administrator's must go on without room.
         "/v1/cluster" | "/lockstep.v1.Lockstep/Describe" if is_admin => Errand::Monitoring,
+        _ if is_admin && steers_modules => Errand::Monitoring,
         _ => Errand::Ordinary,
     }
 }
@@ -104,14 +114,17 @@ pub fn admit(
         return Err(Denial { grpc: Code::Unauthenticated, ..denial("tls_required", message) });
     }
     // Read first, so that a table which arrives in between cannot make a good token look bad.
-    let confirmed = keyring.is_confirmed();
+    let knows_all = keyring.is_confirmed()
+        && (doubt_about_tokens(frontend).is_none() || keyring.table().version > 0);
     let token = bearer(&call.headers).filter(|_| encrypted);
     match (need, token.and_then(|token| keyring.find(token))) {
         (Need::Nothing | Need::Encryption, grant) => Ok(grant),
         (_, None) if token.is_none() => Err(Denial::unauthenticated(
             "this cluster is secure: set LOCKSTEP_TOKEN, or send `authorization: Bearer TOKEN`",
         )),
-        (_, None) if !confirmed => Err(Denial::unconfirmed()),
+        (_, None) if !knows_all => {
+            Err(Denial::waiting(doubt_about_tokens(frontend).unwrap_or(UNCONFIRMED)))
+        }
         (_, None) => Err(Denial::unauthenticated(BAD_TOKEN)),
         (_, grant) => Ok(grant),
     }
@@ -153,8 +166,8 @@ pub fn authorize(frontend: &Frontend, grant: &Grant, call: &Parts) -> Result<(),
 
 /// Whether a transaction may go on. Its call may have been admitted long before.
 pub fn permit(frontend: &Frontend, grant: &Grant, request: &api::Request) -> Result<(), Denial> {
-    if frontend.keyring.as_ref().is_some_and(|keyring| !keyring.is_confirmed()) {
-        return Err(Denial::unconfirmed());
+    if let Some(doubt) = doubt_about_tokens(frontend) {
+        return Err(Denial::waiting(doubt));
     }
     if grant.is_revoked() {
         return Err(Denial::unauthenticated(BAD_TOKEN));
@@ -162,6 +175,15 @@ pub fn permit(frontend: &Frontend, grant: &Grant, request: &api::Request) -> Res
     match grant.rights.objection(request) {
         Some(deed) => Err(denial("forbidden", grant.may_not(deed))),
         None => Ok(()),
+    }
+}
+
+/// Why the node's copy of the tokens may lack a revocation. It does not serve meanwhile.
+pub fn doubt_about_tokens(frontend: &Frontend) -> Option<&'static str> {
+    match frontend.keyring.as_ref()? {
+        keyring if !keyring.is_confirmed() => Some(UNCONFIRMED),
+        keyring if !keyring.is_checked() && frontend.is_sequencer() => Some(UNCHECKED),
+        _ => None,
     }
 }
 
@@ -216,8 +238,12 @@ impl Denial {
     }
 
     pub fn unconfirmed() -> Denial {
+        Denial::waiting(UNCONFIRMED)
+    }
+
+    fn waiting(why: &str) -> Denial {
         let (http, grpc) = (StatusCode::SERVICE_UNAVAILABLE, Code::Unavailable);
-        Denial { http, grpc, ..denial("not_serving", format!("the node waits: {UNCONFIRMED}")) }
+        Denial { http, grpc, ..denial("not_serving", format!("the node waits: {why}")) }
     }
 
     pub fn no_room() -> Denial {

@@ -69,7 +69,7 @@ use lockstep_platform::security::{Grant, Role};
 struct Client {
     grant: Arc<Grant>,
     tenancy: Arc<tenants::Tenancy>,
-    /// Pays for this call's body and response. For a transaction it is the tenancy's `memory`.
+    /// Pays for this call's body and response. For an ordinary call it is the tenancy's `memory`.
     account: Arc<budget::PoolAccount>,
     backlog: Arc<backlog::Backlog>,
 }

@@ -95,12 +95,16 @@ impl Drop for Server {
 
 /// Forgets the connections that have settled or ended. If too many remain, one gives way: the oldest
 /// that has had a call refused, so that a token without room cannot push out other callers'
-/// handshakes, or else the oldest of all.
+/// handshakes, or else the oldest that is not an administrator's. Those are spared only up to half
+/// of the places, since in an open cluster everybody is one.
 fn make_room(strangers: &mut VecDeque<Weak<Connection>>, max_strangers: usize) {
     strangers.retain(|it| it.upgrade().is_some_and(|it| it.is_stranger()));
     if strangers.len() > max_strangers {
         let was_refused = |it: &Weak<Connection>| it.upgrade().is_some_and(|it| it.was_refused());
-        let at = strangers.iter().position(was_refused).unwrap_or(0);
+        let is_common =
+            |it: &Weak<Connection>| it.upgrade().is_none_or(|it| !it.has_administrator());
+        let oldest_common = || strangers.iter().take(max_strangers / 2).position(is_common);
+        let at = strangers.iter().position(was_refused).or_else(oldest_common).unwrap_or(0);
         strangers.remove(at).and_then(|it| it.upgrade()).inspect(|it| it.give_way());
     }
 }

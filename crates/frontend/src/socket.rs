@@ -1,10 +1,11 @@
-//! A client's socket as HTTP sees it, with three duties beyond moving bytes.
+//! A client's socket as HTTP sees it, with four duties beyond moving bytes.
 //!
 //! - It ends the connection's turn after [`TURN_BYTES`]. HTTP/2 reads all that it can before any
 //!   call runs, so this bounds both the wait of the thread's other connections and the memory that
 //!   one turn can take.
 //! - It notes whether the client is taking what it is sent.
 //! - It follows the connection to another thread, so that the first thread is no longer woken for it.
+//! - It warns an HTTP/2 client that the connection will end. See [`Flow::must_warn`].
 
 use std::{
     io::{self, IoSlice},
@@ -14,7 +15,7 @@ use std::{
         Arc,
         atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
     },
-    task::{Context, Poll},
+    task::{Context, Poll, ready},
 };
 
 use tokio::{
@@ -25,6 +26,8 @@ use tokio::{
 use crate::backlog::Watched;
 
 const TURN_BYTES: usize = 64 << 10;
+/// HTTP/2's `GOAWAY`, with no error and the highest stream id, so that it turns down no call.
+const WARNING: &[u8] = &[0, 0, 8, 7, 0, 0, 0, 0, 0, 0x7f, 0xff, 0xff, 0xff, 0, 0, 0, 0];
 
 /// What a socket and its connection tell each other. Only the connection's task uses it.
 #[derive(Default)]
@@ -33,6 +36,13 @@ pub struct Flow {
     pub is_write_blocked: AtomicBool,
     /// Set when the connection has changed threads, and cleared when the socket has followed.
     pub has_moved: AtomicBool,
+    pub is_http2: AtomicBool,
+    /// Set to have the client make no further calls here, and cleared when the socket has begun to say so.
+    ///
+    /// The library's own shutdown takes no more calls once a ping has come back. But gRPC's clients
+    /// answer a ping ahead of the calls that they have queued, and the library then takes those
+    /// calls' frames for an error, which fails every open call. So the client is warned earlier.
+    pub must_warn: AtomicBool,
 }
 
 pub struct Socket<Stream> {
@@ -40,6 +50,8 @@ pub struct Socket<Stream> {
     /// Finds the TCP stream beneath any encryption.
     pub tcp_of: fn(&mut Stream) -> &mut TcpStream,
     pub flow: Arc<Flow>,
+    /// What is left of a warning, which goes before anything else.
+    pub unsent: &'static [u8],
 }
 
 impl<Stream: Unpin> Socket<Stream> {
@@ -52,13 +64,29 @@ impl<Stream: Unpin> Socket<Stream> {
         }
         Ok(())
     }
+}
+
+impl<Stream: AsyncWrite + Unpin> Socket<Stream> {
+    fn finish_warning(&mut self, context: &mut Context) -> Poll<io::Result<()>> {
+        while !self.unsent.is_empty() {
+            match ready!(Pin::new(self.stream.source_mut()).poll_write(context, self.unsent))? {
+                0 => return Poll::Ready(Err(io::ErrorKind::WriteZero.into())),
+                written => self.unsent = &self.unsent[written..],
+            }
+        }
+        Poll::Ready(Ok(()))
+    }
 
     fn write<T>(
         &mut self,
-        step: impl FnOnce(Pin<&mut Stream>) -> Poll<io::Result<T>>,
+        context: &mut Context,
+        step: impl FnOnce(Pin<&mut Stream>, &mut Context) -> Poll<io::Result<T>>,
     ) -> Poll<io::Result<T>> {
         self.follow()?;
-        let poll = step(Pin::new(self.stream.source_mut()));
+        let poll = match self.finish_warning(context)? {
+            Poll::Ready(()) => step(Pin::new(self.stream.source_mut()), context),
+            Poll::Pending => Poll::Pending,
+        };
         self.flow.is_write_blocked.store(poll.is_pending(), Relaxed);
         poll
     }
@@ -89,7 +117,7 @@ impl<Stream: AsyncWrite + Unpin> AsyncWrite for Socket<Stream> {
         context: &mut Context,
         bytes: &[u8],
     ) -> Poll<io::Result<usize>> {
-        self.write(|stream| stream.poll_write(context, bytes))
+        self.write(context, |stream, context| stream.poll_write(context, bytes))
     }
 
     fn poll_write_vectored(
@@ -97,7 +125,7 @@ impl<Stream: AsyncWrite + Unpin> AsyncWrite for Socket<Stream> {
         context: &mut Context,
         slices: &[IoSlice],
     ) -> Poll<io::Result<usize>> {
-        self.write(|stream| stream.poll_write_vectored(context, slices))
+        self.write(context, |stream, context| stream.poll_write_vectored(context, slices))
     }
 
     /// Otherwise HTTP would copy whole answers into a buffer that no reservation covers.
@@ -108,10 +136,16 @@ impl<Stream: AsyncWrite + Unpin> AsyncWrite for Socket<Stream> {
     /// A plain TCP stream flushes at once, which says nothing about whether the client reads.
     fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
         self.follow()?;
+        // HTTP/2 flushes in every turn, and only between frames.
+        if self.flow.must_warn.load(Relaxed) && self.flow.is_http2.load(Relaxed) {
+            self.flow.must_warn.store(false, Relaxed);
+            self.unsent = WARNING;
+        }
+        ready!(self.finish_warning(context))?;
         Pin::new(self.stream.source_mut()).poll_flush(context)
     }
 
     fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
-        self.write(|stream| stream.poll_shutdown(context))
+        self.write(context, |stream, context| stream.poll_shutdown(context))
     }
 }

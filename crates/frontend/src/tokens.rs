@@ -20,7 +20,7 @@ use lockstep_sequencer::{Answer, Caller, Wait};
 use prost::Message;
 use serde::{Deserialize, de::DeserializeOwned};
 use serde_json::Value;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until};
 use tonic::{Code, Status};
 
 use crate::{Client, Frontend, grpc, guard::Denial, json, wire};
@@ -28,6 +28,8 @@ use lockstep_platform::security::{self, Keyring, Listed, Rights, Table, Versione
 
 const TIMEOUT: Duration = Duration::from_secs(10);
 const REFRESH_INTERVAL: Duration = Duration::from_secs(2);
+const CHECK_RETRY: Duration = Duration::from_millis(50);
+const MAX_CHECK_TIME: Duration = Duration::from_secs(60);
 /// Far more than any token takes, and little enough to decode without counting.
 const MAX_BYTES: usize = 64 << 10;
 /// The node itself.
@@ -46,6 +48,7 @@ pub fn routes(frontend: Arc<Frontend>) -> Router {
 /// This is also how a false copy comes to be overruled.
 pub async fn refresh(frontend: Arc<Frontend>) {
     let Ok(desk) = Desk::new(&frontend) else { return };
+    desk.await_check().await;
     let mut last_read = Table::default();
     loop {
         let next = Instant::now() + REFRESH_INTERVAL;
@@ -75,6 +78,21 @@ impl<'a> Desk<'a> {
                 Err(wrong_node("not_a_sequencer", "this is a replica: ask a sequencer"))
             }
             Some(keyring) => Ok(Desk { frontend, keyring }),
+        }
+    }
+
+    /// The node serves nobody until this ends. So a refused read is soon repeated, and a slow one is
+    /// given more time in the next attempt.
+    async fn await_check(&self) {
+        let mut patience = REFRESH_INTERVAL;
+        while !self.keyring.is_checked() {
+            let deadline = Instant::now() + patience;
+            if self.read(Table::default(), deadline, None).await.is_err() {
+                sleep(CHECK_RETRY).await;
+            }
+            if Instant::now() >= deadline {
+                patience = MAX_CHECK_TIME.min(2 * patience);
+            }
         }
     }
 

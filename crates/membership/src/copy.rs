@@ -13,6 +13,10 @@
 //! that differs from the catalog's table is either older or false. Its holder is given the catalog's
 //! table, whatever version it claims ([`TableCopy::judge`]). Copies are told apart by [`TableStamp`].
 //!
+//! The copies of all nodes can also be old together, after a power cut or a restore, and gossip cannot
+//! tell. So a copy is *checked* only once this process has read the catalog, or has found that its
+//! copy equals a checked one. A sequencer runs no caller's transaction until then.
+//!
 //! # The invariants
 //!
 //! - A true copy is replaced only by a later true one, or by a false one that revives no token.
@@ -53,6 +57,7 @@ pub trait Versioned: Sized {
 pub struct TableCopy<Table> {
     table: Arc<Table>,
     stamp: TableStamp,
+    is_checked: bool,
     false_copies: VecDeque<TableStamp>,
     /// What each neighbour has last said that it holds, since the claims were last taken.
     claims: BTreeMap<NodeId, TableStamp>,
@@ -68,8 +73,9 @@ pub struct Claims {
 
 impl<Table: Versioned> TableCopy<Table> {
     pub fn new(table: Table) -> TableCopy<Table> {
-        let (false_copies, claims, verdicts) = Default::default();
-        TableCopy { stamp: table.stamp(), table: table.into(), false_copies, claims, verdicts }
+        let (is_checked, false_copies, claims, verdicts) = Default::default();
+        let stamp = table.stamp();
+        TableCopy { stamp, table: table.into(), is_checked, false_copies, claims, verdicts }
     }
 
     pub fn table(&self) -> &Arc<Table> {
@@ -78,6 +84,15 @@ impl<Table: Versioned> TableCopy<Table> {
 
     pub fn stamp(&self) -> TableStamp {
         self.stamp
+    }
+
+    pub fn is_checked(&self) -> bool {
+        self.is_checked
+    }
+
+    /// A neighbour's checked copy has this stamp.
+    pub(crate) fn note_checked(&mut self, stamp: TableStamp) {
+        self.is_checked |= self.stamp == stamp;
     }
 
     /// Takes in a table that the catalog is known to have held. A copy that revives one of its
@@ -114,6 +129,7 @@ impl<Table: Versioned> TableCopy<Table> {
             self.note_if_false(stamp, true_stamp);
         }
         self.overrule(own, truth);
+        self.is_checked = true;
     }
 
     pub fn take_verdicts(&mut self) -> impl Iterator<Item = (NodeId, Tokens)> + use<Table> {

@@ -42,7 +42,7 @@ pub struct Gossip {
     announced: Option<TableStamp>,
     is_confirmed: bool,
     ask_at: Time,
-    /// At most two for each message of this turn.
+    /// At most three for each message of this turn.
     replies: Vec<(NodeId, Tokens)>,
 }
 
@@ -88,6 +88,9 @@ impl Gossip {
                 copy.note_claim(from, theirs);
                 let newer = (held.version > theirs.version).then(|| copy.table().encode());
                 self.replies.push((from, Tokens::Newer(newer)));
+                if copy.is_checked() && matches!(from, NodeId::Sequencer(..)) {
+                    self.replies.push((from, Tokens::Checked(held)));
+                }
                 if theirs.version > held.version {
                     self.replies.push((from, Tokens::Have(held)));
                 }
@@ -100,6 +103,7 @@ impl Gossip {
                 self.is_confirmed |= matches!(from, NodeId::Sequencer(..));
             }
             Tokens::Overruled { stamp, table } => copy.overrule(stamp, Table::decode(&table)?),
+            Tokens::Checked(stamp) => copy.note_checked(stamp),
         }
         Ok(())
     }

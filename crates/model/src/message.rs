@@ -90,6 +90,8 @@ pub enum Tokens {
     Newer(Option<Bytes>),
     /// The receiver has claimed to hold `stamp`, but the catalog held `table` after that.
     Overruled { stamp: TableStamp, table: Bytes },
+    /// Follows a reply, if the sender's copy has been checked against the catalog since it started.
+    Checked(TableStamp),
 }
 
 /// Tells copies of the table of tokens apart, even if they claim the same version.

@@ -279,6 +279,32 @@ fn a_sequencer_that_slept_through_a_revocation_runs_nothing_until_it_has_asked()
 }
 
 #[test]
+fn sequencers_whose_copies_all_lack_a_revocation_run_nothing_until_they_have_read_the_catalog() {
+    let mut shop = Shop::open(1);
+    let stolen = shop.token("stolen", "--role admin");
+    let old_copy = fs::read(shop.site.path("shop/seq-0-0/tokens.json")).unwrap();
+    shop.site.expect(0, "token revoke stolen");
+    assert!(shop.up.stop(Signal::INT));
+    for node in &shop.cluster.nodes {
+        fs::write(shop.site.path(&format!("shop/{}/tokens.json", node.name)), &old_copy).unwrap();
+    }
+    let site = &shop.site;
+    let start = |name| site.spawn(&format!("node --dir shop --name {name}"));
+    shop.up = site.spawn("node --dir shop --name seq-0-0");
+    let _sequencers = ["seq-0-1", "seq-0-2"].map(start);
+    // An unknown token is called so only once the copies have been compared.
+    eventually(|| shop.https("seq-0-0", "unknown", "GET /v1/status") == 401);
+    assert_eq!(shop.https("seq-0-0", &stolen, "PUT /v1/keys/k"), 503);
+    let endpoint = &shop.cluster.nodes[0].api;
+    let status = site.json(0, &format!("status --endpoint {endpoint}")).to_string();
+    assert!(status.contains("its tokens with the catalog's"), "{status}");
+
+    let _replicas = ["rep-0-0", "rep-0-1", "rep-0-2"].map(start);
+    eventually(|| shop.https("seq-0-0", &stolen, "PUT /v1/keys/k") == 401);
+    eventually(|| shop.https("seq-0-0", &shop.root, "GET /v1/keys/k") == 404);
+}
+
+#[test]
 fn the_catalog_overrules_a_copy_of_the_tokens_whatever_version_it_claims() {
     let shop = Shop::open(1);
     let site = &shop.site;

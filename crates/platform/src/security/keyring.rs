@@ -2,7 +2,8 @@
 //!
 //! [`TableCopy`] has the rules by which the copy changes. It is kept in the node's folder, so a node
 //! knows its callers with every other node down, even after a restart. But it may have slept through a
-//! revocation, so it runs no transaction until its copy is *confirmed* by another sequencer's.
+//! revocation, so it runs no transaction until its copy is *confirmed* by another sequencer's, and
+//! *checked* against the catalog.
 
 use std::{
     collections::BTreeMap,
@@ -33,6 +34,8 @@ pub struct Keyring {
     news: AtomicU64,
     stored_version: AtomicU64,
     confirmed: AtomicBool,
+    /// Mirrors the copy's, so that a transaction takes no lock.
+    checked: AtomicBool,
     to_store: Sender<()>,
     /// Wakes the core thread, to tell the neighbours.
     pub(super) changed: Arc<Inbox<()>>,
@@ -62,6 +65,7 @@ impl Keyring {
             news: 0.into(),
             stored_version: version.into(),
             confirmed: false.into(),
+            checked: false.into(),
             to_store,
             changed,
         });
@@ -96,6 +100,11 @@ impl Keyring {
         self.confirmed.load(SeqCst)
     }
 
+    /// See [`TableCopy::is_checked`].
+    pub fn is_checked(&self) -> bool {
+        self.checked.load(SeqCst)
+    }
+
     pub(super) fn confirm(&self) {
         self.confirmed.store(true, SeqCst);
     }
@@ -124,7 +133,11 @@ impl Keyring {
         let after = held.copy.stamp();
         if after != before {
             held.put_in_force(&self.root_hash);
-            drop(held);
+        }
+        // Only now, so that no caller passes with a token of the table that was replaced.
+        self.checked.store(held.copy.is_checked(), SeqCst);
+        drop(held);
+        if after != before {
             if after.version <= before.version {
                 tracing::warn!(
                     "this node's table of tokens claimed version {}, and the catalog has overruled it",

@@ -1,0 +1,60 @@
+//! Taking bad code out of service while the sequencers have no room for this token's pipelines.
+//!
+//! An administrator has room outside the tokens' pool, but only for single calls that ask for it.
+
+use std::time::Duration;
+
+use futures::future::select_ok;
+use lockstep_api::{self as api, node::Group};
+use prost::Message;
+use tonic::{Code, Status, metadata::MetadataValue};
+
+use crate::{
+    Answer, Client, Request,
+    answer::reason,
+    nodes::{explain, within},
+};
+
+const STATUS_TIMEOUT: Duration = Duration::from_secs(3);
+const TIMEOUT: Duration = Duration::from_secs(10);
+
+impl Client {
+    /// Like [`Client::execute`], for listing modules, a roll-back or a switch of a procedure. If that
+    /// finds no room, the request is sent once more, to draw on the administrators' own.
+    pub async fn execute_urgently(&self, request: Request) -> Answer {
+        let answer = self.execute(request.clone()).await;
+        match &answer {
+            Answer::Refused(why) if matches!(&*why.code, "overloaded" | "unreachable") => {
+                self.send_alone(request).await.unwrap_or(answer)
+            }
+            _ => answer,
+        }
+    }
+
+    /// `None` if this too has had no effect, for want of a sequencer or of room.
+    async fn send_alone(&self, request: Request) -> Option<Answer> {
+        let stubs = self.nodes.stubs().into_iter();
+        let sequencers = stubs.filter(|(node, _)| matches!(node.group, Some(Group::Lane(_))));
+        let ask = async |(_, mut stub)| match self.nodes.status(&mut stub, STATUS_TIMEOUT).await? {
+            status if status.serving => Ok(stub),
+            _ => Err(Status::unavailable("it does not serve")),
+        };
+        let (mut stub, _) = select_ok(sequencers.map(|it| Box::pin(ask(it)))).await.ok()?;
+
+        let mut frame = Vec::new();
+        request.identified().append_to(&mut frame, 0, TIMEOUT.as_millis() as u32);
+        let mut call = tonic::Request::new(api::Requests::decode(&frame[..]).ok()?.requests.pop()?);
+        call.metadata_mut().insert(api::URGENT_HEADER, MetadataValue::from_static("1"));
+        match within(TIMEOUT + STATUS_TIMEOUT, stub.execute(call)).await {
+            Ok(answer) => Some(answer.into()),
+            // Only a refusal at the door comes with this advice.
+            Err(status)
+                if status.code() == Code::ResourceExhausted
+                    && status.metadata().contains_key("grpc-retry-pushback-ms") =>
+            {
+                None
+            }
+            Err(status) => Some(Answer::Unknown(reason("disconnected", explain(&status), true))),
+        }
+    }
+}
