@@ -6,7 +6,7 @@
 That grew with the outage, so deposits were throttled after 128 epochs. A transaction's deposits into several keys also waited as one task, so a stuck fee held up the seller's wallet too.
 
 **Fix.** A depositor no longer waits in the key's queue at all. A *sum* does, one for each key, and the depositor finishes once it has handed over its amount (`executor/schedule/deposits.rs`).
-Once the oldest unfinished epoch is 128 back, a depositor joins the last sum in the queue, unless a reader or a scan has come since. So a stuck wallet has about 128 sums, and one more for each reader that was admitted before the wallet was reported.
+Once the oldest unfinished epoch is 128 back, a depositor joins the last sum in the queue, unless a reader or a scan has come since. So a stuck wallet has about 128 sums, one more for each reader that was admitted before the wallet was reported, and a few for [landmarks](l7-deposit-cut-value.md).
 
 - **Hashes.** A merged sum changes its key once, so the value after each of its epochs never exists. The hash history counts the sums that were carried past each epoch, and gives no hash for such an epoch.
   A hash that is linear in the amounts would keep them, but could not tell `+7` from `7`, or a missing key from `0`.
@@ -25,5 +25,5 @@ exactly the sums after its own, and a host does not know where the wallet has re
 **Tests.** `fees_go_on_in_bounded_memory_while_…` in `crates/sim/tests/deposits.rs`, for a paused and a dead partition. Each demands every fee through an outage in which the wallet's replicas restart and one loses its disk.
 `fees_go_on_while_…` do the same without the wallet's partition, and without its lane. All fail on the old code. Seeds with small limits merge after 4 epochs, and every hash that a replica gives is compared with the serial run's.
 
-**Cost.** One more task for each key that a queued transaction or a collection deposits into, unless it joins another's. The wallet's partition has no hash for the epochs of an outage, so its replicas compare again only after it.
+**Cost.** One more task for each key that a queued transaction or a collection deposits into, unless it joins another's. The wallet's partition has no hash for most epochs of an outage, so its replicas compare again only after it.
 A wallet's partition that returns must first replay the collections that were kept for it, and its other keys wait for that.

@@ -16,4 +16,9 @@ Storing the sum apart from the value would save the rewriting. But the hash, the
 Unit tests in `model/deposit.rs` hold the rule itself.
 
 **Cost.** A value can pass the limit for a put by 43 bytes. A flood of deposits into long values keeps their partition checkpointing, and is not charged to its token.
-While sums wait for the ration, they merge across epochs, and those epochs have no hash.
+While sums wait for the ration, they merge across epochs, and most of those epochs have no hash.
+
+**What the fix broke.** At first *none* of them had one. So 300 small requests a second into 200 long values stopped the siblings' audit, `/v1/hash` and `lockstep verify` for as long as they came (`deposits_hide_hashes.py`).
+Now no sum is carried past a *landmark*, a multiple of the power of two next above the replica's lag. A fixed spacing would let sums pile up in an outage. This one adds a sum or two to a key each time that the lag doubles.
+The audit and `/v1/hash` give the newest epoch that has a hash, and `verify` moves to that epoch once it is past its first read. `siblings_go_on_comparing_hashes_…` fails without the landmarks.
+Under that flood a replica's newest hash is about 5 s old, where half that was its lag before, and `verify` takes 10 s or more.

@@ -1,7 +1,9 @@
 //! Comparing the replicas' state hashes.
 //!
 //! The epoch comes from a fresh ordered read, so it covers everything acknowledged so far. A
-//! replica that gives no hash for exactly that epoch is missing, and never counts as agreeing.
+//! replica that gives no hash for exactly that epoch is missing, and never counts as agreeing. One that
+//! lags, or merges deposits across epochs, may never have the freshest. So later rounds let it choose
+//! the epoch, as long as that is no older than the first read's.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -41,6 +43,8 @@ pub struct ReplicaHash {
     /// Whether it found its stored rows damaged. Only [`Client::verify`] has them checked.
     pub damaged: bool,
     scrubbing: bool,
+    /// Whether it had not reached that epoch in time, or kept no hash for it.
+    lacks_epoch: bool,
 }
 
 impl Comparison {
@@ -99,11 +103,11 @@ impl Client {
     }
 
     async fn compare(&self, max_wait: Duration, scrubs: bool) -> Result<Comparison, Error> {
-        let (started, mut first_epoch) = (Instant::now(), None);
+        let (started, mut first_epoch, mut chosen) = (Instant::now(), None, None);
         let mut deadline = started + max_wait;
         loop {
             let replacements = self.nodes.replacements();
-            let round = self.compare_once(scrubs.then_some(&mut first_epoch)).await;
+            let round = self.compare_once(scrubs, &mut first_epoch, chosen).await;
             let is_scrubbing = round.iter().flat_map(Comparison::missing).any(|it| it.scrubbing);
             if is_scrubbing && started.elapsed() < SCRUB_TIMEOUT {
                 deadline = Instant::now() + max_wait.max(PAUSE_BETWEEN_ROUNDS);
@@ -122,23 +126,43 @@ impl Client {
                 return round;
             }
             sleep(PAUSE_BETWEEN_ROUNDS).await;
+            chosen = match &round {
+                Ok(round) => self.newest_of_those_that_lack(round).await,
+                Err(_) => None,
+            };
         }
     }
 
-    /// With `first_epoch`, demands a scrub since then.
+    /// Asks each replica that lacked the round's epoch for its newest, and gives the oldest of those.
+    async fn newest_of_those_that_lack(&self, round: &Comparison) -> Option<Epoch> {
+        let lacks = |name: &str| round.missing().any(|it| it.lacks_epoch && it.node.name == name);
+        let stubs = self.nodes.stubs().into_iter().filter(|(node, _)| lacks(&node.name));
+        let answers = stubs.map(|(_, mut stub)| async move {
+            within(HASH_TIMEOUT, stub.get_hash(api::HashRequest::default())).await
+        });
+        join_all(answers).await.into_iter().flatten().map(|hash| Epoch(hash.epoch)).min()
+    }
+
+    /// Compares at `chosen`, unless that is before `first_epoch`. With `scrubs`, demands a scrub since then.
     async fn compare_once(
         &self,
-        first_epoch: Option<&mut Option<Epoch>>,
+        scrubs: bool,
+        first_epoch: &mut Option<Epoch>,
+        chosen: Option<Epoch>,
     ) -> Result<Comparison, Error> {
-        let epoch = self.execute(Read::new().key("verify")).await.committed()?.position.epoch;
-        let scrubbed_since = first_epoch.map_or(0, |first| first.get_or_insert(epoch).0);
+        let fresh = self.execute(Read::new().key("verify")).await.committed()?.position.epoch;
+        let first = *first_epoch.get_or_insert(fresh);
+        let epoch = chosen.filter(|&epoch| epoch >= first).unwrap_or(fresh);
+        let scrubbed_since = if scrubs { first.0 } else { 0 };
         let replicas = self.nodes.stubs().into_iter().filter_map(|(node, mut stub)| {
             let Some(Group::Partition(partition)) = node.group else { return None };
             Some(async move {
                 let request = api::HashRequest { epoch: epoch.0, scrubbed_since };
                 let answer = within(HASH_TIMEOUT, stub.get_hash(request)).await;
-                let [damaged, scrubbing] = [Code::DataLoss, Code::Aborted]
-                    .map(|code| answer.as_ref().is_err_and(|status| status.code() == code));
+                let code = answer.as_ref().err().map(tonic::Status::code);
+                let [damaged, scrubbing] =
+                    [Code::DataLoss, Code::Aborted].map(|it| code == Some(it));
+                let lacks_epoch = matches!(code, Some(Code::OutOfRange | Code::DeadlineExceeded));
                 let hash = match answer {
                     Ok(hash) if (hash.partition, hash.epoch) == (partition, epoch.0) => {
                         Ok(hash.hash)
@@ -151,7 +175,7 @@ impl Client {
                 let alive = hash.is_ok()
                     || within(HASH_TIMEOUT, stub.get_status(api::StatusRequest {})).await.is_ok();
                 let partition = PartitionId(partition as u16);
-                ReplicaHash { node, partition, hash, alive, damaged, scrubbing }
+                ReplicaHash { node, partition, hash, alive, damaged, scrubbing, lacks_epoch }
             })
         });
         Ok(Comparison { epoch, replicas: join_all(replicas).await, topology: self.topology() })

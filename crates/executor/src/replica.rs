@@ -232,6 +232,14 @@ impl Replica {
         }
     }
 
+    /// The newest epoch that has a hash, and that hash.
+    pub fn newest_hash(&self) -> Result<(Epoch, StateHash), NoHash> {
+        match &self.phase {
+            Phase::Running(running) => running.newest_hash(self.context.now),
+            _ => Err(NoHash::NotServing),
+        }
+    }
+
     /// Succeeds once the rows of a checkpoint of epoch `since` or later have been found to add up to
     /// its hash. If they do not, the job that reads them fails.
     pub fn inspect(&mut self, now: Time, since: Epoch) -> Result<(), NoHash> {

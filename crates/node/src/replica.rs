@@ -62,8 +62,11 @@ pub fn run(node: &mut Node, inspected: &mut Option<Epoch>) -> Result<(), NodeErr
                     if scrubbed == Err(NoHash::Scrubbing) {
                         *inspected = scrubbed_since.max(*inspected);
                     }
-                    let epoch = epoch.unwrap_or_else(|| core.status(now).complete);
-                    _ = reply.send(scrubbed.and(core.hash_at(epoch)).map(|hash| (epoch, hash)));
+                    let hash = match epoch {
+                        Some(epoch) => core.hash_at(epoch).map(|hash| (epoch, hash)),
+                        None => core.newest_hash(),
+                    };
+                    _ = reply.send(scrubbed.and(hash));
                 }
                 Command::Evidence(reply) => {
                     _ = reply

@@ -328,10 +328,8 @@ fn deposits_into_ever_new_keys_behind_a_stuck_scan_are_refused_before_they_pile_
     world.settle();
 }
 
-/// Each request is tiny, and has eight of the longest values rewritten.
-#[test]
-fn deposits_into_long_values_keep_them_and_take_neither_the_memory_nor_the_disk_of_others() {
-    const KEYS: usize = 96;
+/// Puts `long` into that many keys of partition 0, whose replicas have little memory.
+fn with_long_values(long: &str, count: usize, disk_us: Micros) -> (World, Vec<String>) {
     let mut scenario = calm();
     let Memory { checkpoint_bytes, load_bytes, .. } = Memory::of(Memory::MIN_BUDGET_BYTES / 8);
     scenario.settings.memory = Memory {
@@ -340,15 +338,23 @@ fn deposits_into_long_values_keep_them_and_take_neither_the_memory_nor_the_disk_
         load_bytes,
         ..scenario.settings.memory
     };
-    scenario.disk_us = 30 * MS;
+    scenario.disk_us = disk_us;
     let mut world = started(scenario);
-    let long = "z".repeat(limits::VALUE_BYTES);
-    let keys = Vec::from_iter((0..KEYS).map(|at| world.tag_on(PartitionId(0), &format!("v{at}"))));
+    let keys = Vec::from_iter((0..count).map(|at| world.tag_on(PartitionId(0), &format!("v{at}"))));
     for key in &keys {
-        let put = Mutation::Put(key.clone().into(), long.clone().into());
+        let put = Mutation::Put(key.clone().into(), long.into());
         let put = send(&mut world, Vec::new(), update([put]));
         commits(&mut world, put);
     }
+    (world, keys)
+}
+
+/// Each request is tiny, and has eight of the longest values rewritten.
+#[test]
+fn deposits_into_long_values_keep_them_and_take_neither_the_memory_nor_the_disk_of_others() {
+    const KEYS: usize = 96;
+    let long = "z".repeat(limits::VALUE_BYTES);
+    let (mut world, keys) = with_long_values(&long, KEYS, 30 * MS);
 
     // The simulator holds the cache to its share throughout.
     let mut sent = Vec::new();
@@ -368,6 +374,28 @@ fn deposits_into_long_values_keep_them_and_take_neither_the_memory_nor_the_disk_
     world.run_for(SECOND);
     let read = send(&mut world, vec![Access::read(keys[0].clone())], Op::Read);
     assert!(commits(&mut world, read) == long + " + 10");
+    world.settle();
+}
+
+/// Some sum is always waiting for the ration, and takes in the amounts of later epochs.
+#[test]
+fn siblings_go_on_comparing_hashes_through_a_flood_of_deposits_into_long_values() {
+    let (mut world, keys) = with_long_values(&"z".repeat(limits::VALUE_BYTES), 48, 5 * MS);
+    let count = |world: &World, event| {
+        replicas_of(0).map(|node| world.replica_status(node).unwrap().counters.get(event))
+    };
+    for period in 0..3 {
+        let before = [Event::SumsMerged, Event::HashesAgreed].map(|it| (it, count(&world, it)));
+        for keys in keys.chunks(limits::DEPOSIT_KEYS).cycle().take(400) {
+            let deposits = keys.iter().map(|key| Mutation::Deposit(key.clone().into(), 1));
+            send(&mut world, Vec::new(), update(deposits));
+            world.run_for(10 * MS);
+        }
+        for (event, before) in before {
+            let grew = count(&world, event).iter().zip(before).all(|(&now, before)| now > before);
+            assert!(grew, "no {event:?} in period {period}");
+        }
+    }
     world.settle();
 }
 

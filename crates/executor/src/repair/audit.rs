@@ -1,6 +1,6 @@
 //! Siblings compare state hashes all the time, so that a replica that has gone wrong is found.
 //!
-//! Every replica sends its siblings the hash of its newest complete epoch. When two hashes for one
+//! Every replica sends its siblings the newest hash that it has. When two hashes for one
 //! epoch differ, the two replicas are in *dispute*, and both ask the third. The replica that is
 //! outvoted gives up its state and copies a sibling's. Until the third has answered, neither can be
 //! trusted. So after a grace period both go *mute*: they go on executing, but send no results and
@@ -13,7 +13,10 @@ use std::time::Duration;
 
 use lockstep_model::{Epoch, Event, NodeId, StateHash, Time, message::Sibling, store::Fault};
 
-use crate::{context::Context, schedule::NoHash};
+use crate::{
+    context::Context,
+    schedule::{HashHistory, NoHash},
+};
 
 pub struct Audit {
     siblings: [Peer; 2],
@@ -120,13 +123,14 @@ impl Audit {
         self.siblings.iter_mut().find_map(comparable)
     }
 
-    pub fn poll(&mut self, complete: Epoch, hash: Option<StateHash>, context: &mut Context) {
+    pub fn poll(&mut self, hash_history: &HashHistory, context: &mut Context) {
         if context.now >= self.next {
             let open = self.disputes().filter(|(_, dispute)| !dispute.won);
             let newest = open.map(|(_, dispute)| dispute.epoch).max();
+            let known = hash_history.newest();
             for peer in &self.siblings {
-                if let Some(hash) = hash {
-                    context.send(peer.node, Sibling::Hash(complete, hash));
+                if let Some((epoch, hash)) = known {
+                    context.send(peer.node, Sibling::Hash(epoch, hash));
                 }
                 if let Some(epoch) = newest {
                     context.send(peer.node, Sibling::WantHash(epoch));

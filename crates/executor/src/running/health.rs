@@ -51,6 +51,15 @@ impl Running {
         self.scheduler.hash_history.hash_at(epoch)
     }
 
+    /// A hash from before it had caught up must not pass for the newest either.
+    pub fn newest_hash(&self, now: Time) -> Result<(Epoch, StateHash), NoHash> {
+        let hash_history = &self.scheduler.hash_history;
+        let newest = hash_history.newest().map(|(epoch, _)| epoch);
+        let recent = newest.filter(|&epoch| self.subscription.has_caught_up(epoch));
+        let epoch = recent.unwrap_or(hash_history.complete().next());
+        Ok((epoch, self.hash_at(epoch, now)?))
+    }
+
     /// Why it is not serving, if it is not.
     pub fn impediment(&self, now: Time) -> Option<String> {
         let (admitted, unfinished) = (self.admitted(), self.scheduler.unfinished());

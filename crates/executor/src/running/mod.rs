@@ -195,7 +195,7 @@ impl Running {
         {
             self.audit.compare(from, epoch, theirs, hash_history.hash_at(epoch), context)?;
         }
-        self.audit.poll(hash_history.complete(), hash_history.complete_hash(), context);
+        self.audit.poll(hash_history, context);
 
         if !winding_down {
             self.start_loads(context);

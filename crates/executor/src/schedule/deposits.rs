@@ -17,6 +17,11 @@
 //! between are given up. A key then has one waiting sum after each waiting reader, and readers are
 //! [throttled](super::stuck).
 //!
+//! A caller can keep sums waiting for ever, and must not thereby stop replicas from being compared. So
+//! no sum is carried past a *landmark*: a multiple of the power of two next above the replica's lag.
+//! Siblings with different lags share the landmarks of the slower one. In an outage the landmarks move
+//! apart, so a key gets only a sum or two more each time that the outage doubles.
+//!
 //! Invariants:
 //!
 //! - No task that reads or writes a key, or names a prefix of its tag, is ordered between two
@@ -177,15 +182,13 @@ impl Scheduler {
         counters: &mut Counters,
     ) -> TaskId {
         let prefix_requests = self.locks.prefix_requests(tag_of(&key));
-        let merges_epochs = self.hash_history.complete()
-            < epoch.back(self.tuning.merge_sums_after_epochs)
-            || !self.ration.waiting.is_empty();
+        let joins_from = self.oldest_to_join(epoch);
         if let Some(id) = self.locks.last_in_queue(&key)
             && let last = &mut self.tasks[id.0]
             && matches!(&last.task.duty, Duty::Deposit(it) if it.prefix_requests == prefix_requests)
             // One that holds the lock takes no more, or a busy key would never be changed.
             && last.ungranted > 0
-            && (last.task.epoch == epoch || merges_epochs)
+            && last.task.epoch >= joins_from
         {
             if last.task.epoch < epoch {
                 counters.count(Event::SumsMerged);
@@ -199,6 +202,18 @@ impl Scheduler {
         self.hash_history.begin_sum(epoch);
         let task = Task { epoch, time, duty: Duty::Deposit(sum) };
         self.enqueue(task, Sent::Nothing, now, false, counters)
+    }
+
+    /// The oldest epoch whose sum may take in an amount of `epoch`.
+    fn oldest_to_join(&self, epoch: Epoch) -> Epoch {
+        let (lag, usual_lag) =
+            (epoch.0 - self.hash_history.complete().0, self.tuning.merge_sums_after_epochs);
+        if lag <= usual_lag && self.ration.waiting.is_empty() {
+            return epoch;
+        }
+        let spacing = lag.max(usual_lag).next_power_of_two();
+        let last_landmark = Epoch(epoch.0.next_multiple_of(spacing) - spacing);
+        last_landmark.next()
     }
 
     fn wake_sum(&mut self, id: TaskId) {

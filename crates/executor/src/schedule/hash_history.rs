@@ -110,9 +110,11 @@ impl HashHistory {
         self.sums.complete
     }
 
-    /// The hash at that epoch, if it is known.
-    pub fn complete_hash(&self) -> Option<StateHash> {
-        (self.sums.carried == 0).then_some(self.sums.hash)
+    /// The newest epoch whose hash is known, and that hash.
+    pub fn newest(&self) -> Option<(Epoch, StateHash)> {
+        let known = self.history.iter().rposition(|(_, hash)| hash.is_some())?;
+        let until = self.history.get(known + 1).map_or(self.sums.complete, |it| it.0.back(1));
+        Some((until, self.history[known].1?))
     }
 
     pub fn hash_at(&self, epoch: Epoch) -> Result<StateHash, NoHash> {
@@ -220,14 +222,17 @@ mod tests {
         (1..=4).for_each(|epoch| _ = before.finish_tasks(Epoch(epoch), 1, StateHash(1)));
         before.settle(Epoch(4), &tuning);
         assert_eq!(before.hash_at(Epoch(1)), Ok(StateHash(1)));
+        assert_eq!(before.newest(), Some((Epoch(1), StateHash(1))));
         assert_eq!(before.sums().open().count(), 0);
 
         for mut history in [HashHistory::new(before.sums().clone()), before] {
-            assert_eq!((history.complete(), history.complete_hash()), (Epoch(3), None));
+            assert_eq!(history.complete(), Epoch(3));
+            assert_eq!(history.hash_at(Epoch(3)), Err(NoHash::Forgotten));
             history.finish_sum(Epoch(4), StateHash(10));
             history.settle(Epoch(4), &tuning);
             let hashes = [2, 3, 4].map(|epoch| history.hash_at(Epoch(epoch)).ok());
             assert_eq!(hashes, [None, None, Some(StateHash(14))]);
+            assert_eq!(history.newest(), Some((Epoch(4), StateHash(14))));
         }
     }
 

@@ -35,8 +35,7 @@ use std::{collections::VecDeque, time::Duration};
 use arguments::Arguments;
 pub use arguments::{ArgumentChanges, StoredArguments};
 pub use deposits::{Amounts, Sum};
-use hash_history::HashHistory;
-pub use hash_history::{NoHash, Sums};
+pub use hash_history::{HashHistory, NoHash, Sums};
 use loads::Loads;
 use locks::{Blocked, Claims, Kind, Locks};
 use lockstep_model::{
