@@ -13,3 +13,7 @@ reserved for a stream.
 **Test.** `no_error_quotes_a_long_path_or_message` and `a_method_that_is_spelt_with_escapes_is_no_method`, in `frontend/abuse_tests.rs`.
 
 **Cost.** The message of a refusal has at most 1 KiB, and that of a gRPC error at most 768 bytes.
+
+**Found later.** A pipeline's large answer was charged to nobody while it was being encoded, so other answers could take its room, and the account ended up overdrawn. That is the likely reason why
+`pipelines_that_read_nothing_spend_the_same_budget` failed once in 150 runs on a busy machine. The answer now stays charged until its frame is, and that test passed 500 times in a row.
+`a_pipelines_large_answer_stays_charged_while_it_is_encoded` pins it.

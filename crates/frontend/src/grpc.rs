@@ -16,7 +16,7 @@ use axum::{
     routing::post,
 };
 use bytes::Bytes;
-use futures::{TryStreamExt, stream};
+use futures::{StreamExt, TryStreamExt, stream};
 use lockstep_api::{self as api, lockstep_server::SERVICE_NAME};
 use prost::Message;
 use tonic::Status;
@@ -63,10 +63,15 @@ async fn call(
             let chunks = Watched::new(request.into_body().into_data_stream(), backlog.clone());
             let memory = client.tenancy.memory.clone();
             let input = Messages::of_pipeline(chunks, memory.clone()).map_err(Status::from);
-            let answers =
+            let mut pipeline =
                 Pipeline::new(frontend.clone(), Client { backlog, ..client.clone() }, input);
-            let frame = move |answers| room.cover(framing::frame(&answers), &memory);
-            framing::respond(answers.map_ok(frame))
+            framing::respond(stream::poll_fn(move |context| {
+                pipeline.poll_next_unpin(context).map_ok(|answers| {
+                    let frame = framing::frame(&answers);
+                    pipeline.release_encoded();
+                    room.cover(frame, &memory)
+                })
+            }))
         }
         "Describe" => unary(request, |_| async { Ok(frontend.describe()) }).await,
         "GetStatus" => unary(request, |_| async { Ok(frontend.status(client).await) }).await,

@@ -61,6 +61,8 @@ pub struct Pipeline<Input> {
     undecoded: Bytes,
     mailbox: Arc<Mailbox>,
     unsent: vec::IntoIter<Letter>,
+    /// For the large answers of the last message, until it has been encoded.
+    encoding: Vec<Reservation>,
     deploys: FuturesUnordered<BoxFuture<'static, api::Answer>>,
     /// Large requests that the helper thread is decoding, each with the time of its arrival.
     decoding: FuturesUnordered<BoxFuture<'static, (Routed, Instant)>>,
@@ -82,6 +84,7 @@ impl<Input: Stream<Item = Result<Bytes, Status>> + Unpin> Pipeline<Input> {
             input: Some(input),
             failure: None,
             undecoded: Bytes::new(),
+            encoding: Vec::new(),
             unsent: vec::IntoIter::default(),
             deploys: FuturesUnordered::new(),
             decoding: FuturesUnordered::new(),
@@ -209,6 +212,11 @@ impl<Input: Stream<Item = Result<Bytes, Status>> + Unpin> Pipeline<Input> {
         self.frontend.submit(tenancy, Batch { mailbox, submissions, arrived, reservation });
     }
 
+    /// Call it once the last message is encoded, just before its frame is charged instead.
+    pub fn release_encoded(&mut self) {
+        self.encoding = Vec::new();
+    }
+
     fn take_answers(&mut self, context: &mut Context, answers: &mut Vec<api::Answer>) {
         while let Poll::Ready(Some(answer)) = self.deploys.poll_next_unpin(context) {
             answers.push(answer);
@@ -221,8 +229,9 @@ impl<Input: Stream<Item = Result<Bytes, Status>> + Unpin> Pipeline<Input> {
         let mut bytes = 0;
         answers.reserve(self.unsent.len().min(BATCH_REQUESTS));
         while bytes < MESSAGE_BYTES
-            && let Some((ticket, answer, _reservation)) = self.unsent.next()
+            && let Some((ticket, answer, reservation)) = self.unsent.next()
         {
+            self.encoding.extend(reservation);
             self.in_flight -= 1;
             self.in_flight_bytes -= ticket.request_bytes;
             let answer = api::Answer { sequence: ticket.sequence, ..convert::answer(answer) };
@@ -242,6 +251,7 @@ impl<Input: Stream<Item = Result<Bytes, Status>> + Unpin> Stream for Pipeline<In
 
     fn poll_next(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<Option<Self::Item>> {
         let (mut answers, received) = (Vec::new(), Instant::now());
+        self.release_encoded();
         self.take_requests(received, context, &mut answers);
         self.take_decoded(context, &mut answers);
         self.take_answers(context, &mut answers);

@@ -372,7 +372,7 @@ async fn pipelines_that_read_nothing_spend_the_same_budget() {
     while node.submitted.load(SeqCst) < 4 * callers.len() {
         tokio::task::yield_now().await;
     }
-    // An answer is not charged while it is being encoded, so the budget must be spent and stay so.
+    // The budget must be spent and stay so.
     let is_spent = |_| {
         thread::sleep(Duration::from_millis(20));
         node.http("POST /v1/read", r#"{"keys": ["k"]}"#).0 == 504
@@ -380,6 +380,25 @@ async fn pipelines_that_read_nothing_spend_the_same_budget() {
     assert!((0..100).any(|_| (0..25).all(is_spent)), "unread answers are not charged");
     drop(callers);
     assert_budget_comes_back(&node);
+}
+
+/// Otherwise other answers take its room meanwhile, and the account is overdrawn by its frame.
+#[tokio::test]
+async fn a_pipelines_large_answer_stays_charged_while_it_is_encoded() {
+    let reactor = Reactor::new().unwrap();
+    let frontend = Arc::new(frontend("seq-0-0", &reactor));
+    let client = Client::anyone(&frontend);
+    let request = api::Requests { requests: vec![read(0, "k")] }.encode_to_vec();
+    let input = stream::iter([Ok(request.into())]);
+    let mut pipeline = Pipeline::new(frontend.clone(), client.clone(), input);
+    assert!(pipeline.next().now_or_never().is_none());
+    let Some(Command::Submit(batch)) = frontend.commands.take().pop() else { panic!("none came") };
+    let huge = Answer::Decided(AT, Ok(Output::Value(vec![b'x'; 8 << 20].into())));
+    batch.mailbox.put(batch.submissions[0].0, huge);
+    let _answers = pipeline.next().await;
+    assert!(client.tenancy.memory.held() >= 8 << 20);
+    pipeline.release_encoded();
+    assert!(client.tenancy.memory.held() < 8 << 20);
 }
 
 #[test]
