@@ -62,6 +62,7 @@ func deliver(ctx context.Context, rs *routes, request *pb.Request) *pb.Answer {
 
 	var known knowledge
 	var last *route
+	var sentAfterMs uint64
 	home := rs.topology.homeLane(request)
 	out, replies := map[*route]bool{}, make(chan reply, maxCopies)
 	review, backOff := time.After(0), backOffMin
@@ -79,8 +80,12 @@ func deliver(ctx context.Context, rs *routes, request *pb.Request) *pb.Answer {
 		case <-review:
 			if len(out) < maxCopies && mayRetry() {
 				if r := rs.pick(home, out, last); r != nil {
+					// The date stays as it is once any copy may have run.
+					if len(out) == 0 && known.saved == nil && known.unknown == nil {
+						sentAfterMs = rs.logTime()
+					}
 					out[r], last = true, r
-					go func() { replies <- reply{r, send(ctx, rs, r, request, answerBy)} }()
+					go func(date uint64) { replies <- reply{r, send(ctx, rs, r, request, date, answerBy)} }(sentAfterMs)
 				}
 			}
 			if len(out) == 0 {
@@ -101,14 +106,15 @@ func deliver(ctx context.Context, rs *routes, request *pb.Request) *pb.Answer {
 	return known.conclude(0)
 }
 
-func send(ctx context.Context, rs *routes, r *route, request *pb.Request, answerBy time.Time) *pb.Answer {
+func send(ctx context.Context, rs *routes, r *route, request *pb.Request, sentAfterMs uint64, answerBy time.Time) *pb.Answer {
 	sent := time.Now()
 	answer, err := r.stub.Execute(ctx, &pb.Request{
-		Id:         request.Id,
-		IdIsRandom: request.IdIsRandom,
-		SavedOnly:  request.SavedOnly,
-		TimeoutMs:  uint32(clamp(answerBy.Sub(sent), time.Millisecond, time.Minute).Milliseconds()),
-		Operation:  request.Operation,
+		Id:          request.Id,
+		IdIsRandom:  request.IdIsRandom,
+		SavedOnly:   request.SavedOnly,
+		TimeoutMs:   uint32(clamp(answerBy.Sub(sent), time.Millisecond, time.Minute).Milliseconds()),
+		SentAfterMs: &sentAfterMs,
+		Operation:   request.Operation,
 	})
 	rs.settle(r, answer, time.Since(sent))
 	if err != nil {
@@ -150,7 +156,9 @@ func (k *knowledge) learn(answer *pb.Answer) {
 		k.saved = answer
 	case pb.Status_STATUS_REFUSED:
 		k.refused = answer
-		k.final = k.final || !answer.Reason.GetRetryable() || overloadCodes[answer.Reason.GetCode()]
+		// After too_old, the client may have known only an old time, and the answer has told it better.
+		code := answer.Reason.GetCode()
+		k.final = k.final || !answer.Reason.GetRetryable() && code != "too_old" || overloadCodes[code]
 	default:
 		k.unknown = answer
 	}

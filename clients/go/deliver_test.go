@@ -34,6 +34,7 @@ type script struct {
 	answers []*pb.Answer
 	mu      sync.Mutex
 	ids     []string
+	dates   []uint64
 }
 
 func (s *script) Describe(context.Context, *pb.DescribeRequest) (*pb.Cluster, error) {
@@ -47,6 +48,7 @@ func (s *script) GetStatus(context.Context, *pb.StatusRequest) (*pb.NodeStatus, 
 func (s *script) Execute(ctx context.Context, request *pb.Request) (*pb.Answer, error) {
 	s.mu.Lock()
 	s.ids = append(s.ids, string(request.Id))
+	s.dates = append(s.dates, request.GetSentAfterMs())
 	answer := commit
 	if len(s.ids) <= len(s.answers) {
 		answer = s.answers[len(s.ids)-1]
@@ -112,6 +114,32 @@ func TestTheAnswerIsTheMostThatAllCopiesAllow(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+func TestARequestKeepsItsDateOnceACopyMayHaveRun(t *testing.T) {
+	tooOld := func(logTimeMs uint64) *pb.Answer {
+		answer := verdict(pb.Status_STATUS_REFUSED, "too_old", "", false)
+		answer.LogTimeMs = logTimeMs
+		return answer
+	}
+	s := serve(t, 600, []*pb.Answer{tooOld(20), crash, tooOld(30), commit})
+	s.cluster.LogTimeMs = 10
+	client, err := Connect(context.Background(), s.cluster.Nodes[0].Address, Config{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer client.Close()
+	if _, err := client.Execute(context.Background(), Call{Writes: []string{"k"}}); err != nil {
+		t.Fatal(err)
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	// On a busy machine a hedge may go out before the first answer is in, and so fix the first date.
+	for _, date := range s.dates[1:] {
+		if s.dates[0] != 10 || date != s.dates[1] || date != 10 && date != 20 {
+			t.Errorf("the copies had the dates %v", s.dates)
+		}
 	}
 }
 

@@ -57,6 +57,8 @@ type routes struct {
 	replacements uint64
 	// A moving average of the time from sending a copy to its outcome.
 	usualWait time.Duration
+	// The newest log time that any sequencer has told.
+	logTimeMs uint64
 }
 
 func openRoutes(cluster *pb.Cluster, dial dialer) (*routes, error) {
@@ -74,6 +76,7 @@ func openRoutes(cluster *pb.Cluster, dial dialer) (*routes, error) {
 func (rs *routes) follow(cluster *pb.Cluster) error {
 	rs.mu.Lock()
 	defer rs.mu.Unlock()
+	rs.hearTimeLocked(cluster.LogTimeMs)
 	var replacements uint64
 	for _, node := range cluster.Nodes {
 		replacements += uint64(node.Replacements)
@@ -113,6 +116,7 @@ func (rs *routes) watch(r *route) {
 		rs.mu.Lock()
 		r.leader, r.behind = status.GetLaneLeader(), !status.GetServing()
 		r.quiet = r.quiet && err != nil
+		rs.hearTimeLocked(status.GetLogTimeMs())
 		moved := status.GetReplacements() > rs.replacements
 		rs.mu.Unlock()
 		// If this fails, the next status leads here again.
@@ -179,6 +183,7 @@ func (rs *routes) settle(r *route, answer *pb.Answer, wait time.Duration) {
 	rs.mu.Lock()
 	defer rs.mu.Unlock()
 	r.owed--
+	rs.hearTimeLocked(answer.GetLogTimeMs())
 	if answer != nil {
 		r.silentSince, r.quiet = time.Now(), false
 		r.behind = r.behind || answer.Reason.GetCode() == "draining"
@@ -194,6 +199,18 @@ func (rs *routes) settle(r *route, answer *pb.Answer, wait time.Duration) {
 		// One straggler must not make the client slow to notice the next.
 		rs.usualWait += (clamp(wait, 0, 2*rs.quietAfterLocked()) - rs.usualWait) / 16
 	}
+}
+
+func (rs *routes) hearTimeLocked(logTimeMs uint64) {
+	if logTimeMs > rs.logTimeMs {
+		rs.logTimeMs = logTimeMs
+	}
+}
+
+func (rs *routes) logTime() uint64 {
+	rs.mu.Lock()
+	defer rs.mu.Unlock()
+	return rs.logTimeMs
 }
 
 func (rs *routes) quietAfter() time.Duration {

@@ -30,13 +30,18 @@ STORIES = {
 
 @asynccontextmanager
 async def scripted(
-    answers: list[pb.Answer | str], ids: list[bytes], request_ttl_s: int = 600
+    answers: list[pb.Answer | str],
+    ids: list[bytes],
+    request_ttl_s: int = 600,
+    dates: list[int] | None = None,
 ) -> AsyncIterator[lockstep.Client]:
     """A client of three sequencers, which give the nth copy to reach any of them the nth answer."""
     script = iter(answers)
 
     async def execute(request: bytes, context: Any) -> bytes:
         ids.append(pb.Request.FromString(request).id)
+        if dates is not None:
+            dates.append(pb.Request.FromString(request).sent_after_ms)
         answer = next(script, COMMIT)
         if isinstance(answer, pb.Answer):
             return answer.SerializeToString()
@@ -45,7 +50,8 @@ async def scripted(
         raise await context.abort(grpc.StatusCode.UNAVAILABLE, "gone")
 
     async def describe(request: bytes, context: Any) -> bytes:
-        return pb.Cluster(nodes=nodes, request_ttl_s=request_ttl_s).SerializeToString()
+        cluster = pb.Cluster(nodes=nodes, request_ttl_s=request_ttl_s, log_time_ms=10)
+        return cluster.SerializeToString()
 
     async def status(request: bytes, context: Any) -> bytes:
         return pb.NodeStatus(serving=True).SerializeToString()
@@ -96,6 +102,21 @@ def test_overload_is_reported_with_the_clusters_advice() -> None:
     with pytest.raises(lockstep.Refused, match=r"not now \(retry in 250 ms\)") as refusal:
         asyncio.run(story())
     assert refusal.value.retry_after == 0.25
+
+
+def test_a_request_keeps_its_date_once_a_copy_may_have_run() -> None:
+    def too_old(log_time_ms: int) -> pb.Answer:
+        reason = pb.Reason(code="too_old")
+        return pb.Answer(status=pb.STATUS_REFUSED, reason=reason, log_time_ms=log_time_ms)
+
+    async def story() -> None:
+        async with scripted([too_old(20), CRASH, too_old(30)], [], dates=dates) as client:
+            await client.execute(CLAIM)
+
+    dates: list[int] = []
+    asyncio.run(story())
+    # On a busy machine a hedge may go out before the first answer is in, and so fix the first date.
+    assert dates[0] == 10 and set(dates[1:]) in ({20}, {10})
 
 
 def test_retries_end_before_the_cluster_can_forget_the_id() -> None:

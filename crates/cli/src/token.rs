@@ -77,7 +77,14 @@ pub async fn run(args: Args) -> anyhow::Result<Exit> {
     match args.action {
         Action::Create { name, role, allow, read, weight, connection } => {
             let client = connection.open().await?;
-            let token = api::Token { name, role, procedures: allow, read, weight: weight.into() };
+            let token = api::Token {
+                name,
+                role,
+                procedures: allow,
+                read,
+                weight: weight.into(),
+                sent_after_ms: None,
+            };
             let api::NewToken { secret, version } = client.create_token(token).await?;
             let behind = await_spread(&client, version).await;
             match connection.json {
@@ -97,7 +104,7 @@ pub async fn run(args: Args) -> anyhow::Result<Exit> {
         }
         Action::List(connection) => {
             let list = connection.open().await?.list_tokens().await?;
-            let line = |api::Token { name, role, procedures, read, weight }: &api::Token| {
+            let line = |api::Token { name, role, procedures, read, weight, .. }: &api::Token| {
                 let reads = if *read { " (and reads)" } else { "" };
                 format!("{name}\t{role}\t{weight}\t{}{reads}", procedures.join(","))
             };

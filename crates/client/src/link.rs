@@ -39,6 +39,7 @@ pub(crate) enum Event {
     Status {
         serving: bool,
         leader: bool,
+        log_time_ms: u64,
     },
 }
 
@@ -102,7 +103,11 @@ async fn watch(
     let mut stub = LockstepClient::new(channel);
     loop {
         if let Ok(status) = nodes.status(&mut stub, STATUS_TIMEOUT).await {
-            let event = Event::Status { serving: status.serving, leader: status.lane_leader };
+            let event = Event::Status {
+                serving: status.serving,
+                leader: status.lane_leader,
+                log_time_ms: status.log_time_ms,
+            };
             let _ = events.send((route, event)).await;
         }
         sleep(STATUS_INTERVAL).await;

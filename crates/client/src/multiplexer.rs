@@ -65,6 +65,8 @@ struct Multiplexer {
     next_sequence: u64,
     default_timeout: Duration,
     max_timeout: Duration,
+    /// The newest that any sequencer has told.
+    log_time_ms: u64,
     /// A moving average of the time from sending a copy to its outcome.
     usual_wait: Duration,
     /// In requests submitted.
@@ -145,6 +147,7 @@ impl Multiplexer {
             default_timeout,
             topology: nodes.topology,
             max_timeout: max_timeout(&nodes.cluster),
+            log_time_ms: nodes.cluster.log_time_ms,
             usual_wait: Duration::ZERO,
             hedge_credit: 0,
             stalled: false,
@@ -194,6 +197,7 @@ impl Multiplexer {
         let Some(route) = route else { return self.find_no_route(sequence) };
         let pending = self.pending.get_mut(&sequence).expect("only pending requests are sent");
         let timeout_ms = (pending.deadline - self.now).as_millis().clamp(1, SERVER_TIMEOUT_MAX_MS);
+        pending.date(self.log_time_ms);
         self.routes[route].send(&pending.submission.request, sequence, timeout_ms as u32, self.now);
         pending.copies.push(route);
         pending.last_sent = Some((route, self.now));
@@ -241,7 +245,8 @@ impl Multiplexer {
                 self.routes[route].reset(Some(stream));
             }
             Event::Denied(why) => _ = self.denials.insert(route, why),
-            Event::Status { serving, leader } => {
+            Event::Status { serving, leader, log_time_ms } => {
+                self.log_time_ms = self.log_time_ms.max(log_time_ms);
                 (self.routes[route].serving, self.routes[route].leader) = (serving, leader);
             }
             Event::Answers(answers) => {
@@ -250,6 +255,7 @@ impl Multiplexer {
                     routes::follow_leader(&mut self.routes, route, zone);
                 }
                 for answer in answers {
+                    self.log_time_ms = self.log_time_ms.max(answer.log_time_ms);
                     self.on_answer(route, answer.sequence, answer.into());
                 }
             }

@@ -58,6 +58,13 @@ impl Pending {
         }
     }
 
+    /// Dates the next copy. The date stays as it is once any copy may have run.
+    pub fn date(&mut self, log_time_ms: u64) {
+        if self.copies.is_empty() && !self.in_doubt && self.saved.is_none() {
+            self.submission.request.sent_after_ms = log_time_ms;
+        }
+    }
+
     /// Notes that the copy on this route ended with less than an outcome.
     pub fn copy_ended(&mut self, route: usize, answer: Answer) {
         self.copies.retain(|copy| *copy != route);
@@ -71,7 +78,9 @@ impl Pending {
                 self.saved = Some(self.saved.map_or(position, |known| known.min(position)));
             }
             Answer::Refused(reason) => {
-                self.shed |= !reason.retryable || OVERLOAD_CODES.contains(&&*reason.code);
+                // The client may have known only an old time, and the answer has told it better.
+                let is_final = !reason.retryable && reason.code != "too_old";
+                self.shed |= is_final || OVERLOAD_CODES.contains(&&*reason.code);
                 self.last_reason = Some(Box::new(reason));
             }
             Answer::Unknown(reason) => {
@@ -94,5 +103,29 @@ impl Pending {
         }
         let unreachable = || reason("unreachable", "no sequencer could be reached", true);
         Answer::Refused(last.unwrap_or_else(unreachable))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_request_keeps_its_date_once_a_copy_may_have_run() {
+        let too_old = Answer::Refused(reason("too_old", "", false));
+        let lost = Answer::Unknown(reason("disconnected", "", true));
+        let saved = Answer::Saved(Position::default());
+        for (answer, date) in [(Some(too_old), 20), (Some(lost), 10), (Some(saved), 10), (None, 10)]
+        {
+            let submission = Submission { request: Request::default(), done: Box::new(|_, _| {}) };
+            let mut pending = Pending::new(submission, Instant::now(), Instant::now());
+            pending.date(10);
+            pending.copies.push(0);
+            if let Some(answer) = answer {
+                pending.copy_ended(0, answer);
+            }
+            pending.date(20);
+            assert_eq!((pending.submission.request.sent_after_ms, pending.shed), (date, false));
+        }
     }
 }

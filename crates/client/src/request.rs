@@ -43,6 +43,8 @@ pub struct Request {
     pub(crate) is_unrepeatable: bool,
     pub(crate) saved_only: bool,
     pub(crate) timeout: Option<Duration>,
+    /// The newest log time known before the first copy that may have run. Only one with an id needs it.
+    pub(crate) sent_after_ms: u64,
 }
 
 /// Reads keys and prefixes at one point in the order.
@@ -162,11 +164,13 @@ impl Request {
     /// Appends one copy to an encoded `api::Requests`.
     pub(crate) fn append_to(&self, frame: &mut Vec<u8>, sequence: u64, timeout_ms: u32) {
         let delimited = |length: usize| 1 + prost::length_delimiter_len(length) + length;
+        let date = (!self.id.is_empty()).then_some(self.sent_after_ms);
         let length = encoding::uint64::encoded_len(1, &sequence)
             + delimited(self.id.len())
             + encoding::bool::encoded_len(3, &self.saved_only)
             + encoding::uint32::encoded_len(4, &timeout_ms)
             + encoding::bool::encoded_len(14, &self.id_is_random)
+            + date.map_or(0, |date| encoding::uint64::encoded_len(15, &date))
             + delimited(self.body.len());
         open(frame, 1, length);
         encoding::uint64::encode(1, &sequence, frame);
@@ -174,6 +178,9 @@ impl Request {
         encoding::bool::encode(3, &self.saved_only, frame);
         encoding::uint32::encode(4, &timeout_ms, frame);
         encoding::bool::encode(14, &self.id_is_random, frame);
+        if let Some(date) = date {
+            encoding::uint64::encode(15, &date, frame);
+        }
         append(frame, self.field, &self.body);
     }
 
@@ -456,6 +463,7 @@ mod tests {
                 id_is_random: false,
                 saved_only: true,
                 timeout_ms: 9000,
+                sent_after_ms: Some(0),
                 operation: Some(operation),
             };
             assert_eq!(on_the_wire(request.id("mine").saved_only()), expected);

@@ -22,19 +22,29 @@ const CHANGE_TIMEOUT: Duration = Duration::from_secs(15);
 
 impl Client {
     pub async fn create_token(&self, token: api::Token) -> Result<api::NewToken, Error> {
-        within(CHANGE_TIMEOUT, self.token_desk().await?.0.create(token)).await.map_err(failure)
+        let (mut desk, _, sent_after_ms) = self.token_desk().await?;
+        within(CHANGE_TIMEOUT, desk.create(api::Token { sent_after_ms, ..token }))
+            .await
+            .map_err(failure)
     }
 
     /// Gives the tokens that are left.
     pub async fn revoke_token(&self, name: &str) -> Result<api::TokenList, Error> {
-        let token = api::Token { name: name.into(), ..Default::default() };
-        within(CHANGE_TIMEOUT, self.token_desk().await?.0.revoke(token)).await.map_err(failure)
+        let (mut desk, _, sent_after_ms) = self.token_desk().await?;
+        let token = api::Token { name: name.into(), sent_after_ms, ..Default::default() };
+        within(CHANGE_TIMEOUT, desk.revoke(token)).await.map_err(failure)
     }
 
     /// Sets the token's relative share of a busy partition, from 1 to 255. Gives all the tokens.
     pub async fn set_token_weight(&self, name: &str, weight: u8) -> Result<api::TokenList, Error> {
-        let token = api::Token { name: name.into(), weight: weight.into(), ..Default::default() };
-        within(CHANGE_TIMEOUT, self.token_desk().await?.0.set_weight(token)).await.map_err(failure)
+        let (mut desk, _, sent_after_ms) = self.token_desk().await?;
+        let token = api::Token {
+            name: name.into(),
+            weight: weight.into(),
+            sent_after_ms,
+            ..Default::default()
+        };
+        within(CHANGE_TIMEOUT, desk.set_weight(token)).await.map_err(failure)
     }
 
     /// The tokens in force at one of the sequencers.
@@ -42,18 +52,22 @@ impl Client {
         Ok(self.token_desk().await?.1)
     }
 
-    /// The first sequencer to answer, or if any is serving, the first of those.
-    async fn token_desk(&self) -> Result<(TokensClient<Signed>, api::TokenList), Error> {
+    /// The first sequencer to answer, or if any is serving, the first of those. One that serves
+    /// also gives the log's time. Another may know only a time so old that the change would be refused.
+    async fn token_desk(
+        &self,
+    ) -> Result<(TokensClient<Signed>, api::TokenList, Option<u64>), Error> {
         let sequencers = self.nodes.channels().into_iter();
         let sequencers = sequencers.filter(|(node, _)| matches!(node.group, Some(Group::Lane(_))));
         let ask = async |(_, channel): (_, Signed)| {
             let mut node = api::lockstep_client::LockstepClient::new(channel.clone());
             let mut desk = TokensClient::new(channel);
             let list = within(LIST_TIMEOUT, desk.list(api::ListTokensRequest {})).await?;
-            if !within(LIST_TIMEOUT, node.get_status(api::StatusRequest {})).await?.serving {
+            let status = within(LIST_TIMEOUT, node.get_status(api::StatusRequest {})).await?;
+            if !status.serving {
                 tokio::time::sleep(LIST_TIMEOUT / 3).await;
             }
-            Ok((desk, list))
+            Ok((desk, list, status.serving.then_some(status.log_time_ms)))
         };
         let asked = select_ok(sequencers.map(|sequencer| Box::pin(ask(sequencer)))).await;
         asked.map(|(first, _)| first).map_err(|status: Status| {

@@ -6,12 +6,13 @@
 //! step is an operation on the catalog, so none needs a particular partition or waits for a lock.
 //!
 //! "Whichever is next" must be settled while its caller still waits. A copy that lay unread beyond
-//! its timeout would otherwise undo whatever the caller did after giving up on it.
+//! its timeout would otherwise undo whatever the caller did after giving up on it. One that was held on
+//! its way is known by its `sent_after_ms`.
 //!
 //! Invariant: no change enters the log before the version that precedes it exists. Only then do all
 //! its copies fare alike. One that came too early would abort, and a later copy of it could commit.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use lockstep_api as api;
@@ -21,7 +22,7 @@ use lockstep_model::{
     limits,
     txn::{Draft, Op},
 };
-use lockstep_sequencer::{Answer, Submission, Wait};
+use lockstep_sequencer::{Answer, Refusal, Submission, Wait};
 
 use crate::{Client, Frontend, convert};
 
@@ -36,11 +37,13 @@ pub async fn deploy(
     unread_since: Instant,
     client: &Client,
 ) -> api::Answer {
-    let deadline = Instant::now() + convert::timeout(&request);
+    let (timeout, sent_after_ms) = (convert::timeout(&request), request.sent_after_ms);
+    let deadline = Instant::now() + timeout;
     let op = convert::transaction(&request).expect("it passed before").op;
     let wait = if request.saved_only { Wait::Saved } else { Wait::Outcome };
     drop(request);
-    match (Change { frontend, client, deadline }).make(op, wait, unread_since).await {
+    let change = Change { frontend, client, deadline, timeout, sent_after_ms };
+    match change.make(op, wait, unread_since).await {
         Ok(answer) => convert::answer(answer),
         Err(stop) => *stop,
     }
@@ -50,6 +53,8 @@ struct Change<'a> {
     frontend: &'a Frontend,
     client: &'a Client,
     deadline: Instant,
+    timeout: Duration,
+    sent_after_ms: Option<u64>,
 }
 
 impl Change<'_> {
@@ -61,6 +66,11 @@ impl Change<'_> {
         }
         let mut modules = self.list((named_version == 0).then_some(unread_since)).await?;
         loop {
+            if named_version == 0
+                && self.frontend.log_clock.has_timed_out(self.sent_after_ms, self.timeout)
+            {
+                return Err(convert::answer(Answer::Refused(Refusal::TooOld)).into());
+            }
             let current = modules.iter().find(|module| module.name == name);
             if current.is_none() && !matches!(op, Op::Deploy { .. }) {
                 return Err(refusal("not_deployed", format!("no module `{name}` is deployed")));

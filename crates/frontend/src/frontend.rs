@@ -12,7 +12,7 @@ use lockstep_api::{self as api, node::Group};
 use lockstep_executor::NoHash;
 use lockstep_membership::founding::Standing;
 use lockstep_model::{
-    Blob, Epoch, Memory, NodeId, Tenant, Zone, limits, tuning::IntakeTuning, txn::Txn,
+    Blob, Epoch, LogTime, Memory, NodeId, Tenant, Zone, limits, tuning::IntakeTuning, txn::Txn,
 };
 use lockstep_sequencer::{Answer, Caller, ContendedSet, Submission, Wait};
 use prost::Message;
@@ -29,6 +29,7 @@ use crate::{
     budget::{LARGE_BYTES, PoolAccount, Reservation},
     convert, deploy, guard,
     leader_hint::LeaderHint,
+    log_clock::LogClock,
     mailbox::{Mailbox, Ticket},
     tenants::{Tenancies, Tenancy},
     workers::on_helper,
@@ -86,6 +87,7 @@ pub struct Frontend {
     pub(crate) replacements: Replacements,
     pub(crate) commands: Arc<Commands>,
     pub leader_hint: Arc<LeaderHint>,
+    pub log_clock: Arc<LogClock>,
     /// The node keeps it up to date. `None` until it has read its folder.
     pub standing: watch::Sender<Option<Standing>>,
     pub(crate) tenants: Tenancies,
@@ -114,6 +116,7 @@ impl Frontend {
             anyone,
             commands,
             leader_hint: Arc::default(),
+            log_clock: Arc::default(),
             standing: watch::Sender::new(None),
             tenants: Tenancies::new(api_bytes(me, &memory)),
             memory,
@@ -168,7 +171,9 @@ impl Frontend {
             Ok(txn) => {
                 let wait = if request.saved_only { Wait::Saved } else { Wait::Outcome };
                 let timeout = convert::timeout(request);
-                let submission = self.submission(&txn, wait, timeout, client.caller());
+                let submission = self
+                    .submission(&txn, wait, timeout, client.caller())
+                    .sent_after(request.sent_after_ms.map(|millis| LogTime { millis }));
                 // A write without an id has just been given a random one.
                 let is_random = request.id.is_empty() || request.id_is_random;
                 Route::Submit(if is_random { submission.with_random_id() } else { submission })
@@ -284,6 +289,7 @@ impl Frontend {
             lanes: self.cluster.lanes.into(),
             nodes: self.cluster.nodes.iter().map(|listed| self.locate(listed)).collect(),
             request_ttl_s: self.cluster.settings().request_ttl.as_secs() as u32,
+            log_time_ms: self.log_clock.millis(),
         }
     }
 
@@ -384,6 +390,7 @@ impl Frontend {
             load: report.load,
             busiest_keys: report.busiest_keys.iter().map(busy_key).collect(),
             contended_sets: report.contended_sets.iter().map(contended_set).collect(),
+            log_time_ms: self.log_clock.millis(),
         }
     }
 

@@ -99,7 +99,8 @@ async fn execute(frontend: &Arc<Frontend>, client: &Client, request: Request) ->
         }
         Err(Unreceived::Failed(status)) => return status.into_http(),
     };
-    reply(client, &api::Answer { leader_zone: frontend.leader_hint.get(), ..answer })
+    let (leader_zone, log_time_ms) = (frontend.leader_hint.get(), frontend.log_clock.millis());
+    reply(client, &api::Answer { leader_zone, log_time_ms, ..answer })
 }
 
 pub async fn unary<Reply, Work>(mut request: Request, handle: impl Fn(Bytes) -> Work) -> Response

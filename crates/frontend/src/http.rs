@@ -11,6 +11,7 @@ use axum::{
         header::{CONTENT_TYPE, RETRY_AFTER},
         request::Parts,
     },
+    middleware::map_response_with_state,
     response::{IntoResponse, Response},
     routing::{get, post, put},
 };
@@ -55,7 +56,14 @@ pub fn routes(frontend: Arc<Frontend>) -> Router {
             no_route(StatusCode::METHOD_NOT_ALLOWED, method, uri)
         })
         .layer(DefaultBodyLimit::max(api::MAX_MESSAGE_BYTES))
+        .layer(map_response_with_state(frontend.clone(), tell_log_time))
         .with_state(frontend)
+}
+
+/// In a header, so that all the answers to one id have the same body.
+async fn tell_log_time(State(frontend): Shared, mut response: Response) -> Response {
+    response.headers_mut().insert("lockstep-log-time-ms", frontend.log_clock.millis().into());
+    response
 }
 
 pub struct Reply(pub StatusCode, pub Value);
@@ -80,7 +88,7 @@ impl From<&api::Answer> for Reply {
             (api::Status::Refused, "not_a_sequencer") => StatusCode::MISDIRECTED_REQUEST,
             (
                 api::Status::Refused,
-                "id_reused" | "version_ahead" | "not_deployed" | "catalog_full",
+                "id_reused" | "too_old" | "version_ahead" | "not_deployed" | "catalog_full",
             ) => StatusCode::UNPROCESSABLE_ENTITY,
             (api::Status::Refused, "overloaded" | "hot_key" | "over_quota") => {
                 StatusCode::TOO_MANY_REQUESTS
@@ -161,7 +169,7 @@ impl Caller {
     }
 
     async fn run(&self, options: Options, operation: Operation) -> api::Answer {
-        let Options { id, id_is_random, saved_only, timeout_ms } = options;
+        let Options { id, id_is_random, saved_only, timeout_ms, sent_after_ms } = options;
         let operation = Some(operation);
         let request = api::Request {
             sequence: 0,
@@ -169,6 +177,7 @@ impl Caller {
             id_is_random,
             saved_only,
             timeout_ms,
+            sent_after_ms,
             operation,
         };
         self.execute(request).await
@@ -201,7 +210,7 @@ impl<S: Send + Sync> FromRequest<S> for NoBody {
 }
 
 /// The query string.
-struct Params<T>(T);
+pub struct Params<T>(pub T);
 
 impl<S: Sync, T: DeserializeOwned> FromRequestParts<S> for Params<T> {
     type Rejection = Reply;
@@ -226,6 +235,7 @@ struct Options {
     id_is_random: bool,
     saved_only: bool,
     timeout_ms: u32,
+    sent_after_ms: Option<u64>,
 }
 
 #[derive(Default, Deserialize)]
@@ -245,6 +255,7 @@ impl From<TimeoutOption> for Options {
 struct DeployOptions {
     version: u32,
     timeout_ms: u32,
+    sent_after_ms: Option<u64>,
 }
 
 #[derive(Default, Deserialize)]
@@ -253,6 +264,7 @@ struct RollBackOptions {
     to: u32,
     version: u32,
     timeout_ms: u32,
+    sent_after_ms: Option<u64>,
 }
 
 #[derive(Default, Deserialize)]
@@ -325,16 +337,20 @@ async fn list_modules(caller: Caller, Params(max_wait): Params<TimeoutOption>) -
 }
 
 async fn deploy(caller: Caller, uri: Uri, params: Params<DeployOptions>, body: Body) -> Reply {
-    let DeployOptions { version, timeout_ms } = params.0;
+    let DeployOptions { version, timeout_ms, sent_after_ms } = params.0;
     let name = name_in(&uri);
     let operation = Operation::Deploy(api::Deploy { name, code: body.0, version });
-    Reply::from(&caller.run(TimeoutOption { timeout_ms }.into(), operation).await)
+    Reply::from(
+        &caller.run(Options { timeout_ms, sent_after_ms, ..Options::default() }, operation).await,
+    )
 }
 
 async fn roll_back(caller: Caller, uri: Uri, params: Params<RollBackOptions>, _: NoBody) -> Reply {
-    let RollBackOptions { to, version, timeout_ms } = params.0;
+    let RollBackOptions { to, version, timeout_ms, sent_after_ms } = params.0;
     let operation = Operation::RollBack(api::RollBack { name: name_in(&uri), to, version });
-    Reply::from(&caller.run(TimeoutOption { timeout_ms }.into(), operation).await)
+    Reply::from(
+        &caller.run(Options { timeout_ms, sent_after_ms, ..Options::default() }, operation).await,
+    )
 }
 
 async fn disable(caller: Caller, uri: Uri, params: Params<DeployOptions>, _: NoBody) -> Reply {
@@ -348,11 +364,13 @@ async fn enable(caller: Caller, uri: Uri, params: Params<DeployOptions>, _: NoBo
 async fn switch(
     caller: Caller,
     uri: &Uri,
-    DeployOptions { version, timeout_ms }: DeployOptions,
+    DeployOptions { version, timeout_ms, sent_after_ms }: DeployOptions,
     how: fn(api::ProcedureSwitch) -> Operation,
 ) -> Reply {
     let operation = how(api::ProcedureSwitch { procedure: name_in(uri), version });
-    Reply::from(&caller.run(TimeoutOption { timeout_ms }.into(), operation).await)
+    Reply::from(
+        &caller.run(Options { timeout_ms, sent_after_ms, ..Options::default() }, operation).await,
+    )
 }
 
 async fn look_up(caller: Caller, uri: Uri, Params(max_wait): Params<TimeoutOption>) -> Reply {

@@ -134,14 +134,22 @@ macro_rules! body {
             id_is_random: bool,
             saved_only: bool,
             timeout_ms: u32,
+            sent_after_ms: Option<u64>,
             $($field: $kind),*
         }
 
         impl From<$name> for api::Request {
             fn from(body: $name) -> api::Request {
-                let $name { id: Data(id), id_is_random, saved_only, timeout_ms, $($field),* } = body;
-                let operation = Some($operation);
-                api::Request { sequence: 0, id, id_is_random, saved_only, timeout_ms, operation }
+                let $name { $($field,)* .. } = body;
+                api::Request {
+                    sequence: 0,
+                    id: body.id.0,
+                    id_is_random: body.id_is_random,
+                    saved_only: body.saved_only,
+                    timeout_ms: body.timeout_ms,
+                    sent_after_ms: body.sent_after_ms,
+                    operation: Some($operation),
+                }
             }
         }
     };
@@ -292,7 +300,7 @@ fn node(node: &api::Node) -> Value {
 }
 
 pub fn cluster(
-    api::Cluster { id, partitions, lanes, nodes, request_ttl_s }: &api::Cluster,
+    api::Cluster { id, partitions, lanes, nodes, request_ttl_s, log_time_ms: _ }: &api::Cluster,
 ) -> Value {
     let nodes: Vec<_> = nodes.iter().map(node).collect();
     json!({
@@ -364,7 +372,7 @@ pub fn status(status: &api::NodeStatus) -> Value {
 }
 
 pub fn tokens(list: &api::TokenList) -> Value {
-    fn token(api::Token { name, role, procedures, read, weight }: &api::Token) -> Value {
+    fn token(api::Token { name, role, procedures, read, weight, .. }: &api::Token) -> Value {
         json!({"name": name, "role": role, "procedures": procedures, "read": read, "weight": weight})
     }
     json!({"tokens": list.tokens.iter().map(token).collect::<Vec<_>>(), "version": list.version})

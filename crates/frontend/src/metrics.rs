@@ -79,7 +79,7 @@ const REPLICA_COUNTS: [Count; 6] = [
     ("hash_mismatches", "hashes_differed", "Times that a sibling's state hash began to differ"),
 ];
 const STATUSES: [&str; 5] = ["committed", "aborted", "saved", "refused", "unknown"];
-const REFUSALS: [&str; 8] = [
+const REFUSALS: [&str; 9] = [
     "overloaded",
     "hot_key",
     "over_quota",
@@ -88,6 +88,7 @@ const REFUSALS: [&str; 8] = [
     "draining",
     "stale",
     "id_reused",
+    "too_old",
 ];
 
 pub fn render(report: Report, is_sequencer: bool, partitions: u16) -> String {

@@ -256,9 +256,8 @@ impl<Input: Stream<Item = Result<Bytes, Status>> + Unpin> Stream for Pipeline<In
         self.take_decoded(context, &mut answers);
         self.take_answers(context, &mut answers);
         if !answers.is_empty() {
-            if let Some(zone) = self.frontend.leader_hint.get() {
-                answers.iter_mut().for_each(|answer| answer.leader_zone = Some(zone));
-            }
+            let news = (self.frontend.leader_hint.get(), self.frontend.log_clock.millis());
+            answers.iter_mut().for_each(|answer| (answer.leader_zone, answer.log_time_ms) = news);
             Poll::Ready(Some(Ok(api::Answers { answers })))
         } else if self.input.is_none()
             && self.in_flight == 0

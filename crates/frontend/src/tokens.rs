@@ -16,14 +16,14 @@ use axum::{
 use bytes::Bytes;
 use lockstep_api as api;
 use lockstep_model::{AbortCode, Output, Tenant, Weight, txn::Txn};
-use lockstep_sequencer::{Answer, Caller, Wait};
+use lockstep_sequencer::{Answer, Caller, Refusal, Wait};
 use prost::Message;
 use serde::{Deserialize, de::DeserializeOwned};
 use serde_json::Value;
 use tokio::time::{Instant, sleep, sleep_until};
 use tonic::{Code, Status};
 
-use crate::{Client, Frontend, grpc, guard::Denial, json, wire};
+use crate::{Client, Frontend, grpc, guard::Denial, http::Params, json, wire};
 use lockstep_platform::security::{self, Keyring, Listed, Rights, Table, Versioned};
 
 const TIMEOUT: Duration = Duration::from_secs(10);
@@ -62,6 +62,8 @@ pub async fn refresh(frontend: Arc<Frontend>) {
 struct Desk<'a> {
     frontend: &'a Frontend,
     keyring: &'a Keyring,
+    /// The date that its caller has given a change.
+    sent_after_ms: Option<u64>,
 }
 
 impl<'a> Desk<'a> {
@@ -77,7 +79,7 @@ impl<'a> Desk<'a> {
             Some(_) if !frontend.is_sequencer() => {
                 Err(wrong_node("not_a_sequencer", "this is a replica: ask a sequencer"))
             }
-            Some(keyring) => Ok(Desk { frontend, keyring }),
+            Some(keyring) => Ok(Desk { frontend, keyring, sent_after_ms: None }),
         }
     }
 
@@ -96,8 +98,12 @@ impl<'a> Desk<'a> {
         }
     }
 
+    fn dated(frontend: &'a Frontend, sent_after_ms: Option<u64>) -> Result<Desk<'a>, Denial> {
+        Ok(Desk { sent_after_ms, ..Desk::new(frontend)? })
+    }
+
     async fn create(&self, by: &Client, wanted: api::Token) -> Result<api::NewToken, Denial> {
-        let api::Token { name, role, procedures, read, weight } = wanted;
+        let api::Token { name, role, procedures, read, weight, .. } = wanted;
         let weight = if weight == 0 { Weight::default() } else { weight_of(weight)? };
         let rights = Rights::new(&role, procedures, read).map_err(invalid)?;
         let (secret, hash) = security::new_token();
@@ -134,6 +140,7 @@ impl<'a> Desk<'a> {
             procedures: rights.procedures,
             read: rights.read,
             weight: weight.0.get().into(),
+            sent_after_ms: None,
         };
         let tokens = table.in_force(self.keyring.root_hash()).map(token).collect();
         api::TokenList { tokens, version: table.version }
@@ -151,6 +158,14 @@ impl<'a> Desk<'a> {
             let table = self.read(Table::default(), deadline, unread_since.take()).await?;
             if Instant::now() >= deadline {
                 return Err(unavailable(Answer::Unknown));
+            }
+            if self.frontend.log_clock.has_timed_out(self.sent_after_ms, TIMEOUT) {
+                let (code, message) = (Refusal::TooOld.code(), Refusal::TooOld.to_string());
+                return Err(Denial {
+                    http: StatusCode::UNPROCESSABLE_ENTITY,
+                    code,
+                    ..invalid(message)
+                });
             }
             // The read has brought this node up to date, and the write depends on it. So nobody
             // can make a token after the revocation of their own.
@@ -247,30 +262,34 @@ async fn grpc_call(
     grpc::Method(method): grpc::Method,
     request: Request,
 ) -> Response {
-    let (desk, client) = (&|| Desk::new(&frontend), &client);
+    let (desk, client) = (&|sent_after_ms| Desk::dated(&frontend, sent_after_ms), &client);
     let token = |encoded: Bytes| match encoded.len() {
         ..=MAX_BYTES => api::Token::decode(encoded).map_err(wire::malformed),
         _ => Err(Status::invalid_argument("the message is too large for a token")),
     };
     match method.as_str() {
         "Create" => {
-            let create =
-                |encoded| async move { Ok(desk()?.create(client, token(encoded)?).await?) };
+            let create = |encoded| async move {
+                let wanted = token(encoded)?;
+                Ok(desk(wanted.sent_after_ms)?.create(client, wanted).await?)
+            };
             grpc::unary(request, create).await
         }
         "Revoke" => {
-            let revoke =
-                |encoded| async move { Ok(desk()?.revoke(client, &token(encoded)?.name).await?) };
+            let revoke = |encoded| async move {
+                let api::Token { name, sent_after_ms, .. } = token(encoded)?;
+                Ok(desk(sent_after_ms)?.revoke(client, &name).await?)
+            };
             grpc::unary(request, revoke).await
         }
         "SetWeight" => {
             let set_weight = |encoded| async move {
-                let api::Token { name, weight, .. } = token(encoded)?;
-                Ok(desk()?.set_weight(client, &name, weight).await?)
+                let api::Token { name, weight, sent_after_ms, .. } = token(encoded)?;
+                Ok(desk(sent_after_ms)?.set_weight(client, &name, weight).await?)
             };
             grpc::unary(request, set_weight).await
         }
-        "List" => grpc::unary(request, |_| async { Ok(desk()?.list()) }).await,
+        "List" => grpc::unary(request, |_| async { Ok(desk(None)?.list()) }).await,
         _ => Status::unimplemented(format!("there is no call {method:?}")).into_http(),
     }
 }
@@ -291,6 +310,12 @@ struct WantedWeight {
     weight: u32,
 }
 
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Date {
+    sent_after_ms: Option<u64>,
+}
+
 type Reply = Result<Json<Value>, Denial>;
 
 fn parse<Body: DeserializeOwned>(body: &[u8]) -> Result<Body, Denial> {
@@ -298,12 +323,18 @@ fn parse<Body: DeserializeOwned>(body: &[u8]) -> Result<Body, Denial> {
         .map_err(|error| invalid(format!("cannot read the JSON body: {error}")))
 }
 
-async fn http_create(frontend: State<Arc<Frontend>>, by: Extension<Client>, body: Bytes) -> Reply {
+async fn http_create(
+    frontend: State<Arc<Frontend>>,
+    by: Extension<Client>,
+    Params(date): Params<Date>,
+    body: Bytes,
+) -> Reply {
     let Wanted { name, role, procedures, read, weight } = parse(&body)?;
     // Unlike gRPC, JSON can tell a weight of 0 from none.
     let weight = weight.map(weight_of).transpose()?.unwrap_or_default().0.get().into();
-    let wanted = api::Token { name, role, procedures, read, weight };
-    let api::NewToken { secret, version } = Desk::new(&frontend)?.create(&by, wanted).await?;
+    let wanted = api::Token { name, role, procedures, read, weight, sent_after_ms: None };
+    let desk = Desk::dated(&frontend, date.sent_after_ms)?;
+    let api::NewToken { secret, version } = desk.create(&by, wanted).await?;
     Ok(Json(serde_json::json!({"secret": secret, "version": version})))
 }
 
@@ -315,16 +346,20 @@ async fn http_set_weight(
     frontend: State<Arc<Frontend>>,
     by: Extension<Client>,
     Path(name): Path<String>,
+    Params(date): Params<Date>,
     body: Bytes,
 ) -> Reply {
     let WantedWeight { weight } = parse(&body)?;
-    Ok(Json(json::tokens(&Desk::new(&frontend)?.set_weight(&by, &name, weight).await?)))
+    let desk = Desk::dated(&frontend, date.sent_after_ms)?;
+    Ok(Json(json::tokens(&desk.set_weight(&by, &name, weight).await?)))
 }
 
 async fn http_revoke(
     frontend: State<Arc<Frontend>>,
     by: Extension<Client>,
     Path(name): Path<String>,
+    Params(date): Params<Date>,
 ) -> Reply {
-    Ok(Json(json::tokens(&Desk::new(&frontend)?.revoke(&by, &name).await?)))
+    let desk = Desk::dated(&frontend, date.sent_after_ms)?;
+    Ok(Json(json::tokens(&desk.revoke(&by, &name).await?)))
 }

@@ -16,7 +16,7 @@ use lockstep_sequencer::Provenance;
 use lockstep_storage::{Folder, FolderError, Identity};
 
 use crate::{founding, replica, sequencer, transport::Transport};
-use lockstep_frontend::{Commands, Frontend, LeaderHint, Server};
+use lockstep_frontend::{Commands, Frontend, LeaderHint, LogClock, Server};
 use lockstep_platform::{
     Certs, CertsError, ClusterFile, NodeEntry, address,
     membership::{Membership, MembershipError, Replacements},
@@ -101,6 +101,7 @@ pub struct Node {
     pub transport: Transport,
     pub commands: Arc<Commands>,
     pub leader_hint: Arc<LeaderHint>,
+    pub log_clock: Arc<LogClock>,
 }
 
 /// Runs a node on the calling thread, until SIGINT or SIGTERM or until it fails. It logs through
@@ -140,11 +141,12 @@ pub fn run_node(cluster: &ClusterFile, options: &NodeOptions) -> Result<(), Node
     let standing = frontend.standing.clone();
     let publish = |news| drop(standing.send_replace(Some(news)));
     publish(record.standing());
-    let leader_hint = frontend.leader_hint.clone();
+    let (leader_hint, log_clock) = (frontend.leader_hint.clone(), frontend.log_clock.clone());
     let server = Server::start(api, started, frontend)?;
     server.stop_on_signals()?;
 
-    let mut node = Node { name, cluster, known, folder, reactor, transport, commands, leader_hint };
+    let mut node =
+        Node { name, cluster, known, folder, reactor, transport, commands, leader_hint, log_clock };
     let Some(founding) = founding::join(&mut node, record, provenance, publish)? else {
         tracing::info!("{name} stops, as it was asked to");
         return Ok(());

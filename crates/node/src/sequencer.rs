@@ -17,7 +17,8 @@ use crate::{
 use lockstep_frontend::{Command, Report, Vitals, Waiters};
 
 pub fn run(node: &mut Node, founding: Founding, provenance: Provenance) -> Result<(), NodeError> {
-    let Node { name, cluster, known, folder, reactor, transport, commands, leader_hint } = node;
+    let Node { name, cluster, known, folder, reactor, transport, commands, leader_hint, log_clock } =
+        node;
     let (store, lane_log, epoch_log) = LogStore::open(&folder.data_dir())?;
     let synced = reactor.inbox();
     let log = LogWriter::start(store, synced.clone());
@@ -77,6 +78,7 @@ pub fn run(node: &mut Node, founding: Founding, provenance: Provenance) -> Resul
             vitals.sampled(times, waiters.waited(submission_id));
         }
         leader_hint.set(core.lane_leader().filter(|leader| leader != name).map(|it| it.zone()));
+        log_clock.set(core.log_time());
         waiters.answer(effects.answers.drain(..), |wait, answer| vitals.answered(wait, answer));
         transport.send(now, effects.messages.drain(..));
         vitals.tick(now, reactor, || core.status(now).counters);

@@ -271,6 +271,11 @@ impl Sequencer {
         self.lane.group.leader()
     }
 
+    /// The time of the newest epoch known. Whatever is sent from now on runs no earlier.
+    pub fn log_time(&self) -> LogTime {
+        self.chain.head().time
+    }
+
     /// What this sequencer knows, for [`recovery::judge`](crate::recovery::judge).
     pub fn evidence(&self) -> SequencerEvidence {
         let epoch_log = self.epoch_member.as_ref().map(|epoch_member| EpochLogEvidence {

@@ -31,6 +31,8 @@ pub struct Clients {
     waiting: BTreeMap<SubmissionId, Attempt>,
     /// The ids that no second request is given.
     random_ids: BTreeSet<Digest>,
+    /// By id, for the requests whose every copy says when the first was sent.
+    dates: BTreeMap<Digest, LogTime>,
     /// The mean gap between requests, and until when it holds.
     pace: (Micros, Micros),
 }
@@ -44,8 +46,8 @@ pub struct Attempt {
 impl Clients {
     pub fn new(scenario: &Scenario, dice: Dice) -> Clients {
         let workload = Workload::new(dice, scenario.tags);
-        let (waiting, random_ids) = Default::default();
-        Clients { workload, kinds: scenario.kinds, waiting, random_ids, pace: (0, 0) }
+        let (waiting, random_ids, dates) = Default::default();
+        Clients { workload, kinds: scenario.kinds, waiting, random_ids, dates, pace: (0, 0) }
     }
 }
 
@@ -57,6 +59,12 @@ impl World {
         let request = txn.read_write_set.request.filter(|_| is_random);
         self.clients.random_ids.extend(request.map(|it| it.id));
         txn
+    }
+
+    /// From now on, every copy of this request says that it was first sent now. Its id must be random.
+    pub fn date(&mut self, txn: &Txn) {
+        let id = txn.read_write_set.request.expect("it has an id").id;
+        self.clients.dates.entry(id).or_insert(self.log_history.head().time);
     }
 
     /// Gives a request to a sequencer. If that is down, the answer is [`Answer::Unknown`].
@@ -83,8 +91,11 @@ impl World {
         wait: Wait,
         timeout_us: Micros,
     ) -> SubmissionId {
-        let submission_id =
-            self.audit.submitted(txn.clone(), tenant, via, self.log_history.head().time);
+        let request = txn.read_write_set.request;
+        let date = request.and_then(|it| self.clients.dates.get(&it.id)).copied();
+        // A copy with a date is held to the promise as of then, however late it comes.
+        let sent_at = date.unwrap_or(self.log_history.head().time);
+        let submission_id = self.audit.submitted(txn.clone(), tenant, via, sent_at);
         let _tracing = self.tracing_as(via);
         debug!("is given {submission_id:?} for {wait:?} within {} ms: {txn:?}", timeout_us / MS);
         let (timeout, connection) =
@@ -94,8 +105,8 @@ impl World {
             weight: self.weights.get(&tenant).copied().unwrap_or_default(),
             is_admin: tenant <= Tenant::ROOT,
         };
-        let submission = Submission::new(txn, self.scenario.topology, wait, timeout, caller);
-        let request = txn.read_write_set.request;
+        let submission =
+            Submission::new(txn, self.scenario.topology, wait, timeout, caller).sent_after(date);
         let is_random = request.is_some_and(|it| self.clients.random_ids.contains(&it.id));
         let submission = if is_random { submission.with_random_id() } else { submission };
         let submission = if self.is_forcing { submission.forced() } else { submission };
@@ -140,7 +151,11 @@ impl World {
         };
         self.after(gap_us, Event::NewRequest);
 
+        let is_dated = draft.id.as_ref().is_some_and(workload::is_random);
         let attempt = Attempt { txn: self.seal(draft), number: 1 };
+        if is_dated && attempt.txn.read_write_set.request.is_some() {
+            self.date(&attempt.txn);
+        }
         if self.dice.percent(10) {
             let hedge_us = self.dice.spread(10, 100 * MS);
             self.after(hedge_us, Event::Attempt(attempt.clone().into()));

@@ -192,3 +192,35 @@ fn a_payment_under_a_taken_id_is_not_saved_at_its_timeout() {
         assert_eq!(pay_under_a_taken_id(Tenant(8), wait, true), Answer::Unknown);
     }
 }
+
+/// Dates a payment, and makes it.
+fn pay_with_a_date(world: &mut World, wallets: &[String]) -> Answer {
+    let txn = world.seal(payment(wallets));
+    world.date(&txn);
+    let first = ask(world, payment(wallets), Wait::Outcome);
+    assert!(matches!(first, Answer::Decided(_, Ok(_))));
+    first
+}
+
+#[test]
+fn a_copy_that_is_held_on_its_way_for_any_time_never_runs_again() {
+    let (mut world, wallets) = running();
+    let first = pay_with_a_date(&mut world, &wallets);
+    let mut answers = Vec::new();
+    for _ in 0..2 * LIFE / (50 * MS) {
+        world.run_for(50 * MS);
+        answers.push(ask(&mut world, payment(&wallets), Wait::Outcome));
+    }
+    answers.dedup();
+    assert_eq!(answers, [first, Answer::Refused(Refusal::TooOld)]);
+    world.settle();
+}
+
+/// Its date is long past, but the outage has kept its record.
+#[test]
+fn a_dated_copy_learns_the_outcome_after_an_outage() {
+    let (mut world, wallets) = running();
+    pay_with_a_date(&mut world, &wallets);
+    pause(&mut world, 0);
+    assert_paid_once(world, &wallets);
+}

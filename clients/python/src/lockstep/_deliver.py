@@ -54,6 +54,9 @@ async def pursue(routes: Routes, request: pb.Request, deadline: float) -> pb.Ans
         while may_retry() or (out and monotonic() < deadline + GRACE_S):
             may_send = may_retry() and len(out) < MAX_COPIES and not (out and stalled)
             if may_send and (route := routes.pick(home, out.values(), last)):
+                # The date stays as it is once any copy may have run.
+                if not out and heard.keys() <= {pb.STATUS_REFUSED}:
+                    request.sent_after_ms = routes.log_time_ms
                 out[routes.send(route, copy_of(request, deadline))] = last = route
             if out:
                 wait_s = min(routes.quiet_after_s, deadline + GRACE_S - monotonic())
@@ -91,7 +94,9 @@ def copy_of(request: pb.Request, deadline: float) -> pb.Request:
 
 def rules_out_retries(answer: pb.Answer) -> bool:
     refused, reason = answer.status == pb.STATUS_REFUSED, answer.reason
-    return refused and (not reason.retryable or reason.code in OVERLOAD_CODES)
+    # The client may have known only an old time, and the answer has told it better.
+    is_final = not reason.retryable and reason.code != "too_old"
+    return refused and (is_final or reason.code in OVERLOAD_CODES)
 
 
 def conclude(heard: dict[pb.Status, pb.Answer], unanswered: int) -> pb.Answer:

@@ -63,6 +63,8 @@ class Routes:
         self.room = asyncio.Semaphore(MAX_IN_FLIGHT)
         # Retries must end well before the record of a first attempt can expire.
         self.longest_timeout_s = min(cluster.request_ttl_s / 2 or TIMEOUT_MAX_S, TIMEOUT_MAX_S)
+        # The newest that any sequencer has told.
+        self.log_time_ms = cluster.log_time_ms
         self.open = True
         self._follow(cluster)
 
@@ -83,6 +85,7 @@ class Routes:
                 status = await route.node.status(STATUS_TIMEOUT_S)
                 route.leader, route.behind = status.lane_leader, not status.serving
                 route.quiet = False
+                self.log_time_ms = max(self.log_time_ms, status.log_time_ms)
                 if status.replacements > self._replacements:
                     self._follow(await route.node.describe(STATUS_TIMEOUT_S))
             except grpc.aio.AioRpcError:
@@ -132,6 +135,7 @@ class Routes:
                 raise
             return verdict(pb.STATUS_UNKNOWN, "disconnected", "the connection was closed")
         route.silent_since, route.quiet = monotonic(), False
+        self.log_time_ms = max(self.log_time_ms, answer.log_time_ms)
         route.behind |= answer.reason.code == "draining"
         if answer.HasField("leader_zone"):
             for other in self._all.values():

@@ -126,6 +126,21 @@ fn a_roll_back_and_a_disabled_procedure_outlive_a_restart_and_mistakes_are_expla
 }
 
 #[test]
+fn changes_that_were_held_on_their_way_beyond_their_timeout_are_refused() {
+    let shop = Shop::open(1);
+    shop.token("game", "--role read-only");
+    let held = |line: &str| {
+        ask(shop.connect_tls("seq-0-0").unwrap(), &shop.root, &format!("{line}?sent_after_ms=0"))
+    };
+    // This changes nothing, and is refused once the log is 10 s old.
+    eventually(|| held("POST /v1/procedures/marketplace.trade/enable") == 422);
+    assert_eq!(held("POST /v1/procedures/marketplace.trade/disable"), 422);
+    assert_eq!(held("DELETE /v1/tokens/game"), 422);
+    shop.site.expect(0, "get {ann}/coins --token-file game");
+    shop.site.expect(0, "token revoke game");
+}
+
+#[test]
 fn a_revocation_that_waits_at_a_paused_sequencer_does_not_end_a_later_token_of_that_name() {
     let shop = Shop::open(1);
     let site = &shop.site;

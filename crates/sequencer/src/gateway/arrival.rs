@@ -22,6 +22,9 @@
 //! A pause is often counted in both. That only causes a refusal, after which the client sends
 //! again.
 //!
+//! A wait before the copy reaches this machine cannot be seen from here. Only the caller's own
+//! [date](super::Submission::sent_after) shows it.
+//!
 //! # The invariant
 //!
 //! A copy's deadline is at most `copy_lifetime` after the log's time at which the copy arrived.

@@ -170,7 +170,7 @@ impl Gateway {
             ExecResult::NotOnRecord => {
                 // No copy was live when the recall took over, and no recall has an effect.
                 request.live_copies = 0;
-                let refusal = Refusal::RecordQuota(request.submission.partitions[0]);
+                let refusal = request.submission.if_not_on_record.expect("it is a recall");
                 self.finish(slot, Answer::Refused(refusal), context)
             }
             ExecResult::Expired => {

@@ -27,6 +27,7 @@
 //! - When its own timeout or its copies' deadline passes before it is admitted.
 //! - When a run has changed nothing and shown that another is pointless: the id belongs to another
 //!   request (`IdReused`), or the keys have changed under it too often (`Stale`).
+//! - When it was first sent too long ago to run, and its id is not on record (`TooOld`).
 //!
 //! The frontend refuses some requests before they get here: for a bad token, a malformed request or
 //! a lack of memory.
@@ -203,6 +204,10 @@ impl Gateway {
         let Some(deadline) = self.arrival.deadline(waited, log_time, context.now) else {
             return reply(submission_id, Answer::Refused(Refusal::Late), context);
         };
+        if submission.could_outlive_record(deadline, &context.settings) {
+            // An earlier deadline would be its whole batch's. And the record may still be there.
+            submission = submission.recall(Refusal::TooOld, context.topology);
+        }
         if submission.is_timed_from_arrival {
             let delay = self.arrival.delay(waited, context.now);
             let Some(left) = submission.timeout.checked_sub(delay) else {
@@ -505,7 +510,8 @@ impl Gateway {
         if queue.refusable && matches!(reason, ThrottleReason::OverQuota(_)) {
             // Records expire over minutes, so waiting would only gather a burst that overshoots the
             // quota. But the request may be a repeat, which needs no room and is owed its outcome.
-            let recall = request.submission.recall(context.topology);
+            let home = request.submission.recorded_on.expect("only a record meets that quota");
+            let recall = request.submission.recall(Refusal::RecordQuota(home), context.topology);
             (request.recon, request.min_allowance) = (None, recall.min_allowance);
             self.requests.replace_submission(slot, recall);
             self.offer(slot, context);

@@ -10,8 +10,8 @@
 use std::time::Duration;
 
 use lockstep_model::{
-    Allowance, Blob, Outcome, PartitionId, Position, Size, Slot, Tenant, Topology, Weight, catalog,
-    codec,
+    Allowance, Blob, LogTime, Outcome, PartitionId, Position, Settings, Size, Slot, Tenant,
+    Topology, Weight, catalog, codec,
     message::{GateId, StuckLocks, fingerprint},
     tag_of,
     txn::{Op, ReadWriteSet, Txn},
@@ -78,6 +78,10 @@ pub struct Submission {
     pub(super) is_remedy: bool,
     pub(super) is_forced: bool,
     pub(super) is_timed_from_arrival: bool,
+    /// No copy of the request was sent before this time, if its caller says.
+    sent_after: Option<LogTime>,
+    /// For a recall: what to say if the id is not on record.
+    pub(super) if_not_on_record: Option<Refusal>,
     pub(super) discovers: bool,
     pub(super) wait: Wait,
     pub(super) timeout: Duration,
@@ -124,6 +128,10 @@ pub enum Refusal {
     Stale,
     #[error("the id belongs to a different request: give each request its own")]
     IdReused,
+    #[error(
+        "this copy came too long after `sent_after_ms` to run: an earlier copy may have taken effect, so check before making the request anew"
+    )]
+    TooOld,
 }
 
 impl Submission {
@@ -190,6 +198,8 @@ impl Submission {
             tags,
             is_forced: false,
             is_timed_from_arrival: false,
+            sent_after: None,
+            if_not_on_record: None,
             discovers: txn.op.discovers(),
             wait,
             timeout,
@@ -215,13 +225,29 @@ impl Submission {
         Submission { may_lose_id: false, ..self }
     }
 
-    /// The [recall](Op::Recall) that stands in for it.
-    pub(super) fn recall(&self, topology: Topology) -> Submission {
+    /// Gives the newest log time that its caller knew before the first attempt.
+    #[inline]
+    pub fn sent_after(self, sent_after: Option<LogTime>) -> Submission {
+        Submission { sent_after, ..self }
+    }
+
+    /// Whether a copy with this deadline could run after an earlier copy's record has expired. That
+    /// was made no earlier than `sent_after`, and outages only lengthen its life.
+    #[inline]
+    pub(super) fn could_outlive_record(&self, deadline: LogTime, settings: &Settings) -> bool {
+        let life_ms = settings.record_life().as_millis() as u64;
+        let is_too_old = |sent: LogTime| deadline.millis.saturating_sub(sent.millis) > life_ms;
+        self.recorded_on.is_some() && self.sent_after.is_some_and(is_too_old)
+    }
+
+    /// The [recall](Op::Recall) that stands in for it, and is refused thus if it finds no record.
+    pub(super) fn recall(&self, refusal: Refusal, topology: Topology) -> Submission {
         let ReadWriteSet::<Blob> { request, .. } =
             codec::decode(&self.encoded).expect("encoded here");
         let read_write_set = ReadWriteSet { request, ..ReadWriteSet::default() };
         let txn = Txn { read_write_set, op: Op::Recall, discovery: Default::default() };
-        Submission::new(&txn, topology, Wait::Outcome, self.timeout, self.caller)
+        let recall = Submission::new(&txn, topology, Wait::Outcome, self.timeout, self.caller);
+        Submission { if_not_on_record: Some(refusal), ..recall }
     }
 
     /// The first of its keys for which `is_it` holds. Its arguments are not decoded.
@@ -358,6 +384,7 @@ impl Refusal {
             Refusal::Draining => "draining",
             Refusal::Stale => "stale",
             Refusal::IdReused => "id_reused",
+            Refusal::TooOld => "too_old",
         }
     }
 
@@ -375,6 +402,6 @@ impl Refusal {
 
     /// Whether the same request may succeed later.
     pub fn retryable(&self) -> bool {
-        *self != Refusal::IdReused
+        !matches!(self, Refusal::IdReused | Refusal::TooOld)
     }
 }
