@@ -17,5 +17,5 @@ A change to a module with version 0, or to a token, is checked against its date 
 of those run twice, however late. `changes_that_were_held_on_their_way…` in `control.rs` uses real processes, and each client has a test that a request keeps its date.
 
 **Cost.** About 6 bytes in each request and gRPC answer, a header over HTTP, and a new refusal. Only dated requests are protected. A client does not remember earlier calls, so a second call
-under one id has a later date: if that call's copy is held beyond the first record's life, but not beyond `request_ttl_s` from its own date, it still runs again. Over HTTP or plain gRPC, a caller
+under one id has a later date: if that call's copy is held beyond the first record's life, but not beyond `request_ttl_s` from its own date, it still runs again (`held_second_call.py`). Over HTTP or plain gRPC, a caller
 can keep the first date.
