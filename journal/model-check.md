@@ -40,7 +40,7 @@ counterexample. Every search allows one proposal and one election, unless the ro
 | 3, an old and an empty disk | 6,312,223 | | |
 | 3, an old disk, two elections | 14,238,635 | | |
 
-[Enrolment](bugs/l4-stale-folder-votes.md) has since added searches in which a name moves two or three times, of up to 3.5 million states. It also made the
+[Enrolment](bugs/l4-stale-folder-votes.md) has since added searches in which a name moves two or three times, of up to 6.6 million states. It also made the
 others two to three times as large, and the largest now has 41 million states.
 
 A narrow search leaves out some kinds of step, which its `Budget` names. Searches of under a million states

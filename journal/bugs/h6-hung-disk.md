@@ -10,7 +10,7 @@ which the follower queued for the disk and could not trim. Only a leader looked 
 status, and is nobody's source or successor. It drops each message whose answer would wait for the disk: appends, requests for votes, and probes. A follower also drops
 appends while half of the log's share of memory is unsynced, so the bound does not depend on the rate.
 
-**Tests.** The two stories of `sim/tests/hung_disk.rs`, which both fail on the old code. The simulator's incident `slow_disk` now hangs a sequencer's disk if it lasts over a second.
+**Tests.** The stories of `sim/tests/hung_disk.rs`. Two fail on the old code, and the third without the bound on bytes. The simulator's incident `slow_disk` now hangs a sequencer's disk if it lasts over a second.
 
 **Cost.** A follower that stalls for over a second must be sent again what it dropped. A sequencer on a disk that often stalls that long is often unready.
 

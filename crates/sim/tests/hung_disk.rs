@@ -1,7 +1,11 @@
 //! A sequencer's disk stops finishing writes, and its process runs on.
 
-use lockstep_model::{LaneId, NodeId, Topology};
-use lockstep_sim::{SECOND, Scenario, World};
+use lockstep_model::{
+    LaneId, NodeId, Topology,
+    txn::{Draft, Mutation, Op},
+};
+use lockstep_sequencer::Wait;
+use lockstep_sim::{MS, SECOND, Scenario, World};
 
 const LANE: LaneId = LaneId(0);
 
@@ -41,5 +45,30 @@ fn nothing_piles_up_behind_a_hung_disk() {
     let after = world.sequencer_status(hung).unwrap();
     assert!(after.epoch > before.epoch);
     assert_eq!(after.log_bytes, before.log_bytes);
+    world.settle();
+}
+
+/// A disk counts as stalled only after a second, in which a fast network brings more than fits.
+#[test]
+fn what_arrives_before_a_disk_counts_as_stalled_is_bounded_too() {
+    const LOG_BYTES: usize = 8 << 20;
+    let mut scenario = Scenario::calm(1, Topology { lanes: 1, partitions: 1 });
+    scenario.settings.memory.log_bytes = LOG_BYTES;
+    let mut world = World::new(scenario);
+    world.demand_serving();
+    let leader = world.lane_leader(LANE).unwrap();
+    let hung = NodeId::Sequencer(LANE, leader.zone().plus(1));
+    world.hang_disk(hung, 60 * SECOND);
+
+    let mutations = vec![Mutation::Put("crate".into(), vec![0; 200 << 10].into())];
+    let op = Op::Update { checks: Vec::new(), mutations };
+    let mut held = 0;
+    for _ in 0..100 {
+        let txn = world.seal(Draft { id: None, accesses: Vec::new(), op: op.clone() });
+        world.submit(leader, &txn, Wait::Outcome, SECOND);
+        world.run_for(10 * MS);
+        held = held.max(world.sequencer_status(hung).unwrap().log_bytes as usize);
+    }
+    assert!((LOG_BYTES / 2..LOG_BYTES * 3 / 4).contains(&held), "it held {held} bytes");
     world.settle();
 }
