@@ -10,7 +10,7 @@ fuel, since a scan pays for every declared key. The gateway then drops the guess
 was undeclared. The gateway declares as much of the list as fits, by bisection (`gateway/search.rs`). If the certain part does not fit, one more run checks that the call still makes
 those accesses, and only that run aborts. Without that run, a summary that was written during the search would leave an abort at a position where the call is small.
 
-**Tests.** The last three stories of `crates/sim/tests/discovery.rs`. All fail on the old rules.
+**Tests.** The last four stories of `crates/sim/tests/discovery.rs`. All fail on the old rules.
 
 **Cost.** One byte in every transaction. A call whose guesses are too large takes a few more runs, or about two for each doubling of its keys, and all are charged in full.
 During a search, keys that can only be found one at a time take a run each. The size that makes a call abort was measured one run earlier, so rows that are deleted in those

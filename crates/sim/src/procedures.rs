@@ -4,7 +4,7 @@
 use std::sync::Arc;
 
 use lockstep_model::{
-    AbortCode, Blob, Halt, Runtime, Workspace, catalog::Module, message::fingerprint,
+    AbortCode, Blob, Halt, Runtime, Workspace, catalog::Module, limits, message::fingerprint,
 };
 
 use crate::cost::Meter;
@@ -60,6 +60,7 @@ impl Runtime for Procedures {
             (b"chase", [start, next]) => chase(rows, start, next)?,
             (b"walk", [tags, steps]) => walk(rows, number(tags), number(steps))?,
             (b"total", [summary, sources @ ..]) => total(rows, summary, sources)?,
+            (b"survey", [summary, sources @ ..]) => survey(rows, summary, sources)?,
             (b"fill", [prefix, count, bytes]) => fill(rows, prefix, number(count), number(bytes))?,
             (b"spin", [key, fuel]) => spin(rows, key, number(fuel))?,
             _ => return Err(Halt::abort(AbortCode::UnknownProcedure, procedure.to_string())),
@@ -163,6 +164,18 @@ fn total(rows: &mut Workspace, summary: &[u8], sources: &[Blob]) -> Result<u64, 
             true => rows.scan(source)?.len() as u64,
             false => u64::from(rows.get(source)?.is_some()),
         };
+    }
+    Ok(count)
+}
+
+/// Goes on from [`total`] to a scan that pays for every declared key, and can afford about 50.
+fn survey(rows: &mut Workspace, summary: &[u8], sources: &[Blob]) -> Result<u64, Halt> {
+    let count = total(rows, summary, sources)?;
+    rows.scan(&[summary, b"/"].concat())?;
+    let fuel = rows.key_count() as u64 * limits::FUEL / 50;
+    rows.spend_fuel(fuel.min(rows.allowance().fuel() + 1));
+    if fuel > rows.allowance().fuel() {
+        return Err(Halt::abort(AbortCode::OutOfFuel, "it passed too many keys"));
     }
     Ok(count)
 }

@@ -212,3 +212,26 @@ fn a_call_aborts_as_too_large_only_at_a_position_where_it_is() {
     }
     assert!(totals.contains(&None) && totals.contains(&Some(42)));
 }
+
+#[test]
+fn a_scan_runs_out_of_fuel_only_by_the_keys_that_its_call_touches() {
+    let survey = |summary: &str| {
+        let mut call = total_of(summary, &keys(200));
+        let Op::Call { procedure, .. } = &mut call else { unreachable!() };
+        *procedure = "survey".into();
+        call
+    };
+    for tag in 0..TAGS {
+        let (mut world, summary) = (running(), format!("{{t{tag}}}/summary"));
+        // A query stops at a large value, and so leaves its guesses.
+        let large = "x".repeat(2 * ReconQuery::MAX_CARRIED_VALUE_BYTES);
+        ask(&mut world, put(keys(TAGS as usize).into_iter().map(|key| (key, large.clone()))));
+        ask(&mut world, put([(summary.clone(), "42".into())]));
+        assert_eq!(total(&ask(&mut world, survey(&summary))), Some(42));
+        let answer = ask(&mut world, survey("{t0}/none"));
+        assert!(
+            matches!(&answer, Answer::Decided(_, Err(it)) if it.code == AbortCode::OutOfFuel),
+            "{answer:?}"
+        );
+    }
+}
