@@ -5,7 +5,7 @@ use std::{
     io::{Write, read_to_string},
     net::TcpStream,
     thread,
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use futures::{SinkExt, channel::mpsc};
@@ -126,16 +126,28 @@ fn a_copy_behind_slow_requests_on_its_connection_does_not_run_once_its_id_is_for
     for zone in 0..3 {
         site.signal(&format!("rep-{}-{zone}", partition_of(&stuck)), Signal::KILL);
     }
+    // A record from before the outage, or from its first moments, would be kept until it is over.
+    for zone in (0..3).cycle().take(9) {
+        let node = site.node(&format!("seq-0-{zone}"));
+        let read = || answer(send(&node, &format!("GET /v1/keys/{stuck}?timeout_ms=400"), ""));
+        eventually(|| read()["reason"]["code"] == "partition_unavailable");
+    }
 
     let node = site.node("seq-0-0");
     let pay = json!({"id": "{coins}1", "mutations": [{"key": "coins", "add": 1}]}).to_string();
     // Each of these waits 400 ms for its partition.
     let slow = format!("GET /v1/keys/{stuck}?timeout_ms=400 HTTP/1.1\r\nhost: localhost\r\n\r\n");
+    let sent = Instant::now();
     let held = send(&node, &format!("{}POST /v1/update", slow.repeat(80)), &pay);
     eventually(|| answer(send(&node, "POST /v1/update", &pay))["status"] == "committed");
 
     let replies = read_to_string(held).unwrap();
     assert!(replies.contains("partition_unavailable") && replies.matches("HTTP/1.").count() == 81);
+    assert!(sent.elapsed() > Duration::from_secs(25), "the copy did not wait for its id's life");
+    eventually(|| {
+        let reply = read_to_string(send(&node, "GET /v1/requests/%7Bcoins%7D1", "")).unwrap();
+        reply.starts_with("HTTP/1.0 404")
+    });
     eventually(|| answer(send(&node, "GET /v1/keys/coins", ""))["status"] == "committed");
     assert_eq!(site.expect(0, "get coins").out, "1\n");
 }
