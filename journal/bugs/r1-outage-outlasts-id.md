@@ -15,8 +15,18 @@ for the whole partition would let a healthy partition's records grow for as long
 
 **Tests.** The stories of `crates/sim/tests/ids.rs`, and the unit tests of `ageing.rs`. The four stories of payments fail if records expire by log time.
 
-**Cost.** A new kind of log entry, and a field in slices, checkpoints and replicas' reports. Records live up to 19 s longer, which is 3% more memory. During an outage, and for one
-`request_ttl_s` afterwards, healthy partitions keep up to twice their usual records. They did so before only while a transaction was stuck. As before, they keep more if further transactions keep getting stuck. Each new outage holds all the records
+**Found by attacking the fix.**
+
+- With a lane's majority lost, the logs fill, and then repeats and look-ups are refused although no partition is down. Records went on ageing, because the test for a full log used a size that
+  gateways never let it reach. A partition now does not serve while its lane's log, or the epochs, may refuse requests and have not been trimmed for 5 s
+  (`a_payment_just_before_the_logs_fill_up_behind_a_lost_majority_runs_once`).
+- A sequencer that restarted took a running outage for a new one, and so held another lifetime's records each time. One that slept through a break in an outage held too few. Sequencers now broadcast
+  when each outage began (`sequencers_that_restart_during_an_outage_hold_the_same_records_as_before`).
+- A mark held for all of its nine seconds, so outages in close succession stopped ageing everywhere. A mark now ends when its hold changes (`records_age_between_the_outages_of_a_partition_that_keeps_failing`).
+- `a_copy_behind_slow_requests…` paid just as it killed a partition, so its id was no longer forgotten and it could not fail. It now pays later, and checks that the id is forgotten.
+
+**Cost.** A new kind of log entry, and a field in slices, checkpoints, replicas' reports and sequencers' broadcasts. Records live up to 19 s longer, which is 3% more memory. During an outage, and for one
+`request_ttl_s` afterwards, healthy partitions keep up to twice their usual records, which at peak load needs a budget of 1 GiB. They did so before only while a transaction was stuck. As before, they keep more if further transactions keep getting stuck. Each new outage holds all the records
 of its moment, so a partition that is down most of the time, but keeps coming back, slows ageing everywhere. Nothing ages while the feeding lane has no leader or a full log.
 In both cases the quota of records still bounds memory, by refusing writes.
 

@@ -142,6 +142,13 @@ mod tests {
         assert!(quota(Memory::of(Memory::MIN_BUDGET_BYTES).record_bytes, 0) > PEAK_RECORD_BYTES);
     }
 
+    /// An outage of another partition holds one lifetime's records, and later ones come on top.
+    #[test]
+    fn twice_the_smallest_budget_keeps_the_records_of_peak_load_through_an_outage() {
+        let room = Memory::of(2 * Memory::MIN_BUDGET_BYTES).record_bytes;
+        assert!(quota(room, 0) > 2 * PEAK_RECORD_BYTES / 600 * (600 + 20 + 19));
+    }
+
     #[test]
     fn checkout_keeps_the_records_of_peak_load_after_two_hoarders_have_taken_all_they_can() {
         let room = Memory::of(Memory::REPLICA_DEFAULT_BYTES).record_bytes;

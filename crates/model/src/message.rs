@@ -301,6 +301,8 @@ pub struct StatusBroadcast {
     pub releasable: Vec<Epoch>,
     pub health_issues: Vec<(PartitionId, HealthIssue)>,
     pub room_for_deposits: RoomForDeposits,
+    /// The partitions whose outages [hold records](crate::ageing), and when each went down.
+    pub outages: Vec<(PartitionId, LogTime)>,
     /// How many light requests the sender has had since its last broadcast.
     pub light_requests: u32,
     /// The tenants whose long requests it has lately let through its own gate.

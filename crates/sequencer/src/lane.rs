@@ -92,6 +92,13 @@ impl Lane {
         self.group.log().bytes() > context.settings.memory.log_bytes / 8 * 9
     }
 
+    /// Whether gateways may be refusing requests for lack of room in the log, or for its epochs.
+    pub fn may_refuse(&self, chain: &Chain, context: &Context) -> bool {
+        let memory = &context.settings.memory;
+        self.group.log().bytes() >= quota(memory.log_bytes, 0) / 8 * 7
+            || self.epoch_bytes(chain, context) > memory.epoch_bytes
+    }
+
     /// No tenant is refused while the whole log is within one quota, so that is the log's limit.
     /// Large requests stop an eighth short of it.
     pub fn reclaim(&self, chain: &Chain, context: &Context) -> Reclaim {

@@ -427,6 +427,7 @@ impl Sequencer {
                     *known = heard.max(*known);
                 }
                 self.gates.hear_broadcast(from, &broadcast, context);
+                self.dispatcher.service.hear_outages(&broadcast.outages);
                 let StatusBroadcast { health_issues, room_for_deposits, .. } = broadcast;
                 self.gateway.admission.hear(from, health_issues, room_for_deposits, context.now);
             }
@@ -463,7 +464,7 @@ impl Sequencer {
         }
         if in_touch {
             let is_down = |partition| self.gateway.admission.is_down(partition);
-            dispatcher.service.poll(is_down, chain.head().time, lane, context);
+            dispatcher.service.poll(is_down, chain, lane, context);
         }
         if let Some(deputy) = &mut self.deputy {
             deputy.poll(self.gateway.admission.health.silence(deputy.ward), lane, chain, context);
@@ -690,6 +691,7 @@ impl Sequencer {
             releasable: self.releasable.clone(),
             health_issues: self.health_issues.clone(),
             room_for_deposits: self.room_for_deposits(),
+            outages: self.dispatcher.service.outages(&self.context).collect(),
             long_senders: self.gates.long_senders(),
             light_requests: std::mem::take(&mut self.gateway.light_requests),
         };

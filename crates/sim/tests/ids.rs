@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use lockstep_model::{
-    LaneId, NodeId, Output, PartitionId, Tenant, Topology, Zone,
+    LaneId, Memory, NodeId, Output, PartitionId, Tenant, Topology, Zone,
     txn::{Access, Draft, Mutation, Op},
 };
 use lockstep_sequencer::{Answer, Refusal, Wait};
@@ -18,7 +18,12 @@ const OUTAGE: Micros = 4 * LIFE;
 
 /// Gives a wallet on each partition.
 fn running() -> (World, [String; 2]) {
+    running_with(|_| {})
+}
+
+fn running_with(adjust: impl FnOnce(&mut Memory)) -> (World, [String; 2]) {
     let mut scenario = Scenario::calm(1, TOPOLOGY);
+    adjust(&mut scenario.settings.memory);
     scenario.settings.request_ttl = Duration::from_secs(4);
     scenario.settings.copy_lifetime = Duration::from_secs(2);
     scenario.kinds = enum_map::EnumMap::from_fn(|kind| u64::from(kind == Kind::BlindWrite));
@@ -121,19 +126,68 @@ fn a_payment_just_before_an_outage_of_its_lane_runs_once() {
     assert_paid_once(world, &wallets[..1]);
 }
 
+/// No partition is down, but the logs cannot be trimmed, and then every request is refused.
+#[test]
+fn a_payment_just_before_the_logs_fill_up_behind_a_lost_majority_runs_once() {
+    let shares: [fn(&mut Memory); 2] =
+        [|memory| memory.log_bytes = 256 << 10, |memory| memory.epoch_bytes = 192 << 10];
+    for small_share in shares {
+        let (mut world, wallets) = running_with(small_share);
+        let (wallets, filler) = (&wallets[1..], world.tag_on(PartitionId(1), "filler"));
+        // Lane 1 has three of the epoch log's five members, and feeds the payment's partition.
+        for zone in [Zone(1), Zone(2)] {
+            world.kill(NodeId::Sequencer(LaneId(0), zone), OUTAGE + LIFE / 2);
+        }
+        world.run_for(SECOND);
+        assert!(matches!(ask(&mut world, payment(wallets), Wait::Saved), Answer::Saved(_)));
+        let mutations = vec![Mutation::Put(filler.into(), vec![0; 2000].into())];
+        let op = Op::Update { checks: Vec::new(), mutations };
+        let (write, paid) = (Draft { id: None, accesses: Vec::new(), op }, world.now());
+        while ask(&mut world, write.clone(), Wait::Outcome) != Answer::Refused(Refusal::Overloaded)
+        {
+            assert!(world.now() < paid + LIFE / 2, "the logs do not fill");
+        }
+        let look_up = Draft { op: Op::LookUp, ..payment(wallets) };
+        assert_eq!(ask(&mut world, look_up, Wait::Outcome), Answer::Refused(Refusal::Overloaded));
+        assert_paid_once(world, wallets);
+    }
+}
+
+/// Writes steadily to partition 0, and then gives the size of its records.
+fn write_for(world: &mut World, span_us: Micros) -> u64 {
+    let other = [world.tag_on(PartitionId(0), "other")];
+    for _ in 0..span_us / (20 * MS) {
+        let txn = world.seal(Draft { id: None, ..payment(&other) });
+        world.submit(VIA, &txn, Wait::Outcome, SECOND);
+        world.run_for(20 * MS);
+    }
+    world.replica_status(NodeId::Replica(PartitionId(0), Zone(0))).unwrap().record_bytes
+}
+
+#[test]
+fn sequencers_that_restart_during_an_outage_hold_the_same_records_as_before() {
+    let (mut world, wallets) = running();
+    let usual = write_for(&mut world, LIFE + SECOND);
+    assert!(matches!(ask(&mut world, payment(&wallets), Wait::Outcome), Answer::Decided(..)));
+    world.run_for(100 * MS);
+    for zone in Zone::ALL {
+        world.kill(NodeId::Replica(PartitionId(1), zone), 2 * OUTAGE);
+    }
+    for _ in 0..3 {
+        write_for(&mut world, LIFE);
+        for zone in Zone::ALL {
+            world.crash(NodeId::Sequencer(LaneId(0), zone), 10 * MS);
+            write_for(&mut world, SECOND);
+        }
+    }
+    let during = write_for(&mut world, LIFE);
+    assert!(during < usual * 5 / 2, "{during} after {usual}");
+    assert!(is_on_record(&mut world, &payment(&wallets)));
+}
+
 #[test]
 fn a_healthy_partitions_records_stop_growing_while_a_payment_waits_for_a_dead_one() {
     let (mut world, wallets) = running();
-    let other = world.tag_on(PartitionId(0), "other");
-    // Writes steadily to partition 0, and then gives the size of its records.
-    let write_for = |world: &mut World, span_us| {
-        for _ in 0..span_us / (20 * MS) {
-            let txn = world.seal(Draft { id: None, ..payment(std::slice::from_ref(&other)) });
-            world.submit(VIA, &txn, Wait::Outcome, SECOND);
-            world.run_for(20 * MS);
-        }
-        world.replica_status(NodeId::Replica(PartitionId(0), Zone(0))).unwrap().record_bytes
-    };
     let usual = write_for(&mut world, LIFE + SECOND);
     pause(&mut world, 1);
     assert_eq!(ask(&mut world, payment(&wallets), Wait::Outcome), Answer::Unknown);
