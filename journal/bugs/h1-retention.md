@@ -20,15 +20,24 @@ And the long wait could not simply go, because a transfer copied one checkpoint,
 - A recipient no longer repeats a request. It sends a reminder, whose small reply travels behind the rows and so tells whether they were lost.
 
 **Tests.** The stories of `crates/sim/tests/retention.rs`, and unit tests in `reclaim.rs` and `watermarks.rs`. Every run of the simulator now checks that two stored checkpoints include each watermark.
-The replica of `slow_fetch_fills_log.py` is now slowed three times as much, because its fetch had come to end before the script did.
+The fetch of `slow_fetch_fills_log.py` can now end before the script does. That counts only if the log has had to give way by then, and a single request that a full log holds back now fails the script.
 With budgets of 512 MiB and 12 MB/s of writes, a replica of 550 MB was dead for ten minutes, and then caught up in 5 s on its old disk and in 11 s on an empty one. Nothing was refused, and no node passed 270 MiB.
 An earlier run, whose cores were shared with other large clusters, had 11% refused, probably because memory comes back only as fast as replicas checkpoint.
 
 **Cost.** Under heavy writes a replica that restarts must fetch state sooner: after about 400 MB of one lane's log or 75 MB of loans with the default budgets, where it had 20 s.
 A donor may hold 2/64 of its budget in keys. Each further round costs it a checkpoint.
 
+**Giving way too soon.** With the least budget, two loans of 8 MB are more than a sent log likes to keep. So with no fault, reads sent a sound replica of their host to fetch state, and in the simulator
+a cut of 20 ms was enough. A replica that has kept up so far now has 300 ms after its siblings' checkpoints (`large_loans_do_not_strand_a_replica_that_is_a_moment_behind_its_siblings`).
+Large loans can be throttled for that long when a replica dies. One that trails by more still has to fetch.
+
 **Where the two demands conflict.** If a log fills faster than the shortest round, the replica can catch up only if callers are slowed. At first it never was waited for, and two seeds in 1,500, whose sent logs
 were smaller than one row set, went on fetching for ever. So a replica whose rounds have stopped getting shorter, or that is stranded again at once, asks to be waited for (`repair/patience.rs`).
-Each wait is at most 15 s, and all fall within one minute in ten. Callers notice only if they fill a whole quota in that time: 40 MB/s of log or 8 MB/s of loans at the very least, with the default budgets.
+Each wait is at most 15 s, and all fall within one minute in ten. At first the wait was renewed by each checkpoint for the whole minute. A replica with a slow disk that served again still got a third of another partition's writes refused
+(`a_replica_that_has_caught_up_is_waited_for_no_longer`). So a replica that serves now ends its wait.
+Callers notice only if they fill a whole quota meanwhile. With the default budgets, one wait takes 40 MB/s of log or 8 MB/s of loans, and a whole spell of slow replay a fifth of that.
 
-**What is left.** A replica cannot catch up while its partition is written faster than it can fetch. Nobody is refused for that.
+**What is left.** Both are among the known issues, and each has a test that is expected to fail.
+
+- While a replica is waited for, a full log refuses writes to any partition. A replica that restarts forgets its last spell, and may ask again.
+- A replica that is too slow for such a wait to help does not catch up while the load lasts. Nobody is refused for that, but the partition has only two replicas.

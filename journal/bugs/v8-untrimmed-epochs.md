@@ -9,6 +9,8 @@
 **Tests.** `epochs_give_way_for_a_dead_replica` and `a_light_load_is_refused_once_epochs_that_cannot_be_trimmed_fill_their_share`, in `crates/sim/tests/retention.rs`.
 
 **Cost.** While nothing can be trimmed, a lightly loaded cluster now serves for about 250,000 epochs with the default budget and two lanes, which is 20 minutes or more.
+With ten lanes it is 11 minutes, and with the least budget a sixteenth of these. Before, by arithmetic, it served for about three hours, and then all sequencers passed their budget together.
+The epochs do not borrow from the log's share, since one lane's log can be full while another lane goes on causing epochs.
 
 **What is left.** A cluster that refuses everything still cuts ten epochs a second, by which nodes know that they are in touch. By arithmetic that adds 30 to 60 MB an hour.
 A test that is expected to fail shows it.

@@ -177,7 +177,12 @@ impl Replica {
         self.search_for_donor();
         let context = &mut self.context;
         match &mut self.phase {
-            Phase::Running(running) => running.poll(self.offer.is_some(), context)?,
+            Phase::Running(running) => {
+                running.poll(self.offer.is_some(), context)?;
+                if self.patience.is_behind() && running.impediment(now).is_none() {
+                    self.patience.caught_up(context);
+                }
+            }
             Phase::Transferring(transfer) if transfer.is_finished() => {
                 context.counters.count(Event::TransferFinished);
                 self.patience.transfer_finished(context);

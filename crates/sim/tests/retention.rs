@@ -8,7 +8,7 @@ use lockstep_model::{
     txn::{Access, Check, Condition, Draft, Mutation, Op},
 };
 use lockstep_sequencer::{Answer, SubmissionId, Wait};
-use lockstep_sim::{Backup, MS, Micros, SECOND, Scenario, World};
+use lockstep_sim::{Backup, MS, Micros, SECOND, Scenario, Slowness, World};
 
 const SMALL: Topology = Topology { lanes: 1, partitions: 2 };
 const WIDE: Topology = Topology { lanes: 3, partitions: 3 };
@@ -439,5 +439,82 @@ fn a_replica_that_is_left_behind_in_every_round_is_waited_for_briefly() {
         is_serving(world, VICTIM)
     });
     assert!(count(&world, VICTIM, Event::AskedForPatience) > 0, "it caught up unaided");
+    world.settle();
+}
+
+/// Writes to partition 0 for a minute, while a replica of partition 1 fetches state to a disk so slow
+/// that the log outruns each round. Gives the requests from before it served, and from after.
+fn load_beside_a_slow_fetch(disk_us: Micros) -> (World, [Vec<SubmissionId>; 2]) {
+    let mut world = running(with_small_logs(SMALL));
+    world.restore(VICTIM, Backup::default(), 5 * SECOND);
+    world.slow_down(VICTIM, Slowness::Disk(disk_us), FOR_GOOD_US);
+    let (mut sent, mut has_served) = (<[Vec<_>; 2]>::default(), false);
+    for number in 0..60 * SECOND / GAP_US {
+        let draft = writes_to(0)(&world, number);
+        sent[usize::from(has_served)].push(submit(&mut world, VIA, draft, 2 * SECOND));
+        world.run_for(GAP_US);
+        has_served |=
+            is_serving(&world, VICTIM) && count(&world, VICTIM, Event::TransferFinished) > 0;
+    }
+    world.run_for(2 * SECOND);
+    (world, sent)
+}
+
+#[test]
+fn a_replica_that_has_caught_up_is_waited_for_no_longer() {
+    let (mut world, [_, after]) = load_beside_a_slow_fetch(500 * MS);
+    assert!(count(&world, VICTIM, Event::AskedForPatience) > 0, "it caught up unaided");
+    // The log may be full at that moment, and takes a round of checkpoints to empty.
+    let after = after.get((SECOND / GAP_US) as usize..).expect("it did not catch up");
+    assert_committed(&world, after);
+    world.settle();
+}
+
+#[test]
+#[should_panic = "Refused"]
+fn known_issue_h1_nobody_is_refused_while_a_slow_replica_catches_up() {
+    let (world, [before, _]) = load_beside_a_slow_fetch(500 * MS);
+    assert_committed(&world, &before);
+}
+
+#[test]
+#[should_panic = "it did not catch up"]
+fn known_issue_h1_a_very_slow_replica_catches_up_under_the_load() {
+    let (_, [_, after]) = load_beside_a_slow_fetch(2 * SECOND);
+    assert!(!after.is_empty(), "it did not catch up");
+}
+
+#[test]
+fn epochs_give_way_for_a_partition_or_a_lane_that_cannot_checkpoint() {
+    let replicas = Zone::ALL.map(|it| NodeId::Replica(PartitionId(1), it));
+    let sequencers = Zone::ALL.map(|it| NodeId::Sequencer(LaneId(1), it));
+    for (dead, written) in [(&replicas[..], 0), (&replicas[1..], 1), (&sequencers[..], 0)] {
+        let mut world = running(with_few_epochs());
+        dead.iter().for_each(|&node| world.kill(node, FOR_GOOD_US));
+        serve_through_outage(&mut world, &[VIA], writes_to(written));
+        assert!(untrimmed_epochs(&world) < 800);
+        world.settle();
+    }
+}
+
+/// Each of these loans is more than the sent log likes to keep, so it is needed back at once.
+#[test]
+fn large_loans_do_not_strand_a_replica_that_is_a_moment_behind_its_siblings() {
+    let mut scenario = scenario(SMALL);
+    scenario.settings.memory.sent_log_bytes = 400_000;
+    let mut world = running(scenario);
+    let list = put(key(&world, 0, "list"), 0, 200_000);
+    store(&mut world, [list].into_iter(), MS);
+    let mut sent = Vec::new();
+    for number in 0..20 {
+        if number % 5 == 4 {
+            world.isolate(VICTIM, 100 * MS);
+        }
+        let draft = read_on(&world, 1);
+        sent.push(submit(&mut world, VIA, draft, 2 * SECOND));
+        world.run_for(SECOND);
+    }
+    assert_committed(&world, &sent);
+    assert_eq!(count(&world, VICTIM, Event::TransferStarted), 0);
     world.settle();
 }

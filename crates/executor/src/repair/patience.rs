@@ -5,9 +5,10 @@
 //! it, that rule alone would leave the partition with two replicas for as long as the load lasts. So
 //! a replica that has had such a *setback* asks to be waited for, and callers may then be throttled.
 //!
-//! That is bounded three ways. The replica asks only if a few seconds would be enough. Each wait ends
-//! after those seconds, unless the replica has moved on. And all its waits fall within one short
-//! *spell*, after which it may not ask for a long time.
+//! That is bounded four ways. The replica asks only if a few seconds would be enough. Each wait ends
+//! after those seconds, unless the replica has moved on. It ends at once when the replica serves,
+//! however slow its checkpoints are. And all its waits fall within one short *spell*, after which it
+//! may not ask for a long time.
 
 use std::time::Duration;
 
@@ -19,6 +20,8 @@ use crate::context::Context;
 pub struct Patience {
     /// When the last spell began, and how long a wait it has come to.
     spell: Option<(Time, Duration)>,
+    /// Whether it has had a setback since it last served.
+    is_behind: bool,
     transfer_finished: Option<Time>,
 }
 
@@ -30,6 +33,7 @@ impl Patience {
             self.spell.take_if(|(began, _)| now - *began > tuning.patience_interval);
             let (_, wait) = self.spell.get_or_insert((now, Duration::ZERO));
             *wait = (2 * took.max(*wait)).clamp(tuning.min_patience, tuning.max_patience);
+            self.is_behind = true;
             self.moved_on(context);
         }
     }
@@ -46,14 +50,29 @@ impl Patience {
         self.moved_on(context);
     }
 
+    pub fn is_behind(&self) -> bool {
+        self.is_behind
+    }
+
+    pub fn caught_up(&mut self, context: &mut Context) {
+        self.is_behind = false;
+        ask_to_wait(Duration::ZERO, context);
+    }
+
     /// Renews the wait, if a spell is under way.
     pub fn moved_on(&self, context: &mut Context) {
         let spell = context.tuning.executor.patience_spell;
-        if let Some((_, wait)) = self.spell.filter(|&(began, _)| context.now - began < spell) {
+        if let Some((_, wait)) = self.spell.filter(|&(began, _)| context.now - began < spell)
+            && self.is_behind
+        {
             context.counters.count(Event::AskedForPatience);
-            for zone in Zone::ALL {
-                context.send(NodeId::Sequencer(context.feeding_lane(), zone), Up::WaitFor(wait));
-            }
+            ask_to_wait(wait, context);
         }
+    }
+}
+
+fn ask_to_wait(wait: Duration, context: &mut Context) {
+    for zone in Zone::ALL {
+        context.send(NodeId::Sequencer(context.feeding_lane(), zone), Up::WaitFor(wait));
     }
 }

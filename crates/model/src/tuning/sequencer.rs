@@ -148,6 +148,9 @@ pub struct DispatchTuning {
     pub checkpoint_report_lifetime: Duration,
     /// How long a [`Reclaim`](crate::Reclaim) counts unless it is repeated.
     pub reclaim_lifetime: Duration,
+    /// How long a replica that has kept up so far may trail its siblings' checkpoints before a reclaim
+    /// for its partition ends the wait for it. It is less than a caller is throttled for.
+    pub third_replica_grace: Duration,
     /// How long the log is kept for a replica that is fetching state, unless its memory is needed.
     pub state_transfer_timeout: Duration,
     /// A partition that holds back the truncation point by this many replay windows has its slices
@@ -262,6 +265,7 @@ impl DispatchTuning {
             service_mark_interval: (base.request_ttl / 64).min(base.copy_lifetime / 2),
             checkpoint_report_lifetime: base.report_interval * 30,
             reclaim_lifetime: base.report_interval * 5 / 2,
+            third_replica_grace: base.report_interval * 3,
             state_transfer_timeout: Duration::from_secs(15 * 60),
             copy_forward_after_windows: 3,
             copy_forward_entry_bytes: base.limit(256 << 10, 1024),

@@ -5,11 +5,14 @@
 //! also waits for the third replica, which could otherwise not catch up by replay. That wait is
 //! bounded in time, by the replay window, and in bytes: it ends for whatever a retainer
 //! [needs](lockstep_model::Reclaim) to drop. So a dead or slow replica costs callers nothing.
-//! The exception is a replica that could otherwise never catch up: see `executor/src/repair/patience.rs`.
+//! A replica that has kept up so far gets a moment's [grace](Reports::overdue), and one that could
+//! otherwise never catch up gets more: see `executor/src/repair/patience.rs`.
 //!
 //! That holds only if each watermark is judged against the one before. Sequencers that judged apart
 //! could each rely on a different pair of replicas. So watermarks go through the lane's log, and
 //! take effect with their epoch.
+
+use std::collections::VecDeque;
 
 use lockstep_model::{Epoch, Time, Zone, message::Watermark, tuning::DispatchTuning};
 
@@ -17,12 +20,14 @@ use crate::context::Context;
 
 pub struct Reports {
     started: Time,
-    /// Until then, no reclaim ends the wait for the third replica.
-    patient_until: Time,
+    /// By zone, as each replica last asked. Until then, no reclaim ends the wait for the third replica.
+    patient_until: [Time; 3],
     /// By zone.
     latest: [Option<Report>; 3],
     /// By zone: when a report last came from the replica itself.
     heard_directly: [Option<Time>; 3],
+    /// What the majority had stored at recent judgements, oldest first.
+    stored: VecDeque<(Time, Watermark)>,
 }
 
 struct Report {
@@ -35,12 +40,12 @@ struct Report {
 
 impl Reports {
     pub fn new(now: Time) -> Reports {
-        let (latest, heard_directly) = Default::default();
-        Reports { started: now, patient_until: now, latest, heard_directly }
+        let (latest, heard_directly, stored) = Default::default();
+        Reports { started: now, patient_until: [now; 3], latest, heard_directly, stored }
     }
 
-    pub fn wait_until(&mut self, time: Time) {
-        self.patient_until = self.patient_until.max(time);
+    pub fn wait_until(&mut self, zone: Zone, time: Time) {
+        self.patient_until[zone.index()] = time;
     }
 
     pub fn hear(&mut self, zone: Zone, watermark: Watermark, durable: bool, now: Time) {
@@ -109,6 +114,24 @@ impl Reports {
         self.majority(current).map_or(current.through, |(majority, _)| majority.through)
     }
 
+    /// What the third replica has had time to store, if it is alive and has kept up so far. Two large
+    /// loans can be more than a sent log likes to keep. Without this grace, a sound replica that took
+    /// a moment longer than its siblings to fetch them would have to fetch a whole state instead.
+    pub fn overdue(&mut self, current: &Watermark, context: &Context) -> Option<Watermark> {
+        let (now, tuning) = (context.now, &context.tuning.sequencer.dispatch);
+        let (majority, third) = self.majority(current)?;
+        let keeps_up = third.is_some_and(|it| {
+            it.durable && it.is_recent(now, tuning) && it.watermark.includes(current)
+        });
+        self.stored.push_back((now, majority));
+        let is_old = |(at, _): &&(Time, Watermark)| now - *at >= tuning.third_replica_grace;
+        while self.stored.get(1).filter(is_old).is_some() {
+            self.stored.pop_front();
+        }
+        let overdue = self.stored.front().filter(is_old).map(|(_, stored)| stored.clone());
+        keeps_up.then(|| overdue.unwrap_or_default())
+    }
+
     /// The watermark that the reports allow, if any. What is up to the epoch `needed` is not kept
     /// for the third replica.
     pub fn watermark(
@@ -119,7 +142,7 @@ impl Reports {
     ) -> Option<Watermark> {
         let (now, tuning) = (context.now, &context.tuning.sequencer.dispatch);
         let (majority, third) = self.majority(current)?;
-        let needed = if now < self.patient_until { Epoch(0) } else { needed };
+        let needed = if self.patient_until.iter().any(|&it| now < it) { Epoch(0) } else { needed };
 
         // The third replica is waited for within the replay window. While it fetches state it is
         // waited for beyond that, or it would be stranded again as soon as it had finished.
