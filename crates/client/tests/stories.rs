@@ -2,7 +2,11 @@
 
 mod fake;
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{
+    collections::BTreeSet,
+    sync::OnceLock,
+    time::{Duration, Instant},
+};
 
 use fake::{Cluster, Manner, TIMEOUT_SHORT};
 use futures::future::join_all;
@@ -267,4 +271,27 @@ async fn a_node_whose_address_cannot_be_read_is_only_one_dead_node() {
     let client = cluster.client(Options::default()).await;
     let statuses = client.statuses(Duration::from_secs(10)).await;
     assert_eq!(statuses.iter().filter(|report| report.status.is_err()).count(), 1);
+}
+
+/// Hundreds of handshakes at once would all miss their timeouts. A slow machine cannot fail this
+/// test, which only asks that the client waits.
+#[tokio::test]
+async fn a_large_cluster_is_first_asked_a_few_nodes_at_a_time() {
+    static SILENT: OnceLock<String> = OnceLock::new();
+    let silent = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    SILENT.set(silent.local_addr().unwrap().to_string()).unwrap();
+    let cluster = Cluster::described_as(600, 12, |cluster| {
+        let replicas = cluster.nodes.iter_mut().filter(|node| node.name.starts_with("rep"));
+        replicas.for_each(|node| node.address = SILENT.get().unwrap().clone());
+    })
+    .await;
+    let started = Instant::now();
+    let client = Client::connect(cluster.endpoint()).await.unwrap();
+    tokio::spawn(async move { client.statuses(Duration::from_secs(3600)).await });
+
+    let mut connections = Vec::new();
+    while connections.len() < 36 {
+        connections.push(silent.accept().await.unwrap());
+    }
+    assert!(started.elapsed() >= Duration::from_millis(400), "all were asked at once");
 }

@@ -1,6 +1,7 @@
 //! The program as a user meets it: real processes, sockets and folders.
 
 mod budgets;
+mod certificates;
 mod control;
 mod delay;
 mod disks;

@@ -110,6 +110,10 @@ impl Cluster {
         Cluster { nodes: cluster.nodes.iter().zip(listeners).map(serve).collect() }
     }
 
+    pub fn endpoint(&self) -> &str {
+        &self.nodes["rep-0-0"].cluster.nodes[0].address
+    }
+
     /// A client that has had time to meet every sequencer. Its first endpoint is a wrong one.
     pub async fn client(&self, options: Options) -> Client {
         let address = &self.nodes["rep-0-0"].cluster.nodes[0].address;
