@@ -101,7 +101,7 @@ async fn await_replaceable(
     accept_data_loss: bool,
 ) -> anyhow::Result<u32> {
     let client = connect(file).await?;
-    let mut explained = None;
+    let (mut explained, mut alone_since) = (None, None);
     loop {
         let reports = client.statuses(TIMEOUT).await;
         let report = reports.iter().find(|report| report.node.name == name.to_string());
@@ -116,8 +116,9 @@ async fn await_replaceable(
         let comparable =
             if accept_data_loss { Vec::new() } else { nodes_of_one_founding(&client).await? };
         let status_of = |peer| status_of(&reports, peer).filter(|_| comparable.contains(&peer));
-        let Some(risk) = risk(client.topology(), name, status_of).filter(|_| !accept_data_loss)
-        else {
+        let risk = risk(client.topology(), name, status_of)
+            .or_else(|| lone_sibling_risk(name, status_of, &mut alone_since));
+        let Some(risk) = risk.filter(|_| !accept_data_loss) else {
             return Ok(node.replacements);
         };
         if explained.replace(risk.clone()).as_ref() != Some(&risk) {
@@ -183,6 +184,26 @@ fn risk<'a>(
     }
 }
 
+/// The checkpoints that two silent replicas last reported can still move the watermark, and so pass a
+/// sibling that is restartable now. A sibling that serves alone must therefore first store all that
+/// they could have stored. `alone_since` keeps the epoch at which it was first seen alone.
+fn lone_sibling_risk<'a>(
+    name: NodeId,
+    status_of: impl Fn(NodeId) -> Option<&'a NodeStatus>,
+    alone_since: &mut Option<(NodeId, u64)>,
+) -> Option<String> {
+    let NodeId::Replica(..) = name else { return None };
+    let siblings = Zone::ALL.map(|zone| name.in_zone(zone)).into_iter().filter(|&it| it != name);
+    let serving: Vec<_> =
+        siblings.filter_map(|it| Some((it, status_of(it).filter(|it| it.serving)?))).collect();
+    let [(sibling, status)] = serving[..] else { return None };
+    alone_since.take_if(|(earlier, _)| *earlier != sibling);
+    let &mut (_, epoch) = alone_since.get_or_insert((sibling, status.epoch + status.lag_epochs));
+    (status.durable_epoch < epoch).then(|| {
+        format!("only {sibling} serves its partition, and has yet to store its next checkpoint")
+    })
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -209,6 +230,21 @@ mod tests {
         assert!(risk("seq-0-1", &["seq-1-0", "seq-1-1"]).unwrap().contains("the epoch log"));
         // This sequencer is no member of the epoch log.
         assert_eq!(risk("seq-0-0", &["seq-1-0", "seq-1-1", "seq-1-2"]), None);
+    }
+
+    #[test]
+    fn a_sibling_that_serves_alone_must_store_all_that_the_silent_ones_could_have() {
+        let [name, sibling] = ["rep-0-0", "rep-0-1"].map(|name| name.parse::<NodeId>().unwrap());
+        let mut alone_since = None;
+        let mut is_risky = |epoch, durable_epoch, is_alone: bool| {
+            let status = NodeStatus { serving: true, epoch, durable_epoch, ..Default::default() };
+            let status_of = |peer| (peer == sibling || !is_alone).then_some(&status);
+            lone_sibling_risk(name, status_of, &mut alone_since).is_some()
+        };
+        assert!(!is_risky(90, 50, false));
+        assert!(is_risky(100, 50, true));
+        assert!(is_risky(200, 99, true));
+        assert!(!is_risky(300, 100, true));
     }
 
     #[test]
