@@ -40,7 +40,8 @@ would be fuller still. docs/sizing.md says how to choose.
 Example:
   lockstep plan --partitions 8 a1 b1 c1 a2 b2 c2
   lockstep certs              # says which files each host needs, beside cluster.toml
-  ssh a1 lockstep node --cluster cluster.toml --dir /var/lib/lockstep --name seq-0-0")]
+  ssh a1 lockstep node --cluster cluster.toml --dir /var/lib/lockstep --name seq-0-0
+  lockstep init --endpoint a1:7400   # once, when every node runs")]
 pub struct Args {
     /// Names or addresses, at least three, by which the machines and their clients reach them
     #[arg(value_name = "HOST", required = true, value_delimiter = ',')]

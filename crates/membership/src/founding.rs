@@ -27,7 +27,9 @@
 //! - No charter is written while any node's folder holds one.
 //! - A group whose folders are all empty stays down, unless they are its founders. Three empty
 //!   replicas could otherwise replay a short log and let it be trimmed, which would leave their real
-//!   disks too far behind to catch up.
+//!   disks too far behind to catch up. So a replica also waits for a sibling if only its store is gone.
+//! - A node takes a charter from `init` only once it has seen for itself that its peers are empty.
+//!   It knows of no revoked token, so the caller's word is not enough.
 
 use std::{collections::BTreeMap, fmt};
 
@@ -76,7 +78,8 @@ pub enum Standing {
 pub struct Offer {
     pub from: NodeId,
     pub charter: Charter,
-    /// False if the peer called from an unknown place, as a process of a former founding might.
+    /// Whether the cluster file leads to this charter: a node at an address that it lists holds it,
+    /// or no such address is left. A process of a former founding can call from anywhere else.
     pub is_located: bool,
 }
 

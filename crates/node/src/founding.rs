@@ -1,24 +1,26 @@
-//! A node on an empty folder waits here until it belongs to a founding.
+//! A node on an empty folder waits here until it belongs to a founding, and a replica on an empty
+//! store until a sibling runs.
 //!
 //! [`lockstep_membership::founding`] has the rules. While it waits, the node runs no core: it
-//! refuses every request, hears no peer's messages, and leaves its rollback guard alone.
+//! refuses every request, acts on no peer's messages, and leaves its rollback guard alone.
 
 use std::{
     fs, io,
+    ops::ControlFlow::{self, Break, Continue},
     path::{Path, PathBuf},
     time::Duration,
 };
 
 use lockstep_frontend::{Command, Report, Vitals};
-use lockstep_membership::founding::{Charter, Founding, Standing, Ticket};
+use lockstep_membership::founding::{Charter, Founding, Offer, Standing, Ticket};
 use lockstep_model::{
-    NodeId, Zone,
+    NodeId, PartitionId, Zone,
     store::{LogId, LogWrite, Vote},
 };
 use lockstep_sequencer::{Provenance, Refusal};
-use lockstep_storage::{LogStore, files::disk_fault, sealed};
+use lockstep_storage::{LogStore, RocksStore, files::disk_fault, sealed};
 
-use crate::{NodeError, node::Node};
+use crate::{NodeError, node::Node, transport::Transport};
 
 const FILE: &str = "founding";
 /// How often the node calls on those of its peers that it has no connection with.
@@ -26,7 +28,7 @@ const CALL_INTERVAL: Duration = Duration::from_millis(100);
 /// A new cluster is usually founded sooner, and then needs no line in the log.
 const WARN_AFTER: Duration = Duration::from_secs(2);
 
-/// The folder's `founding` file. The ticket stays beside the charter until a founder's logs exist.
+/// The folder's `founding` file. The ticket stays beside the charter until a founder's store exists.
 pub struct Record {
     path: PathBuf,
     ticket: Option<Ticket>,
@@ -43,7 +45,7 @@ impl Record {
         if let Some(text) = &text {
             record.parse(text).ok_or_else(|| unusable(io::Error::other("it is malformed")))?;
         }
-        if record.charter.is_none() && fs::read_dir(data).map_err(unusable)?.next().is_some() {
+        if record.charter.is_none() && !is_empty(data).map_err(unusable)? {
             return Err(unusable(io::Error::other("it is missing, or older than the data")));
         }
         if text.is_none() {
@@ -86,7 +88,7 @@ impl Record {
     }
 }
 
-/// Returns once the node belongs to a founding, or with `None` if it was told to stop first.
+/// Returns once the node may run its core, or with `None` if it was told to stop first.
 pub fn join(
     node: &mut Node,
     mut record: Record,
@@ -101,23 +103,35 @@ pub fn join(
         record.store()?;
         publish(record.standing());
     }
-    let charter = record.charter.clone().expect("it has joined");
+    let (charter, data) = (record.charter.clone().expect("it has joined"), node.folder.data_dir());
+    let is_replica = matches!(node.name, NodeId::Replica(..));
     if let Some(ticket) = record.ticket.take() {
         let is_founder = charter.has_founder(ticket);
-        if is_founder && matches!(node.name, NodeId::Sequencer(..)) {
+        if is_founder && is_replica && is_empty(&data).map_err(disk_fault(&data))? {
+            RocksStore::open(&data)?;
+        } else if is_founder && !is_replica {
             let vote = Some(Vote::of_founder(provenance.incarnation));
             let write = |log| LogWrite { log, vote, clear: false, base: None, entries: Vec::new() };
-            let (mut store, ..) = LogStore::open(&node.folder.data_dir())?;
+            let (mut store, ..) = LogStore::open(&data)?;
             store.write(&[write(LogId::Lane), write(LogId::Epochs)])?;
         }
-        // Before the core first runs, so that logs which are lost later are never made again.
+        // Before the core first runs, so that a store which is lost later is never made again.
         record.store()?;
         let how = if is_founder { "is a founder" } else { "has lost its data, and must catch up" };
         tracing::info!("{} joins founding {}: it {how}", node.name, charter.founding());
     }
     let founding = charter.founding();
     node.transport.join(node.reactor.now(), charter);
+    // A sequencer needs no such wait, since consensus knows an empty log for a lost one.
+    let has_lost_store = is_replica && is_empty(&data).map_err(disk_fault(&data))?;
+    if has_lost_store && !provenance.trust_disk {
+        return Ok(await_sibling(node)?.map(|()| founding));
+    }
     Ok(Some(founding))
+}
+
+fn is_empty(dir: &Path) -> io::Result<bool> {
+    Ok(fs::read_dir(dir)?.next().is_none())
 }
 
 fn await_charter(
@@ -125,72 +139,126 @@ fn await_charter(
     ticket: Ticket,
     trust_disk: bool,
 ) -> Result<Option<Charter>, NodeError> {
-    let Node { name, cluster, folder, reactor, transport, commands, .. } = node;
-    let (name, mut vitals) = (*name, Vitals::new(folder.data_dir(), reactor));
+    let (name, topology) = (node.name, node.cluster.topology());
     // Its group can admit it. The others can only tell it why it waits, or admit a founder.
     let other_group = match name {
         NodeId::Sequencer(lane, zone) => {
-            let fed = cluster.topology().fed_by(lane).next();
-            fed.map_or(name, |partition| NodeId::Replica(partition, zone))
+            NodeId::Replica(topology.fed_by(lane).next().unwrap_or(PartitionId(0)), zone)
         }
         NodeId::Replica(partition, zone) => {
-            NodeId::Sequencer(cluster.topology().dispatcher_of(partition), zone)
+            NodeId::Sequencer(topology.dispatcher_of(partition), zone)
         }
     };
-    let peers = [name, other_group].map(|member| Zone::ALL.map(|zone| member.in_zone(zone)));
-    let (mut witness, mut call_at) = (None, reactor.now());
-    let mut warn_at = Some(reactor.now() + WARN_AFTER);
-    loop {
-        let now = transport.receive(reactor, call_at, |_, _, _| {})?;
-        let mut taken = None;
-        for offer in transport.take_offers() {
-            witness = Some(offer.from);
-            if offer.is_taken_by(name, ticket, trust_disk) {
-                taken.get_or_insert(offer.charter);
-            }
+    let members = [name, other_group].map(|member| Zone::ALL.map(|zone| member.in_zone(zone)));
+    let peers: Vec<_> = members.into_iter().flatten().filter(|&peer| peer != name).collect();
+    let others: Vec<_> = topology.nodes().filter(|&other| other != name).collect();
+    let (mut others, mut proposed) = (others.into_iter().cycle(), None);
+    wait(node, |transport, turn| {
+        proposed = turn.proposed.filter(|it| it.has_founder(ticket)).or(proposed.take());
+        let offers = transport.offers();
+        if let Some(offer) = offers.iter().find(|it| it.is_taken_by(name, ticket, trust_disk)) {
+            return Break(offer.charter.clone());
         }
+        let unseen = peers.iter().find(|&&peer| !transport.finds_empty(peer));
+        if let Some(charter) = proposed.take_if(|_| unseen.is_none()) {
+            return Break(charter);
+        }
+        let witness = offers.iter().find(|offer| offer.is_located);
+        if turn.is_time_to_call {
+            // If its peers have all moved, some other node must confirm their charter.
+            let further = others.next().filter(|_| witness.is_none() && !offers.is_empty());
+            peers.iter().copied().chain(further).for_each(|peer| transport.call_on(peer));
+        }
+        Continue(match (witness, unseen.filter(|_| proposed.is_some()), offers.first()) {
+            (Some(Offer { from, .. }), ..) => format!(
+                "its folder is empty, though {from} shows that the cluster has a history, and no \
+                 node of its group has its own folder. Check that their volumes are mounted"
+            ),
+            (_, Some(peer), _) => {
+                format!("its folder is empty, and it cannot be founded until it reaches {peer}")
+            }
+            (.., Some(Offer { from, .. })) => format!(
+                "its folder is empty, and {from} calls from an address that the cluster file does \
+                 not list. If the cluster is new, stop that process, and run `lockstep init`. If \
+                 not, bring this node's cluster file up to date"
+            ),
+            _ => "its folder is empty. If the cluster is new, run `lockstep init`. If not, check \
+                  that the node's volume is mounted, and start the rest of its group"
+                .into(),
+        })
+    })
+}
+
+/// Waits for a message from a sibling. One that runs its core sends some all the time.
+fn await_sibling(node: &mut Node) -> Result<Option<()>, NodeError> {
+    let siblings = Zone::ALL.map(|zone| node.name.in_zone(zone));
+    let name = node.name;
+    wait(node, |transport, turn| {
+        if turn.is_sibling_heard {
+            return Break(());
+        }
+        // A replacement must make its address known. If its siblings have moved, it then asks around.
+        let called = siblings.into_iter().filter(|&peer| turn.is_time_to_call && peer != name);
+        called.for_each(|peer| transport.call_on(peer));
+        Continue(
+            "its store is empty, and no other replica of its partition runs on a store. Check that \
+             their volumes are mounted"
+                .into(),
+        )
+    })
+}
+
+/// What has come to a waiting node since its last turn.
+#[derive(Default)]
+struct Turn {
+    /// By `lockstep init`.
+    proposed: Option<Charter>,
+    is_sibling_heard: bool,
+    is_time_to_call: bool,
+}
+
+/// Stands in for the core until `step` ends the wait. Otherwise `step` says why the node waits.
+/// `None` if the node was told to stop.
+fn wait<T>(
+    node: &mut Node,
+    mut step: impl FnMut(&mut Transport, Turn) -> ControlFlow<T, String>,
+) -> Result<Option<T>, NodeError> {
+    let Node { name, folder, reactor, transport, commands, .. } = node;
+    let (name, mut vitals) = (*name, Vitals::new(folder.data_dir(), reactor));
+    let (mut call_at, mut warn_at) = (reactor.now(), Some(reactor.now() + WARN_AFTER));
+    loop {
+        let (mut turn, mut askers) = (Turn::default(), Vec::new());
+        let now = transport.receive(reactor, call_at, |_, from, _| {
+            turn.is_sibling_heard |= from == name.in_zone(from.zone());
+        })?;
         for command in commands.take_turn() {
             match command {
-                Command::Found(charter) if charter.has_founder(ticket) => {
-                    taken.get_or_insert(charter);
-                }
+                Command::Found(charter) => turn.proposed = Some(charter),
                 Command::Submit(batch) => batch.refuse(Refusal::NoLeader),
-                Command::Report(reply) => {
-                    let report = Report { notes: vec![reason(witness)], ..Report::default() };
-                    _ = reply
-                        .send(vitals.add_to(report.with_traffic(transport.traffic()), reactor));
-                }
+                Command::Report(reply) => askers.push(reply),
                 Command::Drain | Command::Stop => return Ok(None),
                 // A question that is dropped is answered with "unavailable".
                 _ => {}
             }
         }
-        if taken.is_some() {
-            return Ok(taken);
-        }
-        if warn_at.take_if(|at| now >= *at).is_some() {
-            tracing::warn!("{name} waits: {}", reason(witness));
-        }
         if now >= call_at {
-            call_at = now + CALL_INTERVAL;
-            let others = peers.as_flattened().iter().filter(|&&peer| peer != name);
-            others.for_each(|&peer| transport.call_on(peer));
+            (call_at, turn.is_time_to_call) = (now + CALL_INTERVAL, true);
+        }
+        let outcome = step(transport, turn);
+        for reply in askers {
+            let notes = if let Continue(reason) = &outcome { vec![reason.clone()] } else { vec![] };
+            let report = Report { notes, ..Report::default() }.with_traffic(transport.traffic());
+            _ = reply.send(vitals.add_to(report, reactor));
+        }
+        match outcome {
+            Break(result) => return Ok(Some(result)),
+            Continue(reason) if warn_at.take_if(|at| now >= *at).is_some() => {
+                tracing::warn!("{name} waits: {reason}");
+            }
+            Continue(_) => {}
         }
         transport.send(now, std::iter::empty());
         vitals.tick(now, reactor, Default::default);
-    }
-}
-
-/// `witness` is a node that has been heard to belong to a founding.
-fn reason(witness: Option<NodeId>) -> String {
-    match witness {
-        None => "its folder is empty. If the cluster is new, run `lockstep init`. If not, check \
-                 that the node's volume is mounted, and start the rest of its group"
-            .into(),
-        Some(witness) => format!(
-            "its folder is empty, though {witness} shows that the cluster has a history, and no \
-             node of its group has its own folder. Check that their volumes are mounted"
-        ),
     }
 }
 

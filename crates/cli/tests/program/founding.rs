@@ -1,7 +1,8 @@
 //! A cluster is founded once: volumes that fail to mount, `lockstep init`, and a former cluster's nodes.
 
-use std::{collections::BTreeMap, fs};
+use std::{collections::BTreeMap, fs, time::Duration};
 
+use lockstep_client::{Client, api};
 use lockstep_model::Topology;
 use lockstep_platform::ClusterFile;
 use rustix::process::Signal;
@@ -64,6 +65,17 @@ impl Cluster {
             fs::rename(self.site.path(name), self.site.path("shop").join(name)).unwrap();
         }
         self.start(names);
+    }
+
+    /// Gives the name to a new machine, which is at the `spare`th pair of free ports.
+    fn replace(&mut self, name: &'static str, spare: u16) -> Running {
+        self.nodes.remove(name);
+        let port = self.site.port + 12 + 2 * spare;
+        let new = self.site.spawn(&format!(
+            "replace {name} --host 127.0.0.1 --port {port} --cluster shop/cluster.toml --dir new"
+        ));
+        self.await_report(name, "\"serving\":true");
+        new
     }
 
     fn succeeds(&self, line: &str) -> Option<String> {
@@ -216,6 +228,70 @@ fn a_node_of_a_former_founding_is_refused_by_its_peers_and_by_recover() {
     cluster.start(&["seq-0-1"]);
     cluster.start(&REPLICAS);
     assert_eq!(cluster.owner(), "bob");
+}
+
+/// The strays are a majority of their lane, so a node that joined them would serve their history.
+#[test]
+fn former_replacements_do_not_capture_the_empty_folders_of_a_new_cluster() {
+    let mut cluster = Cluster::founded();
+    let _strays = [cluster.replace("seq-0-1", 0), cluster.replace("seq-0-2", 1)];
+    cluster.unmount(&ALL);
+    cluster.start(&ALL);
+    eventually(|| {
+        let said = cluster.succeeds("status --json").unwrap_or_default();
+        said.contains("calls from an address that the cluster file does not list")
+            || said.contains("\"serving\":true")
+    });
+    cluster.site.expect(0, "init");
+    eventually(|| cluster.succeeds("put shield bob").is_some());
+    assert_ne!(cluster.succeeds("get sword").as_deref(), Some("alice"));
+}
+
+#[test]
+fn an_empty_folder_heals_though_every_other_node_has_moved() {
+    let mut cluster = Cluster::founded();
+    let _moved: Vec<_> = (0..).zip(&ALL[1..]).map(|(at, name)| cluster.replace(name, at)).collect();
+    cluster.unmount(&ALL[..1]);
+    cluster.start(&ALL[..1]);
+    cluster.await_report(ALL[0], "\"serving\":true");
+}
+
+/// An empty node knows of no revocation, so a revoked root token could make this call.
+#[test]
+fn empty_nodes_take_no_charter_from_a_caller_while_their_peers_have_a_history() {
+    let mut cluster = Cluster::founded();
+    cluster.unmount(&SEQUENCERS);
+    cluster.start(&SEQUENCERS);
+    SEQUENCERS.into_iter().for_each(|name| cluster.await_report(name, "its folder is empty"));
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let timeout = Duration::from_secs(120);
+        let client = Client::connect(&cluster.file.nodes[0].api).await.unwrap();
+        let standings = client.standings(timeout).await.unwrap();
+        let founders = standings.iter().map(|it| it.ticket).collect();
+        let charter = api::Charter { salt: 1, founders };
+        assert_eq!(client.offer_charter(SEQUENCERS[0], charter, timeout).await.unwrap(), None);
+    });
+    cluster.mount(&SEQUENCERS);
+    assert_eq!(cluster.owner(), "alice");
+}
+
+/// The log is young, so they could replay it, and let it be trimmed beyond their real stores.
+#[test]
+fn a_partition_whose_stores_alone_are_missing_waits_for_them() {
+    let mut cluster = Cluster::founded();
+    let paths = REPLICAS
+        .map(|name| (cluster.site.path(&format!("shop/{name}/data")), cluster.site.path(name)));
+    cluster.nodes.retain(|name, _| !REPLICAS.contains(name));
+    paths.iter().for_each(|(store, hidden)| fs::rename(store, hidden).unwrap());
+    cluster.start(&REPLICAS);
+    REPLICAS.into_iter().for_each(|name| cluster.await_report(name, "its store is empty"));
+    assert_eq!(cluster.succeeds("get sword --timeout 1"), None);
+
+    cluster.nodes.remove(REPLICAS[0]);
+    fs::rename(&paths[0].1, &paths[0].0).unwrap();
+    cluster.start(&REPLICAS[..1]);
+    REPLICAS.into_iter().for_each(|name| cluster.await_report(name, "\"serving\":true"));
+    assert_eq!(cluster.owner(), "alice");
 }
 
 #[test]

@@ -49,8 +49,9 @@ pub enum Kinship {
     SameFounding,
     OtherFounding(Founding),
     PeerIsEmpty,
-    /// This node's own folder is empty. It believes no news, which may be another founding's.
+    /// Only this node's folder is empty. It believes no news, which may be another founding's.
     Unknown,
+    BothEmpty,
 }
 
 /// Why a connection ended.
@@ -89,10 +90,10 @@ pub struct Connection {
     /// Which machine of that name said hello.
     incarnation: Option<Incarnation>,
     pub kinship: Kinship,
-    /// A charter that has come, until the transport takes it.
+    /// The other side's charter, kept while this node has none.
     pub offered: Option<Charter>,
-    /// Whether the other side has told an empty folder that it is not at its listed address.
-    pub has_moved: bool,
+    /// The other side's latest news, kept while this node has no charter.
+    pub unconfirmed_news: Vec<Replacement>,
     pub dialled: bool,
     pub outbox: Outbox,
     pub delayed: DelayLine,
@@ -135,7 +136,7 @@ impl Connection {
             incarnation: None,
             kinship: Kinship::Unknown,
             offered: None,
-            has_moved: false,
+            unconfirmed_news: Vec::new(),
             dialled: false,
             outbox: Outbox::default(),
             delayed: DelayLine::default(),
@@ -270,7 +271,8 @@ impl Connection {
             }
             self.incarnation = Some(incarnation);
             self.kinship = match (me.founding, founding) {
-                (None, _) => Kinship::Unknown,
+                (None, None) => Kinship::BothEmpty,
+                (None, Some(_)) => Kinship::Unknown,
                 (Some(_), None) => Kinship::PeerIsEmpty,
                 (Some(mine), Some(its)) if mine == its => Kinship::SameFounding,
                 (Some(_), Some(its)) => Kinship::OtherFounding(its),
@@ -293,10 +295,8 @@ impl Connection {
                             membership.fence.learn(heard);
                             is_heard = self.is_heard(membership);
                         }
-                        Kinship::Unknown => {
-                            self.has_moved |= heard.iter().any(|it| it.node.name == from)
-                        }
-                        Kinship::OtherFounding(_) => {}
+                        Kinship::Unknown if !heard.is_empty() => self.unconfirmed_news = heard,
+                        Kinship::Unknown | Kinship::BothEmpty | Kinship::OtherFounding(_) => {}
                     },
                     Item::Charter(charter) => self.offered = Some(charter),
                 }

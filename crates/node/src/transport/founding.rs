@@ -3,12 +3,18 @@
 //! `lockstep_membership::founding` has the rules. A transport begins without a charter, and hears
 //! no message until [`Transport::join`].
 
-use std::{io, mem};
+use std::io;
 
 use lockstep_membership::founding::{Charter, Offer};
 use lockstep_model::{NodeId, Time};
 
-use super::{Item, Transport, connection::Kinship, peer_entry};
+use lockstep_platform::{NodeEntry, membership::Replacement};
+
+use super::{
+    Item, Transport,
+    connection::{Connection, Kinship},
+    peer_entry,
+};
 
 impl Transport {
     /// From now on hears the nodes that have this charter. Every open connection began with a hello
@@ -22,9 +28,30 @@ impl Transport {
         self.peers.clear();
     }
 
-    /// The charters that peers have offered since the last call, while this node has none.
-    pub fn take_offers(&mut self) -> Vec<Offer> {
-        mem::take(&mut self.offers)
+    /// The charters of the connected peers, while this node has none.
+    pub fn offers(&self) -> Vec<Offer> {
+        let connections = || self.connections.iter().map(|(_, connection)| connection);
+        let offer = |connection: &Connection| {
+            let is_located = connections().any(|it| it.dialled && it.offered == connection.offered)
+                || self.have_all_moved(&connection.unconfirmed_news);
+            Some(Offer { from: connection.peer?, charter: connection.offered.clone()?, is_located })
+        };
+        connections().filter(|it| it.offered.is_some()).filter_map(offer).collect()
+    }
+
+    /// Whether the news leaves no other node at its address in the cluster file.
+    fn have_all_moved(&self, news: &[Replacement]) -> bool {
+        let has_moved = |listed: &NodeEntry| {
+            news.iter().any(|it| it.node.name == listed.name && it.node.peer != listed.peer)
+        };
+        self.cluster.nodes.iter().filter(|listed| listed.name != self.me).all(has_moved)
+    }
+
+    /// Whether the node at this peer's listed address has said that its folder is empty too.
+    pub fn finds_empty(&self, name: NodeId) -> bool {
+        let mut connections = self.connections.iter().map(|(_, connection)| connection);
+        connections
+            .any(|it| it.dialled && it.peer == Some(name) && it.kinship == Kinship::BothEmpty)
     }
 
     /// Dials the peer if there is no connection to it, so that the two greet each other.
@@ -45,12 +72,7 @@ impl Transport {
     pub(super) fn compare_foundings(&mut self, now: Time, key: usize, was_greeted: bool) {
         let Some(connection) = self.connections.get_mut(key) else { return };
         let Some(from) = connection.peer else { return };
-        let offered = connection.offered.take();
         match (connection.kinship, &self.charter) {
-            (_, None) => {
-                let is_located = connection.dialled || connection.has_moved;
-                self.offers.extend(offered.map(|charter| Offer { from, charter, is_located }));
-            }
             (Kinship::PeerIsEmpty, Some(charter)) if !was_greeted => {
                 connection.outbox.push(&Item::Charter(charter.clone()));
             }

@@ -30,7 +30,7 @@ use delay::Delay;
 use frame::Outbox;
 use hello::Hello;
 use lockstep_frontend::Traffic;
-use lockstep_membership::founding::{Charter, Offer};
+use lockstep_membership::founding::Charter;
 use lockstep_model::{HashMap, NodeId, Time, message::Message};
 use mio::{Interest, Registry, Token, net::TcpListener};
 use peer::{MAX_BACKOFF, Peer, peer_entry};
@@ -85,7 +85,6 @@ pub struct Transport {
     identity: Option<Identity>,
     gossip: Option<Gossip>,
     charter: Option<Charter>,
-    offers: Vec<Offer>,
 }
 
 impl Transport {
@@ -121,7 +120,6 @@ impl Transport {
             identity: None,
             gossip: None,
             charter: None,
-            offers: Vec::new(),
         })
     }
 
