@@ -650,13 +650,16 @@ fn a_replica_fetches_more_records_of_one_expiry_than_fit_in_a_frame() {
         world.run_for(2 * MS);
     }
     // Answers this large are about all that the gate admits, so it may refuse a few.
+    let mut resent = 0;
     for (number, submission_id) in submitted.into_iter().enumerate() {
         world.demand("it is answered", |world| world.answer(submission_id).is_some());
         if matches!(world.answer(submission_id), Some(Answer::Refused(Refusal::OverShare { .. }))) {
             world.run_for(200 * MS);
             assert!(committed(&ask(&mut world, via, read(number), SECOND)));
+            resent += 1;
         }
     }
+    assert!(resent < 40, "those that are sent again expire later, and too few share an expiry");
     world.run_for(5 * SECOND);
 
     let replica = NodeId::Replica(PartitionId(0), Zone(2));
