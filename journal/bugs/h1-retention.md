@@ -41,3 +41,4 @@ Callers notice only if they fill a whole quota meanwhile. With the default budge
 
 - While a replica is waited for, a full log refuses writes to any partition. A replica that restarts forgets its last spell, and may ask again.
 - A replica that is too slow for such a wait to help does not catch up while the load lasts. Nobody is refused for that, but the partition has only two replicas.
+  Scenario 613 of the simulator, with a sent log of 4 KB and chunks of 96 bytes, shows it. Of 30 redraws, 1 missed its deadline while a replica that served was still waited for, and 6 do since that ended and the grace was added.
