@@ -10,8 +10,12 @@ replica can do alone. It is wrong for records, which every replica must keep. Th
 or behind, since they would pass their budgets on their return. So siblings tell each other their shares, a checkpoint remembers them, and all measure against the smallest.
 
 One replica can now shut a quota, so a replica whose disk hangs could keep it shut for ever. A replica that trails a sibling and keeps expired records therefore leaves the report to that sibling.
+It does so only while that sibling is heard from. At first it did so for good, so two replicas that hung behind a dead one had no quota at all.
 
-**Tests.** The four stories of `crates/sim/tests/record_quota.rs`. Each fails with the old rules, and the story of the hanging disk also without the last rule.
+**Tests.** The stories of `crates/sim/tests/record_quota.rs`. The first four fail with the old rules, and each story of a hanging disk fails without its own rule.
 
 **Cost.** Two small messages a second to each sibling, and a field in the checkpoint. A larger budget gives more room for records only once all three replicas have it.
 A replica cannot allow for a sibling that it has never heard from.
+
+**Still open, under V7.** Each sequencer bounds the records in flight for each flow apart, and by its own budget, so a burst through many of them passes the share before a replica can report it.
+Thousands of callers through twelve sequencers left 204 MiB in a share of 160, and the replicas stayed within their budget of 512. A bound for the whole partition needs the replicas to report their room.

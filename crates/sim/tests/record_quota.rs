@@ -48,7 +48,12 @@ fn recorded_read(world: &mut World, id: &str) -> Answer {
 /// Reads the row under new ids, and gives the first answer that is not a commit.
 fn flood(world: &mut World) -> Option<Answer> {
     let mut answers = (0..50).map(|number| recorded_read(world, &format!("read-{number}")));
-    answers.find(|answer| !matches!(answer, Answer::Decided(_, Ok(_))))
+    let refusal = answers.find(|answer| !matches!(answer, Answer::Decided(_, Ok(_))));
+    // The simulator's own bound allows for eight such records beyond the share.
+    for status in (0..3).filter_map(|zone| world.replica_status(replica(zone))) {
+        assert!(status.record_bytes <= (1 << 20) + (96 << 10), "{}", status.record_bytes);
+    }
+    refusal
 }
 
 /// The replica still admits its slices, but they wait for the row, so it makes no records.
@@ -101,4 +106,30 @@ fn a_replica_that_hangs_at_its_quota_does_not_keep_it_shut() {
     assert!(held >= 100, "the hanging replica has dropped its records");
     let answer = recorded_read(&mut world, "later");
     assert!(matches!(answer, Answer::Decided(_, Ok(_))), "{answer:?}");
+}
+
+/// The sibling that was ahead can no longer report, so those that left the word to it must speak.
+#[test]
+fn replicas_that_hang_behind_a_dead_sibling_keep_the_quota() {
+    let mut world = running(|_| {});
+    let mutations = vec![Mutation::Put("cold".into(), "1".into())];
+    let op = Op::Update { checks: Vec::new(), mutations };
+    ask(&mut world, Draft { id: None, accesses: Vec::new(), op });
+    let cold = Draft { id: None, accesses: vec![Access::read("cold")], op: Op::Read };
+    recorded_read(&mut world, "first");
+    world.run_for(SECOND);
+    world.crash(replica(1), 10 * MS);
+    world.crash(replica(2), 10 * MS);
+    world.run_for(SECOND);
+    world.demand_serving();
+    recorded_read(&mut world, "warms the row");
+    world.run_for(SECOND);
+    for zone in [1, 2] {
+        world.slow_down(replica(zone), Slowness::Disk(9000 * SECOND), 100 * SECOND);
+    }
+    assert!(matches!(ask(&mut world, cold), Answer::Decided(_, Ok(_))));
+    world.run_for(35 * SECOND);
+    world.crash(replica(0), 100 * SECOND);
+    world.run_for(5 * SECOND);
+    assert_eq!(flood(&mut world), Some(OVER_QUOTA));
 }

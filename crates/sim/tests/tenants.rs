@@ -133,6 +133,27 @@ fn a_burst_of_large_records_stops_before_the_replicas_can_report_it() {
     let burst: Vec<_> = burst.collect();
     world.run_for(SECOND);
     assert!(burst.iter().any(|&it| world.answer(it).is_some_and(committed)));
+    // The simulator's own bound allows for eight such records beyond the share.
+    let held = world.replica_status(NodeId::Replica(PartitionId(0), Zone(0))).unwrap().record_bytes;
+    assert!(held <= (1 << 20) + (96 << 10), "{held}");
+    world.settle();
+}
+
+/// Each sequencer bounds the records in flight for each flow apart, and the bounds add up.
+#[test]
+#[should_panic(expected = "bytes of idempotency records")]
+fn known_issue_v7_a_burst_of_large_records_through_every_sequencer_stops_in_time() {
+    let mut world = running(SMALL, |scenario| scenario.settings.memory.record_bytes = 1 << 20);
+    let key = tag_on(SMALL, 0);
+    assert!(committed(&ask(&mut world, GAME, put(&key, vec![7; 60_000]))));
+    for round in 0..20 {
+        for (via, number) in SMALL.sequencers().flat_map(|via| (0..10).map(move |it| (via, it))) {
+            let id = Some(format!("{key}{round}-{via}-{number}").into());
+            let draft = Draft { id, ..read(vec![Access::read(&*key)]) };
+            send(&mut world, [GAME, HOSTILE][number % 2], via, draft, SECOND);
+        }
+        world.run_for(10 * MS);
+    }
     world.settle();
 }
 

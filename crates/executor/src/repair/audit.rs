@@ -29,6 +29,8 @@ struct Peer {
     node: NodeId,
     /// A hash that it sent for an epoch that is not complete here yet.
     early: Option<(Epoch, StateHash)>,
+    /// When it last sent such a hash.
+    led_at: Time,
     dispute: Option<Dispute>,
 }
 
@@ -43,7 +45,7 @@ struct Dispute {
 impl Audit {
     pub fn new(siblings: [NodeId; 2], grace: Duration, now: Time) -> Audit {
         Audit {
-            siblings: siblings.map(|node| Peer { node, early: None, dispute: None }),
+            siblings: siblings.map(|node| Peer { node, early: None, led_at: now, dispute: None }),
             grace,
             next: now,
         }
@@ -54,9 +56,11 @@ impl Audit {
         self.disputes().any(|(_, dispute)| !dispute.won && now - dispute.since >= self.grace)
     }
 
-    /// Whether a sibling has completed an epoch that this replica has not.
-    pub fn trails_a_sibling(&self) -> bool {
-        self.siblings.iter().any(|peer| peer.early.is_some())
+    /// Whether a sibling has completed an epoch that this replica has not, and is still heard to say so.
+    pub fn trails_a_sibling(&self, context: &Context) -> bool {
+        let max_silence = 3 * context.tuning.executor.hash_interval;
+        let leads = |peer: &Peer| peer.early.is_some() && context.now - peer.led_at < max_silence;
+        self.siblings.iter().any(leads)
     }
 
     pub fn notes(&self) -> impl Iterator<Item = String> {
@@ -79,7 +83,10 @@ impl Audit {
         let [first, second] = &mut self.siblings;
         let (peer, third) = if first.node == from { (first, second) } else { (second, first) };
         match mine {
-            Err(NoHash::NotYet) => _ = peer.early.get_or_insert((epoch, theirs)),
+            Err(NoHash::NotYet) => {
+                peer.early.get_or_insert((epoch, theirs));
+                peer.led_at = context.now;
+            }
             Err(_) => {}
             Ok(mine) if mine == theirs => {
                 context.counters.count(Event::HashesAgreed);

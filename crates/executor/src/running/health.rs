@@ -96,7 +96,7 @@ impl Running {
         // One replica's word shuts a quota. A replica whose tasks hang keeps expired records for
         // them, and would keep it shut for ever. It leaves the word to a sibling that is ahead.
         let records = &self.scheduler.state().records;
-        let defers = self.audit.trails_a_sibling() && self.scheduler.keeps_expired_records();
+        let defers = self.audit.trails_a_sibling(context) && self.scheduler.keeps_expired_records();
         let records = records.quota_use(&context.record_shares);
         let records = records.filter(|&(_, percent)| percent >= 100 && !defers);
         let over_quota: Vec<_> = records.map(|(tenant, _)| tenant).collect();
