@@ -59,6 +59,8 @@ func deliver(ctx context.Context, rs *routes, request *pb.Request) *pb.Answer {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	answerBy := time.Now().Add(timeout - clamp(timeout/10, 0, grace))
+	// A date is fixed by a copy that gets no answer. So rather than take an old one, wait for a status.
+	dateBy := time.Now().Add(clamp(timeout/2, 0, statusTimeout))
 
 	var known knowledge
 	var last *route
@@ -78,7 +80,8 @@ func deliver(ctx context.Context, rs *routes, request *pb.Request) *pb.Answer {
 		case <-ctx.Done():
 			return known.conclude(len(out))
 		case <-review:
-			if len(out) < maxCopies && mayRetry() {
+			awaitsTime := last == nil && len(request.Id) > 0 && time.Now().Before(dateBy) && !rs.knowsTime()
+			if len(out) < maxCopies && mayRetry() && !awaitsTime {
 				if r := rs.pick(home, out, last); r != nil {
 					// The date stays as it is once any copy may have run.
 					if len(out) == 0 && known.saved == nil && known.unknown == nil {

@@ -35,6 +35,8 @@ type script struct {
 	mu      sync.Mutex
 	ids     []string
 	dates   []uint64
+	// If this is set, statuses are slow and give it as the log's time.
+	logTimeMs uint64
 }
 
 func (s *script) Describe(context.Context, *pb.DescribeRequest) (*pb.Cluster, error) {
@@ -42,7 +44,10 @@ func (s *script) Describe(context.Context, *pb.DescribeRequest) (*pb.Cluster, er
 }
 
 func (s *script) GetStatus(context.Context, *pb.StatusRequest) (*pb.NodeStatus, error) {
-	return &pb.NodeStatus{Serving: true}, nil
+	if s.logTimeMs > 0 {
+		time.Sleep(200 * time.Millisecond)
+	}
+	return &pb.NodeStatus{Serving: true, LogTimeMs: s.logTimeMs}, nil
 }
 
 func (s *script) Execute(ctx context.Context, request *pb.Request) (*pb.Answer, error) {
@@ -139,6 +144,41 @@ func TestARequestKeepsItsDateOnceACopyMayHaveRun(t *testing.T) {
 	for _, date := range s.dates[1:] {
 		if s.dates[0] != 10 || date != s.dates[1] || date != 10 && date != 20 {
 			t.Errorf("the copies had the dates %v", s.dates)
+		}
+	}
+}
+
+// dater connects to a cluster whose description and statuses give these times. It returns a function
+// that sends a request, and gives its date.
+func dater(t *testing.T, describedMs, statusMs uint64) func() uint64 {
+	s := serve(t, 600, nil)
+	s.cluster.LogTimeMs, s.logTimeMs = describedMs, statusMs
+	client, err := Connect(context.Background(), s.cluster.Nodes[0].Address, Config{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(client.Close)
+	return func() uint64 {
+		if _, err := client.Execute(context.Background(), Call{Writes: []string{"k"}}); err != nil {
+			t.Fatal(err)
+		}
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		return s.dates[len(s.dates)-1]
+	}
+}
+
+func TestAClientThatDoesNotKnowTheTimeWaitsForIt(t *testing.T) {
+	began := time.Now()
+	if date := dater(t, 0, 900_000)(); date != 900_000 && time.Since(began) < statusTimeout {
+		t.Errorf("it was sent at once, with the date %d", date)
+	}
+}
+
+func TestTheTimeOfARebuiltClusterReplacesTheOldOne(t *testing.T) {
+	for began, date := time.Now(), dater(t, 900_000, 5); date() != 5; time.Sleep(10 * time.Millisecond) {
+		if time.Since(began) > 30*time.Second {
+			t.Fatal("requests still have the old cluster's time")
 		}
 	}
 }

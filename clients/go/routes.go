@@ -57,8 +57,9 @@ type routes struct {
 	replacements uint64
 	// A moving average of the time from sending a copy to its outcome.
 	usualWait time.Duration
-	// The newest log time that any sequencer has told.
-	logTimeMs uint64
+	// The log's time, and when it was last known to be current.
+	logTimeMs   uint64
+	timeHeardAt time.Time
 }
 
 func openRoutes(cluster *pb.Cluster, dial dialer) (*routes, error) {
@@ -76,7 +77,7 @@ func openRoutes(cluster *pb.Cluster, dial dialer) (*routes, error) {
 func (rs *routes) follow(cluster *pb.Cluster) error {
 	rs.mu.Lock()
 	defer rs.mu.Unlock()
-	rs.hearTimeLocked(cluster.LogTimeMs)
+	rs.hearTimeLocked(cluster.LogTimeMs, false)
 	var replacements uint64
 	for _, node := range cluster.Nodes {
 		replacements += uint64(node.Replacements)
@@ -116,7 +117,7 @@ func (rs *routes) watch(r *route) {
 		rs.mu.Lock()
 		r.leader, r.behind = status.GetLaneLeader(), !status.GetServing()
 		r.quiet = r.quiet && err != nil
-		rs.hearTimeLocked(status.GetLogTimeMs())
+		rs.hearTimeLocked(status.GetLogTimeMs(), status.GetServing())
 		moved := status.GetReplacements() > rs.replacements
 		rs.mu.Unlock()
 		// If this fails, the next status leads here again.
@@ -183,7 +184,7 @@ func (rs *routes) settle(r *route, answer *pb.Answer, wait time.Duration) {
 	rs.mu.Lock()
 	defer rs.mu.Unlock()
 	r.owed--
-	rs.hearTimeLocked(answer.GetLogTimeMs())
+	rs.hearTimeLocked(answer.GetLogTimeMs(), false)
 	if answer != nil {
 		r.silentSince, r.quiet = time.Now(), false
 		r.behind = r.behind || answer.Reason.GetCode() == "draining"
@@ -201,10 +202,22 @@ func (rs *routes) settle(r *route, answer *pb.Answer, wait time.Duration) {
 	}
 }
 
-func (rs *routes) hearTimeLocked(logTimeMs uint64) {
-	if logTimeMs > rs.logTimeMs {
-		rs.logTimeMs = logTimeMs
+// hearTimeLocked believes a sequencer that serves even if its time is earlier, since the cluster may
+// have been rebuilt.
+func (rs *routes) hearTimeLocked(logTimeMs uint64, serving bool) {
+	if serving || logTimeMs > rs.logTimeMs {
+		rs.timeHeardAt = time.Now()
+		if logTimeMs > 0 {
+			rs.logTimeMs = logTimeMs
+		}
 	}
+}
+
+// knowsTime tells whether a date taken now would last for the longest call.
+func (rs *routes) knowsTime() bool {
+	rs.mu.Lock()
+	defer rs.mu.Unlock()
+	return time.Since(rs.timeHeardAt) < rs.longestTimeout
 }
 
 func (rs *routes) logTime() uint64 {

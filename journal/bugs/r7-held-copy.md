@@ -13,6 +13,10 @@ Shortening the copy's deadline would have been simpler. But a batch has its memb
 The clients hear the time in descriptions, statuses and answers. They date a request afresh until a copy may have run, so a client that knew only an old time loses one round trip.
 A change to a module with version 0, or to a token, is checked against its date after its read of the catalog.
 
+**Two holes in the first version.** A client that had been frozen, or had met only a replica, sent its first copy with an old date. If that copy got no answer the date was fixed, and a fresh request
+could not run anywhere. Now the first copy waits up to 2 s for a status. And clients kept the greatest time, so after a cluster was rebuilt their dates lay in the future and protected nothing, as did
+a time of day given by mistake. Now a serving sequencer's status replaces the time, and a date far ahead is refused. Each client has a test of each hole, and the frontend has `a_date_that_the_log_has_not_reached_is_refused`.
+
 **Tests.** `a_copy_that_is_held_on_its_way_for_any_time_never_runs_again` in `crates/sim/tests/ids.rs` fails without the fix. The simulator dates a third of its requests, and the audit lets none
 of those run twice, however late. `changes_that_were_held_on_their_way…` in `control.rs` uses real processes, and each client has a test that a request keeps its date.
 

@@ -3,6 +3,7 @@
 import asyncio
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager
+from time import monotonic
 from typing import Any
 
 import grpc
@@ -34,6 +35,8 @@ async def scripted(
     ids: list[bytes],
     request_ttl_s: int = 600,
     dates: list[int] | None = None,
+    described_ms: int = 10,
+    status_ms: int = 0,
 ) -> AsyncIterator[lockstep.Client]:
     """A client of three sequencers, which give the nth copy to reach any of them the nth answer."""
     script = iter(answers)
@@ -50,11 +53,13 @@ async def scripted(
         raise await context.abort(grpc.StatusCode.UNAVAILABLE, "gone")
 
     async def describe(request: bytes, context: Any) -> bytes:
-        cluster = pb.Cluster(nodes=nodes, request_ttl_s=request_ttl_s, log_time_ms=10)
+        cluster = pb.Cluster(nodes=nodes, request_ttl_s=request_ttl_s, log_time_ms=described_ms)
         return cluster.SerializeToString()
 
     async def status(request: bytes, context: Any) -> bytes:
-        return pb.NodeStatus(serving=True).SerializeToString()
+        if status_ms:
+            await asyncio.sleep(0.2)
+        return pb.NodeStatus(serving=True, log_time_ms=status_ms).SerializeToString()
 
     calls = {"Execute": execute, "Describe": describe, "GetStatus": status}
     handlers: dict[str, grpc.RpcMethodHandler[bytes, bytes]] = {
@@ -117,6 +122,28 @@ def test_a_request_keeps_its_date_once_a_copy_may_have_run() -> None:
     asyncio.run(story())
     # On a busy machine a hedge may go out before the first answer is in, and so fix the first date.
     assert dates[0] == 10 and set(dates[1:]) in ({20}, {10})
+
+
+def test_a_client_that_does_not_know_the_time_waits_for_it() -> None:
+    async def story() -> None:
+        async with scripted([], [], dates=dates, described_ms=0, status_ms=900_000) as client:
+            began = monotonic()
+            await client.execute(CLAIM)
+            assert dates[0] == 900_000 or monotonic() - began >= 2
+
+    dates: list[int] = []
+    asyncio.run(story())
+
+
+def test_the_time_of_a_rebuilt_cluster_replaces_the_old_one() -> None:
+    async def story() -> None:
+        async with scripted([], [], dates=dates, described_ms=900_000, status_ms=5) as client:
+            async with asyncio.timeout(30):
+                while 5 not in dates:
+                    await client.execute(CLAIM)
+
+    dates: list[int] = []
+    asyncio.run(story())
 
 
 def test_retries_end_before_the_cluster_can_forget_the_id() -> None:

@@ -25,7 +25,7 @@ const RECONNECT_PAUSE: Duration = Duration::from_millis(100);
 /// A token that is new may yet arrive at the sequencer.
 const DENIED_PAUSE: Duration = Duration::from_secs(1);
 const STATUS_INTERVAL: Duration = Duration::from_millis(500);
-const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
+pub(crate) const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// An encoded `api::Requests`.
 pub(crate) type Frame = Vec<u8>;

@@ -65,8 +65,9 @@ struct Multiplexer {
     next_sequence: u64,
     default_timeout: Duration,
     max_timeout: Duration,
-    /// The newest that any sequencer has told.
     log_time_ms: u64,
+    /// When `log_time_ms` was last known to be current.
+    time_heard_at: Option<Instant>,
     /// A moving average of the time from sending a copy to its outcome.
     usual_wait: Duration,
     /// In requests submitted.
@@ -148,6 +149,7 @@ impl Multiplexer {
             topology: nodes.topology,
             max_timeout: max_timeout(&nodes.cluster),
             log_time_ms: nodes.cluster.log_time_ms,
+            time_heard_at: (nodes.cluster.log_time_ms > 0).then(Instant::now),
             usual_wait: Duration::ZERO,
             hedge_credit: 0,
             stalled: false,
@@ -162,6 +164,16 @@ impl Multiplexer {
 
     fn quiet_after(&self) -> Duration {
         (2 * self.usual_wait).clamp(QUIET_MIN, QUIET_MAX)
+    }
+
+    /// A sequencer that serves is believed even if its time is earlier: the cluster may be a new one.
+    fn hear_time(&mut self, log_time_ms: u64, serving: bool) {
+        if serving || log_time_ms > self.log_time_ms {
+            self.time_heard_at = Some(self.now);
+            if log_time_ms > 0 {
+                self.log_time_ms = log_time_ms;
+            }
+        }
     }
 
     fn admit(&mut self, batch: &mut Vec<Submission>) {
@@ -196,6 +208,10 @@ impl Multiplexer {
     fn send(&mut self, sequence: u64, route: Option<usize>) {
         let Some(route) = route else { return self.find_no_route(sequence) };
         let pending = self.pending.get_mut(&sequence).expect("only pending requests are sent");
+        let knows_time = self.time_heard_at.is_some_and(|at| self.now - at < self.max_timeout);
+        if !knows_time && pending.can_wait_for_date(self.now) {
+            return self.back_off(sequence);
+        }
         let timeout_ms = (pending.deadline - self.now).as_millis().clamp(1, SERVER_TIMEOUT_MAX_MS);
         pending.date(self.log_time_ms);
         self.routes[route].send(&pending.submission.request, sequence, timeout_ms as u32, self.now);
@@ -246,7 +262,7 @@ impl Multiplexer {
             }
             Event::Denied(why) => _ = self.denials.insert(route, why),
             Event::Status { serving, leader, log_time_ms } => {
-                self.log_time_ms = self.log_time_ms.max(log_time_ms);
+                self.hear_time(log_time_ms, serving);
                 (self.routes[route].serving, self.routes[route].leader) = (serving, leader);
             }
             Event::Answers(answers) => {
@@ -255,7 +271,7 @@ impl Multiplexer {
                     routes::follow_leader(&mut self.routes, route, zone);
                 }
                 for answer in answers {
-                    self.log_time_ms = self.log_time_ms.max(answer.log_time_ms);
+                    self.hear_time(answer.log_time_ms, false);
                     self.on_answer(route, answer.sequence, answer.into());
                 }
             }

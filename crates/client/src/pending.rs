@@ -10,7 +10,7 @@ use lockstep_model::Position;
 use smallvec::SmallVec;
 use tokio::time::Instant;
 
-use crate::{Answer, Request, answer::reason};
+use crate::{Answer, Request, answer::reason, link::STATUS_TIMEOUT};
 
 pub(crate) const MAX_COPIES: usize = 3;
 /// The cluster is protecting itself, and a retry would only add to the load.
@@ -56,6 +56,14 @@ impl Pending {
             in_doubt: false,
             last_reason: None,
         }
+    }
+
+    /// A date is fixed by a copy that gets no answer. So rather than take an old one, the first copy
+    /// waits a little for a status.
+    pub fn can_wait_for_date(&self, now: Instant) -> bool {
+        let patience = STATUS_TIMEOUT.min((self.deadline - self.taken_at) / 2);
+        let is_dated = self.submission.request.get_id().is_some();
+        is_dated && self.last_sent.is_none() && now < self.taken_at + patience
     }
 
     /// Dates the next copy. The date stays as it is once any copy may have run.

@@ -141,6 +141,25 @@ async fn a_refusal_of_one_copy_proves_nothing_about_another() {
 }
 
 #[tokio::test]
+async fn a_client_that_does_not_know_the_time_waits_for_it() {
+    let cluster = Cluster::start(1).await;
+    let (client, began) = (cluster.client_at(900_000).await, std::time::Instant::now());
+    client.execute(write()).await.committed().unwrap();
+    assert!(!cluster.dates_seen().contains(&0) || began.elapsed() >= Duration::from_secs(2));
+}
+
+#[tokio::test]
+async fn the_time_of_a_rebuilt_cluster_replaces_the_old_one() {
+    let cluster = Cluster::described_as(600, 1, |it| it.log_time_ms = 900_000).await;
+    let (client, began) = (cluster.client_at(5).await, std::time::Instant::now());
+    while !cluster.dates_seen().contains(&5) {
+        assert!(began.elapsed() < Duration::from_secs(30), "it keeps the old cluster's time");
+        client.execute(write()).await.committed().unwrap();
+        tokio::time::sleep(Duration::from_millis(10)).await;
+    }
+}
+
+#[tokio::test]
 async fn retries_end_before_the_cluster_can_forget_the_id() {
     let cluster = Cluster::remembering_ids_for(2, 1).await;
     let client = cluster.client(Options::default()).await;

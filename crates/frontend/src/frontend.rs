@@ -88,6 +88,7 @@ pub struct Frontend {
     pub(crate) commands: Arc<Commands>,
     pub leader_hint: Arc<LeaderHint>,
     pub log_clock: Arc<LogClock>,
+    copy_lifetime: Duration,
     /// The node keeps it up to date. `None` until it has read its folder.
     pub standing: watch::Sender<Option<Standing>>,
     pub(crate) tenants: Tenancies,
@@ -107,6 +108,7 @@ impl Frontend {
         Frontend {
             tuning: cluster.protocol_tuning(me).intake,
             me,
+            copy_lifetime: cluster.settings().copy_lifetime,
             cluster,
             replacements,
             tls: None,
@@ -164,6 +166,12 @@ impl Frontend {
         }
         if let Err(denial) = guard::permit(self, &client.grant, request) {
             return Route::Refuse(denial.into_answer().into());
+        }
+        let is_ahead = |sent| self.log_clock.is_far_before(sent, self.copy_lifetime);
+        if request.sent_after_ms.is_some_and(is_ahead) {
+            let message = "`sent_after_ms` is ahead of the log's time here: \
+                           take it from this cluster, and not from a clock, or try another sequencer";
+            return Route::Refuse(convert::refused("no_leader", message.into(), true).into());
         }
         match convert::transaction(request) {
             Err(invalid) => Route::Refuse(convert::invalid(invalid).into()),

@@ -24,6 +24,12 @@ impl LogClock {
         self.0.load(Relaxed)
     }
 
+    /// Whether a copy that is taken now would have expired by this date. Either this node is far
+    /// behind, or the date is no time of this log, and would let a held copy run again.
+    pub(crate) fn is_far_before(&self, sent_after_ms: u64, copy_lifetime: Duration) -> bool {
+        Duration::from_millis(sent_after_ms.saturating_sub(self.millis())) > copy_lifetime
+    }
+
     /// Whether a request with this date has used up its timeout. The clock may be far behind, so
     /// ask only after something that was sent for the request has been ordered.
     pub(crate) fn has_timed_out(&self, sent_after_ms: Option<u64>, timeout: Duration) -> bool {

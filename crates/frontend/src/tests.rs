@@ -151,6 +151,16 @@ fn each_kind_of_answer_has_its_http_code() {
 }
 
 #[test]
+fn a_date_that_the_log_has_not_reached_is_refused() {
+    let node = node("seq-0-0", vec![Answer::Saved(AT)]);
+    let (code, answer) = node.http("PUT /v1/keys/k?id=1&sent_after_ms=1700000000000", "v");
+    assert_eq!((code, &answer["reason"]["code"]), (503, &json!("no_leader")));
+    assert_eq!(node.submitted.load(SeqCst), 0);
+    // Another sequencer may be a little ahead of this one.
+    assert_eq!(node.http("PUT /v1/keys/k?id=1&sent_after_ms=20000", "v").0, 202);
+}
+
+#[test]
 fn bad_input_is_explained_and_never_reaches_the_core() {
     let node = node("seq-0-0", vec![Answer::Unknown]);
     let too_large = "x".repeat(api::MAX_MESSAGE_BYTES + 1);

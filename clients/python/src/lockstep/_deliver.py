@@ -12,7 +12,7 @@ from time import monotonic
 
 from ._answer import is_outcome, verdict
 from ._node import MAX_MESSAGE_BYTES
-from ._routes import QUIET_MIN_S, Route, Routes
+from ._routes import QUIET_MIN_S, STATUS_TIMEOUT_S, Route, Routes
 from .v1 import lockstep_pb2 as pb
 
 MAX_COPIES = 3
@@ -49,6 +49,11 @@ async def pursue(routes: Routes, request: pb.Request, deadline: float) -> pb.Ans
 
     def may_retry() -> bool:
         return not final and routes.open and monotonic() < deadline
+
+    # A date is fixed by a copy that gets no answer. So rather than take an old one, await a status.
+    date_by = monotonic() + min((deadline - monotonic()) / 2, STATUS_TIMEOUT_S)
+    while request.id and not routes.knows_time and may_retry() and monotonic() < date_by:
+        await asyncio.sleep(BACK_OFF_MIN_S)
 
     try:
         while may_retry() or (out and monotonic() < deadline + GRACE_S):

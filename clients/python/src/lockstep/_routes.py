@@ -63,8 +63,9 @@ class Routes:
         self.room = asyncio.Semaphore(MAX_IN_FLIGHT)
         # Retries must end well before the record of a first attempt can expire.
         self.longest_timeout_s = min(cluster.request_ttl_s / 2 or TIMEOUT_MAX_S, TIMEOUT_MAX_S)
-        # The newest that any sequencer has told.
-        self.log_time_ms = cluster.log_time_ms
+        # The log's time, and when it was last known to be current.
+        self.log_time_ms, self._time_heard_at = 0, float("-inf")
+        self._hear_time(cluster.log_time_ms)
         self.open = True
         self._follow(cluster)
 
@@ -85,13 +86,23 @@ class Routes:
                 status = await route.node.status(STATUS_TIMEOUT_S)
                 route.leader, route.behind = status.lane_leader, not status.serving
                 route.quiet = False
-                self.log_time_ms = max(self.log_time_ms, status.log_time_ms)
+                self._hear_time(status.log_time_ms, serving=status.serving)
                 if status.replacements > self._replacements:
                     self._follow(await route.node.describe(STATUS_TIMEOUT_S))
             except grpc.aio.AioRpcError:
                 route.leader, route.behind = False, True
             await asyncio.sleep(STATUS_INTERVAL_S)
         await route.node.close()
+
+    def _hear_time(self, log_time_ms: int, *, serving: bool = False) -> None:
+        """One that serves is believed even if its time is earlier: the cluster may be a new one."""
+        if serving or log_time_ms > self.log_time_ms:
+            self.log_time_ms, self._time_heard_at = log_time_ms or self.log_time_ms, monotonic()
+
+    @property
+    def knows_time(self) -> bool:
+        """Whether a date taken now would last for the longest call."""
+        return monotonic() - self._time_heard_at < self.longest_timeout_s
 
     @property
     def quiet_after_s(self) -> float:
@@ -135,7 +146,7 @@ class Routes:
                 raise
             return verdict(pb.STATUS_UNKNOWN, "disconnected", "the connection was closed")
         route.silent_since, route.quiet = monotonic(), False
-        self.log_time_ms = max(self.log_time_ms, answer.log_time_ms)
+        self._hear_time(answer.log_time_ms)
         route.behind |= answer.reason.code == "draining"
         if answer.HasField("leader_zone"):
             for other in self._all.values():

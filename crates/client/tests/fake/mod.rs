@@ -36,6 +36,9 @@ pub enum Manner {
 struct State {
     manner: Manner,
     ids_seen: Vec<Bytes>,
+    dates_seen: Vec<u64>,
+    /// If this is set, statuses are slow and give it as the log's time.
+    log_time_ms: u64,
     reads_seen: usize,
     leader_zone: Option<u32>,
 }
@@ -153,6 +156,17 @@ impl Cluster {
         self.nodes[name].state.lock().unwrap().ids_seen.clone()
     }
 
+    /// Connects once the statuses give this time, and meets no sequencer beforehand.
+    pub async fn client_at(&self, log_time_ms: u64) -> Client {
+        self.nodes.values().for_each(|node| node.state.lock().unwrap().log_time_ms = log_time_ms);
+        let address = &self.nodes["rep-0-0"].cluster.nodes[0].address;
+        Client::connect_as(address, Credentials::default(), Options::default()).await.unwrap()
+    }
+
+    pub fn dates_seen(&self) -> Vec<u64> {
+        self.nodes.values().flat_map(|node| node.state.lock().unwrap().dates_seen.clone()).collect()
+    }
+
     pub fn copies_seen(&self) -> usize {
         self.nodes.keys().map(|name| self.ids_seen_by(name).len()).sum()
     }
@@ -168,6 +182,7 @@ impl Node {
         let ids = requests.iter().map(|request| request.id.clone());
         state.reads_seen += ids.clone().filter(Bytes::is_empty).count();
         state.ids_seen.extend(ids.filter(|id| !id.is_empty()));
+        state.dates_seen.extend(requests.iter().filter_map(|request| request.sent_after_ms));
         let (status, code) = match state.manner {
             Manner::Commit | Manner::Diverge => (api::Status::Committed, ""),
             Manner::Save => (api::Status::Saved, ""),
@@ -226,8 +241,16 @@ impl lockstep_server::Lockstep for Node {
         if self.manner() == Manner::HangUp && !self.leader {
             return Err(Status::unavailable("dying"));
         }
-        let status =
-            api::NodeStatus { serving: true, lane_leader: self.leader, ..Default::default() };
+        let log_time_ms = self.state.lock().unwrap().log_time_ms;
+        if log_time_ms > 0 {
+            tokio::time::sleep(Duration::from_millis(200)).await;
+        }
+        let status = api::NodeStatus {
+            serving: true,
+            lane_leader: self.leader,
+            log_time_ms,
+            ..Default::default()
+        };
         Ok(Response::new(status))
     }
 
