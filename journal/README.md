@@ -43,3 +43,53 @@ One file for each decision: the problem, the options with their numbers, the cho
 | [words, layout and the edit loop](renovation.md) | the rename, the crates, and `make quick` |
 | [delays and stages](stages.md) | a delay on every link, and timing requests without comparing clocks |
 | [security](security.md), [on call](on-call.md), [building on it](building-on-it.md) | tokens, the console, the clients |
+
+## Bugs
+
+One file for each bug of `7b5c920` that has been fixed, wholly or in part: how it showed, its cause, the fix, the test and the cost. The README lists
+[what is still open](../README.md#known-issues), and the report has [what the fixes cost together](../docs/performance.md#what-the-fixes-cost).
+
+- [L1. Sequencers on empty folders founded a second history](bugs/l1-second-history.md)
+- [L2. One stray status broadcast lost a partition](bugs/l2-stray-status-broadcast.md)
+- [L3. A node deleted sound data because it took something else for corruption](bugs/l3-deleted-sound-data.md)
+- [L4. A stale folder voted](bugs/l4-stale-folder-votes.md)
+- [L5. One blank block at a log's end passed for a torn write](bugs/l5-blank-block.md)
+- [L6. A request was answered *saved*, and never ran](bugs/l6-saved-without-effect.md)
+- [L7. A deposit destroyed most of a long value](bugs/l7-deposit-cut-value.md)
+- [L8. `replace` removed the last replicas that could replay](bugs/l8-replace-beside-old-checkpoint.md)
+- [R1. A payment ran twice after a long outage](bugs/r1-outage-outlasts-id.md)
+- [R2. A replica with a changed row answered wrongly for ever, and `verify` passed](bugs/r2-changed-row.md)
+- [R3. A call with `discover` aborted for rows that it never touched](bugs/r3-phantom-keys.md)
+- [R4. Commands reported success for a change that they never sent](bugs/r4-saved-listing.md)
+- [R5. A refused repeat was reported as "it did not run"](bugs/r5-refused-repeat.md)
+- [R6. A late copy of a deploy undid a roll-back](bugs/r6-late-deploy.md)
+- [R7. A copy that was held on its way ran again](bugs/r7-held-copy.md)
+- [H1. A deputy copied nothing forward for ever](bugs/h1-endless-copy-forward.md)
+- [H1. One dead or recovering replica stopped every request](bugs/h1-retention.md)
+- [H2. With a fee wallet, one paused partition froze all the others](bugs/h2-fee-wallet-froze-trades.md)
+- [H3. Stuck keys spread until every partition had stopped](bugs/h3-stuck-keys-spread.md)
+- [H4. A leader with a few bad links stopped the trimming of every log, and then all service](bugs/h4-half-cut-leaders.md)
+- [H6. A sequencer whose disk hung reported perfect health, and grew without bound](bugs/h6-hung-disk.md)
+- [H7. A bulk load shut out checkout](bugs/h7-bulk-load.md)
+- [H8. A flow stayed shut for ever after a lane's outage](bugs/h8-line-shut-for-ever.md)
+- [H9. Clients lost a cluster for good](bugs/h9-clients-lose-a-cluster.md)
+- [H12. Healthy connections used up a sequencer for good](bugs/h12-connections-ratchet.md)
+- [H13. Nothing asked for a checkpoint when a log filled](bugs/h13-nobody-asked-for-checkpoints.md)
+- [H15. All three replicas outgrew the disk that the documents ask for](bugs/h15-disk-amplification.md)
+- [V1. Any one token shut out all others, and could not be revoked](bugs/v1-header-overdraft.md)
+- [V2. A read-only token took a node past its memory](bugs/v2-unreserved-memory.md)
+- [V3. One flipped bit in `tokens.json` made the cluster ignore revocations](bugs/v3-false-token-table.md)
+- [V4. One replica switched off its siblings' quota of records](bugs/v4-sibling-hides-quota.md)
+- [V6. Work was done before it was paid for](bugs/v6-unpaid-work.md)
+- [V8. Untrimmed epochs had no share of memory](bugs/v8-untrimmed-epochs.md)
+- [V9. A token that may not read can learn other players' keys](bugs/v9-keys-in-status.md)
+- [V10. A revoked token kept its connections](bugs/v10-revoked-hoard.md)
+- [V10. Any local user could keep a sequencer from starting](bugs/v10-note-squatter.md)
+- [V12. With ten lanes, one dead replica put sequencers in a crash loop](bugs/v12-uncounted-slices.md)
+- [V13. Reads alone took a partition's replicas past their budget](bugs/v13-loans-to-every-host.md)
+- [V14. A tag whose rows came and went took up to 44 times the memory that was counted](bugs/v14-thin-pages.md)
+- [P1. `saved_only` writes were refused on an idle cluster](bugs/p1-saved-burst.md)
+- [P6. Documents that were untrue](bugs/p6-untrue-documents.md)
+- [P7. Operators were told the wrong thing, or nothing](bugs/p7-operators-told-wrong.md)
+- [T1. Seeds that failed](bugs/t1-failing-seeds.md)
+- [T2. The story of an overload passed by luck](bugs/t2-overload-story.md)
