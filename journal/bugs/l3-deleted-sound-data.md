@@ -24,3 +24,6 @@ A sync of RocksDB's manifest failed. The scripts are `edited_identity.py`, `empt
 `storage/src/folder.rs`, `storage/tests/state.rs` and `node/src/doubted.rs`. `a_manifest_that_has_lost_its_end_costs_no_commit` lost a table before `data/tail`. The simulator now fails a seed in which a sibling's rot makes a replica give up its own store.
 
 **Cost.** A node that repairs itself holds two copies until it has caught up and, for a replica, taken a checkpoint. Each commit of a replica takes two more syncs, for `data/tail`.
+
+**Found later.** `data/tail` could copy the end of a compaction's edit whose start, in the block before, was not yet synced. One power cut then made a sound store report damage.
+The manifest is now synced before its copy is saved, which is a third sync (`a_power_cut_may_follow_the_copy_of_an_unsynced_edit_that_crosses_blocks`).

@@ -27,3 +27,6 @@ The figures in the documents were measured before this.
 
 **Found later.** A disk that spoilt both blocks of its last write, the record and its slot, still lost that record unseen. But a slot is written only after its record is synced, so a torn slot
 always has a record beyond the other slot's end. A bad slot without one is now damage (`damage_to_all_that_the_last_write_changed_is_reported_or_loses_nothing`). The price is that rot in the older slot sets a sound log aside.
+
+That made two power cuts look like damage: one tore a slot, and the next spoilt its record while the start wrote it again. A start that finds a bad slot now only syncs the record, unless it mended the tail
+(`a_second_power_cut_may_strike_the_start_that_follows_a_torn_note`). If the slot had rotted and the record's sync had also failed, the record may be missing at a later start, which reports damage.

@@ -27,6 +27,11 @@ const TAIL: &str = "tail";
 
 /// Durably copies the tail. Only one thread at a time may do so.
 pub fn save_tail(dir: &Path) -> io::Result<()> {
+    save_tail_with(dir, File::sync_data)
+}
+
+/// A test passes a `sync` of its own, to learn what a power cut would leave.
+fn save_tail_with(dir: &Path, sync: impl FnOnce(&File) -> io::Result<()>) -> io::Result<()> {
     let name = fs::read_to_string(dir.join("CURRENT"))?;
     let mut manifest = match File::open(dir.join(name.trim_end())) {
         // RocksDB has just begun another.
@@ -37,6 +42,8 @@ pub fn save_tail(dir: &Path) -> io::Result<()> {
     let offset = manifest.seek(SeekFrom::Start(last_byte - last_byte % BLOCK_BYTES as u64))?;
     let mut rest = [&offset.to_le_bytes(), name.as_bytes()].concat();
     manifest.read_to_end(&mut rest)?;
+    // A compaction may be adding an edit that began in the block before. The copy vouches for that too.
+    sync(&manifest)?;
     let stored = [&crc32fast::hash(&rest).to_le_bytes(), &rest[..]].concat();
     files::replace(&dir.join(TAIL), "new", files::USUAL_MODE, &stored)
 }
@@ -94,4 +101,36 @@ fn has_known_types(mut block: &[u8]) -> bool {
         block = rest.get(usize::from(u16::from_le_bytes([*low, *high]))..).unwrap_or_default();
     }
     true
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn record(kind: u8, bytes: usize) -> Vec<u8> {
+        let [low, high] = u16::try_from(bytes - 7).unwrap().to_le_bytes();
+        [vec![1, 1, 1, 1, low, high, kind], vec![1; bytes - 7]].concat()
+    }
+
+    #[test]
+    fn a_power_cut_may_follow_the_copy_of_an_unsynced_edit_that_crosses_blocks() {
+        for keeps_length in [false, true] {
+            let dir = tempfile::tempdir().unwrap();
+            let (dir, path) = (dir.path(), dir.path().join("MANIFEST-000005"));
+            fs::write(dir.join("CURRENT"), "MANIFEST-000005\n").unwrap();
+            let mut on_disk = record(1, BLOCK_BYTES - 100);
+            let cached = [on_disk.clone(), record(2, 100), record(4, 200)].concat();
+            fs::write(&path, &cached).unwrap();
+            save_tail_with(dir, |_| fs::read(&path).map(|synced| on_disk = synced)).unwrap();
+
+            if keeps_length {
+                on_disk.resize(cached.len(), 0);
+            }
+            fs::write(&path, on_disk).unwrap();
+            assert_eq!(mend(dir).and_then(|()| check(dir)), Ok(()));
+
+            fs::write(&path, &cached[..BLOCK_BYTES - 100]).unwrap();
+            assert!(matches!(mend(dir), Err(Fault::Corrupt(_))), "to lose it now is damage");
+        }
+    }
 }

@@ -6,6 +6,7 @@ use std::{
     ffi::{OsStr, OsString},
     fs,
     path::Path,
+    time::UNIX_EPOCH,
 };
 
 use lockstep_model::store::{Entry, EntryId, Fault, LogId, LogWrite, StoredLog};
@@ -167,6 +168,30 @@ fn a_power_cut_may_spoil_the_note_that_a_start_writes() {
             spoil(files.get_mut(OsStr::new(NAME)).unwrap(), first_block, how);
             assert!(recover(&files) == Ok(log.clone()), "write {step}, {how:?}");
         }
+    }
+}
+
+/// The first cut tears a note. The second spoils the note's record, if the start writes to its file.
+#[test]
+fn a_second_power_cut_may_strike_the_start_that_follows_a_torn_note() {
+    for (step, [(before, _), (mut files, log)]) in writes().into_iter().enumerate() {
+        let notes = files.get_mut(OsStr::new(NAME)).unwrap();
+        let changed = changed_blocks(&before[OsStr::new(NAME)], notes);
+        spoil(notes, changed[0], Spoil::Noise);
+        let dir = lay_out(&files);
+        let is_written = |name, file: &Vec<u8>| is_segment(name) && before[name] != *file;
+        let name = files.iter().find(|(name, file)| is_written(name, file)).unwrap().0.clone();
+        let segment = fs::File::open(dir.path().join(&name)).unwrap();
+        segment.set_modified(UNIX_EPOCH).unwrap();
+        drop(LogStore::open_with(dir.path(), SEGMENT_BYTES).unwrap());
+
+        if segment.metadata().unwrap().modified().unwrap() != UNIX_EPOCH {
+            let file = files.get_mut(&name).unwrap();
+            for at in changed_blocks(&before[&name], file) {
+                spoil(file, at, Spoil::Blank);
+            }
+        }
+        assert_eq!(recover(&files).map(|found| found == log), Ok(true), "write {step}");
     }
 }
 

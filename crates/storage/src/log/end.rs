@@ -49,13 +49,17 @@ pub struct EndFile {
 
 impl End {
     /// Puts the tail back into what was read of a segment, unless that ends before the tail's block.
-    pub fn mend(&self, segment: u64, file: &mut Vec<u8>) {
+    /// Returns whether that changed anything.
+    pub fn mend(&self, segment: u64, file: &mut Vec<u8>) -> bool {
         let end = self.offset as usize;
         let start = end - self.tail.len();
-        if segment == self.segment && start <= file.len() {
+        let differs = segment == self.segment
+            && file.get(start..).is_some_and(|found| !found.starts_with(&self.tail));
+        if differs {
             file.resize(file.len().max(end), 0);
             file[start..end].copy_from_slice(&self.tail);
         }
+        differs
     }
 
     fn encode(&self) -> Vec<u8> {

@@ -31,7 +31,7 @@ pub fn recover(dir: &Path) -> Result<(Salt, Contents, File, EndFile), Fault> {
     let durable = (end_file.end.segment, end_file.end.offset);
     let salt = Salt::open(dir, numbers.is_empty() && durable == (0, 0))?;
     let mut contents = Contents::default();
-    let mut newest = Vec::new();
+    let (mut newest, mut is_newest_mended) = (Vec::new(), false);
     for (position, &number) in numbers.iter().enumerate() {
         let path = segment_path(dir, number);
         let corrupt = |why: &str| Fault::Corrupt(format!("{}: {why}", path.display()));
@@ -39,7 +39,7 @@ pub fn recover(dir: &Path) -> Result<(Salt, Contents, File, EndFile), Fault> {
             return Err(corrupt("the segment before it is missing"));
         }
         let mut file = fs::read(&path).map_err(disk_fault(&path))?;
-        end_file.end.mend(number, &mut file);
+        let is_mended = end_file.end.mend(number, &mut file);
         let parsed = record::parse(salt, number, &file).map_err(|why| corrupt(&why))?;
         let Some(opening) = parsed.records.first().and_then(|record| record.opening.as_ref())
         else {
@@ -59,7 +59,7 @@ pub fn recover(dir: &Path) -> Result<(Salt, Contents, File, EndFile), Fault> {
             contents.absorb(record, number, parsed.end as u64);
         }
         file.truncate(parsed.end);
-        newest = file;
+        (newest, is_newest_mended) = (file, is_mended);
     }
     let found = contents.segments.back().map_or((0, 0), |newest| (newest.number, newest.bytes));
     if found < durable {
@@ -77,13 +77,17 @@ pub fn recover(dir: &Path) -> Result<(Salt, Contents, File, EndFile), Fault> {
 
     // A record after the durable end may be only in the page cache, and if its sync failed the kernel
     // no longer counts it as dirty. It is about to be relied on, so write it again, from the start of
-    // the tail, which may have been mended.
+    // the tail, which may have been mended. But a torn slot shows that its record was synced, and perhaps
+    // acknowledged. Nothing else holds that record, so it must not be exposed to another power cut.
+    let must_rewrite = is_newest_mended || !end_file.had_bad_slot;
     let settled = if found.0 == durable.0 { durable.1 as usize } else { 0 };
     let from = settled - settled % BLOCK_BYTES;
     let path = segment_path(dir, found.0.max(FIRST_SEGMENT));
     let mut reopen = || {
         let file = File::options().write(true).create(true).truncate(false).open(&path)?;
-        file.write_all_at(&newest[from..], from as u64)?;
+        if must_rewrite {
+            file.write_all_at(&newest[from..], from as u64)?;
+        }
         file.sync_data()?;
         files::sync_dir(dir)?;
         if !newest.is_empty() {
