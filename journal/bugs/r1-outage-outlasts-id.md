@@ -25,6 +25,9 @@ for the whole partition would let a healthy partition's records grow for as long
 - A mark held for all of its nine seconds, so outages in close succession stopped ageing everywhere. A mark now ends when its hold changes (`records_age_between_the_outages_of_a_partition_that_keeps_failing`).
 - `a_copy_behind_slow_requests…` paid just as it killed a partition, so its id was no longer forgotten and it could not fail. It now pays later, and checks that the id is forgotten.
 
+**Still open.** A record that is made during another partition's outage is not held. If its request deposited on that partition, its repeats are refused once the kept deposits fill their share,
+and an undated repeat after the outage pays again (`known_issue_r1_…` in `ids.rs`). A dated one does not. No fix has been tried yet. The records that an outage holds can also fill a quota, which is known issue H16.
+
 **Cost.** A new kind of log entry, and a field in slices, checkpoints, replicas' reports and sequencers' broadcasts. Records live up to 19 s longer, which is 3% more memory. During an outage, and for one
 `request_ttl_s` afterwards, healthy partitions keep up to twice their usual records, which at peak load needs a budget of 1 GiB. They did so before only while a transaction was stuck. As before, they keep more if further transactions keep getting stuck. Each new outage holds all the records
 of its moment, so a partition that is down most of the time, but keeps coming back, slows ageing everywhere. Nothing ages while the feeding lane has no leader or a full log.

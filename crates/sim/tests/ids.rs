@@ -278,3 +278,69 @@ fn a_dated_copy_learns_the_outcome_after_an_outage() {
     pause(&mut world, 0);
     assert_paid_once(world, &wallets);
 }
+
+/// Pays a fee to a partition that is already down, until such payments are refused. The caller of
+/// the last one asks again every second, as if its answer had been lost. Gives the first answer, and
+/// the first repeat's that is not a refusal.
+fn repeat_a_deposit_on_a_dead_partition(is_dated: bool) -> [Answer; 2] {
+    let (mut world, wallets) = running_with(|memory| memory.log_bytes = 256 << 10);
+    pause(&mut world, 1);
+    world.run_for(LIFE);
+    let fee = |number: u32| {
+        let payer = Mutation::Add(wallets[0].clone().into(), -1);
+        let mutations = vec![payer, Mutation::Deposit(wallets[1].clone().into(), 1)];
+        let id = Some(format!("{}fee-{number}{RANDOM}", wallets[0]).into());
+        Draft { id, accesses: Vec::new(), op: Op::Update { checks: Vec::new(), mutations } }
+    };
+    let paid = (0..1000).map_while(|number| {
+        if is_dated {
+            let txn = world.seal(fee(number));
+            world.date(&txn);
+        }
+        let answer = ask(&mut world, fee(number), Wait::Outcome);
+        matches!(answer, Answer::Decided(_, Ok(_))).then_some((number, answer))
+    });
+    let (number, first) = paid.last().unwrap();
+    let refused = Answer::Refused(Refusal::PartitionUnavailable(PartitionId(1)));
+    assert_eq!(ask(&mut world, fee(number), Wait::Outcome), refused);
+    let mut repeats = (0..2 * OUTAGE / SECOND).map(|_| {
+        world.run_for(SECOND);
+        ask(&mut world, fee(number), Wait::Outcome)
+    });
+    [first, repeats.find(|answer| *answer != refused).unwrap()]
+}
+
+/// Only records from before an outage are held, so this one ages while its repeats are refused.
+#[test]
+#[should_panic(expected = "the fee was paid twice")]
+fn known_issue_r1_a_deposit_on_a_partition_that_is_already_down_runs_once() {
+    let [first, repeat] = repeat_a_deposit_on_a_dead_partition(false);
+    let has_committed = matches!(repeat, Answer::Decided(_, Ok(_)));
+    assert!(!has_committed || repeat == first, "the fee was paid twice: {first:?}, {repeat:?}");
+}
+
+#[test]
+fn a_dated_deposit_on_a_partition_that_is_already_down_runs_once() {
+    let [first, repeat] = repeat_a_deposit_on_a_dead_partition(true);
+    assert!(repeat == first || repeat == Answer::Refused(Refusal::TooOld), "{repeat:?}");
+}
+
+/// The records from before the outage are held, and a lifetime's worth of new ones joins them.
+#[test]
+#[should_panic(expected = "during the outage: Refused(OverShare")]
+fn known_issue_h16_a_load_that_fits_its_quota_still_fits_while_another_partition_is_down() {
+    let (mut world, _) = running_with(|memory| memory.record_bytes = 16 << 10);
+    let wallet = [world.tag_on(PartitionId(0), "other")];
+    let pay = |world: &mut World, when: &str| {
+        let end = world.now() + 2 * LIFE;
+        while world.now() < end {
+            let next = world.now() + 50 * MS;
+            let answer = ask(world, Draft { id: None, ..payment(&wallet) }, Wait::Outcome);
+            assert!(matches!(answer, Answer::Decided(_, Ok(_))), "{when}: {answer:?}");
+            world.run_for(next.saturating_sub(world.now()));
+        }
+    };
+    pay(&mut world, "with no fault");
+    pause(&mut world, 1);
+    pay(&mut world, "during the outage");
+}

@@ -23,8 +23,12 @@ struct Cluster {
 impl Cluster {
     /// Laid out, with no node running.
     fn planned() -> Cluster {
+        Cluster::planned_as(Topology { lanes: 1, partitions: 1 })
+    }
+
+    fn planned_as(topology: Topology) -> Cluster {
         let site = Site::new();
-        let file = ClusterFile::local(Topology { lanes: 1, partitions: 1 }, site.port).unwrap();
+        let file = ClusterFile::local(topology, site.port).unwrap();
         fs::create_dir(site.path("shop")).unwrap();
         file.save(&site.path("shop/cluster.toml")).unwrap();
         Cluster { nodes: BTreeMap::new(), file, site }
@@ -273,6 +277,30 @@ fn empty_nodes_take_no_charter_from_a_caller_while_their_peers_have_a_history() 
     });
     cluster.mount(&SEQUENCERS);
     assert_eq!(cluster.owner(), "alice");
+}
+
+/// The lane finds only empty peers, so it takes the caller's word, as it would a revoked root token's.
+#[test]
+#[should_panic(expected = "the lane was founded again")]
+fn known_issue_l9_a_lane_that_is_emptied_with_its_first_partition_takes_no_charter() {
+    let mut cluster = Cluster::planned_as(Topology { lanes: 1, partitions: 2 });
+    cluster.start(&["rep-1-0", "rep-1-1", "rep-1-2"]);
+    cluster.found("alice");
+    cluster.unmount(&ALL);
+    cluster.start(&ALL);
+    ALL.into_iter().for_each(|name| cluster.await_report(name, "its folder is empty"));
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let timeout = Duration::from_secs(120);
+        let client = Client::connect(&cluster.file.nodes[0].api).await.unwrap();
+        let standings = client.standings(timeout).await.unwrap();
+        let founders = standings.iter().map(|it| it.ticket).collect();
+        let charter = api::Charter { salt: 1, founders };
+        // A slow node may answer before it has met its peers.
+        for _ in 0..20 {
+            let taken = client.offer_charter(SEQUENCERS[0], charter.clone(), timeout).await;
+            assert_eq!(taken.unwrap(), None, "the lane was founded again");
+        }
+    });
 }
 
 /// The log is young, so they could replay it, and let it be trimmed beyond their real stores.
