@@ -7,6 +7,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"hash/crc32"
+	"io/fs"
 	"math/rand"
 	"os"
 	"path/filepath"
@@ -134,6 +135,17 @@ func (l *Load) blanked() {
 	})
 }
 
+// removeEmptyFolders does what a clean-up job would, and gives how many it removed.
+func removeEmptyFolders(root string) (removed int) {
+	filepath.WalkDir(root, func(path string, entry fs.DirEntry, err error) error {
+		if err == nil && entry.IsDir() && path != root && os.Remove(path) == nil {
+			removed++
+		}
+		return nil
+	})
+	return removed
+}
+
 // tidied lets an operator edit `identity` for one start, or a clean-up job remove empty folders.
 func (l *Load) tidied() {
 	kind := pick("everything", "partition", "lane", "replicas")
@@ -141,7 +153,7 @@ func (l *Load) tidied() {
 	if chance(.3) {
 		for _, n := range nodes {
 			n.mayEnd.Store(true)
-			record.count("fault: staging removed", int(bit(os.Remove(l.folder(n)+"/data/staging") == nil)))
+			record.count("fault: empty folder removed", removeEmptyFolders(l.folder(n)))
 		}
 		time.Sleep(millis(4000))
 		heal := l.harm("kill", kind+"-after-a-clean-up", nodes)

@@ -28,6 +28,8 @@ JUDGEMENTS = [f"A18 B3 B7 G2 A1 A2 A3 A4 A5 A6 A7 A10 A11 A16 A21 A22 A23 A35 A3
               "G6 A25", "G7 A25 A1 B5 G4", "O14 B5 G4 A36", "O7 B8 B11 G10 G11 O4 O8 O10 S10", "B7 A16", "A14", "A32", "B8", "G9", "A7", "A9", "A13", "A17", "A19", "A20",
               "A21", "A27", "A29", "O2", "O15", "F7", "F5"]
 JUDGED_BY = {rows.split()[0]: rows.split() for rows in JUDGEMENTS}
+# The rows that are in doubt when probes of healthy partitions fail, by the kind of round.
+STALLED = {"calm": "F1", "single": "O3 B10", "outage": "O6 B10"}
 SMALL = "memory_mb = 512,cache_mb = 1,checkpoint_interval_s = 3,epoch_interval_ms = 25"
 SHORT_WINDOW = "memory_mb = 512,cache_mb = 1,checkpoint_interval_s = 2,epoch_interval_ms = 5"
 RANDOM = {
@@ -106,8 +108,12 @@ def read_random(name, output):
         results[row]["BROKEN"].append(name)
         for other in JUDGED_BY.get(row, [row])[1:] + ["G17"] * name.startswith("clocks"):
             results[other]["in doubt"].append(name)
-    if re.search(r"^NOTE slow with no fault, \S+ got partition_unavailable", output, re.M):
+    # The count, because only the first three notes of a kind are printed.
+    if re.search(r"^count +\d+ refused without a fault: partition_unavailable", output, re.M):
         results["F5"]["in doubt"].append(name)
+    for kind, rows in STALLED.items():
+        for row in rows.split() * bool(re.search(rf"^NOTE stalled {kind}:", output, re.M)):
+            results[row]["in doubt"].append(name)
     return re.findall(r"^(?:BROKEN|NOTE|the record|doctored.*false).*", output, re.M)
 
 
