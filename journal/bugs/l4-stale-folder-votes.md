@@ -37,3 +37,5 @@ A note no longer lets a copy of the disk vote if the name has enrolled another l
 
 **What remains.** A machine that is restored with its memory leaves no trace anywhere, and promise 7 still excludes it. A copy of a folder that an operator vouches for enrols nothing, so its original becomes an old copy that nobody can detect. So does an original that had stored an enrolment which its peers never heard, if an earlier backup then enrols with the same serial: only an operator's word or the setting would let it vote. If a lane's member returns to a stale folder
 and note while a second member of that lane has lost its disk and not yet caught up, the two may both be unaware. That is a majority without its disks.
+
+The case of a copy that an operator vouches for is known issue L10, and `trusted_copy.py` shows it. No fix has been tried yet.
