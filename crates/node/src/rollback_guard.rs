@@ -232,7 +232,7 @@ mod tests {
         let replacement = Replacement { incarnation: Default::default(), node: nodes().remove(0) };
         let promises = Promises { epochs: PROMISED.lane, ..PROMISED };
         let note = Note { writer: String::new(), replacements: vec![replacement], promises };
-        lockstep_model::assert_formats!((10, "ae46e838818396c7"), [lockstep_model::NodeId], note);
+        lockstep_model::assert_formats!((11, "ae46e838818396c7"), [lockstep_model::NodeId], note);
     }
 
     #[test]

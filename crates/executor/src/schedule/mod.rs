@@ -669,7 +669,7 @@ fn a_change_to_a_checkpoints_format_comes_with_a_new_version() {
 
     use crate::checkpoint::{Label, Summary};
     assert_formats!(
-        (10, "414d1f9c6f7557ac"),
+        (11, "414d1f9c6f7557ac"),
         [
             NodeId, AccessKind, LoanKind, Condition, Mutation, Revision, Op, Discovery, Duty,
             Summary, Label
