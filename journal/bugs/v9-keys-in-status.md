@@ -5,11 +5,17 @@ is aborted as `too_large` exactly if one more prefix has a row, which spells out
 
 **Cause.** Status was not filtered. Declared rows are gathered, and counted, whether or not the procedure touches them.
 
-**Fix.** Only the first way is closed: status and `/readyz` name keys only to a token that may read (`frontend/frontend.rs`, `report_for`).
+**Fix.** Status and `/readyz` name keys only to a token that may read (`frontend/frontend.rs`, `report_for`).
 
-The second is open. Counting only the rows that a procedure touches would not close it, because a call that passes its first allowance goes through the log again, and
-the delay tells the same. It can be closed only by not letting such a token choose its prefixes, which would break applications that declare them.
+What such a token declares is now a guess, like reconnaissance's (`model/discovery.rs`, `conceal_untouched_rows`). If the guesses make a run too large, [R3's search](r3-phantom-keys.md) finds the keys
+that the procedure touches, and only those decide the outcome. Without `discover`, the procedure is still held to what was declared. A call on a few keys always fits, and is left as it is.
 
-**Test.** `status_names_no_key_to_a_token_that_may_not_read`. The script is still expected to fail.
+A caller can time further runs, which would tell it the same. So a prefix that ends within a name is not gathered until the procedure asks for it.
 
-**Cost.** For such a token, whatever a note quotes is left out, the names of commands included.
+**Still open.** The time of a call tells the size of rows whose whole names its caller guesses. Any rule that gathers declared rows has that leak, since gathering must be bounded.
+Ignoring all that such a token declares would close it, but would make every checkout discover its keys, which loses *saved* and gets contended trades refused as `stale`.
+
+**Tests.** `status_names_no_key_to_a_token_that_may_not_read` and `what_a_token_that_may_not_read_declares_is_only_a_guess` in the frontend, the last three tests of `crates/sim/tests/discovery.rs`, and the script.
+
+**Cost.** For such a token, whatever a note quotes is left out, the names of commands included. Its calls with prefixes, or with about 32 keys or more, are never *saved*, and carry their keys twice.
+Under a prefix that does not end with `/` or `}`, they take at least two runs.

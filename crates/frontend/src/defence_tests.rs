@@ -10,6 +10,7 @@ use futures::{StreamExt, stream};
 
 use crate::{
     connection::{Limits, Retirement},
+    frontend::Route,
     pipeline::Pipeline,
     tests::frontend,
     *,
@@ -141,5 +142,19 @@ async fn status_names_no_key_to_a_token_that_may_not_read() {
         let (status, ()) = tokio::join!(frontend.status(&client), core);
         let text = json::status(&status).to_string();
         assert_eq!(text.matches("crown").count(), if may_read { 2 } else { 0 }, "{text}");
+    }
+}
+
+#[tokio::test]
+async fn what_a_token_that_may_not_read_declares_is_only_a_guess() {
+    let frontend = frontend("seq-0-0", &Reactor::new().unwrap());
+    let call = r#"{"procedure": "shop.buy", "read_prefixes": ["{bob}/i/"]}"#;
+    let request = serde_json::from_str::<json::Call>(call).unwrap().into();
+    for may_read in [true, false] {
+        let rights = Rights::new("application", vec!["shop.buy".into()], may_read).unwrap();
+        let grant = Grant::new("checkout", rights, frontend.anyone.tenant).into();
+        let client = Client { grant, ..Client::anyone(&frontend) };
+        let Route::Submit(submission) = frontend.route(&request, &client) else { panic!() };
+        assert_eq!(submission.has_guesses(), !may_read);
     }
 }

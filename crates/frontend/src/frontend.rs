@@ -176,7 +176,10 @@ impl Frontend {
         match convert::transaction(request) {
             Err(invalid) => Route::Refuse(convert::invalid(invalid).into()),
             Ok(txn) if txn.op.changes_catalog() => Route::Deploy(request.clone().into()),
-            Ok(txn) => {
+            Ok(mut txn) => {
+                if !client.grant.rights.may_read() {
+                    txn.conceal_untouched_rows(self.cluster.topology());
+                }
                 let wait = if request.saved_only { Wait::Saved } else { Wait::Outcome };
                 let timeout = convert::timeout(request);
                 let submission = self

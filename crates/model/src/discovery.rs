@@ -16,16 +16,20 @@
 //! If even the certain accesses do not fit, the gateway says so in one more run. That run aborts
 //! only if it needs those very accesses.
 //!
-//! Invariant: a call aborts for its size only because of accesses that its caller declared, or that
-//! it makes at its position in the order.
+//! A caller who may not read could learn about rows by declaring them, and seeing whether that makes
+//! the call too large. So its accesses are [guesses too](Txn::conceal_untouched_rows).
+//!
+//! Invariant: a call aborts for its size only because of accesses that it makes at its position in
+//! the order, or that were declared by a caller who may read.
 
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AbortCode, Blob, Digest, Halt, Output, Wanted, Workspace, codec, limits,
-    txn::{Access, AccessKind},
+    AbortCode, Allowance, Blob, DEPOSIT_TAIL_BYTES, Digest, Halt, Output, Size, Topology, Wanted,
+    Workspace, codec, limits,
+    txn::{Access, AccessKind, Txn},
     workspace::Prefixes,
 };
 
@@ -40,12 +44,14 @@ pub enum Discovery {
     Traced(Box<Tracing>),
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Tracing {
     /// By the caller.
     pub declared: Vec<Access>,
     /// The [digest](Tracing::digest) of certain accesses that have just proved not to fit.
     pub too_large: Option<Digest>,
+    /// For a call that does not discover its keys: all that it may touch.
+    pub permitted: Option<Vec<Access>>,
 }
 
 /// The accesses that a run needs beyond its caller's, in the order of their first use.
@@ -53,9 +59,52 @@ pub struct Tracing {
 pub(crate) struct Trace {
     accesses: Vec<Access>,
     /// What those and the caller's allow.
+    known: Allowed,
+    permitted: Option<Allowed>,
+}
+
+/// What some accesses allow.
+#[derive(Debug, Default)]
+struct Allowed {
     keys: BTreeMap<Blob, AccessKind>,
     readable: Prefixes,
     writable: Prefixes,
+}
+
+impl Txn {
+    /// Makes the answer to a call independent of rows that it declares and does not touch.
+    ///
+    /// Their size still decides how many runs the call takes, which its caller can time. So that
+    /// this cannot spell out a key, a prefix that ends within a name is not gathered until the
+    /// procedure asks for it.
+    pub fn conceal_untouched_rows(&mut self, topology: Topology) {
+        let discovers = self.op.discovers();
+        if self.read_write_set.accesses.is_empty() || (!discovers && self.always_fits(topology)) {
+            return;
+        }
+        let accesses = &mut self.read_write_set.accesses;
+        self.discovery = if discovers {
+            Discovery::Guessed
+        } else {
+            let permitted = Some(accesses.clone());
+            Discovery::Traced(Box::new(Tracing { permitted, ..Tracing::default() }))
+        };
+        // As a key, it still takes the call to the partition that it needs.
+        for access in accesses.iter_mut() {
+            access.prefix &= matches!(access.key.last(), Some(b'/' | b'}'));
+        }
+        Access::normalize(accesses);
+    }
+
+    /// Whether it may read all that it declares, whatever the rows hold.
+    fn always_fits(&self, topology: Topology) -> bool {
+        const ROW_BYTES: usize = limits::KEY_BYTES + limits::VALUE_BYTES + DEPOSIT_TAIL_BYTES;
+        let set = &self.read_write_set;
+        let most = Size { rows: set.accesses.len(), bytes: set.accesses.len() * ROW_BYTES };
+        debug_assert_eq!(set.allowance, Allowance::FULL);
+        !set.accesses.iter().any(|access| access.prefix)
+            && !most.exceeds(set.allowance_per_partition(topology))
+    }
 }
 
 impl Discovery {
@@ -106,7 +155,8 @@ impl Discovery {
     /// About the memory that it takes.
     pub fn bytes(&self) -> usize {
         let Discovery::Traced(tracing) = self else { return 0 };
-        tracing.declared.iter().map(|it| size_of::<Access>() + it.key.heap_bytes()).sum()
+        let accesses = tracing.declared.iter().chain(tracing.permitted.iter().flatten());
+        accesses.map(|it| size_of::<Access>() + it.key.heap_bytes()).sum()
     }
 }
 
@@ -127,19 +177,22 @@ impl Trace {
     /// A key is listed at most twice, so a full trace has more keys than may be declared.
     const MAX_ACCESSES: usize = 2 * limits::KEYS + 1;
 
-    pub(crate) fn beyond(declared: &[Access]) -> Trace {
-        let mut trace = Trace::default();
-        declared.iter().for_each(|access| trace.allow(access));
-        trace
+    pub(crate) fn new(Tracing { declared, permitted, .. }: &Tracing) -> Trace {
+        let permitted = permitted.as_deref().map(Allowed::by);
+        Trace { accesses: Vec::new(), known: Allowed::by(declared), permitted }
+    }
+
+    pub(crate) fn forbids(&self, access: &Access) -> bool {
+        self.permitted.as_ref().is_some_and(|permitted| !permitted.allows(access))
     }
 
     /// Returns how many accesses are listed.
     pub(crate) fn note(&mut self, access: Access) -> u32 {
         if self.accesses.len() < Trace::MAX_ACCESSES
-            && !self.allows(&access)
+            && !self.known.allows(&access)
             && access.validate().is_ok()
         {
-            self.allow(&access);
+            self.known.allow(&access);
             self.accesses.push(access);
         }
         self.accesses.len() as u32
@@ -147,6 +200,14 @@ impl Trace {
 
     pub(crate) fn into_accesses(self) -> Vec<Access> {
         self.accesses
+    }
+}
+
+impl Allowed {
+    fn by(accesses: &[Access]) -> Allowed {
+        let mut allowed = Allowed::default();
+        accesses.iter().for_each(|access| allowed.allow(access));
+        allowed
     }
 
     fn allows(&self, access: &Access) -> bool {

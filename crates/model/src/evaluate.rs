@@ -58,7 +58,7 @@ pub fn evaluate(
         workspace.note_undeclared();
     }
     if let Discovery::Traced(tracing) = &txn.discovery {
-        workspace.trace_beyond(&tracing.declared);
+        workspace.trace(tracing);
     }
     let mut result = run(&txn.op, position, workspace, catalog, runtime);
     if request.is_some() {

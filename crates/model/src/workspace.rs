@@ -11,7 +11,7 @@ use std::{collections::BTreeMap, ops::Bound};
 
 use crate::{
     Abort, AbortCode, Allowance, Amount, Blob, Row, Size, Topology, blob, deposit,
-    discovery::Trace,
+    discovery::{Trace, Tracing},
     limits,
     txn::{Access, ReadWriteSet},
 };
@@ -159,9 +159,10 @@ impl Workspace {
         self.touched = Some(Vec::new());
     }
 
-    /// Has the run [traced](crate::discovery). `declared` are its caller's accesses.
-    pub(crate) fn trace_beyond(&mut self, declared: &[Access]) {
-        self.trace = Some(Box::new(Trace::beyond(declared)));
+    /// Has the run [traced](crate::discovery).
+    pub(crate) fn trace(&mut self, tracing: &Tracing) {
+        self.note_undeclared();
+        self.trace = Some(Box::new(Trace::new(tracing)));
     }
 
     pub(crate) fn take_trace(&mut self) -> Vec<Access> {
@@ -427,6 +428,9 @@ impl Workspace {
 
     #[inline]
     fn touch(&mut self, allowed: bool, access: impl Fn() -> Access) -> Result<(), Halt> {
+        if self.trace.as_ref().is_some_and(|trace| trace.forbids(&access())) {
+            return Err(Halt::Undeclared(access()));
+        }
         let traced = self.trace.as_mut().map(|trace| trace.note(access()));
         if allowed && !self.recon {
             if self.touched.as_ref().is_some_and(Vec::is_empty) {

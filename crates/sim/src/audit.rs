@@ -9,6 +9,7 @@ use lockstep_model::{
     AbortCode, Allowance, Digest, ExecResult, HashMap, LogTime, NodeId, Position, Tenant,
     catalog::Revision,
     codec,
+    discovery::Discovery,
     txn::{Op, ReadWriteSet, Txn},
 };
 use lockstep_sequencer::{Answer, Refusal, SubmissionId};
@@ -104,7 +105,9 @@ impl Audit {
                 let is_recall = run.txn.op == Op::Recall && !run.took_effect;
                 is_recall
                     || sent.op == run.txn.op
-                        && (sent.op.discovers() || declared == run.txn.read_write_set)
+                        && (sent.op.discovers()
+                            || sent.discovery != Discovery::Declared
+                            || declared == run.txn.read_write_set)
             });
         assert!(faithful, "nobody submitted what ran at {position}: {:?}", run.txn);
         let tenant_of =

@@ -5,7 +5,7 @@ use std::ops::Range;
 use lockstep_model::{
     AbortCode, Event, LaneId, NodeId, Output, Topology, Zone, limits,
     message::ReconQuery,
-    txn::{Draft, Mutation, Op},
+    txn::{Access, Draft, Mutation, Op},
 };
 use lockstep_sequencer::{Answer, Refusal, SubmissionId, Wait};
 use lockstep_sim::{Kind, MS, SECOND, Scenario, World};
@@ -234,4 +234,66 @@ fn a_scan_runs_out_of_fuel_only_by_the_keys_that_its_call_touches() {
             "{answer:?}"
         );
     }
+}
+
+/// Sends a call that declares its keys, as a token that may not read.
+fn ask_blindly(world: &mut World, mut op: Op, accesses: Vec<Access>, discovers: bool) -> Answer {
+    let Op::Call { discover, .. } = &mut op else { unreachable!() };
+    *discover = discovers;
+    let mut txn = world.seal(Draft { id: None, accesses, op });
+    txn.conceal_untouched_rows(Topology { lanes: 1, partitions: 2 });
+    let call = world.submit(VIA, &txn, Wait::Outcome, 10 * SECOND);
+    world.demand("it is answered", |world| world.answer(call).is_some());
+    world.answer(call).unwrap().clone()
+}
+
+fn under(prefix: &str) -> Access {
+    Access::read(prefix).as_prefix()
+}
+
+#[test]
+fn rows_that_a_call_does_not_touch_decide_nothing_for_a_token_that_may_not_read() {
+    let mut world = running();
+    overfill(&mut world, "{t0}/log/");
+    ask(&mut world, put([("{t1}/a/1".into(), "42".into())]));
+    let rows = (0..40).map(|row| Access::read(format!("{{t0}}/log/{row}"))).collect();
+    for ballast in [vec![], vec![under("{t0}/log/")], vec![under("{t0}/lo")], rows] {
+        for discovers in [false, true] {
+            let mut ask = |source: &str| {
+                let needed = [Access::write("{t2}/none"), under("{t1}/a"), under("{t0}/log/1")];
+                let call = total_of("{t2}/none", &[source.into()]);
+                ask_blindly(&mut world, call, [&needed, &ballast[..]].concat(), discovers)
+            };
+            assert_eq!(total(&ask("{t1}/a/1")), Some(1));
+            let is_forbidden = matches!(ask("{t1}/b"),
+                Answer::Decided(_, Err(abort)) if abort.code == AbortCode::UndeclaredKey);
+            assert_eq!(is_forbidden, !discovers);
+        }
+    }
+    let (call, log) = (total_of("{t2}/none", &["{t0}/log/".into()]), under("{t0}/log/"));
+    let accesses = vec![Access::write("{t2}/none"), log];
+    assert_eq!(total(&ask_blindly(&mut world, call, accesses, false)), None);
+}
+
+/// How many further runs a call takes because it declares this prefix. Its caller can time them.
+fn further_runs_for(prefix: &str) -> u64 {
+    let mut world = running();
+    overfill(&mut world, "{t0}/log/");
+    ask(&mut world, put([("{t1}/summary".into(), "42".into())]));
+    let runs = |world: &World| count(world, Event::StaleRun) + count(world, Event::AllowanceRaised);
+    let (before, call) = (runs(&world), total_of("{t1}/summary", &[]));
+    let accesses = vec![Access::read("{t1}/summary"), under(prefix)];
+    assert_eq!(total(&ask_blindly(&mut world, call, accesses, false)), Some(42));
+    runs(&world) - before
+}
+
+#[test]
+fn a_token_that_may_not_read_cannot_time_the_letters_of_a_name() {
+    assert_eq!(["{t0}/k", "{t0}/l"].map(further_runs_for), [0, 0]);
+}
+
+#[test]
+#[should_panic(expected = "the runs tell")]
+fn known_issue_v9_a_token_that_may_not_read_cannot_time_a_whole_name() {
+    assert_eq!(further_runs_for("{t0}/none/"), further_runs_for("{t0}/log/"), "the runs tell");
 }

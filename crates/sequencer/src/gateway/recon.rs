@@ -83,6 +83,16 @@ pub enum Next {
 }
 
 impl Recon {
+    /// `None` if the submission cannot go stale.
+    #[inline]
+    pub fn of(submission: &Submission) -> Option<Box<Recon>> {
+        if !submission.has_guesses() {
+            return submission.discovers.then(Box::default);
+        }
+        let (declared, search) = (Some(Vec::new()), Search::of(submission.txn()));
+        Some(Box::new(Recon { declared, search, ..Recon::default() }))
+    }
+
     /// The query to begin with, and the partition for its first hop.
     pub fn query(
         &mut self,

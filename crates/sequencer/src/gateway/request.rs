@@ -160,7 +160,7 @@ impl Requests {
             copies: 0,
             live_copies: 0,
             saved: None,
-            recon: submission.discovers.then(Box::default),
+            recon: Recon::of(&submission),
             submission,
         })
     }

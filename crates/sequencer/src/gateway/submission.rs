@@ -12,6 +12,7 @@ use std::time::Duration;
 use lockstep_model::{
     Allowance, Blob, LogTime, Outcome, PartitionId, Position, Settings, Size, Slot, Tenant,
     Topology, Weight, catalog, codec,
+    discovery::Discovery,
     message::{GateId, StuckLocks, fingerprint},
     tag_of,
     txn::{Op, ReadWriteSet, Txn},
@@ -83,6 +84,7 @@ pub struct Submission {
     /// For a recall: what to say if the id is not on record.
     pub(super) if_not_on_record: Option<Refusal>,
     pub(super) discovers: bool,
+    has_guesses: bool,
     pub(super) wait: Wait,
     pub(super) timeout: Duration,
     pub(super) caller: Caller,
@@ -201,6 +203,7 @@ impl Submission {
             sent_after: None,
             if_not_on_record: None,
             discovers: txn.op.discovers(),
+            has_guesses: txn.discovery != Discovery::Declared,
             wait,
             timeout,
             caller,
@@ -229,6 +232,12 @@ impl Submission {
     #[inline]
     pub fn sent_after(self, sent_after: Option<LogTime>) -> Submission {
         Submission { sent_after, ..self }
+    }
+
+    /// Whether any of its accesses may be a guess.
+    #[inline]
+    pub fn has_guesses(&self) -> bool {
+        self.has_guesses
     }
 
     /// Whether a copy with this deadline could run after an earlier copy's record has expired. That
@@ -266,7 +275,8 @@ impl Submission {
     #[inline]
     pub(super) fn can_be_saved(&self) -> bool {
         let has_effect = self.recorded_on.is_some() || self.partitions.is_empty();
-        !self.discovers && !self.may_lose_id && (has_effect || self.wait == Wait::Saved)
+        let may_go_stale = self.discovers || self.has_guesses;
+        !may_go_stale && !self.may_lose_id && (has_effect || self.wait == Wait::Saved)
     }
 
     /// Its partition, if it names just one.
