@@ -10,7 +10,7 @@ use lockstep_model::{
     catalog::Revision,
     codec,
     discovery::Discovery,
-    txn::{Op, ReadWriteSet, Txn},
+    txn::{Access, Op, ReadWriteSet, Txn},
 };
 use lockstep_sequencer::{Answer, Refusal, SubmissionId};
 
@@ -50,7 +50,15 @@ struct Copies {
 fn identity(txn: &Txn) -> Digest {
     match txn.read_write_set.request {
         Some(request) => Digest::of(&[&request.id.0, &request.fingerprint]),
-        None => Digest::of(&[&codec::encode(&(&txn.read_write_set.accesses, &txn.op))]),
+        None => Digest::of(&[&codec::encode(&(permitted(txn), &txn.op))]),
+    }
+}
+
+/// What a transaction may touch, unless it discovers its keys.
+fn permitted(txn: &Txn) -> &Vec<Access> {
+    match &txn.discovery {
+        Discovery::Traced(it) => it.permitted.as_ref().unwrap_or(&txn.read_write_set.accesses),
+        _ => &txn.read_write_set.accesses,
     }
 }
 
@@ -107,6 +115,7 @@ impl Audit {
                     || sent.op == run.txn.op
                         && (sent.op.discovers()
                             || sent.discovery != Discovery::Declared
+                                && permitted(sent) == permitted(&run.txn)
                             || declared == run.txn.read_write_set)
             });
         assert!(faithful, "nobody submitted what ran at {position}: {:?}", run.txn);
