@@ -496,6 +496,8 @@ pub struct Slices {
 pub enum Up {
     /// Subscribes to slices, or keeps the subscription alive and makes room for more.
     Pull { received: Stamp, admitted: Epoch, rewind: bool, health_issue: Option<HealthIssue> },
+    /// The replica admits no slice because its task queue is full, and is working that off.
+    Busy,
     /// The replica cannot catch up unless, for this long, no reclaim makes it give way. This replaces
     /// what it has asked for before.
     WaitFor(Duration),

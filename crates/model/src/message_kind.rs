@@ -63,7 +63,7 @@ impl Message {
             | Message::Up(Up::Checkpoint { .. } | Up::Reclaims(_) | Up::WaitFor(_))
             | Message::Tokens(_) => Kind::Status,
             Message::Down(Down::Slices(_)) => Kind::Slices,
-            Message::Up(Up::Pull { .. }) => Kind::Pull,
+            Message::Up(Up::Pull { .. } | Up::Busy) => Kind::Pull,
             Message::Sibling(_) => Kind::Sibling,
             Message::RowSets(_) => Kind::RowSets,
             Message::ExecResults { .. } => Kind::ExecResults,

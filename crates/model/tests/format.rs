@@ -17,7 +17,7 @@ use lockstep_model::{
 #[test]
 fn a_change_to_any_format_comes_with_a_new_version() {
     assert_formats! {
-        (11, "b016d97ab6054015"),
+        (11, "f0eded48f78c327d"),
         [
             NodeId, LogId, RaftKind, Leg, Trip, HealthIssue, LaneEntry, Consensus, Order, Down, Up, Relayed,
             Sibling, Tokens, GateId, Class, Message, AccessKind, Condition, Mutation, Revision, Op, Discovery, Txn, Lend, LoanKind, Borrowing,

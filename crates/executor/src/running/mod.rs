@@ -375,6 +375,9 @@ impl Running {
             self.scheduler.expire(&mut context.counters);
             let health_issue = self.health_issue(context);
             self.subscription.set_health_issue(health_issue);
+            if self.subscription.has_backlog() && self.scheduler.is_working_off_full_queue(now) {
+                context.send(self.subscription.dispatcher(), Up::Busy);
+            }
             let retention = context.tuning.executor.returned_loan_retention;
             self.scheduler.exchange_mut().inbox.renewals.forget_old(now, retention);
             self.donor.forget_abandoned(context);

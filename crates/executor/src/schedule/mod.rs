@@ -80,6 +80,8 @@ pub struct Scheduler {
     tasks: Slab<Queued>,
     stuck: Stuck,
     queued_so_far: u64,
+    /// When a queued task last finished.
+    finished_at: Time,
     locks: Locks,
     /// Tasks that hold all their locks and are not known to need anything else.
     ready: VecDeque<TaskId>,
@@ -151,6 +153,7 @@ impl Scheduler {
             tasks: Slab::new(),
             stuck: Stuck::default(),
             queued_so_far: 0,
+            finished_at: now,
             locks: Locks::default(),
             ready: VecDeque::new(),
             long: Default::default(),
@@ -288,6 +291,11 @@ impl Scheduler {
         self.has_room()
             && self.task_bytes < self.memory.task_bytes
             && self.tasks.len() < self.tuning.max_unfinished_tasks
+    }
+
+    /// Whether no task may be admitted, while those that are queued go on finishing.
+    pub fn is_working_off_full_queue(&self, now: Time) -> bool {
+        !self.can_queue() && now - self.finished_at <= self.tuning.max_backlog
     }
 
     /// Whether so many tasks are queued that a new one would wait long.
@@ -626,6 +634,7 @@ impl Scheduler {
             matches!(task.duty, Duty::Lend(_)),
             "a loan is sent before it ends"
         );
+        self.finished_at = turn.now;
         self.task_bytes -= bytes;
         self.task_work -= u64::from(work);
         self.performer.exchange.inbox.end_booking(id);
@@ -669,7 +678,7 @@ fn a_change_to_a_checkpoints_format_comes_with_a_new_version() {
 
     use crate::checkpoint::{Label, Summary};
     assert_formats!(
-        (11, "414d1f9c6f7557ac"),
+        (11, "7c0f1a3600b77890"),
         [
             NodeId, AccessKind, LoanKind, Condition, Mutation, Revision, Op, Discovery, Duty,
             Summary, Label

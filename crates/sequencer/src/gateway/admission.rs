@@ -91,12 +91,12 @@ pub enum ThrottleReason {
     Unavailable(PartitionId),
     /// The partition is replaying what it missed.
     Behind(PartitionId),
-    /// One of the request's tags or keys, or its id, has long been waiting there for another partition, and either the
-    /// partition has stopped completing epochs, or the tag's queue is only too long.
+    /// One of the request's tags or keys, or its id, has long been locked there. That is put down to
+    /// an outage only if epochs have stopped completing there, and some partition is unavailable.
     Stuck {
         partition: PartitionId,
         tag: u64,
-        has_stopped: bool,
+        is_outage: bool,
     },
     /// The first keeps too many of the tenant's rows for the second.
     SentLogFull(PartitionId, PartitionId),
@@ -537,7 +537,8 @@ impl Admission {
                 }
             };
             if let Some(tag) = submission.first_stuck(stuck, partition, self.topology) {
-                return Some(ThrottleReason::Stuck { partition, tag, has_stopped });
+                let is_outage = has_stopped && self.health.has_outage();
+                return Some(ThrottleReason::Stuck { partition, tag, is_outage });
             }
             let mut others = submission.partitions.iter().filter(|&&to| to != partition);
             if let Some(&to) = others.find(|&&to| full.binary_search(&(to, payer)).is_ok()) {
@@ -594,7 +595,7 @@ impl ThrottleReason {
         let retry_after_ms = wait.as_millis().clamp(1, u16::MAX.into()) as u16;
         match self {
             ThrottleReason::Unavailable(partition)
-            | ThrottleReason::Stuck { partition, has_stopped: true, .. } => {
+            | ThrottleReason::Stuck { partition, is_outage: true, .. } => {
                 Refusal::PartitionUnavailable(partition)
             }
             ThrottleReason::Stuck { .. }
@@ -621,11 +622,12 @@ impl ThrottleReason {
         match self {
             ThrottleReason::Unavailable(partition) => format!("partition {partition} is down"),
             ThrottleReason::Behind(partition) => format!("partition {partition} is catching up"),
-            ThrottleReason::Stuck { tag, .. } => {
+            ThrottleReason::Stuck { tag, is_outage, .. } => {
+                let state = if is_outage { "stuck behind another partition" } else { "backlogged" };
                 match submission.find_key(|key| [key, tag_of(key)].map(fingerprint).contains(&tag))
                 {
-                    Some(key) => format!("`{key}` is stuck behind another partition"),
-                    None => "a request's id is stuck behind another partition".into(),
+                    Some(key) => format!("`{key}` is {state}"),
+                    None => format!("a request's id is {state}"),
                 }
             }
             ThrottleReason::SentLogFull(partition, to) => {

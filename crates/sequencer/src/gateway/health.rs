@@ -31,6 +31,7 @@ pub struct Health {
     next_expiry: Duration,
     /// By partition.
     health_issues: Vec<Option<HealthIssue>>,
+    has_outage: bool,
 }
 
 struct Report {
@@ -51,6 +52,7 @@ impl Health {
             listened: RunningClock::skipping_pauses(Time::default(), report_lifetime),
             next_expiry: Duration::MAX,
             health_issues: vec![None; topology.partitions.into()],
+            has_outage: false,
         }
     }
 
@@ -87,6 +89,11 @@ impl Health {
         self.health_issues[partition.index()].as_ref()
     }
 
+    /// Whether some partition makes no progress, so that others may be waiting for it.
+    pub fn has_outage(&self) -> bool {
+        self.has_outage
+    }
+
     /// Whether all who keep the partition's slices have room for more deposits while it is down. If
     /// its lane is silent, that is the lane's deputy.
     pub fn has_room_for_deposits(&self, partition: PartitionId) -> bool {
@@ -119,7 +126,8 @@ impl Health {
             self.health_issues[partition.index()] =
                 HealthIssue::of_partition(self.views(partition));
         }
-        if self.health_issues.contains(&Some(HealthIssue::Unavailable)) {
+        self.has_outage = self.health_issues.contains(&Some(HealthIssue::Unavailable));
+        if self.has_outage {
             self.topology.all_partitions().for_each(|partition| self.add_stuck_tags(partition));
         }
         let expiries =
