@@ -69,5 +69,4 @@ Admission's tuning values fell from 27 to 11. **The gateway did not shrink:** it
 - Beside checkout, one token's heavy calls are charged for their worst case, and may get only a third of a replica.
 - A readmission goes to the front of its line. If large and small calls share a token and a procedure, an overload then favours the large ones.
 - A volley of long requests joins its line before the gate can say how long the rests will be, so some of it is refused only at its timeout.
-- The stories of stuck work bypass the gates to reach their case, so none shows that stuck work leaves its own token's gate open.
 - With a log of 40 KB, one token's large writes can starve its small ones (simulator seed 3333 on `2cbddd9`).

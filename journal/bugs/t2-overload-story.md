@@ -16,7 +16,6 @@ before it goes on to a long one, and the estimate's slack does not undo that.
 failed on 15 seeds of 40, and with only the second on 5 of 20. Two attempts to steady the estimate did no better, and were dropped.
 
 **Cost.** A request that has to wait at both kinds of gate waits for one after the other. A call that needs between a quarter and a half of the limits may get the full allowance where it used to get half.
-The other easings of T2 remain, and are among the known issues.
 
 ## The stories of handovers
 

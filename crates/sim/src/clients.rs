@@ -109,17 +109,8 @@ impl World {
             Submission::new(txn, self.scenario.topology, wait, timeout, caller).sent_after(date);
         let is_random = request.is_some_and(|it| self.clients.random_ids.contains(&it.id));
         let submission = if is_random { submission.with_random_id() } else { submission };
-        let submission = if self.is_forcing { submission.forced() } else { submission };
         self.arrive((via, connection), Request { submission_id, submission, timeout });
         submission_id
-    }
-
-    /// The requests that `submit` sends are [forced](Submission::forced). It must not let time pass.
-    pub fn forcing<T>(&mut self, submit: impl FnOnce(&mut World) -> T) -> T {
-        self.is_forcing = true;
-        let submitted = submit(self);
-        self.is_forcing = false;
-        submitted
     }
 
     pub fn answer(&self, submission_id: SubmissionId) -> Option<&Answer> {

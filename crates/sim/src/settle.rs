@@ -90,16 +90,13 @@ impl World {
         let sealed =
             requests.into_iter().map(|(via, draft)| (via, self.seal(draft), None::<SubmissionId>));
         let mut open: Vec<_> = sealed.collect();
-        // A read that passes its allowance runs twice, and a run can take two epochs.
-        let timeout_us =
-            (2 * SECOND).max(4 * self.scenario.settings.epoch_interval.as_micros() as u64);
         self.demand("fresh requests commit", |world| {
             open.retain_mut(|(via, txn, submission_id)| {
                 match submission_id.map(|submission_id| world.answer(submission_id)) {
                     Some(Some(Answer::Decided(_, Ok(_)))) => false,
                     Some(None) => true,
                     _ => {
-                        *submission_id = Some(world.submit(*via, txn, Wait::Outcome, timeout_us));
+                        *submission_id = Some(world.submit(*via, txn, Wait::Outcome, 2 * SECOND));
                         true
                     }
                 }

@@ -54,7 +54,6 @@ pub struct World {
     pub(crate) connections: Connections,
     /// Of the tenants that a story has given one.
     pub weights: std::collections::BTreeMap<lockstep_model::Tenant, lockstep_model::Weight>,
-    pub(crate) is_forcing: bool,
 
     pub(crate) log_history: LogHistory,
     pub(crate) oracle: Oracle,
@@ -149,7 +148,6 @@ impl World {
             clients: Clients::new(&scenario, Dice::new(dice.any())),
             connections: Connections::new(&scenario),
             weights: Default::default(),
-            is_forcing: false,
             log_history: LogHistory::new(topology),
             oracle: Oracle::new(topology, scenario.settings.clone()),
             audit: Audit::new(scenario.settings.request_ttl),

@@ -508,41 +508,47 @@ fn a_flood_of_reads_is_refused_without_the_same_tokens_trades() {
     assert!(!reads.refused.is_empty());
 }
 
-/// A forced request passes no gate. Asking the gate's keeper first would take 6 ms or more.
+/// An administrator's listing passes no gate. Asking the gate's keeper first would take 6 ms or more.
 #[test]
 fn a_trade_does_not_wait_for_a_gate_that_has_room() {
-    let median_us = |is_forced: bool| {
-        let (mut world, mut trades) =
+    let median_us = |tenant: Tenant, draft: Draft| {
+        let (mut world, mut sent) =
             (quiet(TOPOLOGY, |it| it.distance_us = 3 * MS), Class::default());
         for _ in 0..100 {
-            let mut send = |world: &mut World| trades.send(world, GAME, FAR, spin("{ann}", 1));
-            if is_forced {
-                world.forcing(send)
-            } else {
-                send(&mut world)
-            }
-            while !trades.open.is_empty() {
+            sent.send(&mut world, tenant, FAR, draft.clone());
+            while !sent.open.is_empty() {
                 world.run_for(MS);
-                trades.collect(&world);
+                sent.collect(&world);
             }
         }
-        trades.wait_us(50)
+        sent.wait_us(50)
     };
-    assert!(median_us(false) < median_us(true) + 3 * MS);
+    let listing = Draft { op: Op::ListModules, ..read(Vec::new()) };
+    assert!(median_us(GAME, spin("{ann}", 1)) < median_us(Tenant::ROOT, listing) + 3 * MS);
 }
 
-/// Forcing stands for a lock queue or a load, behind which the twenty runs of 16 ms have gathered.
+/// Twenty runs of 16 ms pass the gate one by one, and gather behind one slow load.
 #[test]
 fn trades_run_between_long_calls_that_became_ready_together() {
     let (mut world, mut calls) = (quiet(TOPOLOGY, |_| {}), Class::default());
-    let burst = |world: &mut World, millis| {
-        calls.collect(world);
-        for number in (0..20).filter(|_| millis == 100) {
-            let long = spin(&format!("{{bulk{number}}}"), limits::FUEL);
-            world.forcing(|world| calls.send(world, OTHER, VIA, long));
+    let long = |number| spin(&format!("{{bulk{number}}}"), limits::FUEL);
+    (0..20).for_each(|number| _ = ask(&mut world, OTHER, long(number)));
+    // A sibling whose load ended at another time would answer the trades.
+    for replica in TOPOLOGY.replicas() {
+        match replica.zone() {
+            Zone(0) => world.slow_down(replica, Slowness::Disk(8 * SECOND), 50 * MS),
+            _ => world.pause(replica, 10 * SECOND),
         }
-    };
-    assert!(checkout(&mut world, 600, burst) < 100 * MS);
+    }
+    for number in 0..20 {
+        let mut long = long(number);
+        long.accesses.push(Access::read("{cold}"));
+        calls.send(&mut world, OTHER, VIA, long);
+        world.run_for(40 * MS);
+    }
+    calls.collect(&world);
+    assert_eq!(calls.open.len(), 20, "the calls have not gathered");
+    assert!(checkout(&mut world, 1800, |world, _| calls.collect(world)) < 100 * MS);
     assert_eq!(calls.committed_us.len(), 20);
 }
 

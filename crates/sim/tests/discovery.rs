@@ -85,8 +85,6 @@ fn stale_runs_that_only_find_further_keys_do_not_get_a_call_refused() {
 #[test]
 fn a_call_whose_keys_keep_changing_is_refused_after_a_bounded_number_of_runs() {
     let mut world = running();
-    // On shorter links, an attempt can by luck fall between two epochs that move the pointer.
-    world.lengthen_links(MS, 10 * SECOND);
     let move_pointer = |world: &mut World, targets: Range<u32>| {
         for target in targets {
             send(world, put([("{t0}/next".into(), format!("{{t1}}/{target}"))]));

@@ -208,8 +208,7 @@ fn what_only_reads_is_not_answered_saved_when_its_partition_stops() {
     let accesses = vec![Access::read(wallets[0].clone())];
     let read = world.seal(Draft { id: None, accesses, op: Op::Read });
     [0, 1].into_iter().for_each(|partition| pause(&mut world, partition));
-    let sent = [look_up, listing, read]
-        .map(|txn| world.forcing(|world| world.submit(VIA, &txn, Wait::Outcome, SECOND)));
+    let sent = [look_up, listing, read].map(|txn| world.submit(VIA, &txn, Wait::Outcome, SECOND));
     world.run_for(2 * SECOND);
     assert_eq!(sent.map(|it| world.answer(it)), [Some(&Answer::Unknown); 3]);
 }
@@ -227,7 +226,7 @@ fn pay_under_a_taken_id(payer: Tenant, wait: Wait, is_partition_paused: bool) ->
     if is_partition_paused {
         pause(&mut world, 0);
     }
-    let sent = world.forcing(|world| world.submit_as(payer, VIA, &payment, wait, SECOND));
+    let sent = world.submit_as(payer, VIA, &payment, wait, SECOND);
     world.run_for(2 * SECOND);
     world.answer(sent).unwrap().clone()
 }

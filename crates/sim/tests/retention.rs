@@ -203,7 +203,7 @@ fn a_lender_that_waits_for_room_and_a_host_that_is_full_of_tasks_do_not_wait_for
         let checks = vec![Check { key: list.clone().into(), condition: Condition::Exists }];
         let puts = ["a", "b", "c"].map(|name| put(key(&world, 1, name), 0, 1));
         let draft = update(checks, puts.into());
-        sent.push(world.forcing(|world| submit(world, VIA, draft, 20 * SECOND)));
+        sent.push(submit(&mut world, VIA, draft, 20 * SECOND));
         world.run_for(150);
     }
     world.run_for(20 * SECOND);
@@ -311,7 +311,7 @@ fn a_replica_that_is_full_of_tasks_does_not_stay_behind_its_partitions_watermark
         .for_each(|it| world.kill(NodeId::Replica(PartitionId(0), it), FOR_GOOD_US));
     for _ in 0..200 {
         let draft = read_on(&world, 1);
-        world.forcing(|world| submit(world, VIA, draft, SECOND));
+        submit(&mut world, VIA, draft, SECOND);
         world.run_for(150);
     }
     world.run_for(2 * SECOND);
@@ -409,7 +409,7 @@ fn large_loans_to_many_hosts_stay_within_the_sent_logs_share() {
     let mut sent = Vec::new();
     for host in 1..=HOSTS {
         let draft = read_on(&world, host);
-        sent.push(world.forcing(|world| submit(world, VIA, draft, 10 * SECOND)));
+        sent.push(submit(&mut world, VIA, draft, 10 * SECOND));
         world.run_for(GAP_US);
     }
     world.run_for(10 * SECOND);

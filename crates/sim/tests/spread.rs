@@ -26,7 +26,7 @@ fn stuck_on(scenario: Scenario, draft: impl Fn(&World) -> Draft) -> World {
         world.pause(NodeId::Replica(PartitionId(2), zone), 3600 * SECOND);
     }
     let draft = draft(&world);
-    world.forcing(|world| send(world, draft));
+    send(&mut world, draft);
     world.run_for(SECOND);
     assert!(task_bytes(&world) > 0, "nothing is stuck");
     world

@@ -374,25 +374,35 @@ fn demand_service_on(world: &mut World, topology: Topology, partitions: &[u16]) 
     }
 }
 
-/// Kills lanes, and saves a deploy and a write to `key` before the others have noticed.
-fn kill_lanes_and_strand_work(world: &mut World, lanes: &[u16], via: NodeId, key: &str) {
-    world.reserve(via, SECOND + 10 * MS);
+/// Kills lanes between the saving of a write to `key` and its run, and saves a deploy before the
+/// others have noticed.
+fn kill_lanes_and_strand_work(
+    world: &mut World,
+    topology: Topology,
+    lanes: &[u16],
+    via: NodeId,
+    key: &str,
+) {
+    world.reserve(via, SECOND + 100 * MS);
     world.run_for(SECOND);
+    let save = |world: &mut World, draft| {
+        let txn = world.seal(draft);
+        let submission_id = world.submit(via, &txn, Wait::Saved, SECOND);
+        while world.answer(submission_id).is_none() {
+            world.run_for(MS);
+        }
+        assert!(matches!(world.answer(submission_id), Some(Answer::Saved(_))));
+    };
+    let (partition, began) = (topology.partition_of(key.as_bytes()), world.now());
+    Zone::ALL.into_iter().for_each(|it| world.isolate(NodeId::Replica(partition, it), 100 * MS));
+    save(world, put(key, "waited"));
+    assert!(world.now() < began + 100 * MS, "the write may have run");
     for node in lanes.iter().flat_map(|&lane| sequencers_of(lane)) {
         world.crash(node, 3600 * SECOND);
     }
     let deploy = Op::Deploy { name: "stranded".into(), version: 1, code: vec![0].into() };
-    let drafts = [put(key, "waited"), Draft { id: None, accesses: Vec::new(), op: deploy }];
-    let submission_ids = drafts.map(|draft| {
-        let txn = world.seal(draft);
-        world.forcing(|world| world.submit(via, &txn, Wait::Saved, SECOND))
-    });
+    save(world, Draft { id: None, accesses: Vec::new(), op: deploy });
     world.run_for(SECOND);
-    assert!(
-        submission_ids
-            .iter()
-            .all(|&submission_id| matches!(world.answer(submission_id), Some(Answer::Saved(_))))
-    );
 }
 
 #[test]
@@ -407,7 +417,7 @@ fn the_other_lanes_serve_and_their_logs_stay_bounded_while_a_lane_is_down_for_mi
     world.demand_serving();
     world.run_for(SECOND);
     let (via, stranded) = (sequencers_of(2)[0], key_on(WIDE, 3));
-    kill_lanes_and_strand_work(&mut world, &[0], via, &stranded);
+    kill_lanes_and_strand_work(&mut world, WIDE, &[0], via, &stranded);
     let unfed = ask(&mut world, via, put(&stranded, "refused"), 5 * SECOND);
     assert_eq!(unfed, Answer::Refused(Refusal::PartitionUnavailable(PartitionId(3))));
 
@@ -453,7 +463,7 @@ fn a_lane_that_restarts_while_another_is_down_gets_the_dead_lanes_entries_from_i
     let mut world = World::new(scenario);
     world.demand_serving();
     world.run_for(3 * SECOND);
-    kill_lanes_and_strand_work(&mut world, &[0], sequencers_of(2)[0], &key_on(WIDE, 0));
+    kill_lanes_and_strand_work(&mut world, WIDE, &[0], sequencers_of(2)[0], &key_on(WIDE, 0));
     for node in [sequencers_of(2), sequencers_of(1)].concat() {
         world.kill(node, 50 * MS);
         world.run_for(SECOND);
@@ -466,7 +476,7 @@ fn the_logs_are_trimmed_while_two_lanes_are_down_whose_deputies_are_alive() {
     let topology = Topology { lanes: 5, partitions: 5 };
     let mut world = running(topology);
     let (via, stranded) = (sequencers_of(4)[0], key_on(topology, 2));
-    kill_lanes_and_strand_work(&mut world, &[0, 2], via, &stranded);
+    kill_lanes_and_strand_work(&mut world, topology, &[0, 2], via, &stranded);
     let head = world.head();
     world.demand("the truncation point passes the start of the outage", |world| {
         world.sequencer_status(via).unwrap().truncation_point > head
@@ -570,7 +580,7 @@ fn a_shared_loan_that_fits_in_no_frame_arrives_though_its_senders_die_in_turn() 
     let txns = halves.clone().map(|half| world.seal(half));
     world.run_for(SECOND);
     // Both go in one batch, and so in one epoch.
-    let submit = |txn| world.forcing(|world| world.submit(via, txn, Wait::Saved, 20 * SECOND));
+    let submit = |txn| world.submit(via, txn, Wait::Saved, 20 * SECOND);
     let submission_ids = txns.each_ref().map(submit);
     for zone in Zone::ALL {
         world.run_for(60 * MS);
@@ -614,7 +624,8 @@ fn a_replica_fetches_state_from_siblings_that_keep_more_row_sets_than_fit_in_a_f
     // No execution result will come to ask for a larger allowance, and a copy that is to be saved has it all.
     for (half, via) in (0..2).zip(SMALL.sequencers().skip(1)) {
         let txn = world.seal(borrow_half(half));
-        world.forcing(|world| world.submit(via, &txn, Wait::Saved, 20 * SECOND));
+        world.submit(via, &txn, Wait::Saved, 20 * SECOND);
+        world.run_for(40 * MS);
     }
     world.run_for(5 * SECOND);
     let replica = NodeId::Replica(PartitionId(0), Zone(2));

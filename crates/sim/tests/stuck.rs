@@ -71,14 +71,22 @@ fn submit_with_new_token(world: &mut World, draft: Draft) -> SubmissionId {
     world.submit_as(tenant, VIA, &txn, Wait::Outcome, 60 * SECOND)
 }
 
-/// For work that is to get stuck. It is admitted at once, with the full allowance.
 fn send(world: &mut World, draft: Draft) -> SubmissionId {
-    let submission_id = world.forcing(|world| submit_with_new_token(world, draft));
+    let submission_id = submit_with_new_token(world, draft);
     world.run_for(MS);
     submission_id
 }
 
-/// The request passes the gates as any caller's does, since stuck work must not shut those either.
+/// Work that is to get stuck needs a large allowance at its first attempt. It gets that only from a
+/// sequencer that knows its cost.
+fn rehearse(world: &mut World, send: impl Fn(&mut World) -> Vec<SubmissionId>) {
+    for _ in 0..3 {
+        let sent = send(world);
+        world.demand("it has ended", |world| sent.iter().all(|&id| world.answer(id).is_some()));
+        world.run_for(3 * SECOND);
+    }
+}
+
 fn commits_within(world: &mut World, draft: Draft, span_us: Micros) -> Output {
     let (submission_id, deadline) = (submit_with_new_token(world, draft), world.now() + span_us);
     while world.answer(submission_id).is_none() && world.now() < deadline {
@@ -147,9 +155,9 @@ fn large_reads_that_wait_for_a_dead_partition_hold_up_no_other_loan() {
             };
             txns.iter().map(send).collect::<Vec<_>>()
         };
-        world.run_for(3 * SECOND);
+        rehearse(&mut world, send_all);
         pause(&mut world, 2);
-        let stuck = world.forcing(send_all);
+        let stuck = send_all(&mut world);
         world.run_for(3 * SECOND);
         assert!(lent_bytes(&world) >= reads * rows * ROW_BYTES, "the loans are not stuck");
 
@@ -221,9 +229,14 @@ fn small_puts(tag: &str, rows: usize) -> impl Iterator<Item = Mutation> {
 
 #[test]
 fn a_task_that_waits_for_room_in_the_sent_log_leaves_the_inbox_to_the_older_task_that_frees_it() {
-    const ROWS: usize = 31;
+    // The loans and the shares are half of the largest and the least. The gates would spread seven
+    // full runs over so long a time that the last were refused.
+    const ROWS: usize = 16;
     // On faster links, a large loan would arrive before anything else could happen.
-    let mut world = started(with_small_sent_logs(3 * MS));
+    let mut scenario = with_small_sent_logs(3 * MS);
+    let Memory { inbox_bytes, sent_log_bytes, .. } = &mut scenario.settings.memory;
+    (*inbox_bytes, *sent_log_bytes) = (*inbox_bytes / 2, *sent_log_bytes / 2);
+    let mut world = started(scenario);
     let [older_rows, younger_rows] = ["a", "b"].map(|name| fill(&mut world, 1, name, ROWS));
     let audited = ["c", "d", "e", "f"].map(|name| fill(&mut world, 0, name, ROWS));
     // Checks a tag's rows, and runs on the partition of the tag `own`, which has more of its keys.
@@ -248,21 +261,28 @@ fn a_task_that_waits_for_room_in_the_sent_log_leaves_the_inbox_to_the_older_task
     let large = Mutation::Put(abroad[4].clone().into(), vec![b'x'; 70_000].into());
     let younger = audit(&younger_rows, &second, vec![large]);
     let drafts = [trade, older, filler(0), younger, filler(1), filler(2), filler(3)];
-    let txns = drafts.map(|draft| world.seal(draft));
+    // One token sends them all.
+    let send_all = |world: &mut World| {
+        let send = |(draft, at): (&Draft, u8)| {
+            let (txn, via) = (
+                world.seal(draft.clone()),
+                NodeId::Sequencer(LaneId((at / 3).into()), Zone(at % 3)),
+            );
+            let id = world.submit_as(Tenant(100), via, &txn, Wait::Outcome, 60 * SECOND);
+            world.run_for(if at < 4 { 15 * MS } else { 5 * MS });
+            id
+        };
+        drafts.iter().zip(0..).map(send).collect::<Vec<_>>()
+    };
+    rehearse(&mut world, send_all);
+    let awaited = |world: &World| world.tally().counters.get(Event::AwaitedSentLog);
+    let before = awaited(&world);
     for zone in Zone::ALL {
         world.pause(NodeId::Replica(PartitionId(2), zone), 3 * SECOND);
     }
-    // One token sends them all.
-    let sent = txns.iter().zip(0..).map(|(txn, at)| {
-        let via = NodeId::Sequencer(LaneId((at / 3).into()), Zone(at % 3));
-        let id = world
-            .forcing(|world| world.submit_as(Tenant(100), via, txn, Wait::Outcome, 60 * SECOND));
-        world.run_for(if at < 3 { 20 * MS } else { 5 * MS });
-        id
-    });
-    let sent: Vec<_> = sent.collect();
+    let sent = send_all(&mut world);
     world.run_for(40 * SECOND);
-    assert!(world.tally().counters.get(Event::AwaitedSentLog) > 0);
+    assert!(awaited(&world) > before);
     for answer in sent.iter().map(|&id| world.answer(id)) {
         assert!(matches!(answer, Some(Answer::Decided(_, Ok(_)))), "{answer:?}");
     }
@@ -290,7 +310,7 @@ fn export_as(world: &mut World, tenant: Tenant, guilds: &[String]) -> Vec<Submis
     let send = |(guild, at): (&String, u8)| {
         let txn = world.seal(export(world, "own", std::slice::from_ref(guild)));
         let via = NodeId::Sequencer(LaneId((at / 3).into()), Zone(at % 3));
-        world.forcing(|world| world.submit_as(tenant, via, &txn, Wait::Outcome, 60 * SECOND))
+        world.submit_as(tenant, via, &txn, Wait::Outcome, 60 * SECOND)
     };
     guilds.iter().zip(3..).map(send).collect()
 }
@@ -303,6 +323,7 @@ fn lent_bytes(world: &World) -> usize {
 fn large_loans_that_are_stuck_in_the_sent_log_do_not_stop_the_same_tokens_checkout() {
     let (mut world, game) = (started(with_small_sent_logs(0)), Tenant(10));
     let guilds = ["a", "b", "c", "d"].map(|name| fill(&mut world, 1, name, 28));
+    rehearse(&mut world, |world| export_as(world, game, &guilds));
     pause(&mut world, 2);
     let own = tag(&world, 0, "own");
     let keys = (0..3).map(|row| format!("{own}{row}")).chain([tag(&world, 2, "wallet")]);
@@ -319,6 +340,7 @@ fn large_loans_that_are_stuck_in_the_sent_log_do_not_stop_the_same_tokens_checko
 fn a_host_checkpoints_once_an_epoch_of_large_loans_has_finished() {
     let (mut world, game) = (started(with_small_sent_logs(0)), Tenant(10));
     let guilds = ["a", "b", "c"].map(|name| fill(&mut world, 1, name, 28));
+    rehearse(&mut world, |world| export_as(world, game, &guilds));
     for _ in 0..3 {
         let reads = export_as(&mut world, game, &guilds);
         world.demand("the reads end", |world| reads.iter().all(|&id| world.answer(id).is_some()));
@@ -330,10 +352,7 @@ fn a_host_checkpoints_once_an_epoch_of_large_loans_has_finished() {
 
 #[test]
 fn arguments_that_were_read_back_return_to_disk_if_their_task_must_wait_for_the_sent_log() {
-    let mut scenario = with_small_sent_logs(0);
-    // The import would be lost if its leader were deposed for the time that it spends on 6 MB.
-    scenario.settings.election_timeout = Duration::from_millis(200);
-    let (mut world, game) = (started(scenario), Tenant(10));
+    let (mut world, game) = (started(with_small_sent_logs(0)), Tenant(10));
     let guild = fill(&mut world, 0, "guild", 28);
     // With one replica, partition 1 lets partition 0 forget nothing that it has lent.
     for zone in [Zone(1), Zone(2)] {

@@ -285,8 +285,6 @@ impl Admission {
             self.undelivered_bytes[usize::from(submission.is_remedy)] +=
                 down * (submission.encoded.len() + SLICE_OVERHEAD_BYTES);
             self.catalog_bytes += submission.encoded.len();
-        }
-        if submission.is_urgent || submission.is_forced {
             return Ok(0);
         }
         let mut parts = Admission::parts(submission, charge, charge.expected);

@@ -77,7 +77,6 @@ pub struct Submission {
     pub(super) is_urgent: bool,
     /// Whether it changes the catalog without bringing new code.
     pub(super) is_remedy: bool,
-    pub(super) is_forced: bool,
     pub(super) is_timed_from_arrival: bool,
     /// No copy of the request was sent before this time, if its caller says.
     sent_after: Option<LogTime>,
@@ -198,7 +197,6 @@ impl Submission {
             hint: None,
             written: written.map(|access| fingerprint(&access.key)).collect(),
             tags,
-            is_forced: false,
             is_timed_from_arrival: false,
             sent_after: None,
             if_not_on_record: None,
@@ -208,12 +206,6 @@ impl Submission {
             timeout,
             caller,
         }
-    }
-
-    /// Gives it the full allowance, and lets it skip the gates. This is for tests of what lies behind
-    /// them, which must cope with several large requests at once whenever a gate has changed hands.
-    pub fn forced(self) -> Submission {
-        Submission { min_allowance: Allowance::FULL, is_forced: true, ..self }
     }
 
     /// Makes its timeout count from when it may have reached this machine, and not from when it is
