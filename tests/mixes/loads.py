@@ -10,7 +10,7 @@ import math
 import random
 from collections import Counter
 from collections.abc import Awaitable, Callable, Sequence
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import closing
 from dataclasses import dataclass
 from http.client import HTTPConnection
@@ -94,10 +94,11 @@ class InFlight:
     make: Callable[[int], Json]
     """The body of the request of this number."""
     after_s: Sequence[float]
-    """For each request, how long after `OUTAGE_AT_S` it arrives."""
+    """For each request, how long after the start of the outage it arrives."""
     setup: Sequence[Update] = ()
 
-    async def send(self, sequencers: Sequence[str]) -> Figures:
+    async def send(self, sequencers: Sequence[str], outage: Future[float]) -> Figures:
+        """`outage` gives the time when the replicas were paused. A timer could be before that."""
         dues = [monotonic() + OUTAGE_AT_S + after_s for after_s in self.after_s]
 
         def request(number: int) -> str:
@@ -107,7 +108,7 @@ class InFlight:
             try:
                 with closing(HTTPConnection(address, timeout=2 * TIMEOUT_S)) as link:
                     link.request("POST", self.path, body[:-1], {"content-length": str(len(body))})
-                    sleep(max(0, due - monotonic()))
+                    sleep(max(0, outage.result(TIMEOUT_S) + self.after_s[number] - monotonic()))
                     link.send(body[-1:])
                     answer = json.load(link.getresponse())
             except OSError:

@@ -10,10 +10,12 @@ import subprocess
 import sys
 from asyncio.subprocess import PIPE
 from collections.abc import Awaitable, Callable
+from concurrent.futures import Future
 from contextlib import AsyncExitStack, suppress
 from dataclasses import dataclass, field, fields, replace
 from functools import partial
 from pathlib import Path
+from time import monotonic
 from urllib.request import Request, urlopen
 
 from cluster import BLOCKS, LOCKSTEP, PORTS, Cluster, running
@@ -80,11 +82,12 @@ def bench_flags(mix: Mix, seed: int) -> list[str]:
     return f"{flags} {mix.bench}".split()
 
 
-async def outage(cluster: Cluster, mix: Mix) -> int | None:
+async def outage(cluster: Cluster, mix: Mix, began: Future[float]) -> int | None:
     """Lasts as long as the mix, and returns its evidence."""
     await asyncio.sleep(OUTAGE_AT_S)
     for zone in range(mix.down):
         cluster.pause(f"rep-{mix.partitions - 1}-{zone}")
+    began.set_result(monotonic())
     if mix.outage_s:
         asyncio.get_running_loop().call_later(mix.outage_s, cluster.resume)
     await asyncio.sleep(mix.seconds - OUTAGE_AT_S)
@@ -124,7 +127,11 @@ async def insist(client: Client, update: Update) -> None:
 
 
 async def prepare(
-    cluster: Cluster, load: Steady | InFlight, seconds: int, stack: AsyncExitStack
+    cluster: Cluster,
+    load: Steady | InFlight,
+    seconds: int,
+    outage_began: Future[float],
+    stack: AsyncExitStack,
 ) -> Callable[[], Awaitable[Figures]]:
     """Writes the load's rows, and returns the function that sends the load."""
     ca, token = cluster.env.get("LOCKSTEP_CA"), cluster.env.get("LOCKSTEP_TOKEN")
@@ -136,12 +143,14 @@ async def prepare(
     if isinstance(load, Steady):
         return partial(load.send, client, seconds)
     nodes = cluster.nodes.values()
-    return partial(load.send, [node["address"] for node in nodes if node["role"] == "sequencer"])
+    sequencers = [node["address"] for node in nodes if node["role"] == "sequencer"]
+    return partial(load.send, sequencers, outage_began)
 
 
 async def measure(cluster: Cluster, mix: Mix, seed: int) -> Result:
     async with AsyncExitStack() as stack:
-        senders = [await prepare(cluster, load, mix.seconds, stack) for load in mix.loads]
+        began: Future[float] = Future()
+        senders = [await prepare(cluster, load, mix.seconds, began, stack) for load in mix.loads]
         bench = await asyncio.create_subprocess_exec(
             cluster.program, *bench_flags(mix, seed), env=cluster.env, stdout=PIPE, stderr=PIPE
         )
@@ -153,7 +162,7 @@ async def measure(cluster: Cluster, mix: Mix, seed: int) -> Result:
             return Result(problems=[error.partial.decode().strip()])
         sending = asyncio.gather(*(send() for send in senders))
         evidence, readmitted = await asyncio.gather(
-            outage(cluster, mix), readmissions(cluster, mix)
+            outage(cluster, mix, began), readmissions(cluster, mix)
         )
         figures = await sending
         output, errors = await bench.communicate()

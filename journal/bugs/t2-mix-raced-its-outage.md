@@ -1,0 +1,13 @@
+# T2. A mix raced its own outage
+
+**How it showed.** `exports-partition-down` failed `make mixes`, because the lender kept no large loan. That happened in two runs of five on `7b5c920`, and later in most runs.
+
+**Cause.** The test. Its reads must be ordered after a partition is paused, and before that is noticed. But the reads and the pause had separate timers for the same moment, and the reads' was started first.
+A read that won the race got all its loans and finished, so nothing was stuck. The other two waited at the gates until they gave up the full allowance, and were lent nothing.
+A read that was sent 100 ms early left under 40 KB with the lender, and one that was sent 10 ms late left 7 MB, on `7b5c920` and on `826ebbd` alike.
+
+**Fix.** The times of such requests count from the moment when the replicas have been paused. The load, the limits and the evidence that is demanded are unchanged.
+
+**Test.** The mix itself.
+
+**Cost.** None.
