@@ -400,7 +400,7 @@ impl Cluster {
                     let ask = |id: &LoanId| format!("please send the {kind} of epoch {}", id.epoch);
                     (*to, wanted.iter().map(ask).collect())
                 }
-                Relayed::RowSets { row_sets, .. } => (*to, show_row_sets(from, row_sets)),
+                Relayed::RowSets(reply) => (*to, show_row_sets(from, &reply.row_sets)),
                 Relayed::ReconQuery(_) => unreachable!("every key is declared"),
                 Relayed::Suspect => unreachable!("only sequencers send that"),
             },

@@ -139,6 +139,7 @@ pub enum Event {
     Shed,
     RecordsExpired,
     RowSetsWanted,
+    /// A reply has carried row sets or a fragment, and not only offers.
     RowSetsResent,
     RowSetsGone,
     /// A task found no room for its row set in the sent log, and waits for a watermark.

@@ -516,34 +516,55 @@ pub struct Serving {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Relayed {
-    /// `offset` is how much the sender already has of a row set that comes in fragments.
+    /// `wanted` is ascending.
     WantRowSets {
         wanted: Vec<LoanId>,
-        offset: u64,
+        want: Want,
     },
-    /// `gone` is one of those wanted that has been dropped.
-    RowSets {
-        #[serde(with = "codec::shared")]
-        row_sets: Bytes,
-        fragment: Option<Fragment>,
-        gone: Option<LoanId>,
-    },
+    RowSets(Resent),
     ReconQuery(ReconQuery),
     /// A sequencer has seen two replicas differ in a result or a loan that rests on the receiver's rows.
     Suspect,
 }
 
+/// How much a replica wants of the row sets that it names.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Want {
+    /// A few small ones, and offers of the others.
+    Probe,
+    /// All of them, or of a large one the fragment at this offset.
+    From(u64),
+}
+
+/// The reply to [`Relayed::WantRowSets`].
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Resent {
+    /// As in a [`RowSetRun`].
+    #[serde(with = "codec::shared")]
+    pub row_sets: Bytes,
+    pub offers: Vec<Offered>,
+    pub fragment: Option<Fragment>,
+    /// One of those wanted that has been dropped.
+    pub gone: Option<LoanId>,
+}
+
+/// A row set that can be asked for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Offered {
+    pub id: LoanId,
+    /// Its size, for which the receiver must have room.
+    pub bytes: u64,
+    /// Set if it comes in fragments, so that those from replicas that disagree are never joined.
+    pub fingerprint: Option<u64>,
+}
+
 /// Some of the bytes of a large row set.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Fragment {
-    pub id: LoanId,
-    /// Of the whole row set, so that fragments from replicas that disagree are never joined.
-    pub fingerprint: u64,
+    pub of: Offered,
     pub offset: u64,
     #[serde(with = "codec::shared")]
     pub bytes: Bytes,
-    /// The size of the whole row set, for which the receiver must have room.
-    pub total_bytes: u64,
 }
 
 /// A reconnaissance in progress. It goes from partition to partition, by way of the sequencer that

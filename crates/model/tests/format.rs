@@ -7,7 +7,7 @@ use lockstep_model::{
     log::LaneEntry,
     message::{
         Addressed, Class, Consensus, Down, GateId, HealthIssue, Leg, Message, Order, RaftKind,
-        Relayed, Sibling, Tokens, Trip, Up,
+        Relayed, Sibling, Tokens, Trip, Up, Want,
     },
     slice::{Borrowing, Inherited, Lend, LoanKind, Renewal},
     store::LogId,
@@ -17,9 +17,9 @@ use lockstep_model::{
 #[test]
 fn a_change_to_any_format_comes_with_a_new_version() {
     assert_formats! {
-        (11, "f0eded48f78c327d"),
+        (11, "f9d803fa9ed1f1cb"),
         [
-            NodeId, LogId, RaftKind, Leg, Trip, HealthIssue, LaneEntry, Consensus, Order, Down, Up, Relayed,
+            NodeId, LogId, RaftKind, Leg, Trip, HealthIssue, LaneEntry, Consensus, Order, Down, Up, Relayed, Want,
             Sibling, Tokens, GateId, Class, Message, AccessKind, Condition, Mutation, Revision, Op, Discovery, Txn, Lend, LoanKind, Borrowing,
             Inherited, Renewal, AbortCode, Output, Outcome, ExecResult, Addressed
         ]

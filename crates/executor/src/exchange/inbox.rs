@@ -8,8 +8,7 @@
 //! holds its backlog in little memory, and decodes each row set just before its use.
 //!
 //! Row sets usually come unasked, from whichever replica of the sender is first. A late one is
-//! asked for, from each of the sender's replicas and over each path in turn. A large one comes only
-//! when asked for, and each of its fragments prompts the request for the next.
+//! asked for, and a large one comes only when asked for: see [`requests`].
 //!
 //! A sender that is working off a backlog has not lost anything, and thousands of requests would
 //! only slow it further. So while late row sets keep coming from it unasked, it is asked for those
@@ -22,6 +21,7 @@
 //! Invariant: a row set is taken in only while it is awaited, and the first copy wins. So a repeat
 //! can neither undo a write to a loan nor bring back a loan that has been returned.
 
+mod requests;
 mod room;
 
 use std::collections::BTreeMap;
@@ -31,18 +31,19 @@ use lockstep_model::{
     Amount, Blob, Change, Epoch, PartitionId, Pull, PullTimers, Time, Workspace,
     codec::{self, Raw},
     deposit,
-    message::Fragment,
+    message::{Fragment, Offered, Resent},
     slice::{LoanId, LoanUse, RowSet},
     txn::{Access, IdempotencyRecord},
 };
-use room::{Offer, Pool};
+pub use requests::{Ask, Route, Wanted};
+use requests::{LastAnswer, LastLate};
+use room::{Offer, Pool, is_small};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use super::renewals::Renewals;
 use crate::schedule::TaskId;
 
-const MAX_WANTED_AT_ONCE: usize = 8192;
 const ENCODED: &str = "a replica encoded this";
 
 /// Iterates in an order that depends only on what was done to it, so that a seed replays.
@@ -74,6 +75,9 @@ pub struct Inbox {
     has_deferred: bool,
     /// Whether a task may have become able to book room, since room was last handed out.
     has_news: bool,
+    may_request: bool,
+    last_answer: LastAnswer,
+    last_late: Option<LastLate>,
     pub renewals: Renewals,
     /// Tasks whose row set has come.
     pub woken: Vec<TaskId>,
@@ -106,11 +110,6 @@ pub struct Holding {
     #[serde(skip)]
     booked_from: Option<PartitionId>,
 }
-
-/// Late row sets by their sender and the number of times that they have been asked for before. A
-/// reply carries only one fragment, so a row set that comes in fragments has a request to itself,
-/// with the number of its bytes that are here.
-pub type Wanted = BTreeMap<(PartitionId, u32, Option<(LoanId, u64)>), Vec<LoanId>>;
 
 impl Inbox {
     pub fn restore(held: Vec<(LoanId, Holding)>, max_bytes: usize, timers: PullTimers) -> Inbox {
@@ -177,6 +176,10 @@ impl Inbox {
                 && (awaited.pull.has_asked() || awaited.pull.due() <= now)
             {
                 self.came_late.insert(awaited.from, now);
+                if !is_small(bytes.len()) {
+                    self.last_late =
+                        Some(LastLate { epoch: id.epoch, bytes: bytes.len(), at: now });
+                }
             }
             if !has_room && awaited.pool().is_none() {
                 // A renewal does not show that the loan itself can be had yet.
@@ -216,45 +219,58 @@ impl Inbox {
         }
     }
 
-    /// Takes in a fragment, if it is the next of its row set and there is room for the whole row
-    /// set. Returns the offset to ask for now, if any.
-    pub fn receive_fragment(
+    /// Takes in the reply to a probe or a request, which has come over `route`.
+    pub fn receive_reply(
         &mut self,
-        fragment: Fragment,
-        oldest_open: Epoch,
+        Resent { row_sets, offers, fragment, .. }: Resent,
+        route: Route,
+        (oldest_open, admitted): (Epoch, Epoch),
         now: Time,
-    ) -> Option<u64> {
-        let Fragment { id, fingerprint, offset, bytes, total_bytes } = fragment;
-        let known = self.awaited.get(&id)?.offer.as_ref();
-        if known.is_none_or(|offer| offer.fingerprint != Some(fingerprint)) {
+    ) {
+        for (id, _) in codec::each::<(LoanId, &[u8])>(&row_sets) {
+            self.end_request(id, now);
+        }
+        self.receive(&row_sets, None, oldest_open, admitted);
+        offers.into_iter().for_each(|offered| self.receive_offer(offered, route, now));
+        fragment.into_iter().for_each(|fragment| self.receive_fragment(fragment, route, now));
+    }
+
+    fn receive_offer(&mut self, offered: Offered, route: Route, now: Time) {
+        let Offered { id, bytes, fingerprint } = offered;
+        let Some(Awaited { offer, .. }) = self.awaited.get(&id) else { return };
+        if offer.as_ref().is_none_or(|it| (it.bytes as u64, it.fingerprint) != (bytes, fingerprint))
+        {
             self.release(id);
-            self.awaited[&id].offer = Some(Offer::of(total_bytes as usize, Some(fingerprint)));
+            self.awaited[&id].offer = Some(Offer::of(bytes as usize, fingerprint));
         }
-        self.awaited[&id].offer_mut().stands = true;
-        if self.awaited[&id].pool().is_none() {
-            if offset != 0 || !self.has_room(id, total_bytes as usize, oldest_open) {
-                (self.has_deferred, self.has_news) = (true, true);
-                return None;
+        let offer = self.awaited[&id].offer_mut();
+        (offer.stands, offer.heard) = (true, now);
+        if offer.request.is_none() {
+            (offer.route, self.may_request) = (Some(route), true);
+        }
+    }
+
+    /// A fragment is kept if it is the next of its row set, and that has room. It offers the rest.
+    fn receive_fragment(
+        &mut self,
+        Fragment { of, offset, bytes }: Fragment,
+        route: Route,
+        now: Time,
+    ) {
+        let awaited = self.awaited.get_mut(&of.id).filter(|awaited| awaited.pool().is_some());
+        let is_next = |offer: &&mut Offer| {
+            offer.fingerprint == of.fingerprint && offer.received.len() as u64 == offset
+        };
+        if let Some(Offer { received, .. }) = awaited.map(Awaited::offer_mut).filter(is_next) {
+            received.reserve_exact(of.bytes as usize - received.len());
+            received.extend_from_slice(&bytes);
+            let whole = (received.len() as u64 >= of.bytes).then(|| codec::decode(received));
+            self.end_request(of.id, now);
+            if let Some(row_set) = whole {
+                return self.deliver(of.id, row_set.expect(ENCODED));
             }
-            self.reserve(id, Pool::Open);
         }
-        let awaited = &mut self.awaited[&id];
-        let Offer { received, heard, .. } = awaited.offer_mut();
-        if offset != received.len() as u64 {
-            return None;
-        }
-        received.reserve_exact(total_bytes as usize - received.len());
-        received.extend_from_slice(&bytes);
-        *heard = now;
-        let offset = received.len() as u64;
-        if offset >= total_bytes {
-            let row_set = codec::decode(received).expect(ENCODED);
-            self.deliver(id, row_set);
-            return None;
-        }
-        // The caller asks the same sender for the next fragment, which is large and takes a while.
-        awaited.pull.reschedule(now + self.timers.max_timeout);
-        Some(offset)
+        self.receive_offer(of, route, now);
     }
 
     #[inline]
@@ -380,39 +396,6 @@ impl Inbox {
     pub fn awaits(&self, id: LoanId) -> bool {
         self.awaited.contains_key(&id)
     }
-
-    /// Hands out room, and gives the row sets that it is time to ask for.
-    pub fn take_overdue(
-        &mut self,
-        oldest_open: Epoch,
-        now: Time,
-        needs_of: impl Fn(TaskId) -> Needs,
-    ) -> Wanted {
-        self.hand_out_room(oldest_open, now, needs_of);
-        self.came_late.retain(|_, at| now - *at < self.timers.timeout);
-        if self.oldest_open.0 != oldest_open {
-            self.oldest_open = (oldest_open, now);
-        } else if now - self.oldest_open.1 > self.timers.max_timeout {
-            self.came_late.clear();
-        }
-        let may_be_lost = |id: &LoanId, awaited: &Awaited| {
-            id.epoch <= oldest_open
-                || awaited.offer.is_some()
-                || !self.came_late.contains_key(&awaited.from)
-        };
-        let mut overdue: Vec<_> = (self.awaited.iter_mut())
-            .filter(|(id, it)| it.pull.due() <= now && !it.is_deferred() && may_be_lost(id, it))
-            .collect();
-        overdue.sort_unstable_by_key(|(id, _)| **id);
-        let mut wanted = Wanted::new();
-        for (&id, awaited) in overdue.into_iter().take(MAX_WANTED_AT_ONCE) {
-            let attempt = awaited.pull.poll(now, &self.timers).expect("it is overdue");
-            let in_fragments = awaited.offer.as_ref().filter(|offer| offer.fingerprint.is_some());
-            let alone = in_fragments.map(|offer| (id, offer.received.len() as u64));
-            wanted.entry((awaited.from, attempt, alone)).or_default().push(id);
-        }
-        wanted
-    }
 }
 
 /// About what its sender keeps.
@@ -522,14 +505,17 @@ impl Holding {
 
 #[cfg(test)]
 mod tests {
-    use lockstep_model::slice::LoanNumber;
+    use std::time::Duration;
+
+    use lockstep_model::{NodeId, Zone, message::Want, slice::LoanNumber, tuning::ExecutorTuning};
 
     use super::*;
-    use crate::exchange::SentLog;
+    use crate::{context::default_tuning, exchange::SentLog};
 
     #[test]
     fn fragments_are_joined_once_each_in_order_and_never_from_replicas_that_disagree() {
         let (id, to) = (LoanId { epoch: Epoch(1), loan: LoanNumber(0) }, PartitionId(0));
+        let tuning = ExecutorTuning { max_fragment_bytes: 1024, ..default_tuning() };
         let rows = |byte: u8| vec![("key".into(), Some(vec![byte; 3000].into()))];
         let [wrong, right] = [1, 2].map(|byte| {
             let mut kept = SentLog::default();
@@ -540,16 +526,22 @@ mod tests {
             );
             kept
         });
-        let mut inbox = Inbox::restore(Vec::new(), 1 << 20, PullTimers::default());
-        inbox.expect(id, PartitionId(1), Time::default(), false);
-        let mut hear = |kept: &SentLog, offset| {
-            let fragment = kept.find_fragment(to, &[id], offset, &crate::context::default_tuning());
-            inbox.receive_fragment(fragment.unwrap(), Epoch(1), Time::default())
+        let (now, route) = (Time::default(), (NodeId::Replica(PartitionId(1), Zone(0)), Zone(0)));
+        let mut inbox =
+            Inbox::restore(Vec::new(), 1 << 20, PullTimers::every(Duration::from_secs(1)));
+        inbox.expect(id, PartitionId(1), now, false);
+        // Gives the offset that is requested next, if any is.
+        let mut hear = |kept: &SentLog, want| {
+            let reply = kept.find(to, (&[id], want), &tuning);
+            inbox.receive_reply(reply, route, (Epoch(1), Epoch(1)), now);
+            let asks = inbox.take_overdue(Epoch(1), now, &tuning, |_| Needs::new());
+            asks.into_keys().next().map(Ask::want)
         };
 
-        assert_eq!([hear(&wrong, 0), hear(&right, 1024)], [Some(1024), None]);
-        let heard = [0, 0, 2048, 1024, 2048].map(|offset| hear(&right, offset));
-        assert_eq!(heard, [Some(1024), None, None, Some(2048), None]);
+        let from = |offset| Some(Want::From(offset));
+        assert_eq!([Want::Probe, Want::From(0)].map(|it| hear(&wrong, it)), [from(0), from(1024)]);
+        let heard = [1024, 0, 0, 2048, 1024, 2048].map(|offset| hear(&right, Want::From(offset)));
+        assert_eq!(heard, [from(0), from(1024), None, None, from(2048), None]);
         assert_eq!(inbox.discard(id).rows, rows(2));
     }
 }

@@ -82,10 +82,11 @@
 mod inbox;
 mod lending;
 mod renewals;
+mod reply;
 mod sent_log;
 
 use inbox::Inbox;
-pub use inbox::{Holding, Needs, Wanted};
+pub use inbox::{Ask, Holding, Needs, Route, Wanted};
 pub use lending::ROW_SET_OVERHEAD_BYTES;
 use lockstep_model::{
     Settings,

@@ -43,12 +43,14 @@ use bytes::Bytes;
 use lockstep_model::{
     Epoch, PartitionId, Reclaim, Tenant, Time,
     codec::{self, Raw},
-    message::{Fragment, Payer, Reclaims, Watermark, fingerprint},
+    message::{Payer, Reclaims, Resent, Want, Watermark, fingerprint},
     quota,
     slice::LoanId,
     tuning::ExecutorTuning,
 };
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+use super::reply::Reply;
 
 /// The largest allowance of a request that admission counts as light.
 const MAX_LIGHT_BYTES: usize = 64 << 10;
@@ -138,53 +140,39 @@ impl SentLog {
         *accounts.entry(payer_of(tenant, bytes)).or_default() += bytes;
     }
 
-    /// A fragment of the first large row set among the `wanted`.
-    pub fn find_fragment(
-        &self,
-        to: PartitionId,
-        wanted: &[LoanId],
-        offset: u64,
-        tuning: &ExecutorTuning,
-    ) -> Option<Fragment> {
-        let large = &self.piles.get(&to)?.large;
-        let (&id, (fingerprint, row_set)) = wanted.iter().find_map(|id| large.get_key_value(id))?;
-        let start = row_set.len().min(offset as usize);
-        let end = row_set
-            .len()
-            .min(start + start.clamp(tuning.min_fragment_bytes, tuning.max_fragment_bytes));
-        let (bytes, total_bytes) = (row_set.slice(start..end), row_set.len() as u64);
-        Some(Fragment { id, fingerprint: *fingerprint, offset: start as u64, bytes, total_bytes })
-    }
-
-    /// The small ones of the `wanted` row sets, ascending, that are here, and any that is gone
-    /// for good.
+    /// The reply to a partition that asks for these row sets, which are ascending.
     pub fn find(
         &self,
         to: PartitionId,
-        wanted: &[LoanId],
+        (wanted, want): (&[LoanId], Want),
         tuning: &ExecutorTuning,
-    ) -> (Vec<u8>, Option<LoanId>) {
+    ) -> Resent {
         let (Some(pile), Some(first), Some(last)) =
             (self.piles.get(&to), wanted.first(), wanted.last())
         else {
-            return (Vec::new(), None);
+            return Resent::default();
         };
         let sealed = pile.sealed.iter().map(|chunk| (chunk.first, chunk.last, &chunk.row_sets[..]));
         let open = pile.open.iter().map(|chunk| (chunk.first, chunk.last, &chunk.row_sets[..]));
         let chunks = sealed.chain(open).filter(|c| c.0 <= last.epoch && c.1 >= first.epoch);
 
-        let is_large = |id| pile.large.contains_key(id);
-        let (mut reply, mut found) = (Vec::new(), Vec::from_iter(wanted.iter().map(is_large)));
+        let (mut reply, mut found) = (Reply::to(want, tuning), vec![false; wanted.len()]);
         for (id, row_set) in chunks.flat_map(|chunk| codec::each::<(LoanId, &[u8])>(chunk.2)) {
             let Ok(at) = wanted.binary_search(&id) else { continue };
-            if !std::mem::replace(&mut found[at], true) && reply.len() < tuning.max_resent_bytes {
-                codec::append(&mut reply, &(id, Raw(row_set)));
+            if !std::mem::replace(&mut found[at], true) {
+                reply.add(id, row_set);
+            }
+        }
+        for (&id, found) in wanted.iter().zip(&mut found) {
+            if let Some((fingerprint, row_set)) = pile.large.get(&id) {
+                reply.add_large(id, *fingerprint, row_set);
+                *found = true;
             }
         }
         // A row set that is missing but not covered has not been produced yet, and is not gone.
         let gone =
             wanted.iter().zip(found).find(|(id, found)| !found && pile.dropped.covers(id.epoch));
-        (reply, gone.map(|(&id, _)| id))
+        Resent { gone: gone.map(|(&id, _)| id), ..reply.finish() }
     }
 
     /// Drops what the receivers' watermarks, by partition, have passed.

@@ -7,7 +7,7 @@
 
 use lockstep_model::{
     Event, NodeId, Time, Zone,
-    message::{Down, Message, Relayed, RowSetRun, Sibling},
+    message::{Down, Message, Relayed, Resent, RowSetRun, Sibling},
     store::Fault,
 };
 
@@ -106,34 +106,23 @@ impl Running {
 
     fn receive_relayed(&mut self, from: NodeId, via: Zone, body: Relayed, context: &mut Context) {
         match (body, from) {
-            (Relayed::RowSets { row_sets, fragment, gone }, _) => {
-                self.scheduler.receive_row_sets(&row_sets, None);
-                if let Some(fragment) = fragment {
-                    context.counters.count(Event::RowSetFragments);
-                    let wanted = vec![fragment.id];
-                    if let Some(offset) = self.scheduler.receive_fragment(fragment, context.now) {
-                        self.relay(from, via, Relayed::WantRowSets { wanted, offset }, context);
-                    }
-                }
+            (Relayed::RowSets(reply), _) => {
+                let gone = reply.gone;
+                context.counters.add(Event::RowSetFragments, usize::from(reply.fragment.is_some()));
+                self.scheduler.receive_reply(reply, (from, via), context.now);
                 if gone.is_some_and(|id| self.scheduler.exchange().inbox.awaits(id)) {
                     context.counters.count(Event::RowSetsGone);
                     self.gone_row_set = gone;
                 }
             }
             _ if self.audit.is_mute(context.now) => {}
-            (Relayed::WantRowSets { wanted, offset }, NodeId::Replica(partition, _)) => {
-                let tuning = &context.tuning.executor;
+            (Relayed::WantRowSets { wanted, want }, NodeId::Replica(partition, _)) => {
                 let sent_log = &self.scheduler.exchange().sent_log;
-                let (row_sets, gone) = sent_log.find(partition, &wanted, tuning);
-                let fragment = sent_log.find_fragment(partition, &wanted, offset, tuning);
-                if gone.is_some() || fragment.is_some() || !row_sets.is_empty() {
-                    context.counters.count(Event::RowSetsResent);
-                    self.relay(
-                        from,
-                        via,
-                        Relayed::RowSets { row_sets: row_sets.into(), fragment, gone },
-                        context,
-                    );
+                let reply = sent_log.find(partition, (&wanted, want), &context.tuning.executor);
+                if reply != Resent::default() {
+                    let has_rows = !reply.row_sets.is_empty() || reply.fragment.is_some();
+                    context.counters.add(Event::RowSetsResent, usize::from(has_rows));
+                    self.relay(from, via, Relayed::RowSets(reply), context);
                 }
             }
             (Relayed::ReconQuery(recon_query), _) => {

@@ -26,6 +26,7 @@ use pace::PaceMeter;
 use crate::{
     checkpoint::{Checkpoint, Summary},
     context::Context,
+    exchange::Ask,
     job::{Product, Work},
     mirrors::Mirrors,
     recon,
@@ -351,19 +352,21 @@ impl Running {
             inbox.has_deferred() || !self.subscription.is_current(self.admitted(), now);
         let is_starved = !self.scheduler.has_ready()
             && (inbox.has_news() || (is_fetching && oldest_open > self.oldest_open_when_asked));
-        if now < self.next_watch && !is_starved {
+        if now < self.next_watch && !is_starved && !inbox.may_request() {
             return;
         }
         self.oldest_open_when_asked = oldest_open;
-        for ((from, attempt, alone), wanted) in self.scheduler.take_overdue(now) {
-            let offset = alone.map_or(0, |(_, offset)| offset);
-            let (zone, via) = (
-                context.me.zone().plus(attempt),
-                context.me.zone().plus(attempt + attempt / Pull::ROUND),
-            );
+        for (ask, wanted) in self.scheduler.take_overdue(now) {
+            let home = context.me.zone();
+            let (to, via) = match ask {
+                Ask::Probe(from, attempt) => (
+                    NodeId::Replica(from, home.plus(attempt)),
+                    home.plus(attempt + attempt / Pull::ROUND),
+                ),
+                Ask::Whole(route) | Ask::Fragment(route, ..) => route,
+            };
             context.counters.add(Event::RowSetsWanted, wanted.len());
-            let request = Relayed::WantRowSets { wanted, offset };
-            self.relay(NodeId::Replica(from, zone), via, request, context);
+            self.relay(to, via, Relayed::WantRowSets { wanted, want: ask.want() }, context);
         }
     }
 

@@ -42,7 +42,7 @@ use lockstep_model::{
     Counters, Digest, Epoch, Event, LogTime, Memory, PartitionId, Runtime, Settings, StateHash,
     Time, Topology,
     log::Stamp,
-    message::{Fragment, Payer, Slices, Watermark},
+    message::{Payer, Resent, Slices, Watermark},
     slice::{Inherited, LoanId},
     tuning::{ExecutorTuning, Tuning},
 };
@@ -58,7 +58,7 @@ use task::{Duty, Locals};
 
 use crate::{
     checkpoint::Summary,
-    exchange::{Exchange, Wanted},
+    exchange::{Exchange, Route, Wanted},
     state::{Cache, RecordShares, Records, State},
 };
 
@@ -424,17 +424,16 @@ impl Scheduler {
         self.ready.extend(self.awaiting_room.extract_if(.., has_room).map(|(id, ..)| id));
     }
 
-    /// Returns the offset of the fragment to ask for next, if any.
-    pub fn receive_fragment(&mut self, fragment: Fragment, now: Time) -> Option<u64> {
-        let oldest_open = self.hash_history.complete().next();
-        self.performer.exchange.inbox.receive_fragment(fragment, oldest_open, now)
+    pub fn receive_reply(&mut self, reply: Resent, route: Route, now: Time) {
+        let epochs = (self.hash_history.complete().next(), self.admitted.epoch);
+        self.performer.exchange.inbox.receive_reply(reply, route, epochs, now);
     }
 
     /// The row sets that it is time to ask for.
     pub fn take_overdue(&mut self, now: Time) -> Wanted {
         let needs_of = |id: TaskId| self.tasks[id.0].task.needs();
         let oldest_open = self.hash_history.complete().next();
-        self.performer.exchange.inbox.take_overdue(oldest_open, now, needs_of)
+        self.performer.exchange.inbox.take_overdue(oldest_open, now, &self.tuning, needs_of)
     }
 
     /// The time of the newest epoch that is still unfinished, `wait` after it was ordered.

@@ -64,13 +64,12 @@ pub struct ExecutorTuning {
     /// The same bound, as a multiple of [`fragment_bytes`](crate::Settings::fragment_bytes). The
     /// smaller of the two applies.
     pub max_whole_row_set_fragments: usize,
-    /// Each fragment of a large row set is as large as all before it, and at least this large. So a
-    /// request that is repeated while the sender is busy costs little.
-    pub min_fragment_bytes: usize,
     /// The largest fragment, so that Raft's messages never wait long behind one.
     pub max_fragment_bytes: usize,
-    /// A reply to a request for row sets takes no more once it is this large.
-    pub max_resent_bytes: usize,
+    /// The row sets in the reply to a probe. Hundreds of senders may be probed many times a second.
+    pub max_probe_reply_bytes: usize,
+    /// The row sets that a replica may have requested and not yet received.
+    pub max_requested_bytes: usize,
     /// The sent log is shared with checkpoints, and dropped, in chunks of about this size.
     pub sent_log_chunk_bytes: usize,
     /// The sent log's budget divided by this is kept for the receivers and tenants that use little.
@@ -162,9 +161,9 @@ impl ExecutorTuning {
 
             max_whole_row_set_bytes: base.limit(1 << 20, 16 << 10),
             max_whole_row_set_fragments: 4,
-            min_fragment_bytes: 1 << 10,
             max_fragment_bytes: base.limit(512 << 10, 64 << 10),
-            max_resent_bytes: base.limit(4 << 20, 16 << 10),
+            max_probe_reply_bytes: 4 << 10,
+            max_requested_bytes: base.limit(4 << 20, 128 << 10),
             sent_log_chunk_bytes: base.limit(16 << 10, 64),
             sent_log_reserve_divisor: 8,
             receiver_stalled_after: 30 * report_interval,
@@ -220,8 +219,9 @@ pub(super) fn check(tuning: &Tuning, base: &Base) -> Result<(), Inconsistent> {
         "a host must remember a returned loan until its renewal can have arrived",
     )?;
     require(
-        (1..=executor.max_fragment_bytes).contains(&executor.min_fragment_bytes),
-        "the first fragment of a row set must be neither empty nor larger than the largest",
+        executor.max_requested_bytes
+            >= executor.max_fragment_bytes.max(executor.max_whole_row_set_bytes),
+        "a replica must be able to request any fragment, and any row set that travels whole",
     )?;
     require(
         executor.write_buffer_overrun_factor > 1

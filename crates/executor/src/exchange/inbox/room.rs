@@ -6,8 +6,8 @@
 //!
 //! The *open* pool is first come, first served, and is all that a healthy replica usually uses. A
 //! row set that does not fit there is dropped. What remains is an [`Offer`]: the knowledge that the
-//! sender has the row set, and of its size. The first fragment of a large row set is an offer too,
-//! so room for the whole is reserved before the rest is asked for.
+//! sender has the row set, and of its size. The reply to a probe holds offers too,
+//! so room is reserved before a row set is requested.
 //!
 //! The second pool is for *bookings*. A task can book room once it holds all its locks, and each of
 //! its row sets is here or on offer. It gets room for all its row sets at once or for none, oldest
@@ -20,7 +20,7 @@
 //!
 //! Invariants:
 //!
-//! - No row set is asked for beyond its first fragment unless room is reserved for all of it.
+//! - No row set is requested unless room is reserved for all of it.
 //! - The pool of bookings holds no more than its size, or else the row sets of a single task.
 //! - Whatever is in that pool without a booking can be dropped, and is when a booking needs the
 //!   room.
@@ -28,7 +28,10 @@
 use lockstep_model::{Allowance, Epoch, Pull, Time, slice::LoanId};
 use smallvec::SmallVec;
 
-use super::{Awaited, Inbox, Needs};
+use super::{
+    Awaited, Inbox, Needs,
+    requests::{Request, Route},
+};
 use crate::schedule::TaskId;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -39,7 +42,7 @@ pub enum Pool {
 
 /// What is known of an awaited row set that its sender has shown to exist.
 pub struct Offer {
-    bytes: usize,
+    pub bytes: usize,
     /// Set if the row set comes in fragments.
     pub fingerprint: Option<u64>,
     /// Unset once the sender has gone silent, until it offers the row set again.
@@ -48,14 +51,17 @@ pub struct Offer {
     pool: Option<Pool>,
     /// The fragments so far.
     pub received: Vec<u8>,
-    /// When it was last booked, or last grew.
+    /// When it was last booked or offered, or last grew.
     pub heard: Time,
+    /// Where it was last offered from, until it is requested.
+    pub route: Option<Route>,
+    pub request: Option<Request>,
 }
 
 impl Offer {
     pub fn of(bytes: usize, fingerprint: Option<u64>) -> Box<Offer> {
-        let (pool, received, heard) = Default::default();
-        Box::new(Offer { bytes, fingerprint, stands: true, pool, received, heard })
+        let (pool, received, heard, route, request) = Default::default();
+        Box::new(Offer { bytes, fingerprint, stands: true, pool, received, heard, route, request })
     }
 }
 
@@ -125,7 +131,7 @@ impl Inbox {
         if let Some((pool, bytes)) = awaited.reservation() {
             self.bytes[pool as usize] -= bytes;
             let offer = awaited.offer_mut();
-            (offer.pool, offer.received) = (None, Vec::new());
+            (offer.pool, offer.request, offer.received) = (None, None, Vec::new());
         }
     }
 
@@ -237,7 +243,7 @@ impl Inbox {
 
 /// Whether a request with the least allowance could need a row set of this size.
 #[inline]
-fn is_small(bytes: usize) -> bool {
+pub fn is_small(bytes: usize) -> bool {
     bytes <= Allowance::MIN.bytes()
 }
 
@@ -252,6 +258,7 @@ mod tests {
     };
 
     use super::*;
+    use crate::context::default_tuning;
 
     const LOAN_BYTES: usize = 100_000;
 
@@ -289,7 +296,8 @@ mod tests {
 
         /// Asks for what is overdue, and these senders answer. Gives the loans that are then here.
         fn ask(&mut self, alive: &[u32]) -> Vec<u32> {
-            let wanted = self.inbox.take_overdue(Epoch(1), self.now, |it| self.tasks[it.0].clone());
+            let (tuning, needs_of) = (default_tuning(), |it: TaskId| self.tasks[it.0].clone());
+            let wanted = self.inbox.take_overdue(Epoch(1), self.now, &tuning, needs_of);
             for id in wanted.into_values().flatten().filter(|id| alive.contains(&id.loan.0)) {
                 let rows = ["a", "b"].map(|key| (key.into(), Some(vec![0; LOAN_BYTES / 2].into())));
                 let row_set = codec::encode(&RowSet { rows: rows.into(), ..RowSet::default() });

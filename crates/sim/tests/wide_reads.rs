@@ -1,0 +1,61 @@
+//! One read that borrows much from many partitions, over links on which its loans must queue.
+
+use lockstep_model::{
+    Event, LaneId, NodeId, PartitionId, Settings, Topology, Zone,
+    txn::{Access, Draft, Mutation, Op},
+};
+use lockstep_sequencer::{Answer, Wait};
+use lockstep_sim::{Kind, SECOND, Scenario, World};
+
+const TOPOLOGY: Topology = Topology { lanes: 2, partitions: 32 };
+const VIA: NodeId = NodeId::Sequencer(LaneId(0), Zone(0));
+
+fn commit(world: &mut World, draft: Draft) {
+    let txn = world.seal(draft);
+    let sent = world.submit(VIA, &txn, Wait::Outcome, 25 * SECOND);
+    world.demand("it is answered", |world| world.answer(sent).is_some());
+    assert!(
+        matches!(world.answer(sent), Some(Answer::Decided(_, Ok(_)))),
+        "{:?}",
+        world.answer(sent)
+    );
+}
+
+/// Gives the replies that carried a loan or a fragment of one, for each replica of a lender.
+fn replies_for_a_wide_read(mut scenario: Scenario) -> f64 {
+    (scenario.costs.link_bytes_per_us, scenario.request_gap_us) = (10, 3600 * SECOND);
+    let mut world = World::new(scenario);
+    world.demand_serving();
+    let keys =
+        Vec::from_iter(TOPOLOGY.all_partitions().map(|it: PartitionId| world.tag_on(it, "w")));
+    for key in &keys {
+        let mutations = vec![Mutation::Put(key.clone().into(), vec![0; 110_000].into())];
+        let op = Op::Update { checks: Vec::new(), mutations };
+        commit(&mut world, Draft { id: None, accesses: Vec::new(), op });
+    }
+    let accesses = keys.into_iter().map(Access::read).collect();
+    commit(&mut world, Draft { id: None, accesses, op: Op::Read });
+    world.run_for(2 * SECOND);
+    let replies = world.tally().counters.get(Event::RowSetsResent);
+    replies as f64 / (TOPOLOGY.replicas().count() - 3) as f64
+}
+
+fn scenario() -> Scenario {
+    Scenario { settings: Settings::default(), ..Scenario::calm(1, TOPOLOGY) }
+}
+
+#[test]
+fn a_loan_that_is_only_queued_behind_others_is_not_sent_again() {
+    let replies = replies_for_a_wide_read(scenario());
+    assert!(replies < 0.5, "each loan was sent again {replies} times");
+}
+
+#[test]
+fn a_loan_that_found_no_room_is_sent_again_once() {
+    let mut scenario = scenario();
+    scenario.settings.memory.inbox_bytes = 1000;
+    // One transaction alone may pass the inbox's share.
+    scenario.kinds[Kind::Bulk] = 1;
+    let replies = replies_for_a_wide_read(scenario);
+    assert!((1.0..1.5).contains(&replies), "each loan was sent again {replies} times");
+}
