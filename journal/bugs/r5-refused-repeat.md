@@ -11,4 +11,4 @@ which carries only its id and fingerprint. That is answered from the record as a
 
 **Test.** `only_the_token_that_fills_a_partition_with_records_is_refused_and_a_warning_comes_first`, which used to expect the repeat's refusal.
 
-**Cost.** A refusal as `over_quota` now takes a trip through the log, of some 40 bytes, and passes the gates like a look-up. It can therefore also end as `overloaded` or *unknown*.
+**Cost.** A refusal as `over_quota` now takes a trip through the log, of some 40 bytes, and passes the gates like a look-up. [Other refusals](r1-outage-outlasts-id.md) now do the same.

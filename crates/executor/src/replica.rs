@@ -361,7 +361,7 @@ impl Replica {
             };
             for zone in Zone::ALL {
                 let dispatcher = NodeId::Sequencer(context.feeding_lane(), zone);
-                let watermark = watermark.clone();
+                let (watermark, serving) = (watermark.clone(), serving.clone());
                 context.send(dispatcher, Up::Checkpoint { watermark, durable, serving });
             }
             self.reported = Some((watermark.clone(), context.now));

@@ -185,9 +185,11 @@ impl Frontend {
                 let submission = self
                     .submission(&txn, wait, timeout, client.caller())
                     .sent_after(request.sent_after_ms.map(|millis| LogTime { millis }));
-                // A write without an id has just been given a random one.
-                let is_random = request.id.is_empty() || request.id_is_random;
-                Route::Submit(if is_random { submission.with_random_id() } else { submission })
+                Route::Submit(match request.id_is_random {
+                    _ if request.id.is_empty() => submission.anonymous(),
+                    true => submission.with_random_id(),
+                    false => submission,
+                })
             }
         }
     }

@@ -13,9 +13,14 @@
 //! partition writes a [`ServiceMark`] in the log every few seconds, which says for how long the
 //! partition has served. The marks reach the replicas in their slices, and only marks age records.
 //!
-//! While work is stuck, the mark *holds* the records that were made until then: their transactions
-//! may not have run, or their repeats may be refused. Later records age as usual, so an outage of
-//! any length keeps one more lifetime's worth of records, and no more.
+//! A mark also *holds* the records that an outage elsewhere concerns, and only those:
+//!
+//! - The buckets of the ids that stuck transactions have locked. Nobody can read those records, and
+//!   some are yet to be made.
+//! - The records whose requests need a partition that is down, their *partner*. Such requests are
+//!   refused meanwhile, so what is held takes the place of what would have been made.
+//!
+//! A repeat that is refused for any other reason is [answered from its record](crate::txn::Op::Recall).
 //!
 //! # Invariants
 //!
@@ -24,88 +29,194 @@
 //! - A mark changes nothing for transactions of its own log time or earlier. So a transaction that
 //!   runs late sees what it would have seen in its turn.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{LogTime, Settings};
+use crate::{LogTime, PartitionId, Settings};
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ServiceMark {
     /// For how long the partition has served since the previous mark.
     pub served: Duration,
-    /// Records made up to this time do not age.
-    pub held_through: Option<LogTime>,
+    pub hold: Hold,
+}
+
+/// The records that do not age.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Hold {
+    pub buckets: Vec<BucketRange>,
+    /// The partners that are down, ascending.
+    pub partners: Vec<PartitionId>,
+}
+
+/// The buckets from `start` on that come before `end`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct BucketRange {
+    start: LogTime,
+    end: LogTime,
 }
 
 /// The ages of one partition's records: a function of the marks in its slices.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct RecordAges {
     last_mark: LogTime,
-    /// Ascending, each from the end of the one before. Later buckets have not begun to age.
-    spans: Vec<Span>,
+    common: Ages,
+    /// Without the outages of each partner. An entry lasts until it equals `common` again.
+    by_partner: BTreeMap<PartitionId, Ages>,
 }
 
-/// The buckets that were completed between two marks.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+/// Ascending, each from the end of the one before. Later buckets have not begun to age.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+struct Ages(Vec<Span>);
+
+/// Consecutive buckets of the same age.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 struct Span {
     /// The first bucket after it.
     end: LogTime,
-    age_ms: u64,
-    expiry: Option<LogTime>,
+    age: Age,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Age {
+    Millis(u64),
+    ExpiredAt(LogTime),
+}
+
+impl ServiceMark {
+    /// What it takes in memory beside its own size.
+    pub fn heap_bytes(&self) -> usize {
+        size_of_val(&self.hold.buckets[..]) + size_of_val(&self.hold.partners[..])
+    }
+}
+
+impl BucketRange {
+    const MAX_RANGES: usize = 64;
+
+    /// Few enough ranges for a message, which cover these buckets and as few others as they can.
+    pub fn covering(mut buckets: Vec<LogTime>, settings: &Settings) -> Vec<BucketRange> {
+        buckets.sort_unstable();
+        buckets.dedup();
+        let step = Duration::from_millis(settings.expiry_step_ms());
+        let ranges = buckets.into_iter().map(|start| BucketRange { start, end: start + step });
+        let (mut ranges, mut gap) = (Vec::from_iter(ranges), Duration::ZERO);
+        loop {
+            ranges.dedup_by(|next, kept| {
+                let is_near = next.start <= kept.end + gap;
+                if is_near {
+                    kept.end = next.end;
+                }
+                is_near
+            });
+            if ranges.len() <= BucketRange::MAX_RANGES {
+                return ranges;
+            }
+            gap = 2 * gap + step;
+        }
+    }
 }
 
 impl RecordAges {
     /// Takes in the mark of an epoch with this time.
-    pub fn advance(&mut self, mark: ServiceMark, time: LogTime, settings: &Settings) {
+    pub fn advance(&mut self, mark: &ServiceMark, time: LogTime, settings: &Settings) {
         let gap_ms = time.millis - std::mem::replace(&mut self.last_mark, time).millis;
         // A new leader may count some time again.
         let served_ms = gap_ms.min(mark.served.as_millis() as u64);
+        let Hold { buckets, partners } = &mark.hold;
+        for &partner in partners {
+            self.by_partner.entry(partner).or_insert_with(|| self.common.clone());
+        }
+        self.common.advance(served_ms, buckets, time, settings);
+        for (partner, ages) in &mut self.by_partner {
+            let served_ms = if partners.binary_search(partner).is_ok() { 0 } else { served_ms };
+            ages.advance(served_ms, buckets, time, settings);
+        }
+    }
+
+    /// Whether a record with these partners counts for a transaction with this time.
+    #[inline]
+    pub fn is_live(&self, bucket: LogTime, partners: &[PartitionId], time: LogTime) -> bool {
+        let of_partners = partners.iter().filter_map(|partner| self.by_partner.get(partner));
+        [&self.common].into_iter().chain(of_partners).any(|ages| ages.is_live(bucket, time))
+    }
+
+    /// Once a bucket has expired, the partners for whose outages some of its records still count.
+    /// There are ever fewer.
+    pub fn holders(&self, bucket: LogTime, time: LogTime) -> Option<usize> {
+        let live = self.by_partner.values().filter(|ages| ages.is_live(bucket, time));
+        (!self.common.is_live(bucket, time)).then(|| live.count())
+    }
+
+    /// Forgets what no transaction can tell apart: neither one after `now`, nor an unfinished one.
+    /// `open` holds the times of those, ascending.
+    pub fn compact(&mut self, now: LogTime, open: &[LogTime]) {
+        self.common.compact(now, open);
+        self.by_partner.retain(|_, ages| {
+            ages.compact(now, open);
+            *ages != self.common
+        });
+    }
+}
+
+impl Ages {
+    fn advance(
+        &mut self,
+        served_ms: u64,
+        held: &[BucketRange],
+        time: LogTime,
+        settings: &Settings,
+    ) {
+        held.iter().flat_map(|range| [range.start, range.end]).for_each(|it| self.split_at(it));
         let life_ms = settings.record_life().as_millis() as u64;
-        let held = mark.held_through.map(|made| settings.record_expiry(made));
-        // The span that has the last held bucket is held whole.
-        let first = held.map_or(0, |held| self.span_of(held) + 1);
-        for span in self.spans.iter_mut().skip(first).filter(|span| span.expiry.is_none()) {
-            span.age_ms += served_ms;
-            span.expiry = (span.age_ms >= life_ms).then(|| time + Duration::from_millis(1));
+        for Span { end, age } in &mut self.0 {
+            let is_held = || held.iter().any(|range| range.start < *end && *end <= range.end);
+            *age = match *age {
+                Age::Millis(ms) if !is_held() && ms + served_ms >= life_ms => {
+                    Age::ExpiredAt(time + Duration::from_millis(1))
+                }
+                Age::Millis(ms) if !is_held() => Age::Millis(ms + served_ms),
+                unchanged => unchanged,
+            };
         }
         let end = settings.record_expiry(time);
-        if self.spans.last().is_none_or(|last| last.end < end) {
-            self.spans.push(Span { end, age_ms: 0, expiry: None });
+        if self.0.last().is_none_or(|last| last.end < end) {
+            self.0.push(Span { end, age: Age::Millis(0) });
         }
     }
 
-    /// From when a bucket's records no longer count, if the marks so far say.
-    #[inline]
-    pub fn expiry(&self, bucket: LogTime) -> Option<LogTime> {
-        self.spans.get(self.span_of(bucket))?.expiry
+    /// Makes a span begin with this bucket, if that has begun to age.
+    fn split_at(&mut self, bucket: LogTime) {
+        if let Err(at) = self.0.binary_search_by_key(&bucket, |span| span.end)
+            && let Some(&Span { age, .. }) = self.0.get(at)
+        {
+            self.0.insert(at, Span { end: bucket, age });
+        }
     }
 
-    /// Whether a bucket's records count for a transaction with this time.
     #[inline]
-    pub fn is_live(&self, bucket: LogTime, time: LogTime) -> bool {
-        time < bucket || self.expiry(bucket).is_none_or(|expiry| time < expiry)
+    fn is_live(&self, bucket: LogTime, time: LogTime) -> bool {
+        let age = || self.0.get(self.0.partition_point(|span| span.end <= bucket)).map(|it| it.age);
+        time < bucket || !matches!(age(), Some(Age::ExpiredAt(expiry)) if expiry <= time)
     }
 
-    /// Joins the expired spans that no transaction can tell apart: neither one after `now`, nor an
-    /// unfinished one. `open` holds the times of those, ascending.
-    pub fn compact(&mut self, now: LogTime, open: &[LogTime]) {
-        let open_before = |span: &Span| {
-            let expiry = span.expiry.filter(|&expiry| expiry <= now)?;
-            Some(open.partition_point(|&time| time < expiry))
-        };
-        self.spans.dedup_by(|next, kept| {
-            let are_alike = open_before(kept).is_some_and(|it| Some(it) == open_before(next));
+    fn compact(&mut self, now: LogTime, open: &[LogTime]) {
+        for span in &mut self.0 {
+            // The earliest expiry that looks the same to every transaction.
+            if let Age::ExpiredAt(expiry) = &mut span.age
+                && *expiry <= now
+            {
+                let before = open[..open.partition_point(|time| time < expiry)].last();
+                *expiry = before.map_or(LogTime::default(), |&it| it + Duration::from_millis(1));
+            }
+        }
+        self.0.dedup_by(|next, kept| {
+            let are_alike = next.age == kept.age;
             if are_alike {
                 kept.end = next.end;
             }
             are_alike
         });
-    }
-
-    #[inline]
-    fn span_of(&self, bucket: LogTime) -> usize {
-        self.spans.partition_point(|span| span.end <= bucket)
     }
 }
 
@@ -119,17 +230,21 @@ mod tests {
         LogTime { millis: 1000 * seconds }
     }
 
+    fn bucket(made: u64) -> LogTime {
+        Settings::default().record_expiry(at(made))
+    }
+
     /// A mark in each of these seconds.
-    fn serve(ages: &mut RecordAges, seconds: Range<u64>, held_through: Option<LogTime>) {
-        let mark = ServiceMark { served: Duration::from_secs(1), held_through };
+    fn serve(ages: &mut RecordAges, seconds: Range<u64>, hold: Option<Hold>) {
+        let mark = ServiceMark { served: Duration::from_secs(1), hold: hold.unwrap_or_default() };
         for time in seconds.map(at) {
-            ages.advance(mark, time, &Settings::default());
-            ages.compact(time, held_through.as_slice());
+            ages.advance(&mark, time, &Settings::default());
+            ages.compact(time, &[]);
         }
     }
 
     fn is_live(ages: &RecordAges, made: u64, time: u64) -> bool {
-        ages.is_live(Settings::default().record_expiry(at(made)), at(time))
+        ages.is_live(bucket(made), &[], at(time))
     }
 
     #[test]
@@ -143,31 +258,57 @@ mod tests {
     }
 
     #[test]
-    fn stuck_work_holds_only_the_records_that_were_made_until_then() {
-        let mut ages = RecordAges::default();
+    fn an_outage_holds_only_the_records_that_have_its_partition_as_a_partner() {
+        let (mut ages, [up, down]) = (RecordAges::default(), [1, 2].map(PartitionId));
         serve(&mut ages, 0..1000, None);
-        serve(&mut ages, 1000..9000, Some(at(1000)));
-        let live = [300, 400, 1000, 1002, 8300, 8400].map(|made| is_live(&ages, made, 9000));
-        assert_eq!(live, [false, true, true, false, false, true]);
-        assert!(ages.spans.len() < 2 * 625, "{} spans", ages.spans.len());
+        serve(&mut ages, 1000..9000, Some(Hold { buckets: Vec::new(), partners: vec![down] }));
+        let live = [&[][..], &[up], &[up, down]].map(|it| ages.is_live(bucket(900), it, at(9000)));
+        assert_eq!(live, [false, false, true]);
+        assert!(!ages.is_live(bucket(300), &[down], at(9000)));
+        assert!(ages.by_partner[&down].0.len() < 625);
+
+        serve(&mut ages, 9000..9500, None);
+        assert!(ages.is_live(bucket(900), &[down], at(9500)));
+        serve(&mut ages, 9500..9625, None);
+        assert!(!ages.is_live(bucket(900), &[down], at(9625)));
+        assert!(ages.by_partner.is_empty());
+    }
+
+    #[test]
+    fn any_number_of_buckets_fit_in_few_ranges() {
+        let buckets = Vec::from_iter((0..1000).map(|number| bucket(number * number)));
+        let ranges = BucketRange::covering(buckets.clone(), &Settings::default());
+        assert!(ranges.len() <= BucketRange::MAX_RANGES);
+        assert!(buckets.iter().all(|it| ranges.iter().any(|by| (by.start..by.end).contains(it))));
+    }
+
+    #[test]
+    fn stuck_work_holds_only_the_buckets_of_its_ids() {
+        let mut ages = RecordAges::default();
+        let buckets = BucketRange::covering(vec![bucket(1000), bucket(400)], &Settings::default());
+        serve(&mut ages, 0..1000, None);
+        serve(&mut ages, 1000..9000, Some(Hold { buckets, partners: Vec::new() }));
+        let live = [399, 400, 401, 1000, 1002, 8300, 8400].map(|made| is_live(&ages, made, 9000));
+        assert_eq!(live, [false, true, false, true, false, false, true]);
+        assert!(ages.common.0.len() < 630, "{} spans", ages.common.0.len());
 
         serve(&mut ages, 9000..9600, None);
         assert!(is_live(&ages, 1000, 9600));
         serve(&mut ages, 9600..9625, None);
         assert!(!is_live(&ages, 1000, 9625));
-        assert!(ages.spans.len() < 625, "{} spans", ages.spans.len());
+        assert!(ages.common.0.len() < 625, "{} spans", ages.common.0.len());
     }
 
     #[test]
     fn a_transaction_that_runs_late_sees_what_it_would_have_seen_in_its_turn() {
         let (mut ages, open) = (RecordAges::default(), at(1000));
-        let mark = ServiceMark { served: Duration::from_secs(1), held_through: None };
+        let mark = ServiceMark { served: Duration::from_secs(1), hold: Hold::default() };
         serve(&mut ages, 0..100, None);
         serve(&mut ages, 400..1000, None);
         let seen = |ages: &RecordAges| Vec::from_iter((0..=1000).map(|it| is_live(ages, it, 1000)));
         let in_its_turn = seen(&ages);
         for time in (1000..3000).map(at) {
-            ages.advance(mark, time, &Settings::default());
+            ages.advance(&mark, time, &Settings::default());
             ages.compact(time, &[open]);
         }
         assert_eq!(seen(&ages), in_its_turn);

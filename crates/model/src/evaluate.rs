@@ -34,7 +34,7 @@ pub trait Runtime: Send {
 ///
 /// `prior` is the live record of its request id, if any, and `expired` says whether this copy
 /// missed its deadline. Afterwards the workspace holds the changes and deposits to apply, and the record to
-/// store is returned beside the execution result.
+/// store is returned beside the execution result. The caller fills in its partners.
 pub fn evaluate(
     txn: &Txn,
     position: Position,
@@ -106,6 +106,7 @@ pub fn evaluate(
             fingerprint: request.fingerprint,
             position,
             outcome,
+            partners: Default::default(),
         }
     });
     (ExecResult::Decided(position, outcome), record)

@@ -185,7 +185,9 @@ impl Part {
                 copy_forward.slices.iter().map(Slice::bytes).sum()
             }
             Some(LaneEntry::Watermarks(watermarks)) => size_of_val(&watermarks[..]),
-            Some(LaneEntry::ServiceMarks(marks)) => size_of_val(&marks[..]),
+            Some(LaneEntry::ServiceMarks(marks)) => {
+                marks.iter().map(|it| size_of_val(it) + it.1.heap_bytes()).sum()
+            }
             None => 0,
         };
         size_of::<Part>() + content

@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     Allowance, Blob, Change, Digest, Epoch, Fingerprints, LaneId, LogTime, NodeId, PartitionId,
     Reclaim, Row, StateHash, Tenant, Weight, Zone,
+    ageing::BucketRange,
     codec::{self, Raw},
     log::{Batch, BatchId, Cut, EpochRecord, Part, Stamp},
     slice::{LoanId, Slice},
@@ -301,8 +302,8 @@ pub struct StatusBroadcast {
     pub releasable: Vec<Epoch>,
     pub health_issues: Vec<(PartitionId, HealthIssue)>,
     pub room_for_deposits: RoomForDeposits,
-    /// The partitions whose outages [hold records](crate::ageing), and when each went down.
-    pub outages: Vec<(PartitionId, LogTime)>,
+    /// Whether its log is so full that it may refuse any request. No [record ages](crate::ageing) then.
+    pub is_shut: bool,
     /// How many light requests the sender has had since its last broadcast.
     pub light_requests: u32,
     /// The tenants whose long requests it has lately let through its own gate.
@@ -508,10 +509,10 @@ pub enum Up {
 }
 
 /// A replica's word that it is up to date, for its partition's [service marks](crate::ageing).
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Serving {
-    /// The time of the newest epoch that has been unfinished for long.
-    pub newest_stuck: Option<LogTime>,
+    /// The buckets of the ids that tasks have locked for long.
+    pub stuck_buckets: Vec<BucketRange>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

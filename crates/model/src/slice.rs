@@ -36,7 +36,7 @@ pub struct Slice {
     /// The local transactions, with the envelope of each section's first.
     pub locals: Vec<(Envelope, Section)>,
     /// A slice may hold nothing else.
-    pub service_mark: Option<ServiceMark>,
+    pub service_mark: Option<Box<ServiceMark>>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -271,7 +271,8 @@ impl Slice {
     pub fn bytes(&self) -> usize {
         let locals: usize = self.locals.iter().map(|(_, section)| section.txns.len() + 64).sum();
         let rounds = self.rounds.iter().map(|round| round.lends.0.len() + round.hosted.bytes());
-        rounds.sum::<usize>() + locals + 64
+        let mark = self.service_mark.as_ref().map_or(0, |mark| mark.heap_bytes());
+        rounds.sum::<usize>() + locals + mark + 64
     }
 }
 

@@ -110,7 +110,7 @@ pub enum Op {
         name: Blob,
         newer_than: u32,
     },
-    /// Stands in for a request that may not leave a record. It is answered from the request's
+    /// Stands in for a request that may not run, but may be a repeat. It is answered from the request's
     /// record, as a repeat is, and otherwise does nothing. No caller can send it.
     Recall,
 }
@@ -163,6 +163,8 @@ pub struct IdempotencyRecord {
     pub position: Position,
     /// An encoded [`Outcome`](crate::Outcome).
     pub outcome: Blob,
+    /// See [`ReadWriteSet::partners`].
+    pub partners: SmallVec<[PartitionId; 4]>,
 }
 
 /// A transaction as a caller gives it.
@@ -301,6 +303,20 @@ impl<Key: Deref<Target = [u8]>> ReadWriteSet<Key> {
             (Allowance::MIN, _) | (Allowance::FULL, ..=limits::FULL_PARTITIONS) => self.allowance,
             _ => self.allowance.per_partition(self.partitions(topology).len()),
         }
+    }
+
+    /// The partitions besides its id's without which it cannot run, in order. Its record
+    /// [does not age](crate::ageing) while one of them is down.
+    pub fn partners(&self, topology: Topology) -> SmallVec<[PartitionId; 4]> {
+        let home = self.request.map(|request| topology.partition_of_slot(request.slot));
+        let needed = self.accesses.iter().filter(|access| access.kind != AccessKind::Deposit);
+        let mut partners = SmallVec::new();
+        for partition in needed.map(|access| topology.partition_of(&access.key)) {
+            if let (Err(at), true) = (partners.binary_search(&partition), Some(partition) != home) {
+                partners.insert(at, partition);
+            }
+        }
+        partners
     }
 
     /// The partitions touched, in order. A transaction that touches nothing runs on partition 0.

@@ -143,12 +143,13 @@ impl Sequencer {
                 self.receive_order(from, lane, message)
             }
             (Message::Up(message), NodeId::Replica(partition, zone)) => {
-                if let Up::Checkpoint { ref watermark, durable, serving } = message
+                if let Up::Checkpoint { ref watermark, durable, ref serving } = message
                     && let Some(leader) = self.lane.group.leader().filter(|&it| it != context.me)
                     && (context.routes.standing(leader, now, &context.tuning.sequencer.status))
                         .is_some_and(|standing| standing.misses_reports)
                 {
                     let (replica, watermark) = ((partition, zone), watermark.clone());
+                    let serving = serving.clone();
                     context
                         .send(leader, Order::Checkpoint { replica, watermark, durable, serving });
                 }
@@ -427,7 +428,9 @@ impl Sequencer {
                     *known = heard.max(*known);
                 }
                 self.gates.hear_broadcast(from, &broadcast, context);
-                self.dispatcher.service.hear_outages(&broadcast.outages);
+                if broadcast.is_shut {
+                    self.dispatcher.service.hear_of_shut_log(context);
+                }
                 let StatusBroadcast { health_issues, room_for_deposits, .. } = broadcast;
                 self.gateway.admission.hear(from, health_issues, room_for_deposits, context.now);
             }
@@ -691,7 +694,7 @@ impl Sequencer {
             releasable: self.releasable.clone(),
             health_issues: self.health_issues.clone(),
             room_for_deposits: self.room_for_deposits(),
-            outages: self.dispatcher.service.outages(&self.context).collect(),
+            is_shut: self.dispatcher.service.is_shut(&self.context),
             long_senders: self.gates.long_senders(),
             light_requests: std::mem::take(&mut self.gateway.light_requests),
         };

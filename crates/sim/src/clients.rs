@@ -31,6 +31,8 @@ pub struct Clients {
     waiting: BTreeMap<SubmissionId, Attempt>,
     /// The ids that no second request is given.
     random_ids: BTreeSet<Digest>,
+    /// Those of them that no caller gave.
+    anonymous_ids: BTreeSet<Digest>,
     /// By id, for the requests whose every copy says when the first was sent.
     dates: BTreeMap<Digest, LogTime>,
     /// The mean gap between requests, and until when it holds.
@@ -46,8 +48,16 @@ pub struct Attempt {
 impl Clients {
     pub fn new(scenario: &Scenario, dice: Dice) -> Clients {
         let workload = Workload::new(dice, scenario.tags);
-        let (waiting, random_ids, dates) = Default::default();
-        Clients { workload, kinds: scenario.kinds, waiting, random_ids, dates, pace: (0, 0) }
+        let (waiting, random_ids, anonymous_ids, dates) = Default::default();
+        Clients {
+            workload,
+            kinds: scenario.kinds,
+            waiting,
+            random_ids,
+            anonymous_ids,
+            dates,
+            pace: (0, 0),
+        }
     }
 }
 
@@ -55,6 +65,9 @@ impl World {
     pub fn seal(&mut self, draft: Draft) -> Txn {
         let nonce = u128::from(self.dice.any()) << 64 | u128::from(self.dice.any());
         let is_random = draft.id.as_ref().is_none_or(workload::is_random);
+        if draft.id.is_none() {
+            self.clients.anonymous_ids.insert(Digest(nonce.to_le_bytes()));
+        }
         let txn = draft.seal(nonce).expect("the simulator's requests are valid");
         let request = txn.read_write_set.request.filter(|_| is_random);
         self.clients.random_ids.extend(request.map(|it| it.id));
@@ -108,7 +121,11 @@ impl World {
         let submission =
             Submission::new(txn, self.scenario.topology, wait, timeout, caller).sent_after(date);
         let is_random = request.is_some_and(|it| self.clients.random_ids.contains(&it.id));
-        let submission = if is_random { submission.with_random_id() } else { submission };
+        let submission = match request {
+            Some(it) if self.clients.anonymous_ids.contains(&it.id) => submission.anonymous(),
+            _ if is_random => submission.with_random_id(),
+            _ => submission,
+        };
         self.arrive((via, connection), Request { submission_id, submission, timeout });
         submission_id
     }

@@ -78,7 +78,7 @@ impl Oracle {
 
     pub fn run_epoch(&mut self, record: &EpochRecord, contents: &Contents) -> Vec<Run> {
         let Contents { batches, service_marks } = contents;
-        for (partition, &mark) in service_marks {
+        for (partition, mark) in service_marks {
             self.ages[partition.index()].advance(mark, record.time, &self.settings);
         }
         let mut envelopes = Vec::new();
@@ -130,7 +130,7 @@ impl Oracle {
         let prior = request.and_then(|request| {
             let (record, bucket) = self.records.get(&(request.slot, request.id))?;
             let ages = &self.ages[self.topology.partition_of_slot(request.slot).index()];
-            ages.is_live(*bucket, time).then(|| record.clone())
+            ages.is_live(*bucket, &record.partners, time).then(|| record.clone())
         });
 
         let (exec_result, record) =
@@ -148,7 +148,8 @@ impl Oracle {
                 self.rows.insert(key, value);
             }
         }
-        if let Some((request, record)) = request.zip(record) {
+        if let Some((request, mut record)) = request.zip(record) {
+            record.partners = txn.read_write_set.partners(self.topology);
             took_effect = true;
             let partition = self.topology.partition_of_slot(request.slot);
             let largest = &mut self.largest_records[partition.index()];

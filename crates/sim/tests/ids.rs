@@ -21,8 +21,8 @@ fn running() -> (World, [String; 2]) {
     running_with(|_| {})
 }
 
-fn running_with(adjust: impl FnOnce(&mut Memory)) -> (World, [String; 2]) {
-    let mut scenario = Scenario::calm(1, TOPOLOGY);
+fn start(topology: Topology, adjust: impl FnOnce(&mut Memory)) -> World {
+    let mut scenario = Scenario::calm(1, topology);
     adjust(&mut scenario.settings.memory);
     scenario.settings.request_ttl = Duration::from_secs(4);
     scenario.settings.copy_lifetime = Duration::from_secs(2);
@@ -31,6 +31,11 @@ fn running_with(adjust: impl FnOnce(&mut Memory)) -> (World, [String; 2]) {
     let mut world = World::new(scenario);
     world.demand_serving();
     world.run_for(SECOND);
+    world
+}
+
+fn running_with(adjust: impl FnOnce(&mut Memory)) -> (World, [String; 2]) {
+    let world = start(TOPOLOGY, adjust);
     let wallets = [0, 1].map(|home| {
         let mut keys = (0..).map(|number| format!("{{wallet{number}}}"));
         keys.find(|key| TOPOLOGY.partition_of(key.as_bytes()).0 == home).unwrap()
@@ -46,8 +51,12 @@ fn payment(wallets: &[String]) -> Draft {
 }
 
 fn ask(world: &mut World, draft: Draft, wait: Wait) -> Answer {
+    ask_within(world, draft, wait, SECOND)
+}
+
+fn ask_within(world: &mut World, draft: Draft, wait: Wait, timeout_us: Micros) -> Answer {
     let txn = world.seal(draft);
-    let submission_id = world.submit(VIA, &txn, wait, SECOND);
+    let submission_id = world.submit(VIA, &txn, wait, timeout_us);
     world.demand("it is answered", |world| world.answer(submission_id).is_some());
     world.answer(submission_id).unwrap().clone()
 }
@@ -153,6 +162,56 @@ fn a_payment_just_before_the_logs_fill_up_behind_a_lost_majority_runs_once() {
     }
 }
 
+/// The payment's own lane has room, but its caller knows only a sequencer of a lane that has none.
+#[test]
+fn a_payment_just_before_another_lanes_log_fills_up_runs_once() {
+    let mut world = start(Topology { lanes: 3, partitions: 3 }, |it| it.log_bytes = 256 << 10);
+    let (wallet, filler) =
+        ([world.tag_on(PartitionId(2), "wallet")], world.tag_on(PartitionId(1), "filler"));
+    for zone in [Zone(1), Zone(2)] {
+        world.kill(NodeId::Sequencer(LaneId(0), zone), OUTAGE);
+    }
+    world.run_for(SECOND);
+    let first = ask(&mut world, payment(&wallet), Wait::Outcome);
+    let mutations = vec![Mutation::Put(filler.into(), vec![0; 2000].into())];
+    let op = Op::Update { checks: Vec::new(), mutations };
+    let (write, paid) = (Draft { id: None, accesses: Vec::new(), op }, world.now());
+    let refused = Answer::Refused(Refusal::Overloaded);
+    while ask(&mut world, write.clone(), Wait::Outcome) != refused {
+        assert!(world.now() < paid + LIFE / 2, "the log does not fill");
+    }
+    assert_eq!(ask(&mut world, payment(&wallet), Wait::Outcome), refused);
+    world.run_for(OUTAGE - 2 * SECOND);
+    let mut repeats = (0..LIFE / (100 * MS)).map(|_| {
+        world.run_for(100 * MS);
+        ask(&mut world, payment(&wallet), Wait::Outcome)
+    });
+    assert_eq!(repeats.find(|answer| matches!(answer, Answer::Decided(..))), Some(first));
+}
+
+#[test]
+fn a_repeat_learns_its_outcome_while_its_like_are_shed() {
+    let (mut world, wallets) = running_with(|memory| memory.record_bytes = 256 << 10);
+    let first = ask(&mut world, payment(&wallets[..1]), Wait::Outcome);
+    let flood = (0..1000).map(|_| Draft { id: None, ..payment(&wallets[..1]) });
+    let drafts = flood.clone().chain([payment(&wallets[..1])]).chain(flood.take(1));
+    let sent = Vec::from_iter(drafts.map(|draft| {
+        let txn = world.seal(draft);
+        world.run_for(1);
+        world.submit(VIA, &txn, Wait::Outcome, SECOND)
+    }));
+    world.run_for(2 * SECOND);
+    let [.., before, repeat, after] = sent[..] else { unreachable!() };
+    for answer in [before, after].map(|it| world.answer(it)) {
+        let is_shed = matches!(
+            answer,
+            Some(Answer::Refused(Refusal::OverShare { .. } | Refusal::HotKey { .. }))
+        );
+        assert!(is_shed, "{answer:?}");
+    }
+    assert_eq!(world.answer(repeat), Some(&first));
+}
+
 /// Writes steadily to partition 0, and then gives the size of its records.
 fn write_for(world: &mut World, span_us: Micros) -> u64 {
     let other = [world.tag_on(PartitionId(0), "other")];
@@ -192,7 +251,7 @@ fn a_healthy_partitions_records_stop_growing_while_a_payment_waits_for_a_dead_on
     pause(&mut world, 1);
     assert_eq!(ask(&mut world, payment(&wallets), Wait::Outcome), Answer::Unknown);
     let during = write_for(&mut world, OUTAGE - 2 * SECOND);
-    assert!((usual..usual * 5 / 2).contains(&during), "{during} after {usual}");
+    assert!((usual * 3 / 4..usual * 5 / 4).contains(&during), "{during} after {usual}");
     let after = write_for(&mut world, 2 * LIFE);
     assert!(after < usual * 5 / 4, "{after} after {usual}");
     world.settle();
@@ -279,9 +338,8 @@ fn a_dated_copy_learns_the_outcome_after_an_outage() {
 }
 
 /// Pays a fee to a partition that is already down, until such payments are refused. The caller of
-/// the last one asks again every second, as if its answer had been lost. Gives the first answer, and
-/// the first repeat's that is not a refusal.
-fn repeat_a_deposit_on_a_dead_partition(is_dated: bool) -> [Answer; 2] {
+/// the last one asks again every second, as if its answer had been lost, and always learns it at once.
+fn repeat_a_deposit_on_a_dead_partition(is_dated: bool, timeout_us: Micros) {
     let (mut world, wallets) = running_with(|memory| memory.log_bytes = 256 << 10);
     pause(&mut world, 1);
     world.run_for(LIFE);
@@ -301,34 +359,60 @@ fn repeat_a_deposit_on_a_dead_partition(is_dated: bool) -> [Answer; 2] {
     });
     let (number, first) = paid.last().unwrap();
     let refused = Answer::Refused(Refusal::PartitionUnavailable(PartitionId(1)));
-    assert_eq!(ask(&mut world, fee(number), Wait::Outcome), refused);
-    let mut repeats = (0..2 * OUTAGE / SECOND).map(|_| {
-        world.run_for(SECOND);
-        ask(&mut world, fee(number), Wait::Outcome)
-    });
-    [first, repeats.find(|answer| *answer != refused).unwrap()]
+    assert_eq!(ask(&mut world, fee(1000), Wait::Outcome), refused);
+    for _ in 0..3 {
+        assert_eq!(ask_within(&mut world, fee(number), Wait::Outcome, timeout_us), first);
+        world.run_for(500 * MS);
+    }
 }
 
-/// Only records from before an outage are held, so this one ages while its repeats are refused.
 #[test]
-#[should_panic(expected = "the fee was paid twice")]
-fn known_issue_r1_a_deposit_on_a_partition_that_is_already_down_runs_once() {
-    let [first, repeat] = repeat_a_deposit_on_a_dead_partition(false);
-    let has_committed = matches!(repeat, Answer::Decided(_, Ok(_)));
-    assert!(!has_committed || repeat == first, "the fee was paid twice: {first:?}, {repeat:?}");
+fn a_deposit_on_a_partition_that_is_already_down_runs_once() {
+    // The second timeout ends before a throttled request would be refused.
+    for timeout_us in [SECOND, 200 * MS] {
+        repeat_a_deposit_on_a_dead_partition(false, timeout_us);
+    }
 }
 
 #[test]
 fn a_dated_deposit_on_a_partition_that_is_already_down_runs_once() {
-    let [first, repeat] = repeat_a_deposit_on_a_dead_partition(true);
-    assert!(repeat == first || repeat == Answer::Refused(Refusal::TooOld), "{repeat:?}");
+    repeat_a_deposit_on_a_dead_partition(true, SECOND);
 }
 
-/// The records from before the outage are held, and a lifetime's worth of new ones joins them.
+/// Its record has no partner, and is not held, but its key cannot be had until the outage ends.
 #[test]
-#[should_panic(expected = "during the outage: Refused(OverShare")]
-fn known_issue_h16_a_load_that_fits_its_quota_still_fits_while_another_partition_is_down() {
-    let (mut world, _) = running_with(|memory| memory.record_bytes = 16 << 10);
+fn a_repeat_learns_its_outcome_while_its_key_waits_for_a_dead_partition() {
+    let (mut world, wallets) = running();
+    let first = ask(&mut world, payment(&wallets[..1]), Wait::Outcome);
+    pause(&mut world, 1);
+    let trade = Draft { id: None, ..payment(&wallets) };
+    assert_eq!(ask(&mut world, trade, Wait::Outcome), Answer::Unknown);
+    let other = ask(&mut world, Draft { id: None, ..payment(&wallets[..1]) }, Wait::Outcome);
+    assert_eq!(other, Answer::Refused(Refusal::PartitionUnavailable(PartitionId(0))));
+    assert_eq!(ask(&mut world, payment(&wallets[..1]), Wait::Outcome), first);
+}
+
+/// The repeat holds the id's lock while it waits for a key, so not even a recall can read the record.
+#[test]
+fn a_record_does_not_age_while_a_repeat_of_it_is_stuck() {
+    let (mut world, wallets) = running();
+    let first = ask(&mut world, payment(&wallets[..1]), Wait::Outcome);
+    world.run_for(SECOND);
+    pause(&mut world, 1);
+    let trade = world.seal(Draft { id: None, ..payment(&wallets) });
+    world.submit(VIA, &trade, Wait::Outcome, SECOND);
+    world.run_for(10 * MS);
+    let repeat = ask(&mut world, payment(&wallets[..1]), Wait::Outcome);
+    assert!(matches!(repeat, Answer::Unknown | Answer::Saved(_)), "{repeat:?}");
+    world.run_for(OUTAGE);
+    world.demand_serving();
+    assert_eq!(ask(&mut world, payment(&wallets[..1]), Wait::Outcome), first);
+}
+
+/// One payment is stuck, and a lifetime's worth of others was made before it.
+#[test]
+fn a_load_that_fits_its_quota_still_fits_while_another_partition_is_down() {
+    let (mut world, wallets) = running_with(|memory| memory.record_bytes = 16 << 10);
     let wallet = [world.tag_on(PartitionId(0), "other")];
     let pay = |world: &mut World, when: &str| {
         let end = world.now() + 2 * LIFE;
@@ -341,5 +425,9 @@ fn known_issue_h16_a_load_that_fits_its_quota_still_fits_while_another_partition
     };
     pay(&mut world, "with no fault");
     pause(&mut world, 1);
+    let stuck = world.seal(payment(&wallets));
+    world.submit(VIA, &stuck, Wait::Outcome, SECOND);
     pay(&mut world, "during the outage");
+    pay(&mut world, "late in the outage");
+    pay(&mut world, "after the outage");
 }

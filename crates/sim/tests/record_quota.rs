@@ -93,17 +93,34 @@ fn the_quota_leaves_room_for_smaller_siblings_that_are_down_even_after_a_restart
     world.settle();
 }
 
+/// It hangs in repeats, and so keeps their records for longer than its siblings do.
 #[test]
 fn a_replica_that_hangs_at_its_quota_does_not_keep_it_shut() {
     let mut world = running(|_| {});
-    assert_eq!(flood(&mut world), Some(OVER_QUOTA));
+    let is_committed = |answer| matches!(answer, Answer::Decided(_, Ok(_)));
+    let read_16 = |world: &mut World| {
+        (0..16).all(|number| is_committed(recorded_read(world, &format!("read-{number}"))))
+    };
+    assert!(read_16(&mut world));
     world.run_for(SECOND);
-    restart_on_a_slow_disk(&mut world, replica(2), 100 * SECOND);
-    let cold = Draft { id: None, accesses: vec![Access::read("row")], op: Op::Read };
-    assert!(matches!(ask(&mut world, cold), Answer::Decided(_, Ok(_))));
+    world.crash(replica(2), 10 * MS);
+    world.run_for(SECOND);
+    world.demand_serving();
+    let mutations = vec![Mutation::Put("warm".into(), vec![7; 60_000].into())];
+    let op = Op::Update { checks: Vec::new(), mutations };
+    assert!(is_committed(ask(&mut world, Draft { id: None, accesses: Vec::new(), op })));
+    world.run_for(SECOND);
+    world.slow_down(replica(2), Slowness::Disk(100 * SECOND), 100 * SECOND);
+    assert!(read_16(&mut world));
     world.run_for(35 * SECOND);
+    for id in ["one", "two"] {
+        let read =
+            Draft { id: Some(id.into()), accesses: vec![Access::read("warm")], op: Op::Read };
+        assert!(is_committed(ask(&mut world, read)));
+    }
+    world.run_for(SECOND);
     let held = world.replica_status(replica(2)).unwrap().record_quota_percent;
-    assert!(held >= 100, "the hanging replica has dropped its records");
+    assert!(held >= 100, "the hanging replica has dropped its records: {held}");
     let answer = recorded_read(&mut world, "later");
     assert!(matches!(answer, Answer::Decided(_, Ok(_))), "{answer:?}");
 }
@@ -115,7 +132,9 @@ fn replicas_that_hang_behind_a_dead_sibling_keep_the_quota() {
     let mutations = vec![Mutation::Put("cold".into(), "1".into())];
     let op = Op::Update { checks: Vec::new(), mutations };
     ask(&mut world, Draft { id: None, accesses: Vec::new(), op });
-    let cold = Draft { id: None, accesses: vec![Access::read("cold")], op: Op::Read };
+    let cold =
+        Draft { id: Some("cold".into()), accesses: vec![Access::read("cold")], op: Op::Read };
+    ask(&mut world, cold.clone());
     recorded_read(&mut world, "first");
     world.run_for(SECOND);
     world.crash(replica(1), 10 * MS);

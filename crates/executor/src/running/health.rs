@@ -123,7 +123,7 @@ impl Running {
         let now = context.now;
         let serves = !self.audit.is_mute(now) && self.subscription.is_current(self.admitted(), now);
         let wait = context.tuning.executor.hold_records_after;
-        serves.then(|| Serving { newest_stuck: self.scheduler.newest_unfinished_for(wait) })
+        serves.then(|| Serving { stuck_buckets: self.scheduler.buckets_locked_for(wait) })
     }
 
     pub(super) fn is_fit_to_donate(&self, now: Time) -> bool {

@@ -41,6 +41,7 @@ use locks::{Blocked, Claims, Kind, Locks};
 use lockstep_model::{
     Counters, Digest, Epoch, Event, LogTime, Memory, PartitionId, Runtime, Settings, StateHash,
     Time, Topology,
+    ageing::BucketRange,
     log::Stamp,
     message::{Payer, Resent, Slices, Watermark},
     slice::{Inherited, LoanId},
@@ -73,6 +74,8 @@ pub struct Scheduler {
     pub hash_history: HashHistory,
     admitted: Stamp,
     time: LogTime,
+    /// No records are dropped before this.
+    next_sweep: LogTime,
     /// The rest of the last slice. These count as admitted, but have not asked for their locks.
     locals: Locals,
     /// A buffer for tasks on their way in.
@@ -148,6 +151,7 @@ impl Scheduler {
             hash_history: HashHistory::new(summary.sums),
             admitted: summary.admitted,
             time: summary.time,
+            next_sweep: summary.time,
             locals: Locals::default(),
             group: Vec::new(),
             tasks: Slab::new(),
@@ -330,7 +334,7 @@ impl Scheduler {
             self.locals = Locals::of(slice);
             self.slice_bytes += slice.bytes();
             self.hash_history.admit(slice.epoch, slice.time, slice.tasks());
-            if let Some(mark) = slice.service_mark {
+            if let Some(mark) = &slice.service_mark {
                 self.performer.state.records.age(mark, slice.time);
             }
             count += self.take_in(Task::cross_partition(slice), turn);
@@ -436,17 +440,32 @@ impl Scheduler {
         self.performer.exchange.inbox.take_overdue(oldest_open, now, &self.tuning, needs_of)
     }
 
-    /// The time of the newest epoch that is still unfinished, `wait` after it was ordered.
-    pub fn newest_unfinished_for(&self, wait: Duration) -> Option<LogTime> {
-        let open = self.hash_history.sums().open().map(|(_, time)| time);
-        open.take_while(|&time| time + wait <= self.time).last()
+    /// The buckets of the records, made or yet to be made, whose ids are locked by tasks that are
+    /// still unfinished `wait` after they were ordered.
+    pub fn buckets_locked_for(&self, wait: Duration) -> Vec<BucketRange> {
+        let is_old = |time: LogTime| time + wait <= self.time;
+        if !self.hash_history.sums().oldest().is_some_and(|(_, time)| is_old(time)) {
+            return Vec::new();
+        }
+        let old = self.tasks.iter().map(|(_, queued)| &queued.task).filter(|it| is_old(it.time));
+        let ids = old.filter_map(|task| Some((task.own_request()?, task.time)));
+        self.performer.state.records.buckets_of(ids)
     }
 
     /// Drops the idempotency records and module code that no task can need any more.
     pub fn expire(&mut self, counters: &mut Counters) {
         let State { records, catalog, .. } = &mut self.performer.state;
+        let now = self.locals.time().unwrap_or(self.time);
         let open = self.hash_history.sums().open().map(|(_, time)| time);
-        counters.add(Event::RecordsExpired, records.expire(self.time, open));
+        records.compact_ages(now, &Vec::from_iter(open));
+        if now >= self.next_sweep && records.has_expired(now) {
+            let locked = self.tasks.iter().filter_map(|(_, queued)| queued.task.own_request());
+            counters.add(Event::RecordsExpired, records.expire(now, locked.collect()));
+            // Stuck tasks keep theirs, and there may be too many tasks to look through often.
+            if records.has_expired(now) {
+                self.next_sweep = now + self.tuning.checkpoint_report_interval;
+            }
+        }
         catalog.prune(self.hash_history.complete());
     }
 
@@ -668,7 +687,9 @@ impl Scheduler {
 #[test]
 fn a_change_to_a_checkpoints_format_comes_with_a_new_version() {
     use lockstep_model::{
-        NodeId, assert_formats,
+        NodeId,
+        ageing::Age,
+        assert_formats,
         catalog::Revision,
         discovery::Discovery,
         slice::LoanKind,
@@ -677,9 +698,9 @@ fn a_change_to_a_checkpoints_format_comes_with_a_new_version() {
 
     use crate::checkpoint::{Label, Summary};
     assert_formats!(
-        (11, "7c0f1a3600b77890"),
+        (11, "2d63cf1fe716aab1"),
         [
-            NodeId, AccessKind, LoanKind, Condition, Mutation, Revision, Op, Discovery, Duty,
+            NodeId, AccessKind, LoanKind, Condition, Mutation, Revision, Op, Discovery, Duty, Age,
             Summary, Label
         ]
     );

@@ -231,8 +231,11 @@ impl Performer {
             None => state.records.get(request.id, task.time),
         });
 
-        let (exec_result, record) =
+        let (exec_result, mut record) =
             evaluate(txn, position, envelope.expired, prior, workspace, &state.catalog, runtime);
+        if let Some(record) = record.as_mut().filter(|_| !borrowing.loans.is_empty()) {
+            record.partners = txn.read_write_set.partners(self.topology);
+        }
 
         // A return may hold the writes of several tenants, so each is billed for its own.
         if borrowing.loans.iter().any(|used| used.returns()) {

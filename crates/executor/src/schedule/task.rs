@@ -264,6 +264,11 @@ impl Locals {
         Locals { epoch: slice.epoch, time: slice.time, sections: sections.collect() }
     }
 
+    /// `None` if none is left.
+    pub fn time(&self) -> Option<LogTime> {
+        (!self.sections.is_empty()).then_some(self.time)
+    }
+
     pub fn left(&self) -> usize {
         self.sections.iter().map(|(_, section)| section.count as usize).sum()
     }

@@ -3,6 +3,7 @@
 //! As rows they would double the work of a checkpoint. Instead they are appended to a bucket per
 //! earliest expiry, stored as a few large chunks, and dropped a bucket at a time. Whether a record
 //! counts [depends only on the log](lockstep_model::ageing), so replicas need not drop them in step.
+//! If an outage or a stuck task holds some of a bucket's records, the bucket is written anew with only those.
 //!
 //! A burst can put any amount in one bucket, so a bucket is a run of pages. That bounds both an
 //! offset in the index and a stored chunk.
@@ -12,14 +13,15 @@
 use std::{collections::BTreeMap, ops::RangeBounds};
 
 use lockstep_model::{
-    Blob, Change, Digest, LogTime, Settings, StateHash, Tenant, Zone,
-    ageing::{RecordAges, ServiceMark},
+    Blob, Change, Digest, LogTime, PartitionId, Settings, StateHash, Tenant, Zone,
+    ageing::{BucketRange, RecordAges, ServiceMark},
     codec::{self, Raw},
     quota,
     txn::IdempotencyRecord,
 };
 use serde::{Deserialize, Serialize};
 use slab::Slab;
+use smallvec::SmallVec;
 
 use super::{index::Index, layout};
 
@@ -83,6 +85,8 @@ struct Bucket {
     /// Where each chunk starts, and where the last one ends.
     chunks: Vec<usize>,
     chunked_bytes: usize,
+    /// Its [holders](RecordAges::holders) when it was last found to have no expired record.
+    holders: Option<usize>,
 }
 
 struct Page {
@@ -120,7 +124,7 @@ impl Records {
     }
 
     /// Takes in the mark of a slice with this time.
-    pub fn age(&mut self, mark: ServiceMark, time: LogTime) {
+    pub fn age(&mut self, mark: &ServiceMark, time: LogTime) {
         self.ages.advance(mark, time, &self.settings);
     }
 
@@ -146,7 +150,13 @@ impl Records {
 
     /// Whether any records that no longer count at `now` are still here.
     pub fn has_expired(&self, now: LogTime) -> bool {
-        self.buckets.range(..=now).any(|(&bucket, _)| !self.ages.is_live(bucket, now))
+        self.due(now).next().is_some()
+    }
+
+    fn due(&self, now: LogTime) -> impl Iterator<Item = LogTime> {
+        let old = self.buckets.range(..=now);
+        old.filter(move |(expiry, it)| self.ages.holders(**expiry, now) != it.holders)
+            .map(|it| *it.0)
     }
 
     pub fn retired(&self) -> StateHash {
@@ -162,8 +172,19 @@ impl Records {
     #[inline]
     pub fn get(&self, id: Digest, time: LogTime) -> Option<IdempotencyRecord> {
         let place = self.find(id)?;
-        let live = self.ages.is_live(self.pages[place.page as usize].expiry, time);
-        live.then(|| codec::decode(self.at(place)).expect("records are encoded here"))
+        let record: IdempotencyRecord =
+            codec::decode(self.at(place)).expect("records are encoded here");
+        let bucket = self.pages[place.page as usize].expiry;
+        self.ages.is_live(bucket, &record.partners, time).then_some(record)
+    }
+
+    /// The buckets that transactions with these ids and times would read or add to.
+    pub fn buckets_of(&self, ids: impl Iterator<Item = (Digest, LogTime)>) -> Vec<BucketRange> {
+        let buckets = ids.flat_map(|(id, time)| {
+            let present = self.find(id).map(|place| self.pages[place.page as usize].expiry);
+            present.into_iter().chain([self.settings.record_expiry(time)])
+        });
+        BucketRange::covering(buckets.collect(), &self.settings)
     }
 
     /// Whether no record of this id can expire between the two times, even one that is yet to be made.
@@ -199,44 +220,62 @@ impl Records {
         bucket.chunked_bytes = bucket.bytes;
     }
 
-    /// Drops the buckets that have expired by `now`, except those that an unfinished transaction
-    /// could still read or add to. `open` holds the times of those, ascending. Returns how many.
-    pub fn expire(&mut self, now: LogTime, open: impl Iterator<Item = LogTime>) -> usize {
-        let open = Vec::from_iter(open);
-        self.ages.compact(now, &open);
-        let mut open = open.into_iter().peekable();
-        let mut unneeded = Vec::new();
-        for &expiry in self.buckets.keys().take_while(|&&expiry| expiry <= now) {
-            while open.next_if(|&time| self.settings.record_expiry(time) < expiry).is_some() {}
-            if !self.ages.is_live(expiry, open.peek().copied().unwrap_or(now)) {
-                unneeded.push(expiry);
-            }
-        }
-        for &expiry in &unneeded {
-            let bucket = self.buckets.remove(&expiry).expect("just listed");
-            for page in bucket.pages {
-                let data = self.pages.remove(page as usize).data;
-                let mut rest = &data[..];
-                while !rest.is_empty() {
-                    let offset = (data.len() - rest.len()) as u32;
-                    let record = codec::take(&mut rest).expect("records are encoded here");
-                    self.index.remove(id_of(record).short(), Place { page, offset });
-                    self.bytes -= record.len() + INDEX_BYTES;
-                    let held =
-                        self.tenant_bytes.get_mut(&tenant_of(record)).expect("it was counted");
-                    *held -= record.len() + INDEX_BYTES;
-                }
-            }
-            self.tenant_bytes.retain(|_, held| *held > 0);
-            self.retired += bucket.hash;
-            self.changes
-                .extend(bucket.chunks.iter().map(|&at| (layout::chunk_key(expiry, at), None)));
-        }
+    /// `open` holds the times of the unfinished transactions, ascending.
+    pub fn compact_ages(&mut self, now: LogTime, open: &[LogTime]) {
+        self.ages.compact(now, open);
+    }
+
+    /// Drops the records that have expired by `now`, except those of the `locked` ids, which
+    /// earlier transactions have yet to read. Returns from how many buckets.
+    pub fn expire(&mut self, now: LogTime, mut locked: Vec<Digest>) -> usize {
+        locked.sort_unstable();
+        let due = Vec::from_iter(self.due(now));
+        due.iter().for_each(|&expiry| self.sweep(expiry, now, &locked));
         if self.buckets.is_empty() {
             assert_eq!(self.bytes, 0, "expired records still count against the budget");
             assert!(self.tenant_bytes.is_empty(), "expired records still count against a tenant");
         }
-        unneeded.len()
+        due.len()
+    }
+
+    /// Drops a bucket, and then puts back those of its records that still count or are locked.
+    fn sweep(&mut self, expiry: LogTime, now: LogTime, locked: &[Digest]) {
+        let bucket = self.buckets.remove(&expiry).expect("it is due");
+        let mut holders = self.ages.holders(expiry, now);
+        let (may_be_held, mut held) = (holders != Some(0), Vec::new());
+        for page in bucket.pages {
+            let data = self.pages.remove(page as usize).data;
+            let mut rest = &data[..];
+            while !rest.is_empty() {
+                let place = Place { page, offset: (data.len() - rest.len()) as u32 };
+                let record = codec::take(&mut rest).expect("records are encoded here");
+                let id = id_of(record);
+                let is_locked = locked.binary_search(&id).is_ok();
+                let is_held =
+                    || may_be_held && self.ages.is_live(expiry, &partners_of(record), now);
+                // A later record of the same id may have taken this one's place in the index.
+                if (is_locked || is_held())
+                    && self.index.find(id.short(), |it| it == place).is_some()
+                {
+                    codec::append(&mut held, &Raw(record));
+                    holders = holders.filter(|_| !is_locked);
+                }
+                self.index.remove(id.short(), place);
+                self.bytes -= record.len() + INDEX_BYTES;
+                let used = self.tenant_bytes.get_mut(&tenant_of(record)).expect("it was counted");
+                *used -= record.len() + INDEX_BYTES;
+            }
+        }
+        self.tenant_bytes.retain(|_, used| *used > 0);
+        self.retired += bucket.hash;
+        self.changes.extend(bucket.chunks.iter().map(|&at| (layout::chunk_key(expiry, at), None)));
+
+        for record in codec::each(&held) {
+            let hash = self.append(expiry, record);
+            self.retired -= hash;
+        }
+        self.unstored_bytes += held.len();
+        self.buckets.entry(expiry).and_modify(|bucket| bucket.holders = holders);
     }
 
     /// The expiries that divide the records into four runs of about equal size.
@@ -297,6 +336,7 @@ impl Records {
         codec::append(data, &Raw(record));
         bucket.bytes = *start + data.len();
         bucket.hash += hash;
+        bucket.holders = None;
         self.index.insert(id.short(), Place { page, offset });
         self.bytes += record.len() + INDEX_BYTES;
         *self.tenant_bytes.entry(tenant_of(record)).or_default() += record.len() + INDEX_BYTES;
@@ -324,6 +364,10 @@ fn tenant_of(record: &[u8]) -> Tenant {
     codec::decode(&record[size_of::<Digest>()..]).expect("a record's tenant follows its id")
 }
 
+fn partners_of(record: &[u8]) -> SmallVec<[PartitionId; 4]> {
+    codec::decode::<IdempotencyRecord>(record).expect("records are encoded here").partners
+}
+
 /// What a stored chunk adds to the state hash, or `None` if it is not a run of records.
 pub fn hash_of_chunk(mut chunk: &[u8]) -> Option<StateHash> {
     let mut hash = StateHash::default();
@@ -335,7 +379,7 @@ pub fn hash_of_chunk(mut chunk: &[u8]) -> Option<StateHash> {
 
 #[cfg(test)]
 mod tests {
-    use lockstep_model::{Position, limits};
+    use lockstep_model::{Position, ageing::Hold, limits};
 
     use super::*;
 
@@ -349,6 +393,7 @@ mod tests {
             fingerprint: [0; 8],
             position: Position::default(),
             outcome: outcome.clone(),
+            partners: SmallVec::new(),
         };
         let mut records = Records::new(settings, StateHash::default());
         let (mut hash, mut stored) = (StateHash::default(), Vec::new());
@@ -368,11 +413,11 @@ mod tests {
         for mut records in [records, restored] {
             assert!((0..count).map(record).all(|made| records.get(made.id, time) == Some(made)));
             assert!(records.take_changes().is_empty());
-            let mark = ServiceMark { served: 2 * settings.request_ttl, held_through: None };
+            let mark = ServiceMark { served: 2 * settings.request_ttl, hold: Default::default() };
             let (first, last) = (time + settings.copy_lifetime, time + mark.served);
-            [first, last].into_iter().for_each(|time| records.age(mark, time));
-            assert_eq!(records.expire(last, std::iter::empty()), 0);
-            assert_eq!(records.expire(last + settings.epoch_interval, std::iter::empty()), 1);
+            [first, last].into_iter().for_each(|time| records.age(&mark, time));
+            assert_eq!(records.expire(last, Vec::new()), 0);
+            assert_eq!(records.expire(last + settings.epoch_interval, Vec::new()), 1);
             assert_eq!((records.bytes(), records.retired()), (0, hash));
             assert_eq!(records.get(record(count - 1).id, time), None);
             assert_eq!(records.take_changes(), deleted);
@@ -382,6 +427,42 @@ mod tests {
     #[test]
     fn records_that_expire_together_are_held_and_stored_in_pieces() {
         flood(&Settings { fragment_bytes: 1000, ..Settings::default() }, 101, 100);
+    }
+
+    #[test]
+    fn the_records_that_an_outage_holds_outlast_their_bucket_and_a_restart() {
+        let (settings, made) = (Settings::default(), LogTime::default());
+        let [free, held] = [1, 2].map(|partner| IdempotencyRecord {
+            id: Digest([partner; 16]),
+            tenant: Tenant::ANYONE,
+            fingerprint: [0; 8],
+            position: Position::default(),
+            outcome: Blob::default(),
+            partners: [PartitionId(partner.into())].into_iter().collect(),
+        });
+        let mut records = Records::new(&settings, StateHash::default());
+        let [free_hash, held_hash] = [&free, &held].map(|record| records.insert(record, made));
+        let key = records.take_changes().remove(0).0;
+        let serve = |records: &mut Records, lives: u32, partners| {
+            let hold = Hold { buckets: Vec::new(), partners };
+            let time = made + settings.copy_lifetime + lives * settings.record_life();
+            records.age(&ServiceMark { served: settings.record_life(), hold }, time);
+            let now = time + settings.epoch_interval;
+            records.expire(now, Vec::new());
+            assert!(!records.has_expired(now));
+            [&free, &held].map(|record| records.get(record.id, now).is_some())
+        };
+        assert_eq!(serve(&mut records, 0, Vec::new()), [true, true]);
+        assert_eq!(serve(&mut records, 1, held.partners.to_vec()), [false, true]);
+        assert_eq!(records.retired(), free_hash);
+
+        let [(changed, Some(chunk))] = &records.take_changes()[..] else { panic!("not one chunk") };
+        assert_eq!((changed, hash_of_chunk(chunk)), (&key, Some(held_hash)));
+        let mut records = Records::new(&settings, free_hash).with_ages(records.ages().clone());
+        records.restore(layout::chunk_expiry(&key).unwrap(), chunk);
+        assert_eq!(serve(&mut records, 2, held.partners.to_vec()), [false, true]);
+        assert_eq!(serve(&mut records, 3, Vec::new()), [false, false]);
+        assert_eq!((records.bytes(), records.take_changes()), (0, vec![(key, None)]));
     }
 
     #[test]

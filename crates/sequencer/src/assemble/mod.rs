@@ -79,7 +79,7 @@ struct Draft {
     rounds: [(Vec<u8>, HostedDraft); ROUNDS],
     cross_partition: u32,
     locals: Vec<(Envelope, Section)>,
-    service_mark: Option<ServiceMark>,
+    service_mark: Option<Box<ServiceMark>>,
 }
 
 /// Where a cross-partition transaction is in the log.
@@ -231,8 +231,8 @@ fn slice(
     lane: LaneId,
 ) -> (Vec<(PartitionId, Slice)>, LoanCounts) {
     let mut drafts = BTreeMap::<PartitionId, Draft>::new();
-    for &(partition, mark) in marks.iter().filter(|(it, _)| topology.dispatcher_of(*it) == lane) {
-        drafts.entry(partition).or_default().service_mark = Some(mark);
+    for (partition, mark) in marks.iter().filter(|(it, _)| topology.dispatcher_of(*it) == lane) {
+        drafts.entry(*partition).or_default().service_mark = Some(mark.clone().into());
     }
     let envelope = |batch: &Batch, offsets: Offsets, ordinal| Envelope {
         index: offsets.index_of(ordinal),

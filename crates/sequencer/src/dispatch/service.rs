@@ -1,22 +1,19 @@
 //! Writes the [service marks](lockstep_model::ageing) by which idempotency records age.
 //!
 //! A partition *serves* while one of its replicas says that it is up to date, and gateways let
-//! requests through to it, which they cannot once the logs are full. Each of its lane's sequencers
+//! requests through to it, which they cannot once a log is full. Each of its lane's sequencers
 //! adds up that time, and the one that leads writes the sum in a mark. The mark holds the records
-//! that were made before
-//!
-//! - the newest transaction that is stuck on the partition, which may not have run, and
-//! - the present outage of any other partition, since repeats that name that one are refused.
-//!
-//! Sequencers tell each other when each outage began. One that has restarted would otherwise take
-//! the outage for a new one, and hold another lifetime's worth of records.
+//! of the ids that are stuck on the partition, and those that have a partner that is down.
 //!
 //! Invariant: a missing mark, or one that holds too much, only keeps records for longer.
 
 use std::{collections::BTreeMap, time::Duration};
 
 use lockstep_model::{
-    Epoch, LogTime, PartitionId, Time, Zone, ageing::ServiceMark, log::LaneEntry, message::Serving,
+    Epoch, LogTime, PartitionId, Time, Zone,
+    ageing::{Hold, ServiceMark},
+    log::LaneEntry,
+    message::Serving,
 };
 
 use crate::{context::Context, epochs::Chain, lane::Lane};
@@ -27,22 +24,16 @@ type Marks = BTreeMap<PartitionId, ServiceMark>;
 pub struct Service {
     /// The last word of each replica that is up to date, and when it came.
     reports: BTreeMap<PartitionId, [Option<(Serving, Time)>; 3]>,
-    /// For each partition of the cluster that is down.
-    outages: BTreeMap<PartitionId, Outage>,
+    /// When this sequencer last found its own log shut.
+    shut_at: Option<Time>,
+    /// Until when some sequencer's word counts that its log is. A caller may know only that one.
+    shut_until: Time,
     /// For the partitions that have served since marks were last due.
     marks: Marks,
     /// The truncation point, and when this sequencer first saw it.
     trimmed: (Epoch, LogTime),
-    first_look: Option<LogTime>,
     last_look: LogTime,
     next_marks: Option<LogTime>,
-}
-
-struct Outage {
-    /// When this sequencer first saw it.
-    noticed: LogTime,
-    /// The latest start that any sequencer has seen, since one may have missed a break in it.
-    began: Option<LogTime>,
 }
 
 impl Service {
@@ -50,20 +41,16 @@ impl Service {
         self.reports.entry(partition).or_default()[zone.index()] = it.map(|it| (it, now));
     }
 
-    /// The outages that have lasted long enough to hold records, and when each began.
-    pub fn outages(&self, context: &Context) -> impl Iterator<Item = (PartitionId, LogTime)> {
-        let wait = context.tuning.executor.hold_records_after;
-        let long = self.outages.iter().filter(move |(_, it)| it.noticed + wait <= self.last_look);
-        long.map(|(&partition, it)| (partition, it.began.unwrap_or(it.noticed)))
+    /// Whether this sequencer's log may refuse even a look-up. It says no once it is out of touch,
+    /// since the others then serve without it.
+    pub fn is_shut(&self, context: &Context) -> bool {
+        let lifetime = context.tuning.sequencer.dispatch.checkpoint_report_lifetime;
+        self.shut_at.is_some_and(|at| context.now - at < lifetime)
     }
 
-    /// Takes in another sequencer's [outages](Service::outages).
-    pub fn hear_outages(&mut self, outages: &[(PartitionId, LogTime)]) {
-        for (partition, began) in outages {
-            if let Some(outage) = self.outages.get_mut(partition) {
-                outage.began = outage.began.max(Some(*began));
-            }
-        }
+    pub fn hear_of_shut_log(&mut self, context: &Context) {
+        self.shut_until =
+            context.now + context.tuning.sequencer.dispatch.checkpoint_report_lifetime;
     }
 
     /// To be called while this sequencer is in touch.
@@ -84,7 +71,9 @@ impl Service {
         // A full log refuses look-ups too. One that is still being trimmed refuses only a flood.
         let is_untrimmed = self.trimmed.1 + context.tuning.executor.hold_records_after <= time;
         let is_shut = lane.is_full(context) || (is_untrimmed && lane.may_refuse(chain, context));
-        let marks = self.look(is_down, is_shut, time, context);
+        self.shut_at = is_shut.then_some(context.now);
+        let down = Vec::from_iter(context.topology.all_partitions().filter(|&it| is_down(it)));
+        let marks = self.look(&down, is_shut || context.now < self.shut_until, time, context);
         if lane.group.is_leader() && !marks.is_empty() {
             lane.append(&LaneEntry::ServiceMarks(Vec::from_iter(marks)), context);
         }
@@ -94,38 +83,28 @@ impl Service {
     /// that are due.
     fn look(
         &mut self,
-        is_down: impl Fn(PartitionId) -> bool,
+        down: &[PartitionId],
         is_shut: bool,
         time: LogTime,
         context: &Context,
     ) -> Marks {
-        let is_new = time
-            < *self.first_look.get_or_insert(time) + context.tuning.executor.hold_records_after;
-        for partition in context.topology.all_partitions() {
-            if is_down(partition) {
-                let began = (!is_new).then_some(time);
-                self.outages.entry(partition).or_insert(Outage { noticed: time, began });
-            } else {
-                self.outages.remove(&partition);
-            }
-        }
         // After a longer gap, this sequencer was paused or cut off, and knows nothing of that time.
         let gap_ms = time.millis - std::mem::replace(&mut self.last_look, time).millis;
         let gap =
             Duration::from_millis(gap_ms).min(context.tuning.sequencer.ordering.max_time_step);
-        let holds = if is_shut { Vec::new() } else { self.holds(context) };
+        let holds = if is_shut { Vec::new() } else { self.holds(down, context) };
 
         // A mark holds for all of its time, so it ends when its hold changes. Otherwise brief
-        // outages in close succession would let no record age anywhere.
-        let has_changed = holds.iter().any(|(partition, held_through)| {
-            self.marks.get(partition).is_some_and(|mark| mark.held_through != *held_through)
+        // outages in close succession would hold records for ever.
+        let has_changed = holds.iter().any(|(partition, hold)| {
+            self.marks.get(partition).is_some_and(|mark| mark.hold != *hold)
         });
         let next = time + context.tuning.sequencer.dispatch.service_mark_interval;
         let is_due = time >= *self.next_marks.get_or_insert(next);
         let ended = has_changed.then(|| std::mem::take(&mut self.marks));
-        for (partition, held_through) in holds {
+        for (partition, hold) in holds {
             let mark = self.marks.entry(partition).or_default();
-            (mark.served, mark.held_through) = (mark.served + gap, held_through);
+            (mark.served, mark.hold) = (mark.served + gap, hold);
         }
         if is_due || has_changed {
             self.next_marks = Some(next);
@@ -133,16 +112,20 @@ impl Service {
         ended.or_else(|| is_due.then(|| std::mem::take(&mut self.marks))).unwrap_or_default()
     }
 
-    /// The partitions that serve, each with the time up to which its records are held.
-    fn holds(&self, context: &Context) -> Vec<(PartitionId, Option<LogTime>)> {
-        let newest_outage = self.outages(context).map(|(_, began)| began).max();
+    /// The partitions that serve, each with the records that it must hold.
+    fn holds(&self, down: &[PartitionId], context: &Context) -> Vec<(PartitionId, Hold)> {
         let lifetime = context.tuning.sequencer.dispatch.checkpoint_report_lifetime;
-        let up = self.reports.iter().filter(|(it, _)| !self.outages.contains_key(it));
+        let up = self.reports.iter().filter(|(it, _)| down.binary_search(it).is_err());
         let holds = up.filter_map(|(&partition, reports)| {
             let recent = reports.iter().flatten().filter(|(_, at)| context.now - *at < lifetime);
-            // The quickest replica gives the answers.
-            let stuck = recent.map(|(serving, _)| serving.newest_stuck).min()?;
-            Some((partition, stuck.max(newest_outage)))
+            let stuck = recent.map(|(serving, _)| &serving.stuck_buckets);
+            // The quickest replica gives the answers. But during an outage, gateways refuse what is
+            // stuck on any replica.
+            let is_free = stuck.clone().map(Vec::is_empty).max()? && down.is_empty();
+            let mut buckets = Vec::from_iter(stuck.flatten().copied().filter(|_| !is_free));
+            buckets.sort_unstable();
+            buckets.dedup();
+            Some((partition, Hold { buckets, partners: down.to_vec() }))
         });
         holds.collect()
     }
@@ -172,29 +155,18 @@ mod tests {
         let (me, topology) =
             (NodeId::Sequencer(LaneId(0), Zone(0)), Topology { partitions: 2, lanes: 1 });
         let context = Context::new(me, topology, Settings::default(), 1, Time::default());
-        service.hear(HEALTHY, Zone(0), Some(Serving { newest_stuck: None }), context.now);
+        service.hear(HEALTHY, Zone(0), Some(Serving::default()), context.now);
         let marks = seconds.filter_map(|second| {
-            let is_down = |partition| partition == OTHER && is_other_down(second);
-            service.look(is_down, false, at(second), &context).remove(&HEALTHY)
+            let down = Vec::from_iter(is_other_down(second).then_some(OTHER));
+            service.look(&down, false, at(second), &context).remove(&HEALTHY)
         });
         marks.collect()
     }
 
     #[test]
     fn records_age_between_the_outages_of_a_partition_that_keeps_failing() {
-        // Each outage lasts 7 s, of which the last 2 s hold records.
-        let marks = watch(&mut Service::default(), 0..900, |second| second % 9 >= 2);
-        let free = marks.iter().filter(|mark| mark.held_through.is_none());
-        assert_eq!(free.map(|mark| mark.served.as_secs()).sum::<u64>(), 699);
-    }
-
-    #[test]
-    fn a_sequencer_that_slept_through_a_break_in_an_outage_learns_when_it_began_again() {
-        let service = &mut Service::default();
-        watch(service, 0..100, |second| second >= 50);
-        service.hear_outages(&[(OTHER, at(800))]);
-        service.hear_outages(&[(OTHER, at(20))]);
-        let marks = watch(service, 900..930, |_| true);
-        assert_eq!(marks.last().unwrap().held_through, Some(at(800)));
+        let marks = watch(&mut Service::default(), 0..901, |second| second % 9 < 7);
+        let free = marks.iter().filter(|mark| mark.hold.partners.is_empty());
+        assert_eq!(free.map(|mark| mark.served.as_secs()).sum::<u64>(), 200);
     }
 }

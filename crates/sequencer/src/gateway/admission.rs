@@ -12,7 +12,7 @@
 use std::time::Duration;
 
 use lockstep_model::{
-    Allowance, Event, HashMap, NodeId, PartitionId, Tenant, Time, Topology, limits,
+    Allowance, Event, HashMap, NodeId, PartitionId, Tenant, Time, Topology,
     message::{Class, Flow, GateId, HealthIssue, Payer, RoomForDeposits, fingerprint},
     quota, tag_of,
 };
@@ -302,7 +302,7 @@ impl Admission {
                     context.tuning.sequencer.admission.room,
                 ));
             }
-            let bytes = charge.allowance.bytes().min(limits::RECORDED_BYTES);
+            let bytes = charge.allowance.bytes().min(submission.max_recorded_bytes);
             (*held, charge.record) = (*held + bytes, Some((partition, bytes as u32)));
         }
         // The sequencer's gate comes first. Parts that had passed their partitions' gates would gather

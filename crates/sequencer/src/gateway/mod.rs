@@ -29,6 +29,8 @@
 //!   request (`IdReused`), or the keys have changed under it too often (`Stale`).
 //! - When it was first sent too long ago to run, and its id is not on record (`TooOld`).
 //!
+//! A request that may be a repeat is refused only after a `recall` has looked for its record.
+//!
 //! The frontend refuses some requests before they get here: for a bad token, a malformed request or
 //! a lack of memory.
 //!
@@ -48,6 +50,7 @@ mod gate;
 mod health;
 mod lines;
 mod proposals;
+mod recall;
 mod recon;
 mod request;
 mod search;
@@ -215,11 +218,11 @@ impl Gateway {
             };
             submission.timeout = left;
         }
-        self.next_expiry = self.next_expiry.min(context.now + submission.timeout);
         if !submission.discovers {
             self.busiest.see(&submission, context.now);
         }
         let slot = self.requests.insert(submission_id, submission, payer, deadline, context.now);
+        self.next_expiry = self.next_expiry.min(self.requests[slot].last_call(context));
         if let Some(recon) = &mut self.requests[slot].recon {
             recon.is_optimistic = estimate.usually_declares_enough();
         }
@@ -507,17 +510,13 @@ impl Gateway {
         context.counters.add(Event::Throttled, usize::from(since == context.now));
         request.stage = Stage::Throttled(reason, since);
         let queue = Queue { throttle_reason: reason, payer, refusable: request.live_copies == 0 };
-        if queue.refusable && matches!(reason, ThrottleReason::OverQuota(_)) {
-            // Records expire over minutes, so waiting would only gather a burst that overshoots the
-            // quota. But the request may be a repeat, which needs no room and is owed its outcome.
-            let home = request.submission.recorded_on.expect("only a record meets that quota");
-            let recall = request.submission.recall(Refusal::RecordQuota(home), context.topology);
-            (request.recon, request.min_allowance) = (None, recall.min_allowance);
-            self.requests.replace_submission(slot, recall);
-            self.offer(slot, context);
+        let wait = context.tuning.sequencer.admission.max_throttle_wait;
+        // Records expire over minutes, so waiting would only gather a burst that overshoots the quota.
+        let is_over_quota = queue.refusable && matches!(reason, ThrottleReason::OverQuota(_));
+        if is_over_quota || request.deferred_refusal().is_some() {
+            self.finish(slot, Answer::Refused(reason.refusal(wait)), context);
         } else if queue.refusable && self.throttle_queue.turns_away(queue) {
             context.counters.count(Event::ThrottleQueueFull);
-            let wait = context.tuning.sequencer.admission.max_throttle_wait;
             self.finish(slot, Answer::Refused(reason.refusal(wait)), context);
         } else {
             self.throttle_queue.enter(queue, handle);
@@ -552,6 +551,7 @@ impl Gateway {
         let GatewayTuning { sweep_interval, expiry_interval, forget_after, recon_timeout, .. } =
             context.tuning.sequencer.gateway;
         let is_any_down = self.admission.down().next().is_some();
+        self.recall_at_last_call(context);
         let look_at = |request: &Request| match (request.stage, &request.recon) {
             (Stage::InRecon, Some(recon)) if let Some(hop) = recon.hop => {
                 hop.started + recon_timeout
@@ -559,7 +559,8 @@ impl Gateway {
             (Stage::AtGates(since, _), _) if is_any_down => since + max_wait,
             _ => request.expires,
         };
-        let earliest = self.requests.iter().map(|(_, it)| look_at(it).min(it.expires)).min();
+        let due = |it: &Request| look_at(it).min(it.last_call(context));
+        let earliest = self.requests.iter().map(|(_, it)| due(it)).min();
         self.next_expiry = earliest.unwrap_or(now).max(now + expiry_interval);
         let late = self.requests.iter().filter(|(_, request)| {
             now + expiry_interval >= request.expires || now >= look_at(request)
@@ -673,6 +674,7 @@ impl Gateway {
     #[inline]
     fn finish(&mut self, slot: usize, answer: Answer, context: &mut Context) {
         self.end_charge(slot);
+        let Some(answer) = self.recall_before(slot, answer, context) else { return };
         let Request { submission_id, live_copies, .. } = self.requests.remove(slot);
         if let Some(submission_id) = submission_id {
             if let Answer::Refused(refusal) = answer {

@@ -32,6 +32,8 @@ pub struct Requests {
     /// What they take, in all and by the payer that each arrived in.
     bytes: usize,
     payer_bytes: BTreeMap<Payer, usize>,
+    /// How many recalls stand in for requests that were [shed](Refusal::is_shed).
+    shed_recalls: BTreeMap<Payer, usize>,
     max_bytes: usize,
     /// No request counts as less, which is what holds a payer to `max_requests`.
     min_request_bytes: usize,
@@ -94,7 +96,15 @@ impl Requests {
     pub fn new(max_bytes: usize, max_requests: usize) -> Requests {
         let (slots, payer_bytes) = (Slab::with_capacity(max_requests), BTreeMap::new());
         let min_request_bytes = quota(max_bytes, 0) / max_requests;
-        Requests { slots, bytes: 0, payer_bytes, max_bytes, min_request_bytes, last_serial: 0 }
+        Requests {
+            slots,
+            bytes: 0,
+            payer_bytes,
+            shed_recalls: BTreeMap::new(),
+            max_bytes,
+            min_request_bytes,
+            last_serial: 0,
+        }
     }
 
     pub fn len(&self) -> usize {
@@ -122,6 +132,9 @@ impl Requests {
         let bytes = self.bytes_of(submission);
         self.bytes += bytes;
         *self.payer_bytes.entry(payer).or_default() += bytes;
+        if submission.if_not_on_record.is_some_and(Refusal::is_shed) {
+            *self.shed_recalls.entry(payer).or_default() += 1;
+        }
     }
 
     #[inline]
@@ -129,6 +142,14 @@ impl Requests {
         let bytes = self.bytes_of(submission);
         self.bytes -= bytes;
         *self.payer_bytes.get_mut(&payer).expect("it was reserved") -= bytes;
+        if submission.if_not_on_record.is_some_and(Refusal::is_shed) {
+            *self.shed_recalls.get_mut(&payer).expect("it was counted") -= 1;
+        }
+    }
+
+    /// Those of this request's payer.
+    pub fn shed_recalls(&self, slot: usize) -> usize {
+        self.shed_recalls.get(&self.slots[slot].payer).copied().unwrap_or(0)
     }
 
     pub fn iter(&self) -> impl Iterator<Item = (usize, &Request)> {
@@ -191,6 +212,16 @@ impl Requests {
         self.release(&old, payer);
     }
 
+    /// Puts a recall in the place of a request that has no charge. No old handle finds it.
+    pub fn start_over(&mut self, slot: usize, recall: Submission) {
+        self.last_serial = self.last_serial.wrapping_add(1);
+        let request = &mut self.slots[slot];
+        assert_eq!(request.live_copies, 0, "a recall replaces a request that may yet run");
+        (request.serial, request.stage) = (self.last_serial, Stage::Ready);
+        (request.copies, request.recon, request.min_allowance) = (0, None, recall.min_allowance);
+        self.replace_submission(slot, recall);
+    }
+
     #[inline]
     pub fn remove(&mut self, slot: usize) -> Request {
         let request = self.slots.remove(slot);
@@ -201,6 +232,7 @@ impl Requests {
             // Iterating visits vacant slots too, and a burst leaves many.
             self.slots.clear();
             self.payer_bytes.clear();
+            self.shed_recalls.clear();
         }
         request
     }
@@ -233,6 +265,7 @@ impl Request {
     /// What can be said of it when its time is up.
     pub fn last_answer(&self, now: Time) -> Answer {
         match (self.saved, self.live_copies, self.stage) {
+            _ if let Some(refusal) = self.deferred_refusal() => Answer::Refused(refusal),
             (Some(position), ..) => Answer::Saved(position),
             (None, 1.., _) => Answer::Unknown,
             (None, 0, Stage::Throttled(reason, since)) => {

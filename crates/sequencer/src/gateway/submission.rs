@@ -13,6 +13,7 @@ use lockstep_model::{
     Allowance, Blob, LogTime, Outcome, PartitionId, Position, Settings, Size, Slot, Tenant,
     Topology, Weight, catalog, codec,
     discovery::Discovery,
+    limits,
     message::{GateId, StuckLocks, fingerprint},
     tag_of,
     txn::{Op, ReadWriteSet, Txn},
@@ -64,8 +65,12 @@ pub struct Submission {
     id_lock: Option<(PartitionId, u64)>,
     /// The partition on which it would leave an idempotency record.
     pub(super) recorded_on: Option<PartitionId>,
+    /// The most that the outcome in that record can take, whatever its allowance.
+    pub(super) max_recorded_bytes: usize,
     /// Whether a different request may have left a record under its id. It would then not run.
     may_lose_id: bool,
+    /// Whether an earlier attempt may have left its record.
+    pub(super) may_be_repeat: bool,
     /// A hash of its procedure, or else of its kind of operation, by which costs are estimated.
     /// A request that is heavy by its own size counts as another kind for each size.
     pub(super) kind: u8,
@@ -180,7 +185,12 @@ impl Submission {
             only_deposits_on: only_deposits_on(&tags, request_on, topology),
             encoded,
             recorded_on,
+            max_recorded_bytes: match txn.op {
+                Op::Update { .. } => limits::MESSAGE_BYTES,
+                _ => limits::RECORDED_BYTES,
+            },
             may_lose_id: recorded_on.is_some(),
+            may_be_repeat: recorded_on.is_some(),
             likely_host,
             shareable,
             kind: (kind_of(txn) as u8)
@@ -218,6 +228,12 @@ impl Submission {
     #[inline]
     pub fn with_random_id(self) -> Submission {
         Submission { may_lose_id: false, ..self }
+    }
+
+    /// Says that its caller gave no id, so that it is no repeat and can be saved.
+    #[inline]
+    pub fn anonymous(self) -> Submission {
+        Submission { may_be_repeat: false, ..self.with_random_id() }
     }
 
     /// Gives the newest log time that its caller knew before the first attempt.
@@ -400,6 +416,11 @@ impl Refusal {
             Refusal::Overloaded => Some(Duration::from_secs(1)),
             _ => None,
         }
+    }
+
+    /// Whether it is for sending more than there is time for.
+    pub(super) fn is_shed(self) -> bool {
+        matches!(self, Refusal::OverShare { .. } | Refusal::HotKey { .. })
     }
 
     /// Whether the same request may succeed later.

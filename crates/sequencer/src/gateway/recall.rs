@@ -1,0 +1,98 @@
+//! Answers a repeat from its record, when the request itself cannot be admitted.
+//!
+//! # The problem
+//!
+//! A gateway cannot tell a repeat from a new request. If it refused both for as long as some key,
+//! partition or quota is unavailable, the record would expire meanwhile, and the first repeat to be
+//! admitted would run again.
+//!
+//! # The idea
+//!
+//! Whatever the reason for a refusal, the request is first replaced with a *recall*. That names only
+//! the id, leaves no record, and has a flow of its own at the gates. If it finds the record, the caller
+//! gets the outcome. Otherwise the caller gets the refusal. While an outage stops the recall too, the
+//! record [does not age](lockstep_model::ageing).
+//!
+//! Invariant: a recall has no effect, and takes over only from a request that has no live copy.
+
+use lockstep_model::Time;
+
+use super::{Answer, Gateway, Refusal, Request, Stage};
+use crate::context::Context;
+
+/// How many of a payer's requests that were shed at gates may be recalled at a time. Shedding must
+/// stay cheaper than running, so in its own flood a repeat may need several tries.
+const MAX_SHED_RECALLS: usize = 32;
+
+impl Gateway {
+    /// Gives the answer with which a request ends, or `None` if a recall has taken its place.
+    #[inline]
+    pub(super) fn recall_before(
+        &mut self,
+        slot: usize,
+        answer: Answer,
+        context: &mut Context,
+    ) -> Option<Answer> {
+        let Answer::Refused(refusal) = answer else { return Some(answer) };
+        let request = &mut self.requests[slot];
+        if let Some(deferred) = request.deferred_refusal().filter(|_| refusal.retryable()) {
+            request.live_copies = 0;
+            return Some(Answer::Refused(deferred));
+        }
+        let has_time =
+            context.now + context.tuning.sequencer.gateway.sweep_interval <= request.expires;
+        if !has_time || !self.is_owed_a_recall(slot, refusal) {
+            return Some(answer);
+        }
+        let recall = self.requests[slot].submission.recall(refusal, context.topology);
+        self.requests.start_over(slot, recall);
+        self.offer(slot, context);
+        None
+    }
+
+    /// Gives up on the requests that are still waiting for admission at their last call.
+    pub(super) fn recall_at_last_call(&mut self, context: &mut Context) {
+        let is_due = |request: &Request| {
+            request.stage != Stage::Ready
+                && (request.last_call(context)..request.expires).contains(&context.now)
+        };
+        let due = self.requests.iter().filter(|(_, request)| is_due(request));
+        let due = Vec::from_iter(due.map(|(slot, it)| (slot, it.last_answer(context.now))));
+        for (slot, answer) in due {
+            if let Answer::Refused(refusal) = answer
+                && self.is_owed_a_recall(slot, refusal)
+            {
+                self.finish(slot, answer, context);
+            }
+        }
+    }
+
+    fn is_owed_a_recall(&self, slot: usize, refusal: Refusal) -> bool {
+        let request = &self.requests[slot];
+        let has_room = || !refusal.is_shed() || self.requests.shed_recalls(slot) < MAX_SHED_RECALLS;
+        request.submission.may_be_repeat
+            && request.submission_id.is_some()
+            && refusal.retryable()
+            && has_room()
+    }
+}
+
+impl Request {
+    /// For a recall that only precedes a refusal: that refusal. It does not wait in a throttle queue.
+    #[inline]
+    pub fn deferred_refusal(&self) -> Option<Refusal> {
+        self.submission.if_not_on_record.filter(Refusal::retryable)
+    }
+
+    /// When it must stop waiting for admission, so that a recall still has time. A timeout may be
+    /// shorter than any other limit on that wait.
+    #[inline]
+    pub fn last_call(&self, context: &Context) -> Time {
+        if !self.submission.may_be_repeat || self.live_copies > 0 {
+            return self.expires;
+        }
+        let timeout = self.expires - self.arrived;
+        let spared = (timeout / 2).min(context.tuning.sequencer.admission.max_throttle_wait);
+        self.arrived + (timeout - spared)
+    }
+}
