@@ -618,15 +618,12 @@ fn a_replica_fetches_state_from_siblings_that_keep_more_row_sets_than_fit_in_a_f
     let mut world = running_with_small_frames();
     let via = NodeId::Sequencer(LaneId(0), Zone(0));
     assert!(committed(&ask(&mut world, via, hoard(false), SECOND)));
-    for zone in Zone::ALL {
-        world.crash(NodeId::Replica(PartitionId(1), zone), 30 * SECOND);
-    }
-    // No execution result will come to ask for a larger allowance, and a copy that is to be saved has it all.
-    for (half, via) in (0..2).zip(SMALL.sequencers().skip(1)) {
-        let txn = world.seal(borrow_half(half));
-        world.submit(via, &txn, Wait::Saved, 20 * SECOND);
-        world.run_for(40 * MS);
-    }
+    // One replica can run the borrowers, but its checkpoint alone releases no loan.
+    let hosts = Zone::ALL.map(|zone| NodeId::Replica(PartitionId(1), zone));
+    hosts[..2].iter().for_each(|&host| world.crash(host, 30 * SECOND));
+    let sent = borrow_the_hoard(&mut world, via);
+    world.demand("they have run", |world| sent.iter().all(|&it| world.answer(it).is_some()));
+    world.crash(hosts[2], 30 * SECOND);
     world.run_for(5 * SECOND);
     let replica = NodeId::Replica(PartitionId(0), Zone(2));
     world.restore(replica, Backup::default(), MS);
