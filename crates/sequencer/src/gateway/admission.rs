@@ -302,7 +302,7 @@ impl Admission {
                     context.tuning.sequencer.admission.room,
                 ));
             }
-            let bytes = charge.allowance.bytes().min(submission.max_recorded_bytes);
+            let bytes = charge.allowance.bytes().min(submission.max_recorded_bytes as usize);
             (*held, charge.record) = (*held + bytes, Some((partition, bytes as u32)));
         }
         // The sequencer's gate comes first. Parts that had passed their partitions' gates would gather

@@ -66,7 +66,7 @@ pub struct Submission {
     /// The partition on which it would leave an idempotency record.
     pub(super) recorded_on: Option<PartitionId>,
     /// The most that the outcome in that record can take, whatever its allowance.
-    pub(super) max_recorded_bytes: usize,
+    pub(super) max_recorded_bytes: u32,
     /// Whether a different request may have left a record under its id. It would then not run.
     may_lose_id: bool,
     /// Whether an earlier attempt may have left its record.
@@ -186,8 +186,8 @@ impl Submission {
             encoded,
             recorded_on,
             max_recorded_bytes: match txn.op {
-                Op::Update { .. } => limits::MESSAGE_BYTES,
-                _ => limits::RECORDED_BYTES,
+                Op::Update { .. } => limits::MESSAGE_BYTES as u32,
+                _ => limits::RECORDED_BYTES as u32,
             },
             may_lose_id: recorded_on.is_some(),
             may_be_repeat: recorded_on.is_some(),
