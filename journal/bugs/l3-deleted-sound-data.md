@@ -14,7 +14,7 @@ A sync of RocksDB's manifest failed. The scripts are `edited_identity.py`, `empt
 | an `identity` within three bytes of the node's own | is written again. The data has its own checksums, and stays |
 | a missing file, while running | stops the node as a failed disk does. Tables are staged in `data` itself, so there is no empty folder to remove |
 | a table that the system refuses to open, which RocksDB calls corruption | stops the node |
-| a table that RocksDB removed after a failed sync of its manifest | is put back at the next start, from the name that it was staged under. RocksDB checks its unique id |
+| a table that RocksDB removed after a failed sync of its manifest | is not needed, because the next start goes back to the commit before |
 | tables that RocksDB deleted because its manifest had lost its end | stay. Each commit saves the manifest's last 32 KiB in `data/tail`, and a start puts that back. If more is lost, the store is set aside |
 | a state transfer whose rows do not add up | is tried again. The fault is the donor's, and the recipient used to delete its own store |
 | a bad checksum, a file missing at the start, a failed scrub, an outvoted hash | sets the store aside |
@@ -27,3 +27,9 @@ A sync of RocksDB's manifest failed. The scripts are `edited_identity.py`, `empt
 
 **Found later.** `data/tail` could copy the end of a compaction's edit whose start, in the block before, was not yet synced. One power cut then made a sound store report damage.
 The manifest is now synced before its copy is saved, which is a third sync (`a_power_cut_may_follow_the_copy_of_an_unsynced_edit_that_crosses_blocks`).
+
+`data/tail` did not cover what RocksDB wrote after the last commit. A compaction's edit was synced and its inputs were deleted. A power cut during the next edit then spoilt the disk block that
+held both, and a sound store was set aside. Noise after the tail did the same with no compaction. Now a start goes back to exactly the last commit: it cuts the manifest at the tail, and names that manifest
+in `CURRENT`. Each commit gives the tables and the manifest a hard link, `NAME.kept`, so that what RocksDB deletes later can be put back (`storage/src/kept.rs`). That replaces the repair from staged tables.
+The test is `a_power_cut_may_spoil_the_manifest_after_a_compaction_has_deleted_its_inputs`. It costs a fourth sync and two listings of the folder for each commit. A compaction's inputs take space until
+the next commit, and a start repeats the compactions since the last one. A copy of the folder that does not keep hard links is twice as large, until it is started.

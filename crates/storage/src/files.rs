@@ -5,7 +5,7 @@ use std::{
     fs,
     io::{self, Write},
     os::unix::fs::OpenOptionsExt,
-    path::Path,
+    path::{Path, PathBuf},
 };
 
 use lockstep_model::store::Fault;
@@ -28,6 +28,10 @@ pub fn replace(path: &Path, draft_extension: &str, mode: u32, contents: &[u8]) -
 
 pub(crate) fn sync_dir(dir: &Path) -> io::Result<()> {
     fs::File::open(dir)?.sync_all()
+}
+
+pub(crate) fn list(dir: &Path) -> io::Result<Vec<PathBuf>> {
+    fs::read_dir(dir)?.map(|entry| Ok(entry?.path())).collect()
 }
 
 /// Creates `dir` and whichever of its ancestors are missing.

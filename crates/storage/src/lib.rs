@@ -6,6 +6,7 @@
 
 pub mod files;
 mod folder;
+mod kept;
 mod log;
 mod manifest;
 pub mod sealed;

@@ -7,8 +7,10 @@
 //!
 //! It also takes any bad end for a torn write, goes back to an older state, and deletes the newer
 //! tables. Yet each edit rewrites the disk block in which earlier ones end, so one power cut can spoil
-//! many. So after each commit the manifest's last block, its *tail*, is copied to a file of its own,
-//! and a start puts it back.
+//! many, and a compaction deletes its inputs on the strength of such an edit. So after each commit the
+//! manifest's last block, its *tail*, is copied to a file of its own, and the files that it lists are
+//! [kept]. A start goes back to exactly that state. What RocksDB wrote later is a compaction, which it
+//! can do again, or a commit that was never acknowledged.
 
 use std::{
     fs::{self, File},
@@ -19,13 +21,16 @@ use std::{
 
 use lockstep_model::store::Fault;
 
-use crate::files::{self, disk_fault};
+use crate::{
+    files::{self, disk_fault},
+    kept,
+};
 
 const BLOCK_BYTES: usize = 32 << 10;
 /// It holds a CRC-32 of the rest, the tail's offset, the line in `CURRENT`, and the tail.
 const TAIL: &str = "tail";
 
-/// Durably copies the tail. Only one thread at a time may do so.
+/// Durably copies the tail. Only one thread at a time may do so, and RocksDB must delete nothing meanwhile.
 pub fn save_tail(dir: &Path) -> io::Result<()> {
     save_tail_with(dir, File::sync_data)
 }
@@ -33,50 +38,67 @@ pub fn save_tail(dir: &Path) -> io::Result<()> {
 /// A test passes a `sync` of its own, to learn what a power cut would leave.
 fn save_tail_with(dir: &Path, sync: impl FnOnce(&File) -> io::Result<()>) -> io::Result<()> {
     let name = fs::read_to_string(dir.join("CURRENT"))?;
-    let mut manifest = match File::open(dir.join(name.trim_end())) {
-        // RocksDB has just begun another.
-        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(()),
-        opened => opened?,
-    };
+    let mut manifest = File::open(dir.join(name.trim_end()))?;
     let last_byte = manifest.metadata()?.len().saturating_sub(1);
     let offset = manifest.seek(SeekFrom::Start(last_byte - last_byte % BLOCK_BYTES as u64))?;
     let mut rest = [&offset.to_le_bytes(), name.as_bytes()].concat();
     manifest.read_to_end(&mut rest)?;
     // A compaction may be adding an edit that began in the block before. The copy vouches for that too.
     sync(&manifest)?;
+    kept::link_all(dir)?;
     let stored = [&crc32fast::hash(&rest).to_le_bytes(), &rest[..]].concat();
-    files::replace(&dir.join(TAIL), "new", files::USUAL_MODE, &stored)
+    files::replace(&dir.join(TAIL), "new", files::USUAL_MODE, &stored)?;
+    kept::release_deleted(dir)
 }
 
-/// Puts the tail back, if it is the current manifest's and differs from what that holds.
+/// Takes the store back to where it was when the tail was saved. A start that is cut short can do so again.
 pub fn mend(dir: &Path) -> Result<(), Fault> {
-    let Ok(name) = fs::read_to_string(dir.join("CURRENT")) else { return Ok(()) };
-    let (copy, path) = (dir.join(TAIL), dir.join(name.trim_end()));
+    let (copy, current) = (dir.join(TAIL), dir.join("CURRENT"));
+    let Ok(named) = fs::read(&current) else { return Ok(()) };
     let corrupt = |path: &Path, why| Fault::Corrupt(format!("{}: {why}", path.display()));
     let stored = match fs::read(&copy) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(()),
         read => read.map_err(disk_fault(&copy))?,
     };
-    let (offset, rest) = unseal(&stored).ok_or_else(|| corrupt(&copy, "it fails its checksum"))?;
-    let is_whole_name = name.ends_with('\n');
-    let Some(tail) = rest.strip_prefix(name.as_bytes()).filter(|_| is_whole_name) else {
-        return Ok(());
+    let (offset, line, tail) =
+        unseal(&stored).ok_or_else(|| corrupt(&copy, "it fails its checksum"))?;
+    kept::restore_deleted(dir).map_err(disk_fault(dir))?;
+
+    let path = dir.join(line.trim_end());
+    let manifest = match fs::read(&path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => {
+            return Err(corrupt(&path, "it is missing"));
+        }
+        read => read.map_err(disk_fault(&path))?,
     };
-    let Ok(manifest) = fs::read(&path) else { return Ok(()) };
     let found = manifest.get(offset as usize..).ok_or_else(|| corrupt(&path, "it is too short"))?;
-    if found.starts_with(tail) {
-        return Ok(());
+    if !found.starts_with(tail) {
+        tracing::warn!("the end of {} was damaged: writing it again", path.display());
     }
-    tracing::warn!("the end of {} was damaged: writing it again", path.display());
-    let file = File::options().write(true).open(&path).map_err(disk_fault(&path))?;
-    file.write_all_at(tail, offset).and_then(|()| file.sync_data()).map_err(disk_fault(&path))
+    if found != tail {
+        end_with(&path, offset, tail).map_err(disk_fault(&path))?;
+    }
+    // RocksDB begins another manifest at each start, and when one has grown long.
+    if named != line.as_bytes() {
+        files::replace(&current, "new", files::USUAL_MODE, line.as_bytes())
+            .map_err(disk_fault(&current))?;
+    }
+    Ok(())
 }
 
-fn unseal(stored: &[u8]) -> Option<(u64, &[u8])> {
+fn end_with(manifest: &Path, offset: u64, tail: &[u8]) -> io::Result<()> {
+    let file = File::options().write(true).open(manifest)?;
+    file.write_all_at(tail, offset)?;
+    file.set_len(offset + tail.len() as u64)?;
+    file.sync_data()
+}
+
+fn unseal(stored: &[u8]) -> Option<(u64, &str, &[u8])> {
     let (checksum, rest) = stored.split_first_chunk()?;
     let (offset, named_tail) = rest.split_first_chunk()?;
-    (crc32fast::hash(rest) == u32::from_le_bytes(*checksum))
-        .then_some((u64::from_le_bytes(*offset), named_tail))
+    let (line, tail) = named_tail.split_at(named_tail.iter().position(|it| *it == b'\n')? + 1);
+    let unsealed = (u64::from_le_bytes(*offset), str::from_utf8(line).ok()?, tail);
+    (crc32fast::hash(rest) == u32::from_le_bytes(*checksum)).then_some(unsealed)
 }
 
 /// A manifest that cannot be found or read is also left to RocksDB, which reports it well.

@@ -5,9 +5,8 @@
 //! and no memtable. The executor caches rows itself, so RocksDB gets only a small cache, which also
 //! bounds its indexes and filters. `journal/storage.md` has the measurements.
 //!
-//! A table keeps the name that it was *staged* under until its ingestion has succeeded. If the sync of
-//! the manifest fails, RocksDB removes its own name for the table, though the manifest may list it
-//! all the same. The next start then gives that name back.
+//! A table is *staged* under a name of its own until it is ingested. A commit counts once the end of the
+//! [manifest] has been saved, and a start goes back to the last one that counted.
 
 use std::{
     fs::{self, File},
@@ -48,7 +47,8 @@ pub struct RocksStore {
     db: DB,
     options: Options,
     commits: AtomicU64,
-    saving_tail: Mutex<()>,
+    /// Held from an ingestion until the tail is saved, so that no tail lists a table whose ingestion failed.
+    committing: Mutex<()>,
 }
 
 impl RocksStore {
@@ -65,11 +65,22 @@ impl RocksStore {
         let mut options = options(cache_bytes)?;
         // Tables with no manifest are a damaged store, not a new one.
         options.create_if_missing(files_of_kind(dir, "sst")?.is_empty());
-        let staged = files_of_kind(dir, STAGED)?;
-        let db = open_with_staged(&options, dir, &staged)?;
-        staged.iter().try_for_each(fs::remove_file).map_err(disk_fault(dir))?;
-        manifest::save_tail(dir).map_err(disk_fault(dir))?;
-        Ok(RocksStore { db, options, commits: AtomicU64::new(0), saving_tail: Mutex::new(()) })
+        let db = DB::open(&options, dir).map_err(fault_of_opening)?;
+        files_of_kind(dir, STAGED)?
+            .iter()
+            .try_for_each(fs::remove_file)
+            .map_err(disk_fault(dir))?;
+        let (commits, committing) = (AtomicU64::new(0), Mutex::new(()));
+        let store = RocksStore { db, options, commits, committing };
+        store.save_tail()?;
+        Ok(store)
+    }
+
+    fn save_tail(&self) -> Result<(), Fault> {
+        self.db.disable_file_deletions().map_err(fault)?;
+        let saved = manifest::save_tail(self.db.path()).map_err(disk_fault(self.db.path()));
+        self.db.enable_file_deletions().map_err(fault)?;
+        saved
     }
 
     fn wait_for_compaction(&self) -> Result<(), Fault> {
@@ -127,9 +138,9 @@ impl StateStore for RocksStore {
         self.wait_for_compaction()?;
         let mut ingestion = IngestExternalFileOptions::default();
         ingestion.set_move_files(true);
+        let _alone = self.committing.lock().expect("no thread has panicked");
         self.db.ingest_external_file_opts(&ingestion, vec![path]).map_err(fault)?;
-        let _alone = self.saving_tail.lock().expect("no thread has panicked");
-        manifest::save_tail(self.db.path()).map_err(disk_fault(self.db.path()))
+        self.save_tail()
     }
 
     fn snapshot(self: Arc<Self>) -> Arc<dyn View> {
@@ -237,45 +248,9 @@ fn read_back(table: &Path) -> io::Result<()> {
 }
 
 fn files_of_kind(dir: &Path, extension: &str) -> Result<Vec<PathBuf>, Fault> {
-    let mut files = Vec::new();
-    for entry in fs::read_dir(dir).map_err(disk_fault(dir))? {
-        let path = entry.map_err(disk_fault(dir))?.path();
-        if path.extension().is_some_and(|it| it == extension) {
-            files.push(path);
-        }
-    }
-    Ok(files)
-}
-
-/// If a table is missing, tries each staged one in its place. RocksDB accepts only the right one,
-/// because the manifest holds each table's size and unique id.
-fn open_with_staged(options: &Options, dir: &Path, staged: &[PathBuf]) -> Result<DB, Fault> {
-    let error = match DB::open(options, dir) {
-        Ok(db) => return Ok(db),
-        Err(error) => error,
-    };
-    if let Some(missing) = missing_table(dir, &error) {
-        for table in staged {
-            fs::hard_link(table, &missing)
-                .and_then(|()| files::sync_dir(dir))
-                .map_err(disk_fault(&missing))?;
-            let opened = DB::open(options, dir).map_err(fault_of_opening);
-            if opened.is_err() {
-                fs::remove_file(&missing).map_err(disk_fault(&missing))?;
-            }
-            if !matches!(opened, Err(Fault::Corrupt(_))) {
-                return opened;
-            }
-        }
-    }
-    Err(fault_of_opening(error))
-}
-
-/// The table that the error names, if there is no such file.
-fn missing_table(dir: &Path, error: &rocksdb::Error) -> Option<PathBuf> {
-    let (before, _) = error.as_ref().rsplit_once(".sst")?;
-    let number: u64 = before.rsplit_once('/')?.1.parse().ok()?;
-    Some(dir.join(format!("{number:06}.sst"))).filter(|table| !table.exists())
+    let mut found = files::list(dir).map_err(disk_fault(dir))?;
+    found.retain(|path| path.extension().is_some_and(|it| it == extension));
+    Ok(found)
 }
 
 /// Damage makes a node set its data aside, so nothing else may pass for it. It is changed bytes, and
@@ -325,5 +300,67 @@ mod tests {
             let bytes: usize = store.db.live_files().unwrap().iter().map(|file| file.size).sum();
             assert!(bytes < ITEMS * ITEM_BYTES * 3 / 2, "{bytes} bytes after step {step}");
         }
+    }
+
+    fn put(store: &RocksStore, key: &str) {
+        let rows = [(key.into(), Some("value".into())), ("shared".into(), Some(key.into()))];
+        store.commit(&mut writes_of(&rows)).unwrap();
+    }
+
+    fn compact(db: &DB) {
+        db.compact_range(None::<&[u8]>, None::<&[u8]>);
+    }
+
+    /// The cut strikes while an edit is added to the disk block that also holds the compaction's.
+    #[test]
+    fn a_power_cut_may_spoil_the_manifest_after_a_compaction_has_deleted_its_inputs() {
+        let spoils: [fn(&mut Vec<u8>); 4] = [
+            |block| block.clear(),
+            |block| block.fill(0),
+            |block| *block = (0..4096).map(|at| (at * 31) as u8).collect(),
+            |block| block.extend([[0; 4096], [1; 4096]].concat()),
+        ];
+        for (spoil, has_new_manifest) in spoils.into_iter().flat_map(|it| [(it, false), (it, true)])
+        {
+            let dir = tempfile::tempdir().unwrap();
+            let dir = dir.path();
+            let store = RocksStore::open(dir).unwrap();
+            ["a", "b", "c"].into_iter().for_each(|key| put(&store, key));
+            let inputs = files_of_kind(dir, "sst").unwrap();
+            if has_new_manifest {
+                drop(store);
+                compact(&DB::open(&options(1 << 20).unwrap(), dir).unwrap());
+            } else {
+                compact(&store.db);
+                drop(store);
+            }
+            assert!(inputs.iter().any(|table| !table.exists()));
+
+            let path = dir.join(fs::read_to_string(dir.join("CURRENT")).unwrap().trim_end());
+            let mut manifest = fs::read(&path).unwrap();
+            let mut block = manifest.split_off(manifest.len() / 4096 * 4096);
+            spoil(&mut block);
+            fs::write(&path, [manifest, block].concat()).unwrap();
+
+            for _ in 0..2 {
+                let store = RocksStore::open(dir).unwrap();
+                assert!(
+                    ["a", "b", "c"].iter().all(|it| store.get(it.as_bytes()).unwrap().is_some())
+                );
+                assert_eq!(store.get(b"shared"), Ok(Some("c".into())));
+            }
+        }
+    }
+
+    #[test]
+    fn the_inputs_of_a_compaction_are_kept_only_until_the_next_commit() {
+        let dir = tempfile::tempdir().unwrap();
+        let store = RocksStore::open(dir.path()).unwrap();
+        ["a", "b", "c"].into_iter().for_each(|key| put(&store, key));
+        compact(&store.db);
+        put(&store, "d");
+        let manifests = 1;
+        let live = store.db.live_files().unwrap().len() + manifests;
+        assert_eq!(files_of_kind(dir.path(), "kept").unwrap().len(), live);
     }
 }

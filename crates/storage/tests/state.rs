@@ -213,18 +213,18 @@ fn a_table_that_the_system_refuses_to_open_is_not_damage() {
 }
 
 #[test]
-fn a_table_that_a_failed_ingestion_removed_is_put_back_and_no_other_passes_for_it() {
+fn a_table_that_rocksdb_removed_is_put_back_and_no_other_passes_for_it() {
     let dir = tempfile::tempdir().unwrap();
     let store = RocksStore::open(dir.path()).unwrap();
     ["a", "b"].into_iter().for_each(|key| put(&store, key).unwrap());
     drop(store);
     let [first, second] = tables(dir.path()).try_into().unwrap();
-    let right = fs::read(&second).unwrap();
+    let (right, kept) = (fs::read(&second).unwrap(), second.with_extension("sst.kept"));
     fs::remove_file(second).unwrap();
-    fs::copy(first, dir.path().join("table-0.staged")).unwrap();
+    fs::copy(first, &kept).unwrap();
     assert!(matches!(RocksStore::open(dir.path()), Err(Fault::Corrupt(_))));
 
-    fs::write(dir.path().join("table-1.staged"), right).unwrap();
+    fs::write(kept, right).unwrap();
     fs::write(dir.path().join("table-2.staged"), "half a table").unwrap();
     for _ in 0..2 {
         let rows = read_all(&RocksStore::open(dir.path()).unwrap()).unwrap();
