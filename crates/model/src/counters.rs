@@ -162,6 +162,8 @@ pub enum Event {
     TransferFollowed,
     /// A replica that could not catch up otherwise asked to be waited for, at the expense of callers.
     AskedForPatience,
+    /// The fetched rows did not add up to the donor's hash. This also counts as `HashesDiffered`.
+    TransferDiffered,
     TransferAbandoned,
     TransferFinished,
     TransferredRows,

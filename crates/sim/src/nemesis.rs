@@ -362,7 +362,6 @@ impl World {
         let disk = self.machine(node).state_disk.clone();
         let has_flipped = self.machine(node).rot.is_none() && disk.flip(&mut self.dice);
         if has_flipped {
-            self.flipped.push(node);
             let machine = self.machine_mut(node);
             (machine.rot, machine.damage) = (Some(Rot::Flipped), Some(Damage::Hidden));
             // A restart empties the cache, so that the row is read.

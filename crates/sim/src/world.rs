@@ -38,8 +38,6 @@ pub struct World {
     pub(crate) healed: bool,
     /// Whether a replica may have lent a rotten row, so that its loan differs from its siblings'.
     pub(crate) has_lent_rot: bool,
-    /// The replicas in whose stores a bit has ever been flipped.
-    pub(crate) flipped: Vec<NodeId>,
     /// The fingerprint of every other loan, and with `false` of every return.
     pub(crate) row_sets: lockstep_model::HashMap<(lockstep_model::slice::LoanId, bool), u64>,
 
@@ -138,7 +136,6 @@ impl World {
             scheduled: 0,
             healed: false,
             has_lent_rot: false,
-            flipped: Vec::new(),
             row_sets: Default::default(),
             watermarks: vec![Watermark::default(); topology.partitions.into()],
             epoch_members: topology.epoch_members(),

@@ -167,7 +167,7 @@ fn slow_machines_are_routed_around(groups: u64, choose: impl Fn(&Market) -> Vec<
         slow.iter().for_each(|&node| market.world.slow_down(node, slowness, FOR_GOOD));
 
         // The background load also enters at followers, whose batches may cross their lane's handover.
-        // It is so light that only one request can be on its way to each leader. Trades enter at the
+        // It is so light that only one request can be on its way. Trades enter at the
         // leaders, which must send nothing twice.
         if !has_background {
             TOPOLOGY.sequencers().for_each(|node| market.world.reserve(node, 3 * SECOND));
@@ -180,6 +180,7 @@ fn slow_machines_are_routed_around(groups: u64, choose: impl Fn(&Market) -> Vec<
         let leaders: Vec<_> = (0..TOPOLOGY.lanes).map(|lane| market.leader(lane)).collect();
         let handover = market.trade(3 * SECOND);
         assert_eq!(handover.uncommitted, 0);
+        assert!(handover.count(Event::Resubmitted) <= u64::from(has_background), "{handover}");
         for ((lane, leader), members) in (0..).zip(leaders).zip(before.chunks(3)) {
             let again =
                 members.iter().map(|&(node, count)| (node, resubmitted(&market, node) - count));

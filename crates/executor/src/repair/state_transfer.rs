@@ -422,6 +422,7 @@ impl StateTransfer {
         if hash != expected {
             tracing::error!("the rows of {donor} hash to {hash}, not {expected}: trying again");
             context.counters.count(Event::HashesDiffered);
+            context.counters.count(Event::TransferDiffered);
             self.stage = Stage::Failed;
             return;
         }
