@@ -56,10 +56,10 @@ bugs: build
 # The independent check of every promise, under random faults. `FLAGS=--help` lists its flags.
 CONFORM := target/release/examples/conform;target/go/conform;$(CURDIR)/target/python/bin/python clients/python/tests/conform.py
 promises: build
-	@tools/setup.sh go python
+	@tools/setup.sh go go1.24 python
 	cargo build $(SELECT) --examples
 	cd clients/go && go build -o ../../target/go/conform ./internal/conform
-	PATH="$(CURDIR)/target/python/bin:$$PATH" PYTHONPATH=clients/python/src CONFORM="$(CONFORM)" tests/promises/run.sh target/release/lockstep examples/marketplace/marketplace.wasm $(FLAGS)
+	PATH="$(CURDIR)/target/python/bin:$(CURDIR)/target/go1.24/bin:$$PATH" PYTHONPATH=clients/python/src CONFORM="$(CONFORM)" tests/promises/run.sh target/release/lockstep examples/marketplace/marketplace.wasm $(FLAGS)
 
 chaos: build checker model-check
 	bin/checker run --seed 2 --lanes 2 --partitions 3 --rounds 2

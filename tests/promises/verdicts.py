@@ -1,6 +1,6 @@
 """Runs the parts of the check side by side, each on cores and ports of its own, and gives every row of promises.md a verdict.
 
-It exits with 1 if a row is broken, or if a part did not finish.
+It exits with 0 only if every part finished, and every row held. With --only, rows may go unchecked.
 """
 import argparse, contextlib, os, random, re, signal, subprocess, sys, tempfile, time, tomllib
 from collections import defaultdict
@@ -55,7 +55,11 @@ def parts():
         return name, DIRECTED[name], lambda port: [sys.executable, "-B", "-u", str(HERE / "directed.py"), args.lockstep, str(port), name]
     every = [*map(directed, list(DIRECTED)[:3]), *(random_run(name, args.seed + 1000 * (at + 1), more) for at, (name, more) in enumerate(RANDOM.items())),
              *(random_run("seeds", args.seed + at, ["-pace", "2"]) for at in range(args.seeds)), *map(directed, list(DIRECTED)[3:])]
-    return [part for part in every if not args.only or part[0].split("-")[0] in args.only.split(",")]
+    kinds = {part[0].split("-")[0] for part in every}
+    chosen = set(args.only.split(",")) if args.only else kinds
+    if chosen - kinds:
+        flags.error(f"--only takes: {', '.join(sorted(kinds))}")
+    return [part for part in every if part[0].split("-")[0] in chosen]
 
 
 def run_all(waiting, logs):
@@ -139,7 +143,10 @@ with contextlib.closing(run_all(parts(), logs)) as ended:
 table = tomllib.loads((HERE.parent / "bugs/bugs.toml").read_text())
 print("\n| Row | Verdict | Parts | Open bugs that break it |\n|---|---|---|---|")
 totals = defaultdict(list)
-for row in re.findall(r"^\| ([BGASFOC]\d+) \|", (HERE / "promises.md").read_text(), re.M):
+listed = re.findall(r"^\| ([BGASFOC]\d+) \|", (HERE / "promises.md").read_text(), re.M)
+# A finding must count even if it names no promise.
+unlisted = [row for row, result in results.items() if row not in listed and (result["BROKEN"] or result["in doubt"])]
+for row in listed + unlisted:
     verdict = next((word for word in ("BROKEN", "in doubt", "held") if results[row][word]), "not checked")
     names = list(dict.fromkeys(results[row][verdict]))
     known = [bug for bug, rows in table["rows"].items() if row in rows.split() and table["bug"][bug]["state"] == "open"]
@@ -149,4 +156,5 @@ for row in re.findall(r"^\| ([BGASFOC]\d+) \|", (HERE / "promises.md").read_text
 print(f"\nAfter {(time.monotonic() - began) / 60:.0f} minutes, {len(totals.pop('held', []))} rows held.")
 for verdict, rows in [*totals.items(), *[("parts that did not finish", unfinished)] * bool(unfinished)]:
     print(f"{verdict}: {' '.join(rows)}")
-sys.exit(int("BROKEN" in totals or bool(unfinished)))
+failures = ["BROKEN", "in doubt"] + ["not checked"] * (not args.only)
+sys.exit(int(bool(unfinished) or any(verdict in totals for verdict in failures)))
