@@ -18,15 +18,24 @@ What remains is a stuck tag under which ever new keys get deposits. Those cannot
 **The wallet's own partition.** While that was down, every depositor was refused, though none needs anything from it (`fee_wallet_down.py`). Gateways now admit a request that only deposits there,
 and let it skip that partition's gate. A request without an id keeps its record beside its first key that is no deposit.
 
-This part is bounded in bytes, and so **stays open** for a long enough outage. Each collection waits in the partition's slices and in its host's sent log. The sequencers that keep the slices,
-or their deputy, say in their status broadcast whether they have room for more. Neither can merge what it keeps: the partition's replicas may have stopped at three different epochs, each needs
-exactly the sums after its own, and a host does not know where the wallet has readers. Running totals for each host and key would get round that. They would be new state that is hashed and never expires, and were not built.
+At first that lasted only until the partition's slices were full, 2 minutes with 200 partitions, since every host left a collection for every epoch. Nobody could merge those afterwards:
+the partition's replicas may have stopped at three different epochs, and a host does not know where the wallet has readers. So the merging is now decided *beforehand*, in the log.
+
+- An epoch's record lists the *absent* partitions, of which no replica is heard. Every batch names the partitions of its local transactions. So all lanes can tell the same *quiet spells*: runs of epochs
+  in which a partition is absent, and gets only deposits (`assemble/spells.rs`).
+- In a spell, each host *pools* its collections of a key (`exchange/pools.rs`). The first returns the whole sum once the spell has ended, and the others return nothing.
+- A dispatcher leaves those others out of the slices. One that has restarted does not know which came first, and keeps one more, which is harmless.
+
+A reader that is ordered in spite of the outage ends the spell, and so sees exactly the earlier deposits. Calling a running partition absent only delays its sums, and a sixth of the simulator's seeds do that on purpose.
+
+**Still open.** Each further *key* takes memory, in a pool or under a stuck tag, and nothing can merge different keys. Keeping those on disk would need a store that sequencers do not have. When the room
+is full, deposits for that lane's dead partitions are refused, those into pooled keys included. And a partition whose replicas all talk but do no work is not absent, since it could be waiting for its own spell to end.
 
 **Tests.** `fees_go_on_in_bounded_memory_while_…` in `crates/sim/tests/deposits.rs`, for a paused and a dead partition. Each demands every fee through an outage in which the wallet's replicas restart and one loses its disk.
-`fees_go_on_while_…` do the same without the wallet's partition, and without its lane. All fail on the old code. Seeds with small limits merge after 4 epochs, and every hash that a replica gives is compared with the serial run's.
+`fees_go_on_while_…` do the same without the wallet's partition, and without its lane. All fail on the old code. `fees_go_on_however_long_…` outlast the logs four times over, while sequencers and hosts restart. Seeds with small limits merge after 4 epochs, and every hash that a replica gives is compared with the serial run's.
 
 **Cost.** One more task for each key that a queued transaction or a collection deposits into, unless it joins another's. The wallet's partition has no hash for most epochs of an outage, so its replicas compare again only after it.
-A wallet's partition that returns must first replay the collections that were kept for it, and its other keys wait for that.
+Epoch records, batches, slices, status broadcasts and checkpoints each have a new field. While a partition is absent, every sequencer reads the keys of each cross-partition transaction once more.
 
 **Attacked afterwards.** With 4 partitions and 300 trades a second, the wallet's partition was paused for 600 s, and killed for 400 s. No trade was refused. The wallet could be read 1 s and 6 s after its return, held every fee, and `verify` passed.
 In 3,250 seeds that were mostly deposits and outages, no answer or hash was wrong. In three, a backlog never drained under the steady load, and readers starved. Those pass on `7b5c920`, probably because it throttled deposits.

@@ -283,7 +283,15 @@ impl Cluster {
     fn next_slice(&self) -> Slice {
         let (epoch, (rounds, locals)) = (self.logs[0].len() as u64 + 1, Default::default());
         let time = LogTime { millis: epoch };
-        Slice { epoch: Epoch(epoch), time, rounds, cross_partition: 0, locals, service_mark: None }
+        Slice {
+            epoch: Epoch(epoch),
+            time,
+            rounds,
+            cross_partition: 0,
+            locals,
+            service_mark: None,
+            pooling: Default::default(),
+        }
     }
 
     fn order_locals(&mut self, txns: [Txn; 2]) {

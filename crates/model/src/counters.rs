@@ -124,6 +124,8 @@ pub enum Event {
     Hosted,
     /// A home received the sum of one host's deposits into a key, for one epoch.
     DepositsCollected,
+    /// A host added a collection for an absent partition to a pool.
+    CollectionPooled,
     /// A queued transaction ran while a key that it deposits into was still locked.
     DepositDeferred,
     /// A waiting sum took in the deposits of a later epoch.

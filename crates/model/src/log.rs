@@ -53,6 +53,8 @@ pub struct Batch {
     pub locals: Vec<(PartitionId, Section)>,
     /// How many local ones the whole batch has.
     pub local_count: u32,
+    /// The partitions of all those, so that every lane knows who has work in an epoch.
+    pub local_homes: Vec<PartitionId>,
 }
 
 /// Names a batch, and the sequencer that awaits its execution results. No batch is in the log twice.
@@ -123,6 +125,9 @@ pub struct EpochRecord {
     pub enrolled_in: Vec<[u32; Zone::ALL.len()]>,
     /// Nobody needs the log up to this epoch any more.
     pub truncation_point: Epoch,
+    /// Ascending: the partitions of which no replica is heard. Deposits into their keys are
+    /// [pooled](crate::slice::Pooling). No outcome depends on whether that is right.
+    pub absent: Vec<PartitionId>,
 }
 
 /// An epoch, and through its hash the whole order up to it.
@@ -225,6 +230,7 @@ impl EpochRecord {
             fences: Vec::new(),
             enrolled_in: vec![Default::default(); topology.lanes.into()],
             truncation_point: Epoch(0),
+            absent: Vec::new(),
         }
     }
 

@@ -301,6 +301,8 @@ pub struct StatusBroadcast {
     /// what it has heard, since the epoch leader may be cut off from that lane.
     pub releasable: Vec<Epoch>,
     pub health_issues: Vec<(PartitionId, HealthIssue)>,
+    /// The partitions of the sender's lane of which no replica subscribes to it.
+    pub unheard: Vec<PartitionId>,
     pub room_for_deposits: RoomForDeposits,
     /// Whether its log is so full that it may refuse any request. No [record ages](crate::ageing) then.
     pub is_shut: bool,

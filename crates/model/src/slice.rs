@@ -37,6 +37,28 @@ pub struct Slice {
     pub locals: Vec<(Envelope, Section)>,
     /// A slice may hold nothing else.
     pub service_mark: Option<Box<ServiceMark>>,
+    pub pooling: Pooling,
+}
+
+/// How the collections for a partition that is down take no more memory as the outage goes on.
+///
+/// A *quiet spell* of a partition is a run of epochs whose records call it
+/// [absent](crate::log::EpochRecord::absent), and that hold no work for it but deposits and changes to
+/// the catalog. Nothing reads its keys in a spell, so it does not matter in which of those epochs an
+/// amount is added. Each host therefore *pools* its collections of one key. The first returns the sum of
+/// them all, once the spell has ended, and the others return nothing.
+///
+/// Spells follow from the log alone. A dispatcher may leave out any collection that it knows is not the
+/// first of its pool, so dispatchers that started at different times can differ in those.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Pooling {
+    /// The partitions whose spells, if they had any, ended with the epoch before.
+    pub ended: Vec<PartitionId>,
+    /// The collections that this partition hosts and must pool, each with its home and key.
+    pub hosted: Vec<(PartitionId, LoanNumber, Blob)>,
+    /// Whether this partition is in a spell itself. Its state may then be ahead of the log, and has
+    /// no hash.
+    pub is_own_spell: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -272,7 +294,8 @@ impl Slice {
         let locals: usize = self.locals.iter().map(|(_, section)| section.txns.len() + 64).sum();
         let rounds = self.rounds.iter().map(|round| round.lends.0.len() + round.hosted.bytes());
         let mark = self.service_mark.as_ref().map_or(0, |mark| mark.heap_bytes());
-        rounds.sum::<usize>() + locals + mark + 64
+        let pooled = self.pooling.hosted.iter().map(|it| size_of_val(it) + it.2.heap_bytes());
+        rounds.chain(pooled).sum::<usize>() + locals + mark + 64
     }
 }
 

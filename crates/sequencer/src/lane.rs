@@ -341,6 +341,7 @@ fn part_for(reader: LaneId, lane: LaneId, whole: &Part, topology: Topology) -> P
                 cross_partition: batch.cross_partition.clone(),
                 hints: batch.hints.clone(),
                 local_sample: batch.local_sample.clone(),
+                local_homes: batch.local_homes.clone(),
                 ..*batch
             }))
         }

@@ -33,7 +33,7 @@ use crate::{
     deputy::Deputy,
     dispatch::{Dispatcher, Router},
     epochs::{Chain, EpochMember},
-    gateway::{Gates, Gateway, Leader, Outlook, Submission, SubmissionId},
+    gateway::{Gates, Gateway, LaneView, Leader, Outlook, Submission, SubmissionId},
     lane::Lane,
     path::{Speed, Urgency},
     recovery::{EpochLogEvidence, SequencerEvidence, Voucher},
@@ -431,8 +431,12 @@ impl Sequencer {
                 if broadcast.is_shut {
                     self.dispatcher.service.hear_of_shut_log(context);
                 }
-                let StatusBroadcast { health_issues, room_for_deposits, .. } = broadcast;
-                self.gateway.admission.hear(from, health_issues, room_for_deposits, context.now);
+                let StatusBroadcast { health_issues, unheard, room_for_deposits, .. } = broadcast;
+                let view = LaneView { health_issues, unheard, room_for_deposits };
+                self.gateway.admission.hear(from, view, context.now);
+                if let Some(epoch_member) = &mut self.epoch_member {
+                    epoch_member.absent = self.gateway.admission.health.absent().collect();
+                }
             }
         }
     }
@@ -693,6 +697,7 @@ impl Sequencer {
             head: self.chain.head().epoch,
             releasable: self.releasable.clone(),
             health_issues: self.health_issues.clone(),
+            unheard: self.dispatcher.unheard().collect(),
             room_for_deposits: self.room_for_deposits(),
             is_shut: self.dispatcher.service.is_shut(&self.context),
             long_senders: self.gates.long_senders(),

@@ -2,7 +2,7 @@
 //! one-way. A link sends one message at a time, at its bandwidth, so a large message holds up
 //! those behind it.
 
-use lockstep_model::{PartitionId, Topology, log::Batch};
+use lockstep_model::{PartitionId, Topology, log::Batch, message::StatusBroadcast};
 
 use crate::{MS, Micros, SECOND, Scenario, Seen, Tally, dice::Dice, scenario::Weather};
 
@@ -102,6 +102,13 @@ impl Network {
                 dice.percent(70).then_some(host)
             };
             batch.hints = (0..early + main).map(|_| hint()).collect();
+        }
+    }
+
+    /// Nor could a link do this. It has deposits pooled for partitions that are running.
+    pub fn spoil_unheard(&self, broadcast: &mut StatusBroadcast, topology: Topology, now: Micros) {
+        if self.weather.false_absences && now % (900 * MS) < 300 * MS {
+            broadcast.unheard = topology.all_partitions().collect();
         }
     }
 

@@ -61,6 +61,8 @@ pub struct Weather {
     pub reorders: bool,
     /// The share of batches whose hints are replaced at random on their way to the lane's leader.
     pub wrong_hints_percent: u64,
+    /// Whether lanes seem, for a third of the time, to hear from none of their replicas.
+    pub false_absences: bool,
 }
 
 impl Scenario {
@@ -129,6 +131,7 @@ impl Scenario {
                 held_per_mille: dice.pick(&[0, 0, 2, 20]),
                 reorders: dice.percent(50),
                 wrong_hints_percent: [0, 0, 10, 100][(seed % 4) as usize],
+                false_absences: !owes_service && seed % 5 == 4,
             },
             storm_us: dice.between(2 * SECOND, 8 * SECOND) + for_handovers_us,
             incidents,

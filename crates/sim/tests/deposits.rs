@@ -262,11 +262,16 @@ fn without_the_wallet_for_long(nodes: [NodeId; 3]) -> World {
 }
 
 #[test]
-fn fees_for_a_wallet_that_stays_away_are_refused_before_they_fill_a_log() {
+fn deposits_into_ever_new_keys_of_a_partition_that_stays_away_are_refused_before_they_fill_a_log() {
     for nodes in [replicas_of(0), Zone::ALL.map(|zone| NodeId::Sequencer(LaneId(0), zone))] {
         let (mut world, mut paid) = (without_the_wallet_for_long(nodes), 0);
+        let [fees, payer] =
+            [(0, "fees"), (1, "payer")].map(|(on, it)| world.tag_on(PartitionId(on), it));
         let refusal = loop {
-            let payment = pay(&mut world, &[1], 1);
+            let deposits =
+                [fees.clone(), format!("{fees}{paid}")].map(|key| Mutation::Deposit(key.into(), 1));
+            let mutations = [Mutation::Add(payer.clone().into(), -2)].into_iter().chain(deposits);
+            let payment = send(&mut world, Vec::new(), update(mutations));
             match answer_to(&mut world, payment) {
                 Answer::Decided(_, Ok(_)) => paid += 1,
                 other => break other,
@@ -292,12 +297,94 @@ fn fees_for_a_wallet_that_stays_away_are_refused_before_they_fill_a_log() {
     }
 }
 
-/// Nothing merges the collections that are kept for a partition which is down.
+/// Different keys cannot merge.
 #[test]
 #[should_panic(expected = "PartitionUnavailable")]
-fn known_issue_h2_fees_go_on_however_long_the_wallets_own_partition_stays_away() {
+fn known_issue_h2_deposits_go_on_into_any_number_of_keys_of_a_partition_that_is_down() {
     let mut world = without_the_wallet_for_long(replicas_of(0));
-    fees_commit(&mut world, &[&[1], &[2]], 20 * SECOND);
+    let [order, payer] = [0, 1].map(|on| world.tag_on(PartitionId(on), "order"));
+    for number in 0..2000 {
+        let order = Mutation::Deposit(format!("{order}{number}").into(), 1);
+        let payment = update([Mutation::Add(payer.clone().into(), -1), order]);
+        let payment = send(&mut world, Vec::new(), payment);
+        commits(&mut world, payment);
+    }
+}
+
+/// The bytes that a sequencer of each living lane keeps for replay, and each host.
+fn kept_bytes(world: &World) -> u64 {
+    let sequencers = (0..3).map(|lane| NodeId::Sequencer(LaneId(lane), Zone(0)));
+    let slices = sequencers.filter_map(|node| Some(world.sequencer_status(node)?.slice_bytes));
+    let hosts = [1, 2].map(|on| world.replica_status(replicas_of(on)[0]).unwrap().sent_log_bytes);
+    slices.chain(hosts).sum()
+}
+
+/// Without pools, these logs have room for five seconds of fees.
+fn fees_go_on_however_long(nodes: [NodeId; 3], mut mishap: impl FnMut(&mut World, u8)) {
+    let (mut world, payers): (_, [&[u16]; 2]) = (without_the_wallet_for_long(nodes), [&[1], &[2]]);
+    let (mut paid, mut kept) = (0, Vec::new());
+    for zone in 0..3 {
+        mishap(&mut world, zone);
+        world.crash(NodeId::Replica(PartitionId(1), Zone(zone)), 50 * MS);
+        world.run_for(SECOND);
+        paid += fees_commit(&mut world, &payers, 7 * SECOND);
+        world.run_for(3 * SECOND);
+        kept.push(kept_bytes(&world));
+    }
+    assert!(kept[2] < kept[0] + 2000, "{kept:?}");
+
+    // The simulator compares each hash that the wallet's replicas give with the serial run's.
+    world.heal();
+    world.demand("the fees' sequencer knows the time", |world| {
+        world.sequencer_status(VIA).is_some_and(|status| status.serving)
+    });
+    paid += fees_commit(&mut world, &payers, 2 * SECOND);
+    world.demand_serving();
+    let read = read_fees(&mut world);
+    assert_eq!(commits(&mut world, read), paid.to_string());
+    world.settle();
+}
+
+/// Sequencers that restart have forgotten which pools have begun, and so differ in their slices.
+#[test]
+fn fees_go_on_however_long_the_wallets_own_partition_stays_away() {
+    fees_go_on_however_long(replicas_of(0), |world, zone| {
+        world.crash(NodeId::Sequencer(LaneId(0), Zone(zone)), 50 * MS);
+    });
+}
+
+#[test]
+fn fees_go_on_however_long_the_lane_of_the_wallets_partition_stays_away() {
+    let lane = Zone::ALL.map(|zone| NodeId::Sequencer(LaneId(0), zone));
+    fees_go_on_however_long(lane, |_, _| {});
+}
+
+/// The simulator compares what each reader sees with the serial run.
+#[test]
+fn readers_of_a_partition_that_is_wrongly_called_absent_see_exactly_the_earlier_fees() {
+    let mut scenario = three_lanes();
+    scenario.weather.false_absences = true;
+    let (mut world, mut sent) = (started(scenario), Vec::new());
+    // The epoch leader's own lane is never misheard, so each partition has a wallet.
+    let wallet = |world: &World, on: u16, name| world.tag_on(PartitionId(on % 3), name);
+    for turn in 0..1000 {
+        let payer = Mutation::Add(wallet(&world, turn, "payer").into(), -1);
+        let fee = Mutation::Deposit(wallet(&world, turn / 100, "fees").into(), 1);
+        if turn % 3 != turn / 100 % 3 {
+            sent.push(send(&mut world, Vec::new(), update([payer, fee])));
+        } else if turn % 4 == 0 {
+            let far = (turn % 8 == 0).then(|| wallet(&world, turn + 1, "payer"));
+            let reads = far.into_iter().chain([wallet(&world, turn, "fees")]).map(Access::read);
+            sent.push(send(&mut world, reads.collect(), Op::Read));
+        }
+        world.run_for(3 * MS);
+    }
+    for id in sent {
+        let answer = answer_to(&mut world, id);
+        assert!(matches!(answer, Answer::Decided(_, Ok(_))), "{answer:?}");
+    }
+    assert!(world.tally().counters.get(Event::CollectionPooled) > 100);
+    world.settle();
 }
 
 #[test]

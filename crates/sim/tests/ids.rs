@@ -345,7 +345,8 @@ fn repeat_a_deposit_on_a_dead_partition(is_dated: bool, timeout_us: Micros) {
     world.run_for(LIFE);
     let fee = |number: u32| {
         let payer = Mutation::Add(wallets[0].clone().into(), -1);
-        let mutations = vec![payer, Mutation::Deposit(wallets[1].clone().into(), 1)];
+        // Deposits into one key would be pooled, and never refused.
+        let mutations = vec![payer, Mutation::Deposit(format!("{}{number}", wallets[1]).into(), 1)];
         let id = Some(format!("{}fee-{number}{RANDOM}", wallets[0]).into());
         Draft { id, accesses: Vec::new(), op: Op::Update { checks: Vec::new(), mutations } }
     };

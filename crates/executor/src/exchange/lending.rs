@@ -5,7 +5,7 @@
 //! attempted again later.
 
 use lockstep_model::{
-    Allowance, Change, PartitionId, Size, StateHash, Tenant, Workspace,
+    Allowance, Amount, Blob, Change, PartitionId, Size, StateHash, Tenant, Workspace,
     codec::{self, Raw},
     message::{Leg, Payer},
     slice::{Lend, LoanId, LoanUse, RowSet},
@@ -33,6 +33,27 @@ impl Exchange {
     ) -> Result<(), Need> {
         let payer = payer_of(tenant, bytes);
         if self.has_room(task, to, payer) { Ok(()) } else { Err(Need::SentLogRoom(to, payer)) }
+    }
+
+    /// The same for a return. A pooled collection never waits: its home can free no room until it
+    /// has the whole pool.
+    #[inline]
+    pub fn need_room_for_return(
+        &self,
+        task: &Task,
+        used: &LoanUse,
+        tenant: Tenant,
+        bytes: usize,
+    ) -> Result<(), Need> {
+        match self.is_pooled(task.row_set(used.loan), used) {
+            true => Ok(()),
+            false => self.need_room(task, used.home, tenant, bytes),
+        }
+    }
+
+    #[inline]
+    fn is_pooled(&self, id: LoanId, used: &LoanUse) -> bool {
+        used.is_collection() && self.sent_log.is_pooled(used.home, id)
     }
 
     #[inline]
@@ -111,7 +132,14 @@ impl Exchange {
     /// sends the return.
     #[inline]
     pub fn finish_use(&mut self, id: LoanId, used: &LoanUse, outgoing: &mut Outgoing) {
-        if let Some(row_set) = self.inbox.finish_use(id, used, self.tuning.max_renewed_bytes) {
+        let Some(mut row_set) = self.inbox.finish_use(id, used, self.tuning.max_renewed_bytes)
+        else {
+            return;
+        };
+        if self.is_pooled(id, used) {
+            let amount = row_set.rows.pop().map(|(_, sum)| amount_of(sum));
+            self.sent_log.add_to_pool(used.home, id, amount, &self.tuning);
+        } else {
             self.encode(&row_set, outgoing);
             self.send_encoded(Leg::Returns, used.home, id, outgoing);
         }
@@ -142,8 +170,7 @@ impl Exchange {
         let RowSet { rows, record, .. } = self.inbox.discard(id);
         for (key, value) in rows {
             if summed.contains(&*key) {
-                let amount = value.and_then(|sum| str::from_utf8(&sum).ok()?.parse().ok());
-                amounts.push((key, amount.expect("a host sends a sum in decimal")));
+                amounts.push((key, amount_of(value)));
             } else {
                 state.cache.write(&key, value.as_ref(), &mut change);
             }
@@ -181,4 +208,9 @@ impl Exchange {
     pub(super) fn goes_whole(&self, row_set: &[u8]) -> bool {
         row_set.len() <= self.max_whole_bytes
     }
+}
+
+fn amount_of(sum: Option<Blob>) -> Amount {
+    let amount = sum.and_then(|sum| str::from_utf8(&sum).ok()?.parse().ok());
+    amount.expect("a host adds up deposits in decimal")
 }

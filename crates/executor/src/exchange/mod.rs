@@ -51,7 +51,8 @@
 //! 2. The host starts from an empty row set, its transactions add to that in any order, and the
 //! return is their sum. A place in the key's queue is kept for that sum, so a reader sees every
 //! earlier deposit. Neither a depositor nor a collection waits for that queue
-//! (`schedule/deposits.rs`).
+//! (`schedule/deposits.rs`). While the home is down, each host merges its collections of one key
+//! ([`pools`]).
 //!
 //! # Why there is no deadlock
 //!
@@ -64,6 +65,8 @@
 //!   writing to one host only. So loans go out first, hosted transactions then run in log order,
 //!   and returns follow. A collection takes no lock, and no loan or hosted transaction of its round
 //!   waits for its key. A sum waits only for tasks that are ordered before all that wait for it.
+//! - **A pool.** This one does wait for later epochs, up to the end of its home's quiet spell. But no
+//!   task of those epochs needs anything from that home, not even room in the sent log.
 //! - **Room in the sent log.** A task waits only while an earlier epoch is kept, for its receiver or others.
 //!   Those epochs are finished, so the receiver's next checkpoints free them. The sent log asks for
 //!   those checkpoints, and that a third replica which is dead or slow is not waited for.
@@ -81,6 +84,7 @@
 
 mod inbox;
 mod lending;
+mod pools;
 mod renewals;
 mod reply;
 mod sent_log;

@@ -33,7 +33,7 @@
 //!
 //! - A row set is dropped only if a watermark covers it, and the watermarks only grow.
 //! - Once nothing is free, an account that has used its part of the reserve adds only row sets of
-//!   the oldest epoch that is kept for its receiver.
+//!   the oldest epoch that is kept for its receiver, and [pools](super::pools).
 //! - No heavy row set is added while those of earlier epochs for other receivers fill the room. That
 //!   leaves out receivers that are *stalled*, so that a dead partition does not stop the others' loans.
 
@@ -41,16 +41,16 @@ use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
 use lockstep_model::{
-    Epoch, PartitionId, Reclaim, Tenant, Time,
+    Amount, Blob, Epoch, PartitionId, Reclaim, Tenant, Time,
     codec::{self, Raw},
     message::{Payer, Reclaims, Resent, Want, Watermark, fingerprint},
     quota,
-    slice::LoanId,
+    slice::{LoanId, RowSet},
     tuning::ExecutorTuning,
 };
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use super::reply::Reply;
+use super::{pools::Pools, reply::Reply};
 
 /// The largest allowance of a request that admission counts as light.
 const MAX_LIGHT_BYTES: usize = 64 << 10;
@@ -76,6 +76,7 @@ struct Pile {
     open: Option<Chunk<Vec<u8>>>,
     /// With their fingerprints.
     large: BTreeMap<LoanId, (u64, Bytes)>,
+    pools: Pools,
     dropped: Watermark,
     /// The accounts. Row sets are dropped by the chunk, so a tenant's part of the light or
     /// heavy bytes that are kept is estimated from its part of those that were sent.
@@ -133,6 +134,43 @@ impl SentLog {
         }
     }
 
+    /// Notes that a collection which has just been admitted is to be pooled.
+    pub fn pool(&mut self, to: PartitionId, id: LoanId, key: &Blob) {
+        self.change_pools(to, |pools| pools.admit(id, key));
+    }
+
+    #[inline]
+    pub fn is_pooled(&self, to: PartitionId, id: LoanId) -> bool {
+        self.piles.get(&to).is_some_and(|pile| pile.pools.awaits(id))
+    }
+
+    pub fn add_to_pool(
+        &mut self,
+        to: PartitionId,
+        id: LoanId,
+        amount: Option<Amount>,
+        tuning: &ExecutorTuning,
+    ) {
+        if let Some((id, row_set)) = self.change_pools(to, |pools| pools.finish(id, amount)) {
+            self.keep(to, id, &codec::encode(&row_set), tuning);
+        }
+    }
+
+    /// The pools' returns are only kept. Their home asks for them as it catches up.
+    pub fn end_spell(&mut self, to: PartitionId, tuning: &ExecutorTuning) {
+        for (id, row_set) in self.change_pools(to, Pools::end_spell) {
+            self.keep(to, id, &codec::encode(&row_set), tuning);
+        }
+    }
+
+    fn change_pools<T>(&mut self, to: PartitionId, change: impl FnOnce(&mut Pools) -> T) -> T {
+        let pools = &mut self.piles.entry(to).or_default().pools;
+        self.bytes -= pools.bytes();
+        let result = change(pools);
+        self.bytes += pools.bytes();
+        result
+    }
+
     /// Notes that `bytes` of the row sets for a partition are sent on behalf of `tenant`.
     #[inline]
     pub fn bill(&mut self, to: PartitionId, tenant: Tenant, bytes: usize) {
@@ -166,6 +204,9 @@ impl SentLog {
         for (&id, found) in wanted.iter().zip(&mut found) {
             if let Some((fingerprint, row_set)) = pile.large.get(&id) {
                 reply.add_large(id, *fingerprint, row_set);
+                *found = true;
+            } else if pile.pools.has_absorbed(id) {
+                reply.add(id, &codec::encode(&RowSet::default()));
                 *found = true;
             }
         }
@@ -296,7 +337,8 @@ impl Pile {
     fn bytes(&self) -> usize {
         let sealed = self.sealed.iter().map(|chunk| chunk.row_sets.len());
         let open = self.open.iter().map(|chunk| chunk.row_sets.len());
-        sealed.chain(open).chain(self.large.values().map(|(_, row_set)| row_set.len())).sum()
+        let large = self.large.values().map(|(_, row_set)| row_set.len());
+        sealed.chain(open).chain(large).sum::<usize>() + self.pools.bytes()
     }
 
     /// The epoch up to which row sets must go if at most `bytes` are to stay.
@@ -388,6 +430,7 @@ impl Pile {
         }
         assert!(watermark.includes(&self.dropped), "a dropped row set stays dropped");
         self.dropped = watermark.clone();
+        self.pools.trim(&watermark);
         self.large.retain(|id, _| !watermark.covers(id.epoch));
         // A chunk goes whole once the watermark has passed its last epoch. If it also holds row
         // sets of an epoch that is still open, only those are copied, so one stuck transaction

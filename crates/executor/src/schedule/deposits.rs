@@ -26,12 +26,16 @@
 //!
 //! - No task that reads or writes a key, or names a prefix of its tag, is ordered between two
 //!   depositors of one sum. So every reader sees exactly the deposits that are ordered before it.
-//! - A sum belongs to the epoch of its last depositor, and so never waits for a later epoch.
+//! - A sum belongs to the epoch of its last depositor, and so never waits for a later epoch. Only a
+//!   [pooled](Pooling) collection does, and nothing that is ordered before the end of its spell waits
+//!   for that.
 //! - Replicas may merge differently, so nothing that they send depends on it.
 
 use lockstep_model::{
     Allowance, Amount, Blob, Counters, Epoch, Event, LogTime, Size, StateHash, Time, deposit,
-    tag_of, txn::Access,
+    slice::{LoanId, Pooling, Slice},
+    tag_of,
+    txn::Access,
 };
 use serde::{Deserialize, Serialize};
 
@@ -70,6 +74,18 @@ impl Sum {
 }
 
 impl Scheduler {
+    /// Does what a slice says of [quiet spells](Pooling), before any of its tasks is admitted.
+    pub(super) fn follow_spells(&mut self, slice: &Slice, counters: &mut Counters) {
+        let Pooling { ended, hosted, is_own_spell } = &slice.pooling;
+        let sent_log = &mut self.performer.exchange.sent_log;
+        ended.iter().for_each(|&home| sent_log.end_spell(home, &self.tuning));
+        for (home, loan, key) in hosted {
+            sent_log.pool(*home, LoanId { epoch: slice.epoch, loan: *loan }, key);
+        }
+        counters.add(Event::CollectionPooled, hosted.len());
+        self.hash_history.set_ahead(slice.epoch, *is_own_spell);
+    }
+
     /// Keeps a place in the key's queue for the amount of a depositor that has just been queued.
     pub(super) fn expect_amount(
         &mut self,

@@ -7,7 +7,8 @@
 //! then *complete*.
 //!
 //! A [sum of deposits](super::deposits) that has to wait long is carried forward from epoch to epoch,
-//! and changes its key only in the last. The epochs that it has passed then have no hash.
+//! and changes its key only in the last. The epochs that it has passed then have no hash. Nor
+//! have those of a [quiet spell](lockstep_model::slice::Pooling), in which amounts come early.
 //!
 //! Invariants: epochs are admitted in ascending order, the complete epoch never goes back, and a
 //! hash may be forgotten but is never wrong.
@@ -46,6 +47,8 @@ pub struct Sums {
     hash: StateHash,
     /// How many sums have been carried past `complete`. Unless that is none, `hash` lacks them.
     carried: i64,
+    /// Whether the last slice was in a quiet spell, which counts as one sum that is carried through it.
+    is_ahead: bool,
     /// The later epochs that have had work.
     tallies: BTreeMap<Epoch, Tally>,
 }
@@ -151,6 +154,14 @@ impl HashHistory {
         self.begin_sum(to);
         self.tally(from).carried += 1;
         self.tally(to).carried -= 1;
+    }
+
+    /// Notes whether the epoch that has just been admitted is in a quiet spell.
+    #[inline]
+    pub fn set_ahead(&mut self, epoch: Epoch, is_ahead: bool) {
+        if std::mem::replace(&mut self.sums.is_ahead, is_ahead) != is_ahead {
+            self.tally(epoch).carried += if is_ahead { 1 } else { -1 };
+        }
     }
 
     #[inline]

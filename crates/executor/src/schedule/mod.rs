@@ -337,6 +337,7 @@ impl Scheduler {
             if let Some(mark) = &slice.service_mark {
                 self.performer.state.records.age(mark, slice.time);
             }
+            self.follow_spells(slice, turn.counters);
             count += self.take_in(Task::cross_partition(slice), turn);
         }
         assert!(feed.through.epoch > self.admitted.epoch, "the admitted epoch only moves forward");
@@ -698,7 +699,7 @@ fn a_change_to_a_checkpoints_format_comes_with_a_new_version() {
 
     use crate::checkpoint::{Label, Summary};
     assert_formats!(
-        (11, "2d63cf1fe716aab1"),
+        (11, "bd2421798c318c82"),
         [
             NodeId, AccessKind, LoanKind, Condition, Mutation, Revision, Op, Discovery, Duty, Age,
             Summary, Label
@@ -756,8 +757,15 @@ fn a_slice_of_huge_reads_is_answered_over_several_turns_and_in_full() {
     };
     let locals = vec![(envelope, Section { first_ordinal: 0, count: 81, txns: txns.into() })];
     let (epoch, (time, rounds)) = (Epoch(1), Default::default());
-    let slices =
-        vec![Slice { epoch, time, rounds, cross_partition: 0, locals, service_mark: None }];
+    let slices = vec![Slice {
+        epoch,
+        time,
+        rounds,
+        cross_partition: 0,
+        locals,
+        service_mark: None,
+        pooling: Default::default(),
+    }];
     let through = Stamp { epoch, ..Stamp::default() };
 
     let counters = &mut Counters::default();

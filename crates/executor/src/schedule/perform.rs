@@ -244,8 +244,9 @@ impl Performer {
                 |source, key: &_| inbox.get(loan(source)).map_or(0, |it| it.unchanged_bytes(key));
             let bytes = returned_bytes(run, workspace, record.as_ref(), lent_bytes);
             let bills = borrowing.loans.iter().zip(&bytes).filter(|(used, _)| used.returns());
-            let need_room =
-                |(used, &bytes): (&LoanUse, _)| exchange.need_room(task, used.home, tenant, bytes);
+            let need_room = |(used, &bytes): (&LoanUse, _)| {
+                exchange.need_room_for_return(task, used, tenant, bytes)
+            };
             bills
                 .clone()
                 .try_for_each(need_room)

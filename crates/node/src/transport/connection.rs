@@ -34,6 +34,7 @@ const READS_PER_TURN: usize = 32;
 
 /// What follows the hello.
 #[derive(Serialize, Deserialize)]
+#[allow(clippy::large_enum_variant, reason = "nearly all are messages, and a box would cost each")]
 pub enum Item {
     Message(Message),
     /// All that the sender knows of: first on a connection, and again when it learns of another.

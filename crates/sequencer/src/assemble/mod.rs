@@ -8,11 +8,13 @@
 //!
 //! Invariants: epochs are assembled one after another, except for a skip forward to the truncation
 //! point. The slices are a pure function of the log, so the three sequencers of a lane make the
-//! same slices without talking to each other, and a restarted sequencer makes them again.
+//! same slices without talking to each other, and a restarted sequencer makes them again. They
+//! differ only in which empty collections they leave out (`spells`).
 
 mod parts;
 mod plan;
 mod relevance;
+mod spells;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -27,10 +29,11 @@ use lockstep_model::{
         self, Batch, BatchId, CopyForward, EpochRecord, LaneEntry, Offsets, Part, ROUNDS, Section,
     },
     message::Watermark,
-    slice::{Borrowing, EncodedLends, Envelope, HostedDraft, Lend, Round, Slice},
+    slice::{Borrowing, EncodedLends, Envelope, HostedDraft, Lend, Pooling, Round, Slice},
 };
 use parts::Parts;
 use plan::CrossPartition;
+use spells::Spells;
 
 use crate::{context::Context, epochs::Chain};
 
@@ -43,6 +46,7 @@ pub struct Assembler {
     skipped_to: Epoch,
     /// By lane.
     parts: Vec<Parts>,
+    spells: Spells,
     /// When it last finished an epoch or had none to do.
     unblocked_at: Time,
     stalled_after: Duration,
@@ -80,6 +84,7 @@ struct Draft {
     cross_partition: u32,
     locals: Vec<(Envelope, Section)>,
     service_mark: Option<Box<ServiceMark>>,
+    pooling: Pooling,
 }
 
 /// Where a cross-partition transaction is in the log.
@@ -101,7 +106,7 @@ impl Draft {
     }
 
     fn finish(self, record: &EpochRecord) -> Slice {
-        let Draft { rounds, cross_partition, locals, service_mark } = self;
+        let Draft { rounds, cross_partition, locals, service_mark, pooling } = self;
         let rounds = rounds.map(|(lends, hosted)| Round {
             lends: lends.into_boxed_slice().into(),
             hosted: hosted.finish(),
@@ -113,6 +118,7 @@ impl Draft {
             cross_partition,
             locals,
             service_mark,
+            pooling,
         }
     }
 }
@@ -125,6 +131,7 @@ impl Assembler {
             done: Epoch(0),
             skipped_to: Epoch(0),
             parts,
+            spells: Spells::default(),
             unblocked_at: context.now,
             stalled_after: context.tuning.sequencer.ordering.stalled_after,
         }
@@ -155,6 +162,7 @@ impl Assembler {
         if skips {
             context.counters.count(Event::EpochsSkipped);
             (self.done, self.skipped_to) = (oldest.epoch, oldest.epoch);
+            self.spells = Spells::default();
             self.parts
                 .iter_mut()
                 .zip(&oldest.cuts)
@@ -208,7 +216,9 @@ impl Assembler {
         let own = |batch: &Batch| batch.id.origin == context.me && record.time <= batch.deadline;
         let own_batches = log::order(&batches).filter(|(batch, _)| own(batch));
         let own_batches = own_batches.map(|(batch, offsets)| (batch.id, offsets)).collect();
-        let (slices, loan_counts) = slice(record, &batches, &marks, context.topology, self.reader);
+        self.spells.enter(before, record, &batches, context.topology);
+        let (slices, loan_counts) =
+            slice(record, &batches, &marks, &mut self.spells, context.topology, self.reader);
         Some(Assembled {
             epoch: record.epoch,
             time: record.time,
@@ -227,12 +237,16 @@ fn slice(
     record: &EpochRecord,
     batches: &[Batch],
     marks: &[(PartitionId, ServiceMark)],
+    spells: &mut Spells,
     topology: Topology,
     lane: LaneId,
 ) -> (Vec<(PartitionId, Slice)>, LoanCounts) {
     let mut drafts = BTreeMap::<PartitionId, Draft>::new();
     for (partition, mark) in marks.iter().filter(|(it, _)| topology.dispatcher_of(*it) == lane) {
         drafts.entry(*partition).or_default().service_mark = Some(mark.clone().into());
+    }
+    for partition in topology.fed_by(lane).filter(|_| !spells.ended.is_empty()) {
+        drafts.entry(partition).or_default().pooling.ended = spells.ended.clone();
     }
     let envelope = |batch: &Batch, offsets: Offsets, ordinal| Envelope {
         index: offsets.index_of(ordinal),
@@ -273,7 +287,14 @@ fn slice(
             if !lend.is_collection() {
                 counts.add(*home, lend, lane, topology);
             }
-            if topology.dispatcher_of(*home) == lane {
+            let pooled = spells.pooled_key(*home, lend);
+            if let Some(key) = pooled.filter(|_| topology.dispatcher_of(lend.host) == lane) {
+                let hosted = &mut drafts.entry(lend.host).or_default().pooling.hosted;
+                hosted.push((*home, lend.loan, key.into()));
+            }
+            if topology.dispatcher_of(*home) == lane
+                && pooled.is_none_or(|key| spells.may_begin_pool(*home, lend.host, key))
+            {
                 drafts.entry(*home).or_default().lend(round, lend);
             }
         }
@@ -285,6 +306,9 @@ fn slice(
                 draft.host(round, sources[index], borrowing, txns[index].0);
             }
         }
+    }
+    for (&partition, draft) in &mut drafts {
+        draft.pooling.is_own_spell = spells.is_quiet(partition);
     }
     let slices = drafts.into_iter().map(|(partition, draft)| (partition, draft.finish(record)));
     (slices.collect(), counts)

@@ -121,8 +121,17 @@ impl Market {
             Section { first_ordinal, count: round.len() as u32, txns: txns.into() }
         });
         let (id, deadline) = (BatchId { origin: ME, boot: 1, number: 1 }, self.time);
-        let (locals, local_count) = Default::default();
-        Batch { id, deadline, cross_partition, hints, local_sample, locals, local_count }
+        let (locals, local_count, local_homes) = Default::default();
+        Batch {
+            id,
+            deadline,
+            cross_partition,
+            hints,
+            local_sample,
+            locals,
+            local_count,
+            local_homes,
+        }
     }
 
     fn route(&self, uses: &[TagUse], only: Option<PartitionId>) -> Route {

@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use lockstep_consensus::{Group, Learner, generation_of};
 use lockstep_model::{
-    Epoch, Event, LaneId, NodeId, Time, Zone, codec,
+    Epoch, Event, LaneId, NodeId, PartitionId, Time, Zone, codec,
     log::{Cut, EpochRecord},
     message::Order,
     store::{EntryId, LogId, StoredLog},
@@ -37,6 +37,8 @@ pub struct EpochMember {
     leader_state: Option<LeaderState>,
     /// The truncation point that the log has been trimmed to.
     trimmed: Epoch,
+    /// For the next record: see [`EpochRecord::absent`].
+    pub absent: Vec<PartitionId>,
 }
 
 struct LeaderState {
@@ -62,6 +64,7 @@ impl EpochMember {
             fences: Vec::new(),
             leader_state: None,
             trimmed: Epoch(0),
+            absent: Vec::new(),
         })
     }
 
@@ -205,6 +208,7 @@ impl EpochMember {
             fences: Vec::new(),
             enrolled_in: last.enrolled_in.clone(),
             truncation_point: releasable.clamp(last.truncation_point, last.epoch),
+            absent: self.absent.clone(),
         };
         for ((lane, zone), nonce) in self.fences.drain(..) {
             let generation = last.generations[lane.index()] + 1;

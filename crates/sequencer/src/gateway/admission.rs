@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use lockstep_model::{
     Allowance, Event, HashMap, NodeId, PartitionId, Tenant, Time, Topology,
-    message::{Class, Flow, GateId, HealthIssue, Payer, RoomForDeposits, fingerprint},
+    message::{Class, Flow, GateId, HealthIssue, Payer, fingerprint},
     quota, tag_of,
 };
 use smallvec::SmallVec;
@@ -21,7 +21,7 @@ use smallvec::SmallVec;
 use super::{
     Outlook, Refusal, Submission, Wait,
     estimates::{MAX_LIGHT, MAX_SHORT},
-    health::Health,
+    health::{Health, LaneView},
     lines::{Lines, Part},
     tenants::Tenants,
 };
@@ -557,14 +557,8 @@ impl Admission {
         assert!(self.waiting_writers.is_empty(), "a key is awaited by a request that has ended");
     }
 
-    pub fn hear(
-        &mut self,
-        from: NodeId,
-        health_issues: Vec<(PartitionId, HealthIssue)>,
-        room_for_deposits: RoomForDeposits,
-        now: Time,
-    ) {
-        self.health.hear(from, health_issues, room_for_deposits, now);
+    pub fn hear(&mut self, from: NodeId, view: LaneView, now: Time) {
+        self.health.hear(from, view, now);
         if self.undelivered_bytes != [0; 2] && self.down().next().is_none() {
             self.undelivered_bytes = [0; 2];
         }

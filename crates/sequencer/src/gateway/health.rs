@@ -6,8 +6,9 @@
 //! so it counts as unavailable. Otherwise a dead lane would look like a healthy one, and requests
 //! for its partitions would enter the log and hold keys on other partitions.
 //!
-//! A partition that is down still takes *deposits*, since no depositor waits for it. Each leaves a few
-//! bytes in the partition's slices, so that lasts while the sequencers that keep those have room.
+//! A partition that is down still takes *deposits*, since no depositor waits for it. Each further key
+//! leaves a few bytes in the partition's slices, so that lasts while the sequencers that keep those
+//! have room.
 //!
 //! A report ages only while this sequencer is running. After a pause, the silence was its own.
 
@@ -37,8 +38,14 @@ pub struct Health {
 struct Report {
     /// The value of `Health::listened` when the report came.
     heard: Duration,
-    health_issues: Vec<(PartitionId, HealthIssue)>,
-    room_for_deposits: RoomForDeposits,
+    view: LaneView,
+}
+
+/// What one [status broadcast](lockstep_model::message::StatusBroadcast) says of its lane's partitions.
+pub struct LaneView {
+    pub health_issues: Vec<(PartitionId, HealthIssue)>,
+    pub unheard: Vec<PartitionId>,
+    pub room_for_deposits: RoomForDeposits,
 }
 
 impl Health {
@@ -57,19 +64,13 @@ impl Health {
     }
 
     /// Takes in the health issues that a status broadcast lists, and judges every partition again.
-    pub fn hear(
-        &mut self,
-        from: NodeId,
-        health_issues: Vec<(PartitionId, HealthIssue)>,
-        room_for_deposits: RoomForDeposits,
-        now: Time,
-    ) {
+    pub fn hear(&mut self, from: NodeId, view: LaneView, now: Time) {
         let NodeId::Sequencer(lane, zone) = from else {
             panic!("{from} sends no status broadcasts")
         };
         self.age(now);
         self.reports[lane.index()][zone.index()] =
-            Some(Report { heard: self.listened.running(), health_issues, room_for_deposits });
+            Some(Report { heard: self.listened.running(), view });
         self.judge_all();
     }
 
@@ -94,12 +95,21 @@ impl Health {
         self.has_outage
     }
 
+    /// The partitions that no sequencer is known to hear from, ascending. One that is merely slow must
+    /// not count: it could be waiting for the end of its own [spell](lockstep_model::slice::Pooling).
+    pub fn absent(&self) -> impl Iterator<Item = PartitionId> {
+        self.topology.all_partitions().filter(|partition| {
+            let mut reports = self.recent(self.topology.dispatcher_of(*partition));
+            reports.all(|report| report.view.unheard.contains(partition))
+        })
+    }
+
     /// Whether all who keep the partition's slices have room for more deposits while it is down. If
     /// its lane is silent, that is the lane's deputy.
     pub fn has_room_for_deposits(&self, partition: PartitionId) -> bool {
         let lane = self.topology.dispatcher_of(partition);
         let all_say = |lane, has_room: fn(RoomForDeposits) -> bool| {
-            self.recent(lane).map(|report| has_room(report.room_for_deposits)).min()
+            self.recent(lane).map(|report| has_room(report.view.room_for_deposits)).min()
         };
         let of_deputy = || all_say(self.topology.deputy_of(lane)?, |room| room.ward);
         all_say(lane, |room| room.own).or_else(of_deputy).unwrap_or(false)
@@ -162,7 +172,12 @@ impl Health {
     /// What each recent report says of the partition.
     fn views(&self, partition: PartitionId) -> impl Iterator<Item = Option<&HealthIssue>> + Clone {
         self.recent(self.topology.dispatcher_of(partition)).map(move |report| {
-            report.health_issues.iter().find(|(named, _)| *named == partition).map(|(_, it)| it)
+            report
+                .view
+                .health_issues
+                .iter()
+                .find(|(named, _)| *named == partition)
+                .map(|(_, it)| it)
         })
     }
 }
@@ -180,8 +195,11 @@ mod tests {
             let from = NodeId::Sequencer(LaneId(lane), Zone(0));
             health.hear(
                 from,
-                Vec::new(),
-                RoomForDeposits { own: true, ward: true },
+                LaneView {
+                    health_issues: Vec::new(),
+                    unheard: Vec::new(),
+                    room_for_deposits: RoomForDeposits { own: true, ward: true },
+                },
                 Time { micros: 1000 * millis },
             );
         }

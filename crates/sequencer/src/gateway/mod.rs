@@ -65,6 +65,7 @@ use admission::{Admission, Charge, ThrottleReason};
 use arrival::ArrivalClock;
 use busiest::Busiest;
 pub use gate::Gates;
+pub use health::LaneView;
 use lines::Part;
 use lockstep_model::{
     Epoch, Event, LaneId, LogTime, PartitionId, Time,

@@ -199,6 +199,7 @@ impl Builder {
             hints,
             local_sample: self.local_sample,
             local_count: locals.iter().map(|(_, section)| section.count).sum(),
+            local_homes: locals.iter().map(|&(home, _)| home).collect(),
             locals,
         };
         (batch, members)

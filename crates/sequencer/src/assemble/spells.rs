@@ -1,0 +1,86 @@
+//! Which partitions are in a [quiet spell](lockstep_model::slice::Pooling), and which of their
+//! collections can be left out.
+//!
+//! Every lane must judge a spell alike, since hosts pool what the absent partition's own lane leaves
+//! out. So that is judged from an epoch's record and from what all lanes get of its batches.
+//!
+//! Invariant: a collection is left out only if an earlier one of its pool has gone into a slice.
+//! Forgetting a pool is always safe, and costs one collection that returns nothing.
+
+use std::collections::BTreeSet;
+
+use lockstep_model::{
+    Digest, PartitionId, Slot, Topology,
+    codec::{self, Raw},
+    log::{Batch, EpochRecord, ROUNDS},
+    slice::Lend,
+    txn::{AccessKind, Outline},
+};
+
+/// About two megabytes.
+const MAX_KNOWN_POOLS: usize = 1 << 16;
+
+#[derive(Default)]
+pub struct Spells {
+    /// The partitions that are in a spell in the epoch that is being assembled.
+    quiet: BTreeSet<PartitionId>,
+    /// Those that may have been in one in the epoch before, and are not now.
+    pub ended: Vec<PartitionId>,
+    /// By home: digests of the hosts and keys that have had a collection in the present spell.
+    pools: BTreeSet<(PartitionId, Digest)>,
+}
+
+impl Spells {
+    /// Moves on to the epoch of `record`, which holds these batches.
+    pub fn enter(
+        &mut self,
+        before: &EpochRecord,
+        record: &EpochRecord,
+        batches: &[Batch],
+        topology: Topology,
+    ) {
+        self.quiet = record.absent.iter().copied().collect();
+        for batch in batches.iter().filter(|_| !record.absent.is_empty()) {
+            for_each_with_work(batch, topology, |partition| _ = self.quiet.remove(&partition));
+        }
+        self.ended = before.absent.iter().copied().filter(|it| !self.quiet.contains(it)).collect();
+        if !self.ended.is_empty() {
+            self.pools.retain(|(home, _)| self.quiet.contains(home));
+        }
+    }
+
+    pub fn is_quiet(&self, partition: PartitionId) -> bool {
+        self.quiet.contains(&partition)
+    }
+
+    /// The key of a collection that its host pools.
+    #[inline]
+    pub fn pooled_key<'a>(&self, home: PartitionId, lend: &'a Lend<Raw>) -> Option<&'a [u8]> {
+        assert!(!self.quiet.contains(&lend.host), "a partition hosts nothing in its spell");
+        self.quiet.contains(&home).then(|| match &lend.accesses[..] {
+            [access] if access.is_deposit() => &*access.key,
+            _ => panic!("partition {home} lends nothing in its spell"),
+        })
+    }
+
+    /// Notes a pooled collection, and says whether it may be the first of its pool.
+    pub fn may_begin_pool(&mut self, home: PartitionId, host: PartitionId, key: &[u8]) -> bool {
+        if self.pools.len() >= MAX_KNOWN_POOLS {
+            self.pools.clear();
+        }
+        self.pools.insert((home, Digest::of(&[&host.0.to_le_bytes(), key])))
+    }
+}
+
+/// Visits every partition that the batch may ask to lend, or to run a transaction on keys.
+fn for_each_with_work(batch: &Batch, topology: Topology, visit: impl FnMut(PartitionId)) {
+    let txns = (0..ROUNDS).flat_map(|round| batch.round(round));
+    let named = txns.flat_map(|(_, hint, txn)| {
+        let outline: Outline = codec::decode(txn).expect("a sequencer encoded this");
+        let locked = outline.accesses.into_iter().filter(|it| it.2 != AccessKind::Deposit);
+        let slots = locked.map(|(key, ..)| Slot::of_key(key));
+        let slots = slots.chain(outline.request.map(|request| request.slot));
+        slots.map(|slot| topology.partition_of_slot(slot)).chain(hint)
+    });
+    batch.local_homes.iter().copied().chain(named).for_each(visit);
+}
