@@ -54,7 +54,7 @@ throttle an honest drop on a slow machine, so none was kept.
 | Pacing time also bounds memory. | A burst of large results passed the share for idempotency records before a replica could report it. | A flow's records in flight are bounded. This is a window again. |
 
 Two reviews with real processes found no wrong answer, and fifteen defects. Among them, a lone caller's heavy calls got a third of the replica, reads of 70 KB were charged four times over,
-a pause of 0.5 s caused a rest of 10 s, and `saved_only` passed a full gate. All but one are fixed: a request that times out after under 100 ms in line is still told `no_leader`.
+a pause of 0.5 s caused a rest of 10 s, and `saved_only` passed a full gate. All are fixed.
 
 ## Results
 
@@ -65,7 +65,7 @@ Admission's tuning values fell from 27 to 11. **The gateway did not shrink:** it
 ## What is left
 
 - Loads are not charged to the request that caused them.
-- The sequencer's gate does not see requests that wait to be taken in. With the shedder gone, nothing refuses them early. **On the fleet, 1.4M trades/s now collapse,** and Zipf is slower. We guessed that taking in only 256 requests a turn was the cause, but going back to 1,024 did not mend it.
+- The sequencer's gate does not see requests that wait to be taken in. With the shedder gone, nothing refused them early. **On the fleet, 1.4M trades/s collapsed,** and Zipf was slower. That queue [now has a bound](bugs/p3-timeouts-in-overload.md), but the run has not been repeated. We guessed that taking in only 256 requests a turn was the cause, but going back to 1,024 did not mend it.
 - Beside checkout, one token's heavy calls are charged for their worst case, and may get only a third of a replica.
 - A readmission goes to the front of its line. If large and small calls share a token and a procedure, an overload then favours the large ones.
 - A volley of long requests joins its line before the gate can say how long the rests will be, so some of it is refused only at its timeout.

@@ -79,7 +79,7 @@ groups:
 
       - alert: LockstepRequestsFailing
         expr: |
-          (sum by (cluster) (rate(lockstep_refusals_total{reason=~"overloaded|partition_unavailable|no_leader"}[1m]))
+          (sum by (cluster) (rate(lockstep_refusals_total{reason=~"overloaded|partition_unavailable|no_leader|late"}[1m]))
             + sum by (cluster) (rate(lockstep_answers_total{status="unknown"}[1m])))
             / sum by (cluster) (rate(lockstep_answers_total[1m])) > 0.001
         for: 2m

@@ -1,6 +1,10 @@
 //! What the API's threads hand to the core's, and the report that they get back.
 
-use std::{sync::Arc, task::Waker, time::Instant};
+use std::{
+    sync::Arc,
+    task::Waker,
+    time::{Duration, Instant},
+};
 
 use lockstep_api as api;
 use lockstep_executor::NoHash;
@@ -84,6 +88,8 @@ pub struct Traffic {
 pub struct Batch {
     pub mailbox: Arc<Mailbox>,
     pub submissions: Vec<(Ticket, Submission)>,
+    /// Of those that are to be refused, because the core could not take them in time.
+    pub overdue: Vec<Ticket>,
     /// None of them reached this machine before this.
     pub arrived: Instant,
     /// Covers the submissions until the core has taken them, and accounts for them itself.
@@ -93,9 +99,22 @@ pub struct Batch {
 impl Batch {
     /// Answers for a node that has no core.
     pub fn refuse(self, refusal: Refusal) {
-        for (ticket, _) in self.submissions {
+        for ticket in self.submissions.into_iter().map(|(ticket, _)| ticket).chain(self.overdue) {
             self.mailbox.put(ticket, Answer::Refused(refusal)).into_iter().for_each(Waker::wake);
         }
+    }
+
+    /// Since it was read.
+    pub(crate) fn waited(&self, now: Instant) -> Duration {
+        self.submissions.first().map_or(Duration::ZERO, |(ticket, _)| now - ticket.received)
+    }
+
+    /// Makes the other submissions overdue.
+    pub(crate) fn keep_only(&mut self, mut is_kept: impl FnMut(&Submission) -> bool) {
+        let others = self.submissions.extract_if(.., |(_, submission)| !is_kept(submission));
+        self.overdue.extend(others.map(|(ticket, _)| ticket));
+        let sizes = self.submissions.iter().map(|(it, _)| Batch::bytes_for(it.request_bytes));
+        self.reservation.resize(sizes.sum());
     }
 
     /// What a request of this encoded size takes while it waits in a batch. Short keys grow the most.

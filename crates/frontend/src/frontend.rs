@@ -171,7 +171,7 @@ impl Frontend {
         if request.sent_after_ms.is_some_and(is_ahead) {
             let message = "`sent_after_ms` is ahead of the log's time here: \
                            take it from this cluster, and not from a clock, or try another sequencer";
-            return Route::Refuse(convert::refused("no_leader", message.into(), true).into());
+            return Route::Refuse(convert::refused("date_ahead", message.into(), true).into());
         }
         match convert::transaction(request) {
             Err(invalid) => Route::Refuse(convert::invalid(invalid).into()),
@@ -221,7 +221,8 @@ impl Frontend {
             None => (submission, Instant::now()),
         };
         let node = &self.tenants.node;
-        self.submit_for(node, &node.memory, submission, 0, arrived).await.0
+        let ticket = Ticket { sequence: 0, request_bytes: 0, received: Instant::now() };
+        self.submit_for(node, &node.memory, submission, ticket, arrived).await.0
     }
 
     async fn submit_for(
@@ -229,15 +230,20 @@ impl Frontend {
         tenancy: &Tenancy,
         account: &Arc<PoolAccount>,
         submission: Submission,
-        request_bytes: usize,
+        ticket: Ticket,
         arrived: Instant,
     ) -> (Answer, Option<Reservation>) {
         let mailbox = Mailbox::new(account);
-        let ticket = Ticket { sequence: 0, request_bytes, received: Instant::now() };
         // The submission takes the place of a body that had reserved at least as much.
-        let reservation = account.charge(Batch::bytes_for(request_bytes));
+        let reservation = account.charge(Batch::bytes_for(ticket.request_bytes));
         let submissions = vec![(ticket, submission)];
-        let batch = Batch { mailbox: mailbox.clone(), submissions, arrived, reservation };
+        let batch = Batch {
+            mailbox: mailbox.clone(),
+            submissions,
+            overdue: Vec::new(),
+            arrived,
+            reservation,
+        };
         self.submit(tenancy, batch);
         let (_, answer, held) = poll_fn(|context| mailbox.poll_take(context)).await.remove(0);
         (answer, held)
@@ -251,7 +257,7 @@ impl Frontend {
             route: self.route(&request, client),
         };
         drop(request);
-        self.finish(routed, client.backlog.since(), client).await.0
+        self.finish(routed, client.backlog.since(), Instant::now(), client).await.0
     }
 
     /// Like [`Frontend::execute`], for a request that is still encoded. An answer that is not small
@@ -262,20 +268,21 @@ impl Frontend {
         decode: Decode,
         client: &Client,
     ) -> (api::Answer, Option<Reservation>) {
-        let unread_since = client.backlog.since();
+        let (unread_since, received) = (client.backlog.since(), Instant::now());
         let routed = if body.len() > LARGE_BYTES {
             let (frontend, client) = (self.clone(), client.clone());
             on_helper(move || frontend.prepare(body, decode, &client)).await
         } else {
             self.prepare(body, decode, client)
         };
-        self.finish(routed, unread_since, client).await
+        self.finish(routed, unread_since, received, client).await
     }
 
     async fn finish(
         &self,
         Routed { sequence, has_id, request_bytes, route }: Routed,
         unread_since: Instant,
+        received: Instant,
         client: &Client,
     ) -> (api::Answer, Option<Reservation>) {
         // Only a request with an id can be a repeat.
@@ -283,8 +290,9 @@ impl Frontend {
         let (answer, reservation) = match route {
             Route::Submit(submission) => {
                 let Client { tenancy, account, .. } = client;
+                let ticket = Ticket { sequence: 0, request_bytes, received };
                 let (answer, reservation) =
-                    self.submit_for(tenancy, account, submission, request_bytes, arrived).await;
+                    self.submit_for(tenancy, account, submission, ticket, arrived).await;
                 (convert::answer(answer), reservation)
             }
             Route::Deploy(request) => {

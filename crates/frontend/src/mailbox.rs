@@ -13,13 +13,14 @@ use std::{
     time::{Duration, Instant},
 };
 
-use lockstep_model::{Blob, Output, Time, catalog::ModuleInfo, limits};
-use lockstep_sequencer::{Answer, Sequencer, SubmissionId};
+use lockstep_model::{Blob, Output, Time, catalog::ModuleInfo, limits, message::GateId};
+use lockstep_sequencer::{Answer, Refusal, Sequencer, SubmissionId};
 use slab::Slab;
 
 use crate::{
     Batch,
     budget::{PoolAccount, Purpose, Reservation, SMALL_BYTES},
+    queue::MAX_WAIT,
 };
 
 /// What a caller wants back with an answer.
@@ -27,6 +28,7 @@ use crate::{
 pub struct Ticket {
     pub sequence: u64,
     pub request_bytes: usize,
+    /// When it was read. Its timeout counts from then.
     pub received: Instant,
 }
 
@@ -97,12 +99,23 @@ pub struct Waiters {
 }
 
 impl Waiters {
-    pub fn submit(&mut self, now: Time, batch: Batch, sequencer: &mut Sequencer) {
-        let waited = batch.arrived.elapsed();
+    /// The answers to overdue requests go straight to `answers`.
+    pub fn submit(
+        &mut self,
+        now: Time,
+        batch: Batch,
+        sequencer: &mut Sequencer,
+        answers: &mut Vec<(SubmissionId, Answer)>,
+    ) {
+        let (waited, queued) = (batch.arrived.elapsed(), batch.waited(Instant::now()));
+        let mut enrol =
+            |ticket| SubmissionId(self.waiting.insert((batch.mailbox.clone(), ticket)) as u64);
         for (ticket, submission) in batch.submissions {
-            let submission_id = self.waiting.insert((batch.mailbox.clone(), ticket));
-            sequencer.submit(now, SubmissionId(submission_id as u64), submission, waited);
+            sequencer.submit(now, enrol(ticket), submission.queued_for(queued), waited);
         }
+        let retry_after_ms = MAX_WAIT.as_millis() as u16;
+        let refusal = Refusal::OverShare { gate: GateId::Sequencer, retry_after_ms };
+        answers.extend(batch.overdue.into_iter().map(|it| (enrol(it), Answer::Refused(refusal))));
     }
 
     /// How long a submission that is still unanswered has been waited for.

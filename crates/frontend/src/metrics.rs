@@ -79,12 +79,13 @@ const REPLICA_COUNTS: [Count; 6] = [
     ("hash_mismatches", "hashes_differed", "Times that a sibling's state hash began to differ"),
 ];
 const STATUSES: [&str; 5] = ["committed", "aborted", "saved", "refused", "unknown"];
-const REFUSALS: [&str; 9] = [
+const REFUSALS: [&str; 10] = [
     "overloaded",
     "hot_key",
     "over_quota",
     "partition_unavailable",
     "no_leader",
+    "late",
     "draining",
     "stale",
     "id_reused",

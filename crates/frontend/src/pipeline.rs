@@ -64,8 +64,9 @@ pub struct Pipeline<Input> {
     /// For the large answers of the last message, until it has been encoded.
     encoding: Vec<Reservation>,
     deploys: FuturesUnordered<BoxFuture<'static, api::Answer>>,
-    /// Large requests that the helper thread is decoding, each with the time of its arrival.
-    decoding: FuturesUnordered<BoxFuture<'static, (Routed, Instant)>>,
+    /// Large requests that the helper thread is decoding, each with the earliest time at which it
+    /// may have arrived, and the time at which it was read.
+    decoding: FuturesUnordered<BoxFuture<'static, (Routed, Instant, Instant)>>,
     /// Covers the requests in flight.
     reservation: Reservation,
     in_flight: usize,
@@ -150,7 +151,8 @@ impl<Input: Stream<Item = Result<Bytes, Status>> + Unpin> Pipeline<Input> {
             } else if is_large {
                 room -= needed;
                 let (frontend, client) = (self.frontend.clone(), self.client.clone());
-                let decode = move || (frontend.prepare(encoded, wire::request, &client), arrived);
+                let decode =
+                    move || (frontend.prepare(encoded, wire::request, &client), arrived, received);
                 self.decoding.push(Box::pin(on_helper(decode)));
             } else {
                 room -= needed;
@@ -168,8 +170,10 @@ impl<Input: Stream<Item = Result<Bytes, Status>> + Unpin> Pipeline<Input> {
     }
 
     fn take_decoded(&mut self, context: &mut Context, answers: &mut Vec<api::Answer>) {
-        while let Poll::Ready(Some((routed, arrived))) = self.decoding.poll_next_unpin(context) {
-            if let Some(submission) = self.dispatch(routed, Instant::now(), answers) {
+        while let Poll::Ready(Some((routed, arrived, received))) =
+            self.decoding.poll_next_unpin(context)
+        {
+            if let Some(submission) = self.dispatch(routed, received, answers) {
                 self.submit(vec![submission], arrived);
             }
             // The input was not polled if the window of large requests was full.
@@ -209,7 +213,10 @@ impl<Input: Stream<Item = Result<Bytes, Status>> + Unpin> Pipeline<Input> {
         let tenancy = &self.client.tenancy;
         let reservation = tenancy.memory.charge(size_of::<Batch>() + sizes.sum::<usize>());
         let mailbox = self.mailbox.clone();
-        self.frontend.submit(tenancy, Batch { mailbox, submissions, arrived, reservation });
+        self.frontend.submit(
+            tenancy,
+            Batch { mailbox, submissions, overdue: Vec::new(), arrived, reservation },
+        );
     }
 
     /// Call it once the last message is encoded, just before its frame is charged instead.

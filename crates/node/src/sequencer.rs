@@ -49,7 +49,9 @@ pub fn run(node: &mut Node, founding: Founding, provenance: Provenance) -> Resul
         }
         for command in commands.take_turn() {
             match command {
-                Command::Submit(batch) => waiters.submit(now, batch, &mut core),
+                Command::Submit(batch) => {
+                    waiters.submit(now, batch, &mut core, &mut effects.answers)
+                }
                 Command::Report(reply) => {
                     let report = report(core.status(now)).with_traffic(transport.traffic());
                     _ = reply.send(vitals.add_to(report, reactor));

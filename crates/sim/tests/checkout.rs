@@ -641,3 +641,35 @@ fn checkout_is_spared_the_slowdown_that_a_flood_of_cold_reads_causes() {
     });
     assert!(trades.wait_us(99) < 150 * MS);
 }
+
+/// A rest outlasts a copy's life, so the call that waits it out is granted too late to run.
+#[test]
+fn a_token_does_not_rest_for_calls_that_expired_in_line() {
+    let lifetime = std::time::Duration::from_millis(300);
+    let mut world = quiet(TOPOLOGY, |it| it.settings.copy_lifetime = lifetime);
+    let mut loads = Class::default();
+    trade(&mut world, 3000, |world, _| load(world, &mut loads));
+    let before = loads.committed_us.len();
+    trade(&mut world, 5000, |world, _| load(world, &mut loads));
+    assert!(!loads.refused.is_empty(), "no call has expired");
+    assert!(loads.committed_us.len() >= before + 3, "the token starves");
+}
+
+/// The gate has room, but its keeper is 6 ms away.
+#[test]
+fn a_call_that_times_out_in_line_is_told_of_an_overload_only_if_there_is_one() {
+    let mut world = quiet(TOPOLOGY, |it| it.distance_us = 3 * MS);
+    let wider = || read((0..3000).map(|it| Access::read(format!("{{wide}}{it}"))).collect());
+    let refusal = |world: &mut World, timeout_us| {
+        let txn = world.seal(wider());
+        let submission_id = world.submit_as(OTHER, FAR, &txn, Wait::Outcome, timeout_us);
+        world.run_for(timeout_us + MS);
+        match world.answer(submission_id) {
+            Some(Answer::Refused(refusal)) => refusal.code(),
+            answer => panic!("{answer:?}"),
+        }
+    };
+    assert_eq!(refusal(&mut world, 6 * MS), "late");
+    (0..50).for_each(|_| _ = send(&mut world, OTHER, FAR, wider()));
+    assert_eq!(refusal(&mut world, 30 * MS), "overloaded");
+}

@@ -440,6 +440,27 @@ impl Admission {
         }
     }
 
+    /// For a copy that has passed all its gates, and will not be sent after all.
+    pub fn refund(&mut self, submission: &Submission, charge: &Charge, context: &Context) {
+        let parts = Admission::parts(submission, charge, charge.expected);
+        for (gate, paid) in parts.into_iter().filter(|_| !submission.is_urgent) {
+            self.lines.give_back(gate, (paid, 0), charge.flow, context);
+        }
+    }
+
+    /// Why a copy is still in line, unless its gates have only yet to answer.
+    pub fn reason_for_line(
+        &self,
+        submission: &Submission,
+        charge: &Charge,
+    ) -> Option<ThrottleReason> {
+        let mut gates = charge.gated(submission).map(GateId::Partition).chain([GateId::Sequencer]);
+        self.health_issue(submission, charge.payer()).or_else(|| {
+            let crowded = gates.find(|&gate| self.lines.was_crowded(gate, charge.flow))?;
+            Some(ThrottleReason::GateFull(crowded, charge.flow))
+        })
+    }
+
     /// Charges for one hop of a reconnaissance query, unless the hop would have to wait.
     pub fn admit_hop(
         &mut self,

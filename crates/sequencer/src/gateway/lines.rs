@@ -276,8 +276,16 @@ impl Lines {
         is_taken
     }
 
-    /// Takes in a keeper's grants, and adds a handle to `through` for each part that is through.
-    pub fn hear(&mut self, grants: Vec<Grant>, through: &mut Vec<Handle>) {
+    /// Takes in a keeper's grants, and adds a handle to `through` for each part that is through. What
+    /// was granted to a request that has ended is given back.
+    pub fn hear(
+        &mut self,
+        grants: Vec<Grant>,
+        is_pending: impl Fn(Handle) -> bool,
+        through: &mut Vec<Handle>,
+        context: &Context,
+    ) {
+        let mut unused = Vec::new();
         for Grant { gate, flow, granted, waiting, rest } in grants {
             self.keepers[keeper_of(gate, self.topology)].awaited_since = None;
             let index = self.index(gate);
@@ -289,12 +297,18 @@ impl Lines {
             (line.waiting, line.rest) = (waiting, rest);
             let overdraft = if waiting == 0 { view.overdraft } else { 0 };
             let reach = line.granted + overdraft.saturating_sub(account.overdrawn);
-            view.waiters -= line.let_through(reach, through);
+            view.waiters -= line.let_through(reach, |handle, work| match is_pending(handle) {
+                true => through.push(handle),
+                false => unused.push((gate, work as u32, flow)),
+            });
             line.largest_passed *= u64::from(line.overdrawn() > 0);
             account.overdrawn += line.overdrawn();
             if !account.is_urgent(view.overdraft) {
                 account.schedule(None, (gate, flow.tenant), &mut self.urgent);
             }
+        }
+        for (gate, work, flow) in unused {
+            self.give_back(gate, (work, 0), flow, context);
         }
     }
 
@@ -349,7 +363,7 @@ impl Lines {
             accounts.retain(|&tenant, account| {
                 account.lines.retain(|_, line| {
                     *waiters -= line.withdraw(|handle| !is_pending(handle));
-                    *waiters -= line.let_through(line.granted, &mut through);
+                    *waiters -= line.let_through(line.granted, |handle, _| through.push(handle));
                     now - line.used_at < tuning.traffic_memory || !line.waiters.is_empty()
                 });
                 account.overdrawn = account.lines.values().map(Line::overdrawn).sum();
@@ -463,12 +477,13 @@ impl Line {
         (self.passed, self.largest_passed) = (self.passed + work, self.largest_passed.max(work));
     }
 
-    /// Lets parts through until the running total would pass `reach`. Returns how many.
-    fn let_through(&mut self, reach: u64, through: &mut Vec<Handle>) -> usize {
+    /// Lets parts through until the running total would pass `reach`, and notes each request with
+    /// its work. Returns how many.
+    fn let_through(&mut self, reach: u64, mut note: impl FnMut(Handle, u64)) -> usize {
         let before = self.waiters.len();
         while let Some(next) = self.waiters.pop_front_if(|it| self.passed + it.work <= reach) {
             self.pass(next.work);
-            through.extend(next.part.handle());
+            next.part.handle().into_iter().for_each(|handle| note(handle, next.work));
         }
         before - self.waiters.len()
     }
@@ -526,7 +541,7 @@ mod tests {
             assert!(!lines.join((gate, work), (flow, Weight::default()), part, &mut context));
         }
         let grant = Grant { gate, flow, granted: 1000, waiting: 1, rest: Duration::ZERO };
-        lines.hear(vec![grant], &mut Vec::new());
+        lines.hear(vec![grant], |_| true, &mut Vec::new(), &context);
 
         let through = lines.settle(|handle| handle.slot != 1, &mut context);
         assert_eq!(through.iter().map(|it| it.slot).collect::<Vec<_>>(), [2]);

@@ -18,13 +18,14 @@
 //! *Refused* promises that the request has had no effect and never will. A request is refused:
 //!
 //! - On arrival, if the sequencer is draining (`Draining`), if its tenant has used its quota of
-//!   the memory for pending requests (`Overloaded`), or if the request may already have waited for
-//!   longer than a copy may live (`Late`).
+//!   the memory for pending requests (`Overloaded`), or if the request has used up its timeout, or
+//!   may already have waited for longer than a copy may live (`Late`).
 //! - At once, if its flow has no room at one of its gates (`OverShare` or `HotKey`), or its
 //!   tenant has used its quota of records (`RecordQuota`).
 //! - When it is still throttled after 400 ms, or 2 s for want of a leader. From then on, others are
 //!   refused for that reason at once. [`ThrottleReason::refusal`] says what they are told.
-//! - When its own timeout or its copies' deadline passes before it is admitted.
+//! - When its own timeout or its copies' deadline passes before it is admitted. It is told what held
+//!   it up, or `Late` if nothing is known to have.
 //! - When a run has changed nothing and shown that another is pointless: the id belongs to another
 //!   request (`IdReused`), or the keys have changed under it too often (`Stale`).
 //! - When it was first sent too long ago to run, and its id is not on record (`TooOld`).
@@ -213,11 +214,10 @@ impl Gateway {
             submission = submission.recall(Refusal::TooOld, context.topology);
         }
         if submission.is_timed_from_arrival {
-            let delay = self.arrival.delay(waited, context.now);
-            let Some(left) = submission.timeout.checked_sub(delay) else {
-                return reply(submission_id, Answer::Refused(Refusal::Late), context);
-            };
-            submission.timeout = left;
+            submission = submission.queued_for(self.arrival.delay(waited, context.now));
+        }
+        if submission.timeout.is_zero() {
+            return reply(submission_id, Answer::Refused(Refusal::Late), context);
         }
         if !submission.discovers {
             self.busiest.see(&submission, context.now);
@@ -232,7 +232,7 @@ impl Gateway {
 
     pub fn hear_grants(&mut self, grants: Vec<Grant>, context: &mut Context) {
         let mut through = Vec::new();
-        self.admission.lines.hear(grants, &mut through);
+        self.admission.lines.hear(grants, |it| self.requests.contains(it), &mut through, context);
         through.into_iter().for_each(|handle| self.pass_gate(handle, context));
     }
 
@@ -373,7 +373,7 @@ impl Gateway {
                 self.throttle(slot, reason, charge.payer(), context);
             } else if outlook.log_time > Some(request.deadline) {
                 // A copy sent after the deadline would only expire in the log.
-                let answer = request.last_answer(context.now);
+                let answer = request.last_answer(&self.admission, context.now);
                 self.finish(slot, answer, context);
             } else if self.admission.is_undercharged(submission, request.min_allowance, &charge) {
                 self.offer(slot, context);
@@ -429,7 +429,7 @@ impl Gateway {
             }
             Some(reason) if has_outwaited || outlook.log_time > Some(request.deadline) => {
                 request.stage = Stage::Throttled(reason, since);
-                let answer = request.last_answer(context.now);
+                let answer = request.last_answer(&self.admission, context.now);
                 if has_outwaited {
                     context.counters.count(Event::ThrottledTooLong);
                     self.throttle_queue
@@ -447,7 +447,7 @@ impl Gateway {
     #[inline]
     fn offer(&mut self, slot: usize, context: &mut Context) {
         let last_flow = self.requests[slot].charge.map(|charge| charge.flow);
-        self.end_charge(slot);
+        self.end_charge(slot, context);
         let (handle, mut charge) = (self.requests.handle(slot), self.quote(slot, context));
         let Request { submission, copies, live_copies, .. } = &self.requests[slot];
         if let Some(reason) = self.admission.throttle_reason(submission, charge.payer(), context) {
@@ -502,7 +502,7 @@ impl Gateway {
         payer: Payer,
         context: &mut Context,
     ) {
-        self.end_charge(slot);
+        self.end_charge(slot, context);
         self.note(slot, reason, context);
         let (handle, request) = (self.requests.handle(slot), &mut self.requests[slot]);
         // The wait counts from the first reason, so that alternating reasons cannot prolong it.
@@ -570,8 +570,10 @@ impl Gateway {
             let request = &mut self.requests[slot];
             // Examining every request is slow, so timeouts within one sweep end together.
             if now + sweep_interval > request.expires {
-                let (answer, is_sent) =
-                    (request.last_answer(now), matches!(request.stage, Stage::Sent(_)));
+                let (answer, is_sent) = (
+                    request.last_answer(&self.admission, now),
+                    matches!(request.stage, Stage::Sent(_)),
+                );
                 match request.submission_id.take_if(|_| is_sent) {
                     Some(submission_id) => {
                         request.expires = now + forget_after;
@@ -621,7 +623,7 @@ impl Gateway {
             return false;
         }
         let (recon_query, partition) = recon.query(&request.submission, allowance, context);
-        self.end_charge(slot);
+        self.end_charge(slot, context);
         (self.requests[slot].charge, self.requests[slot].stage) = (Some(charge), Stage::InRecon);
         self.hop(slot, recon_query, partition, context)
     }
@@ -650,11 +652,13 @@ impl Gateway {
 
     /// Ends whatever the request's last copy holds.
     #[inline]
-    fn end_charge(&mut self, slot: usize) {
+    fn end_charge(&mut self, slot: usize, context: &Context) {
         let Request { charge, stage, submission, .. } = &mut self.requests[slot];
         let Some(charge) = charge.take() else { return };
-        if let Stage::AtGates(..) = stage {
-            self.admission.leave_gates(submission);
+        match stage {
+            Stage::AtGates(..) => self.admission.leave_gates(submission),
+            Stage::Ready => self.admission.refund(submission, &charge, context),
+            _ => {}
         }
         self.admission.release(submission, &charge);
     }
@@ -674,7 +678,7 @@ impl Gateway {
 
     #[inline]
     fn finish(&mut self, slot: usize, answer: Answer, context: &mut Context) {
-        self.end_charge(slot);
+        self.end_charge(slot, context);
         let Some(answer) = self.recall_before(slot, answer, context) else { return };
         let Request { submission_id, live_copies, .. } = self.requests.remove(slot);
         if let Some(submission_id) = submission_id {

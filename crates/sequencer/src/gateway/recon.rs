@@ -169,6 +169,11 @@ impl Recon {
         self.stale_runs < context.tuning.sequencer.gateway.max_stale_runs
     }
 
+    /// Whether a run has gone stale without getting further than those before it.
+    pub fn has_seen_change(&self) -> bool {
+        self.stale_runs > 0
+    }
+
     /// A query would bring back the guesses that the search has dropped.
     pub fn is_searching(&self) -> bool {
         self.search.is_some()

@@ -13,18 +13,17 @@
 use std::{
     collections::BTreeMap,
     ops::{Index, IndexMut},
-    time::Duration,
 };
 
 use lockstep_model::{Allowance, LogTime, Position, Time, message::Payer, quota};
 use slab::Slab;
 
-use super::{Answer, Charge, Refusal, Submission, SubmissionId, ThrottleReason, recon::Recon};
+use super::{
+    Admission, Answer, Charge, Refusal, Submission, SubmissionId, ThrottleReason, recon::Recon,
+};
 
 /// What a request takes beside its encoded transaction, here and in the driver.
 const OVERHEAD_BYTES: usize = 1024;
-/// A request that ends after this long at its gates is told that it met an overload.
-const MIN_OVERLOAD_WAIT: Duration = Duration::from_millis(100);
 
 /// By slot.
 pub struct Requests {
@@ -263,7 +262,7 @@ impl Request {
     }
 
     /// What can be said of it when its time is up.
-    pub fn last_answer(&self, now: Time) -> Answer {
+    pub fn last_answer(&self, admission: &Admission, now: Time) -> Answer {
         match (self.saved, self.live_copies, self.stage) {
             _ if let Some(refusal) = self.deferred_refusal() => Answer::Refused(refusal),
             (Some(position), ..) => Answer::Saved(position),
@@ -271,11 +270,13 @@ impl Request {
             (None, 0, Stage::Throttled(reason, since)) => {
                 Answer::Refused(reason.refusal(now - since))
             }
-            // After a shorter wait, the timeout was too short, and another sequencer may do.
-            (None, 0, Stage::AtGates(since, _)) if now - since > MIN_OVERLOAD_WAIT => {
-                Answer::Refused(Refusal::Overloaded)
+            (None, 0, Stage::AtGates(since, _))
+                if let Some(charge) = &self.charge
+                    && let Some(reason) = admission.reason_for_line(&self.submission, charge) =>
+            {
+                Answer::Refused(reason.refusal(now - since))
             }
-            (None, 0, _) if self.recon.is_some() && self.copies > 0 => {
+            (None, 0, _) if self.recon.as_ref().is_some_and(|it| it.has_seen_change()) => {
                 Answer::Refused(Refusal::Stale)
             }
             (None, 0, _) => Answer::Refused(Refusal::Late),

@@ -126,7 +126,9 @@ pub enum Refusal {
     #[error("this sequencer cannot reach a majority: try another, or try again later")]
     NoLeader,
     /// Not overload, on which a client gives up: another sequencer may well be fine.
-    #[error("the request may have waited here for too long: send it again")]
+    #[error(
+        "the request's time ran out here, or it may have lain unread for too long: send it again"
+    )]
     Late,
     #[error("this sequencer is stopping: try another")]
     Draining,
@@ -216,6 +218,18 @@ impl Submission {
             timeout,
             caller,
         }
+    }
+
+    /// Takes the time for which it has waited for the core off its timeout.
+    #[inline]
+    pub fn queued_for(self, queued: Duration) -> Submission {
+        Submission { timeout: self.timeout.saturating_sub(queued), ..self }
+    }
+
+    /// Requests of one procedure, or of one operation, have the same kind.
+    #[inline]
+    pub fn kind(&self) -> u8 {
+        self.kind
     }
 
     /// Makes its timeout count from when it may have reached this machine, and not from when it is
@@ -398,7 +412,8 @@ impl Refusal {
             Refusal::RecordQuota(_) => "over_quota",
             Refusal::HotKey { .. } => "hot_key",
             Refusal::PartitionUnavailable(_) => "partition_unavailable",
-            Refusal::NoLeader | Refusal::Late => "no_leader",
+            Refusal::NoLeader => "no_leader",
+            Refusal::Late => "late",
             Refusal::Draining => "draining",
             Refusal::Stale => "stale",
             Refusal::IdReused => "id_reused",
