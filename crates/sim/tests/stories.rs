@@ -574,13 +574,21 @@ fn a_shared_loan_that_fits_in_no_frame_arrives_though_its_senders_die_in_turn() 
     let mut world = running_with_small_frames();
     let via = NodeId::Sequencer(LaneId(0), Zone(0));
     assert!(committed(&ask(&mut world, via, hoard(false), SECOND)));
-    // A copy that is to be saved has the full allowance, so neither half is left out of the loan.
+    // The sequencer learns what the halves need, so that neither is left out of the loan. Cheap
+    // updates beside them would hide that.
+    world.reserve(via, 60 * SECOND);
+    world.run_for(3 * SECOND);
+    for _ in 0..3 {
+        let sent = borrow_the_hoard(&mut world, via);
+        world.demand("they end", |world| sent.iter().all(|&it| world.answer(it).is_some()));
+    }
+    world.demand("their loans are dropped", |world| sent_log_bytes(world) < 1 << 20);
     let id = |half| Some(format!("{}half-{half}{RANDOM}", tag_on(1)).into());
     let halves = [0, 1].map(|half| Draft { id: id(half), ..borrow_half(half) });
     let txns = halves.clone().map(|half| world.seal(half));
     world.run_for(SECOND);
-    // Both go in one batch, and so in one epoch.
-    let submit = |txn| world.submit(via, txn, Wait::Saved, 20 * SECOND);
+    // One grant covers both, so they go in one batch, and in one epoch.
+    let submit = |txn| world.submit(via, txn, Wait::Outcome, 20 * SECOND);
     let submission_ids = txns.each_ref().map(submit);
     for zone in Zone::ALL {
         world.run_for(60 * MS);
@@ -589,14 +597,14 @@ fn a_shared_loan_that_fits_in_no_frame_arrives_though_its_senders_die_in_turn() 
     }
     world.run_for(10 * SECOND);
     let epochs = halves.into_iter().zip(submission_ids).map(|(half, submission_id)| {
-        let Some(&Answer::Saved(saved)) = world.answer(submission_id) else {
-            panic!("it was not saved")
+        let Some(&Answer::Decided(position, Ok(_))) = world.answer(submission_id) else {
+            panic!("it did not commit")
         };
         assert_eq!(
             ask(&mut world, via, half, SECOND),
-            Answer::Decided(saved, Ok(Output::Value("".into())))
+            Answer::Decided(position, Ok(Output::Value("".into())))
         );
-        saved.epoch
+        position.epoch
     });
     let epochs: Vec<_> = epochs.collect();
     assert_eq!(epochs[0], epochs[1], "only transactions of one epoch share a loan");

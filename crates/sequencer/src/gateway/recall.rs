@@ -57,7 +57,9 @@ impl Gateway {
                 && (request.last_call(context)..request.expires).contains(&context.now)
         };
         let due = self.requests.iter().filter(|(_, request)| is_due(request));
-        let due = Vec::from_iter(due.map(|(slot, it)| (slot, it.last_answer(&self.admission, context.now))));
+        let due = Vec::from_iter(
+            due.map(|(slot, it)| (slot, it.last_answer(&self.admission, context.now))),
+        );
         for (slot, answer) in due {
             if let Answer::Refused(refusal) = answer
                 && self.is_owed_a_recall(slot, refusal)
