@@ -120,8 +120,9 @@ impl Estimate {
     }
 
     /// Notes that a run needed at least this much. A flood of runs that never get to their end must
-    /// teach something too.
+    /// teach something too, and so must a request whose timeout leaves no time for a second run.
     pub fn learn_bound(&mut self, min: Allowance, now: Time) {
+        self.high = f32::from(min.level()).clamp(self.high, self.high + 1.0);
         if min > MAX_LIGHT && f32::from(min.level()) >= self.levels[1] {
             self.move_towards(min, now);
         }
