@@ -50,6 +50,18 @@ func WithID(id string) Option {
 	return func(request *pb.Request) { request.Id = []byte(id) }
 }
 
+// WithFirstSent says that the request repeats a call of another client, whose [Client.FirstSent] this
+// is. However late it is made, it then takes no effect a second time.
+func WithFirstSent(firstSentMs uint64) Option {
+	return func(request *pb.Request) { request.SentAfterMs = &firstSentMs }
+}
+
+// FirstSent gives the date of the first attempt under an id whose calls have had no outcome. This
+// client's repeats use it by themselves. For another process's, store it with the id.
+func (c *Client) FirstSent(id string) (firstSentMs uint64, found bool) {
+	return c.routes.dates.first(id)
+}
+
 // Execute runs one transaction, and returns nil only if it committed.
 //
 // It keeps trying until the deadline of ctx: ten seconds if there is none, and at most five minutes

@@ -46,7 +46,7 @@ func longestTimeout(cluster *pb.Cluster) time.Duration {
 	return clamp(time.Duration(cluster.RequestTtlS)*time.Second/2, 0, timeoutMax)
 }
 
-func deliver(ctx context.Context, rs *routes, request *pb.Request) *pb.Answer {
+func deliver(ctx context.Context, rs *routes, request *pb.Request) (result *pb.Answer) {
 	if proto.Size(request) > maxMessageBytes/2 {
 		return verdict(pb.Status_STATUS_REFUSED, "invalid", "the request is too large: split it up", false)
 	}
@@ -59,12 +59,11 @@ func deliver(ctx context.Context, rs *routes, request *pb.Request) *pb.Answer {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	answerBy := time.Now().Add(timeout - clamp(timeout/10, 0, grace))
-	// A date is fixed by a copy that gets no answer. So rather than take an old one, wait for a status.
-	dateBy := time.Now().Add(clamp(timeout/2, 0, statusTimeout))
+	dates := rs.dates.forCall(request)
+	defer func() { dates.end(result, request.SavedOnly) }()
 
 	var known knowledge
 	var last *route
-	var sentAfterMs uint64
 	home := rs.topology.homeLane(request)
 	out, replies := map[*route]bool{}, make(chan reply, maxCopies)
 	review, backOff := time.After(0), backOffMin
@@ -80,15 +79,13 @@ func deliver(ctx context.Context, rs *routes, request *pb.Request) *pb.Answer {
 		case <-ctx.Done():
 			return known.conclude(len(out))
 		case <-review:
-			awaitsTime := last == nil && len(request.Id) > 0 && time.Now().Before(dateBy) && !rs.knowsTime()
+			mayHaveRun := len(out) > 0 || known.saved != nil || known.unknown != nil
+			// With an old date, a copy that got no answer would leave the call unknown for good.
+			awaitsTime := dates.id != "" && !mayHaveRun && rs.awaitsTime()
 			if len(out) < maxCopies && mayRetry() && !awaitsTime {
 				if r := rs.pick(home, out, last); r != nil {
-					// The date stays as it is once any copy may have run.
-					if len(out) == 0 && known.saved == nil && known.unknown == nil {
-						sentAfterMs = rs.logTime()
-					}
 					out[r], last = true, r
-					go func(date uint64) { replies <- reply{r, send(ctx, rs, r, request, date, answerBy)} }(sentAfterMs)
+					go func(date uint64) { replies <- reply{r, send(ctx, rs, r, request, date, answerBy)} }(dates.next(mayHaveRun))
 				}
 			}
 			if len(out) == 0 {
@@ -102,7 +99,7 @@ func deliver(ctx context.Context, rs *routes, request *pb.Request) *pb.Answer {
 				return answer
 			}
 			delete(out, ended.from)
-			known.learn(answer)
+			known.learn(answer, dates.isPastTTL)
 			pause()
 		}
 	}
@@ -153,7 +150,7 @@ type knowledge struct {
 	final bool
 }
 
-func (k *knowledge) learn(answer *pb.Answer) {
+func (k *knowledge) learn(answer *pb.Answer, isPastTTL bool) {
 	switch answer.Status {
 	case pb.Status_STATUS_SAVED:
 		k.saved = answer
@@ -161,7 +158,7 @@ func (k *knowledge) learn(answer *pb.Answer) {
 		k.refused = answer
 		// After too_old, the client may have known only an old time, and the answer has told it better.
 		code := answer.Reason.GetCode()
-		k.final = k.final || !answer.Reason.GetRetryable() && code != "too_old" || overloadCodes[code]
+		k.final = k.final || !answer.Reason.GetRetryable() && (code != "too_old" || isPastTTL) || overloadCodes[code]
 	default:
 		k.unknown = answer
 	}
@@ -179,5 +176,5 @@ func (k *knowledge) conclude(unanswered int) *pb.Answer {
 	case k.refused != nil:
 		return k.refused
 	}
-	return verdict(pb.Status_STATUS_REFUSED, "unreachable", "no sequencer could be reached", true)
+	return verdict(pb.Status_STATUS_REFUSED, "unreachable", "no sequencer that serves could be reached", true)
 }

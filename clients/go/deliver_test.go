@@ -37,6 +37,7 @@ type script struct {
 	dates   []uint64
 	// If this is set, statuses are slow and give it as the log's time.
 	logTimeMs uint64
+	cutOff    bool
 }
 
 func (s *script) Describe(context.Context, *pb.DescribeRequest) (*pb.Cluster, error) {
@@ -47,7 +48,7 @@ func (s *script) GetStatus(context.Context, *pb.StatusRequest) (*pb.NodeStatus, 
 	if s.logTimeMs > 0 {
 		time.Sleep(200 * time.Millisecond)
 	}
-	return &pb.NodeStatus{Serving: true, LogTimeMs: s.logTimeMs}, nil
+	return &pb.NodeStatus{Serving: !s.cutOff, LogTimeMs: s.logTimeMs}, nil
 }
 
 func (s *script) Execute(ctx context.Context, request *pb.Request) (*pb.Answer, error) {
@@ -122,13 +123,13 @@ func TestTheAnswerIsTheMostThatAllCopiesAllow(t *testing.T) {
 	}
 }
 
-func TestARequestKeepsItsDateOnceACopyMayHaveRun(t *testing.T) {
+func TestNoDateIsOverTheTTLAfterThatOfACopyThatMayHaveRun(t *testing.T) {
 	tooOld := func(logTimeMs uint64) *pb.Answer {
 		answer := verdict(pb.Status_STATUS_REFUSED, "too_old", "", false)
 		answer.LogTimeMs = logTimeMs
 		return answer
 	}
-	s := serve(t, 600, []*pb.Answer{tooOld(20), crash, tooOld(30), commit})
+	s := serve(t, 600, []*pb.Answer{tooOld(20), crash, tooOld(900_000), noLeader, commit})
 	s.cluster.LogTimeMs = 10
 	client, err := Connect(context.Background(), s.cluster.Nodes[0].Address, Config{})
 	if err != nil {
@@ -142,9 +143,53 @@ func TestARequestKeepsItsDateOnceACopyMayHaveRun(t *testing.T) {
 	defer s.mu.Unlock()
 	// On a busy machine a hedge may go out before the first answer is in, and so fix the first date.
 	for _, date := range s.dates[1:] {
-		if s.dates[0] != 10 || date != s.dates[1] || date != 10 && date != 20 {
+		if s.dates[0] != 10 || date != 10 && date != 20 && date != 600_010 && date != 600_020 {
 			t.Errorf("the copies had the dates %v", s.dates)
 		}
+	}
+}
+
+func TestARepeatIsDatedWithinTheTTLOfACallThatHadNoOutcome(t *testing.T) {
+	late := verdict(pb.Status_STATUS_REFUSED, "hot_key", "", true)
+	late.LogTimeMs = 900_000
+	answers := []*pb.Answer{saved}
+	for len(answers) < 100 {
+		answers = append(answers, late)
+	}
+	s := serve(t, 600, answers)
+	s.cluster.LogTimeMs = 10
+	client, err := Connect(context.Background(), s.cluster.Nodes[0].Address, Config{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer client.Close()
+	for _, options := range [][]Option{{WithID("order")}, {WithID("order")}, {WithID("another's"), WithFirstSent(10)}} {
+		_, _ = client.Execute(context.Background(), Call{Writes: []string{"k"}}, options...)
+	}
+	if first, _ := client.FirstSent("order"); first != 10 {
+		t.Errorf("it remembers the date %d", first)
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, date := range s.dates {
+		if date != 10 && date != 600_010 {
+			t.Errorf("the copies had the dates %v", s.dates)
+		}
+	}
+}
+
+func TestAClientThatHearsNoTimeSendsNothingAndSaysSo(t *testing.T) {
+	s := serve(t, 600, []*pb.Answer{silence, silence, silence})
+	s.cluster.LogTimeMs, s.cutOff = 10, true
+	client, err := Connect(context.Background(), s.cluster.Nodes[0].Address, Config{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer client.Close()
+	ctx, cancel := context.WithTimeout(context.Background(), time.Second)
+	defer cancel()
+	if _, err := client.Execute(ctx, Call{Writes: []string{"k"}}); !errors.Is(err, ErrRefused) {
+		t.Errorf("got %v", err)
 	}
 }
 
@@ -169,8 +214,7 @@ func dater(t *testing.T, describedMs, statusMs uint64) func() uint64 {
 }
 
 func TestAClientThatDoesNotKnowTheTimeWaitsForIt(t *testing.T) {
-	began := time.Now()
-	if date := dater(t, 0, 900_000)(); date != 900_000 && time.Since(began) < statusTimeout {
+	if date := dater(t, 0, 900_000)(); date != 900_000 {
 		t.Errorf("it was sent at once, with the date %d", date)
 	}
 }

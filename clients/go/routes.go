@@ -36,8 +36,8 @@ type route struct {
 	stub pb.LockstepClient
 
 	// These are guarded by routes.mu.
-	leader, behind, quiet bool
-	owed                  int
+	leader, behind, quiet, deniesToken bool
+	owed                               int
 	// When it last answered, or began to owe.
 	silentSince time.Time
 }
@@ -46,6 +46,7 @@ type routes struct {
 	dial           dialer
 	topology       topology
 	longestTimeout time.Duration
+	dates          *dates
 	// open is done once the client is closed.
 	open context.Context
 	stop context.CancelFunc
@@ -57,13 +58,10 @@ type routes struct {
 	replacements uint64
 	// A moving average of the time from sending a copy to its outcome.
 	usualWait time.Duration
-	// The log's time, and when it was last known to be current.
-	logTimeMs   uint64
-	timeHeardAt time.Time
 }
 
 func openRoutes(cluster *pb.Cluster, dial dialer) (*routes, error) {
-	rs := &routes{dial: dial, longestTimeout: longestTimeout(cluster), all: map[string]*route{}}
+	rs := &routes{dial: dial, longestTimeout: longestTimeout(cluster), dates: newDates(cluster), all: map[string]*route{}}
 	rs.topology = topology{cluster.Partitions, cluster.Lanes}
 	rs.open, rs.stop = context.WithCancel(context.Background())
 	if err := rs.follow(cluster); err != nil {
@@ -77,7 +75,6 @@ func openRoutes(cluster *pb.Cluster, dial dialer) (*routes, error) {
 func (rs *routes) follow(cluster *pb.Cluster) error {
 	rs.mu.Lock()
 	defer rs.mu.Unlock()
-	rs.hearTimeLocked(cluster.LogTimeMs, false)
 	var replacements uint64
 	for _, node := range cluster.Nodes {
 		replacements += uint64(node.Replacements)
@@ -113,11 +110,13 @@ func (rs *routes) close() {
 func (rs *routes) watch(r *route) {
 	for r.conn.GetState() != connectivity.Shutdown {
 		ctx, cancel := context.WithTimeout(rs.open, statusTimeout)
+		asked := time.Now()
 		status, err := r.stub.GetStatus(ctx, &pb.StatusRequest{})
+		rs.dates.hearStatus(status, asked)
 		rs.mu.Lock()
 		r.leader, r.behind = status.GetLaneLeader(), !status.GetServing()
 		r.quiet = r.quiet && err != nil
-		rs.hearTimeLocked(status.GetLogTimeMs(), status.GetServing())
+		r.deniesToken = err != nil && answerFor(err).Status == pb.Status_STATUS_REFUSED
 		moved := status.GetReplacements() > rs.replacements
 		rs.mu.Unlock()
 		// If this fails, the next status leads here again.
@@ -184,7 +183,7 @@ func (rs *routes) settle(r *route, answer *pb.Answer, wait time.Duration) {
 	rs.mu.Lock()
 	defer rs.mu.Unlock()
 	r.owed--
-	rs.hearTimeLocked(answer.GetLogTimeMs(), false)
+	rs.dates.hearAnswer(answer)
 	if answer != nil {
 		r.silentSince, r.quiet = time.Now(), false
 		r.behind = r.behind || answer.Reason.GetCode() == "draining"
@@ -202,28 +201,20 @@ func (rs *routes) settle(r *route, answer *pb.Answer, wait time.Duration) {
 	}
 }
 
-// hearTimeLocked believes a sequencer that serves even if its time is earlier, since the cluster may
-// have been rebuilt.
-func (rs *routes) hearTimeLocked(logTimeMs uint64, serving bool) {
-	if serving || logTimeMs > rs.logTimeMs {
-		rs.timeHeardAt = time.Now()
-		if logTimeMs > 0 {
-			rs.logTimeMs = logTimeMs
+// awaitsTime tells whether a request must wait for a status. If most deny the token, none will come.
+func (rs *routes) awaitsTime() bool {
+	if _, known := rs.dates.now(); known {
+		return false
+	}
+	rs.mu.Lock()
+	defer rs.mu.Unlock()
+	denials := 0
+	for _, r := range rs.all {
+		if r.deniesToken {
+			denials++
 		}
 	}
-}
-
-// knowsTime tells whether a date taken now would last for the longest call.
-func (rs *routes) knowsTime() bool {
-	rs.mu.Lock()
-	defer rs.mu.Unlock()
-	return time.Since(rs.timeHeardAt) < rs.longestTimeout
-}
-
-func (rs *routes) logTime() uint64 {
-	rs.mu.Lock()
-	defer rs.mu.Unlock()
-	return rs.logTimeMs
+	return 2*denials <= len(rs.all)
 }
 
 func (rs *routes) quietAfter() time.Duration {

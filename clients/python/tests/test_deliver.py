@@ -3,13 +3,14 @@
 import asyncio
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager
-from time import monotonic
+from time import time
 from typing import Any
 
 import grpc
 import pytest
 
 import lockstep
+from lockstep import _dates
 from lockstep.v1 import lockstep_pb2 as pb
 
 COMMIT = pb.Answer(status=pb.STATUS_COMMITTED)
@@ -37,6 +38,7 @@ async def scripted(
     dates: list[int] | None = None,
     described_ms: int = 10,
     status_ms: int = 0,
+    serving: bool = True,
 ) -> AsyncIterator[lockstep.Client]:
     """A client of three sequencers, which give the nth copy to reach any of them the nth answer."""
     script = iter(answers)
@@ -59,7 +61,7 @@ async def scripted(
     async def status(request: bytes, context: Any) -> bytes:
         if status_ms:
             await asyncio.sleep(0.2)
-        return pb.NodeStatus(serving=True, log_time_ms=status_ms).SerializeToString()
+        return pb.NodeStatus(serving=serving, log_time_ms=status_ms).SerializeToString()
 
     calls = {"Execute": execute, "Describe": describe, "GetStatus": status}
     handlers: dict[str, grpc.RpcMethodHandler[bytes, bytes]] = {
@@ -109,30 +111,66 @@ def test_overload_is_reported_with_the_clusters_advice() -> None:
     assert refusal.value.retry_after == 0.25
 
 
-def test_a_request_keeps_its_date_once_a_copy_may_have_run() -> None:
-    def too_old(log_time_ms: int) -> pb.Answer:
-        reason = pb.Reason(code="too_old")
-        return pb.Answer(status=pb.STATUS_REFUSED, reason=reason, log_time_ms=log_time_ms)
+def too_old(log_time_ms: int) -> pb.Answer:
+    reason = pb.Reason(code="too_old")
+    return pb.Answer(status=pb.STATUS_REFUSED, reason=reason, log_time_ms=log_time_ms)
 
+
+def test_no_date_is_over_the_ttl_after_that_of_a_copy_that_may_have_run() -> None:
     async def story() -> None:
-        async with scripted([too_old(20), CRASH, too_old(30)], [], dates=dates) as client:
+        answers: list[pb.Answer | str] = [too_old(20), CRASH, too_old(900_000), NO_LEADER]
+        async with scripted(answers, [], dates=dates) as client:
             await client.execute(CLAIM)
 
     dates: list[int] = []
     asyncio.run(story())
     # On a busy machine a hedge may go out before the first answer is in, and so fix the first date.
-    assert dates[0] == 10 and set(dates[1:]) in ({20}, {10})
+    assert dates[0] == 10 and set(dates) <= {10, 20, 600_010, 600_020}
+
+
+def test_a_repeat_is_dated_within_the_ttl_of_a_call_that_had_no_outcome() -> None:
+    async def story() -> None:
+        late = pb.Answer(status=pb.STATUS_REFUSED, reason=HOT_KEY.reason, log_time_ms=900_000)
+        answers: list[pb.Answer | str] = [SAVED, *[late] * 99]
+        async with scripted(answers, [], dates=dates) as client:
+            with pytest.raises(lockstep.Saved):
+                await client.execute(CLAIM, id="order")
+            assert client.first_sent_ms("order") == 10
+            with pytest.raises(lockstep.Refused):
+                await client.execute(CLAIM, id="order")
+            with pytest.raises(lockstep.Refused):
+                await client.execute(CLAIM, id="another client's", first_sent_ms=10)
+
+    dates: list[int] = []
+    asyncio.run(story())
+    assert set(dates) == {10, 600_010}
 
 
 def test_a_client_that_does_not_know_the_time_waits_for_it() -> None:
     async def story() -> None:
         async with scripted([], [], dates=dates, described_ms=0, status_ms=900_000) as client:
-            began = monotonic()
             await client.execute(CLAIM)
-            assert dates[0] == 900_000 or monotonic() - began >= 2
+            assert dates[0] == 900_000
 
     dates: list[int] = []
     asyncio.run(story())
+
+
+def test_a_client_that_hears_no_time_sends_nothing_and_says_so() -> None:
+    async def story() -> None:
+        async with scripted([SILENCE] * 3, [], serving=False) as client:
+            await client.execute(CLAIM, timeout=1)
+
+    with pytest.raises(lockstep.Refused):
+        asyncio.run(story())
+
+
+def test_a_suspension_makes_the_time_unknown(monkeypatch: pytest.MonkeyPatch) -> None:
+    dates = _dates.Dates(pb.Cluster(), 300)
+    dates.hear_status(pb.NodeStatus(serving=True, log_time_ms=10), _dates.Moment.now())
+    known_before = dates.knows_time
+    monkeypatch.setattr(_dates, "time", lambda: time() + 3600)
+    assert (known_before, dates.knows_time) == (True, False)
 
 
 def test_the_time_of_a_rebuilt_cluster_replaces_the_old_one() -> None:

@@ -192,6 +192,9 @@ struct Once {
     /// Take effect at most once under this id, however often it is repeated [default: a fresh one]
     #[arg(long)]
     id: Option<OsString>,
+    /// The date that an attempt without an outcome gave. No repeat, however late, then runs twice
+    #[arg(long, value_name = "LOG_TIME", requires = "id")]
+    first_sent_ms: Option<u64>,
     /// Return as soon as it is saved, without waiting for its outcome. No effect with --id
     #[arg(long)]
     saved_only: bool,
@@ -208,14 +211,20 @@ impl Once {
         if let Some(id) = &self.id {
             request = request.id(id.as_bytes());
         }
+        if let Some(first_sent_ms) = self.first_sent_ms {
+            request = request.first_sent_ms(first_sent_ms);
+        }
         if self.saved_only {
             request = request.saved_only();
         }
         let request = request.identified();
-        let answer = self.connection.open().await?.execute(request.clone()).await;
+        let client = self.connection.open().await?;
+        let answer = client.execute(request.clone()).await;
         let exit = report(&answer, &self.connection);
         if let (Answer::Unknown(_) | Answer::Saved(_), Some(id)) = (&answer, request.get_id()) {
-            note(format_args!("to learn its outcome, repeat it with --id '{}'", legible(id)));
+            let date = client.first_sent_ms(id).map(|it| format!(" --first-sent-ms {it}"));
+            let (id, date) = (legible(id), date.unwrap_or_default());
+            note(format_args!("to learn its outcome, repeat it with --id '{id}'{date}"));
         } else if self.id.is_some() && matches!(&answer, Answer::Refused(why) if why.retryable) {
             note("an earlier attempt with this id may still take effect: repeat it to find out");
         }

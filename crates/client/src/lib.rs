@@ -21,6 +21,7 @@
 
 mod answer;
 mod credentials;
+mod dates;
 mod hashes;
 mod link;
 mod multiplexer;
@@ -243,6 +244,13 @@ impl Client {
             answer => answer,
         };
         Ok(answer.committed()?.modules.into_iter().find(|module| module.name == name))
+    }
+
+    /// The date of the first attempt under an id, if a call has ended unknown or saved and none has had
+    /// the outcome since. This client's repeats use it by themselves. For another process's, store it
+    /// with the id, and give it to [`Request::first_sent_ms`].
+    pub fn first_sent_ms(&self, id: impl AsRef<[u8]>) -> Option<u64> {
+        self.nodes.first_dates.read().unwrap().get(id.as_ref())
     }
 
     /// What became of a request id. `None` means that it has not run so far, or is forgotten.

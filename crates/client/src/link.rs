@@ -16,6 +16,7 @@ use tonic_prost::{ProstCodec, ProstDecoder};
 
 use crate::{
     credentials::Signed,
+    dates::Moment,
     nodes::{Nodes, explain},
 };
 
@@ -40,6 +41,8 @@ pub(crate) enum Event {
         serving: bool,
         leader: bool,
         log_time_ms: u64,
+        /// An answer may lie unread through a pause, so it is only as new as its question.
+        asked: Moment,
     },
 }
 
@@ -102,11 +105,13 @@ async fn watch(
 ) -> String {
     let mut stub = LockstepClient::new(channel);
     loop {
+        let asked = Moment::now();
         if let Ok(status) = nodes.status(&mut stub, STATUS_TIMEOUT).await {
             let event = Event::Status {
                 serving: status.serving,
                 leader: status.lane_leader,
                 log_time_ms: status.log_time_ms,
+                asked,
             };
             let _ = events.send((route, event)).await;
         }

@@ -22,6 +22,7 @@ use tokio::{
 use crate::{
     Answer,
     answer::reason,
+    dates::Moment,
     link::{self, Event},
     nodes::Nodes,
     pending::{MAX_COPIES, Pending, Submission},
@@ -42,6 +43,8 @@ const BACK_OFF_MAX: Duration = Duration::from_millis(500);
 /// Sequencers answer at the deadline, and what they say then is better than a guess.
 const GRACE: Duration = Duration::from_millis(100);
 const TIMEOUT_MAX: Duration = Duration::from_secs(300);
+/// The log's time counts as known for at least this long, which is many statuses.
+const MIN_TIME_LIFETIME: Duration = Duration::from_secs(5);
 const SERVER_TIMEOUT_MAX_MS: u128 = 60_000;
 /// New requests that one turn takes up, before answers are looked at again.
 const TURN_REQUESTS: usize = 1024;
@@ -56,6 +59,7 @@ enum Occasion {
 }
 
 struct Multiplexer {
+    nodes: Arc<Nodes>,
     routes: Vec<Route>,
     topology: Topology,
     /// The routes that have refused the token since they were last open, and their words.
@@ -66,8 +70,10 @@ struct Multiplexer {
     default_timeout: Duration,
     max_timeout: Duration,
     log_time_ms: u64,
-    /// When `log_time_ms` was last known to be current.
-    time_heard_at: Option<Instant>,
+    /// When the last status was asked for that came from a sequencer that serves.
+    time_asked: Option<Moment>,
+    /// Whether a date taken in this turn would last for the longest call.
+    knows_time: bool,
     /// A moving average of the time from sending a copy to its outcome.
     usual_wait: Duration,
     /// In requests submitted.
@@ -112,6 +118,7 @@ pub(crate) async fn run(
             }
         };
         multiplexer.now = Instant::now();
+        multiplexer.check_time();
         while let Some((route, event)) = event.take().or_else(|| events.try_recv().ok()) {
             multiplexer.on_event(route, event);
         }
@@ -138,8 +145,9 @@ fn max_timeout(cluster: &api::Cluster) -> Duration {
 }
 
 impl Multiplexer {
-    fn new(routes: Vec<Route>, nodes: &Nodes, default_timeout: Duration) -> Multiplexer {
+    fn new(routes: Vec<Route>, nodes: &Arc<Nodes>, default_timeout: Duration) -> Multiplexer {
         Multiplexer {
+            nodes: nodes.clone(),
             routes,
             denials: BTreeMap::new(),
             pending: HashMap::default(),
@@ -149,7 +157,8 @@ impl Multiplexer {
             topology: nodes.topology,
             max_timeout: max_timeout(&nodes.cluster),
             log_time_ms: nodes.cluster.log_time_ms,
-            time_heard_at: (nodes.cluster.log_time_ms > 0).then(Instant::now),
+            time_asked: None,
+            knows_time: false,
             usual_wait: Duration::ZERO,
             hedge_credit: 0,
             stalled: false,
@@ -166,21 +175,29 @@ impl Multiplexer {
         (2 * self.usual_wait).clamp(QUIET_MIN, QUIET_MAX)
     }
 
+    fn check_time(&mut self) {
+        let lifetime = self.max_timeout.max(MIN_TIME_LIFETIME);
+        self.knows_time = self.time_asked.is_some_and(|it| Moment::now().since(it) < lifetime);
+    }
+
     /// A sequencer that serves is believed even if its time is earlier: the cluster may be a new one.
-    fn hear_time(&mut self, log_time_ms: u64, serving: bool) {
-        if serving || log_time_ms > self.log_time_ms {
-            self.time_heard_at = Some(self.now);
-            if log_time_ms > 0 {
-                self.log_time_ms = log_time_ms;
-            }
+    fn hear_time(&mut self, log_time_ms: u64, asked: Moment) {
+        if log_time_ms > 0 {
+            self.log_time_ms = log_time_ms;
         }
+        self.time_asked = Some(asked);
+        self.check_time();
     }
 
     fn admit(&mut self, batch: &mut Vec<Submission>) {
         // The answers that came before these in the turn may have taken a while.
         let taken_at = Instant::now();
         let mut by_lane = BTreeMap::new();
-        for submission in batch.drain(..) {
+        for mut submission in batch.drain(..) {
+            let request = &mut submission.request;
+            let remembered = |id| self.nodes.first_dates.read().unwrap().get(id);
+            request.first_sent_ms =
+                request.first_sent_ms.or_else(|| request.recorded_id().and_then(remembered));
             let lane = submission.request.home_lane(self.topology);
             let route = by_lane.entry(lane).or_insert(None);
             if route.is_none_or(|route: usize| !self.routes[route].is_usable()) {
@@ -208,12 +225,12 @@ impl Multiplexer {
     fn send(&mut self, sequence: u64, route: Option<usize>) {
         let Some(route) = route else { return self.find_no_route(sequence) };
         let pending = self.pending.get_mut(&sequence).expect("only pending requests are sent");
-        let knows_time = self.time_heard_at.is_some_and(|at| self.now - at < self.max_timeout);
-        if !knows_time && pending.can_wait_for_date(self.now) {
+        // With an old date, a copy that got no answer would leave the call unknown for good.
+        if !self.knows_time && pending.needs_time() {
             return self.back_off(sequence);
         }
         let timeout_ms = (pending.deadline - self.now).as_millis().clamp(1, SERVER_TIMEOUT_MAX_MS);
-        pending.date(self.log_time_ms);
+        pending.date(self.log_time_ms, 1000 * u64::from(self.nodes.cluster.request_ttl_s));
         self.routes[route].send(&pending.submission.request, sequence, timeout_ms as u32, self.now);
         pending.copies.push(route);
         pending.last_sent = Some((route, self.now));
@@ -251,6 +268,14 @@ impl Multiplexer {
     fn conclude(&mut self, sequence: u64) {
         let mut pending = self.pending.remove(&sequence).expect("a request ends once");
         let answer = pending.conclusion();
+        let request = &pending.submission.request;
+        let is_open = match answer {
+            Answer::Saved(_) => !request.saved_only,
+            _ => matches!(answer, Answer::Unknown(_)),
+        };
+        if let Some(id) = request.recorded_id().filter(|_| is_open) {
+            self.nodes.first_dates.write().unwrap().remember(id, pending.first_sent_ms);
+        }
         self.end(pending.submission, pending.taken_at, answer);
     }
 
@@ -261,8 +286,10 @@ impl Multiplexer {
                 self.routes[route].reset(Some(stream));
             }
             Event::Denied(why) => _ = self.denials.insert(route, why),
-            Event::Status { serving, leader, log_time_ms } => {
-                self.hear_time(log_time_ms, serving);
+            Event::Status { serving, leader, log_time_ms, asked } => {
+                if serving {
+                    self.hear_time(log_time_ms, asked);
+                }
                 (self.routes[route].serving, self.routes[route].leader) = (serving, leader);
             }
             Event::Answers(answers) => {
@@ -271,7 +298,7 @@ impl Multiplexer {
                     routes::follow_leader(&mut self.routes, route, zone);
                 }
                 for answer in answers {
-                    self.hear_time(answer.log_time_ms, false);
+                    self.log_time_ms = self.log_time_ms.max(answer.log_time_ms);
                     self.on_answer(route, answer.sequence, answer.into());
                 }
             }
@@ -292,6 +319,10 @@ impl Multiplexer {
     fn on_answer(&mut self, route: usize, sequence: u64, answer: Answer) {
         if let Answer::Committed(_) | Answer::Aborted(..) = answer {
             let Some(pending) = self.pending.remove(&sequence) else { return };
+            let request = &pending.submission.request;
+            if let Some(id) = request.first_sent_ms.and(request.recorded_id()) {
+                self.nodes.first_dates.write().unwrap().forget(id);
+            }
             if let Some((last_route, sent_at)) = pending.last_sent
                 && last_route == route
             {

@@ -10,7 +10,7 @@ use lockstep_model::Position;
 use smallvec::SmallVec;
 use tokio::time::Instant;
 
-use crate::{Answer, Request, answer::reason, link::STATUS_TIMEOUT};
+use crate::{Answer, Request, answer::reason};
 
 pub(crate) const MAX_COPIES: usize = 3;
 /// The cluster is protecting itself, and a retry would only add to the load.
@@ -38,6 +38,10 @@ pub(crate) struct Pending {
     pub shed: bool,
     /// Whether a copy ended without being refused.
     in_doubt: bool,
+    /// The date of the first copy under its id that may have run.
+    pub first_sent_ms: u64,
+    /// Whether the time for which an earlier call's record is sure to last has passed.
+    is_past_ttl: bool,
     last_reason: Option<Box<Reason>>,
 }
 
@@ -54,23 +58,30 @@ impl Pending {
             saved: None,
             shed: false,
             in_doubt: false,
+            first_sent_ms: 0,
+            is_past_ttl: false,
             last_reason: None,
         }
     }
 
-    /// A date is fixed by a copy that gets no answer. So rather than take an old one, the first copy
-    /// waits a little for a status.
-    pub fn can_wait_for_date(&self, now: Instant) -> bool {
-        let patience = STATUS_TIMEOUT.min((self.deadline - self.taken_at) / 2);
-        let is_dated = self.submission.request.get_id().is_some();
-        is_dated && self.last_sent.is_none() && now < self.taken_at + patience
+    /// Whether its next copy would be the first that may run, and so fix the first date.
+    pub fn needs_time(&self) -> bool {
+        self.submission.request.recorded_id().is_some() && !self.may_have_run()
     }
 
-    /// Dates the next copy. The date stays as it is once any copy may have run.
-    pub fn date(&mut self, log_time_ms: u64) {
-        if self.copies.is_empty() && !self.in_doubt && self.saved.is_none() {
-            self.submission.request.sent_after_ms = log_time_ms;
+    fn may_have_run(&self) -> bool {
+        !self.copies.is_empty() || self.in_doubt || self.saved.is_some()
+    }
+
+    /// [Dates](crate::dates) the next copy.
+    pub fn date(&mut self, log_time_ms: u64, request_ttl_ms: u64) {
+        let earlier = self.submission.request.first_sent_ms;
+        if !self.may_have_run() {
+            self.first_sent_ms = earlier.unwrap_or(log_time_ms);
         }
+        let last_date = self.first_sent_ms.saturating_add(request_ttl_ms);
+        self.is_past_ttl = earlier.is_some() && log_time_ms > last_date;
+        self.submission.request.sent_after_ms = log_time_ms.min(last_date);
     }
 
     /// Notes that the copy on this route ended with less than an outcome.
@@ -87,7 +98,7 @@ impl Pending {
             }
             Answer::Refused(reason) => {
                 // The client may have known only an old time, and the answer has told it better.
-                let is_final = !reason.retryable && reason.code != "too_old";
+                let is_final = !reason.retryable && (reason.code != "too_old" || self.is_past_ttl);
                 self.shed |= is_final || OVERLOAD_CODES.contains(&&*reason.code);
                 self.last_reason = Some(Box::new(reason));
             }
@@ -109,7 +120,8 @@ impl Pending {
             let timeout = || reason("timeout", "no answer came in time", true);
             return Answer::Unknown(last.unwrap_or_else(timeout));
         }
-        let unreachable = || reason("unreachable", "no sequencer could be reached", true);
+        let unreachable =
+            || reason("unreachable", "no sequencer that serves could be reached", true);
         Answer::Refused(last.unwrap_or_else(unreachable))
     }
 }
@@ -119,20 +131,20 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_request_keeps_its_date_once_a_copy_may_have_run() {
+    fn no_date_is_over_the_ttl_after_that_of_a_copy_that_may_have_run() {
         let too_old = Answer::Refused(reason("too_old", "", false));
         let lost = Answer::Unknown(reason("disconnected", "", true));
         let saved = Answer::Saved(Position::default());
-        for (answer, date) in [(Some(too_old), 20), (Some(lost), 10), (Some(saved), 10), (None, 10)]
+        for (answer, date) in [(Some(too_old), 20), (Some(lost), 15), (Some(saved), 15), (None, 15)]
         {
             let submission = Submission { request: Request::default(), done: Box::new(|_, _| {}) };
             let mut pending = Pending::new(submission, Instant::now(), Instant::now());
-            pending.date(10);
+            pending.date(10, 5);
             pending.copies.push(0);
             if let Some(answer) = answer {
                 pending.copy_ended(0, answer);
             }
-            pending.date(20);
+            pending.date(20, 5);
             assert_eq!((pending.submission.request.sent_after_ms, pending.shed), (date, false));
         }
     }

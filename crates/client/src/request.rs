@@ -43,7 +43,9 @@ pub struct Request {
     pub(crate) is_unrepeatable: bool,
     pub(crate) saved_only: bool,
     pub(crate) timeout: Option<Duration>,
-    /// The newest log time known before the first copy that may have run. Only one with an id needs it.
+    /// The date of an earlier call's first attempt.
+    pub(crate) first_sent_ms: Option<u64>,
+    /// The date of the next copy. Only a request with an id needs it.
     pub(crate) sent_after_ms: u64,
 }
 
@@ -111,6 +113,13 @@ impl Request {
         self
     }
 
+    /// Says that this repeats a call of another client, whose [date](crate::Client::first_sent_ms)
+    /// this is. However late it is made, it then takes no effect a second time.
+    pub fn first_sent_ms(mut self, first_sent_ms: u64) -> Request {
+        self.first_sent_ms = Some(first_sent_ms);
+        self
+    }
+
     /// Asks for an answer as soon as the request is saved, without waiting for its outcome.
     /// With an [id](Request::id) of yours, which another request may have, it waits all the same.
     pub fn saved_only(mut self) -> Request {
@@ -147,6 +156,11 @@ impl Request {
 
     pub fn get_id(&self) -> Option<&[u8]> {
         (!self.id.is_empty()).then_some(&self.id)
+    }
+
+    /// The id under which it would leave a record.
+    pub(crate) fn recorded_id(&self) -> Option<&[u8]> {
+        self.get_id().filter(|_| self.field != LOOK_UP)
     }
 
     /// The lane that feeds the partition on which the request will probably run: that of its id's

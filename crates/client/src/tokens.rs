@@ -52,8 +52,8 @@ impl Client {
         Ok(self.token_desk().await?.1)
     }
 
-    /// The first sequencer to answer, or if any is serving, the first of those. One that serves
-    /// also gives the log's time. Another may know only a time so old that the change would be refused.
+    /// The first sequencer to answer, or if any is serving, the first of those, and the log's time.
+    /// One that does not serve may know only a time so old that the change is refused.
     async fn token_desk(
         &self,
     ) -> Result<(TokensClient<Signed>, api::TokenList, Option<u64>), Error> {
@@ -67,7 +67,7 @@ impl Client {
             if !status.serving {
                 tokio::time::sleep(LIST_TIMEOUT / 3).await;
             }
-            Ok((desk, list, status.serving.then_some(status.log_time_ms)))
+            Ok((desk, list, Some(status.log_time_ms)))
         };
         let asked = select_ok(sequencers.map(|sequencer| Box::pin(ask(sequencer)))).await;
         asked.map(|(first, _)| first).map_err(|status: Status| {

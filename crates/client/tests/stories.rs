@@ -143,9 +143,36 @@ async fn a_refusal_of_one_copy_proves_nothing_about_another() {
 #[tokio::test]
 async fn a_client_that_does_not_know_the_time_waits_for_it() {
     let cluster = Cluster::start(1).await;
-    let (client, began) = (cluster.client_at(900_000).await, std::time::Instant::now());
+    let client = cluster.client_at(900_000).await;
     client.execute(write()).await.committed().unwrap();
-    assert!(!cluster.dates_seen().contains(&0) || began.elapsed() >= Duration::from_secs(2));
+    assert!(!cluster.dates_seen().contains(&0));
+}
+
+#[tokio::test]
+async fn a_client_that_hears_no_time_sends_nothing_and_says_so() {
+    let cluster = Cluster::described_as(600, 1, |it| it.log_time_ms = 10).await;
+    cluster.set_all(Manner::CutOff);
+    let client = cluster.client_at(20).await;
+    let answer = client.execute(write().timeout(TIMEOUT_SHORT)).await;
+    assert!(matches!(answer, Answer::Refused(_)), "{answer}");
+    assert_eq!(cluster.copies_seen(), 0);
+}
+
+#[tokio::test]
+async fn a_repeat_is_dated_within_the_ttl_of_a_call_that_ended_unknown() {
+    let cluster = Cluster::start(1).await;
+    let (client, order) = (cluster.client_at(5).await, || write().id("order"));
+    cluster.set_all(Manner::Silent);
+    while client.first_sent_ms("order").is_none() {
+        let _ = client.execute(order().timeout(TIMEOUT_SHORT)).await;
+    }
+    cluster.set_all(Manner::Commit);
+    let other = cluster.client_at(900_000).await;
+    client.fork(Options::default()).execute(order()).await.committed().unwrap();
+    other.execute(order().first_sent_ms(5)).await.committed().unwrap();
+    let dates = cluster.dates_seen();
+    assert!(dates.iter().all(|date| [5, 600_005].contains(date)), "{dates:?}");
+    assert_eq!(client.first_sent_ms("order"), None);
 }
 
 #[tokio::test]

@@ -159,14 +159,7 @@ impl<'a> Desk<'a> {
             if Instant::now() >= deadline {
                 return Err(unavailable(Answer::Unknown));
             }
-            if self.frontend.log_clock.has_timed_out(self.sent_after_ms, TIMEOUT) {
-                let (code, message) = (Refusal::TooOld.code(), Refusal::TooOld.to_string());
-                return Err(Denial {
-                    http: StatusCode::UNPROCESSABLE_ENTITY,
-                    code,
-                    ..invalid(message)
-                });
-            }
+            self.check_date()?;
             // The read has brought this node up to date, and the write depends on it. So nobody
             // can make a token after the revocation of their own.
             if by.grant.is_revoked() {
@@ -192,6 +185,25 @@ impl<'a> Desk<'a> {
                 answer => return Err(unavailable(answer)),
             }
         }
+    }
+
+    /// Call it after a read, which brings this node's time up to date.
+    fn check_date(&self) -> Result<(), Denial> {
+        let (clock, date) = (&self.frontend.log_clock, self.sent_after_ms);
+        if date.is_some_and(|sent| clock.is_far_before(sent, TIMEOUT)) {
+            let message = "`sent_after_ms` is ahead of the log's time: \
+                           take it from this cluster, and not from a clock";
+            return Err(invalid(message.into()));
+        }
+        if clock.has_timed_out(date, TIMEOUT) {
+            let (code, message) = (Refusal::TooOld.code(), Refusal::TooOld.to_string());
+            return Err(Denial {
+                http: StatusCode::UNPROCESSABLE_ENTITY,
+                code,
+                ..invalid(message)
+            });
+        }
+        Ok(())
     }
 
     /// The catalog's table, which also overrules this node's copy and its neighbours'. `known` is a

@@ -33,8 +33,8 @@ pub struct Clients {
     random_ids: BTreeSet<Digest>,
     /// Those of them that no caller gave.
     anonymous_ids: BTreeSet<Digest>,
-    /// By id, for the requests whose every copy says when the first was sent.
-    dates: BTreeMap<Digest, LogTime>,
+    /// By id, for the requests whose copies are dated: the first date, and the latest.
+    dates: BTreeMap<Digest, (LogTime, LogTime)>,
     /// The mean gap between requests, and until when it holds.
     pace: (Micros, Micros),
 }
@@ -74,10 +74,13 @@ impl World {
         txn
     }
 
-    /// From now on, every copy of this request says that it was first sent now. Its id must be random.
+    /// From now on, copies of this request say that they were sent now. As with the real clients, no
+    /// date is over `request_ttl` after the first. Its id must be random.
     pub fn date(&mut self, txn: &Txn) {
         let id = txn.read_write_set.request.expect("it has an id").id;
-        self.clients.dates.entry(id).or_insert(self.log_history.head().time);
+        let now = self.log_history.head().time;
+        let (first, latest) = self.clients.dates.entry(id).or_insert((now, now));
+        *latest = now.min(*first + self.scenario.settings.request_ttl);
     }
 
     /// Gives a request to a sequencer. If that is down, the answer is [`Answer::Unknown`].
@@ -105,7 +108,7 @@ impl World {
         timeout_us: Micros,
     ) -> SubmissionId {
         let request = txn.read_write_set.request;
-        let date = request.and_then(|it| self.clients.dates.get(&it.id)).copied();
+        let date = request.and_then(|it| self.clients.dates.get(&it.id)).map(|&(_, it)| it);
         // A copy with a date is held to the promise as of then, however late it comes.
         let sent_at = date.unwrap_or(self.log_history.head().time);
         let submission_id = self.audit.submitted(txn.clone(), tenant, via, sent_at);
@@ -172,6 +175,13 @@ impl World {
     }
 
     pub(crate) fn attempt(&mut self, attempt: Attempt) {
+        // The other attempts stand for copies that were held on their way.
+        let request = attempt.txn.read_write_set.request;
+        if attempt.number.is_multiple_of(2)
+            && request.is_some_and(|it| self.clients.dates.contains_key(&it.id))
+        {
+            self.date(&attempt.txn);
+        }
         let sequencers = self.scenario.topology.sequencers();
         let is_open = |it: &Machine| it.process.is_some() && self.now >= it.reserved_until;
         let up: Vec<_> = sequencers.filter(|&node| is_open(self.machine(node))).collect();

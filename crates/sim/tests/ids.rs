@@ -314,10 +314,15 @@ fn pay_with_a_date(world: &mut World, wallets: &[String]) -> Answer {
     first
 }
 
-#[test]
-fn a_copy_that_is_held_on_its_way_for_any_time_never_runs_again() {
+/// Copies of a payment keep coming, which were all sent `later_us` after it had run.
+fn hold_copies(later_us: Option<Micros>) {
     let (mut world, wallets) = running();
     let first = pay_with_a_date(&mut world, &wallets);
+    if let Some(later_us) = later_us {
+        world.run_for(later_us);
+        let txn = world.seal(payment(&wallets));
+        world.date(&txn);
+    }
     let mut answers = Vec::new();
     for _ in 0..2 * LIFE / (50 * MS) {
         world.run_for(50 * MS);
@@ -326,6 +331,16 @@ fn a_copy_that_is_held_on_its_way_for_any_time_never_runs_again() {
     answers.dedup();
     assert_eq!(answers, [first, Answer::Refused(Refusal::TooOld)]);
     world.settle();
+}
+
+#[test]
+fn a_copy_that_is_held_on_its_way_for_any_time_never_runs_again() {
+    hold_copies(None);
+}
+
+#[test]
+fn nor_does_the_copy_of_a_second_call_that_has_a_date_of_its_own() {
+    hold_copies(Some(3900 * MS));
 }
 
 /// Its date is long past, but the outage has kept its record.

@@ -61,29 +61,49 @@ class Client:
         await self._routes.close()
 
     async def execute(
-        self, operation: Operation, *, id: Data | None = None, timeout: float = TIMEOUT_S
+        self,
+        operation: Operation,
+        *,
+        id: Data | None = None,
+        first_sent_ms: int | None = None,
+        timeout: float = TIMEOUT_S,
     ) -> Committed:
         """Runs one transaction, and raises an `Error` unless it committed.
 
         It takes effect at most once under `id`. Start that with the {tag} of one of its keys, and
-        no other partition is involved. A write gets a fresh id otherwise.
+        no other partition is involved. A write gets a fresh id otherwise. To repeat another
+        client's call, also give that client's `first_sent_ms`.
         """
-        return committed(await self._commit(build(operation, id), timeout))
+        request = dated(build(operation, id), first_sent_ms)
+        return committed(await self._commit(request, timeout))
 
     async def save(
-        self, operation: Operation, *, id: Data | None = None, timeout: float = TIMEOUT_S
+        self,
+        operation: Operation,
+        *,
+        id: Data | None = None,
+        first_sent_ms: int | None = None,
+        timeout: float = TIMEOUT_S,
     ) -> Position:
         """Returns as soon as the request is durable and ordered, at or before this position.
 
         It may yet abort. With an id of yours, which another request may have, this waits for the
         outcome all the same.
         """
-        request = build(operation, id)
+        request = dated(build(operation, id), first_sent_ms)
         request.saved_only = True
         answer = await deliver(self._routes, request, timeout)
         if answer.status not in (pb.STATUS_SAVED, pb.STATUS_COMMITTED):
             raise failure(answer, request.id)
         return position(answer.position)
+
+    def first_sent_ms(self, id: Data) -> int | None:
+        """The date of the first attempt under an id whose calls have had no outcome.
+
+        This client's repeats use it by themselves. For another process's, store it with the id.
+        However late a repeat with this date is made, it takes no effect a second time.
+        """
+        return self._routes.dates.first.get(encode(id))
 
     async def get(self, key: Data, *, timeout: float = TIMEOUT_S) -> bytes | None:
         """Reads one key."""
@@ -133,3 +153,9 @@ class Client:
         if answer.status != pb.STATUS_COMMITTED:
             raise failure(answer, request.id)
         return answer
+
+
+def dated(request: pb.Request, first_sent_ms: int | None) -> pb.Request:
+    if first_sent_ms is not None:
+        request.sent_after_ms = first_sent_ms
+    return request

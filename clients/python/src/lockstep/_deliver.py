@@ -12,7 +12,7 @@ from time import monotonic
 
 from ._answer import is_outcome, verdict
 from ._node import MAX_MESSAGE_BYTES
-from ._routes import QUIET_MIN_S, STATUS_TIMEOUT_S, Route, Routes
+from ._routes import QUIET_MIN_S, Route, Routes
 from .v1 import lockstep_pb2 as pb
 
 MAX_COPIES = 3
@@ -50,18 +50,24 @@ async def pursue(routes: Routes, request: pb.Request, deadline: float) -> pb.Ans
     def may_retry() -> bool:
         return not final and routes.open and monotonic() < deadline
 
-    # A date is fixed by a copy that gets no answer. So rather than take an old one, await a status.
-    date_by = monotonic() + min((deadline - monotonic()) / 2, STATUS_TIMEOUT_S)
-    while request.id and not routes.knows_time and may_retry() and monotonic() < date_by:
-        await asyncio.sleep(BACK_OFF_MIN_S)
+    def may_have_run() -> bool:
+        return bool(out) or not heard.keys() <= {pb.STATUS_REFUSED}
+
+    dates, id = routes.dates, b"" if request.HasField("look_up") else request.id
+    earlier = request.sent_after_ms if request.HasField("sent_after_ms") else dates.first.get(id)
+    first_sent_ms, is_past_ttl, is_settled = 0, False, False
 
     try:
         while may_retry() or (out and monotonic() < deadline + GRACE_S):
             may_send = may_retry() and len(out) < MAX_COPIES and not (out and stalled)
-            if may_send and (route := routes.pick(home, out.values(), last)):
-                # The date stays as it is once any copy may have run.
-                if not out and heard.keys() <= {pb.STATUS_REFUSED}:
-                    request.sent_after_ms = routes.log_time_ms
+            # With an old date, a copy that got no answer would leave the call unknown for good.
+            awaits_time = id and not may_have_run() and routes.awaits_time
+            if may_send and not awaits_time and (route := routes.pick(home, out.values(), last)):
+                if not may_have_run():
+                    first_sent_ms = dates.log_time_ms if earlier is None else earlier
+                last_date = first_sent_ms + dates.request_ttl_ms
+                is_past_ttl = earlier is not None and dates.log_time_ms > last_date
+                request.sent_after_ms = min(dates.log_time_ms, last_date)
                 out[routes.send(route, copy_of(request, deadline))] = last = route
             if out:
                 wait_s = min(routes.quiet_after_s, deadline + GRACE_S - monotonic())
@@ -77,9 +83,10 @@ async def pursue(routes: Routes, request: pb.Request, deadline: float) -> pb.Ans
                     if is_outcome(answer) or (
                         request.saved_only and answer.status == pb.STATUS_SAVED
                     ):
+                        is_settled = True
                         return answer
                     heard[answer.status] = answer
-                    final |= rules_out_retries(answer)
+                    final |= rules_out_retries(answer, is_past_ttl)
             if may_retry() and not out:
                 await asyncio.sleep(
                     min(back_off_s * random.uniform(0.5, 1), deadline - monotonic())
@@ -87,6 +94,10 @@ async def pursue(routes: Routes, request: pb.Request, deadline: float) -> pb.Ans
                 back_off_s = min(2 * back_off_s, BACK_OFF_MAX_S)
         return conclude(heard, unanswered=len(out))
     finally:
+        if is_settled:
+            dates.first.pop(id, None)
+        elif id and may_have_run():
+            dates.remember(id, first_sent_ms)
         for task in out:
             task.cancel()
 
@@ -97,19 +108,20 @@ def copy_of(request: pb.Request, deadline: float) -> pb.Request:
     return copy
 
 
-def rules_out_retries(answer: pb.Answer) -> bool:
+def rules_out_retries(answer: pb.Answer, is_past_ttl: bool) -> bool:
     refused, reason = answer.status == pb.STATUS_REFUSED, answer.reason
     # The client may have known only an old time, and the answer has told it better.
-    is_final = not reason.retryable and reason.code != "too_old"
+    is_final = not reason.retryable and (reason.code != "too_old" or is_past_ttl)
     return refused and (is_final or reason.code in OVERLOAD_CODES)
 
 
 def conclude(heard: dict[pb.Status, pb.Answer], unanswered: int) -> pb.Answer:
     """The most that can be said without an outcome."""
-    if saved := heard.pop(pb.STATUS_SAVED, None):
+    if saved := heard.get(pb.STATUS_SAVED):
         return saved
-    refused = heard.pop(pb.STATUS_REFUSED, None)
-    if heard or unanswered:
+    refused = heard.get(pb.STATUS_REFUSED)
+    if heard.keys() - {pb.STATUS_REFUSED} or unanswered:
         timed_out = verdict(pb.STATUS_UNKNOWN, "timeout", "no answer came in time")
         return heard.get(pb.STATUS_UNKNOWN, timed_out)
-    return refused or verdict(pb.STATUS_REFUSED, "unreachable", "no sequencer could be reached")
+    message = "no sequencer that serves could be reached"
+    return refused or verdict(pb.STATUS_REFUSED, "unreachable", message)

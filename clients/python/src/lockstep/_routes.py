@@ -18,6 +18,7 @@ from time import monotonic
 import grpc
 
 from ._answer import is_outcome, verdict
+from ._dates import Dates, Moment
 from ._node import Access, Node, answer_for
 from ._placement import home_lane
 from .v1 import lockstep_pb2 as pb
@@ -39,6 +40,7 @@ class Route:
     leader: bool = False
     behind: bool = False
     quiet: bool = False
+    denies_token: bool = False
     owed: int = 0
     silent_since: float = 0
     """When it last answered, or began to owe."""
@@ -63,9 +65,7 @@ class Routes:
         self.room = asyncio.Semaphore(MAX_IN_FLIGHT)
         # Retries must end well before the record of a first attempt can expire.
         self.longest_timeout_s = min(cluster.request_ttl_s / 2 or TIMEOUT_MAX_S, TIMEOUT_MAX_S)
-        # The log's time, and when it was last known to be current.
-        self.log_time_ms, self._time_heard_at = 0, float("-inf")
-        self._hear_time(cluster.log_time_ms)
+        self.dates = Dates(cluster, self.longest_timeout_s)
         self.open = True
         self._follow(cluster)
 
@@ -83,26 +83,24 @@ class Routes:
     async def _watch(self, route: Route) -> None:
         while self._all[route.info.name] is route:
             try:
+                asked = Moment.now()
                 status = await route.node.status(STATUS_TIMEOUT_S)
                 route.leader, route.behind = status.lane_leader, not status.serving
-                route.quiet = False
-                self._hear_time(status.log_time_ms, serving=status.serving)
+                route.quiet = route.denies_token = False
+                self.dates.hear_status(status, asked)
                 if status.replacements > self._replacements:
                     self._follow(await route.node.describe(STATUS_TIMEOUT_S))
-            except grpc.aio.AioRpcError:
+            except grpc.aio.AioRpcError as error:
                 route.leader, route.behind = False, True
+                route.denies_token = error.code() == grpc.StatusCode.UNAUTHENTICATED
             await asyncio.sleep(STATUS_INTERVAL_S)
         await route.node.close()
 
-    def _hear_time(self, log_time_ms: int, *, serving: bool = False) -> None:
-        """One that serves is believed even if its time is earlier: the cluster may be a new one."""
-        if serving or log_time_ms > self.log_time_ms:
-            self.log_time_ms, self._time_heard_at = log_time_ms or self.log_time_ms, monotonic()
-
     @property
-    def knows_time(self) -> bool:
-        """Whether a date taken now would last for the longest call."""
-        return monotonic() - self._time_heard_at < self.longest_timeout_s
+    def awaits_time(self) -> bool:
+        """Whether a request must wait for a status. If most deny the token, none will come."""
+        routes = self._all.values()
+        return not self.dates.knows_time and 2 * sum(r.denies_token for r in routes) <= len(routes)
 
     @property
     def quiet_after_s(self) -> float:
@@ -146,7 +144,7 @@ class Routes:
                 raise
             return verdict(pb.STATUS_UNKNOWN, "disconnected", "the connection was closed")
         route.silent_since, route.quiet = monotonic(), False
-        self._hear_time(answer.log_time_ms)
+        self.dates.hear_answer(answer)
         route.behind |= answer.reason.code == "draining"
         if answer.HasField("leader_zone"):
             for other in self._all.values():

@@ -136,6 +136,9 @@ fn changes_that_were_held_on_their_way_beyond_their_timeout_are_refused() {
     eventually(|| held("POST /v1/procedures/marketplace.trade/enable") == 422);
     assert_eq!(held("POST /v1/procedures/marketplace.trade/disable"), 422);
     assert_eq!(held("DELETE /v1/tokens/game"), 422);
+    // A time of day would never be too old.
+    let ahead = "DELETE /v1/tokens/game?sent_after_ms=1700000000000";
+    assert_eq!(ask(shop.connect_tls("seq-0-0").unwrap(), &shop.root, ahead), 400);
     shop.site.expect(0, "get {ann}/coins --token-file game");
     shop.site.expect(0, "token revoke game");
 }

@@ -29,6 +29,8 @@ pub enum Manner {
     /// Keeps its stream lively, but answers none of the requests.
     Dawdle,
     HangUp,
+    /// Says that it does not serve, and answers no request.
+    CutOff,
     Diverge,
 }
 
@@ -187,7 +189,7 @@ impl Node {
             Manner::Commit | Manner::Diverge => (api::Status::Committed, ""),
             Manner::Save => (api::Status::Saved, ""),
             Manner::Refuse(code) => (api::Status::Refused, code),
-            Manner::Silent | Manner::Dawdle => return None,
+            Manner::Silent | Manner::Dawdle | Manner::CutOff => return None,
             Manner::HangUp => return Some(Err(Status::unavailable("dying"))),
         };
         let answer = |request: api::Request| api::Answer {
@@ -246,7 +248,7 @@ impl lockstep_server::Lockstep for Node {
             tokio::time::sleep(Duration::from_millis(200)).await;
         }
         let status = api::NodeStatus {
-            serving: true,
+            serving: self.manner() != Manner::CutOff,
             lane_leader: self.leader,
             log_time_ms,
             ..Default::default()

@@ -28,7 +28,7 @@
 //!   it up, or `Late` if nothing is known to have.
 //! - When a run has changed nothing and shown that another is pointless: the id belongs to another
 //!   request (`IdReused`), or the keys have changed under it too often (`Stale`).
-//! - When it was first sent too long ago to run, and its id is not on record (`TooOld`).
+//! - When it was sent too long ago to run, and its id is not on record (`TooOld`).
 //!
 //! A request that may be a repeat is refused only after a `recall` has looked for its record.
 //!
@@ -206,12 +206,16 @@ impl Gateway {
             context.counters.count(Event::PendingFull);
             return reply(submission_id, Answer::Refused(Refusal::Overloaded), context);
         }
-        let Some(deadline) = self.arrival.deadline(waited, log_time, context.now) else {
+        let Some(mut deadline) = self.arrival.deadline(waited, log_time, context.now) else {
             return reply(submission_id, Answer::Refused(Refusal::Late), context);
         };
-        if submission.could_outlive_record(deadline, &context.settings) {
-            // An earlier deadline would be its whole batch's. And the record may still be there.
-            submission = submission.recall(Refusal::TooOld, context.topology);
+        match submission.dated_deadline(&context.settings) {
+            // A batch has its members' earliest deadline, which must leave the others enough time.
+            Some(dated) if dated < log_time + context.settings.copy_lifetime / 2 => {
+                submission = submission.recall(Refusal::TooOld, context.topology);
+            }
+            Some(dated) => deadline = deadline.min(dated),
+            None => {}
         }
         if submission.is_timed_from_arrival {
             submission = submission.queued_for(self.arrival.delay(waited, context.now));

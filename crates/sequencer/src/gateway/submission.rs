@@ -83,7 +83,7 @@ pub struct Submission {
     /// Whether it changes the catalog without bringing new code.
     pub(super) is_remedy: bool,
     pub(super) is_timed_from_arrival: bool,
-    /// No copy of the request was sent before this time, if its caller says.
+    /// The log's time when this copy was sent, if its caller says.
     sent_after: Option<LogTime>,
     /// For a recall: what to say if the id is not on record.
     pub(super) if_not_on_record: Option<Refusal>,
@@ -250,7 +250,7 @@ impl Submission {
         Submission { may_be_repeat: false, ..self.with_random_id() }
     }
 
-    /// Gives the newest log time that its caller knew before the first attempt.
+    /// Gives the newest log time that its caller knew when it sent this copy.
     #[inline]
     pub fn sent_after(self, sent_after: Option<LogTime>) -> Submission {
         Submission { sent_after, ..self }
@@ -262,13 +262,11 @@ impl Submission {
         self.has_guesses
     }
 
-    /// Whether a copy with this deadline could run after an earlier copy's record has expired. That
-    /// was made no earlier than `sent_after`, and outages only lengthen its life.
+    /// The last time at which a dated copy may run. A record outlives `request_ttl` by just as much,
+    /// so a repeat that is dated within `request_ttl` finds it, however long it is held on its way.
     #[inline]
-    pub(super) fn could_outlive_record(&self, deadline: LogTime, settings: &Settings) -> bool {
-        let life_ms = settings.record_life().as_millis() as u64;
-        let is_too_old = |sent: LogTime| deadline.millis.saturating_sub(sent.millis) > life_ms;
-        self.recorded_on.is_some() && self.sent_after.is_some_and(is_too_old)
+    pub(super) fn dated_deadline(&self, settings: &Settings) -> Option<LogTime> {
+        self.recorded_on.and(self.sent_after).map(|sent| sent + settings.copy_lifetime)
     }
 
     /// The [recall](Op::Recall) that stands in for it, and is refused thus if it finds no record.
