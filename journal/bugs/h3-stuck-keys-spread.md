@@ -11,9 +11,12 @@ and so stopped all later readers. Read locks are now reported too, and keep out 
 
 The first 256 of each kind are listed, and the rest go into a Bloom filter (`model/fingerprints.rs`). That can refuse too much, but never too little. While epochs still complete, only the longest queues are reported, as before.
 
-**Tests.** The stories of `crates/sim/tests/spread.rs`, which all fail on `7b5c920`.
+At first a stuck key stood for its whole tag, and one filter refused one innocent tag in 20,000 for the whole outage. The report now holds the claims themselves, on keys, tags and ids, and the gateway applies the lock table's rules
+to them (`StuckLocks::stops`). A request is kept out only if its tag is in one filter and a conflicting claim in another, so their errors multiply. That also keeps out the writer of a prefix under which a stuck task reads a key.
 
-**Cost.** Three bytes for each further stuck lock, up to 64 KiB for each kind, in every acknowledgement of a replica and every status broadcast of its lane. The filter refuses about one innocent tag in 20,000.
+**Tests.** The stories of `crates/sim/tests/spread.rs`.
+
+**Cost.** Three bytes for each further stuck claim and tag, up to 128 KiB, in every acknowledgement of a replica and every status broadcast of its lane. A gateway decodes the keys of each request that names a stuck tag.
 
 **Still open.** The locks of stuck transactions stay in memory, so very many of them fill the share for tasks. A dead partition with a backlog that cannot be copied forward still fills the logs.
-Neither was attempted. A request that writes a *prefix* is not kept out by a stuck reader of one key under it. It queues, and its tag is reported from then on.
+Neither was attempted. The filters have a greatest size, so they err more beyond 10,000 stuck keys.

@@ -14,6 +14,7 @@ use crate::{
     slice::{LoanId, Slice},
     stages::ReplicaTimes,
     store::{Entry, EntryId, LogId, Roster},
+    tag_of,
     txn::Access,
 };
 
@@ -454,16 +455,29 @@ pub enum HealthIssue {
     },
 }
 
-/// What requests would wait for on a replica, each given by its [`fingerprint`].
+/// What requests would wait for on a replica. Each set may hold more than it was given, so a request
+/// is kept out only if both of the first two say so.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StuckLocks {
-    /// The tags and the digests of request ids that are written by tasks which have waited long.
-    pub locks: Fingerprints,
-    /// The keys that such tasks read, and the tags in which they read a prefix. Only writers wait.
-    pub read_keys: Fingerprints,
-    pub scanned_tags: Fingerprints,
+    /// The [`fingerprint`]s of the tags and the digests of request ids that have a stuck claim.
+    pub names: Fingerprints,
+    /// Those claims, each as [`Claim::on`] gives it.
+    pub claims: Fingerprints,
     /// The tags that can take no more deposits either.
     pub deposits: Fingerprints,
+}
+
+/// What tasks that have waited long do with a key, a tag or an id.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Claim {
+    /// No request for this tag or id would get past them.
+    All,
+    WritesKey,
+    ReadsKey,
+    /// Of a tag: they write, or read, some keys in it. That stops only requests for a prefix.
+    WritesInTag,
+    ReadsInTag,
+    ScansTag,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -796,15 +810,40 @@ impl StuckLocks {
     }
 
     pub fn add_all(&mut self, other: &StuckLocks) {
-        self.locks.add_all(&other.locks);
-        self.read_keys.add_all(&other.read_keys);
-        self.scanned_tags.add_all(&other.scanned_tags);
+        self.names.add_all(&other.names);
+        self.claims.add_all(&other.claims);
         self.deposits.add_all(&other.deposits);
     }
 
     fn size(&self) -> usize {
-        let StuckLocks { locks, read_keys, scanned_tags, deposits } = self;
-        locks.size() + read_keys.size() + scanned_tags.size() + deposits.size()
+        self.names.size() + self.claims.size() + self.deposits.size()
+    }
+
+    /// Whether a request for the tag or id with this fingerprint is sure to wait.
+    #[inline]
+    pub fn stops_all_of(&self, name: u64) -> bool {
+        self.names.contains(name) && self.claims.contains(Claim::All.on(name))
+    }
+
+    /// Whether an access that is no deposit would wait.
+    pub fn stops(&self, access: &Access) -> bool {
+        let (tag, key) = (fingerprint(tag_of(&access.key)), fingerprint(&access.key));
+        let has = |claim: Claim, name| self.claims.contains(claim.on(name));
+        let (written, read) = match access.prefix {
+            true => (has(Claim::WritesInTag, tag), has(Claim::ReadsInTag, tag)),
+            false => (has(Claim::WritesKey, key), has(Claim::ReadsKey, key)),
+        };
+        let stops_writers = read || has(Claim::ScansTag, tag);
+        self.names.contains(tag)
+            && (has(Claim::All, tag) || written || (stops_writers && access.may_change()))
+    }
+}
+
+impl Claim {
+    /// Stands for this claim on whatever has the fingerprint `name`.
+    #[inline]
+    pub fn on(self, name: u64) -> u64 {
+        name.wrapping_add(1 + self as u64)
     }
 }
 

@@ -19,14 +19,17 @@ fn calm() -> Scenario {
 
 /// Stops partition 2, and orders a transaction before anyone has noticed.
 fn stuck_on(scenario: Scenario, draft: impl Fn(&World) -> Draft) -> World {
+    stuck_on_all(scenario, |world| vec![draft(world)])
+}
+
+fn stuck_on_all(scenario: Scenario, drafts: impl Fn(&World) -> Vec<Draft>) -> World {
     let mut world = World::new(scenario);
     world.demand_serving();
     world.run_for(SECOND);
     for zone in Zone::ALL {
         world.pause(NodeId::Replica(PartitionId(2), zone), 3600 * SECOND);
     }
-    let draft = draft(&world);
-    send(&mut world, draft);
+    drafts(&world).into_iter().for_each(|draft| _ = send(&mut world, draft));
     world.run_for(SECOND);
     assert!(task_bytes(&world) > 0, "nothing is stuck");
     world
@@ -138,6 +141,59 @@ fn a_change_to_a_price_list_that_a_stuck_transaction_reads_is_kept_out_and_its_r
         all_are_kept_out(&mut world, vec![adds([prices.clone()])]);
         assert!(matches!(ask(&mut world, read([prices])), Answer::Decided(_, Ok(_))));
         world.settle();
+    }
+}
+
+#[track_caller]
+fn commits(world: &mut World, draft: Draft) {
+    let answer = ask(world, draft);
+    assert!(matches!(answer, Answer::Decided(_, Ok(_))), "{answer:?}");
+}
+
+fn scan(prefix: Blob, access: fn(Blob) -> Access) -> Draft {
+    Draft { id: None, accesses: vec![access(prefix).as_prefix()], op: Op::Read }
+}
+
+fn row(world: &World, tag: &str, name: &str) -> Blob {
+    format!("{}{name}", world.tag_on(PartitionId(0), tag)).into()
+}
+
+#[test]
+fn a_stuck_key_keeps_out_the_scans_of_its_tag_and_not_its_neighbours() {
+    let mut world = stuck_on(calm(), |world| {
+        let trade = adds([row(world, "guild", "/coins"), key(world, 0, "a"), key(world, 2, "far")]);
+        Draft { accesses: vec![Access::read(row(world, "shop", "/price"))], ..trade }
+    });
+    let [coins, banner, guild] = ["/coins", "/banner", "/"].map(|it| row(&world, "guild", it));
+    let [stock, shop] = ["/stock", "/"].map(|it| row(&world, "shop", it));
+    let waiting = vec![read([coins]), scan(guild, Access::read), scan(shop.clone(), Access::write)];
+    all_are_kept_out(&mut world, waiting);
+    let far = key(&world, 1, "buyer");
+    commits(&mut world, adds([banner, stock, far]));
+    commits(&mut world, scan(shop, Access::read));
+    world.settle();
+}
+
+#[test]
+fn a_tag_in_which_a_scan_waits_for_a_stuck_key_is_kept_out_whole() {
+    let mut world = stuck_on_all(calm(), |world| {
+        let trade = adds([row(world, "guild", "/coins"), key(world, 0, "a"), key(world, 2, "far")]);
+        vec![trade, scan(row(world, "guild", "/"), Access::read)]
+    });
+    let banner = row(&world, "guild", "/banner");
+    all_are_kept_out(&mut world, vec![read([banner])]);
+    world.settle();
+}
+
+/// One filter alone would stop one key in 20,000 for the whole outage.
+#[test]
+fn none_of_a_hundred_thousand_other_keys_is_kept_out_by_chance() {
+    let reward = |world: &World| adds(players(world, 2000).chain([key(world, 2, "far")]));
+    let mut world = stuck_on(calm(), reward);
+    for page in 0..100 {
+        let others = (0..1000).map(|at| key(&world, 0, &format!("other{page}-{at}")));
+        let others = read(others);
+        commits(&mut world, others);
     }
 }
 

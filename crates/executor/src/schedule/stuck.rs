@@ -2,16 +2,14 @@
 //!
 //! Once a request is in the log it cannot be refused, and behind a dead partition it would only
 //! lengthen a queue, and hold its other keys. So a task that has been queued for long counts as
-//! *stuck*, and the replica reports the locks that stuck tasks hold or await, however many there are:
-//!
-//! - The tags that they write, which stand for their keys, and their request ids. These stop everyone.
-//! - The keys and prefixes that they read. These stop writers, since one that queued for a price list
-//!   would hold up all its later readers.
+//! *stuck*, and the replica reports the [claims](Claim) of stuck tasks, however many there are.
+//! Gateways keep out exactly the requests that would queue behind one. A read lock stops writers, since
+//! one that queued for a price list would hold up all its later readers.
 //!
 //! The replica reports none while it goes on completing epochs. The queues are then only long, as
 //! those of a new crowd are until the gateways have found it. But epochs can also complete more
 //! slowly than they come, for good. So once its oldest unfinished epoch is far behind, it reports the
-//! written locks with the longest queues, or the backlog would have no bound in time.
+//! written tags and ids with the longest queues, or the backlog would have no bound in time.
 //!
 //! A depositor does not wait in such a queue, and the amounts that wait for one key are merged. So
 //! deposits into a stuck tag go on, however long it stays stuck. But each further *key* takes a sum
@@ -22,12 +20,12 @@
 //! A task is counted once as it becomes stuck, and once more as it finishes. Looking through all
 //! the tasks instead would take longest just when there is a backlog to work off.
 
-use std::{cmp::Reverse, collections::VecDeque};
+use std::{cmp::Reverse, collections::VecDeque, hash::Hash};
 
 use indexmap::IndexMap;
 use lockstep_model::{
     Epoch, Fingerprints, Time,
-    message::{StuckLocks, fingerprint},
+    message::{Claim, StuckLocks, fingerprint},
     tag_of,
     tuning::ExecutorTuning,
 };
@@ -41,8 +39,8 @@ use super::{
 /// About the least that [`Task::bytes`] gives for a sum.
 const MIN_SUM_BYTES: usize = size_of::<Task>();
 
-/// By fingerprint. No count is zero.
-type Counts = IndexMap<u64, usize, foldhash::fast::RandomState>;
+/// No count is zero.
+type Counts<Key> = IndexMap<Key, usize, foldhash::fast::RandomState>;
 
 #[derive(Default)]
 pub struct Stuck {
@@ -51,14 +49,10 @@ pub struct Stuck {
     /// The oldest open epoch, and when it was first seen to be that.
     oldest_open: Option<(Epoch, Time)>,
     has_stopped: bool,
-    /// How many stuck tasks claim each tag, and each request id, for writing.
-    tags: Counts,
-    ids: Counts,
-    /// How many claim each key, and each whole tag, for reading.
-    read_keys: Counts,
-    scanned_tags: Counts,
+    /// How many stuck tasks have each claim, on a name with this fingerprint.
+    claims: Counts<(Claim, u64)>,
     /// The bytes of the stuck sums and collections of each tag.
-    sum_bytes: Counts,
+    sum_bytes: Counts<u64>,
     /// The last report, until something changes.
     report: Option<StuckLocks>,
 }
@@ -70,73 +64,85 @@ impl Stuck {
     }
 
     pub fn is_empty(&self) -> bool {
-        let Stuck { tags, ids, read_keys, scanned_tags, sum_bytes, .. } = self;
-        [tags, ids, read_keys, scanned_tags, sum_bytes].iter().all(|counts| counts.is_empty())
+        self.claims.is_empty() && self.sum_bytes.is_empty()
     }
 
     /// A task that was stuck has finished, and has yet to release its locks.
     pub fn freed(&mut self, task: &Task, claims: &Claims, locks: &Locks) {
-        self.count(task, claims, locks, |counts, name, amount| {
-            counts[&name] -= amount;
-            if counts[&name] == 0 {
-                counts.swap_remove(&name);
-            }
-        });
+        self.count(task, claims, locks, -1);
     }
 
-    /// Calls `change` for everything that a stuck task adds to the counts.
-    fn count(
-        &mut self,
-        task: &Task,
-        claims: &Claims,
-        locks: &Locks,
-        change: impl Fn(&mut Counts, u64, usize),
-    ) {
+    /// Adds a stuck task to the counts, or with a `sign` of -1 takes it out.
+    fn count(&mut self, task: &Task, claims: &Claims, locks: &Locks, sign: isize) {
         self.report = None;
         for &(lock, mode) in claims {
             let (kind, name) = locks.name_of(lock);
-            let counts = match (kind, mode) {
-                (Kind::Tag, Mode::IntendExclusive | Mode::Exclusive) => &mut self.tags,
-                (Kind::Tag, Mode::Shared) => &mut self.scanned_tags,
-                (Kind::Key, Mode::Shared) => &mut self.read_keys,
-                (Kind::Request, _) => &mut self.ids,
-                _ => continue,
+            let claim = match (kind, mode) {
+                (Kind::Tag, Mode::Exclusive) | (Kind::Request, _) => Claim::All,
+                (Kind::Tag, Mode::Shared) => Claim::ScansTag,
+                (Kind::Tag, Mode::IntendExclusive) => Claim::WritesInTag,
+                (Kind::Tag, Mode::IntendShared) => Claim::ReadsInTag,
+                (Kind::Key, Mode::Shared) => Claim::ReadsKey,
+                (Kind::Key, _) => Claim::WritesKey,
+                (Kind::Loan, _) => continue,
             };
-            change(counts, fingerprint(name), 1);
+            add(&mut self.claims, (claim, fingerprint(name)), sign);
         }
         let first = task.own_accesses().next().filter(|_| !matches!(task.duty, Duty::Run(_)));
         if let Some(deposit) = first.filter(|access| access.is_deposit()) {
-            change(&mut self.sum_bytes, fingerprint(tag_of(&deposit.key)), task.bytes());
+            let tag = fingerprint(tag_of(&deposit.key));
+            add(&mut self.sum_bytes, tag, sign * task.bytes() as isize);
         }
+    }
+
+    /// Every claim. Queues are served in order, so where a scan and a writer meet, nobody passes.
+    fn all_claims(&self) -> Vec<(Claim, u64)> {
+        let is_scanned = |tag| self.claims.contains_key(&(Claim::ScansTag, tag));
+        let claims = self.claims.keys().map(|&(claim, name)| match claim {
+            Claim::WritesInTag if is_scanned(name) => (Claim::All, name),
+            _ => (claim, name),
+        });
+        claims.collect()
+    }
+
+    /// Claims on the whole of the written tags and ids that have the longest queues.
+    fn longest_queues(&self, max: usize) -> Vec<(Claim, u64)> {
+        // One request and its repeat are no long queue.
+        let long = self.claims.iter().filter(|&(&(claim, _), &count)| {
+            claim == Claim::WritesInTag || (claim == Claim::All && count > 2)
+        });
+        let mut ranked = Vec::from_iter(long.map(|(&(_, name), &count)| (Reverse(count), name)));
+        if ranked.len() > max {
+            ranked.select_nth_unstable(max);
+        }
+        ranked.into_iter().take(max).map(|(_, name)| (Claim::All, name)).collect()
     }
 
     /// `sum_room` is the bytes that stuck sums may take.
     fn make_report(&self, max_listed: usize, sum_room: usize) -> StuckLocks {
-        // One request and its repeat are no long queue.
-        let ids = self.ids.iter().filter(|&(_, &count)| self.has_stopped || count > 2);
-        let mut ranked: Vec<_> =
-            self.tags.iter().chain(ids).map(|(&name, &count)| (Reverse(count), name)).collect();
-        if ranked.len() > max_listed {
-            ranked.select_nth_unstable(max_listed);
-        }
-        if !self.has_stopped {
-            ranked.truncate(max_listed);
-        }
-        let locks = Vec::from_iter(ranked.into_iter().map(|(_, name)| name));
+        let all =
+            if self.has_stopped { self.all_claims() } else { self.longest_queues(max_listed) };
+        let names =
+            all.iter().filter(|(claim, _)| !matches!(claim, Claim::WritesKey | Claim::ReadsKey));
+        let names = Vec::from_iter(names.map(|&(_, name)| name));
+        let claims = Vec::from_iter(all.iter().map(|&(claim, name)| claim.on(name)));
 
         let is_full = self.sum_bytes.values().sum::<usize>() > sum_room;
         let is_greedy = |bytes| is_full && bytes > sum_room / self.sum_bytes.len();
         let greedy = self.sum_bytes.iter().filter(|&(_, &bytes)| is_greedy(bytes));
-        let read = |counts: &Counts| match self.has_stopped {
-            true => Fingerprints::new(&Vec::from_iter(counts.keys().copied()), max_listed),
-            false => Fingerprints::default(),
-        };
         StuckLocks {
-            locks: Fingerprints::new(&locks, max_listed),
-            read_keys: read(&self.read_keys),
-            scanned_tags: read(&self.scanned_tags),
+            names: Fingerprints::new(&names, max_listed),
+            claims: Fingerprints::new(&claims, max_listed),
             deposits: Fingerprints::new(&Vec::from_iter(greedy.map(|(&tag, _)| tag)), max_listed),
         }
+    }
+}
+
+fn add<Key: Copy + Eq + Hash>(counts: &mut Counts<Key>, key: Key, amount: isize) {
+    let count = counts.entry(key).or_default();
+    *count = count.checked_add_signed(amount).expect("only what was counted is taken out");
+    if *count == 0 {
+        counts.swap_remove(&key);
     }
 }
 
@@ -159,9 +165,7 @@ impl Scheduler {
             if let Some(queued) = self.tasks.get_mut(id.0).filter(|queued| queued.order == order) {
                 queued.stuck = true;
                 self.arguments.count_as_storable(queued);
-                stuck.count(&queued.task, &queued.locks, &self.locks, |counts, name, amount| {
-                    *counts.entry(name).or_default() += amount
-                });
+                stuck.count(&queued.task, &queued.locks, &self.locks, 1);
             }
         }
         let (open, ordered) = self.hash_history.sums().oldest().unzip();

@@ -10,8 +10,8 @@
 use std::time::Duration;
 
 use lockstep_model::{
-    Allowance, Blob, LogTime, Outcome, PartitionId, Position, Settings, Size, Slot, Tenant,
-    Topology, Weight, catalog, codec,
+    Allowance, Blob, Fingerprints, LogTime, Outcome, PartitionId, Position, Settings, Size, Slot,
+    Tenant, Topology, Weight, catalog, codec,
     discovery::Discovery,
     limits,
     message::{GateId, StuckLocks, fingerprint},
@@ -323,21 +323,22 @@ impl Submission {
         partition: PartitionId,
         topology: Topology,
     ) -> Option<u64> {
-        let is_stuck = |used: &&TagUse| match used.is_deposit {
-            true => stuck.deposits.contains(used.fingerprint),
-            false => {
-                stuck.locks.contains(used.fingerprint)
-                    || (used.writes && stuck.scanned_tags.contains(used.fingerprint))
-            }
-        };
         // A filter may claim what is not in it, so it is asked as little as possible.
-        let is_here = |used: &&TagUse| {
-            topology.partition_of_slot(Slot::of_fingerprint(used.fingerprint)) == partition
+        let is_here = |slot| topology.partition_of_slot(slot) == partition;
+        let here = self.tags.iter().filter(|used| is_here(Slot::of_fingerprint(used.fingerprint)));
+        let stuck_tag = |is_deposit, set: &Fingerprints| {
+            let tags = here.clone().filter(|used| used.is_deposit == is_deposit);
+            tags.map(|used| used.fingerprint).find(|&tag| set.contains(tag))
         };
-        let tag = self.tags.iter().filter(is_here).find(is_stuck).map(|used| used.fingerprint);
-        let id = self.id_lock.filter(|&(on, id)| on == partition && stuck.locks.contains(id));
-        let written = || self.written.iter().copied().find(|&key| stuck.read_keys.contains(key));
-        tag.or(id.map(|(_, id)| id)).or_else(written)
+        let id = self.id_lock.filter(|&(on, id)| on == partition && stuck.stops_all_of(id));
+        stuck_tag(true, &stuck.deposits).or(id.map(|(_, id)| id)).or_else(|| {
+            stuck_tag(false, &stuck.names)?;
+            let set: ReadWriteSet = codec::decode(&self.encoded).expect("encoded here");
+            let mut locked = set.accesses.iter().filter(|it| !it.is_deposit());
+            let first = locked.find(|it| is_here(Slot::of_key(&it.key)) && stuck.stops(it))?;
+            let tag = fingerprint(tag_of(&first.key));
+            Some(if stuck.stops_all_of(tag) { tag } else { fingerprint(&first.key) })
+        })
     }
 
     /// Whether it can run while this partition is down.
