@@ -443,6 +443,8 @@ pub enum HealthIssue {
     Unavailable,
     /// It is replaying old epochs.
     Behind,
+    /// It lacks the memory to keep up, and must work off its backlog. Not even deposits may add to that.
+    Draining,
     /// It can take other requests than these. All are ascending.
     Partial {
         stuck: Box<StuckLocks>,
@@ -865,7 +867,8 @@ impl HealthIssue {
             report.map(|health_issue| match health_issue {
                 HealthIssue::Partial { stuck, full, .. } => (full.len(), stuck.size()),
                 HealthIssue::Behind => (usize::MAX, 0),
-                HealthIssue::Unavailable => (usize::MAX, 1),
+                HealthIssue::Draining => (usize::MAX, 1),
+                HealthIssue::Unavailable => (usize::MAX, 2),
             })
         };
         let best = reports.clone().min_by_key(severity).unwrap_or(Some(&HealthIssue::Unavailable));

@@ -143,6 +143,25 @@ impl Scenario {
         }
     }
 
+    /// The same cluster under a heavy load of deposits, and many outages.
+    pub fn with_many_deposits(mut self, limit_divisor: u32) -> Scenario {
+        self.topology.partitions = self.topology.partitions.max(3);
+        for (kind, weight) in [(Kind::Pay, 113), (Kind::Deposit, 113), (Kind::Sweep, 30)] {
+            self.kinds[kind] = weight;
+        }
+        for (incident, weight) in [
+            (Incident::PartitionDown, 2),
+            (Incident::GroupPaused, 20),
+            (Incident::Crash, 27),
+            (Incident::Ambush, 1),
+            (Incident::EmptyDisk, 1),
+        ] {
+            self.incidents[incident] = weight;
+        }
+        (self.settings.limit_divisor, self.request_gap_us) = (limit_divisor, 2 * MS);
+        self
+    }
+
     /// A steady load of every small kind of request, and no faults: the stage for a story.
     pub fn calm(seed: u64, topology: Topology) -> Scenario {
         Scenario {

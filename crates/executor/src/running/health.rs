@@ -84,6 +84,8 @@ impl Running {
         let (stuck, has_stopped) = self.scheduler.stuck_locks(now);
         if self.audit.is_mute(now) || self.subscription.lag(self.admitted(), now).is_none() {
             return Some(HealthIssue::Unavailable);
+        } else if self.scheduler.must_drain(now) && !self.is_stranded() {
+            return Some(HealthIssue::Draining);
         } else if !self.subscription.is_current(self.admitted(), now) {
             return Some(if self.is_stranded() {
                 HealthIssue::Unavailable

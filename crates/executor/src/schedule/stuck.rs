@@ -11,6 +11,10 @@
 //! slowly than they come, for good. So once its oldest unfinished epoch is far behind, it reports the
 //! written tags and ids with the longest queues, or the backlog would have no bound in time.
 //!
+//! That is not enough for a replica that lacks room for small row sets. It completes an epoch in a round
+//! trip or a checkpoint, however little the epoch holds, so a trickle of requests would keep it behind
+//! for ever. It therefore takes nothing at all until it has [drained](Scheduler::must_drain).
+//!
 //! A depositor does not wait in such a queue, and the amounts that wait for one key are merged. So
 //! deposits into a stuck tag go on, however long it stays stuck. But each further *key* takes a sum
 //! of its own, and a stuck prefix holds up any number of keys. Nor can collections merge while their
@@ -49,6 +53,7 @@ pub struct Stuck {
     /// The oldest open epoch, and when it was first seen to be that.
     oldest_open: Option<(Epoch, Time)>,
     has_stopped: bool,
+    is_draining: bool,
     /// How many stuck tasks have each claim, on a name with this fingerprint.
     claims: Counts<(Claim, u64)>,
     /// The bytes of the stuck sums and collections of each tag.
@@ -152,6 +157,24 @@ impl Scheduler {
     pub fn pressure(&self) -> f32 {
         let used = self.task_bytes as f32 / self.memory.task_bytes as f32;
         if self.stuck.has_stopped { 0.0 } else { ((used - 0.25) / 0.75).clamp(0.0, 1.0) }
+    }
+
+    /// Whether all requests must stay out, until no task is stuck any more. Not if epochs have long
+    /// stopped completing: the tasks then wait for something else, and would not drain.
+    pub fn must_drain(&mut self, now: Time) -> bool {
+        let ExecutorTuning { max_backlog, .. } = self.tuning;
+        let oldest_open = self.hash_history.sums().open().next();
+        let lags_by = |lag| oldest_open.is_some_and(|(_, ordered)| self.time > ordered + lag);
+        let is_moving =
+            self.stuck.oldest_open.is_some_and(|(_, since)| now - since < max_backlog / 2);
+        let lacks_room = self.exchange().inbox.is_full()
+            || self.awaiting_room.iter().any(|(.., payer)| !payer.heavy);
+        self.stuck.is_draining = is_moving
+            && match self.stuck.is_draining {
+                true => lags_by(self.tuning.stuck_after),
+                false => lacks_room && lags_by(max_backlog * 3 / 4),
+            };
+        self.stuck.is_draining
     }
 
     /// Also says whether epochs have stopped completing.

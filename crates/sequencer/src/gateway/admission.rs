@@ -550,7 +550,9 @@ impl Admission {
                     return None;
                 }
                 HealthIssue::Unavailable => return Some(ThrottleReason::Unavailable(partition)),
-                HealthIssue::Behind => return Some(ThrottleReason::Behind(partition)),
+                HealthIssue::Behind | HealthIssue::Draining => {
+                    return Some(ThrottleReason::Behind(partition));
+                }
                 HealthIssue::Partial { stuck, has_stopped, full, over_quota } => {
                     (stuck, *has_stopped, full, over_quota)
                 }

@@ -107,6 +107,11 @@ impl Inbox {
         self.fits(bytes, self.max_bytes) || (is_small(bytes) && id.epoch <= oldest_open)
     }
 
+    /// Whether the open pool may have to drop even a small row set.
+    pub fn is_full(&self) -> bool {
+        !self.fits(Allowance::MIN.bytes(), self.max_bytes)
+    }
+
     /// Row sets that come before their slice leave room for those that tasks are waiting for.
     #[inline]
     pub(super) fn has_room_early(&self, bytes: usize) -> bool {
