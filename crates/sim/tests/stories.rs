@@ -334,6 +334,8 @@ fn the_logs_stay_bounded_while_a_partition_is_down_for_minutes() {
     scenario.settings.memory.log_bytes = 256 << 10;
     let mut world = World::new(scenario);
     world.demand_serving();
+    // A write is *saved* only if its gate has room, so the load rests just before this one.
+    SMALL.sequencers().for_each(|node| world.reserve(node, SECOND + 10 * MS));
     world.run_for(SECOND);
     let via = NodeId::Sequencer(LaneId(0), Zone(0));
     for zone in Zone::ALL {
@@ -355,6 +357,8 @@ fn the_logs_stay_bounded_while_a_partition_is_down_for_minutes() {
     assert!(committed(&ask(&mut world, via, put(&key_on(SMALL, 0), "unhindered"), 100 * MS)));
 
     world.demand_serving();
+    // The replicas' reports have yet to reach the gateway.
+    world.run_for(50 * MS);
     assert_eq!(value_of(&mut world, via, &key_on(SMALL, 1)), "waited");
     world.settle();
 }
