@@ -64,7 +64,7 @@ The lane served again one second after its restart, and all hashes were equal.
 
 ## Not done
 
-[The guarantees](../docs/guarantees.md#when-a-whole-lane-is-down) list the limits. The one most worth removing is a lane with a
+[H10](bugs/h10-lane-outages.md) has since added a second deputy, and lets it write new watermarks. [The guarantees](../docs/guarantees.md#when-a-whole-lane-is-down) list the limits. The one most worth removing was a lane with a
 single live member. Its partitions go on working, so their copy-forward would grow without end, and what they need is new watermarks. Each
 watermark must be judged against the one before, so a second author needs a handover, which a deputy that only repeats watermarks avoids.
 

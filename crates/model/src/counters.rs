@@ -103,13 +103,13 @@ pub enum Event {
     GaveWay,
     CopiedForward,
     CopyForwardRestored,
-    /// A lane's leader began to stand in for its silent ward.
+    /// A lane's leader began to stand in for a ward that has no leader.
     StoodIn,
     /// A deputy sent parts from its copy of its ward's log.
     WardPartsSupplied,
     /// A sequencer got slices back from a copy-forward that its lane's deputy had written.
     DeputyCopyForwardRestored,
-    /// A watermark that a deputy repeated was ordered after a newer one.
+    /// A watermark was void, because another was ordered after it had been judged.
     StaleWatermarkIgnored,
 
     // Execution.

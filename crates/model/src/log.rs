@@ -20,10 +20,18 @@ use crate::{
 pub enum LaneEntry {
     Batch(Batch),
     CopyForward(CopyForward),
-    /// The watermark of every partition that the lane feeds, or of every one that its ward feeds.
-    Watermarks(Vec<(PartitionId, Watermark)>),
+    Watermarks(Watermarks),
     /// For each partition that the lane feeds and that has served.
     ServiceMarks(Vec<(PartitionId, ServiceMark)>),
+}
+
+/// The watermark of every partition that one lane feeds. The writer is that lane, or its deputy.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Watermarks {
+    /// The last epoch that the writer had assembled. The entry is void if the log has other watermarks
+    /// of these partitions between that epoch and the entry.
+    pub judged_in: Epoch,
+    pub by_partition: Vec<(PartitionId, Watermark)>,
 }
 
 /// An epoch's cross-partition transactions are ordered and planned in this many *rounds*, one after
@@ -91,7 +99,7 @@ pub struct CopyForward {
 
 /// What one lane needs of an entry of another: every cross-partition transaction, and the local ones of
 /// the partitions it feeds. Parts travel before they are committed; a cut's hash tells which count.
-/// A lane's deputy is sent the whole entry.
+/// A lane's deputies are sent the whole entry.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Part {
     pub id: EntryId,
@@ -189,7 +197,7 @@ impl Part {
             Some(LaneEntry::CopyForward(copy_forward)) => {
                 copy_forward.slices.iter().map(Slice::bytes).sum()
             }
-            Some(LaneEntry::Watermarks(watermarks)) => size_of_val(&watermarks[..]),
+            Some(LaneEntry::Watermarks(watermarks)) => size_of_val(&watermarks.by_partition[..]),
             Some(LaneEntry::ServiceMarks(marks)) => {
                 marks.iter().map(|it| size_of_val(it) + it.1.heap_bytes()).sum()
             }
@@ -200,6 +208,11 @@ impl Part {
 }
 
 impl EntryId {
+    /// The term and the index, by which Raft compares logs.
+    pub fn rank(self) -> (u64, u64) {
+        (self.term, self.index)
+    }
+
     /// The id of `entry`, which follows this one.
     pub fn extend(self, entry: &Entry) -> EntryId {
         let hash = Digest::of(&[&self.hash.0, &entry.term.to_le_bytes(), &entry.data]);

@@ -108,7 +108,14 @@ impl Memory {
         }
     }
 
-    /// The size that a lane's log never passes, and so neither does its deputy's copy. The room
+    /// The shares of a sequencer that keeps a copy of the log of so many wards. Its log, those copies
+    /// and its slices together take no more than with one ward.
+    pub fn with_wards(self, wards: u16) -> Memory {
+        let halves = |wards: u16| 3 * (1 + usize::from(wards)) + 2;
+        Memory { log_bytes: self.log_bytes / halves(wards.max(1)) * halves(1), ..self }
+    }
+
+    /// The size that a lane's log never passes, and so neither does a deputy's copy. The room
     /// beyond `log_bytes` is for copy-forwards, without which a full log could not be trimmed while
     /// a partition is down.
     pub fn max_log_bytes(&self) -> usize {

@@ -245,6 +245,15 @@ pub enum Order {
         forward: bool,
         idle: bool,
     },
+    /// From a member of a deputy to the epoch leader: it holds this entry of `lane`, and all before
+    /// it that no epoch covers.
+    Held {
+        lane: LaneId,
+        entry: EntryId,
+    },
+    /// From a lane's leader to a member of a deputy: no epoch covers this committed entry, perhaps
+    /// because nobody is known to hold it.
+    WantHeld(EntryId),
     /// Asks the epoch leader to start a new generation of the sender's lane.
     Fence {
         nonce: u64,
@@ -262,7 +271,8 @@ pub enum Order {
     /// The sender's own, and those of the replicas that it feeds. They go with each regular status
     /// broadcast, for as long as there are any.
     Reclaims(Reclaims),
-    /// A replica's [`Up::Checkpoint`], passed on to the lane's leader, if that misses reports.
+    /// A replica's [`Up::Checkpoint`], passed on to the lane's leader, if that misses reports, and to
+    /// a deputy that stands in.
     Checkpoint {
         replica: (PartitionId, Zone),
         watermark: Watermark,
@@ -298,6 +308,8 @@ pub struct WantParts {
 pub struct StatusBroadcast {
     pub standing: Standing,
     pub head: Epoch,
+    /// The sequencers whose status broadcasts do not reach the sender.
+    pub cut_off: Vec<NodeId>,
     /// By lane: the partitions that it feeds do not need the log up to here. The sender passes on
     /// what it has heard, since the epoch leader may be cut off from that lane.
     pub releasable: Vec<Epoch>,
@@ -327,7 +339,7 @@ pub struct Reclaims {
 pub struct RoomForDeposits {
     /// For the partitions that its lane feeds.
     pub own: bool,
-    /// For those of its lane's ward, while that is silent.
+    /// For those of the wards that it stands in for.
     pub ward: bool,
 }
 
@@ -413,6 +425,8 @@ pub struct Standing {
     pub misses_reports: bool,
     /// Whether it leads its lane.
     pub leads: bool,
+    /// Whether it stands in for a ward, and so needs the reports of the ward's replicas.
+    pub stands_in: bool,
     /// Whether it is much slower than another member of its lane.
     pub is_slow: bool,
     /// What it would add to a commit. `None` until that is measured, and while it could not lead.

@@ -50,7 +50,8 @@ impl Message {
             Message::Order(Order::Propose { .. } | Order::Ran { .. }) => Kind::Propose,
             Message::Order(Order::Asks(_) | Order::Grants(_)) => Kind::Gate,
             Message::Order(Order::Parts { .. }) => Kind::Parts,
-            Message::Order(Order::Cut { .. } | Order::SyncedEntry { .. }) => Kind::Cut,
+            Message::Order(Order::Cut { .. } | Order::SyncedEntry { .. })
+            | Message::Order(Order::Held { .. } | Order::WantHeld(_)) => Kind::Cut,
             Message::Order(Order::Epochs { .. } | Order::SyncedEpochs { .. }) => Kind::Epochs,
             Message::Order(Order::Committed { .. } | Order::Late { .. })
             | Message::Order(Order::Ping { .. } | Order::Pong { .. }) => Kind::Timing,

@@ -69,14 +69,24 @@ impl Topology {
         (lane.0..self.partitions).step_by(self.lanes.into()).map(PartitionId)
     }
 
-    /// The lane that keeps a copy of this lane's log, and stands in for it while it is down.
-    pub fn deputy_of(self, lane: LaneId) -> Option<LaneId> {
-        (self.lanes > 1).then(|| LaneId((lane.0 + 1) % self.lanes))
+    /// The lanes that keep a copy of this lane's log, in the order in which they stand in for it.
+    pub fn deputies_of(self, lane: LaneId) -> impl Iterator<Item = LaneId> + Clone {
+        (1..=self.deputies()).map(move |steps| LaneId((lane.0 + steps) % self.lanes))
     }
 
-    /// The lane whose deputy this lane is.
-    pub fn ward_of(self, lane: LaneId) -> Option<LaneId> {
-        (self.lanes > 1).then(|| LaneId((lane.0 + self.lanes - 1) % self.lanes))
+    /// The lanes whose deputy this lane is. It is the first deputy of the first.
+    pub fn wards_of(self, lane: LaneId) -> impl Iterator<Item = LaneId> {
+        (1..=self.deputies()).map(move |steps| LaneId((lane.0 + self.lanes - steps) % self.lanes))
+    }
+
+    /// How many deputies a lane has. With two, the logs outlast as many failures as the epoch log.
+    pub fn deputies(self) -> u16 {
+        (self.lanes - 1).min(2)
+    }
+
+    /// The sequencers of this lane's deputies.
+    pub fn deputy_members(self, lane: LaneId) -> impl Iterator<Item = NodeId> + Clone {
+        self.deputies_of(lane).flat_map(|it| Zone::ALL.map(|zone| NodeId::Sequencer(it, zone)))
     }
 
     pub fn all_partitions(self) -> impl Iterator<Item = PartitionId> {

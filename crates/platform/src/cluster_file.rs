@@ -192,7 +192,9 @@ impl ClusterFile {
     /// The settings with which one node runs. They differ between the roles only in `memory`.
     pub fn settings_of(&self, name: NodeId) -> Settings {
         let memory = match name {
-            NodeId::Sequencer(..) => self.settings.sequencer_memory(),
+            NodeId::Sequencer(..) => {
+                self.settings.sequencer_memory().with_wards(self.topology().deputies())
+            }
             NodeId::Replica(..) => self.settings.replica_memory(),
         };
         Settings { memory, ..self.settings() }

@@ -20,7 +20,7 @@ use lockstep_model::{
 use crate::{
     Effects,
     dispatch::HeardReclaims,
-    path::{Frames, Routes, Tick, Urgency},
+    path::{Detours, Frames, Routes, Tick, Urgency},
 };
 
 pub struct Context {
@@ -42,6 +42,7 @@ pub struct Context {
     pub loopback: VecDeque<Message>,
     pub frames: Frames,
     pub routes: Routes,
+    pub detours: Detours,
     pub tick: Tick,
     /// From all sequencers, this one included.
     pub reclaims: HeardReclaims,
@@ -65,6 +66,7 @@ impl Context {
         Context {
             frames: Frames::default(),
             routes: Routes::new(lane, zone, topology.lanes, now, &tuning.path),
+            detours: Detours::default(),
             tick: Tick::new(now),
             reclaims: HeardReclaims::default(),
             me,
@@ -101,6 +103,13 @@ impl Context {
         } else {
             self.frames.hold(to, message.into(), urgency);
         }
+    }
+
+    /// Where to pass on a message for `to` that came from `from`. None takes a second detour.
+    pub fn next_hop(&self, from: NodeId, to: NodeId) -> NodeId {
+        let is_sequencer = |node| matches!(node, NodeId::Sequencer(..));
+        let may_detour = is_sequencer(to) && (from == self.me || !is_sequencer(from));
+        may_detour.then(|| self.detours.around(to, self)).flatten().unwrap_or(to)
     }
 
     /// Adds the held messages that are due to the effects, and lets the tick move on.

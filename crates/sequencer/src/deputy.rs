@@ -1,46 +1,62 @@
-//! Keeps the logs trimmed while all three sequencers of another lane are down.
+//! Keeps the other lanes going while a lane is down, has no leader, or is cut off.
 //!
-//! The truncation point waits for every lane to say that its partitions no longer need the log. A
-//! dead lane says nothing, so every other lane's log would grow until it was full. Each lane
-//! therefore has a *deputy*, the next lane, and is that lane's *ward*. A deputy has two duties.
+//! Every lane needs parts of every other's entries. And the truncation point waits for every lane to
+//! say that its partitions no longer need the log, which takes a leader. So each lane has *deputies*,
+//! the next two lanes, and is their *ward*. A deputy has two duties.
 //!
 //! - Each of its members keeps a copy of the ward's entries from the truncation point on. The ward
-//!   sends its deputy whole entries in place of parts, so the copy can supply any sequencer that
-//!   needs the ward's parts while the ward is down. An entry leaves the copy only once the
-//!   truncation point has passed it. The ward says with its entries how far it has trimmed, so the
-//!   copy stays as small as the ward's log even in a member that hears of no epochs.
-//! - While the ward is silent, the deputy's leader *stands in* for it. The leader assembles the
-//!   ward's slices from the truncation point on, and copies them forward into its own log, along
-//!   with the ward's watermarks. That releases the rest of the log. When the ward returns, it skips
-//!   to the truncation point and finds its slices there, as it would in a copy-forward of its own.
+//!   sends its deputies whole entries in place of parts, so the copy can supply any sequencer that
+//!   cannot get the ward's parts from the ward. The member tells the epoch leader how far it holds
+//!   them, and no epoch covers more. An entry leaves the copy only once the truncation point has
+//!   passed it. The ward says with its entries how far it has trimmed, so the copy stays as small as
+//!   the ward's log even in a member that hears of no epochs.
+//! - While the ward has no leader, the leader of its first deputy that has one *stands in*. It
+//!   assembles the ward's slices from the truncation point on, and releases the log as the ward's
+//!   leader would, with entries in its own log. If the ward has a member left, that one passes on the
+//!   replicas' reports, and the watermarks move. Otherwise the slices are copied forward. When the ward
+//!   returns, it skips to the truncation point and finds its slices there, as it would in a
+//!   copy-forward of its own.
 //!
-//! Safety never depends on the ward being dead, so the two lanes do not coordinate. The ward may be
+//! Safety never depends on the ward being dead, so the lanes do not coordinate. The ward may be
 //! merely cut off, or return at any moment, and an old leader may stand in beside a new one:
 //!
 //! - Slices are a pure function of the log, so all copy-forwards of the same epochs are alike.
 //! - A stand-in releases only what it has seen a *committed* copy-forward or watermark cover.
-//! - A stand-in hears from no replica, so it only repeats watermarks that are in the log already. A
-//!   repeated watermark that lands after a newer one is ignored (see
+//! - Of watermarks that were judged at the same time, only the first in the log counts (see
 //!   `Dispatcher::apply_watermarks`).
 
-use std::{collections::BTreeMap, time::Duration};
-
-use lockstep_model::{Digest, Epoch, Event, LaneId, NodeId, log::Part};
-
-use crate::{
-    assemble::Assembler, context::Context, dispatch::Dispatcher, epochs::Chain, lane::Lane,
+use lockstep_model::{
+    Digest, Epoch, Event, LaneId, NodeId, PartitionId, Zone,
+    log::Part,
+    message::{Order, Up, WantParts},
+    store::EntryId,
 };
 
+use crate::{
+    assemble::{Assembler, Held, follow_back},
+    context::Context,
+    dispatch::Dispatcher,
+    epochs::Chain,
+    lane::Lane,
+    path::Urgency,
+};
+
+/// A sequencer's duties for one ward.
 pub struct Deputy {
     pub ward: LaneId,
     /// The ward's entries after the truncation point, by index and hash. Some may never have been
     /// committed. The copy is only in memory: a restarted member pulls it again in order to
     /// assemble.
-    copy: BTreeMap<(u64, Digest), Part>,
+    copy: Held,
     /// Counted as the ward counts its log: see [`Part::entry_bytes`].
     copy_bytes: usize,
     /// The index up to which entries have been dropped.
     trimmed: u64,
+    /// The best entry that has come, and the last that was reported as held, to which epoch leader.
+    newest: EntryId,
+    reported: Option<(EntryId, NodeId)>,
+    /// An entry that the ward's leader has asked about, until it is held.
+    wanted: Option<EntryId>,
     stand_in: Option<StandIn>,
 }
 
@@ -51,10 +67,17 @@ struct StandIn {
 }
 
 impl Deputy {
-    /// `None` if the cluster has only one lane.
-    pub fn new(context: &Context) -> Option<Deputy> {
-        let ward = context.topology.ward_of(context.lane)?;
-        Some(Deputy { ward, copy: BTreeMap::new(), copy_bytes: 0, trimmed: 0, stand_in: None })
+    pub fn new(ward: LaneId) -> Deputy {
+        Deputy {
+            ward,
+            copy: Held::new(),
+            copy_bytes: 0,
+            trimmed: 0,
+            newest: EntryId::default(),
+            reported: None,
+            wanted: None,
+            stand_in: None,
+        }
     }
 
     /// Adds whole entries of the ward to the copy. Their sender has `trimmed` up to that index.
@@ -64,7 +87,63 @@ impl Deputy {
             if self.copy.insert((entry.id.index, entry.id.hash), entry.clone()).is_none() {
                 self.copy_bytes += entry.entry_bytes();
             }
+            if entry.id.rank() > self.newest.rank() {
+                self.newest = entry.id;
+            }
         }
+    }
+
+    /// Takes in an [`Order::WantHeld`], and asks its sender for what is missing.
+    pub fn hear_wanted(
+        &mut self,
+        from: NodeId,
+        entry: EntryId,
+        chain: &Chain,
+        context: &mut Context,
+    ) {
+        if !chain.is_in_touch(context.now) {
+            return;
+        }
+        self.wanted = Some(entry);
+        if let Err(first) = follow_back(&self.copy, entry, self.covered(chain)) {
+            let (lane, reader, last) = (self.ward, context.lane, entry.index);
+            context.send(from, Order::WantParts(WantParts { lane, reader, first, last }));
+        }
+    }
+
+    /// Tells the epoch leader how far the copy has the entries that no epoch covers yet.
+    pub fn report_held(&mut self, own: &Lane, chain: &Chain, context: &mut Context) {
+        let (lane, covered) = (self.ward, self.covered(chain));
+        let Some(leader) = chain.leader().filter(|_| chain.is_in_touch(context.now)) else {
+            return;
+        };
+        let holds = |entry: EntryId| follow_back(&self.copy, entry, covered).is_ok();
+        // That entry is overdue, so the epoch leader may not be the one that is known here.
+        if let Some(entry) = self.wanted.take_if(|entry| holds(*entry)) {
+            for member in context.topology.epoch_members() {
+                context.send(member, Order::Held { lane, entry });
+            }
+        }
+        let (entry, news) = (self.newest, Some((self.newest, leader)));
+        if entry.index > covered && news != self.reported && holds(entry) {
+            self.reported = news;
+            // The leaders' pipeline is the quickest. A follower's report may share the frame in which
+            // it reports its own lane's entry.
+            let wait = context.tuning.path.wait_for_phase * u32::from(!own.group.is_leader());
+            context.hold(leader, Order::Held { lane, entry }, Urgency::By(context.now + wait));
+        }
+    }
+
+    /// The last index of the ward that epochs are known to cover.
+    fn covered(&self, chain: &Chain) -> u64 {
+        chain.head().cuts[self.ward.index()].entry.index
+    }
+
+    /// Whether no earlier deputy of the ward has a leader.
+    fn is_first_in_line(&self, context: &Context) -> bool {
+        let mut earlier =
+            context.topology.deputies_of(self.ward).take_while(|&it| it != context.lane);
+        earlier.all(|it| context.routes.is_unled(it, context.now, &context.tuning.sequencer.status))
     }
 
     /// Drops the entries up to `index`, which the truncation point has passed.
@@ -105,6 +184,22 @@ impl Deputy {
         }
     }
 
+    /// Takes in a report of one of the ward's replicas, which a member of the ward has passed on.
+    pub fn hear_report(
+        &mut self,
+        (partition, zone): (PartitionId, Zone),
+        report: Up,
+        context: &mut Context,
+    ) {
+        if let Some(stand_in) = &mut self.stand_in {
+            stand_in.dispatcher.receive(partition, zone, report, context);
+        }
+    }
+
+    pub fn stands_in(&self) -> bool {
+        self.stand_in.is_some()
+    }
+
     /// While this sequencer stands in: the epoch up to which the ward can do without the log.
     pub fn releasable(&self) -> Option<Epoch> {
         let StandIn { assembler, dispatcher } = self.stand_in.as_ref()?;
@@ -123,25 +218,20 @@ impl Deputy {
     pub fn note(&self) -> Option<String> {
         let ward = self.stand_in.as_ref().map(|_| self.ward)?;
         Some(format!(
-            "lane {ward} is silent, so this node copies forward the work of its partitions"
+            "lane {ward} has no leader, so this node lets the logs be trimmed in its place"
         ))
     }
 
-    /// `silence` is how long no member of the ward has been heard from.
-    pub fn poll(
-        &mut self,
-        silence: Duration,
-        lane: &mut Lane,
-        chain: &Chain,
-        context: &mut Context,
-    ) {
+    pub fn poll(&mut self, lane: &mut Lane, chain: &Chain, context: &mut Context) {
         self.trim(chain.oldest().cuts[self.ward.index()].entry.index);
-        if silence < context.tuning.sequencer.status.stand_in_after || !lane.group.is_leader() {
+        let is_needed =
+            context.routes.is_unled(self.ward, context.now, &context.tuning.sequencer.status);
+        if !(is_needed && lane.group.is_leader() && self.is_first_in_line(context)) {
             self.stand_in = None;
             return;
         }
         let StandIn { assembler, dispatcher } = self.stand_in.get_or_insert_with(|| {
-            tracing::warn!(ward = %self.ward, "standing in for a silent lane");
+            tracing::warn!(ward = %self.ward, "standing in for a lane that has no leader");
             context.counters.count(Event::StoodIn);
             StandIn {
                 assembler: Assembler::new(self.ward, context),
@@ -159,9 +249,7 @@ impl Deputy {
 #[cfg(test)]
 mod tests {
     use lockstep_model::{
-        Memory, Settings, Time, Topology, Zone, codec,
-        log::LaneEntry,
-        store::{EntryId, StoredLog},
+        Memory, Settings, Time, Topology, codec, log::LaneEntry, store::StoredLog,
     };
 
     use super::*;
@@ -177,13 +265,13 @@ mod tests {
             Time::default(),
         );
         let (mut lane, chain) = (Lane::new(StoredLog::default(), context), Chain::new(context));
-        let mut deputy = Deputy::new(context).unwrap();
-        let content = LaneEntry::Watermarks(vec![Default::default()]);
+        let mut deputy = Deputy::new(LaneId(0));
+        let content = LaneEntry::ServiceMarks(vec![Default::default()]);
         for index in 1..=100 {
             let id = EntryId { index, ..EntryId::default() };
             let entry = Part { id, previous: Digest::default(), content: Some(content.clone()) };
             deputy.keep(&[entry], index.saturating_sub(30));
-            deputy.poll(Duration::ZERO, &mut lane, &chain, context);
+            deputy.poll(&mut lane, &chain, context);
         }
         assert!(deputy.entries_from(71).map(|entry| entry.id.index).eq(71..=100));
         assert_eq!(deputy.copy_bytes(), 30 * codec::encode(&content).len());

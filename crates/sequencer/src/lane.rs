@@ -40,7 +40,7 @@ use crate::{
 /// An epoch is held twice, in the chain and in the epoch log, with a cut for each lane.
 const EPOCH_BYTES: usize = 512;
 const CUT_BYTES: usize = 128;
-/// For an entry's place in the log, and for its like in the copy of the ward's log.
+/// For an entry's place in the log, and for its like in the copy of a ward's log.
 const ENTRY_BYTES: usize = 256;
 
 pub struct Lane {
@@ -61,6 +61,7 @@ pub struct Lane {
     /// The last index that epochs cover, and when to send the cut again if that stays.
     covered_index: u64,
     resend_cut_at: Time,
+    cuts_resent: usize,
     /// Whether this life has been granted a fence, and when it may ask for one again.
     was_fenced: bool,
     next_fence_request: Time,
@@ -82,6 +83,7 @@ impl Lane {
             replied: HashMap::default(),
             covered_index: 0,
             resend_cut_at: context.now,
+            cuts_resent: 0,
             was_fenced: false,
             next_fence_request: context.now,
         }
@@ -185,13 +187,13 @@ impl Lane {
         self.group.propose(codec::encode(entry).into(), context);
     }
 
-    /// Answers from this lane's log, or from the copy of its ward's. Any member answers: the asker
+    /// Answers from this lane's log, or from the copy of a ward's. Any member answers: the asker
     /// can tell by the hashes whether these are the parts it needs.
     pub fn send_parts(
         &mut self,
         to: NodeId,
         WantParts { lane, reader, first, last }: WantParts,
-        deputy: Option<&Deputy>,
+        deputies: &[Deputy],
         context: &mut Context,
     ) {
         let tuning = context.tuning.sequencer.ordering;
@@ -202,7 +204,7 @@ impl Lane {
         }
         let own = (lane == context.lane).then(|| self.group.log().from(first));
         let own = own.into_iter().flatten().map(|entry| self.whole_part(entry));
-        let deputy = deputy.filter(|deputy| deputy.ward == lane);
+        let deputy = deputies.iter().find(|deputy| deputy.ward == lane);
         let copied = deputy.map(|it| it.entries_from(first));
         let mut bytes = 0;
         let wanted = own.chain(copied.into_iter().flatten()).take_while(|whole| {
@@ -308,13 +310,18 @@ impl Lane {
         );
         let is_new = entry != before;
         // A cut that is overdue may have gone to a deposed leader, so every member is asked to
-        // forward it.
+        // forward it. Or no deputy may have the entries, so their members are asked in turn.
         if context.is_due(self.resend_cut_at) {
             self.resend_cut_at = now + max_wait / 2;
             context.wake_by(self.resend_cut_at);
             for member in context.topology.epoch_members() {
                 context.send(member, Order::Cut { lane, cut, forward: true, idle });
             }
+            let members = Vec::from_iter(context.topology.deputy_members(lane));
+            if let Some(turn) = self.cuts_resent.checked_rem(members.len()) {
+                context.send(members[turn], Order::WantHeld(entry));
+            }
+            self.cuts_resent += 1;
         } else if is_new && let Some(leader) = chain.leader() {
             context.hold(leader, Order::Cut { lane, cut, forward: false, idle }, Urgency::Rides);
         }
@@ -328,7 +335,7 @@ impl Lane {
 
 /// What `reader` is sent of an entry of `lane`.
 fn part_for(reader: LaneId, lane: LaneId, whole: &Part, topology: Topology) -> Part {
-    if topology.deputy_of(lane) == Some(reader) {
+    if topology.deputies_of(lane).any(|deputy| deputy == reader) {
         return whole.clone();
     }
     let feeds = |partition| topology.dispatcher_of(partition) == reader;

@@ -16,7 +16,7 @@
 //! 5. `dispatch` sends the slices to the replicas, and decides when the logs can be trimmed.
 //!
 //! `contention` keeps the keys that are wanted in epoch after epoch on one partition.
-//! While a whole lane is down, its `deputy` keeps the logs trimmed. [`recovery`] serves an operator
+//! While a lane has no leader, its `deputy` keeps the logs trimmed. [`recovery`] serves an operator
 //! who must restart a cluster without some of its disks. The timers and limits of all these are in
 //! [`lockstep_model::tuning`].
 //!
@@ -91,12 +91,12 @@ pub struct Status {
     pub log_bytes: u64,
     /// The slices that its partitions may still ask for.
     pub slice_bytes: u64,
-    /// The copy of another lane's log that this sequencer keeps as that lane's deputy.
+    /// The largest copy of another lane's log that this sequencer keeps as that lane's deputy.
     pub ward_log_bytes: u64,
-    /// The index up to which that copy has dropped entries.
-    pub ward_log_trimmed: u64,
-    /// The lowest index that the copy holds.
-    pub ward_log_first: Option<u64>,
+    /// For each ward: the index up to which its copy has dropped entries.
+    pub ward_log_trimmed: Vec<u64>,
+    /// For each ward: the lowest index that its copy holds.
+    pub ward_log_first: Vec<Option<u64>>,
     /// Submissions that await their answer.
     pub pending: u64,
     /// Those among them that admission is holding back.

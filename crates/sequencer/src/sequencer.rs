@@ -49,7 +49,8 @@ pub struct Sequencer {
     chain: Chain,
     assembler: Assembler,
     dispatcher: Dispatcher,
-    deputy: Option<Deputy>,
+    /// One for each ward.
+    deputies: Vec<Deputy>,
     router: Router,
     speed: Speed,
     /// Epochs whose slices are on their way. Looking for contention in them waits for the next poll,
@@ -88,7 +89,7 @@ impl Sequencer {
             chain: Chain::new(&context),
             assembler: Assembler::new(context.lane, &context),
             dispatcher: Dispatcher::new(context.lane, &context),
-            deputy: Deputy::new(&context),
+            deputies: topology.wards_of(context.lane).map(Deputy::new).collect(),
             router: Router::default(),
             speed: Speed::new(now),
             unobserved: Vec::new(),
@@ -143,15 +144,13 @@ impl Sequencer {
                 self.receive_order(from, lane, message)
             }
             (Message::Up(message), NodeId::Replica(partition, zone)) => {
-                if let Up::Checkpoint { ref watermark, durable, ref serving } = message
-                    && let Some(leader) = self.lane.group.leader().filter(|&it| it != context.me)
-                    && (context.routes.standing(leader, now, &context.tuning.sequencer.status))
-                        .is_some_and(|standing| standing.misses_reports)
-                {
-                    let (replica, watermark) = ((partition, zone), watermark.clone());
-                    let serving = serving.clone();
-                    context
-                        .send(leader, Order::Checkpoint { replica, watermark, durable, serving });
+                if let Up::Checkpoint { ref watermark, durable, ref serving } = message {
+                    for to in lacking_reports(self.lane.group.leader(), context) {
+                        let (replica, watermark) = ((partition, zone), watermark.clone());
+                        let serving = serving.clone();
+                        context
+                            .send(to, Order::Checkpoint { replica, watermark, durable, serving });
+                    }
                 }
                 self.dispatcher.receive(partition, zone, message, context);
             }
@@ -162,7 +161,7 @@ impl Sequencer {
                 self.gateway.hear_exec_results(pace, &exec_results, context);
             }
             (message @ Message::ExecResults { origin, .. }, _) => {
-                Router::pass_on_exec_results(origin, message, context)
+                Router::pass_on_exec_results(context.next_hop(from, origin), message, context)
             }
             (Message::Relay { to, body, .. }, _) if to == context.me => {
                 if let Relayed::ReconQuery(recon_query) = *body {
@@ -178,7 +177,7 @@ impl Sequencer {
                     }
                     _ => to,
                 };
-                context.hold(hop, message, Urgency::By(now));
+                context.hold(context.next_hop(from, hop), message, Urgency::By(now));
             }
             (Message::Order(_) | Message::Up(_) | Message::Down(_) | Message::Sibling(_), _) => {}
             (Message::Tokens(_), _) => {}
@@ -330,9 +329,9 @@ impl Sequencer {
             truncation_point: self.chain.oldest().epoch,
             log_bytes: self.lane.group.log().bytes() as u64,
             slice_bytes: self.dispatcher.slice_bytes() as u64,
-            ward_log_bytes: self.deputy.as_ref().map_or(0, Deputy::copy_bytes) as u64,
-            ward_log_trimmed: self.deputy.as_ref().map_or(0, Deputy::trimmed),
-            ward_log_first: self.deputy.as_ref().and_then(Deputy::first_index),
+            ward_log_bytes: self.deputies.iter().map(Deputy::copy_bytes).max().unwrap_or(0) as u64,
+            ward_log_trimmed: self.deputies.iter().map(Deputy::trimmed).collect(),
+            ward_log_first: self.deputies.iter().map(Deputy::first_index).collect(),
             pending: self.gateway.pending() as u64,
             throttled: self.gateway.throttled() as u64,
             busiest_keys: self.gateway.busiest.keys(now),
@@ -344,7 +343,7 @@ impl Sequencer {
             notes: impediments
                 .into_iter()
                 .flatten()
-                .chain(self.deputy.as_ref().and_then(Deputy::note))
+                .chain(self.deputies.iter().filter_map(Deputy::note))
                 .chain(self.gateway.throttle_queue.notes())
                 .chain(slowness::note(&self.speed, &self.context, now))
                 .collect(),
@@ -362,18 +361,26 @@ impl Sequencer {
             (Order::Grants(grants), _) => self.gateway.hear_grants(grants, context),
             (Order::Ran { batch }, _) => self.lane.cadences.hear_ran(batch),
             (Order::Parts { lane, reader, parts, trimmed }, _) if reader == context.lane => {
-                if let Some(deputy) = self.deputy.as_mut().filter(|deputy| deputy.ward == lane) {
+                if let Some(deputy) = deputy_for(lane, &mut self.deputies) {
                     deputy.keep(&parts, trimmed);
                 }
                 self.assembler.receive(from, lane, parts)
             }
             (Order::Parts { lane, reader, parts, .. }, _) => {
-                if let Some(deputy) = self.deputy.as_mut().filter(|deputy| deputy.ward == reader) {
+                if let Some(deputy) = deputy_for(reader, &mut self.deputies) {
                     deputy.receive(from, lane, parts);
                 }
             }
             (Order::WantParts(wanted), _) => {
-                self.lane.send_parts(from, wanted, self.deputy.as_ref(), context)
+                self.lane.send_parts(from, wanted, &self.deputies, context)
+            }
+            (Order::WantHeld(entry), _) => {
+                if let Some(deputy) = deputy_for(from_lane, &mut self.deputies) {
+                    deputy.hear_wanted(from, entry, &self.chain, context);
+                }
+            }
+            (Order::Held { lane, entry }, Some(epoch_member)) => {
+                epoch_member.hear_held(lane, entry)
             }
             (Order::Cut { lane, cut, forward, idle }, Some(epoch_member)) => {
                 epoch_member.hear_cut(lane, cut, forward, idle, context)
@@ -384,7 +391,8 @@ impl Sequencer {
             (Order::Fence { nonce }, Some(epoch_member)) => {
                 epoch_member.hear_fence((from_lane, from.zone()), nonce)
             }
-            (Order::Cut { .. } | Order::SyncedEntry { .. } | Order::Fence { .. }, None) => {}
+            (Order::Cut { .. } | Order::SyncedEntry { .. }, None) => {}
+            (Order::Held { .. } | Order::Fence { .. }, None) => {}
             (Order::SyncedEpochs { term, leader, records }, _) => {
                 let records = self.chain.learn(from, term, records);
                 context.counters.add(Event::EpochLearnt, records.len());
@@ -413,7 +421,25 @@ impl Sequencer {
             (Order::WantEpochs { after }, _) => self.chain.send_after(from, after, context),
             (Order::Reclaims(reclaims), _) => context.reclaims.hear(from, reclaims, context.now),
             (Order::Checkpoint { replica, watermark, durable, serving }, _) => {
-                self.dispatcher.overhear(replica, watermark, durable, serving, context)
+                let lane = context.topology.dispatcher_of(replica.0);
+                if lane == context.lane {
+                    self.dispatcher.overhear(replica, watermark, durable, serving, context)
+                } else if let Some(deputy) =
+                    deputy_for(lane, &mut self.deputies).filter(|it| it.stands_in())
+                {
+                    deputy.hear_report(
+                        replica,
+                        Up::Checkpoint { watermark, durable, serving },
+                        context,
+                    )
+                } else if from_lane == lane {
+                    // It is on a detour.
+                    for to in Vec::from_iter(standing_in_for(lane, context)) {
+                        let (watermark, serving) = (watermark.clone(), serving.clone());
+                        context
+                            .send(to, Order::Checkpoint { replica, watermark, durable, serving });
+                    }
+                }
             }
             (Order::StatusBroadcast(broadcast), _) => {
                 self.chain.hear_of(from, broadcast.head, context);
@@ -431,6 +457,7 @@ impl Sequencer {
                 if broadcast.is_shut {
                     self.dispatcher.service.hear_of_shut_log(context);
                 }
+                context.detours.hear(from, broadcast.cut_off, context.now);
                 let StatusBroadcast { health_issues, unheard, room_for_deposits, .. } = broadcast;
                 let view = LaneView { health_issues, unheard, room_for_deposits };
                 self.gateway.admission.hear(from, view, context.now);
@@ -450,7 +477,21 @@ impl Sequencer {
         }
         let Sequencer { context, chain, assembler, dispatcher, lane, .. } = self;
         lane.poll(chain, context);
+        self.deputies.iter_mut().for_each(|deputy| deputy.report_held(lane, chain, context));
         if let Some(epoch_member) = &mut self.epoch_member {
+            let health = &self.gateway.admission.health;
+            let has_deputy = |lane, context: &Context| {
+                let mut deputies = context.topology.deputies_of(lane);
+                deputies.any(|it| {
+                    !health.is_silent(it)
+                        && context.routes.is_feeding(
+                            it,
+                            context.now,
+                            &context.tuning.sequencer.status,
+                        )
+                })
+            };
+            epoch_member.advance_cuts(has_deputy, context);
             let releasable = self.releasable.iter().copied().min().expect("there is a lane");
             epoch_member.poll(chain, releasable, context);
         }
@@ -473,9 +514,7 @@ impl Sequencer {
             let is_down = |partition| self.gateway.admission.is_down(partition);
             dispatcher.service.poll(is_down, chain, lane, context);
         }
-        if let Some(deputy) = &mut self.deputy {
-            deputy.poll(self.gateway.admission.health.silence(deputy.ward), lane, chain, context);
-        }
+        self.deputies.iter_mut().for_each(|deputy| deputy.poll(lane, chain, context));
 
         self.gateway.leads = lane.group.is_leader();
         self.gateway.successor_due = lane.group.successor_due();
@@ -593,6 +632,7 @@ impl Sequencer {
             misses_reports: self.dispatcher.misses_reports(&self.context),
             is_level: now - self.level_at < tuning.sequencer.status.stand_in_after,
             leads: self.lane.group.is_leader(),
+            stands_in: self.deputies.iter().any(Deputy::stands_in),
             is_slow: self.speed.is_slow(now),
             latency: self
                 .speed
@@ -688,13 +728,14 @@ impl Sequencer {
         }
         self.standing = self.standing();
         let own = (self.context.lane, self.dispatcher.releasable(self.assembler.done()));
-        let ward = self.deputy.as_ref().and_then(|it| Some((it.ward, it.releasable()?)));
-        for (lane, epoch) in ward.into_iter().chain([own]) {
+        let wards = self.deputies.iter().filter_map(|it| Some((it.ward, it.releasable()?)));
+        for (lane, epoch) in wards.chain([own]) {
             self.releasable[lane.index()] = self.releasable[lane.index()].max(epoch);
         }
         let broadcast = StatusBroadcast {
             standing: self.standing,
             head: self.chain.head().epoch,
+            cut_off: self.context.detours.cut_off(&self.context),
             releasable: self.releasable.clone(),
             health_issues: self.health_issues.clone(),
             unheard: self.dispatcher.unheard().collect(),
@@ -723,7 +764,32 @@ impl Sequencer {
         RoomForDeposits {
             own: !self.assembler.is_stalled(context.now)
                 && self.dispatcher.has_room_for_deposits(is_down, context),
-            ward: self.deputy.as_ref().is_some_and(|deputy| deputy.has_room_for_deposits(context)),
+            ward: self.deputies.iter().all(|deputy| deputy.has_room_for_deposits(context)),
         }
     }
+}
+
+fn deputy_for(ward: LaneId, deputies: &mut [Deputy]) -> Option<&mut Deputy> {
+    deputies.iter_mut().find(|deputy| deputy.ward == ward)
+}
+
+/// Where to pass on a replica's report, so that it reaches whoever writes this lane's watermarks. A
+/// deputy that is cut off from here may be standing in.
+fn lacking_reports(leader: Option<NodeId>, context: &Context) -> Vec<NodeId> {
+    let misses_reports = |node| {
+        let standing = context.routes.standing(node, context.now, &context.tuning.sequencer.status);
+        node != context.me && standing.is_some_and(|it| it.misses_reports)
+    };
+    let deputies = context.topology.deputies_of(context.lane);
+    let detours = deputies.filter_map(|deputy| context.detours.to_lane(deputy, context));
+    let leader = leader.filter(|&it| misses_reports(it));
+    standing_in_for(context.lane, context).chain(detours).chain(leader).collect()
+}
+
+/// The members of the lane's deputies that say that they stand in for some ward.
+fn standing_in_for(lane: LaneId, context: &Context) -> impl Iterator<Item = NodeId> {
+    context.topology.deputy_members(lane).filter(|&node| {
+        let standing = context.routes.standing(node, context.now, &context.tuning.sequencer.status);
+        standing.is_some_and(|it| it.stands_in)
+    })
 }

@@ -35,10 +35,14 @@ fn start(topology: Topology, adjust: impl FnOnce(&mut Memory)) -> World {
 }
 
 fn running_with(adjust: impl FnOnce(&mut Memory)) -> (World, [String; 2]) {
-    let world = start(TOPOLOGY, adjust);
+    running_on(TOPOLOGY, adjust)
+}
+
+fn running_on(topology: Topology, adjust: impl FnOnce(&mut Memory)) -> (World, [String; 2]) {
+    let world = start(topology, adjust);
     let wallets = [0, 1].map(|home| {
         let mut keys = (0..).map(|number| format!("{{wallet{number}}}"));
-        keys.find(|key| TOPOLOGY.partition_of(key.as_bytes()).0 == home).unwrap()
+        keys.find(|key| topology.partition_of(key.as_bytes()).0 == home).unwrap()
     });
     (world, wallets)
 }
@@ -141,11 +145,12 @@ fn a_payment_just_before_the_logs_fill_up_behind_a_lost_majority_runs_once() {
     let shares: [fn(&mut Memory); 2] =
         [|memory| memory.log_bytes = 256 << 10, |memory| memory.epoch_bytes = 192 << 10];
     for small_share in shares {
-        let (mut world, wallets) = running_with(small_share);
+        let (mut world, wallets) = running_on(Topology { lanes: 4, partitions: 4 }, small_share);
         let (wallets, filler) = (&wallets[1..], world.tag_on(PartitionId(1), "filler"));
-        // Lane 1 has three of the epoch log's five members, and feeds the payment's partition.
-        for zone in [Zone(1), Zone(2)] {
-            world.kill(NodeId::Sequencer(LaneId(0), zone), OUTAGE + LIFE / 2);
+        // Lane 2 and both its deputies lose their majorities, and the epoch log keeps its own. Lane 1
+        // feeds the payment's partition.
+        for (lane, zone) in [(2, 1), (2, 2), (3, 1), (3, 2), (0, 0), (0, 2)] {
+            world.kill(NodeId::Sequencer(LaneId(lane), Zone(zone)), OUTAGE + LIFE / 2);
         }
         world.run_for(SECOND);
         assert!(matches!(ask(&mut world, payment(wallets), Wait::Saved), Answer::Saved(_)));

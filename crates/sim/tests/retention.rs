@@ -364,7 +364,7 @@ fn epochs_give_way_for_a_dead_replica() {
     assert!(untrimmed_epochs(&world) < 800);
 }
 
-/// A lane and its deputy are both down, so nothing is trimmed.
+/// A lane and its first deputy are down, and its second has no leader, so nothing is trimmed.
 fn with_epochs_that_cannot_be_trimmed() -> World {
     let mut scenario = with_few_epochs();
     scenario.topology = Topology { lanes: 5, partitions: 5 };
@@ -374,6 +374,9 @@ fn with_epochs_that_cannot_be_trimmed() -> World {
     {
         world.kill(node, FOR_GOOD_US);
     }
+    [0, 1]
+        .into_iter()
+        .for_each(|it| world.kill(NodeId::Sequencer(LaneId(3), Zone(it)), FOR_GOOD_US));
     for _ in 0..OUTAGE_US / GAP_US {
         let draft = update(Vec::new(), vec![put(key(&world, 0, "a"), 0, 1)]);
         submit(&mut world, VIA, draft, SECOND);

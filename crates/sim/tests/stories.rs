@@ -759,9 +759,10 @@ fn a_request_whose_time_runs_out_before_it_is_sent_on_is_not_told_of_overload() 
 
 #[test]
 fn what_names_the_partition_of_a_lane_that_cannot_assemble_soon_stays_out_of_the_log() {
-    let mut world = running(WIDE);
+    // Lane 2 hears neither lane 1 nor that lane's other deputy. There are as many partitions as in `WIDE`.
+    let mut world = running(Topology { lanes: 4, ..WIDE });
     let lane = |lane| Zone::ALL.map(|zone| NodeId::Sequencer(LaneId(lane), zone));
-    for from in lane(1) {
+    for from in [lane(1), lane(3)].concat() {
         lane(2).into_iter().for_each(|to| world.cut(from, to, 10 * SECOND));
     }
     let via = lane(0)[0];

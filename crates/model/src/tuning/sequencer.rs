@@ -24,7 +24,7 @@ pub struct StatusTuning {
     /// noticed hold their keys until the lane is back, so this is short. A false alarm needs all
     /// three members' broadcasts to be late, and only throttles requests until the next broadcast.
     pub report_lifetime: Duration,
-    /// How long a lane must be silent before its deputy stands in. Standing in replays the log
+    /// How long a lane must lack a leader before its deputy stands in. Standing in replays the log
     /// from the truncation point, which is not worth starting for a few lost broadcasts.
     pub stand_in_after: Duration,
     /// A sequencer with more epochs than this left to assemble reports that it is not serving.

@@ -27,11 +27,12 @@ use lockstep_model::{
     codec::Raw,
     log::{
         self, Batch, BatchId, CopyForward, EpochRecord, LaneEntry, Offsets, Part, ROUNDS, Section,
+        Watermarks,
     },
-    message::Watermark,
     slice::{Borrowing, EncodedLends, Envelope, HostedDraft, Lend, Pooling, Round, Slice},
 };
 use parts::Parts;
+pub use parts::{Held, follow_back};
 use plan::CrossPartition;
 use spells::Spells;
 
@@ -64,7 +65,7 @@ pub struct Assembled {
     pub own_batches: Vec<(BatchId, Offsets)>,
     /// Each with the lane in whose log it was written.
     pub copy_forwards: Vec<(LaneId, CopyForward)>,
-    pub watermarks: Vec<(PartitionId, Watermark)>,
+    pub watermarks: Vec<Watermarks>,
 }
 
 /// The loans of one epoch that pass through this lane's sequencers.
@@ -207,7 +208,7 @@ impl Assembler {
                         copy_forwards.push((lane, copy_forward))
                     }
                     LaneEntry::CopyForward(_) => {}
-                    LaneEntry::Watermarks(new) => watermarks.extend(new),
+                    LaneEntry::Watermarks(new) => watermarks.push(new),
                     LaneEntry::ServiceMarks(new) => marks.extend(new),
                 }
             }

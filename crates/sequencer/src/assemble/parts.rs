@@ -2,7 +2,7 @@
 //!
 //! Some may be of entries that were never committed. Following the hashes back from a cut picks out
 //! the right ones, whoever sent them. So missing parts can be pulled from any member of the lane,
-//! or from any member of its deputy, which matters when the whole lane is down.
+//! or from any member of its deputies, which matters when the whole lane is down.
 
 use std::collections::BTreeMap;
 
@@ -15,60 +15,68 @@ use lockstep_model::{
 
 use crate::context::Context;
 
+/// Parts of one lane's entries, by index and hash.
+pub type Held = BTreeMap<(u64, Digest), Part>;
+
+/// Follows the hashes from the entry `to` back to the index `from`, and gives the hash there. If a
+/// part is missing, it gives the first index to ask for.
+pub fn follow_back(held: &Held, to: EntryId, from: u64) -> Result<Digest, u64> {
+    let mut link = (to.index, to.hash);
+    while link.0 > from
+        && let Some(part) = held.get(&link)
+    {
+        link = (link.0 - 1, part.previous);
+    }
+    if link.0 <= from {
+        return Ok(link.1);
+    }
+    let absent = |&index: &u64| {
+        held.range((index, Digest::default())..).next().is_none_or(|(key, _)| key.0 > index)
+    };
+    Err((from + 1..link.0).find(absent).unwrap_or(link.0))
+}
+
 pub struct Parts {
     /// The lane that has the entries, and the lane whose parts of them these are.
     lane: LaneId,
     reader: LaneId,
-    held: BTreeMap<(u64, Digest), Part>,
+    held: Held,
     /// The last index that has been assembled.
     done: u64,
     /// While parts are missing: the requests for them, and the first index that was missing.
     pull: Option<(Pull, u64)>,
     /// Whether the last epoch's parts had to be asked for, so that the next one's probably must.
     pulled_last: bool,
-    /// Whether the last parts came from the lane's deputy, which is then asked before the lane.
-    from_deputy: bool,
+    /// Where the last parts came from, which is asked first: the lane, or one of its deputies.
+    supplier: LaneId,
 }
 
 impl Parts {
     pub fn new(lane: LaneId, reader: LaneId) -> Parts {
         let held = BTreeMap::new();
-        Parts { lane, reader, held, done: 0, pull: None, pulled_last: false, from_deputy: false }
+        Parts { lane, reader, held, done: 0, pull: None, pulled_last: false, supplier: lane }
     }
 
     pub fn receive(&mut self, from: NodeId, parts: Vec<Part>) {
-        self.from_deputy = from != NodeId::Sequencer(self.lane, from.zone());
+        if let NodeId::Sequencer(supplier, _) = from {
+            self.supplier = supplier;
+        }
         for part in parts.into_iter().filter(|part| part.id.index > self.done) {
             self.held.insert((part.id.index, part.id.hash), part);
         }
     }
 
     /// Whether every part after `from` and up to `to` is here. If not, asks the members of the lane
-    /// and of its deputy in turn for those up to `newest`.
+    /// and of its deputies in turn for those up to `newest`.
     pub fn has_all(&mut self, from: EntryId, to: Cut, newest: u64, context: &mut Context) -> bool {
         let lane = self.lane;
-        let mut link = (to.entry.index, to.entry.hash);
-        while link.0 > from.index
-            && let Some(part) = self.held.get(&link)
-        {
-            link = (link.0 - 1, part.previous);
-        }
-        if link.0 == from.index {
-            if link.1 != from.hash {
-                context.forked(format!("lane {lane} has replaced its entry {}", from.index));
+        match follow_back(&self.held, to.entry, from.index) {
+            Ok(hash) if hash == from.hash => return true,
+            Ok(_) => context.forked(format!("lane {lane} has replaced its entry {}", from.index)),
+            Err(first) => {
+                self.ask(WantParts { lane, reader: self.reader, first, last: newest }, to, context)
             }
-            return link.1 == from.hash;
         }
-
-        let absent = |&index: &u64| {
-            self.held
-                .range((index, Digest::default())..)
-                .next()
-                .is_none_or(|(key, _)| key.0 > index)
-        };
-        let first = (from.index + 1..link.0).find(absent).unwrap_or(link.0);
-        let wanted = WantParts { lane, reader: self.reader, first, last: newest };
-        self.ask(wanted, to, context);
         false
     }
 
@@ -85,9 +93,11 @@ impl Parts {
             // The source would have sent the parts unasked, so it comes last.
             let source = context.routes.source(lane);
             let zone = if cut.leader == source { cut.leader.plus(1) } else { cut.leader };
-            // Rounds alternate between the lane and its deputy.
-            let asks_deputy = self.from_deputy == (attempt / Pull::ROUND).is_multiple_of(2);
-            let group = context.topology.deputy_of(lane).filter(|_| asks_deputy).unwrap_or(lane);
+            // Each round goes to the next of the lane and its deputies.
+            let groups = [lane].into_iter().chain(context.topology.deputies_of(lane));
+            let last = groups.clone().position(|it| it == self.supplier).unwrap_or(0);
+            let round = (attempt / Pull::ROUND) as usize % groups.clone().count();
+            let group = groups.cycle().nth(last + round).expect("a cycle has no end");
             context.send(NodeId::Sequencer(group, zone.plus(attempt)), Order::WantParts(wanted));
             context.counters.count(Event::PartsPulled);
         }

@@ -123,14 +123,19 @@ impl Router {
         for run in runs {
             match context.topology.dispatcher_of(run.to) {
                 lane if lane == context.lane => self.deliver(leg, run, dispatcher, context),
-                lane if matches!(from, NodeId::Replica(..)) => {
-                    by_lane.entry(lane).or_default().push(run)
-                }
-                _ => {}
+                lane => by_lane.entry(lane).or_default().push(run),
             }
         }
         for (lane, runs) in by_lane {
-            self.forward(lane, RowSets { leg, runs }, context);
+            let row_sets = RowSets { leg, runs };
+            if matches!(from, NodeId::Replica(..)) {
+                self.forward(lane, row_sets, context);
+            } else {
+                // They are on a detour.
+                for to in context.routes.subscribers(lane, context.now) {
+                    hold(to, row_sets.clone(), Some(Progress::Late), context);
+                }
+            }
         }
     }
 
@@ -157,7 +162,8 @@ impl Router {
         let progress = all.filter_map(|(id, _)| phases.note(id, row_sets.leg, planned)).max();
         // A sibling's replica is ahead of this sequencer, and no frame of this one is sure to follow.
         let progress = progress.map(|progress| progress.max(Progress::Open));
-        for to in context.routes.subscribers(lane, context.now) {
+        let detour = context.detours.to_lane(lane, context);
+        for to in context.routes.subscribers(lane, context.now).chain(detour) {
             hold(to, row_sets.clone(), progress, context);
         }
         let bytes = row_sets.bytes();

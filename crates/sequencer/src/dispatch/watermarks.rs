@@ -9,8 +9,8 @@
 //! otherwise never catch up gets more: see `executor/src/repair/patience.rs`.
 //!
 //! That holds only if each watermark is judged against the one before. Sequencers that judged apart
-//! could each rely on a different pair of replicas. So watermarks go through the lane's log, and
-//! take effect with their epoch.
+//! could each rely on a different pair of replicas. So watermarks go through the log, and take
+//! effect with their epoch, unless another has come since they were judged.
 
 use std::collections::VecDeque;
 

@@ -5,6 +5,10 @@
 //! nothing and delays nobody. The leader needs no state but the last record, which makes a takeover
 //! quick.
 //!
+//! Every lane must assemble every epoch, so an epoch that covered an entry which nobody can get would
+//! stop them all. An entry is therefore covered only once a [deputy](crate::deputy) holds it too, as
+//! long as the lane has a deputy that is working.
+//!
 //! Invariants: an epoch is announced only once it is committed. From one epoch to the next, log
 //! time, the cuts and the truncation point never move back (see [`EpochRecord::follows`]). The
 //! truncation point never passes what some lane still needs.
@@ -27,7 +31,10 @@ use crate::{
 
 pub struct EpochMember {
     pub group: Group,
-    /// By lane: the best cut reported.
+    /// By lane: the best cut reported, the best entry that a deputy holds, and the best cut that an
+    /// epoch may cover.
+    committed: Vec<Cut>,
+    held: Vec<EntryId>,
     cuts: Vec<Cut>,
     learners: Vec<Learner<EntryId>>,
     pacer: Pacer,
@@ -57,6 +64,8 @@ impl EpochMember {
         let (members, lanes) = (context.topology.epoch_members(), context.topology.lanes.into());
         members.contains(&context.me).then(|| EpochMember {
             group: Group::new(LogId::Epochs, members, 0, stored, context),
+            committed: vec![Cut::default(); lanes],
+            held: vec![EntryId::default(); lanes],
             cuts: vec![Cut::default(); lanes],
             learners: vec![Learner::new(Zone::ALL.len()); lanes],
             pacer: Pacer::new(lanes),
@@ -77,11 +86,11 @@ impl EpochMember {
         context: &mut Context,
     ) {
         if let Some(entry) = self.learners[lane.index()].hear(zone.index(), entry.term, entry) {
-            let before = self.cuts[lane.index()];
+            let before = self.committed[lane.index()];
             self.hear_cut(lane, Cut { entry, leader }, false, idle, context);
             context
                 .counters
-                .add(Event::EntryLearnt, usize::from(self.cuts[lane.index()] != before));
+                .add(Event::EntryLearnt, usize::from(self.committed[lane.index()] != before));
         }
     }
 
@@ -96,19 +105,49 @@ impl EpochMember {
         if !idle {
             self.group.set_busy(context.now);
         }
-        let best = &mut self.cuts[lane.index()];
-        if (cut.entry.term, cut.entry.index) > (best.entry.term, best.entry.index) {
+        let best = &mut self.committed[lane.index()];
+        if cut.entry.rank() > best.entry.rank() {
             *best = cut;
+        }
+        if let Some(leader) = self.group.leader().filter(|&leader| forward && leader != context.me)
+        {
+            context.send(leader, Order::Cut { lane, cut, forward: false, idle });
+        }
+    }
+
+    pub fn hear_held(&mut self, lane: LaneId, entry: EntryId) {
+        let best = &mut self.held[lane.index()];
+        if entry.rank() > best.rank() {
+            *best = entry;
+        }
+    }
+
+    /// Moves each lane's cut as far as its entries are both committed and held by a deputy.
+    pub fn advance_cuts(
+        &mut self,
+        has_deputy: impl Fn(LaneId, &Context) -> bool,
+        context: &mut Context,
+    ) {
+        for lane in context.topology.all_lanes() {
+            let (committed, held) = (self.committed[lane.index()], self.held[lane.index()]);
+            // One term's entries are one leader's log, and a later leader's has all that is committed.
+            let cut = if held.rank() >= committed.entry.rank() || !has_deputy(lane, context) {
+                committed
+            } else if held.term == committed.entry.term {
+                Cut { entry: held, ..committed }
+            } else {
+                continue;
+            };
+            if cut.entry.rank() <= self.cuts[lane.index()].entry.rank() {
+                continue;
+            }
+            self.cuts[lane.index()] = cut;
             if self.group.is_leader()
                 && let Some(late_us) = self.pacer.hear(lane, context.now, &context.tuning.path)
             {
                 let to = NodeId::Sequencer(lane, cut.leader);
                 context.hold(to, Order::Late { late_us }, Urgency::Rides);
             }
-        }
-        if let Some(leader) = self.group.leader().filter(|&leader| forward && leader != context.me)
-        {
-            context.send(leader, Order::Cut { lane, cut, forward: false, idle });
         }
     }
 

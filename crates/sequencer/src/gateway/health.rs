@@ -105,13 +105,14 @@ impl Health {
     }
 
     /// Whether all who keep the partition's slices have room for more deposits while it is down. If
-    /// its lane is silent, that is the lane's deputy.
+    /// its lane is silent, that is the first of the lane's deputies that is not.
     pub fn has_room_for_deposits(&self, partition: PartitionId) -> bool {
         let lane = self.topology.dispatcher_of(partition);
         let all_say = |lane, has_room: fn(RoomForDeposits) -> bool| {
             self.recent(lane).map(|report| has_room(report.view.room_for_deposits)).min()
         };
-        let of_deputy = || all_say(self.topology.deputy_of(lane)?, |room| room.ward);
+        let of_deputy =
+            || self.topology.deputies_of(lane).find_map(|it| all_say(it, |room| room.ward));
         all_say(lane, |room| room.own).or_else(of_deputy).unwrap_or(false)
     }
 
@@ -121,7 +122,7 @@ impl Health {
     }
 
     /// How long no member of the lane has been heard from.
-    pub fn silence(&self, lane: LaneId) -> Duration {
+    fn silence(&self, lane: LaneId) -> Duration {
         let heard = self.reports[lane.index()].iter().flatten().map(|report| report.heard);
         self.listened.running() - heard.max().unwrap_or_default()
     }

@@ -8,6 +8,7 @@
 //! |---|---|---|---|
 //! | 1 | a lane's leader, on the tick | its followers, and the other lanes | the batch, and its parts |
 //! | 2 | each member of the lane, once it has synced | the epoch leader | its durable entry |
+//! | 2 | each member of a deputy | the epoch leader | the last entry that it holds |
 //! | 3 | the epoch leader, once the lanes have reported | the epoch log's members | the epoch |
 //! | 4 | each of those, once it has synced | the lanes' leaders | its durable epoch |
 //! | 5 | each sequencer | its replicas | slices |
@@ -22,16 +23,19 @@
 //! - `tick` keeps the lanes in step, and decides when an epoch is cut.
 //! - `frames` holds messages back so that they share frames.
 //! - `routes` sorts the sequencers into three *pipelines*, each with one member of every lane.
+//! - `detours` takes row sets and results round a cut between two sequencers.
 //! - `speed` finds the slow machines, which then neither lead nor share a pipeline with the leaders.
 //!
 //! Nothing here affects an outcome. A wrong decision costs time, and the data that it fails to
 //! deliver is [pulled](lockstep_model::Pull).
 
+mod detours;
 mod frames;
 mod routes;
 mod speed;
 mod tick;
 
+pub use detours::Detours;
 pub use frames::{Frames, Urgency};
 pub use routes::Routes;
 pub use speed::Speed;

@@ -32,6 +32,8 @@ struct Route {
     source: Zone,
     /// Since when the source has owed something, and said nothing.
     awaited_since: Option<Time>,
+    /// When a member last said that it leads and is level, so that it writes the lane's watermarks.
+    led_at: Time,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -49,7 +51,8 @@ impl Routes {
     pub fn new(lane: LaneId, zone: Zone, lanes: u16, now: Time, tuning: &PathTuning) -> Routes {
         let mut members = [Member::default(); 3];
         members[zone.index()].subscribed_until = now + tuning.lease;
-        let routes = (0..lanes).map(|_| Route { members, source: zone, awaited_since: None });
+        let routes =
+            (0..lanes).map(|_| Route { members, source: zone, awaited_since: None, led_at: now });
         Routes { lane, zone, routes: routes.collect() }
     }
 
@@ -60,6 +63,11 @@ impl Routes {
     /// The leader of `lane`, or while it has none that is in touch, its next best member.
     pub fn first(&self, lane: LaneId, now: Time, tuning: &StatusTuning) -> Zone {
         self.routes[lane.index()].ranked(now, tuning).first().copied().unwrap_or(self.zone)
+    }
+
+    /// Whether some member of `lane` is in touch and assembles the newest epochs.
+    pub fn is_feeding(&self, lane: LaneId, now: Time, tuning: &StatusTuning) -> bool {
+        self.routes[lane.index()].members.iter().any(|it| it.standing(now, tuning).is_some())
     }
 
     /// The members of `lane` that take this sequencer's parts and row sets.
@@ -87,7 +95,16 @@ impl Routes {
     }
 
     pub fn hear_standing(&mut self, lane: LaneId, zone: Zone, standing: Standing, now: Time) {
-        self.routes[lane.index()].members[zone.index()].standing = Some((standing, now));
+        let route = &mut self.routes[lane.index()];
+        route.members[zone.index()].standing = Some((standing, now));
+        if standing.leads && standing.is_level {
+            route.led_at = now;
+        }
+    }
+
+    /// Whether the lane has long had no leader that could write its watermarks.
+    pub fn is_unled(&self, lane: LaneId, now: Time, tuning: &StatusTuning) -> bool {
+        now - self.routes[lane.index()].led_at >= tuning.stand_in_after
     }
 
     /// Renews a subscription. Returns whether it had lapsed, so that the subscriber has a gap.

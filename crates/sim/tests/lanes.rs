@@ -1,0 +1,203 @@
+//! A lane's outage, or a cut between lanes, stops only the partitions that it concerns. The logs are
+//! small, so that a story fails if they are not trimmed. Partition `n` is fed by lane `n`.
+
+use std::time::Duration;
+
+use lockstep_model::{
+    LaneId, NodeId, PartitionId, Settings, Topology, Zone,
+    txn::{Draft, Mutation, Op},
+};
+use lockstep_sequencer::{Answer, SubmissionId, Wait};
+use lockstep_sim::{MS, Micros, SECOND, Scenario, World};
+
+/// A request of this size at this interval fills a token's quota of the log in under three seconds.
+const VALUE_BYTES: usize = 4000;
+const GAP_US: Micros = 10 * MS;
+const LOG_BYTES: usize = 2 << 20;
+const OUTAGE_US: Micros = 12 * SECOND;
+const FOR_GOOD_US: Micros = 3600 * SECOND;
+
+fn scenario(lanes: u16) -> Scenario {
+    let mut scenario = Scenario::calm(1, Topology { lanes, partitions: lanes });
+    (scenario.settings, scenario.request_gap_us) = (Settings::default(), FOR_GOOD_US);
+    scenario
+}
+
+fn start(scenario: Scenario) -> World {
+    let mut world = World::new(scenario);
+    world.demand_serving();
+    world.run_for(SECOND);
+    world
+}
+
+fn with_small_logs(lanes: u16) -> World {
+    let mut scenario = scenario(lanes);
+    scenario.settings.memory.log_bytes = LOG_BYTES;
+    scenario.settings.checkpoint_interval = Duration::from_secs(1);
+    start(scenario)
+}
+
+fn lane(lane: u16) -> [NodeId; 3] {
+    Zone::ALL.map(|zone| NodeId::Sequencer(LaneId(lane), zone))
+}
+
+fn kill(world: &mut World, nodes: &[NodeId], down_us: Micros) {
+    nodes.iter().for_each(|&node| world.kill(node, down_us));
+}
+
+fn cut_one_way(world: &mut World, from: &[NodeId], to: &[NodeId]) {
+    for &from in from {
+        to.iter().for_each(|&to| world.cut(from, to, FOR_GOOD_US));
+    }
+}
+
+fn cut(world: &mut World, ones: &[NodeId], others: &[NodeId]) {
+    cut_one_way(world, ones, others);
+    cut_one_way(world, others, ones);
+}
+
+/// Overwrites one of a few rows on each of the partitions.
+fn write(world: &mut World, via: NodeId, partitions: &[u16], number: u64) -> SubmissionId {
+    let put = |&partition: &u16| {
+        let key = world.tag_on(PartitionId(partition), &format!("row{}", number % 37));
+        Mutation::Put(key.into(), vec![number as u8; VALUE_BYTES / partitions.len()].into())
+    };
+    let op = Op::Update { checks: Vec::new(), mutations: partitions.iter().map(put).collect() };
+    let txn = world.seal(Draft { id: None, accesses: Vec::new(), op });
+    world.submit(via, &txn, Wait::Outcome, 2 * SECOND)
+}
+
+/// Sends the writes in turn, each through its sequencer and on its partitions.
+fn send(world: &mut World, writes: &[(NodeId, &[u16])], span_us: Micros) -> Vec<SubmissionId> {
+    let turns = (0..span_us / GAP_US).zip(writes.iter().cycle());
+    let send = |(number, &(via, partitions))| {
+        let sent = write(world, via, partitions, number);
+        world.run_for(GAP_US);
+        sent
+    };
+    turns.map(send).collect()
+}
+
+fn demand_commits(world: &mut World, writes: &[(NodeId, &[u16])], span_us: Micros) {
+    let sent = send(world, writes, span_us);
+    world.run_for(2 * SECOND);
+    let answers = sent.iter().map(|&id| world.answer(id));
+    let failed =
+        Vec::from_iter(answers.filter(|it| !matches!(it, Some(Answer::Decided(_, Ok(_))))));
+    assert!(failed.is_empty(), "{} of {} got, first, {:?}", failed.len(), sent.len(), failed[0]);
+}
+
+/// Its partition goes on working, so that no copy-forward could hold its slices.
+#[test]
+fn the_logs_are_trimmed_while_a_lane_has_one_sequencer_left() {
+    let mut world = with_small_logs(3);
+    kill(&mut world, &lane(1)[..2], FOR_GOOD_US);
+    demand_commits(&mut world, &[(lane(2)[0], &[2]), (lane(2)[0], &[1, 2])], 2 * OUTAGE_US);
+    world.settle();
+}
+
+#[test]
+fn the_logs_are_trimmed_while_any_two_lanes_are_down() {
+    for dead in [[3, 0], [2, 3], [1, 3]] {
+        let mut world = with_small_logs(4);
+        let healthy = (0..4).find(|it| !dead.contains(it)).unwrap();
+        send(&mut world, &dead.map(|it| (lane(it)[0], &[0, 1, 2, 3][..])), SECOND);
+        world.run_for(100 * MS);
+        kill(&mut world, &dead.map(lane).concat(), FOR_GOOD_US);
+        world.run_for(500 * MS);
+        demand_commits(&mut world, &[(lane(healthy)[0], &[healthy])], OUTAGE_US);
+        world.settle();
+    }
+}
+
+/// Nothing has been trimmed yet, so every sequencer that restarts needs all of the dead lane's entries.
+fn restart_while_lane_0_is_down(lanes: u16, restarted: &[NodeId]) {
+    let mut world = start(scenario(lanes));
+    demand_commits(&mut world, &[(lane(0)[0], &[1]), (lane(0)[0], &[0, 1])], SECOND);
+    kill(&mut world, &lane(0), FOR_GOOD_US);
+    world.run_for(100 * MS);
+    kill(&mut world, restarted, 50 * MS);
+    world.run_for(3 * SECOND);
+    demand_commits(&mut world, &[(lane(1)[0], &[1])], SECOND);
+    world.settle();
+}
+
+#[test]
+fn a_deputy_that_restarts_while_its_ward_is_down_serves_again() {
+    restart_while_lane_0_is_down(3, &lane(1));
+}
+
+#[test]
+#[should_panic = "PartitionUnavailable"]
+fn known_issue_h10_the_only_other_lane_serves_again_if_it_restarts_while_the_first_is_down() {
+    restart_while_lane_0_is_down(2, &lane(1));
+}
+
+#[test]
+#[should_panic = "PartitionUnavailable"]
+fn known_issue_h10_the_other_lanes_serve_again_if_they_all_restart_while_one_is_down() {
+    restart_while_lane_0_is_down(3, &[lane(1), lane(2)].concat());
+}
+
+/// Each row is wanted with each other partition, so one loan that cannot travel would stop them all.
+#[test]
+fn loans_go_round_a_cut_between_two_lanes() {
+    for (lanes, other, is_one_way) in [(4, 3, false), (4, 3, true), (4, 2, false), (3, 2, false)] {
+        let mut world = with_small_logs(lanes);
+        cut_one_way(&mut world, &lane(1), &lane(other));
+        if !is_one_way {
+            cut_one_way(&mut world, &lane(other), &lane(1));
+        }
+        let via = lane(0)[0];
+        let writes = [(via, &[1, other][..]), (via, &[0, 1]), (via, &[0, other]), (via, &[0])];
+        send(&mut world, &writes, SECOND);
+        demand_commits(&mut world, &writes, OUTAGE_US);
+        world.settle();
+    }
+}
+
+/// Lane 1's leader and a follower go on committing what their own callers send.
+fn demand_service_beside_a_pair(cut_off: impl Fn(&mut World, &[NodeId], &[NodeId])) {
+    for lanes in [3, 5] {
+        let mut world = with_small_logs(lanes);
+        let leader = world.lane_leader(LaneId(1)).unwrap();
+        let pair = [leader, NodeId::Sequencer(LaneId(1), leader.zone().plus(1))];
+        let topology = Topology { lanes, partitions: lanes };
+        let others = Vec::from_iter(topology.sequencers().filter(|it| !pair.contains(it)));
+        cut_off(&mut world, &pair, &others);
+        send(&mut world, &[(leader, &[1])], SECOND);
+        demand_commits(&mut world, &[(lane(0)[0], &[0]), (lane(2)[0], &[2])], OUTAGE_US);
+        world.settle();
+    }
+}
+
+#[test]
+fn two_members_that_send_and_cannot_hear_stop_no_other_lane() {
+    demand_service_beside_a_pair(|world, pair, others| {
+        cut_one_way(world, others, pair);
+        let third = Vec::from_iter(others.iter().copied().filter(|it| lane(1).contains(it)));
+        cut(world, pair, &third);
+    });
+}
+
+#[test]
+fn two_members_that_reach_only_the_epoch_leader_and_then_die_stop_no_other_lane() {
+    demand_service_beside_a_pair(|world, pair, others| {
+        let epoch_leader = world.epoch_leader().unwrap();
+        cut(world, pair, &Vec::from_iter(others.iter().copied().filter(|&it| it != epoch_leader)));
+        write(world, pair[0], &[0, 2], 0);
+        world.run_for(8 * MS);
+        kill(world, pair, FOR_GOOD_US);
+    });
+}
+
+/// No epoch can cover lane 1's watermarks, and its replicas' reports reach a deputy only by a detour.
+#[test]
+fn a_lane_that_is_cut_from_both_its_deputies_stops_no_partition() {
+    let mut world = with_small_logs(4);
+    cut(&mut world, &lane(1), &[lane(2), lane(3)].concat());
+    send(&mut world, &[(lane(1)[0], &[1])], SECOND);
+    let writes = [(lane(0)[0], &[1][..]), (lane(0)[0], &[0, 1]), (lane(2)[0], &[2, 3])];
+    demand_commits(&mut world, &writes, 2 * OUTAGE_US);
+    world.settle();
+}
