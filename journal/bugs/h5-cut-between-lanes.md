@@ -14,6 +14,7 @@ And an epoch covered an entry on the word of its own lane alone. Every lane must
   If a cut is overdue, the lane's leader asks the deputies' members in turn, and they fetch what they lack.
 
 **Tests.** In `crates/sim/tests/lanes.rs`: `loans_go_round_a_cut_between_two_lanes`, `a_lane_that_is_cut_from_both_its_deputies_stops_no_partition`, and the two stories of `two_members`.
+Seeds draw the same faults, and those that owe service demand it of the other lanes meanwhile.
 
 **Cost.** No hop: parts reach a deputy while the lane's followers sync. The epoch leader gets up to six more small messages for each lane and tick, mostly in frames that are sent anyway.
 With two lanes, lane 1 orders nothing for up to 150 ms after lane 0 stops. A detour begins 300 ms after its cut, and costs a hop.

@@ -29,8 +29,7 @@ pub enum Incident {
     /// Of a lane, of the epoch log or of a partition.
     MajorityDown,
     PartitionDown,
-    /// All three sequencers of a lane crash or are cut off, for long enough that their deputy
-    /// stands in.
+    /// Any [`LaneFault`], for long enough that a deputy stands in. Sometimes the next lane has one too.
     LaneDown,
     Pause,
     GroupPaused,
@@ -74,7 +73,52 @@ pub enum Incident {
     SilentRot,
 }
 
+/// What befalls the sequencers of a lane.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum LaneFault {
+    AllCrash,
+    /// All but the one in this zone.
+    TwoCrash(Zone),
+    /// They reach each other and their replicas, and no other lane.
+    CutOff,
+    CutFrom(LaneId),
+    /// The two outside this zone hear only each other, and all but the third member hear them.
+    TwoDeaf(Zone),
+}
+
 impl World {
+    pub(crate) fn any_lane_fault(&mut self, lane: LaneId) -> LaneFault {
+        use LaneFault::*;
+        let (zone, lanes) = (self.dice.pick(&Zone::ALL), self.scenario.topology.lanes);
+        let steps = self.dice.between(1, (lanes - 1).max(1).into()) as u16;
+        let other = LaneId((lane.0 + steps) % lanes);
+        self.dice.pick(&[AllCrash, AllCrash, TwoCrash(zone), CutOff, CutFrom(other), TwoDeaf(zone)])
+    }
+
+    pub(crate) fn strike_lane(&mut self, lane: LaneId, fault: LaneFault, span_us: Micros) {
+        let members = Zone::ALL.map(|zone| NodeId::Sequencer(lane, zone));
+        let mut cut_where = |cuts: &dyn Fn((LaneId, Zone), (LaneId, Zone)) -> bool| {
+            self.cut_where(span_us, |_, from, to| match (from, to) {
+                (NodeId::Sequencer(a, x), NodeId::Sequencer(b, y)) => cuts((a, x), (b, y)),
+                _ => false,
+            })
+        };
+        match fault {
+            LaneFault::AllCrash => self.crash_all(members, span_us),
+            LaneFault::TwoCrash(zone) => {
+                self.crash_all(members.into_iter().filter(|it| it.zone() != zone), span_us)
+            }
+            LaneFault::CutOff => cut_where(&|(from, _), (to, _)| (from == lane) != (to == lane)),
+            LaneFault::CutFrom(other) => cut_where(&|(from, _), (to, _)| {
+                from != to && [(lane, other), (other, lane)].contains(&(from, to))
+            }),
+            LaneFault::TwoDeaf(third) => {
+                let is_deaf = |(it, zone)| it == lane && zone != third;
+                cut_where(&|from, to| is_deaf(from) != is_deaf(to) && (is_deaf(to) || to.0 == lane))
+            }
+        }
+    }
+
     pub(crate) fn schedule_incident(&mut self) {
         let gap_us = self.dice.between(0, 2 * self.scenario.incident_gap_us);
         // Faults also come in clusters, to hit nodes that are recovering.
@@ -164,15 +208,11 @@ impl World {
             }
             Incident::LaneDown => {
                 let span_us = self.dice.between(span_us, 5 * SECOND);
-                let lane = group_of(node);
-                if self.dice.percent(60) {
-                    self.crash_all(lane, span_us);
-                } else {
-                    self.cut_where(span_us, |_, from, to| {
-                        let sequencers =
-                            [from, to].iter().all(|it| matches!(it, NodeId::Sequencer(..)));
-                        sequencers && lane.contains(&from) != lane.contains(&to)
-                    });
+                let NodeId::Sequencer(lane, _) = node else { unreachable!("a lane is struck") };
+                let next = self.scenario.topology.deputies_of(lane).next();
+                for lane in next.filter(|_| self.dice.percent(20)).into_iter().chain([lane]) {
+                    let fault = self.any_lane_fault(lane);
+                    self.strike_lane(lane, fault, span_us);
                 }
             }
             Incident::Pause => self.pause(node, span_us),

@@ -22,6 +22,9 @@
 //! and some of those wait out the fault. Once the fault is over, every sequencer owes service
 //! again.
 //!
+//! With three lanes or more, a lane then fails or is cut off, and the lanes that this does not concern
+//! owe service on their own partitions.
+//!
 //! Last, a whole partition stops just as large requests that name it are sent. They wait for it,
 //! and would take more than the other partitions' memory for tasks and for row sets. Requests for
 //! other keys on the healthy partitions are owed an outcome all the same.
@@ -36,6 +39,7 @@ use tracing::info;
 use crate::{
     MS, Micros, SECOND, Seen,
     machine::Damage,
+    nemesis::LaneFault,
     workload::update,
     world::{Event, World, group_of},
 };
@@ -112,10 +116,51 @@ impl World {
         self.demand_serving();
         let situation = format!("these faults were over: {faults:?}");
         self.judge(&everyone, &anywhere, Seen::ServedAfterFault, &situation);
+        if self.scenario.topology.lanes > 2 {
+            self.demand_service_beside_faulty_lane();
+        }
         if anywhere.len() > 1 {
             self.demand_service_beside_dead_partition(&everyone, anywhere);
         }
         self.settle();
+    }
+
+    /// The epoch log keeps its majority without any one of three lanes or more.
+    fn demand_service_beside_faulty_lane(&mut self) {
+        let topology = self.scenario.topology;
+        let lane = self.dice.pick(&Vec::from_iter(topology.all_lanes()));
+        let fault = self.any_lane_fault(lane);
+        let is_concerned =
+            |it| it == lane || matches!(fault, LaneFault::CutFrom(other) if it == other);
+        let healthy = Vec::from_iter(topology.all_lanes().filter(|&it| !is_concerned(it)));
+        let on = Vec::from_iter(healthy.iter().flat_map(|&it| topology.fed_by(it)));
+        let via = healthy.iter().flat_map(|&it| Zone::ALL.map(|zone| NodeId::Sequencer(it, zone)));
+        if on.is_empty() {
+            return;
+        }
+
+        // The lane has entries under way as the fault begins, and gets more afterwards.
+        let members = Zone::ALL.map(|zone| NodeId::Sequencer(lane, zone));
+        self.send_owed(&members, &on, WARM_UP_US);
+        let span_us = WARM_UP_US + self.takeover_us() + JUDGED_US + 2 * TIMEOUT_US;
+        match fault {
+            LaneFault::AllCrash | LaneFault::TwoCrash(_) => {
+                let is_spared =
+                    |it: &NodeId| matches!(fault, LaneFault::TwoCrash(zone) if it.zone() == zone);
+                let crashed = members.into_iter().filter(|it| !is_spared(it));
+                crashed.for_each(|node| self.inflict(Fault::Crash, node, span_us));
+            }
+            _ => self.strike_lane(lane, fault, span_us),
+        }
+        self.send_owed(&members, &on, WARM_UP_US);
+        info!(
+            "at {} ms, service is demanded beside lane {lane}, which has {fault:?}",
+            self.now / MS
+        );
+        let situation = format!("they did not concern lane {lane}, which had {fault:?}");
+        self.judge(&Vec::from_iter(via), &on, Seen::ServedBesideFaultyLane, &situation);
+        self.run_for(TIMEOUT_US);
+        self.demand_serving();
     }
 
     fn demand_service_beside_dead_partition(&mut self, via: &[NodeId], mut all: Vec<PartitionId>) {

@@ -45,6 +45,7 @@ pub enum Seen {
     ServedDespiteMinority,
     ServedAfterFault,
     ServedBesideDeadPartition,
+    ServedBesideFaultyLane,
 
     Epoch,
     RepeatAnswered,

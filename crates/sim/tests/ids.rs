@@ -170,11 +170,12 @@ fn a_payment_just_before_the_logs_fill_up_behind_a_lost_majority_runs_once() {
 /// The payment's own lane has room, but its caller knows only a sequencer of a lane that has none.
 #[test]
 fn a_payment_just_before_another_lanes_log_fills_up_runs_once() {
-    let mut world = start(Topology { lanes: 3, partitions: 3 }, |it| it.log_bytes = 256 << 10);
+    let mut world = start(Topology { lanes: 5, partitions: 5 }, |it| it.log_bytes = 256 << 10);
     let (wallet, filler) =
         ([world.tag_on(PartitionId(2), "wallet")], world.tag_on(PartitionId(1), "filler"));
-    for zone in [Zone(1), Zone(2)] {
-        world.kill(NodeId::Sequencer(LaneId(0), zone), OUTAGE);
+    // Lane 3 and both its deputies lose their majorities, so that no log is trimmed.
+    for (lane, zone) in [(3, 0), (3, 1), (4, 1), (4, 2), (0, 0), (0, 2)] {
+        world.kill(NodeId::Sequencer(LaneId(lane), Zone(zone)), OUTAGE);
     }
     world.run_for(SECOND);
     let first = ask(&mut world, payment(&wallet), Wait::Outcome);
