@@ -12,5 +12,7 @@
 With ten lanes it is 11 minutes, and with the least budget a sixteenth of these. Before, by arithmetic, it served for about three hours, and then all sequencers passed their budget together.
 The epochs do not borrow from the log's share, since one lane's log can be full while another lane goes on causing epochs.
 
-**What is left.** A cluster that refuses everything still cuts ten epochs a second, by which nodes know that they are in touch. By arithmetic that adds 30 to 60 MB an hour.
-A test that is expected to fail shows it.
+**Idle epochs.** A cluster that refused everything still cut ten epochs a second, by which nodes know that they are in touch. By arithmetic that added 30 to 60 MB an hour.
+Now a sequencer says in its status when its share is full. While any does, the epoch leader repeats its last announcement in place of an idle epoch, and a lane writes only the watermarks
+that free something which is wanted back. It still cuts an epoch for any entry, for a fence, when a partition goes or returns, and to move the truncation point. The test is `idle_epochs_that_cannot_be_trimmed_stay_within_their_share`.
+Meanwhile the log's time stands still, which only makes request ids last longer. A replica that restarts then gives no hash, and says that it is catching up, until the next epoch.

@@ -427,6 +427,8 @@ pub struct Standing {
     pub leads: bool,
     /// Whether it stands in for a ward, and so needs the reports of the ward's replicas.
     pub stands_in: bool,
+    /// Whether the epochs that are not trimmed have used its share of memory for them.
+    pub is_full_of_epochs: bool,
     /// Whether it is much slower than another member of its lane.
     pub is_slow: bool,
     /// What it would add to a commit. `None` until that is measured, and while it could not lead.

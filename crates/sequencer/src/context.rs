@@ -105,6 +105,11 @@ impl Context {
         }
     }
 
+    /// While this holds, no epoch is cut only to keep time, and no entry is written only to keep house.
+    pub fn must_spare_epochs(&self) -> bool {
+        self.routes.is_any_full_of_epochs(self.now, &self.tuning.sequencer.status)
+    }
+
     /// Where to pass on a message for `to` that came from `from`. None takes a second detour.
     pub fn next_hop(&self, from: NodeId, to: NodeId) -> NodeId {
         let is_sequencer = |node| matches!(node, NodeId::Sequencer(..));

@@ -98,7 +98,11 @@ impl Lane {
     pub fn may_refuse(&self, chain: &Chain, context: &Context) -> bool {
         let memory = &context.settings.memory;
         self.group.log().bytes() >= quota(memory.log_bytes, 0) / 8 * 7
-            || self.epoch_bytes(chain, context) > memory.epoch_bytes
+            || self.is_full_of_epochs(chain, context)
+    }
+
+    pub fn is_full_of_epochs(&self, chain: &Chain, context: &Context) -> bool {
+        self.epoch_bytes(chain, context) > context.settings.memory.epoch_bytes
     }
 
     /// No tenant is refused while the whole log is within one quota, so that is the log's limit.

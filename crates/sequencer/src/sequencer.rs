@@ -633,6 +633,7 @@ impl Sequencer {
             is_level: now - self.level_at < tuning.sequencer.status.stand_in_after,
             leads: self.lane.group.is_leader(),
             stands_in: self.deputies.iter().any(Deputy::stands_in),
+            is_full_of_epochs: self.lane.is_full_of_epochs(&self.chain, &self.context),
             is_slow: self.speed.is_slow(now),
             latency: self
                 .speed

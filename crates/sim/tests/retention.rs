@@ -393,11 +393,21 @@ fn a_light_load_is_refused_once_epochs_that_cannot_be_trimmed_fill_their_share()
 }
 
 #[test]
-#[should_panic = "idle epochs have passed the share"]
-fn known_issue_v8_idle_epochs_that_cannot_be_trimmed_stay_within_their_share() {
+fn idle_epochs_that_cannot_be_trimmed_stay_within_their_share() {
     let mut world = with_epochs_that_cannot_be_trimmed();
     world.run_for(60 * SECOND);
     assert!(untrimmed_epochs(&world) < 800, "idle epochs have passed the share");
+
+    // Nothing keeps adding a few either, and nodes still know that they are in touch.
+    let head = world.head();
+    world.run_for(120 * SECOND);
+    assert_eq!(world.head(), head);
+    assert!(world.sequencer_status(VIA).unwrap().serving);
+
+    world.kill(world.epoch_leader().unwrap(), SECOND);
+    Zone::ALL.into_iter().for_each(|it| world.kill(NodeId::Replica(PartitionId(0), it), SECOND));
+    world.run_for(5 * SECOND);
+    world.settle();
 }
 
 /// The world holds the lender to its share, and to one row set more.

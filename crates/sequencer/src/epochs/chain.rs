@@ -28,7 +28,7 @@ pub struct Chain {
     leader: Option<NodeId>,
     /// The newest epoch that is known to exist.
     newest: Epoch,
-    /// When the head last moved up to that.
+    /// When the head last moved up to that, or the leader said that it was still the newest.
     current_at: Option<Time>,
     out_of_touch_after: Duration,
     /// The requests for missing records. Each goes to the peer that has just shown that it has them.
@@ -168,7 +168,7 @@ impl Chain {
                 self.pull.progressed();
             }
             self.ask(from, context);
-        } else if head > before && self.leader.is_some() {
+        } else if (head > before && self.leader.is_some()) || (from_leader && last == head) {
             self.current_at = Some(context.now);
         }
     }

@@ -9,6 +9,10 @@
 //! stop them all. An entry is therefore covered only once a [deputy](crate::deputy) holds it too, as
 //! long as the lane has a deputy that is working.
 //!
+//! An idle cluster gets epochs too, which move the log's time and show every node that it is in touch.
+//! But while the logs cannot be trimmed they would pile up for ever. So once some sequencer has no
+//! room for them, the leader repeats its last announcement instead.
+//!
 //! Invariants: an epoch is announced only once it is committed. From one epoch to the next, log
 //! time, the cuts and the truncation point never move back (see [`EpochRecord::follows`]). The
 //! truncation point never passes what some lane still needs.
@@ -172,7 +176,7 @@ impl EpochMember {
             _ => self.begin_leader_state(context),
         };
         self.announce(&mut leader_state, chain, context);
-        self.cut(&mut leader_state, releasable, context);
+        self.cut(&mut leader_state, chain, releasable, context);
         self.leader_state = Some(leader_state);
     }
 
@@ -213,7 +217,13 @@ impl EpochMember {
         }
     }
 
-    fn cut(&mut self, leader_state: &mut LeaderState, releasable: Epoch, context: &mut Context) {
+    fn cut(
+        &mut self,
+        leader_state: &mut LeaderState,
+        chain: &Chain,
+        releasable: Epoch,
+        context: &mut Context,
+    ) {
         let (now, last, tuning) =
             (context.now, &leader_state.last, context.tuning.sequencer.ordering);
         // A cut from before a lane's fence may name entries that the lane has since discarded.
@@ -231,6 +241,13 @@ impl EpochMember {
                 && leader_state.cut_at != Time::default())
         {
             return;
+        }
+
+        let is_idle =
+            !has_news && releasable <= last.truncation_point && self.absent == last.absent;
+        if is_idle && leader_state.cut_at != Time::default() && context.must_spare_epochs() {
+            leader_state.cut_at = now;
+            return repeat_announcement(chain, context);
         }
 
         // Log time advances by what has elapsed here, so leaders' clocks need not agree. It counts
@@ -312,4 +329,12 @@ impl EpochMember {
             self.group.trim(index, context);
         }
     }
+}
+
+fn repeat_announcement(chain: &Chain, context: &mut Context) {
+    for node in context.topology.sequencers() {
+        let records = vec![chain.head().clone()];
+        context.send(node, Order::Epochs { records, oldest: false, from_leader: true });
+    }
+    context.wake_by(context.now + context.settings.idle_epoch_interval());
 }

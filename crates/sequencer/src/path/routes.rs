@@ -70,6 +70,12 @@ impl Routes {
         self.routes[lane.index()].members.iter().any(|it| it.standing(now, tuning).is_some())
     }
 
+    /// Whether some sequencer that is in touch has no room for more epochs.
+    pub fn is_any_full_of_epochs(&self, now: Time, tuning: &StatusTuning) -> bool {
+        let members = self.routes.iter().flat_map(|route| &route.members);
+        members.filter_map(|it| it.standing(now, tuning)).any(|it| it.is_full_of_epochs)
+    }
+
     /// The members of `lane` that take this sequencer's parts and row sets.
     pub fn subscribers(&self, lane: LaneId, now: Time) -> impl Iterator<Item = NodeId> + use<> {
         let members = self.routes[lane.index()].members.map(|it| now < it.subscribed_until);
