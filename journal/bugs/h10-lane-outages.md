@@ -12,10 +12,12 @@ A deputy that restarted during its ward's outage waited for the ward (`deputy_re
   The log is kept from that epoch on, so a sequencer that restarts reaches the same verdict. The former rule ignored a watermark that took something back. That is not enough for two judges:
   a sequencer that restarted between two rival entries would have taken the loser, and then only one replica might have had all that was dropped.
 - With three lanes or more, a lane has two deputies. Any two lanes may then be down, which is as many as the epoch log is sure to survive.
+- Once a ward has no leader, each member of a deputy writes its copy to a third log on its own disk (`wards_log.rs`), and reads it back when it starts.
 
 **Tests.** The stories of `crates/sim/tests/lanes.rs`, and `of_two_watermarks_that_were_judged_together_no_restart_takes_the_second`. The simulator checks of every watermark that a majority could replay from it.
 
 **Cost.** With three lanes or more, each entry is sent whole to one more lane. The second copy comes out of the same memory, so the shares for the log and for slices are 8/11 of what they were.
+While a ward has no leader, its deputies' disks hold its untrimmed log.
 
 ## What is left
 
@@ -23,3 +25,8 @@ A deputy that restarted during its ward's outage waited for the ward (`deputy_re
 
 **Three lanes in a row without a majority stop the trimming.** If they are down, the first one's entries are on no running machine, so nobody can cut its slices. More deputies would only move the limit, unless
 every lane kept every other's log, and lanes exist to avoid that. The other way is to keep the few epochs that hold those entries, and trim the ones after them. That needs logs with holes, and was not tried.
+
+**A lane that stops together with all its deputies' sequencers is needed again before anyone can replay.** The copies were still only in memory. To close that, a deputy would have to sync every entry before an
+epoch covers it, which doubles or triples every sequencer's writes and puts a second sync in each tick. That was not tried.
+
+Each of the three has a `known_issue_h10` story.

@@ -52,11 +52,17 @@ pub trait StateStore: View {
     fn snapshot(self: Arc<Self>) -> Arc<dyn View>;
 }
 
-/// The two Raft logs that a sequencer may hold.
+/// The logs that a sequencer may hold. The first two are Raft's.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum LogId {
     Lane,
     Epochs,
+    /// Entries of other lanes that have no leader, which this sequencer keeps as their deputy.
+    Wards,
+}
+
+impl LogId {
+    pub const ALL: [LogId; 3] = [LogId::Lane, LogId::Epochs, LogId::Wards];
 }
 
 /// An entry of a Raft log, and through its hash every entry before it.

@@ -20,14 +20,21 @@ pub fn run(node: &mut Node, founding: Founding, provenance: Provenance) -> Resul
     let Node { name, cluster, known, folder, reactor, transport, commands, leader_hint, log_clock } =
         node;
     let (store, lane_log, epoch_log) = LogStore::open(&folder.data_dir())?;
+    let wards_log = store.wards_log();
     let synced = reactor.inbox();
     let log = LogWriter::start(store, synced.clone());
     let entry = cluster.node(*name).expect("it is running");
     let mut rollback_guard =
         RollbackGuard::open(SHARED_MEMORY.as_ref(), (&cluster.id, founding), entry, known.clone())?;
     let promised = rollback_guard.as_ref().map(RollbackGuard::promises).unwrap_or_default();
-    let boot =
-        Boot { lane_log, epoch_log, promised, provenance, seed: lockstep_platform::entropy() };
+    let boot = Boot {
+        lane_log,
+        epoch_log,
+        wards_log,
+        promised,
+        provenance,
+        seed: lockstep_platform::entropy(),
+    };
     let mut deadline = reactor.now();
     let settings = cluster.settings_of(*name);
     let mut core = Sequencer::new(*name, cluster.topology(), settings, boot, deadline);

@@ -9,7 +9,8 @@
 //!   cannot get the ward's parts from the ward. The member tells the epoch leader how far it holds
 //!   them, and no epoch covers more. An entry leaves the copy only once the truncation point has
 //!   passed it. The ward says with its entries how far it has trimmed, so the copy stays as small as
-//!   the ward's log even in a member that hears of no epochs.
+//!   the ward's log even in a member that hears of no epochs. While the ward has no leader, the
+//!   copy is [on disk](crate::wards_log) too.
 //! - While the ward has no leader, the leader of its first deputy that has one *stands in*. It
 //!   assembles the ward's slices from the truncation point on, and releases the log as the ward's
 //!   leader would, with entries in its own log. If the ward has a member left, that one passes on the
@@ -24,6 +25,8 @@
 //! - A stand-in releases only what it has seen a *committed* copy-forward or watermark cover.
 //! - Of watermarks that were judged at the same time, only the first in the log counts (see
 //!   `Dispatcher::apply_watermarks`).
+
+use std::collections::btree_map::Entry;
 
 use lockstep_model::{
     Digest, Epoch, Event, LaneId, NodeId, PartitionId, Zone,
@@ -45,13 +48,14 @@ use crate::{
 pub struct Deputy {
     pub ward: LaneId,
     /// The ward's entries after the truncation point, by index and hash. Some may never have been
-    /// committed. The copy is only in memory: a restarted member pulls it again in order to
-    /// assemble.
+    /// committed. A member that has restarted pulls them again in order to assemble.
     copy: Held,
     /// Counted as the ward counts its log: see [`Part::entry_bytes`].
     copy_bytes: usize,
     /// The index up to which entries have been dropped.
     trimmed: u64,
+    /// The last index that is in the [`WardsLog`](crate::wards_log::WardsLog).
+    stored: u64,
     /// The best entry that has come, and the last that was reported as held, to which epoch leader.
     newest: EntryId,
     reported: Option<(EntryId, NodeId)>,
@@ -73,6 +77,7 @@ impl Deputy {
             copy: Held::new(),
             copy_bytes: 0,
             trimmed: 0,
+            stored: 0,
             newest: EntryId::default(),
             reported: None,
             wanted: None,
@@ -84,13 +89,26 @@ impl Deputy {
     pub fn keep(&mut self, entries: &[Part], trimmed: u64) {
         self.trim(trimmed);
         for entry in entries.iter().filter(|entry| entry.id.index > self.trimmed) {
-            if self.copy.insert((entry.id.index, entry.id.hash), entry.clone()).is_none() {
-                self.copy_bytes += entry.entry_bytes();
+            if let Entry::Vacant(place) = self.copy.entry((entry.id.index, entry.id.hash)) {
+                self.copy_bytes += place.insert(entry.clone()).entry_bytes();
             }
             if entry.id.rank() > self.newest.rank() {
                 self.newest = entry.id;
             }
         }
+    }
+
+    /// Takes in an entry that is in the [`WardsLog`](crate::wards_log::WardsLog), in place of its like.
+    pub fn keep_stored(&mut self, entry: Part) {
+        self.stored = entry.id.index;
+        let bytes = entry.entry_bytes();
+        if self.copy.insert((entry.id.index, entry.id.hash), entry).is_none() {
+            self.copy_bytes += bytes;
+        }
+    }
+
+    pub fn unstored(&self) -> impl Iterator<Item = Part> {
+        self.entries_from(self.stored.max(self.trimmed) + 1)
     }
 
     /// Takes in an [`Order::WantHeld`], and asks its sender for what is missing.

@@ -37,6 +37,7 @@ mod path;
 pub mod recovery;
 mod sequencer;
 mod slowness;
+mod wards_log;
 
 pub use contention::ContendedSet;
 pub use gateway::{Answer, Caller, Refusal, Submission, SubmissionId, Wait};
@@ -56,6 +57,7 @@ pub use sequencer::Sequencer;
 pub struct Boot {
     pub lane_log: StoredLog,
     pub epoch_log: StoredLog,
+    pub wards_log: StoredLog,
     /// The last [`Sequencer::promised`] of the process before, if the machine still knows.
     pub promised: Promises,
     pub provenance: Provenance,

@@ -38,6 +38,7 @@ use crate::{
     path::{Speed, Urgency},
     recovery::{EpochLogEvidence, SequencerEvidence, Voucher},
     slowness,
+    wards_log::WardsLog,
 };
 
 pub struct Sequencer {
@@ -51,6 +52,7 @@ pub struct Sequencer {
     dispatcher: Dispatcher,
     /// One for each ward.
     deputies: Vec<Deputy>,
+    wards_log: WardsLog,
     router: Router,
     speed: Speed,
     /// Epochs whose slices are on their way. Looking for contention in them waits for the next poll,
@@ -81,6 +83,7 @@ impl Sequencer {
         if let Some(epoch_member) = &mut epoch_member {
             epoch_member.group.recall(boot.promised.epochs, &mut context);
         }
+        let mut deputies = Vec::from_iter(topology.wards_of(context.lane).map(Deputy::new));
         Sequencer {
             gateway: Gateway::new(&context),
             gates: Gates::default(),
@@ -89,7 +92,8 @@ impl Sequencer {
             chain: Chain::new(&context),
             assembler: Assembler::new(context.lane, &context),
             dispatcher: Dispatcher::new(context.lane, &context),
-            deputies: topology.wards_of(context.lane).map(Deputy::new).collect(),
+            wards_log: WardsLog::new(boot.wards_log, &mut deputies),
+            deputies,
             router: Router::default(),
             speed: Speed::new(now),
             unobserved: Vec::new(),
@@ -180,7 +184,7 @@ impl Sequencer {
                 context.hold(context.next_hop(from, hop), message, Urgency::By(now));
             }
             (Message::Order(_) | Message::Up(_) | Message::Down(_) | Message::Sibling(_), _) => {}
-            (Message::Tokens(_), _) => {}
+            (Message::Consensus(LogId::Wards, _) | Message::Tokens(_), _) => {}
         }
     }
 
@@ -198,6 +202,7 @@ impl Sequencer {
                 LogId::Epochs => {
                     &mut self.epoch_member.as_mut().expect("only members write it").group
                 }
+                LogId::Wards => continue,
             };
             group.synced(&mut self.context);
         }
@@ -515,6 +520,8 @@ impl Sequencer {
             dispatcher.service.poll(is_down, chain, lane, context);
         }
         self.deputies.iter_mut().for_each(|deputy| deputy.poll(lane, chain, context));
+        let assembled = chain.get(assembler.done()).unwrap_or(chain.oldest());
+        self.wards_log.poll(&assembled.cuts, &mut self.deputies, context);
 
         self.gateway.leads = lane.group.is_leader();
         self.gateway.successor_due = lane.group.successor_due();

@@ -10,18 +10,18 @@ use lockstep_model::store::{EntryId, LogId, LogWrite, StoredLog, Vote};
 #[derive(Default)]
 pub struct LogDisk {
     pub durable: Image,
-    /// The two logs as the process believes them to be.
-    written: [Chain; 2],
+    /// The logs as the process believes them to be.
+    written: [Chain; LogId::ALL.len()],
     unsynced: VecDeque<(LogWrite, Vec<EntryId>)>,
     /// What the disks that were destroyed here had made durable.
-    destroyed: Vec<[Chain; 2]>,
+    destroyed: Vec<[Chain; LogId::ALL.len()]>,
 }
 
 /// What a copy of the disk would hold.
 #[derive(Clone, Default)]
 pub struct Image {
-    logs: [StoredLog; 2],
-    chains: [Chain; 2],
+    logs: [StoredLog; LogId::ALL.len()],
+    chains: [Chain; LogId::ALL.len()],
 }
 
 #[derive(Clone, Default)]
@@ -86,7 +86,7 @@ impl LogDisk {
 impl Image {
     /// What `lockstep init` leaves on a sequencer's disk.
     pub fn of_founder() -> Image {
-        Image { logs: [(); 2].map(|()| StoredLog::of_founder()), ..Image::default() }
+        Image { logs: LogId::ALL.map(|_| StoredLog::of_founder()), ..Image::default() }
     }
 
     pub fn log(&self, log: LogId) -> &StoredLog {

@@ -54,7 +54,9 @@ impl World {
                 let NodeId::Sequencer(lane, _) = node else { unreachable!() };
                 let base = |log| world.machine(node).log_disk.durable.log(log).base.index;
                 let mut homes = world.log_history.homes(head.epoch).iter();
-                base(LogId::Lane) >= head.cuts[lane.index()].entry.index
+                let wards = world.machine(node).log_disk.durable.log(LogId::Wards);
+                wards.entries.is_empty()
+                    && base(LogId::Lane) >= head.cuts[lane.index()].entry.index
                     && (!world.epoch_members.contains(&node)
                         || homes.any(|home| home.index <= base(LogId::Epochs)))
             })

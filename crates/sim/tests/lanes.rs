@@ -111,11 +111,11 @@ fn the_logs_are_trimmed_while_any_two_lanes_are_down() {
 }
 
 /// Nothing has been trimmed yet, so every sequencer that restarts needs all of the dead lane's entries.
-fn restart_while_lane_0_is_down(lanes: u16, restarted: &[NodeId]) {
+fn restart_while_lane_0_is_down(lanes: u16, restarted: &[NodeId], after_us: Micros) {
     let mut world = start(scenario(lanes));
     demand_commits(&mut world, &[(lane(0)[0], &[1]), (lane(0)[0], &[0, 1])], SECOND);
     kill(&mut world, &lane(0), FOR_GOOD_US);
-    world.run_for(100 * MS);
+    world.run_for(after_us);
     kill(&mut world, restarted, 50 * MS);
     world.run_for(3 * SECOND);
     demand_commits(&mut world, &[(lane(1)[0], &[1])], SECOND);
@@ -124,19 +124,42 @@ fn restart_while_lane_0_is_down(lanes: u16, restarted: &[NodeId]) {
 
 #[test]
 fn a_deputy_that_restarts_while_its_ward_is_down_serves_again() {
-    restart_while_lane_0_is_down(3, &lane(1));
+    restart_while_lane_0_is_down(3, &lane(1), 0);
+}
+
+#[test]
+fn the_only_other_lane_serves_again_if_it_restarts_while_the_first_is_down() {
+    restart_while_lane_0_is_down(2, &lane(1), SECOND);
+}
+
+#[test]
+fn the_other_lanes_serve_again_if_they_all_restart_while_one_is_down() {
+    restart_while_lane_0_is_down(3, &[lane(1), lane(2)].concat(), SECOND);
 }
 
 #[test]
 #[should_panic = "PartitionUnavailable"]
-fn known_issue_h10_the_only_other_lane_serves_again_if_it_restarts_while_the_first_is_down() {
-    restart_while_lane_0_is_down(2, &lane(1));
+fn known_issue_h10_the_other_lanes_serve_again_if_all_stop_at_once_and_one_stays_down() {
+    restart_while_lane_0_is_down(3, &[lane(1), lane(2)].concat(), 0);
 }
 
 #[test]
-#[should_panic = "PartitionUnavailable"]
-fn known_issue_h10_the_other_lanes_serve_again_if_they_all_restart_while_one_is_down() {
-    restart_while_lane_0_is_down(3, &[lane(1), lane(2)].concat());
+#[should_panic = "NoLeader"]
+fn known_issue_h10_lane_0_serves_without_the_only_other_lane() {
+    let mut world = start(scenario(2));
+    kill(&mut world, &lane(1), FOR_GOOD_US);
+    world.run_for(SECOND);
+    let sent = write(&mut world, lane(0)[0], &[0], 0);
+    world.run_for(3 * SECOND);
+    assert!(matches!(world.answer(sent), Some(Answer::Decided(..))), "{:?}", world.answer(sent));
+}
+
+#[test]
+#[should_panic = "Overloaded"]
+fn known_issue_h10_the_logs_are_trimmed_while_three_lanes_in_a_row_are_down() {
+    let mut world = with_small_logs(6);
+    kill(&mut world, &[3, 4, 5].map(lane).concat(), FOR_GOOD_US);
+    demand_commits(&mut world, &[(lane(0)[0], &[0])], OUTAGE_US / 2);
 }
 
 /// Each row is wanted with each other partition, so one loan that cannot travel would stop them all.

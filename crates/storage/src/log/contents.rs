@@ -1,8 +1,8 @@
 //! What the segments on disk add up to, and which of them are still needed.
 //!
 //! Writing and recovery both fold records in through [`Contents::absorb`], so they cannot disagree.
-//! Segments die oldest first, once both logs are trimmed past them. A log that stands still would
-//! keep the other's dead entries on disk for ever, so when it is small next to what it pins, a new
+//! Segments die oldest first, once all logs are trimmed past them. A log that stands still would
+//! keep the others' dead entries on disk for ever, so when it is small next to what it pins, a new
 //! segment's opening carries it forward whole.
 
 use std::collections::VecDeque;
@@ -20,17 +20,19 @@ use super::{
 /// A log is carried forward once that frees this many times what it costs.
 const CARRY_GAIN: u64 = 16;
 
+pub const LOGS: usize = LogId::ALL.len();
+
 pub struct Segment {
     pub number: u64,
     /// Where its records end.
     pub bytes: u64,
     /// For each log, the highest index stored here since the log was last cleared or carried.
-    highest: [u64; 2],
+    highest: [u64; LOGS],
 }
 
 #[derive(Default)]
 pub struct Contents {
-    pub logs: [Retained; 2],
+    pub logs: [Retained; LOGS],
     /// Oldest first. The last is the one being written.
     pub segments: VecDeque<Segment>,
 }
@@ -39,7 +41,7 @@ impl Contents {
     /// Takes in the next record, which ends at byte `end` of segment `number`.
     pub fn absorb(&mut self, record: &Record, number: u64, end: u64) {
         if let Some(opening) = &record.opening {
-            self.segments.push_back(Segment { number, bytes: 0, highest: [0; 2] });
+            self.segments.push_back(Segment { number, bytes: 0, highest: [0; LOGS] });
             for (restated, last) in &opening.logs {
                 self.apply(restated);
                 self.logs[restated.log as usize].last = *last;
@@ -51,9 +53,13 @@ impl Contents {
 
     /// The opening of the next segment.
     pub fn opening(&self) -> Opening {
-        let logs = [LogId::Lane, LogId::Epochs].map(|id| {
-            let (this, other) = (id as usize, 1 - id as usize);
-            let unneeded = self.segments.range(..self.unneeded_by(other));
+        let logs = LogId::ALL.map(|id| {
+            let this = id as usize;
+            // Two logs that stand still pin the same segments, so each is compared with the quickest.
+            let others = (0..LOGS).filter(|&other| other != this && self.logs[other].bytes > 0);
+            let closed = self.segments.len().saturating_sub(1);
+            let unneeded = others.map(|other| self.unneeded_by(other)).max().unwrap_or(closed);
+            let unneeded = self.segments.range(..unneeded);
             let pinned_bytes: u64 = unneeded.skip(self.unneeded_by(this)).map(|s| s.bytes).sum();
             let log = &self.logs[this];
             (log.restate(id, log.bytes * CARRY_GAIN < pinned_bytes), log.last)
@@ -64,7 +70,7 @@ impl Contents {
 
     /// How many of the oldest segments hold nothing that is needed.
     pub fn dead(&self) -> usize {
-        self.unneeded_by(0).min(self.unneeded_by(1))
+        (0..LOGS).map(|log| self.unneeded_by(log)).fold(usize::MAX, usize::min)
     }
 
     pub fn newest(&mut self) -> &mut Segment {

@@ -1,4 +1,4 @@
-//! A sequencer's two Raft logs, in one run of segment files.
+//! A sequencer's logs, in one run of segment files.
 //!
 //! Every acknowledgement waits for this. A write syncs its record, and then the log's new [`end`]. It
 //! never waits for anything else: the [`janitor`] has the next file ready, and if it does not, the
@@ -23,7 +23,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use lockstep_model::store::{Fault, LogWrite, StoredLog};
+use lockstep_model::store::{Fault, LogId, LogWrite, StoredLog};
 
 use self::{
     contents::Contents,
@@ -74,7 +74,8 @@ impl LogStore {
     ) -> Result<(LogStore, StoredLog, StoredLog), Fault> {
         files::create_dir(dir).map_err(disk_fault(dir))?;
         let (salt, contents, file, end_file) = recovery::recover(dir)?;
-        let [lane, epochs] = contents.logs.each_ref().map(|log| log.to_stored());
+        let [lane, epochs] =
+            [LogId::Lane, LogId::Epochs].map(|it| contents.logs[it as usize].to_stored());
         let mut store = LogStore {
             dir: dir.into(),
             salt,
@@ -94,6 +95,10 @@ impl LogStore {
         }
         store.delegate_chores();
         Ok((store, lane, epochs))
+    }
+
+    pub fn wards_log(&self) -> StoredLog {
+        self.contents.logs[LogId::Wards as usize].to_stored()
     }
 
     /// Applies all of the writes or none, and returns only once they would survive a power cut.

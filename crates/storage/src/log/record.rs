@@ -12,7 +12,7 @@ use std::borrow::Cow;
 use lockstep_model::{codec, store::LogWrite};
 use serde::{Deserialize, Serialize};
 
-use super::salt::Salt;
+use super::{contents::LOGS, salt::Salt};
 
 /// The address, the body's length, and the body's CRC-32.
 const HEADER_BYTES: usize = 16 + 8 + 4;
@@ -32,7 +32,7 @@ pub struct Opening {
     /// Where the previous segment's records end.
     pub previous_bytes: u64,
     /// For each log, a write that restates its vote and base, and the index of its last entry.
-    pub logs: [(LogWrite, u64); 2],
+    pub logs: [(LogWrite, u64); LOGS],
 }
 
 impl Record<'_> {
