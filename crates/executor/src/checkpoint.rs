@@ -251,7 +251,7 @@ pub fn restore(store: &dyn View, settings: &Settings) -> Result<Option<(Summary,
 }
 
 #[cfg(test)]
-mod tests {
+pub mod tests {
     use std::{
         collections::BTreeMap,
         sync::{Arc, Mutex},
@@ -263,7 +263,7 @@ mod tests {
     use crate::{repair::scrub, state::Cache};
 
     #[derive(Default)]
-    struct Disk(Mutex<BTreeMap<Blob, Blob>>);
+    pub struct Disk(Mutex<BTreeMap<Blob, Blob>>);
 
     impl View for Disk {
         fn get(&self, key: &[u8]) -> Result<Option<Blob>, Fault> {

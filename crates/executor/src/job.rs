@@ -19,7 +19,7 @@ use crate::{
     checkpoint::{self, Checkpoint, Summary},
     repair::{self, DigestScan, Donation, KeyRun},
     schedule::{StoredArguments, TaskId},
-    state::{CheckpointNumber, LoadGroup, Loaded, Records},
+    state::{CheckpointNumber, LoadGroup, Loaded, Records, witness::Witnessed},
 };
 
 /// Jobs may run in any order and side by side. Each result goes to [`Replica::finished`].
@@ -103,14 +103,19 @@ impl Job {
     }
 
     pub fn run(self, store: &Arc<dyn StateStore>) -> Result<Done, Fault> {
+        let store: &Arc<dyn StateStore> = &(Arc::new(Witnessed(store.clone())) as _);
         Ok(Done(match self.0 {
             Work::Restore(settings) => {
                 Product::Restored(checkpoint::restore(&**store, &settings)?.map(Box::new))
             }
             Work::Load(groups, started) => {
                 let reserved_bytes = groups.iter().map(LoadGroup::max_bytes).sum();
-                let loaded = groups.into_iter().flat_map(|group| group.run(&**store));
-                Product::Loaded(loaded.collect::<Result<_, _>>()?, started, reserved_bytes)
+                let load = |view: &dyn View| -> Result<Vec<Loaded>, Fault> {
+                    groups.iter().flat_map(|group| group.clone().run(view)).collect()
+                };
+                // A checkpoint may have landed between a row and its witness.
+                let loaded = load(&**store).or_else(|_| load(&*store.clone().snapshot()))?;
+                Product::Loaded(loaded, started, reserved_bytes)
             }
             Work::LoadArguments(task, stored) => {
                 Product::ArgumentsLoaded(task, stored.load(&**store)?)

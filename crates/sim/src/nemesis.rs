@@ -8,7 +8,7 @@ use crate::{
     MS, Micros, SECOND,
     connections::CONNECTIONS,
     machine::{Backup, Damage, Rot},
-    state_disk::Defect,
+    state_disk::{Defect, StateDisk},
     workload::blind_key,
     world::{Event, Local, World, group_of},
 };
@@ -397,10 +397,12 @@ impl World {
         }
     }
 
-    /// Any stored row may change, and no answer may be wrong for that.
+    /// Any stored row may change, vanish or go back to an older version, and no answer may be wrong for that.
     fn flip(&mut self, node: NodeId, span_us: Micros) -> bool {
         let disk = self.machine(node).state_disk.clone();
-        let has_flipped = self.machine(node).rot.is_none() && disk.flip(&mut self.dice);
+        let damage = [StateDisk::flip, StateDisk::lose, StateDisk::revert];
+        let has_flipped = self.machine(node).rot.is_none()
+            && damage[self.dice.between(0, 2) as usize](&disk, &mut self.dice);
         if has_flipped {
             let machine = self.machine_mut(node);
             (machine.rot, machine.damage) = (Some(Rot::Flipped), Some(Damage::Hidden));

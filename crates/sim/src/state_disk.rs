@@ -1,14 +1,14 @@
 //! A replica's disk: an ordered map in memory, with atomic commits, that can be made to fail.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, VecDeque},
     ops::Bound,
     sync::{Arc, Mutex, MutexGuard},
 };
 
-use lockstep_executor::checksum;
+use lockstep_executor::{Witnessed, checksum};
 use lockstep_model::{
-    Blob,
+    Blob, Change,
     store::{Fault, StateStore, View, Write},
 };
 
@@ -16,6 +16,9 @@ use crate::{cost::Meter, dice::Dice};
 
 /// Shared between the disk, its snapshots and its backups until one of them changes.
 pub type Rows = Arc<BTreeMap<Blob, Blob>>;
+
+/// How many changes a disk remembers, to undo one.
+const MAX_REPLACED: usize = 256;
 
 #[derive(Default)]
 pub struct StateDisk {
@@ -28,6 +31,8 @@ pub struct StateDisk {
 pub struct State {
     pub rows: Rows,
     pub defect: Option<Defect>,
+    /// What some keys held before their latest changes.
+    replaced: VecDeque<Change>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -38,9 +43,23 @@ pub enum Defect {
     CommitFails { applied: bool },
 }
 
+impl State {
+    fn set(&mut self, key: Blob, value: Option<Blob>) -> Option<Blob> {
+        let rows = Arc::make_mut(&mut self.rows);
+        match value {
+            Some(value) => rows.insert(key, value),
+            None => rows.remove(&key),
+        }
+    }
+}
+
+fn is_row_or_record(key: &[u8]) -> bool {
+    key[0] <= 0x80
+}
+
 impl StateDisk {
     pub fn holding(rows: Rows) -> Arc<StateDisk> {
-        let state = Mutex::new(State { rows, defect: None });
+        let state = Mutex::new(State { rows, ..State::default() });
         Arc::new(StateDisk { state, moved_bytes: Arc::default() })
     }
 
@@ -49,23 +68,43 @@ impl StateDisk {
     }
 
     /// Changes the stored value of a user's key behind the replica's back, if it is stored. The row
-    /// gets a fitting checksum, as if it had changed before that was computed.
+    /// gets a fitting checksum and witness, as if it had changed before those were computed.
     pub fn rot(&self, key: &[u8]) -> bool {
-        let mut state = self.state();
-        let mut rows = Arc::make_mut(&mut state.rows).iter_mut();
-        let Some((key, stored)) = rows.find(|(stored, _)| stored.ends_with(key)) else {
+        let rows = self.state().rows.clone();
+        let Some((key, stored)) = rows.iter().find(|(stored, _)| stored.ends_with(key)) else {
             return false;
         };
         let value = stored[..stored.len() - checksum::BYTES].iter().map(|byte| byte ^ 0x10);
-        *stored = checksum::add(key, &value.collect::<Vec<u8>>());
+        let stored = checksum::add(key, &value.collect::<Vec<u8>>());
+        let copy = StateDisk::holding(rows.clone());
+        let mut write = [(&key[..], Some(&stored[..]))].into_iter();
+        Witnessed::<dyn StateStore>(copy.clone()).commit(&mut write).expect("the copy is sound");
+        self.state().rows = copy.state().rows.clone();
         true
+    }
+
+    /// Removes any one stored key, if there are any.
+    pub fn lose(&self, dice: &mut Dice) -> bool {
+        let mut state = self.state();
+        let Some(last) = (state.rows.len() as u64).checked_sub(1) else { return false };
+        let key = state.rows.keys().nth(dice.between(0, last) as usize).cloned();
+        state.set(key.expect("it was counted"), None);
+        true
+    }
+
+    /// Undoes a recent change to a row or a record: it vanishes, is older, or comes back.
+    pub fn revert(&self, dice: &mut Dice) -> bool {
+        let mut state = self.state();
+        let Some(last) = (state.replaced.len() as u64).checked_sub(1) else { return false };
+        let (key, old) = state.replaced[dice.between(0, last) as usize].clone();
+        state.set(key, old.clone()) != old
     }
 
     /// Flips a bit in one of the stored rows or idempotency records, if there are any.
     pub fn flip(&self, dice: &mut Dice) -> bool {
         let mut state = self.state();
         let rows = Arc::make_mut(&mut state.rows).iter_mut();
-        let mut rows: Vec<_> = rows.filter(|(key, _)| key[0] <= 0x80).collect();
+        let mut rows: Vec<_> = rows.filter(|(key, _)| is_row_or_record(key)).collect();
         let Some(last) = (rows.len() as u64).checked_sub(1) else { return false };
         let (_, stored) = &mut rows[dice.between(0, last) as usize];
         let mut bytes = stored.to_vec();
@@ -120,13 +159,13 @@ impl StateStore for StateDisk {
         let mut state = self.state();
         let failure = state.defect.take_if(|defect| *defect != Defect::Corrupt);
         if failure != Some(Defect::CommitFails { applied: false }) {
-            let rows = Arc::make_mut(&mut state.rows);
             for (key, value) in writes {
                 self.count(key, value);
-                match value {
-                    Some(value) => rows.insert(key.into(), value.into()),
-                    None => rows.remove(key),
-                };
+                let old = state.set(key.into(), value.map(Blob::from));
+                if is_row_or_record(key) {
+                    state.replaced.push_front((key.into(), old));
+                    state.replaced.truncate(MAX_REPLACED);
+                }
             }
         }
         failure.map_or(Ok(()), |_| Err(Fault::Disk("a simulated failed write".into())))
@@ -134,7 +173,8 @@ impl StateStore for StateDisk {
 
     fn snapshot(self: Arc<Self>) -> Arc<dyn View> {
         let state = self.state();
-        let state = Mutex::new(State { rows: state.rows.clone(), defect: state.defect });
+        let (rows, defect) = (state.rows.clone(), state.defect);
+        let state = Mutex::new(State { rows, defect, ..State::default() });
         Arc::new(StateDisk { state, moved_bytes: self.moved_bytes.clone() })
     }
 }

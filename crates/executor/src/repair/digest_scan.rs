@@ -18,7 +18,7 @@ use lockstep_model::{
 use super::changed_keys::ChangedKeys;
 use crate::{
     checkpoint::weight_of_build,
-    state::{checksum, hash_of_chunk, layout},
+    state::{checksum, hash_of_chunk, layout, witness::digest_of},
 };
 
 /// A scan reads this many times what one message may carry, since most of it is not sent.
@@ -85,12 +85,6 @@ pub fn weight_of(key: &[u8], value: &[u8]) -> StateHash {
         None if key.starts_with(layout::FRAGMENTS) => StateHash::default(),
         None => checksum::check(key, value).ok().and_then(hash_of_chunk).unwrap_or_default(),
     }
-}
-
-/// Tells stored rows apart. The weight would not do: a client can find two values of one weight,
-/// and a replica would then keep the older.
-fn digest_of(key: &[u8], value: &[u8]) -> Digest {
-    Digest::of(&[&(key.len() as u32).to_le_bytes(), key, value])
 }
 
 impl DigestScan {

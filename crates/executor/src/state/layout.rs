@@ -1,6 +1,6 @@
 //! The keys of the state store. Rows come first, by slot and then by tag, so that one tag's rows
 //! are neighbours. Large values, idempotency records, the code of modules and the checkpoint's
-//! summary follow.
+//! summary follow, and last come the witnesses of all these.
 //!
 //! A large value stands apart, and leaves a stub among the rows. Otherwise every read of a cold
 //! wallet would drag its neighbours' bulk through memory, once for each file that it looks in.
@@ -17,6 +17,8 @@ pub const FRAGMENTS: &[u8] = &[0x82];
 /// The arguments of stuck transactions. They count as fragments, and follow all the others.
 pub const ARGUMENTS: &[u8] = &[0x82, 0xff];
 pub const SUMMARY: &[u8] = &[0x83];
+/// Comes before any of the other keys, to give the key of its [witness](super::witness).
+pub const WITNESSES: &[u8] = &[0x84];
 pub const STUB: &[u8] = b"\xff\0large";
 
 const _: () = assert!(((Slot::COUNT - 1) >> 8) < LARGE as u16);

@@ -17,6 +17,7 @@ mod load;
 mod packed;
 mod records;
 mod rows;
+pub mod witness;
 mod write_buffer;
 
 use std::{

@@ -4,8 +4,11 @@
 //! each write goes straight into one of many piles by the start of its stored key, and each pile is
 //! later sorted within the processor's cache.
 
+use std::num::Wrapping;
+
 use lockstep_model::{
     blob,
+    message::fingerprint,
     store::{Fault, Write},
 };
 
@@ -19,6 +22,8 @@ pub struct WriteBuffer {
     /// By the first byte of the stored key.
     piles: Vec<Pile>,
     bytes: usize,
+    /// The sum of the fingerprints of the keys that are deleted, which have no checksum.
+    deleted: Wrapping<u64>,
 }
 
 /// Runs of packed rows, oldest first.
@@ -45,7 +50,11 @@ impl Pile {
 
 impl WriteBuffer {
     pub fn new() -> WriteBuffer {
-        WriteBuffer { piles: vec![Pile::default(); layout::RECORDS[0].into()], bytes: 0 }
+        WriteBuffer::of(vec![Pile::default(); layout::RECORDS[0].into()])
+    }
+
+    fn of(piles: Vec<Pile>) -> WriteBuffer {
+        WriteBuffer { piles, bytes: 0, deleted: Wrapping(0) }
     }
 
     /// Leaves it empty, with room for as much again: all piles would outgrow theirs at one moment.
@@ -55,7 +64,7 @@ impl WriteBuffer {
             let bytes = pile.runs().map(Vec::len).sum::<usize>().min(usual);
             Pile { full: Vec::new(), open: Vec::with_capacity(bytes / 8 * 9) }
         };
-        let next = WriteBuffer { piles: self.piles.iter().map(room).collect(), bytes: 0 };
+        let next = WriteBuffer::of(self.piles.iter().map(room).collect());
         std::mem::replace(self, next)
     }
 
@@ -93,6 +102,8 @@ impl WriteBuffer {
             let checksum = checksum::of(&run[key_at..], value);
             run.extend_from_slice(value);
             run.extend_from_slice(&checksum);
+        } else {
+            self.deleted += fingerprint(&run[key_at..]);
         }
         self.bytes += bytes;
     }
@@ -100,8 +111,17 @@ impl WriteBuffer {
     /// A row whose key has changed here would be stored elsewhere, and leave its old value in force.
     pub fn check(&self) -> Result<(), Fault> {
         let rows = self.piles.iter().flat_map(Pile::runs).flat_map(|run| PackedRow::read_all(run));
-        let mut stored = rows.filter_map(|row| Some((row.key, row.value?)));
-        stored.try_for_each(|(key, value)| checksum::check(key, value).map(drop))
+        let mut deleted = Wrapping(0);
+        for PackedRow { key, value, .. } in rows {
+            match value {
+                Some(value) => _ = checksum::check(key, value)?,
+                None => deleted += fingerprint(key),
+            }
+        }
+        if deleted != self.deleted {
+            return Err(Fault::Corrupt("the key of a deletion has changed".into()));
+        }
+        Ok(())
     }
 
     /// The last write to each stored key, in key order, with its checksum.
@@ -155,6 +175,16 @@ mod tests {
         let run = &mut buffer.piles[usize::from(layout::tag_head(b"k")[0])].open;
         let key_end = run.len() - checksum::BYTES - 1;
         run[key_end - 1] ^= 1;
+        assert!(buffer.check().is_err());
+    }
+
+    #[test]
+    fn so_is_the_key_of_a_deletion() {
+        let mut buffer = WriteBuffer::new();
+        let checkpoint_number = CheckpointNumber(1);
+        buffer.push(b"k", PackedRow { key: b"key", value: None, checkpoint_number }, false);
+        assert_eq!(buffer.check(), Ok(()));
+        *buffer.piles[usize::from(layout::tag_head(b"k")[0])].open.last_mut().unwrap() ^= 1;
         assert!(buffer.check().is_err());
     }
 }

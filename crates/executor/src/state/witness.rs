@@ -1,0 +1,167 @@
+//! A second entry for every stored key, by which a replica can tell that what it reads is complete
+//! and current.
+//!
+//! A [checksum](super::checksum) travels with its row, so it says nothing once the row is gone. One
+//! flipped bit in a key, in an index or in a filter can hide a row, uncover an older version of it, or
+//! undo its deletion, and all that is then read is intact.
+//!
+//! So each commit also writes, or deletes, a *witness* of each of its keys: a digest of the key and the
+//! value. Witnesses follow all the other keys, and so share no bytes with the rows that they vouch for.
+//! Every read of a key or a range reads the witnesses too, and fails unless the two agree. That holds
+//! for whatever is stored: rows, records, code and the checkpoint's summary.
+//!
+//! Witnesses are not sent in a state transfer. The recipient writes its own.
+//!
+//! Invariant: unless a key and its witness are damaged alike, a read that succeeds gives exactly what
+//! was last committed.
+
+use std::sync::Arc;
+
+use lockstep_model::{
+    Blob, Digest, StateHash,
+    store::{Fault, StateStore, View, Write},
+};
+
+use super::layout;
+
+/// A store or a snapshot whose reads are checked against witnesses.
+///
+/// A commit that lands between the two reads of a key looks like damage. So only the failure of a
+/// snapshot is proof, if the key may be written meanwhile.
+pub struct Witnessed<S: ?Sized>(pub Arc<S>);
+
+fn witness_key(key: &[u8]) -> Vec<u8> {
+    [layout::WITNESSES, key].concat()
+}
+
+/// Tells stored rows apart.
+pub fn digest_of(key: &[u8], value: &[u8]) -> Digest {
+    Digest::of(&[&(key.len() as u32).to_le_bytes(), key, value])
+}
+
+impl<S: View + ?Sized> View for Witnessed<S> {
+    fn get(&self, key: &[u8]) -> Result<Option<Blob>, Fault> {
+        let (value, witness) = (self.0.get(key)?, self.0.get(&witness_key(key))?);
+        let digest = value.as_ref().map(|value| digest_of(key, value));
+        if digest.as_ref().map(|it| &it.0[..]) != witness.as_deref() {
+            return Err(disagreement(key));
+        }
+        Ok(value)
+    }
+
+    /// The rows that `visit` has been given must not be used unless this succeeds.
+    fn scan(
+        &self,
+        from: &[u8],
+        to: &[u8],
+        visit: &mut dyn FnMut(&[u8], &[u8]) -> bool,
+    ) -> Result<(), Fault> {
+        let (mut unwitnessed, mut end) = (StateHash::default(), witness_key(to));
+        self.0.scan(from, to, &mut |key, value| {
+            unwitnessed += digest_of(key, value).into();
+            let goes_on = visit(key, value);
+            if !goes_on {
+                end = [layout::WITNESSES, key, &[0]].concat();
+            }
+            goes_on
+        })?;
+        let mut are_digests = true;
+        self.0.scan(&witness_key(from), &end, &mut |_, witness| {
+            match witness.try_into() {
+                Ok(digest) => unwitnessed -= Digest(digest).into(),
+                Err(_) => are_digests = false,
+            }
+            are_digests
+        })?;
+        if !are_digests || unwitnessed != StateHash::default() {
+            return Err(disagreement(from));
+        }
+        Ok(())
+    }
+}
+
+impl StateStore for Witnessed<dyn StateStore> {
+    fn commit(&self, writes: &mut dyn Iterator<Item = Write>) -> Result<(), Fault> {
+        let writes = Vec::from_iter(writes);
+        // End to end, since a checkpoint may have a million.
+        let mut packed = Vec::new();
+        for (key, value) in &writes {
+            packed.extend_from_slice(layout::WITNESSES);
+            packed.extend_from_slice(key);
+            packed.extend(value.iter().flat_map(|value| digest_of(key, value).0));
+        }
+        let mut rest = &packed[..];
+        let mut take = |bytes| rest.split_off(..bytes).expect("it was just packed");
+        let witnesses = writes.iter().map(|(key, value)| {
+            (take(layout::WITNESSES.len() + key.len()), value.map(|_| take(size_of::<Digest>())))
+        });
+        self.0.commit(&mut writes.iter().copied().chain(witnesses))
+    }
+
+    fn snapshot(self: Arc<Self>) -> Arc<dyn View> {
+        Arc::new(Witnessed(self.0.clone().snapshot()))
+    }
+}
+
+fn disagreement(near: &[u8]) -> Fault {
+    let near = Blob::from(near);
+    Fault::Corrupt(format!("a row at or after {near} has changed, vanished or come back"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::checkpoint::tests::Disk;
+
+    type Rows = Vec<(Blob, Blob)>;
+
+    /// What each read of a key and of a range gives, with every range stopped after any number of rows.
+    fn all_reads(store: &dyn View) -> Vec<Result<Rows, Fault>> {
+        let keys = [b"a", b"b", b"c", b"d", b"e"];
+        let get = |key: &[u8]| Ok(Vec::from_iter(store.get(key)?.map(|it| (key.into(), it))));
+        let mut reads = Vec::from_iter(keys.map(|key| get(key)));
+        for (at, from) in keys.iter().enumerate() {
+            for (to, max) in keys[at..].iter().flat_map(|to| (1..4).map(move |max| (to, max))) {
+                let mut rows = Rows::new();
+                let result = store.scan(*from, *to, &mut |key, value| {
+                    rows.push((key.into(), value.into()));
+                    rows.len() < max
+                });
+                reads.push(result.map(|()| rows));
+            }
+        }
+        reads
+    }
+
+    #[test]
+    fn no_read_is_wrong_if_a_row_or_its_witness_vanishes_is_older_or_comes_back() {
+        let disk: Arc<dyn StateStore> = Arc::new(Disk::default());
+        let store = Witnessed(disk.clone());
+        let commit = |store: &dyn StateStore, writes: &[(&str, Option<&str>)]| {
+            let mut writes = writes.iter().map(|(k, v)| (k.as_bytes(), v.map(str::as_bytes)));
+            store.commit(&mut writes).unwrap();
+        };
+        commit(&store, &[("a", Some("1")), ("b", Some("1")), ("c", Some("1"))]);
+        let keys = [b"a", b"b", b"c", b"d"].into_iter().flat_map(|it| [it.into(), witness_key(it)]);
+        let older = Vec::from_iter(keys.map(|key: Vec<u8>| (disk.get(&key).unwrap(), key)));
+        commit(&store, &[("a", Some("2")), ("b", None), ("d", Some("2"))]);
+        let sound = all_reads(&store);
+        assert_eq!(sound, all_reads(&*disk));
+
+        for (old, key) in &older {
+            let current = disk.get(key).unwrap();
+            let set = |value: &Option<Blob>| {
+                disk.commit(&mut [(&key[..], value.as_deref())].into_iter()).unwrap()
+            };
+            for damage in [old, &None].into_iter().filter(|damage| **damage != current) {
+                set(damage);
+                let reads = all_reads(&store);
+                assert!(
+                    reads.iter().zip(&sound).all(|(read, sound)| read.is_err() || read == sound)
+                );
+                assert!(reads.iter().any(Result::is_err));
+            }
+            set(&current);
+        }
+    }
+}
