@@ -91,10 +91,8 @@ fn differing_results_make_the_replicas_check_their_rows() {
     site.expect(0, "verify --timeout 120");
 }
 
-/// This is what is left of known issue R2, so the test is expected to fail.
 #[test]
-#[should_panic(expected = "the sword has no owner")]
-fn known_issue_r2_a_replica_does_not_answer_as_if_a_vanished_row_had_never_been() {
+fn a_replica_does_not_answer_as_if_a_vanished_row_had_never_been() {
     let (_victim, _up, site) = cluster_with(|_| None);
     ["rep-0-1", "rep-0-2"].into_iter().for_each(|name| site.signal(name, Signal::KILL));
     eventually(|| {

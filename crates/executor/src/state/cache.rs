@@ -21,6 +21,7 @@ use smallvec::SmallVec;
 use super::{
     Load, Loaded, WriteBuffer,
     coverage::Coverage,
+    guarded::GuardedKey,
     index::Index,
     layout,
     packed::PackedRow,
@@ -58,7 +59,7 @@ pub struct Cache {
 }
 
 struct Group {
-    tag: Blob,
+    tag: GuardedKey,
     /// Only rows that exist.
     rows: Rows,
     covered: Coverage,
@@ -126,7 +127,9 @@ impl Cache {
     /// Fails as [`Cache::get`] would, but is quicker.
     #[inline]
     pub fn need(&mut self, key: &Blob) -> Result<(), Load> {
-        if self.touch(tag_of(key))?.covered.is_whole() { Ok(()) } else { self.get(key).map(drop) }
+        let Group { covered, rows, .. } = self.touch(tag_of(key))?;
+        let is_known = covered.contains(key) || rows.locate(key).has_row();
+        is_known.then_some(()).ok_or_else(|| Load::Key(key.clone()))
     }
 
     /// Fails if any row with this prefix is cold.
@@ -152,11 +155,12 @@ impl Cache {
     ) -> Result<(), Load> {
         let group = self.touch(tag_of(prefix))?;
         let gap = group.covered.first_gap(prefix).filter(|gap| gap.starts_with(prefix));
-        for row in group.rows.from(start) {
-            if !row.key.starts_with(prefix) || gap.as_ref().is_some_and(|gap| *row.key >= **gap) {
+        for row in group.rows.unopened_from(start) {
+            let key = row.key();
+            if !key.starts_with(prefix) || gap.as_ref().is_some_and(|gap| *key >= **gap) {
                 break;
             }
-            if !visit(row.key, row.value.expect("absent keys are kept apart")) {
+            if !visit(key, row.open().value.expect("absent keys are kept apart")) {
                 return Ok(());
             }
         }
@@ -219,7 +223,7 @@ impl Cache {
         }
         // What the cache knows of a key already may have been written since the load began.
         let is_known = |group: &Group, key: &Blob, place: &Place| {
-            group.rows.at(place).is_some() || group.covered.is_absent(key)
+            place.has_row() || group.covered.is_absent(key)
         };
         let checkpoint_number = CheckpointNumber(0);
         for (key, value) in &rows {
@@ -333,7 +337,7 @@ impl Cache {
 
     fn create(&mut self, tag: &[u8]) -> usize {
         let at = self.groups.insert(Group {
-            tag: tag.into(),
+            tag: Blob::from(tag).into(),
             rows: Rows::default(),
             covered: Coverage::default(),
             checkpoint_number: CheckpointNumber(0),
@@ -400,6 +404,15 @@ mod tests {
         }
         let known = (0..2000).filter(|&number| cache.scan(&prefix(number), |_, _| true).is_ok());
         assert!(known.count() * 200 < LIMIT);
+    }
+
+    /// It would otherwise load the tag again, without the writes since the last checkpoint.
+    #[test]
+    #[should_panic(expected = "changed in memory")]
+    fn a_tag_whose_name_has_changed_does_not_pass_for_cold() {
+        let mut cache = with_a_large_tag();
+        cache.groups[0].tag.flip_bit(0);
+        _ = cache.get(&order(0));
     }
 
     /// A cache with room for everything, which has read only the start of the tag `shop`.

@@ -11,11 +11,11 @@ use std::collections::BTreeMap;
 
 use lockstep_model::Blob;
 
-use super::CheckpointNumber;
+use super::{CheckpointNumber, guarded::GuardedKey};
 
 /// Of a key or a range, in a tree whose nodes may be half empty.
-const KEY_BYTES: usize = 2 * size_of::<(Blob, CheckpointNumber)>();
-const RANGE_BYTES: usize = 2 * size_of::<(Blob, Blob)>();
+const KEY_BYTES: usize = 2 * size_of::<(GuardedKey, CheckpointNumber)>();
+const RANGE_BYTES: usize = 2 * size_of::<(GuardedKey, GuardedKey)>();
 /// The first node of each tree has room for eleven.
 const FIRST_NODES_BYTES: usize = 11 * (KEY_BYTES + RANGE_BYTES) / 2;
 
@@ -29,9 +29,9 @@ pub struct Coverage {
 #[derive(Default)]
 struct Parts {
     /// From start to end, with gaps between them. Every row within them is cached.
-    ranges: BTreeMap<Blob, Blob>,
+    ranges: BTreeMap<GuardedKey, GuardedKey>,
     /// Keys that do not exist, each with the checkpoint that stores its deletion.
-    absent: BTreeMap<Blob, CheckpointNumber>,
+    absent: BTreeMap<GuardedKey, CheckpointNumber>,
     bytes: usize,
 }
 
@@ -72,7 +72,7 @@ impl Coverage {
 
     pub fn set_absent(&mut self, key: &Blob, stored_by: CheckpointNumber) {
         let parts = self.parts.get_or_insert_default();
-        if parts.absent.insert(key.clone(), stored_by).is_none() {
+        if parts.absent.insert(key.clone().into(), stored_by).is_none() {
             parts.bytes += key_bytes(key);
         }
     }
@@ -94,12 +94,13 @@ impl Coverage {
     pub fn cover(&mut self, start: Blob, mut end: Blob) {
         let start = self.range_around(&start).map_or(&start, |(start, _)| start).clone();
         let Parts { ranges, bytes, .. } = &mut **self.parts.get_or_insert_default();
-        for (old_start, old_end) in ranges.extract_if(start.clone()..=end.clone(), |_, _| true) {
+        let touched = GuardedKey::from(start.clone())..=end.clone().into();
+        for (old_start, old_end) in ranges.extract_if(touched, |_, _| true) {
             *bytes -= range_bytes(&old_start, &old_end);
-            end = end.max(old_end);
+            end = end.max(old_end.clone());
         }
         *bytes += range_bytes(&start, &end);
-        ranges.insert(start, end);
+        ranges.insert(start.into(), end.into());
     }
 
     /// Forgets everything but the absent keys that `keep` chooses.
@@ -107,14 +108,14 @@ impl Coverage {
         let Some(mut parts) = std::mem::take(self).parts else { return };
         parts.ranges.clear();
         parts.absent.retain(|key, stored_by| keep(key, *stored_by));
-        parts.bytes = parts.absent.keys().map(key_bytes).sum();
+        parts.bytes = parts.absent.keys().map(|key| key_bytes(key)).sum();
         self.parts = (!parts.absent.is_empty()).then_some(parts);
     }
 
     /// The range that holds `key`, or ends at it.
     fn range_around(&self, key: &Blob) -> Option<(&Blob, &Blob)> {
         let last = self.parts.as_ref()?.ranges.range::<Blob, _>(..=key).next_back();
-        last.filter(|(_, end)| key <= *end)
+        last.map(|(start, end)| (&**start, &**end)).filter(|(_, end)| key <= *end)
     }
 }
 
@@ -129,6 +130,19 @@ fn range_bytes(start: &Blob, end: &Blob) -> usize {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    /// It would otherwise load the key, and find the row that it had before its deletion.
+    #[test]
+    #[should_panic(expected = "changed in memory")]
+    fn a_deleted_key_that_has_changed_does_not_pass_for_cold() {
+        let (mut coverage, key) = (Coverage::default(), Blob::from("sold"));
+        coverage.set_absent(&key, CheckpointNumber(1));
+        let absent = &mut coverage.parts.as_mut().unwrap().absent;
+        let (mut changed, stored_by) = absent.pop_first().unwrap();
+        changed.flip_bit(0);
+        absent.insert(changed, stored_by);
+        coverage.contains(&key);
+    }
 
     #[test]
     fn ranges_that_overlap_or_touch_cover_what_each_of_them_did() {

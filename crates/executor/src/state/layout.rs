@@ -18,7 +18,7 @@ pub const FRAGMENTS: &[u8] = &[0x82];
 pub const ARGUMENTS: &[u8] = &[0x82, 0xff];
 pub const SUMMARY: &[u8] = &[0x83];
 /// Comes before any of the other keys, to give the key of its [witness](super::witness).
-pub const WITNESSES: &[u8] = &[0x84];
+pub const WITNESSES: &[u8] = &[0xf0];
 pub const STUB: &[u8] = b"\xff\0large";
 
 const _: () = assert!(((Slot::COUNT - 1) >> 8) < LARGE as u16);

@@ -11,6 +11,7 @@
 mod cache;
 pub mod checksum;
 mod coverage;
+mod guarded;
 mod index;
 pub mod layout;
 mod load;

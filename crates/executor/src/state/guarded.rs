@@ -1,0 +1,151 @@
+//! Checksums on the rows and keys in the cache, which may stay in memory for weeks.
+//!
+//! A flipped bit in a cached value would be a wrong answer. One in a key would hide its row, or send a
+//! search the wrong way and hide others. So a key is checked whenever it is compared, and a value
+//! whenever it is used.
+//!
+//! A mismatch panics, as a machine with error-correcting memory would halt the process. The store is
+//! not in doubt, and a restart replays from it.
+//!
+//! Invariant: the cache decides nothing by a key, and gives no value, that has changed since it was put there.
+
+use std::{borrow::Borrow, cmp::Ordering, ops::Deref};
+
+use lockstep_model::{Blob, message::fingerprint};
+
+use super::packed::PackedRow;
+
+type Checksum = [u8; 4];
+const CHECKSUMS_BYTES: usize = 2 * size_of::<Checksum>();
+
+#[inline]
+fn checksum(bytes: &[u8]) -> Checksum {
+    (fingerprint(bytes) as u32).to_le_bytes()
+}
+
+#[inline]
+fn check(bytes: &[u8], expected: Checksum) {
+    assert!(
+        checksum(bytes) == expected,
+        "a cached row has changed in memory: start the node again, and test the machine's memory"
+    );
+}
+
+/// A [`PackedRow`] behind two checksums: one of its header and key, and one of its value. They are
+/// apart so that a search does not pay for the large values that it passes.
+#[derive(Clone, Copy)]
+pub struct GuardedRow<'a> {
+    row: PackedRow<'a>,
+    value_checksum: Checksum,
+}
+
+/// What the row's header and key take.
+#[inline]
+fn head_bytes(row: PackedRow) -> usize {
+    PackedRow { value: None, ..row }.bytes()
+}
+
+impl<'a> GuardedRow<'a> {
+    /// The row at the start of `bytes`, unless there are none.
+    #[inline]
+    pub fn read(bytes: &'a [u8]) -> Option<GuardedRow<'a>> {
+        let (&head_checksum, rest) = bytes.split_first_chunk()?;
+        let (&value_checksum, packed) = rest.split_first_chunk()?;
+        let row = PackedRow::read(packed)?;
+        check(&packed[..head_bytes(row)], head_checksum);
+        Some(GuardedRow { row, value_checksum })
+    }
+
+    #[inline]
+    pub fn read_all(mut bytes: &'a [u8]) -> impl Iterator<Item = GuardedRow<'a>> {
+        std::iter::from_fn(move || {
+            GuardedRow::read(bytes).inspect(|row| bytes = &bytes[row.bytes()..])
+        })
+    }
+
+    /// Fills `bytes`, which is exactly long enough.
+    #[inline]
+    pub fn write(row: PackedRow, bytes: &mut [u8]) {
+        let (checksums, packed) = bytes.split_at_mut(CHECKSUMS_BYTES);
+        row.write(packed);
+        let parts = [&packed[..head_bytes(row)], row.value.unwrap_or_default()];
+        checksums.copy_from_slice(parts.map(checksum).as_flattened());
+    }
+
+    #[inline]
+    pub fn bytes_for(row: PackedRow) -> usize {
+        CHECKSUMS_BYTES + row.bytes()
+    }
+
+    #[inline]
+    pub fn bytes(self) -> usize {
+        GuardedRow::bytes_for(self.row)
+    }
+
+    #[inline]
+    pub fn key(self) -> &'a [u8] {
+        self.row.key
+    }
+
+    /// The whole row, with its value checked too.
+    #[inline]
+    pub fn open(self) -> PackedRow<'a> {
+        check(self.row.value.unwrap_or_default(), self.value_checksum);
+        self.row
+    }
+}
+
+/// A key or a tag that the cache keeps apart from any row. Every access checks it.
+pub struct GuardedKey(Blob, Checksum);
+
+impl From<Blob> for GuardedKey {
+    fn from(key: Blob) -> GuardedKey {
+        let checksum = checksum(&key);
+        GuardedKey(key, checksum)
+    }
+}
+
+impl Deref for GuardedKey {
+    type Target = Blob;
+
+    #[inline]
+    fn deref(&self) -> &Blob {
+        check(&self.0, self.1);
+        &self.0
+    }
+}
+
+impl Borrow<Blob> for GuardedKey {
+    fn borrow(&self) -> &Blob {
+        self
+    }
+}
+
+impl Ord for GuardedKey {
+    fn cmp(&self, other: &GuardedKey) -> Ordering {
+        Blob::cmp(self, other)
+    }
+}
+
+impl PartialOrd for GuardedKey {
+    fn partial_cmp(&self, other: &GuardedKey) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
+
+impl PartialEq for GuardedKey {
+    fn eq(&self, other: &GuardedKey) -> bool {
+        self.cmp(other).is_eq()
+    }
+}
+
+impl Eq for GuardedKey {}
+
+#[cfg(test)]
+impl GuardedKey {
+    pub fn flip_bit(&mut self, bit: usize) {
+        let mut bytes = self.0.to_vec();
+        bytes[bit / 8] ^= 1 << (bit % 8);
+        self.0 = bytes.into();
+    }
+}
