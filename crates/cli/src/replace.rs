@@ -30,7 +30,7 @@ While the old machine could hold the only copy of an acknowledged write, the com
 waits. Start the node's peers, or after a power cut run `lockstep recover`, and it goes on by itself.
 
 In a secure cluster, first run `lockstep certs --host HOST` and copy the node's certificate here, and
-set LOCKSTEP_CA and LOCKSTEP_TOKEN. Any role's token will do.
+set LOCKSTEP_CA and LOCKSTEP_TOKEN. The token must be an admin's.
 
 Example:
   lockstep replace rep-3-1 --host b7 --cluster cluster.toml --dir /var/lib/lockstep")]

@@ -130,7 +130,7 @@ impl Summary {
 /// What a stored build adds to the stored hash, given the digest of its code. It is no part of the
 /// state hash, because replicas store and delete a build at different times.
 pub fn weight_of_build(key: &[u8], digest: Digest) -> StateHash {
-    StateHash::of_row(key, &digest.0)
+    Digest::of(&[key, &digest.0]).into()
 }
 
 /// Reads the code of a build that the stored checkpoint holds.
@@ -328,12 +328,12 @@ pub mod tests {
         }
         let stored = (1..=6).filter(|&version| read_build(&disk, digest(version)).is_ok());
         assert_eq!(stored.collect::<Vec<_>>(), [3, 4, 5, 6]);
-        assert_eq!(scrub(&label, &disk), Ok(()));
+        assert_eq!(scrub(&label, &disk, &Default::default()), Ok(()));
 
         for damage in [Some(&b"rot"[..]), None] {
             disk.commit(&mut [(&layout::build_key(digest(3))[..], damage)].into_iter()).unwrap();
             assert!(matches!(read_build(&disk, digest(3)), Err(Fault::Corrupt(_))));
-            assert!(matches!(scrub(&label, &disk), Err(Fault::Corrupt(_))));
+            assert!(matches!(scrub(&label, &disk, &Default::default()), Err(Fault::Corrupt(_))));
         }
     }
 }

@@ -39,7 +39,7 @@ impl Context {
 
     pub fn start(&mut self, work: Work) {
         self.running_jobs += 1;
-        self.effects.jobs.push(Job(work));
+        self.effects.jobs.push(Job(work, self.settings.hash_key));
     }
 
     pub fn wake_by(&mut self, time: Time) {

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use lockstep_model::{
-    Change, Digest, NodeId, Settings, StateHash,
+    Change, Digest, HashKey, NodeId, Settings, StateHash,
     message::{Rows, Watermark},
     store::{Fault, StateStore, View, writes_of},
     txn::Op,
@@ -25,7 +25,7 @@ use crate::{
 /// Jobs may run in any order and side by side. Each result goes to [`Replica::finished`].
 ///
 /// [`Replica::finished`]: crate::Replica::finished
-pub struct Job(pub(crate) Work);
+pub struct Job(pub(crate) Work, pub(crate) HashKey);
 
 pub struct Done(pub(crate) Product);
 
@@ -104,6 +104,7 @@ impl Job {
 
     pub fn run(self, store: &Arc<dyn StateStore>) -> Result<Done, Fault> {
         let store: &Arc<dyn StateStore> = &(Arc::new(Witnessed(store.clone())) as _);
+        let hash_key = &self.1;
         Ok(Done(match self.0 {
             Work::Restore(settings) => {
                 Product::Restored(checkpoint::restore(&**store, &settings)?.map(Box::new))
@@ -134,23 +135,25 @@ impl Job {
             }
             Work::Patch { stream, writes, weighs, digest_scan } => {
                 let weighed = if weighs { &writes[..] } else { &[] };
-                let replaced = repair::weight_replaced(weighed, &**store)?;
+                let replaced = repair::weight_replaced(weighed, &**store, hash_key)?;
                 if !writes.is_empty() {
                     store.commit(&mut writes_of(&writes))?;
                 }
                 let digest_scan = digest_scan
-                    .map(|digest_scan| digest_scan.run(&*store.clone().snapshot()))
+                    .map(|digest_scan| digest_scan.run(&*store.clone().snapshot(), hash_key))
                     .transpose()?;
                 Product::Patched { stream, replaced, digest_scan }
             }
             Work::Donate(donation) => Product::Donated(donation.to, donation.run()?),
             Work::Scrub(summary, view) => {
-                repair::scrub(&summary, &*view).map(|()| Product::Scrubbed)?
+                repair::scrub(&summary, &*view, hash_key).map(|()| Product::Scrubbed)?
             }
             Work::Inspect(summary, view) => {
-                repair::scrub(&summary, &*view).map(|()| Product::Inspected)?
+                repair::scrub(&summary, &*view, hash_key).map(|()| Product::Inspected)?
             }
-            Work::Recheck => repair::scrub_stored(&**store).map(|()| Product::Rechecked)?,
+            Work::Recheck => {
+                repair::scrub_stored(&**store, hash_key).map(|()| Product::Rechecked)?
+            }
         }))
     }
 }

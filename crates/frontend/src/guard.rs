@@ -59,7 +59,7 @@ fn need(path: &str) -> Need {
             Need::AnyToken
         }
         ("v1", Some("tokens")) | ("lockstep.v1.Tokens", _) => Need::Admin,
-        ("lockstep.v1.Recovery", Some("GetStanding")) => Need::AnyToken,
+        // Even `GetStanding`, because the key of the state hash is derived from the charter.
         ("lockstep.v1.Recovery", _) => Need::Admin,
         _ => Need::Reader,
     }

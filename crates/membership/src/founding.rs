@@ -33,7 +33,7 @@
 
 use std::{collections::BTreeMap, fmt};
 
-use lockstep_model::{Digest, NodeId, codec};
+use lockstep_model::{Digest, HashKey, NodeId, codec};
 use serde::{Deserialize, Serialize};
 
 /// Random. It stands for one folder, from when it was found empty until it has a charter.
@@ -59,6 +59,11 @@ pub struct Charter {
 impl Charter {
     pub fn founding(&self) -> Founding {
         Founding(Digest::of(&[&codec::encode(self)]).short())
+    }
+
+    /// Only nodes and admins ever see a charter, and the founding number does not give it away.
+    pub fn hash_key(&self) -> HashKey {
+        HashKey::derive(&codec::encode(self))
     }
 
     pub fn has_founder(&self, ticket: Ticket) -> bool {

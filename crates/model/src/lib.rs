@@ -44,7 +44,7 @@ pub use counters::{Counters, Event};
 pub use deposit::{Amount, DEPOSIT_TAIL_BYTES, deposit};
 pub use evaluate::{Runtime, evaluate};
 pub use fingerprints::Fingerprints;
-pub use hash::{Digest, StateHash};
+pub use hash::{Digest, HashKey, StateHash};
 pub use ids::{Epoch, Incarnation, LaneId, NodeId, PartitionId, Position, Tenant, Weight, Zone};
 pub use memory::{Memory, quota};
 pub use outcome::{Abort, AbortCode, ExecResult, Outcome, Output, Wanted};

@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use crate::{LogTime, Memory};
+use crate::{HashKey, LogTime, Memory};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Settings {
@@ -37,6 +37,8 @@ pub struct Settings {
     /// as much is not sent whole.
     pub fragment_bytes: usize,
     pub memory: Memory,
+    /// The same on all replicas, for the life of the cluster.
+    pub hash_key: HashKey,
 }
 
 impl Default for Settings {
@@ -55,6 +57,7 @@ impl Default for Settings {
             fetch_chunk_bytes: 4 << 20,
             fragment_bytes: 4 << 20,
             memory: Memory::of(Memory::REPLICA_DEFAULT_BYTES),
+            hash_key: HashKey::default(),
         }
     }
 }

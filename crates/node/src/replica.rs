@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use lockstep_api::node_evidence::Role;
 use lockstep_executor::{Effects, Job, NoHash, Replica, Status, Urgency};
-use lockstep_model::{Epoch, store::StateStore};
+use lockstep_model::{Epoch, Settings, store::StateStore};
 use lockstep_procedure::Sandbox;
 use lockstep_storage::RocksStore;
 
@@ -22,7 +22,9 @@ use lockstep_frontend::{Command, HashQuery, Report, Vitals};
 pub fn run(node: &mut Node, inspected: &mut Option<Epoch>) -> Result<(), NodeError> {
     let failed = *inspected;
     let Node { name, cluster, folder, reactor, transport, commands, .. } = node;
-    let (topology, settings) = (cluster.topology(), cluster.settings_of(*name));
+    let hash_key = transport.charter().expect("the node has joined").hash_key();
+    let (topology, settings) =
+        (cluster.topology(), Settings { hash_key, ..cluster.settings_of(*name) });
     let store = RocksStore::open_with_cache(&folder.data_dir(), settings.memory.store_bytes)?;
     let store: Arc<dyn StateStore> = Arc::new(store);
     let finished = reactor.inbox();
@@ -66,7 +68,8 @@ pub fn run(node: &mut Node, inspected: &mut Option<Epoch>) -> Result<(), NodeErr
                         Some(epoch) => core.hash_at(epoch).map(|hash| (epoch, hash)),
                         None => core.newest_hash(),
                     };
-                    _ = reply.send(scrubbed.and(hash));
+                    let masked = hash.map(|(epoch, hash)| (epoch, hash_key.mask(hash)));
+                    _ = reply.send(scrubbed.and(masked));
                 }
                 Command::Evidence(reply) => {
                     _ = reply

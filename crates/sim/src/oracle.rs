@@ -141,10 +141,10 @@ impl Oracle {
             took_effect = true;
             let hash = &mut self.current[self.topology.partition_of(&key).index()];
             if let Some(old) = self.rows.remove(&key) {
-                *hash -= StateHash::of_row(&key, &old);
+                *hash -= self.settings.hash_key.of_row(&key, &old);
             }
             if let Some(value) = value {
-                *hash += StateHash::of_row(&key, &value);
+                *hash += self.settings.hash_key.of_row(&key, &value);
                 self.rows.insert(key, value);
             }
         }
@@ -155,7 +155,8 @@ impl Oracle {
             let largest = &mut self.largest_records[partition.index()];
             largest[7] = largest[7].max(record.outcome.len());
             largest.sort_unstable_by(|a, b| b.cmp(a));
-            self.current[partition.index()] += StateHash::of_record(&codec::encode(&record));
+            self.current[partition.index()] +=
+                self.settings.hash_key.of_record(&codec::encode(&record));
             let expiry = self.settings.record_expiry(time);
             self.records.insert((request.slot, request.id), (record, expiry));
         }

@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use enum_map::EnumMap;
-use lockstep_model::{Memory, Settings, Topology, Zone};
+use lockstep_model::{HashKey, Memory, Settings, Topology, Zone};
 
 use crate::{Costs, Incident, MS, Micros, SECOND, dice::Dice, service, workload::Kind};
 
@@ -214,6 +214,7 @@ fn settings(dice: &mut Dice, bulky: bool) -> Settings {
     let small_log = !bulky && dice.percent(20);
     let log_bytes = if small_log { dice.spread(32 << 10, 512 << 10) as usize } else { 1 << 30 };
     Settings {
+        hash_key: HashKey::derive(b"not the default"),
         epoch_interval,
         request_ttl,
         copy_lifetime,

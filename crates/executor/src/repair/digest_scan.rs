@@ -10,7 +10,7 @@
 use std::{ops::Range, sync::Arc};
 
 use lockstep_model::{
-    Blob, Change, Digest, HashMap, NodeId, StateHash,
+    Blob, Change, Digest, HashKey, HashMap, NodeId, StateHash,
     message::Rows,
     store::{Fault, View},
 };
@@ -60,35 +60,42 @@ pub enum Selection {
 }
 
 /// The weight of the stored rows that `writes` would replace or delete.
-pub fn weight_replaced(writes: &[Change], store: &dyn View) -> Result<StateHash, Fault> {
+pub fn weight_replaced(
+    writes: &[Change],
+    store: &dyn View,
+    hash_key: &HashKey,
+) -> Result<StateHash, Fault> {
     let mut weight = StateHash::default();
     for (key, _) in writes {
-        weight += store.get(key)?.map(|value| weight_of(key, &value)).unwrap_or_default();
+        weight += store.get(key)?.map(|value| weight_of(key, &value, hash_key)).unwrap_or_default();
     }
     Ok(weight)
 }
 
 /// What a stored row adds to the stored hash. Nonsense adds nothing, and fails the final check.
-pub fn weight_of(key: &[u8], value: &[u8]) -> StateHash {
+pub fn weight_of(key: &[u8], value: &[u8], hash_key: &HashKey) -> StateHash {
     match layout::user_key(key) {
         Some(user_key) => {
             let Ok(value) = checksum::check(key, value) else { return StateHash::default() };
             // A large value cancels its stub, so that neither can go missing unnoticed.
-            let mut weight = StateHash::of_row(user_key, value);
+            let mut weight = hash_key.of_row(user_key, value);
             if key[0] & layout::LARGE != 0 {
-                weight -= StateHash::of_row(user_key, layout::STUB);
+                weight -= hash_key.of_row(user_key, layout::STUB);
             }
             weight
         }
         None if key.starts_with(layout::BUILDS) => weight_of_build(key, Digest::of(&[value])),
         // The label vouches for these.
         None if key.starts_with(layout::FRAGMENTS) => StateHash::default(),
-        None => checksum::check(key, value).ok().and_then(hash_of_chunk).unwrap_or_default(),
+        None => {
+            let chunk = checksum::check(key, value).ok();
+            chunk.and_then(|chunk| hash_of_chunk(chunk, hash_key)).unwrap_or_default()
+        }
     }
 }
 
 impl DigestScan {
-    pub fn run(mut self, store: &dyn View) -> Result<DigestScan, Fault> {
+    pub fn run(mut self, store: &dyn View, hash_key: &HashKey) -> Result<DigestScan, Fault> {
         let (mut scanned, end) = (0, self.to.clone());
         store.scan(&self.from, &end, &mut |key, value| {
             if scanned >= self.chunk_bytes * SCAN_CHUNKS {
@@ -96,7 +103,7 @@ impl DigestScan {
                 return false;
             }
             scanned += key.len() + value.len() + ROW_OVERHEAD_BYTES;
-            let (digest, weight) = (digest_of(key, value), weight_of(key, value));
+            let (digest, weight) = (digest_of(key, value), weight_of(key, value, hash_key));
             self.rows.push(Digests { key: key.into(), digest, weight });
             true
         })?;

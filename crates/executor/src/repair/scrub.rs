@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use lockstep_model::{
-    Epoch, StateHash, Time,
+    Epoch, HashKey, StateHash, Time,
     store::{Fault, View},
 };
 
@@ -32,7 +32,7 @@ pub enum Scrub {
     Passed,
 }
 
-/// The scrubs that operators ask for. Any reader may ask, so each is followed by a rest.
+/// The scrubs that admins ask for. Each takes a checkpoint, and is followed by a rest.
 #[derive(Default)]
 pub struct Inspection {
     is_wanted: bool,
@@ -70,15 +70,15 @@ impl Inspection {
 }
 
 /// Scrubs whatever checkpoint the store holds. Nothing may be writing to it.
-pub fn scrub_stored(store: &dyn View) -> Result<(), Fault> {
+pub fn scrub_stored(store: &dyn View, hash_key: &HashKey) -> Result<(), Fault> {
     let label = store.get(layout::SUMMARY)?.filter(|label| **label != *TRANSFER_IN_PROGRESS);
-    label.map_or(Ok(()), |label| scrub(&Bytes::copy_from_slice(&label), store))
+    label.map_or(Ok(()), |label| scrub(&Bytes::copy_from_slice(&label), store, hash_key))
 }
 
-pub fn scrub(summary: &Bytes, view: &dyn View) -> Result<(), Fault> {
+pub fn scrub(summary: &Bytes, view: &dyn View, hash_key: &HashKey) -> Result<(), Fault> {
     let (expected, mut found) = (Label::decode(summary)?.stored_hash, StateHash::default());
     view.scan(&[], layout::SUMMARY, &mut |key, value| {
-        found += weight_of(key, value);
+        found += weight_of(key, value, hash_key);
         true
     })?;
     if found != expected {

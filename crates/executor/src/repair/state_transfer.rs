@@ -345,7 +345,7 @@ impl StateTransfer {
         let mut bytes = 0;
         for (key, value) in writes.iter().filter_map(|(key, value)| Some((key, value.as_ref()?))) {
             bytes += key.len() + value.len();
-            self.hash += weight_of(key, value);
+            self.hash += weight_of(key, value, &context.settings.hash_key);
         }
         self.received_bytes += bytes as u64;
         // The pace spares the donor, but must in the end outrun the donor's own writes.

@@ -141,7 +141,7 @@ impl Scheduler {
         now: Time,
     ) -> Scheduler {
         let state = State {
-            cache: Cache::new(settings.memory.cache_bytes, seed),
+            cache: Cache::new(settings.memory.cache_bytes, seed).with_hash_key(settings.hash_key),
             records,
             catalog: summary.catalog,
         };

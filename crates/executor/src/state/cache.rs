@@ -14,7 +14,7 @@
 
 use std::{collections::BTreeMap, hash::BuildHasher, hint::black_box};
 
-use lockstep_model::{Blob, Counters, Event, StateHash, blob, tag_of};
+use lockstep_model::{Blob, Counters, Event, HashKey, StateHash, blob, tag_of};
 use slab::Slab;
 use smallvec::SmallVec;
 
@@ -56,6 +56,7 @@ pub struct Cache {
     /// Running loads, counted by the checkpoint number that was durable when they started.
     loads: BTreeMap<CheckpointNumber, usize>,
     write_buffer: WriteBuffer,
+    hash_key: HashKey,
 }
 
 struct Group {
@@ -85,7 +86,12 @@ impl Cache {
             durable: CheckpointNumber(0),
             loads: BTreeMap::new(),
             write_buffer: WriteBuffer::new(),
+            hash_key: HashKey::default(),
         }
+    }
+
+    pub fn with_hash_key(self, hash_key: HashKey) -> Cache {
+        Cache { hash_key, ..self }
     }
 
     pub fn bytes(&self) -> usize {
@@ -171,13 +177,14 @@ impl Cache {
     #[inline]
     pub fn write(&mut self, key: &Blob, value: Option<&Blob>, hash: &mut StateHash) {
         let (checkpoint_number, shed_above, tag) = (self.current, self.shed_above(), tag_of(key));
+        let hash_key = self.hash_key;
         let row = PackedRow { key, value: value.map(|value| &value[..]), checkpoint_number };
         let group = self.touch(tag).expect("a key is gathered before it is written");
         let (before, place) = (group.contents_bytes(), group.rows.locate(key));
         let old = group.rows.at(&place).and_then(|old| old.value);
         let was_large = old.is_some_and(layout::is_large);
         match old {
-            Some(old) => *hash -= StateHash::of_row(key, old),
+            Some(old) => *hash -= hash_key.of_row(key, old),
             None => {
                 assert!(group.covered.contains(key), "{key} is cold");
                 group.covered.set_present(key);
@@ -197,7 +204,7 @@ impl Cache {
         self.bytes = self.bytes + after - before;
 
         if let Some(value) = value {
-            *hash += StateHash::of_row(key, value);
+            *hash += hash_key.of_row(key, value);
         }
         self.write_buffer.push(tag, row, was_large);
     }

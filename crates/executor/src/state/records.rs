@@ -13,7 +13,7 @@
 use std::{collections::BTreeMap, ops::RangeBounds};
 
 use lockstep_model::{
-    Blob, Change, Digest, LogTime, PartitionId, Settings, StateHash, Tenant, Zone,
+    Blob, Change, Digest, HashKey, LogTime, PartitionId, Settings, StateHash, Tenant, Zone,
     ageing::{BucketRange, RecordAges, ServiceMark},
     codec::{self, Raw},
     quota,
@@ -318,7 +318,7 @@ impl Records {
 
     #[inline]
     fn append(&mut self, expiry: LogTime, record: &[u8]) -> StateHash {
-        let (id, hash) = (id_of(record), StateHash::of_record(record));
+        let (id, hash) = (id_of(record), self.settings.hash_key.of_record(record));
         if let Some(expired) = self.find(id) {
             self.index.remove(id.short(), expired);
         }
@@ -369,10 +369,10 @@ fn partners_of(record: &[u8]) -> SmallVec<[PartitionId; 4]> {
 }
 
 /// What a stored chunk adds to the state hash, or `None` if it is not a run of records.
-pub fn hash_of_chunk(mut chunk: &[u8]) -> Option<StateHash> {
+pub fn hash_of_chunk(mut chunk: &[u8], hash_key: &HashKey) -> Option<StateHash> {
     let mut hash = StateHash::default();
     while !chunk.is_empty() {
-        hash += StateHash::of_record(codec::take(&mut chunk).ok()?);
+        hash += hash_key.of_record(codec::take(&mut chunk).ok()?);
     }
     Some(hash)
 }

@@ -28,6 +28,10 @@ impl Transport {
         self.peers.clear();
     }
 
+    pub fn charter(&self) -> Option<&Charter> {
+        self.charter.as_ref()
+    }
+
     /// The charters of the connected peers, while this node has none.
     pub fn offers(&self) -> Vec<Offer> {
         let connections = || self.connections.iter().map(|(_, connection)| connection);
