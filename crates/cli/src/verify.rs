@@ -20,9 +20,10 @@ const TABLE_LINES: usize = 20;
 /// Check that the replicas of every partition hold the same state
 #[derive(clap::Args)]
 #[command(after_help = "\
-Each replica reads its whole store, in the background. Safe to run under load. Exits 0 only if every
-replica was compared and equals its siblings, 8 if some could not be compared, and 9 if some differ or
-have damaged rows. Those then repair themselves.")]
+With an admin's token each replica reads its whole store, in the background. With any other, only the
+hashes are compared. Safe to run under load. Exits 0 only if every replica was compared and equals its
+siblings, 8 if some could not be compared, and 9 if some differ or have damaged rows. Those then repair
+themselves.")]
 pub struct Args {
     /// How long to wait for replicas that are running but behind
     #[arg(long, value_name = "SECONDS", default_value = "20", value_parser = seconds)]
@@ -57,6 +58,7 @@ pub async fn run(args: Args) -> anyhow::Result<Exit> {
         };
         say(json!({
             "verified": comparison.passed(),
+            "rows_checked": comparison.checks_rows,
             "epoch": epoch,
             "mismatched": mismatched,
             "damaged": damaged,
@@ -64,6 +66,9 @@ pub async fn run(args: Args) -> anyhow::Result<Exit> {
         }));
     } else {
         print_hashes(&comparison);
+        if !comparison.checks_rows {
+            say("the stored rows were not checked: that needs an admin's token");
+        }
         say(format_args!("{verdict} at epoch {epoch}"));
     }
     Ok(exit)

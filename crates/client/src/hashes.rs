@@ -29,6 +29,8 @@ const PAUSE_BETWEEN_ROUNDS: Duration = Duration::from_millis(250);
 pub struct Comparison {
     pub epoch: Epoch,
     pub replicas: Vec<ReplicaHash>,
+    /// Whether the replicas were made to check their stored rows.
+    pub checks_rows: bool,
     topology: Topology,
 }
 
@@ -43,6 +45,7 @@ pub struct ReplicaHash {
     /// Whether it found its stored rows damaged. Only [`Client::verify`] has them checked.
     pub damaged: bool,
     scrubbing: bool,
+    is_denied: bool,
     /// Whether it had not reached that epoch in time, or kept no hash for it.
     lacks_epoch: bool,
 }
@@ -79,6 +82,10 @@ impl Comparison {
         self.replicas.iter().filter(|replica| replica.hash.is_err())
     }
 
+    fn is_denied(&self) -> bool {
+        self.checks_rows && self.replicas.iter().any(|replica| replica.is_denied)
+    }
+
     fn hashes(&self) -> BTreeMap<PartitionId, Vec<&str>> {
         let mut hashes = BTreeMap::<_, Vec<_>>::new();
         for replica in &self.replicas {
@@ -97,9 +104,11 @@ impl Client {
     }
 
     /// As [`Client::compare_hashes`], but each replica first checks all its stored rows against its
-    /// hash. The time that this takes does not count against `max_wait`.
+    /// hash. The time that this takes does not count against `max_wait`. Only an admin may ask
+    /// for it, so with another token this just compares the hashes: see [`Comparison::checks_rows`].
     pub async fn verify(&self, max_wait: Duration) -> Result<Comparison, Error> {
-        self.compare(max_wait, true).await
+        let comparison = self.compare(max_wait, true).await?;
+        if comparison.is_denied() { self.compare_hashes(max_wait).await } else { Ok(comparison) }
     }
 
     async fn compare(&self, max_wait: Duration, scrubs: bool) -> Result<Comparison, Error> {
@@ -113,7 +122,7 @@ impl Client {
                 deadline = Instant::now() + max_wait.max(PAUSE_BETWEEN_ROUNDS);
             }
             let settled = match &round {
-                Ok(round) if round.damaged().next().is_some() => true,
+                Ok(round) if round.damaged().next().is_some() || round.is_denied() => true,
                 Ok(round) if round.passed() || !round.mismatched().is_empty() => true,
                 Ok(round) if round.missing().all(|replica| !replica.alive) => {
                     // Only their addresses are known to be dead. Any node may know of newer ones.
@@ -160,8 +169,9 @@ impl Client {
                 let request = api::HashRequest { epoch: epoch.0, scrubbed_since };
                 let answer = within(HASH_TIMEOUT, stub.get_hash(request)).await;
                 let code = answer.as_ref().err().map(tonic::Status::code);
-                let [damaged, scrubbing] =
-                    [Code::DataLoss, Code::Aborted].map(|it| code == Some(it));
+                let [damaged, scrubbing, is_denied] =
+                    [Code::DataLoss, Code::Aborted, Code::PermissionDenied]
+                        .map(|it| code == Some(it));
                 let lacks_epoch = matches!(code, Some(Code::OutOfRange | Code::DeadlineExceeded));
                 let hash = match answer {
                     Ok(hash) if (hash.partition, hash.epoch) == (partition, epoch.0) => {
@@ -175,9 +185,19 @@ impl Client {
                 let alive = hash.is_ok()
                     || within(HASH_TIMEOUT, stub.get_status(api::StatusRequest {})).await.is_ok();
                 let partition = PartitionId(partition as u16);
-                ReplicaHash { node, partition, hash, alive, damaged, scrubbing, lacks_epoch }
+                ReplicaHash {
+                    node,
+                    partition,
+                    hash,
+                    alive,
+                    damaged,
+                    scrubbing,
+                    is_denied,
+                    lacks_epoch,
+                }
             })
         });
-        Ok(Comparison { epoch, replicas: join_all(replicas).await, topology: self.topology() })
+        let replicas = join_all(replicas).await;
+        Ok(Comparison { epoch, replicas, checks_rows: scrubs, topology: self.topology() })
     }
 }

@@ -77,12 +77,14 @@ async fn call(
         "GetStatus" => unary(request, |_| async { Ok(frontend.status(client).await) }).await,
         "GetHash" => {
             let hash = |encoded| async move {
-                frontend
-                    .hash(
-                        &client.tenancy,
-                        api::HashRequest::decode(encoded).map_err(wire::malformed)?,
-                    )
-                    .await
+                let request = api::HashRequest::decode(encoded).map_err(wire::malformed)?;
+                // A scrub takes a checkpoint and reads the whole store, and no gate charges for that.
+                if request.scrubbed_since > 0 && !client.is_admin() {
+                    return Err(Status::permission_denied(
+                        "only an admin may have the stored rows checked",
+                    ));
+                }
+                frontend.hash(&client.tenancy, request).await
             };
             unary(request, hash).await
         }

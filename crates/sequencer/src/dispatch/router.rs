@@ -248,3 +248,35 @@ impl Seen {
         is_first
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use lockstep_model::{Settings, Time, Topology, Zone, message::Relayed};
+
+    use super::*;
+
+    #[test]
+    fn a_copy_of_a_loan_that_differs_is_dropped_and_puts_its_lender_under_suspicion() {
+        let (me, topology) =
+            (NodeId::Sequencer(LaneId(0), Zone(0)), Topology { partitions: 4, lanes: 1 });
+        let mut context = Context::new(me, topology, Settings::default(), 1, Time::default());
+        let (mut seen, id) = (Seen::default(), LoanId { epoch: Epoch(1), loan: LoanNumber(0) });
+        let mut hear = |leg, owner: &str| {
+            let rows = vec![("sword".into(), Some(owner.into()))];
+            let row_set = codec::encode(&RowSet { rows, ..RowSet::default() });
+            let is_first = seen.is_first(id, leg, &row_set, &mut context);
+            let suspects = context.loopback.drain(..).map(|message| match message {
+                Message::Relay { to, body, .. } if *body == Relayed::Suspect => to,
+                other => panic!("{other:?}"),
+            });
+            (is_first, Vec::from_iter(suspects), context.counters.get(Event::CopiesDiffered))
+        };
+        let lenders = Zone::ALL.map(|zone| NodeId::Replica(topology.partition_of(b"sword"), zone));
+        assert_eq!(hear(Leg::Loans, "ann"), (true, vec![], 0));
+        assert_eq!(hear(Leg::Loans, "ann"), (false, vec![], 0));
+        assert_eq!(hear(Leg::Loans, "bob"), (false, lenders.to_vec(), 1));
+        // A return is not the work of the partition that holds its rows.
+        assert_eq!(hear(Leg::Returns, "bob"), (true, vec![], 1));
+        assert_eq!(hear(Leg::Returns, "cat"), (false, vec![], 2));
+    }
+}
