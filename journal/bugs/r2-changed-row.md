@@ -17,4 +17,27 @@ owner of a sword, while `verify` said that all replicas match (`tests/bugs/chang
 **Cost.** Four bytes a row, and a hash at each write, checkpoint and load. `verify` reads every store, and takes a checkpoint. After differing results, the partitions concerned
 serve nothing while they read their stores. They then ignore further differences for ten times as long, and 30 s at least.
 
-**What is left.** The first answer is still believed. So a missing row or a flip in the cache can give wrong answers until the second result arrives. Only waiting for two results would prevent that.
+## Rows that vanish, and bits that flip in the cache
+
+**How it showed.** With one row deleted from a replica's store and its siblings dead, a read said that the sword had no owner. A checksum travels with its row, so it cannot show that the row is gone,
+is an older version of itself, or has come back after its deletion. One flipped bit in a key during a compaction can do any of these. The cache had no checksums at all.
+
+| Option | Verdict |
+|---|---|
+| believe a result only when two replicas agree | waits for the second quickest, and still lets a lone replica answer wrongly |
+| a sum for each range of keys | ranges must be split and joined, and a read of one key must scan its range, with all its tombstones |
+| link each row to its neighbour | does not show an older version, and each insertion needs a read |
+| **a second entry for each key** | chosen: a commit reads nothing, and a state transfer does not change |
+
+**Fix.**
+- Each commit also writes a *witness* of each key, a digest of the key and its value, in a far part of the store. Every read of a key or a range must agree with the witnesses
+  (`executor/src/state/witness.rs`). That covers idempotency records and the summary too. The keys of deletions in the write buffer, which had no checksum, are now summed.
+- The cache checks each key that it compares and each value that it gives (`state/guarded.rs`). That includes tags, deleted keys and the ends of known ranges. A mismatch stops the process, and a restart replays.
+- Only an admin may ask for a scrub. Any reader could keep one running half of the time.
+
+**Tests.** `a_replica_does_not_answer_as_if_a_vanished_row_had_never_been` kills both siblings. Unit tests damage each row and witness of a store under every read, and each byte of a cached tag. The simulator removes any stored key,
+or undoes a recent write, and excuses no answer. The router's handling of a differing loan has a test.
+
+**Cost.** Twice the entries on disk, and twice the reads for a cold row. A witness takes its key and 16 bytes, so a store of tiny rows doubles. A cached row takes 8 bytes more.
+
+**Not covered.** The same damage to a row and to its witness, which takes two faults: `verify` and differing results still catch that. And memory that holds no row, as [guarantees.md](../../docs/guarantees.md#what-is-not-promised) says.

@@ -14,8 +14,10 @@ use crate::harness::{Running, Site, eventually};
 
 const VICTIM: &str = "rep-0-0";
 
+type Changes = Vec<(Vec<u8>, Option<Vec<u8>>)>;
+
 /// Starts a cluster in which the sword is Ann's, but for the victim's row, which `edit` has changed.
-fn cluster_with(edit: fn(Vec<u8>) -> Option<Vec<u8>>) -> (Running, Running, Site) {
+fn cluster_with(edit: fn(Vec<u8>, Vec<u8>) -> Changes) -> (Running, Running, Site) {
     let site = Site::new();
     let up = site.up("up --dir shop --partitions 1 --lanes 1 --port PORT");
     site.expect(0, "put sword ann");
@@ -32,7 +34,8 @@ fn cluster_with(edit: fn(Vec<u8>) -> Option<Vec<u8>>) -> (Running, Running, Site
     };
     store.scan(&[], &[0x80], &mut collect).unwrap();
     let [(key, value)] = rows.try_into().unwrap();
-    store.commit(&mut [(&key[..], edit(value).as_deref())].into_iter()).unwrap();
+    let changes = edit(key, value);
+    store.commit(&mut changes.iter().map(|(key, value)| (&key[..], value.as_deref()))).unwrap();
     drop(store);
 
     let victim = site.watch(site.command(&format!("node --dir shop --name {VICTIM}")));
@@ -40,9 +43,19 @@ fn cluster_with(edit: fn(Vec<u8>) -> Option<Vec<u8>>) -> (Running, Running, Site
     (victim, up, site)
 }
 
-fn change(mut value: Vec<u8>) -> Option<Vec<u8>> {
+fn change(key: Vec<u8>, mut value: Vec<u8>) -> Changes {
     value[2] ^= 2;
-    Some(value)
+    vec![(key, Some(value))]
+}
+
+fn vanish(key: Vec<u8>, _: Vec<u8>) -> Changes {
+    vec![(key, None)]
+}
+
+/// No single fault does this, and no read notices it.
+fn vanish_with_witness(key: Vec<u8>, _: Vec<u8>) -> Changes {
+    let witness = [&[0xf0], &key[..]].concat();
+    vec![(key, None), (witness, None)]
 }
 
 /// The owner, if a read finds one.
@@ -76,7 +89,7 @@ fn a_replica_does_not_answer_from_a_changed_row() {
 
 #[test]
 fn verify_fails_on_a_changed_or_missing_row_that_nobody_has_read() {
-    for edit in [change, |_| None] {
+    for edit in [change, vanish, vanish_with_witness] {
         let (_victim, _up, site) = cluster_with(edit);
         assert_eq!(site.json(9, "verify --timeout 120")["damaged"][0], VICTIM);
         site.expect(0, "verify --timeout 120");
@@ -86,20 +99,25 @@ fn verify_fails_on_a_changed_or_missing_row_that_nobody_has_read() {
 
 #[test]
 fn differing_results_make_the_replicas_check_their_rows() {
-    let (mut victim, _up, site) = cluster_with(|_| None);
+    let (mut victim, _up, site) = cluster_with(vanish_with_witness);
     await_words(&mut victim, &["results differed", "the stored rows hash to"], || _ = owner(&site));
     site.expect(0, "verify --timeout 120");
 }
 
 #[test]
 fn a_replica_does_not_answer_as_if_a_vanished_row_had_never_been() {
-    let (_victim, _up, site) = cluster_with(|_| None);
-    ["rep-0-1", "rep-0-2"].into_iter().for_each(|name| site.signal(name, Signal::KILL));
-    eventually(|| {
+    let (mut victim, _up, site) = cluster_with(vanish);
+    let siblings = ["rep-0-1", "rep-0-2"];
+    siblings.into_iter().for_each(|name| site.signal(name, Signal::KILL));
+    await_words(&mut victim, &["vanished"], || {
         let output = site.command("get sword --json").output().unwrap();
         let answer = String::from_utf8(output.stdout).unwrap();
-        let has_committed = answer.contains("committed");
-        assert!(!has_committed || answer.contains("ann"), "the sword has no owner");
-        has_committed
+        assert!(!answer.contains("committed") || answer.contains("ann"), "the sword has no owner");
     });
+
+    eventually(|| siblings.iter().all(|name| site.has_ended(name)));
+    let _siblings = siblings.map(|name| site.spawn(&format!("node --dir shop --name {name}")));
+    site.await_serving(VICTIM);
+    site.expect(0, "verify --timeout 120");
+    assert_eq!(owner(&site).as_deref(), Some("ann"));
 }

@@ -425,3 +425,29 @@ fn a_node_does_not_listen_beyond_loopback_without_certificates() {
         }
     }
 }
+
+#[tokio::test]
+async fn only_an_admin_can_have_the_stores_scrubbed_or_learn_the_key_of_the_state_hash() {
+    let shop = Shop::open(1);
+    let reader = shop.client(&shop.token("grafana", "--role read-only")).await;
+    let rows_checked = |flags: &str| {
+        shop.site.json(0, &format!("verify --timeout 120{flags}"))["rows_checked"].clone()
+    };
+    assert_eq!(rows_checked(" --token-file grafana"), false);
+    assert_eq!(rows_checked(""), true);
+
+    let timeout = std::time::Duration::from_secs(120);
+    assert!(reader.standings(timeout).await.is_err());
+    assert!(!shop.client(&shop.root).await.standings(timeout).await.unwrap().is_empty());
+}
+
+/// Both sums are zero, whatever the key.
+#[test]
+fn two_empty_clusters_show_different_state_hashes() {
+    let [first, second] = [(); 2].map(|()| {
+        let site = Site::new();
+        let _up = site.up("up --dir shop --partitions 1 --lanes 1 --port PORT");
+        site.json(0, "verify --timeout 120")["replicas"][0]["hash"].clone()
+    });
+    assert_ne!(first, second);
+}
