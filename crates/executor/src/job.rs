@@ -18,7 +18,7 @@ use lockstep_model::{
 use crate::{
     checkpoint::{self, Checkpoint, Summary},
     repair::{self, DigestScan, Donation, KeyRun},
-    schedule::{StoredArguments, TaskId},
+    schedule::{LoadTicket, StoredArguments, TaskId},
     state::{CheckpointNumber, LoadGroup, Loaded, Records, witness::Witnessed},
 };
 
@@ -29,7 +29,7 @@ pub struct Job(pub(crate) Work, pub(crate) HashKey);
 
 pub struct Done(pub(crate) Product);
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Urgency {
     /// Short, and a transaction is waiting for it.
     Load,
@@ -40,9 +40,22 @@ pub enum Urgency {
     Background,
 }
 
+impl Urgency {
+    /// How many such jobs the driver must be able to run at once. The replica shares those for
+    /// loads and scans between its tenants, so one that had to wait for a thread would be unfair.
+    pub const fn max_jobs(self) -> usize {
+        match self {
+            // A cloud disk takes up to half a millisecond a read, and a tenant gets half of these.
+            Urgency::Load => 32,
+            Urgency::Scan => 8,
+            Urgency::Background => 4,
+        }
+    }
+}
+
 pub(crate) enum Work {
     Restore(Settings),
-    Load(Vec<LoadGroup>, CheckpointNumber),
+    Load(Vec<LoadGroup>, LoadTicket),
     LoadArguments(TaskId, StoredArguments),
     LoadBuild(Digest),
     Checkpoint {
@@ -70,8 +83,7 @@ pub(crate) enum Work {
 
 pub(crate) enum Product {
     Restored(Option<Box<(Summary, Records)>>),
-    /// With the bytes that were reserved for them.
-    Loaded(Vec<Loaded>, CheckpointNumber, usize),
+    Loaded(Vec<Loaded>, LoadTicket),
     ArgumentsLoaded(TaskId, Op),
     BuildLoaded(Digest, Bytes),
     Checkpointed {
@@ -94,10 +106,8 @@ pub(crate) enum Product {
 impl Job {
     pub fn urgency(&self) -> Urgency {
         match &self.0 {
-            Work::Load(groups, _) if groups.iter().any(LoadGroup::has_scan) => Urgency::Scan,
-            Work::Load(..) | Work::LoadArguments(..) | Work::LoadBuild(_) | Work::Restore(_) => {
-                Urgency::Load
-            }
+            Work::Load(_, ticket) => ticket.queue.urgency,
+            Work::LoadArguments(..) | Work::LoadBuild(_) | Work::Restore(_) => Urgency::Load,
             _ => Urgency::Background,
         }
     }
@@ -109,14 +119,13 @@ impl Job {
             Work::Restore(settings) => {
                 Product::Restored(checkpoint::restore(&**store, &settings)?.map(Box::new))
             }
-            Work::Load(groups, started) => {
-                let reserved_bytes = groups.iter().map(LoadGroup::max_bytes).sum();
+            Work::Load(groups, ticket) => {
                 let load = |view: &dyn View| -> Result<Vec<Loaded>, Fault> {
                     groups.iter().flat_map(|group| group.clone().run(view)).collect()
                 };
                 // A checkpoint may have landed between a row and its witness.
                 let loaded = load(&**store).or_else(|_| load(&*store.clone().snapshot()))?;
-                Product::Loaded(loaded, started, reserved_bytes)
+                Product::Loaded(loaded, ticket)
             }
             Work::LoadArguments(task, stored) => {
                 Product::ArgumentsLoaded(task, stored.load(&**store)?)

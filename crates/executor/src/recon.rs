@@ -174,6 +174,7 @@ mod tests {
             known,
             touched,
             ran_out: false,
+            tenant: Default::default(),
             trip: Default::default(),
         };
         let topology = Topology { partitions: 1, lanes: 1 };
@@ -191,9 +192,19 @@ mod tests {
 
         // This one is cold, so a query that went on gathering would ask for a load.
         touched.push(Access::read("{b}").as_prefix());
-        let (hop, module, procedure, args, known, ran_out, trip) = Default::default();
-        let mut recon_query =
-            ReconQuery { hop, allowance, module, procedure, args, known, touched, ran_out, trip };
+        let (hop, tenant, module, procedure, args, known, ran_out, trip) = Default::default();
+        let mut recon_query = ReconQuery {
+            hop,
+            tenant,
+            allowance,
+            module,
+            procedure,
+            args,
+            known,
+            touched,
+            ran_out,
+            trip,
+        };
         let topology = Topology { partitions: 1, lanes: 1 };
         advance(&mut recon_query, &mut state, topology, PartitionId(0), &mut NoProcedures).unwrap();
         recon_query

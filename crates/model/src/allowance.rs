@@ -31,6 +31,8 @@ pub struct Size {
 impl Allowance {
     /// 16 rows, 8 KiB and about 16,000 fuel, which is four times what a trade needs.
     pub const MIN: Allowance = Allowance(0);
+    /// About a millisecond of fuel, or half a megabyte. No request gets more without paying for it.
+    pub const MAX_GENEROUS: Allowance = Allowance(6);
     /// The limits themselves. A run that passes these aborts.
     pub const FULL: Allowance = Allowance(10);
 

@@ -52,6 +52,7 @@ pub enum Event {
     ThrottledStuck,
     ThrottledSentLogFull,
     ThrottledRecordQuota,
+    ThrottledDiskShare,
     ThrottledBusyCatalog,
     /// A request was refused because its flow had no room at a gate.
     PartitionGateFull,

@@ -438,7 +438,7 @@ pub struct Standing {
 }
 
 /// A tenant's cheap requests, or its expensive ones. Memory is shared between payers.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Payer {
     pub tenant: Tenant,
     pub heavy: bool,
@@ -470,6 +470,8 @@ pub enum HealthIssue {
         full: Vec<(PartitionId, Payer)>,
         /// These tenants have used up their quota of records. [`Tenant::ANYONE`] stands for all.
         over_quota: Vec<Tenant>,
+        /// The loads of these payers have long been queueing for the disk.
+        over_disk_share: Vec<Payer>,
     },
 }
 
@@ -608,6 +610,7 @@ pub struct Fragment {
 pub struct ReconQuery {
     /// Names this hop of the trip.
     pub hop: u64,
+    pub tenant: Tenant,
     /// Bounds each run, and all the rows that the reconnaissance query carries.
     pub allowance: Allowance,
     pub module: Blob,
@@ -865,6 +868,14 @@ impl Claim {
     }
 }
 
+impl Payer {
+    /// Who pays for the loads of a run with this allowance. It is heavy only if its gateway is sure
+    /// to think so too.
+    pub fn of_loads(tenant: Tenant, allowance: Allowance) -> Payer {
+        Payer { tenant, heavy: allowance > Allowance::MAX_GENEROUS }
+    }
+}
+
 impl HealthIssue {
     /// Whether the replica can take no request at all.
     pub fn stops_all(&self) -> bool {
@@ -881,7 +892,9 @@ impl HealthIssue {
     ) -> Option<HealthIssue> {
         let severity = |report: &Option<&HealthIssue>| {
             report.map(|health_issue| match health_issue {
-                HealthIssue::Partial { stuck, full, .. } => (full.len(), stuck.size()),
+                HealthIssue::Partial { stuck, full, over_disk_share, .. } => {
+                    (full.len() + over_disk_share.len(), stuck.size())
+                }
                 HealthIssue::Behind => (usize::MAX, 0),
                 HealthIssue::Draining => (usize::MAX, 1),
                 HealthIssue::Unavailable => (usize::MAX, 2),
@@ -898,6 +911,7 @@ impl HealthIssue {
                         has_stopped: false,
                         full: Vec::new(),
                         over_quota: Vec::new(),
+                        over_disk_share: Vec::new(),
                     })
             {
                 over_quota.extend(theirs);

@@ -7,7 +7,10 @@
 //! A key that is declared only for deposits has no row here, even if its value is at hand. So
 //! nothing that a transaction does, not even passing a limit, depends on that value.
 
-use std::{collections::BTreeMap, ops::Bound};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Bound,
+};
 
 use crate::{
     Abort, AbortCode, Allowance, Amount, Blob, Row, Size, Topology, blob, deposit,
@@ -37,7 +40,7 @@ pub type Change = (Blob, Option<Blob>);
 
 #[derive(Debug, Default)]
 pub struct Workspace {
-    /// Sorted by key. Every key that may be read has one, whether it exists or not.
+    /// Sorted by key. Every declared key has one, unless it is absent and lies within a declared prefix.
     cells: Vec<Cell>,
     /// Written keys that have no cell, which a prefix or reconnaissance allows.
     created: BTreeMap<Blob, Option<Blob>>,
@@ -45,6 +48,8 @@ pub struct Workspace {
     deposits: Vec<(Blob, Option<Amount>)>,
     readable: Prefixes,
     writable: Prefixes,
+    /// Keys that are declared as written, and have no cell.
+    writable_keys: BTreeSet<Blob>,
     allowance: Allowance,
     read: Size,
     written: Size,
@@ -77,6 +82,7 @@ impl Workspace {
         self.discard_changes();
         self.readable.0.clear();
         self.writable.0.clear();
+        self.writable_keys.clear();
         self.allowance = allowance;
         (self.read, self.written, self.returned_bytes, self.fuel, self.overhead_fuel) =
             Default::default();
@@ -186,6 +192,10 @@ impl Workspace {
         };
         match at {
             Ok(at) => self.cells[at].writable |= access.is_write(),
+            // Its cell would go among the prefix's rows, and move all the later ones.
+            Err(_) if value.is_none() && self.readable.covers(&access.key) => {
+                self.writable_keys.extend(access.is_write().then(|| access.key.clone()));
+            }
             Err(at) => {
                 if let Some(value) = &value {
                     self.read.add(&access.key, value);
@@ -295,7 +305,9 @@ impl Workspace {
 
     #[inline]
     fn may_write(&self, found: Option<usize>, key: &[u8]) -> bool {
-        found.is_some_and(|at| self.cells[at].writable) || self.writable.covers(key)
+        found.is_some_and(|at| self.cells[at].writable)
+            || self.writable.covers(key)
+            || self.writable_keys.contains(key)
     }
 
     #[inline]
@@ -551,6 +563,23 @@ mod tests {
         let mut many = (0..20).map(|number| Access::deposit(number.to_string())).collect();
         Access::normalize(&mut many);
         assert_eq!(many.iter().filter(|it| it.is_write()).count(), 20 - limits::DEPOSIT_KEYS);
+    }
+
+    /// Each would otherwise be inserted before all the prefix's rows, which takes quadratic time.
+    #[test]
+    fn absent_keys_within_a_prefix_take_no_cells_and_keep_their_rights() {
+        let mut workspace = Workspace::default();
+        workspace.declare_prefix(&Access::read("{a}/").as_prefix(), [("{a}/z".into(), "1".into())]);
+        workspace.declare_key(&Access::read("{a}/read"), None);
+        workspace.declare_key(&Access::write("{a}/written"), None);
+        assert_eq!(workspace.cells.len(), 1);
+        assert_eq!(workspace.get(b"{a}/read"), Ok(None));
+        assert!(workspace.set(b"{a}/read", None).is_err());
+        assert_eq!(workspace.add(b"{a}/written", 2), Ok(2));
+        assert!(workspace.changes().eq([(&"{a}/written".into(), Some(&"2".into()))]));
+
+        workspace.reset(Allowance::FULL);
+        assert!(workspace.set(b"{a}/written", None).is_err());
     }
 
     #[test]

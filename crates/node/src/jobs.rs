@@ -1,5 +1,5 @@
 //! Threads for a replica's disk work. Hundreds of replicas may share a machine, so a thread is
-//! started only when all the others are busy, and short jobs travel in chunks, both ways.
+//! started only when all the others are busy.
 //!
 //! The queue's bound is the core's own, which limits the jobs it has outstanding.
 
@@ -13,31 +13,30 @@ use std::{
 
 use crossbeam_channel::{Receiver, Sender};
 
+use lockstep_executor::Urgency;
 use lockstep_platform::{reactor::Inbox, threads};
 
 #[derive(Clone, Copy)]
 pub struct Kind {
     name: &'static str,
     max_threads: usize,
-    chunk_jobs: usize,
     /// Added to the process's own.
     niceness: i32,
 }
 
-/// A cloud disk takes up to half a millisecond a read, so 10,000 a second need several in flight.
-pub const LOADS: Kind = Kind { name: "load", max_threads: 8, chunk_jobs: 8, niceness: 0 };
-pub const SCANS: Kind = Kind { name: "scan", max_threads: 4, chunk_jobs: 4, niceness: 10 };
+pub const LOADS: Kind = Kind { name: "load", max_threads: Urgency::Load.max_jobs(), niceness: 0 };
+pub const SCANS: Kind = Kind { name: "scan", max_threads: Urgency::Scan.max_jobs(), niceness: 10 };
 pub const BACKGROUND: Kind =
-    Kind { name: "background", max_threads: 4, chunk_jobs: 1, niceness: 10 };
+    Kind { name: "background", max_threads: Urgency::Background.max_jobs(), niceness: 10 };
 
 /// Dropping it abandons the queue and waits for the running jobs, which releases the store.
 pub struct Pool<Job, Done> {
     kind: Kind,
     work: Arc<dyn Fn(Job) -> Done + Send + Sync>,
-    finished: Arc<Inbox<Vec<Done>>>,
-    sender: Option<Sender<Vec<Job>>>,
-    queue: Receiver<Vec<Job>>,
-    unfinished_chunks: Arc<AtomicUsize>,
+    finished: Arc<Inbox<Done>>,
+    sender: Option<Sender<Job>>,
+    queue: Receiver<Job>,
+    unfinished_jobs: Arc<AtomicUsize>,
     threads: Vec<JoinHandle<()>>,
 }
 
@@ -45,24 +44,22 @@ impl<Job: Send + 'static, Done: Send + 'static> Pool<Job, Done> {
     pub fn new(
         kind: Kind,
         work: impl Fn(Job) -> Done + Send + Sync + 'static,
-        finished: Arc<Inbox<Vec<Done>>>,
+        finished: Arc<Inbox<Done>>,
     ) -> Self {
         let (sender, queue) = crossbeam_channel::unbounded();
-        let (work, sender, unfinished_chunks) = (Arc::new(work), Some(sender), Arc::default());
-        Pool { kind, work, finished, sender, queue, unfinished_chunks, threads: Vec::new() }
+        let (work, sender, unfinished_jobs) = (Arc::new(work), Some(sender), Arc::default());
+        Pool { kind, work, finished, sender, queue, unfinished_jobs, threads: Vec::new() }
     }
 
     pub fn run(&mut self, jobs: Vec<Job>) {
-        let mut jobs = jobs.into_iter();
-        while jobs.len() > 0 {
-            let busy = self.unfinished_chunks.fetch_add(1, Relaxed);
+        for job in jobs {
+            let busy = self.unfinished_jobs.fetch_add(1, Relaxed);
             if busy >= self.threads.len() && self.threads.len() < self.kind.max_threads {
                 self.start_thread();
             }
-            let chunk = jobs.by_ref().take(self.kind.chunk_jobs).collect();
             self.sender
                 .as_ref()
-                .and_then(|sender| sender.send(chunk).ok())
+                .and_then(|sender| sender.send(job).ok())
                 .expect("both ends are here");
         }
     }
@@ -70,13 +67,13 @@ impl<Job: Send + 'static, Done: Send + 'static> Pool<Job, Done> {
     fn start_thread(&mut self) {
         let (queue, work, finished) =
             (self.queue.clone(), self.work.clone(), self.finished.clone());
-        let (unfinished_chunks, niceness) = (self.unfinished_chunks.clone(), self.kind.niceness);
+        let (unfinished_jobs, niceness) = (self.unfinished_jobs.clone(), self.kind.niceness);
         self.threads.push(threads::spawn(self.kind.name, move || {
             // On Linux this changes the calling thread alone.
             _ = rustix::process::nice(niceness);
-            for chunk in queue {
-                let done = chunk.into_iter().map(&*work).collect();
-                unfinished_chunks.fetch_sub(1, Relaxed);
+            for job in queue {
+                let done = work(job);
+                unfinished_jobs.fetch_sub(1, Relaxed);
                 finished.post(done);
             }
         }));

@@ -45,7 +45,7 @@ pub fn run(node: &mut Node, inspected: &mut Option<Epoch>) -> Result<(), NodeErr
         let now = transport.receive(reactor, deadline, |now, from, message| {
             core.receive(now, from, message);
         })?;
-        for done in finished.take().into_iter().flatten() {
+        for done in finished.take() {
             core.finished(now, done?);
         }
         for command in commands.take_turn() {

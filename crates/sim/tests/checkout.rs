@@ -673,3 +673,26 @@ fn a_call_that_times_out_in_line_is_told_of_an_overload_only_if_there_is_one() {
     (0..50).for_each(|_| _ = send(&mut world, OTHER, FAR, wider()));
     assert_eq!(refusal(&mut world, 30 * MS), "overloaded");
 }
+
+/// Each trade is of a player who is not in the cache, and the flood names those players' tags too.
+#[test]
+fn checkout_does_not_wait_for_the_loads_of_another_token_which_is_held_back_instead() {
+    let mut world = quiet(TOPOLOGY, |_| {});
+    for replica in TOPOLOGY.replicas() {
+        world.slow_down(replica, Slowness::Disk(30 * MS), 10 * SECOND);
+    }
+    let mut reads = Vec::new();
+    let flood = |world: &mut World, millis| {
+        if millis % 20 == 0 {
+            let unknown = (0..1500).map(|number| format!("{{archive{millis}-{number}}}"));
+            let players = (millis + 20..millis + 40).map(|it| format!("{{player{it}}}/other"));
+            let keys = unknown.chain(players).map(Access::read);
+            reads.push(send(world, OTHER, VIA, read(keys.collect())));
+        }
+    };
+    assert!(checkout(&mut world, 1200, flood) < 100 * MS);
+    assert!(count(&world, Event::ThrottledDiskShare) > 0);
+    assert!(any_was_refused(&world, &reads, |it| *it == Refusal::Overloaded));
+    let has_run = |&it: &_| matches!(world.answer(it), Some(Answer::Decided(_, Ok(_))));
+    assert!(reads.iter().any(has_run));
+}

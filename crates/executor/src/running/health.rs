@@ -102,12 +102,17 @@ impl Running {
         let records = records.quota_use(&context.record_shares);
         let records = records.filter(|&(_, percent)| percent >= 100 && !defers);
         let over_quota: Vec<_> = records.map(|(tenant, _)| tenant).collect();
-        let is_troubled = !stuck.is_empty() || !full.is_empty() || !over_quota.is_empty();
+        let over_disk_share = self.scheduler.over_disk_share(now);
+        let is_troubled = !over_disk_share.is_empty()
+            || !stuck.is_empty()
+            || !full.is_empty()
+            || !over_quota.is_empty();
         is_troubled.then(|| HealthIssue::Partial {
             stuck: stuck.into(),
             has_stopped,
             full,
             over_quota,
+            over_disk_share,
         })
     }
 

@@ -16,7 +16,7 @@ use std::collections::VecDeque;
 
 use lockstep_model::{
     Epoch, Event, NodeId, Pull, Time, Zone,
-    message::{Leg, Message, ReconQuery, Relayed, RowSetRun, RowSets, Up, Watermark},
+    message::{Leg, Message, Payer, ReconQuery, Relayed, RowSetRun, RowSets, Up, Watermark},
     slice::LoanId,
     store::Fault,
 };
@@ -130,10 +130,9 @@ impl Running {
 
     pub fn finished(&mut self, product: Product, context: &mut Context) {
         match product {
-            Product::Loaded(loaded, started, reserved_bytes) => {
+            Product::Loaded(loaded, ticket) => {
                 context.counters.add(Event::Loaded, loaded.len());
-                self.pace_meter.loads.pop_front();
-                self.scheduler.loaded(loaded, started, reserved_bytes);
+                self.scheduler.loaded(loaded, ticket);
             }
             Product::ArgumentsLoaded(task, op) => self.scheduler.arguments_loaded(task, op),
             Product::BuildLoaded(digest, code) => {
@@ -302,7 +301,8 @@ impl Running {
                     self.relay(to, to.zone(), Relayed::ReconQuery(recon_query), context);
                 }
                 Err(loads) => {
-                    self.scheduler.request(loads, None);
+                    let payer = Payer::of_loads(recon_query.tenant, recon_query.allowance);
+                    self.scheduler.request(loads, payer, None);
                     self.recon_queries.push_back((to, came, recon_query));
                 }
             }
@@ -422,13 +422,8 @@ impl Running {
         for digest in self.scheduler.state_mut().catalog.take_build_loads() {
             context.start(Work::LoadBuild(digest));
         }
-        if let Some((loads, started)) = self.scheduler.take_loads() {
-            let (scans, loads): (Vec<_>, Vec<_>) = loads.into_iter().partition(|it| it.has_scan());
-            for loads in loads.chunks(context.tuning.executor.loads_per_job).chain(scans.chunks(1))
-            {
-                self.pace_meter.loads.push_back(context.now);
-                context.start(Work::Load(loads.to_vec(), started));
-            }
+        for (groups, ticket) in self.scheduler.take_loads(context.now) {
+            context.start(Work::Load(groups, ticket));
         }
         if let Some((task, stored)) = self.scheduler.take_argument_load() {
             context.start(Work::LoadArguments(task, stored));

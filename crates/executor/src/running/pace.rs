@@ -8,9 +8,9 @@
 //! include waits for loans and locks, which admitting less would not shorten. But a wait for the
 //! processor cannot have begun before the replica last had nothing to do. Nor can new work have to
 //! wait for more than is left: the last of a backlog has waited longest, just when the gate should open.
-//! If loads from the disk are taking longer, their wait is reported instead.
+//! A wait for the disk is left out, since it is one tenant's and this slows them all.
 
-use std::{collections::VecDeque, time::Duration};
+use std::time::Duration;
 
 use lockstep_model::{Time, message::Pace};
 
@@ -26,8 +26,6 @@ const WAIT_WHEN_FULL: Duration = Duration::from_millis(200);
 
 pub struct PaceMeter {
     busy_since: Option<Time>,
-    /// When each unfinished job of loads began. They finish in about that order.
-    pub loads: VecDeque<Time>,
     /// Of the turn that the driver has yet to time.
     turn_work: u32,
     /// Fading totals.
@@ -39,7 +37,7 @@ impl PaceMeter {
     pub fn new() -> PaceMeter {
         let busy_ns = MEMORY.as_nanos() as f32 / 10.0;
         let work = busy_ns / Pace::PARTITION.unit_ns as f32;
-        PaceMeter { busy_since: None, loads: VecDeque::new(), turn_work: 0, work, busy_ns }
+        PaceMeter { busy_since: None, turn_work: 0, work, busy_ns }
     }
 
     /// `age` is that of the turn's oldest transaction, and `pressure` is the scheduler's. `work_left`
@@ -48,7 +46,6 @@ impl PaceMeter {
         let pace = Pace { wait_us: 0, unit_ns: (self.busy_ns / self.work) as u32 };
         let wait = age.min(now - self.busy_since.unwrap_or(now));
         let wait = work_left.map_or(wait, |work| wait.min(pace.time_for(work)));
-        let wait = wait.max(now - *self.loads.front().unwrap_or(&now));
         let wait = wait.max(WAIT_WHEN_FULL.mul_f32(pressure));
         pace.with_wait(wait)
     }

@@ -32,7 +32,8 @@
 //! - Replicas may merge differently, so nothing that they send depends on it.
 
 use lockstep_model::{
-    Allowance, Amount, Blob, Counters, Epoch, Event, LogTime, Size, StateHash, Time, deposit,
+    Allowance, Amount, Blob, Counters, Epoch, Event, LogTime, Size, StateHash, Tenant, Time,
+    deposit,
     slice::{LoanId, Pooling, Slice},
     tag_of,
     txn::Access,
@@ -63,6 +64,9 @@ pub struct Sum {
     prefix_requests: u64,
     #[serde(skip)]
     pub has_ration: bool,
+    /// That of its latest depositor, which pays for loading its row.
+    #[serde(skip)]
+    pub tenant: Tenant,
 }
 
 impl Sum {
@@ -96,6 +100,7 @@ impl Scheduler {
     ) {
         let Task { epoch, time, .. } = self.tasks[depositor.0].task;
         let id = self.last_sum(key, (epoch, time), now, counters);
+        self.sum(id).tenant = self.tasks[depositor.0].task.payer().tenant;
         self.sum(id).awaited += 1;
         self.tasks[depositor.0].sums.push(id);
     }
@@ -133,6 +138,7 @@ impl Scheduler {
                 cache.write(&key, Some(&value), &mut change);
             } else {
                 let id = self.last_sum(key, (ran.epoch, ran.time), turn.now, turn.counters);
+                self.sum(id).tenant = ran.payer().tenant;
                 self.sum(id).add(Some(amount));
                 self.wake_sum(id);
             }
@@ -214,7 +220,14 @@ impl Scheduler {
             return id;
         }
         let access = Access::deposit(key);
-        let sum = Sum { access, amount: None, awaited: 0, prefix_requests, has_ration: false };
+        let sum = Sum {
+            access,
+            amount: None,
+            awaited: 0,
+            prefix_requests,
+            has_ration: false,
+            tenant: Tenant::ANYONE,
+        };
         self.hash_history.begin_sum(epoch);
         let task = Task { epoch, time, duty: Duty::Deposit(sum) };
         self.enqueue(task, Sent::Nothing, now, false, counters)

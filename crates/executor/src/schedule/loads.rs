@@ -1,82 +1,180 @@
-//! Gets a task's rows into memory by the time its turn comes.
+//! Gets a task's rows into memory by the time its turn comes, and shares the disk between tenants.
 //!
 //! A task that waited for the disk while it held its locks would delay every task behind it. So a
-//! cold row is requested as soon as its task is queued, once however many tasks want it, and the
-//! row is not evicted while it is locked.
+//! cold row is requested as soon as its task is queued, and the row is not evicted while it is locked.
 //!
-//! A load cannot know its size beforehand, so it reserves the most that it may read. Further loads
-//! wait while the replica's budget for loads is taken. When no load is outstanding, no bytes are
-//! reserved.
+//! No allowance can pay for a load, because replicas differ in what is cold, and a scan may step over
+//! any number of deleted rows. So each [`Payer`] has its own queues, and a queue may take only as much as is
+//! left free, of the jobs and of the bytes: half if it is alone, and a quarter beside one that has its
+//! half. A payer whose queue stays long is reported to the sequencers, which hold back its requests.
+//!
+//! A load cannot know its size beforehand, so it reserves the most that it may read.
+//!
+//! Invariants: a task waits only for loads of its own payer, even if another has asked for the same.
+//! When no load is outstanding, no bytes are reserved.
 
-use std::collections::{VecDeque, hash_map::Entry};
+use std::collections::{BTreeMap, VecDeque, hash_map::Entry};
 
 use bytes::Bytes;
-use lockstep_model::{Counters, Digest, HashMap};
+use lockstep_model::{Counters, Digest, HashMap, Time, message::Payer, tuning::ExecutorTuning};
 
 use super::{Scheduler, Task, TaskId, locks::Kind};
-use crate::state::{CheckpointNumber, Load, LoadGroup, Loaded, State};
+use crate::{
+    job::Urgency,
+    state::{CheckpointNumber, Load, LoadGroup, Loaded, State},
+};
 
 #[derive(Default)]
 pub struct Loads {
     /// Loads that are running or queued, and the tasks that wait for each.
-    waiters: HashMap<Load, Vec<TaskId>>,
-    queued: VecDeque<LoadGroup>,
+    waiters: HashMap<(Payer, Load), Vec<TaskId>>,
+    /// Only those with loads that are running or queued.
+    queues: BTreeMap<QueueId, Queue>,
+    /// Of all queues together.
     reserved_bytes: usize,
+    started_jobs: u64,
     /// Tasks whose module's code is being loaded.
     pub awaiting_code: Vec<TaskId>,
 }
 
+/// A payer's scans queue apart from its other loads, which they must not hold up.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct QueueId {
+    pub urgency: Urgency,
+    payer: Payer,
+}
+
+#[derive(Default)]
+struct Queue {
+    groups: VecDeque<LoadGroup>,
+    /// Since when some of them have always had to wait.
+    waiting_since: Option<Time>,
+    running_jobs: usize,
+    reserved_bytes: usize,
+    /// The number of its latest job, among those of all queues.
+    latest_job: u64,
+}
+
+/// What a job of loads holds until it has finished.
+#[derive(Clone, Copy)]
+pub struct LoadTicket {
+    pub queue: QueueId,
+    reserved_bytes: usize,
+    started: CheckpointNumber,
+}
+
+impl Loads {
+    fn queue(&mut self, payer: Payer, group: &LoadGroup) -> &mut VecDeque<LoadGroup> {
+        let urgency = if group.has_scan() { Urgency::Scan } else { Urgency::Load };
+        &mut self.queues.entry(QueueId { urgency, payer }).or_default().groups
+    }
+
+    /// The queue's next job, with the bytes that it reserves, if the queue has room for one.
+    fn take_job(
+        &mut self,
+        id: QueueId,
+        load_bytes: usize,
+        tuning: &ExecutorTuning,
+    ) -> Option<(Vec<LoadGroup>, usize)> {
+        let alike = self.queues.iter().filter(|(other, _)| other.urgency == id.urgency);
+        let free_jobs = id.urgency.max_jobs() - alike.map(|(_, it)| it.running_jobs).sum::<usize>();
+        let queue = self.queues.get_mut(&id).filter(|queue| queue.running_jobs < free_jobs)?;
+        let max_groups = if id.urgency == Urgency::Scan { 1 } else { tuning.loads_per_job };
+        let (mut groups, mut bytes) = (Vec::new(), 0);
+        while groups.len() < max_groups
+            && let Some(group) = queue.groups.pop_front_if(|group| {
+                let (own, all) = (queue.reserved_bytes + bytes, self.reserved_bytes + bytes);
+                // One large load can take all the bytes, so each queue has a few of its own.
+                own + all < load_bytes || own + group.max_bytes() <= load_bytes / OWN_BYTES_DIVISOR
+            })
+        {
+            bytes += group.max_bytes();
+            groups.push(group);
+        }
+        if groups.is_empty() {
+            return None;
+        }
+        self.started_jobs += 1;
+        self.reserved_bytes += bytes;
+        queue.reserved_bytes += bytes;
+        (queue.running_jobs, queue.latest_job) = (queue.running_jobs + 1, self.started_jobs);
+        Some((groups, bytes))
+    }
+}
+
+/// At most 40 queues have a running job, so their own bytes add up to less than the share.
+const OWN_BYTES_DIVISOR: usize = 64;
+
 impl Scheduler {
     /// Makes sure that these loads are under way. A `waiter` is woken once the first has finished.
-    pub fn request(&mut self, LoadGroup { loads, allowance }: LoadGroup, waiter: Option<TaskId>) {
-        let Loads { waiters, queued, .. } = &mut self.loads;
-        let (mut group, mut waiter) = (LoadGroup { loads: Vec::new(), allowance }, waiter);
+    pub fn request(&mut self, wanted: LoadGroup, payer: Payer, mut waiter: Option<TaskId>) {
+        let LoadGroup { loads, allowance } = wanted;
+        let mut group = LoadGroup { loads: Vec::new(), allowance };
         for load in loads {
-            let entry = waiters.entry(load);
-            if let Entry::Vacant(new) = &entry {
-                match new.key().clone() {
-                    // These are small, and can run side by side.
-                    tag @ Load::Tag(_) => {
-                        queued.push_back(LoadGroup { loads: vec![tag], allowance })
-                    }
-                    load => group.loads.push(load),
-                }
-            }
+            let entry = self.loads.waiters.entry((payer, load.clone()));
+            let is_new = matches!(entry, Entry::Vacant(_));
             entry.or_default().extend(waiter.take());
+            match load {
+                _ if !is_new => {}
+                // These are small, and can run side by side.
+                Load::Tag(_) => {
+                    let alone = LoadGroup { loads: vec![load], allowance };
+                    self.loads.queue(payer, &alone).push_back(alone)
+                }
+                _ => group.loads.push(load),
+            }
         }
         // Its task has rows locked in the cache already, so it goes before any that would add more.
         if !group.loads.is_empty() {
-            queued.push_front(group);
+            self.loads.queue(payer, &group).push_front(group);
         }
     }
 
-    /// The loads that can start now.
-    pub fn take_loads(&mut self) -> Option<(Vec<LoadGroup>, CheckpointNumber)> {
-        let Loads { queued, reserved_bytes, .. } = &mut self.loads;
-        let mut groups = Vec::new();
-        while let Some(group) = queued.pop_front_if(|_| *reserved_bytes < self.memory.load_bytes) {
-            *reserved_bytes += group.max_bytes();
-            groups.push(group);
+    /// The jobs that can start now. The queue that has gone longest without one comes first.
+    pub fn take_loads(&mut self, now: Time) -> Vec<(Vec<LoadGroup>, LoadTicket)> {
+        let Scheduler { loads, memory, tuning, performer, .. } = self;
+        let mut ids = Vec::from_iter(loads.queues.keys().copied());
+        ids.sort_by_key(|id| loads.queues[id].latest_job);
+        let mut jobs = Vec::new();
+        for id in ids {
+            while let Some((groups, reserved_bytes)) = loads.take_job(id, memory.load_bytes, tuning)
+            {
+                let count = groups.iter().map(|group| group.loads.len()).sum();
+                let started = performer.state.cache.start_loads(count);
+                jobs.push((groups, LoadTicket { queue: id, reserved_bytes, started }));
+            }
+            let queue = loads.queues.get_mut(&id).expect("it was listed");
+            queue.waiting_since = queue.groups.front().map(|_| queue.waiting_since.unwrap_or(now));
         }
-        let count = groups.iter().map(|group| group.loads.len()).sum();
-        (count > 0).then(|| (groups, self.performer.state.cache.start_loads(count)))
+        jobs
     }
 
-    pub fn loaded(
-        &mut self,
-        loaded: Vec<Loaded>,
-        started: CheckpointNumber,
-        reserved_bytes: usize,
-    ) {
-        self.loads.reserved_bytes -= reserved_bytes;
+    pub fn loaded(&mut self, loaded: Vec<Loaded>, ticket: LoadTicket) {
+        let queue = self.loads.queues.get_mut(&ticket.queue).expect("it has a running job");
+        queue.running_jobs -= 1;
+        queue.reserved_bytes -= ticket.reserved_bytes;
+        self.loads.reserved_bytes -= ticket.reserved_bytes;
+        if queue.running_jobs == 0 && queue.groups.is_empty() {
+            self.loads.queues.remove(&ticket.queue);
+        }
         for loaded in loaded {
-            let waiters = self.loads.waiters.remove(&loaded.load);
+            let waiters = self.loads.waiters.remove(&(ticket.queue.payer, loaded.load.clone()));
             self.ready.extend(waiters.expect("the load was requested"));
-            self.performer.state.cache.fill(loaded, started);
+            self.performer.state.cache.fill(loaded, ticket.started);
         }
         if self.loads.waiters.is_empty() {
             assert_eq!(self.loads.reserved_bytes, 0, "a finished load still reserves bytes");
         }
+    }
+
+    /// The payers that have long wanted more of the disk than their share, ascending.
+    pub fn over_disk_share(&self, now: Time) -> Vec<Payer> {
+        let is_long = |since: Time| now - since > self.tuning.max_load_backlog;
+        let long = self.loads.queues.iter().filter(|(_, it)| it.waiting_since.is_some_and(is_long));
+        let mut payers = Vec::from_iter(long.map(|(id, _)| id.payer));
+        payers.sort_unstable();
+        payers.dedup();
+        payers
     }
 
     /// Wakes every task that awaits code. One that needs another build waits again.
@@ -115,7 +213,46 @@ impl Scheduler {
             let deposits = task.deposit_keys();
             let read = task.own_accesses().filter(|it| deposits.binary_search(&it.key).is_err());
             let cold = state.cold_rows(None, read, task.allowance());
-            self.request(cold, None);
+            self.request(cold, task.payer(), None);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use lockstep_model::{Allowance, Tenant};
+
+    use super::*;
+    use crate::context::default_tuning;
+
+    /// Queues many of the load, and gives the number of jobs that start. None of them ever ends.
+    fn start(loads: &mut Loads, tenant: u32, load: Load, load_bytes: usize) -> usize {
+        let payer = Payer { tenant: Tenant(tenant), heavy: false };
+        let group = LoadGroup { loads: vec![load], allowance: Allowance::FULL };
+        loads.queue(payer, &group).extend(vec![group.clone(); 1000]);
+        let urgency = if group.has_scan() { Urgency::Scan } else { Urgency::Load };
+        let take = || loads.take_job(QueueId { urgency, payer }, load_bytes, &default_tuning());
+        std::iter::from_fn(take).count()
+    }
+
+    fn scan() -> Load {
+        Load::Prefix { prefix: "{shop}/".into(), from: "{shop}/".into() }
+    }
+
+    #[test]
+    fn a_payer_takes_half_of_the_jobs_that_the_others_have_left() {
+        let mut loads = Loads::default();
+        let mut start =
+            |load: Load| [1, 2, 3].map(|it| start(&mut loads, it, load.clone(), 1 << 30));
+        assert_eq!(start(scan()), [4, 2, 1]);
+        assert_eq!(start(Load::Tag("shop".into())), [16, 8, 4]);
+    }
+
+    #[test]
+    fn scans_that_have_reserved_all_the_bytes_do_not_stop_small_loads() {
+        let (mut loads, load_bytes) = (Loads::default(), Allowance::FULL.bytes());
+        assert_eq!(start(&mut loads, 1, scan(), load_bytes), 1);
+        assert!(start(&mut loads, 2, Load::Tag("ann".into()), load_bytes) > 0);
+        assert!(loads.reserved_bytes < 2 * load_bytes);
     }
 }

@@ -36,6 +36,7 @@ use arguments::Arguments;
 pub use arguments::{ArgumentChanges, StoredArguments};
 pub use deposits::{Amounts, Sum};
 pub use hash_history::{HashHistory, NoHash, Sums};
+pub use loads::LoadTicket;
 use loads::Loads;
 use locks::{Blocked, Claims, Kind, Locks};
 use lockstep_model::{
@@ -383,7 +384,9 @@ impl Scheduler {
             match attempt {
                 Ok(change) => self.finish(id, change, turn),
                 Err(Need::RowSet(row_set)) => self.await_row_set(id, row_set),
-                Err(Need::Load(loads)) => self.request(loads, Some(id)),
+                Err(Need::Load(loads)) => {
+                    self.request(loads, self.tasks[id.0].task.payer(), Some(id))
+                }
                 Err(Need::SentLogRoom(to, payer)) => {
                     turn.counters.count(Event::AwaitedSentLog);
                     // The room may depend on an older task that needs the booking.

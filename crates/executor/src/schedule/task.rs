@@ -14,6 +14,7 @@ use bytes::Buf;
 use lockstep_model::{
     Allowance, Blob, Digest, Epoch, LogTime, blob, codec, limits,
     log::Section,
+    message::Payer,
     slice::{Borrowing, Envelope, Lend, LoanId, LoanNumber, LoanUse, Round, Slice},
     tag_of,
     txn::{Access, Op, Txn},
@@ -186,6 +187,16 @@ impl Task {
             Duty::Lend(lend) => lend.allowance,
             Duty::Deposit(_) => Allowance::MIN,
         }
+    }
+
+    /// Whose share of the disk its loads take.
+    pub fn payer(&self) -> Payer {
+        let tenant = match &self.duty {
+            Duty::Run(run) => run.txn.read_write_set.tenant,
+            Duty::Lend(lend) => lend.tenant,
+            Duty::Deposit(sum) => sum.tenant,
+        };
+        Payer::of_loads(tenant, self.allowance())
     }
 
     /// About the memory that it takes while it is queued, with its locks.

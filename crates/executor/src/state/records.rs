@@ -457,7 +457,7 @@ mod tests {
         assert_eq!(records.retired(), free_hash);
 
         let [(changed, Some(chunk))] = &records.take_changes()[..] else { panic!("not one chunk") };
-        assert_eq!((changed, hash_of_chunk(chunk)), (&key, Some(held_hash)));
+        assert_eq!((changed, hash_of_chunk(chunk, &HashKey::default())), (&key, Some(held_hash)));
         let mut records = Records::new(&settings, free_hash).with_ages(records.ages().clone());
         records.restore(layout::chunk_expiry(&key).unwrap(), chunk);
         assert_eq!(serve(&mut records, 2, held.partners.to_vec()), [false, true]);

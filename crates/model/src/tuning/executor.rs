@@ -54,6 +54,8 @@ pub struct ExecutorTuning {
     pub max_listed_locks: usize,
     /// Loads that one job runs, one after another.
     pub loads_per_job: usize,
+    /// A payer whose loads have had to queue for so long without a break has its requests held back.
+    pub max_load_backlog: Duration,
     /// Tags that the cache considers for eviction in one turn.
     pub max_eviction_steps: usize,
 
@@ -156,6 +158,7 @@ impl ExecutorTuning {
             max_backlog: base.report_interval * 10,
             merge_sums_after_epochs: base.limit(128, 4) as u64,
             max_listed_locks: base.limit(256, 2),
+            max_load_backlog: Duration::from_millis(100),
             loads_per_job: base.limit(16, 1),
             max_eviction_steps: base.limit(2048, 16),
 

@@ -35,8 +35,6 @@ const MAX_SMALL_BYTES: usize = 4 << 10;
 const BYTES_PER_UNIT: usize = 512;
 /// A query's hops follow each other faster than an ask is answered.
 const HOP_OVERDRAFTS: u64 = 4;
-/// About a millisecond of fuel, or half a megabyte. No request gets more without paying for it.
-const MAX_GENEROUS: Allowance = Allowance::at_level(6);
 /// A key is hot while this many requests that write it are waiting at gates.
 const HOT_WAITERS: u32 = 32;
 
@@ -102,6 +100,8 @@ pub enum ThrottleReason {
     SentLogFull(PartitionId, PartitionId),
     /// The tenant has used its quota of the idempotency records that the request would add to.
     OverQuota(PartitionId),
+    /// The tenant has more loads waiting for the partition's disks than they can soon run.
+    DiskShare(PartitionId),
     BusyCatalog,
     /// The tenant has used its quota of this lane's log, or the part that large requests may use.
     LogFull {
@@ -207,7 +207,7 @@ impl Admission {
     ) -> bool {
         charge.flow.class == Class::Heavy
             && self.quote(submission, min, charge.route).answer_bytes as usize
-                > 2 * charge.answer_bytes as usize + MAX_GENEROUS.bytes()
+                > 2 * charge.answer_bytes as usize + Allowance::MAX_GENEROUS.bytes()
     }
 
     /// Gives the copy a larger allowance than it is expected to need, if its gates have room.
@@ -220,8 +220,11 @@ impl Admission {
         let is_to_be_saved = submission.wait == Wait::Saved
             && submission.can_be_saved()
             && !estimate.has_been_long();
-        let wanted =
-            if is_to_be_saved { Allowance::FULL } else { estimate.generous().min(MAX_GENEROUS) };
+        let wanted = if is_to_be_saved {
+            Allowance::FULL
+        } else {
+            estimate.generous().min(Allowance::MAX_GENEROUS)
+        };
         let heavy = Payer { heavy: true, ..charge.payer() };
         if wanted <= charge.allowance || self.health_issue(submission, heavy).is_some() {
             return;
@@ -539,7 +542,7 @@ impl Admission {
     #[inline]
     pub fn health_issue(&self, submission: &Submission, payer: Payer) -> Option<ThrottleReason> {
         submission.partitions.iter().find_map(|&partition| {
-            let (stuck, has_stopped, full, over_quota) = match self
+            let (stuck, has_stopped, full, over_quota, over_disk_share) = match self
                 .health
                 .health_issue(partition)?
             {
@@ -553,8 +556,8 @@ impl Admission {
                 HealthIssue::Behind | HealthIssue::Draining => {
                     return Some(ThrottleReason::Behind(partition));
                 }
-                HealthIssue::Partial { stuck, has_stopped, full, over_quota } => {
-                    (stuck, *has_stopped, full, over_quota)
+                HealthIssue::Partial { stuck, has_stopped, full, over_quota, over_disk_share } => {
+                    (stuck, *has_stopped, full, over_quota, over_disk_share)
                 }
             };
             if let Some(tag) = submission.first_stuck(stuck, partition, self.topology) {
@@ -564,6 +567,12 @@ impl Admission {
             let mut others = submission.partitions.iter().filter(|&&to| to != partition);
             if let Some(&to) = others.find(|&&to| full.binary_search(&(to, payer)).is_ok()) {
                 return Some(ThrottleReason::SentLogFull(partition, to));
+            }
+            // Heavy requests may be among what a replica takes for light ones.
+            let includes_payer =
+                |it: &Payer| it.tenant == payer.tenant && (payer.heavy || !it.heavy);
+            if over_disk_share.iter().any(includes_payer) && !submission.is_urgent {
+                return Some(ThrottleReason::DiskShare(partition));
             }
             let is_over = over_quota.iter().any(|it| [Tenant::ANYONE, payer.tenant].contains(it));
             (is_over && submission.recorded_on == Some(partition))
@@ -599,6 +608,7 @@ impl ThrottleReason {
             ThrottleReason::Stuck { .. } => Event::ThrottledStuck,
             ThrottleReason::SentLogFull(..) => Event::ThrottledSentLogFull,
             ThrottleReason::OverQuota(_) => Event::ThrottledRecordQuota,
+            ThrottleReason::DiskShare(_) => Event::ThrottledDiskShare,
             ThrottleReason::BusyCatalog => Event::ThrottledBusyCatalog,
             ThrottleReason::GateFull(GateId::Partition(_), _) => Event::PartitionGateFull,
             ThrottleReason::GateFull(GateId::Sequencer, _) => Event::SequencerGateFull,
@@ -621,6 +631,7 @@ impl ThrottleReason {
             ThrottleReason::OverQuota(partition) => Refusal::RecordQuota(partition),
             ThrottleReason::Behind(_)
             | ThrottleReason::SentLogFull(..)
+            | ThrottleReason::DiskShare(_)
             | ThrottleReason::BusyCatalog
             | ThrottleReason::EpochsFull
             | ThrottleReason::LogFull { .. } => Refusal::Overloaded,
@@ -651,6 +662,11 @@ impl ThrottleReason {
             ThrottleReason::OverQuota(partition) => {
                 format!(
                     "{caller} has used its quota of idempotency records on partition {partition}"
+                )
+            }
+            ThrottleReason::DiskShare(partition) => {
+                format!(
+                    "{caller} reads more from the disks of partition {partition} than its share"
                 )
             }
             ThrottleReason::BusyCatalog => "too many deploys are in flight".into(),

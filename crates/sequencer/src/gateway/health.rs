@@ -163,6 +163,7 @@ impl Health {
                     has_stopped: true,
                     full: Vec::new(),
                     over_quota: Vec::new(),
+                    over_disk_share: Vec::new(),
                 })
         {
             stuck.add_all(&all);

@@ -111,6 +111,7 @@ impl Recon {
                     if self.met_large_value { Trip::WithAnyValues } else { Trip::WithSmallValues };
                 ReconQuery {
                     hop,
+                    tenant: submission.caller.tenant,
                     allowance,
                     module,
                     procedure,
