@@ -360,8 +360,19 @@ pub struct Flow {
     /// A hash of their procedure, or else of their kind of operation.
     pub kind: u8,
     pub class: Class,
-    /// Whether they write a hot key.
-    pub hot: bool,
+    pub hot: Option<Hot>,
+}
+
+/// What a flow's requests contend for. Each has a line of its own, so that a flood on one key does
+/// not get another's requests refused.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Hot {
+    /// Contended sets whose work has this logarithm. A set has no lasting name, and loses little
+    /// by sharing a line with others that are as busy.
+    Set { magnitude: u8 },
+    /// A key for which many wait. The hash covers the procedure too, and the flow's `kind` is 0,
+    /// which bounds the number of such flows.
+    Key { hash: u8 },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

@@ -6,7 +6,7 @@ use lockstep_model::{
     discovery::Discovery,
     log::LaneEntry,
     message::{
-        Addressed, Class, Consensus, Down, GateId, HealthIssue, Leg, Message, Order, RaftKind,
+        Addressed, Class, Consensus, Down, GateId, HealthIssue, Hot, Leg, Message, Order, RaftKind,
         Relayed, Sibling, Tokens, Trip, Up, Want,
     },
     slice::{Borrowing, Inherited, Lend, LoanKind, Renewal},
@@ -20,7 +20,7 @@ fn a_change_to_any_format_comes_with_a_new_version() {
         (11, "31442ec85660d09b"),
         [
             NodeId, LogId, RaftKind, Leg, Trip, HealthIssue, LaneEntry, Consensus, Order, Down, Up, Relayed, Want,
-            Sibling, Tokens, GateId, Class, Message, AccessKind, Condition, Mutation, Revision, Op, Discovery, Txn, Lend, LoanKind, Borrowing,
+            Sibling, Tokens, GateId, Class, Hot, Message, AccessKind, Condition, Mutation, Revision, Op, Discovery, Txn, Lend, LoanKind, Borrowing,
             Inherited, Renewal, AbortCode, Output, Outcome, ExecResult, Addressed
         ]
     }

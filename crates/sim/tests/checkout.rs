@@ -3,7 +3,7 @@
 //! The waits are in simulated time, so they do not depend on the machine that runs the test.
 
 use lockstep_model::{
-    AbortCode, Event, LaneId, NodeId, Tenant, Topology, Weight, Zone, limits,
+    AbortCode, Event, LaneId, NodeId, PartitionId, Tenant, Topology, Weight, Zone, limits,
     message::GateId,
     txn::{Access, Draft, Mutation, Op},
 };
@@ -695,4 +695,46 @@ fn checkout_does_not_wait_for_the_loads_of_another_token_which_is_held_back_inst
     assert!(any_was_refused(&world, &reads, |it| *it == Refusal::Overloaded));
     let has_run = |&it: &_| matches!(world.answer(it), Some(Answer::Decided(_, Ok(_))));
     assert!(reads.iter().any(has_run));
+}
+
+/// The seller's wallet is busy enough to be a contended set, or else to have many writers in line.
+#[test]
+fn a_drop_gets_no_request_for_another_busy_key_refused() {
+    const TWO: Topology = Topology { lanes: 1, partitions: 2 };
+    for is_from_abroad in [true, false] {
+        let mut world = quiet(TWO, |it| it.costs = SLOW);
+        let [stock, seller] = ["stock", "seller"].map(|name| world.tag_on(PartitionId(0), name));
+        let (mut claims, mut payments) = (Class::default(), Class::default());
+        for millis in 0..2000 {
+            let buyer = world.tag_on(PartitionId(is_from_abroad.into()), &format!("b{millis}-"));
+            let mut payment = spin(&seller, 1);
+            payment.accesses.push(Access::write(buyer));
+            let count = if is_from_abroad { 1 } else { 60 * usize::from(millis % 20 == 0) };
+            (0..count).for_each(|_| payments.send(&mut world, GAME, VIA, payment.clone()));
+            for _ in (0..50).filter(|_| millis >= 500) {
+                claims.send(&mut world, GAME, VIA, spin(&stock, 1));
+            }
+            world.run_for(MS);
+            [&mut claims, &mut payments].into_iter().for_each(|it| it.collect(&world));
+        }
+        assert!(claims.refused.iter().any(|it| matches!(it.0, Refusal::HotKey { .. })));
+        assert!(payments.wait_us(90) < 100 * MS);
+    }
+}
+
+/// Checkout needs a quarter of the partition, which is more than a tenth.
+#[test]
+fn many_drops_at_once_have_one_flows_share_between_them() {
+    let (mut world, mut trades) = (quiet(TOPOLOGY, |it| it.costs = SLOW), Class::default());
+    for millis in 0..1500 {
+        for number in 0..45 {
+            send(&mut world, GAME, VIA, spin(&format!("{{stock{}}}", number % 9), 1));
+        }
+        for number in (0..5).filter(|_| millis >= 300) {
+            trades.send(&mut world, GAME, VIA, spin(&format!("{{player{millis}-{number}}}"), 1));
+        }
+        world.run_for(MS);
+        trades.collect(&world);
+    }
+    assert!(trades.wait_us(90) < 100 * MS);
 }

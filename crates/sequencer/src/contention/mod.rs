@@ -185,6 +185,14 @@ impl Contention {
         self.sets = sets.iter().take(MAX_REPORTED).map(|set| set.report(&self.heat)).collect();
     }
 
+    /// The logarithm of the work of the busiest set that a transaction writes to.
+    #[inline]
+    pub fn magnitude(&self, tags: &[TagUse]) -> u8 {
+        let written = tags.iter().filter(|used| used.writes);
+        let seats = written.filter_map(|used| self.heat.find(used.fingerprint)?.seat);
+        seats.map(|seat| seat.magnitude).max().unwrap_or(0)
+    }
+
     /// `only` is the transaction's partition, if it names just one.
     #[inline]
     pub fn route(

@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use lockstep_model::{
     Allowance, Event, HashMap, NodeId, PartitionId, Tenant, Time, Topology,
-    message::{Class, Flow, GateId, HealthIssue, Payer, fingerprint},
+    message::{Class, Flow, GateId, HealthIssue, Hot, Payer, fingerprint},
     quota, tag_of,
 };
 use smallvec::SmallVec;
@@ -24,6 +24,7 @@ use super::{
     health::{Health, LaneView},
     lines::{Lines, Part},
     tenants::Tenants,
+    unreported::UnreportedRecords,
 };
 use crate::{contention::Route, context::Context};
 
@@ -47,9 +48,7 @@ pub struct Admission {
     waiting_writers: HashMap<u64, u32>,
     /// What each flow has waiting at the sequencer's gate for a partition's. It takes up room there already.
     deferred_work: HashMap<(GateId, Flow), u64>,
-    /// The largest idempotency records that each flow's copies in flight could leave. A replica
-    /// reports a used-up quota only afterwards, so this is how far a flow can overshoot it.
-    unreported_records: HashMap<(PartitionId, Flow), usize>,
+    unreported_records: UnreportedRecords,
     /// The fingerprints of tags that have just been copied or collected, and until when that counts.
     shared: Box<[(u64, Time); 256]>,
     /// Of administrators' requests on the catalog that are in flight.
@@ -150,7 +149,7 @@ impl Admission {
             health: Health::new(topology, tuning.status.report_lifetime),
             waiting_writers: HashMap::default(),
             deferred_work: HashMap::default(),
-            unreported_records: HashMap::default(),
+            unreported_records: UnreportedRecords::default(),
             shared: Box::new([Default::default(); 256]),
             catalog_bytes: 0,
             undelivered_bytes: [0; 2],
@@ -158,9 +157,16 @@ impl Admission {
         }
     }
 
-    /// What the request's next copy would be charged, given that it needs at least `min`.
+    /// What the request's next copy would be charged, given that it needs at least `min`. `set` is the
+    /// contended set that it writes to, if it has a hint.
     #[inline]
-    pub fn quote(&mut self, submission: &Submission, min: Allowance, route: Route) -> Charge {
+    pub fn quote(
+        &mut self,
+        submission: &Submission,
+        min: Allowance,
+        route: Route,
+        set: Option<Hot>,
+    ) -> Charge {
         let (tenant, kind) = (submission.caller.tenant, submission.kind);
         let estimate = self.tenants.account(tenant).estimates.of(kind);
         let (expected, allowance) = if submission.is_urgent {
@@ -177,9 +183,9 @@ impl Admission {
             Some(share) if allowance <= MAX_SHORT => (expected.bytes() as f32 * share) as u32,
             _ => allowance.bytes() as u32,
         };
-        let is_hot = |key| self.waiting_writers.get(key) >= Some(&HOT_WAITERS);
-        let hot = route.hint().is_some() || submission.written.iter().any(is_hot);
+        let hot = set.or_else(|| self.hot_key(submission));
         let class = if expected > MAX_LIGHT { Class::Heavy } else { Class::Light };
+        let kind = if let Some(Hot::Key { .. }) = hot { 0 } else { kind };
         let flow = Flow { tenant, kind, class, hot };
         let skips_gates =
             submission.partitions.iter().any(|&it| submission.does_without(it) && self.is_down(it));
@@ -196,6 +202,14 @@ impl Admission {
         }
     }
 
+    /// Of the keys that the request writes, the one for which most are waiting, if those are many.
+    #[inline]
+    fn hot_key(&self, submission: &Submission) -> Option<Hot> {
+        let waiters = |&key: &u64| Some((*self.waiting_writers.get(&key)?, key));
+        let (waiters, key) = submission.written.iter().filter_map(waiters).max()?;
+        (waiters >= HOT_WAITERS).then_some(Hot::Key { hash: key as u8 ^ submission.kind })
+    }
+
     /// Whether runs since the charge was made have shown that its answer may be far larger. A line
     /// can hold hundreds of requests that have passed the sequencer's gate at the old price.
     #[inline]
@@ -206,7 +220,7 @@ impl Admission {
         charge: &Charge,
     ) -> bool {
         charge.flow.class == Class::Heavy
-            && self.quote(submission, min, charge.route).answer_bytes as usize
+            && self.quote(submission, min, charge.route, None).answer_bytes as usize
                 > 2 * charge.answer_bytes as usize + Allowance::MAX_GENEROUS.bytes()
     }
 
@@ -298,15 +312,16 @@ impl Admission {
             }
         }
         if let Some(partition) = submission.recorded_on {
-            let held = self.unreported_records.entry((partition, charge.flow)).or_default();
-            if refusable && *held > context.settings.memory.record_bytes / 4 {
+            let share = context.settings.memory.record_bytes;
+            if refusable && self.unreported_records.is_full(partition, charge.flow, share) {
                 return Err((
                     GateId::Partition(partition),
                     context.tuning.sequencer.admission.room,
                 ));
             }
             let bytes = charge.allowance.bytes().min(submission.max_recorded_bytes as usize);
-            (*held, charge.record) = (*held + bytes, Some((partition, bytes as u32)));
+            self.unreported_records.add(partition, charge.flow, bytes);
+            charge.record = Some((partition, bytes as u32));
         }
         // The sequencer's gate comes first. Parts that had passed their partitions' gates would gather
         // behind it, and then reach a partition all at once.
@@ -383,14 +398,13 @@ impl Admission {
         self.end_deferral(submission, charge);
         self.catalog_bytes -= if submission.is_urgent { submission.encoded.len() } else { 0 };
         if let Some((partition, bytes)) = charge.record {
-            let held = self.unreported_records.get_mut(&(partition, charge.flow));
-            *held.expect("it was entered") -= bytes as usize;
+            self.unreported_records.remove(partition, charge.flow, bytes as usize);
         }
     }
 
     /// Call it a few times a second.
     pub fn forget_idle(&mut self) {
-        self.unreported_records.retain(|_, held| *held > 0);
+        self.unreported_records.forget_idle();
         self.deferred_work.retain(|_, work| *work > 0);
     }
 
@@ -624,7 +638,7 @@ impl ThrottleReason {
                 Refusal::PartitionUnavailable(partition)
             }
             ThrottleReason::Stuck { .. }
-            | ThrottleReason::GateFull(GateId::Partition(_), Flow { hot: true, .. }) => {
+            | ThrottleReason::GateFull(GateId::Partition(_), Flow { hot: Some(_), .. }) => {
                 Refusal::HotKey { retry_after_ms }
             }
             ThrottleReason::GateFull(gate, _) => Refusal::OverShare { gate, retry_after_ms },
@@ -679,7 +693,7 @@ impl ThrottleReason {
             ThrottleReason::NoLeader => "no lane or no epoch leader is in touch".into(),
             ThrottleReason::GateFull(gate, Flow { hot, class, .. }) => {
                 let what = match (hot, class) {
-                    (true, _) => "writes to hot keys",
+                    (Some(_), _) => "writes to hot keys",
                     (_, Class::Heavy) => "expensive requests",
                     _ => "requests",
                 };

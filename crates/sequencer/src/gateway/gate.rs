@@ -11,7 +11,7 @@
 //!   A large grant may be an overestimate, so it holds back only other large ones, and what
 //!   a long one did not need is given back.
 //! - **Share.** Waiting flows are served by worst-case fair queueing (WF²Q+). A tenant's share follows
-//!   its weight, and its flows divide that share equally. The gateways that carry a flow take turns.
+//!   its weight, and its flows divide that share equally, with all the hot ones counting as one. The gateways that carry a flow take turns.
 //! - **Rest.** A run is never interrupted, so a heavy one that is longer than the target delays every
 //!   request behind it. Its tenant then pays for the excess once for each light request of the last
 //!   half second, up to a limit, before its next long run. Beside little other traffic that is nothing.
@@ -266,7 +266,8 @@ impl Gate {
         (asker.ask.granted, asker.is_owed_reply) = (asker.ask.granted + work, true);
         asker.large_until = asker.large_until.max(now) + run * u32::from(is_large);
         let floor_until = self.floors_until.entry(flow.tenant).or_default();
-        let is_spared = flow.class == Class::Light && !flow.hot && *floor_until < now + tuning.room;
+        let is_spared =
+            flow.class == Class::Light && flow.hot.is_none() && *floor_until < now + tuning.room;
         *floor_until = (*floor_until).max(now) + run * FLOOR_DIVISOR * u32::from(is_spared);
         let spared_halvings = self.learned_halvings * f32::from(is_spared);
         self.backlog[usize::from(is_large)] += run.div_f32(spared_halvings.exp2());
@@ -369,6 +370,8 @@ impl Gate {
     fn choose(&mut self, now: Time, tuning: &AdmissionTuning) -> Option<Vec<Choice>> {
         let (quantum, mut choices) = (tuning.target / 8, Vec::new());
         for flows in self.active() {
+            let hot = flows.iter().filter(|(flow, _)| flow.hot.is_some()).count();
+            let shares = flows.len() - hot + hot.min(1);
             for &(flow, queue) in &flows {
                 let Some(place) = queue.next() else { continue };
                 // A large part is granted whole. If all gateways got theirs piece by piece, they
@@ -380,7 +383,8 @@ impl Gate {
                 let is_trickle = work == asker.waiting() && run < quantum;
                 // A flow that has stood aside must not have saved up a claim.
                 let start = queue.tag.max(self.virtual_time.saturating_sub(tuning.target));
-                let tag = start + run * flows.len() as u32 / queue.weight.0.get().into();
+                let sharers = shares * if flow.hot.is_some() { hot } else { 1 };
+                let tag = start + run * sharers as u32 / queue.weight.0.get().into();
                 choices.push(Choice { tag, start, flow, place, work, run, excess, is_trickle });
             }
         }

@@ -530,7 +530,7 @@ mod tests {
             tenant: Tenant::ANYONE,
             kind: Default::default(),
             class: Class::Heavy,
-            hot: false,
+            hot: None,
         };
         let request = |slot| {
             let mut handle = Handle::default();

@@ -59,6 +59,7 @@ mod submission;
 mod tenants;
 mod throttle_queue;
 mod timeline;
+mod unreported;
 
 use std::time::Duration;
 
@@ -71,7 +72,7 @@ use lines::Part;
 use lockstep_model::{
     Epoch, Event, LaneId, LogTime, PartitionId, Time,
     log::Batch,
-    message::{GateId, Grant, Pace, Payer, ReconQuery},
+    message::{GateId, Grant, Hot, Pace, Payer, ReconQuery},
     tuning::{GatewayTuning, SequencerTuning},
 };
 pub use proposals::Leader;
@@ -496,7 +497,10 @@ impl Gateway {
         let is_down = |partition| self.admission.is_down(partition);
         let route = self.contention.route(&submission.tags, submission.only_partition(), is_down);
         submission.set_hint(route.hint());
-        self.admission.quote(submission, submission.min_allowance.max(*min_allowance), route)
+        let set = route
+            .hint()
+            .map(|_| Hot::Set { magnitude: self.contention.magnitude(&submission.tags) });
+        self.admission.quote(submission, submission.min_allowance.max(*min_allowance), route, set)
     }
 
     fn throttle(
