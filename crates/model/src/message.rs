@@ -319,6 +319,8 @@ pub struct StatusBroadcast {
     pub room_for_deposits: RoomForDeposits,
     /// Whether its log is so full that it may refuse any request. No [record ages](crate::ageing) then.
     pub is_shut: bool,
+    /// The size of its copy of its lane's log.
+    pub log_bytes: u64,
     /// How many light requests the sender has had since its last broadcast.
     pub light_requests: u32,
     /// The tenants whose long requests it has lately let through its own gate.

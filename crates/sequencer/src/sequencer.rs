@@ -459,6 +459,11 @@ impl Sequencer {
                     *known = heard.max(*known);
                 }
                 self.gates.hear_broadcast(from, &broadcast, context);
+                if let NodeId::Sequencer(lane, _) = from
+                    && broadcast.standing.leads
+                {
+                    self.gateway.admission.log_bytes[lane.index()] = broadcast.log_bytes as usize;
+                }
                 if broadcast.is_shut {
                     self.dispatcher.service.hear_of_shut_log(context);
                 }
@@ -749,6 +754,7 @@ impl Sequencer {
             unheard: self.dispatcher.unheard().collect(),
             room_for_deposits: self.room_for_deposits(),
             is_shut: self.dispatcher.service.is_shut(&self.context),
+            log_bytes: self.lane.group.log().bytes() as u64,
             long_senders: self.gates.long_senders(),
             light_requests: std::mem::take(&mut self.gateway.light_requests),
         };

@@ -393,3 +393,44 @@ fn deploys_that_pile_up_for_a_dead_partition_are_refused_and_a_remedy_is_not() {
     let revision = Revision::Disable("spin".into());
     assert!(committed(&run(Op::Revise { name: "big".into(), version: 3, revision })));
 }
+
+/// Its sequencer's own lane has no leader, so the token's requests go to the other.
+#[test]
+fn a_token_has_no_more_than_its_quota_of_another_lanes_log() {
+    const TWO: Topology = Topology { lanes: 2, partitions: 1 };
+    let [first, second, survivor] = Zone::ALL.map(|zone| NodeId::Sequencer(LaneId(1), zone));
+    let log_bytes_through = |via| {
+        let mut world = running(TWO, |it| {
+            (it.settings.memory.log_bytes, it.request_gap_us) = (1 << 20, 3600 * SECOND)
+        });
+        TWO.replicas().for_each(|node| world.hang_checkpoints(node, 60 * SECOND));
+        [first, second].into_iter().for_each(|node| world.pause(node, 60 * SECOND));
+        world.run_for(SECOND);
+        for _ in 0..300 {
+            send(&mut world, HOSTILE, via, put("{bulk}", vec![7; 20_000]), SECOND);
+            world.run_for(5 * MS);
+        }
+        world.sequencer_status(VIA).unwrap().log_bytes
+    };
+    let (at_home, from_abroad) = (log_bytes_through(VIA), log_bytes_through(survivor));
+    assert!((at_home / 2..at_home * 9 / 8).contains(&from_abroad), "{from_abroad} and {at_home}");
+}
+
+/// Each call is tiny as it arrives, and discovers a key of 1,000 bytes from its pointer.
+#[test]
+fn calls_that_grow_by_discovery_stay_within_their_tokens_quota() {
+    const PENDING_BYTES: usize = 64 << 10;
+    let mut world = running(SMALL, |it| it.settings.memory.pending_bytes = PENDING_BYTES);
+    let long_key = format!("{{far}}{}", "k".repeat(990));
+    assert!(committed(&ask(&mut world, HOSTILE, put("{near}", long_key.into()))));
+    let (module, args) = ("shop".into(), vec!["{near}".into(), "{next}".into()]);
+    let op = Op::Call { module, procedure: "chase".into(), args, discover: true };
+    let call = Draft { op, ..read(Vec::new()) };
+    let calls = [(); 30].map(|_| send(&mut world, HOSTILE, VIA, call.clone(), SECOND));
+    world.run_for(MS / 2);
+    assert!(calls.iter().all(|&it| world.answer(it).is_none()), "all fit as they came");
+    world.run_for(2 * SECOND);
+    let refused = Some(&Answer::Refused(Refusal::Overloaded));
+    assert!(calls.iter().any(|&it| world.answer(it) == refused));
+    world.settle();
+}

@@ -128,6 +128,11 @@ impl Route {
     pub fn hint(self) -> Option<PartitionId> {
         if let Route::Planned { hint, .. } = self { hint } else { None }
     }
+
+    #[inline]
+    pub fn cadence(self) -> Option<Cadence> {
+        if let Route::Planned { cadence, .. } = self { cadence } else { None }
+    }
 }
 
 impl Contention {

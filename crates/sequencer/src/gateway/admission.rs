@@ -12,7 +12,7 @@
 use std::time::Duration;
 
 use lockstep_model::{
-    Allowance, Event, HashMap, NodeId, PartitionId, Tenant, Time, Topology,
+    Allowance, Event, HashMap, LaneId, NodeId, PartitionId, Tenant, Time, Topology,
     message::{Class, Flow, GateId, HealthIssue, Hot, Payer, fingerprint},
     quota, tag_of,
 };
@@ -44,6 +44,8 @@ pub struct Admission {
     pub lines: Lines,
     pub tenants: Tenants,
     pub health: Health,
+    /// By lane: the size of its log, as its leader last said.
+    pub log_bytes: Vec<usize>,
     /// How many of the requests that wait at gates write each key, by its fingerprint.
     waiting_writers: HashMap<u64, u32>,
     /// What each flow has waiting at the sequencer's gate for a partition's. It takes up room there already.
@@ -102,8 +104,10 @@ pub enum ThrottleReason {
     /// The tenant has more loads waiting for the partition's disks than they can soon run.
     DiskShare(PartitionId),
     BusyCatalog,
-    /// The tenant has used its quota of this lane's log, or the part that large requests may use.
+    /// The tenant has used its quota of the log that the request would go to, or the part that large
+    /// requests may use.
     LogFull {
+        lane: LaneId,
         is_large: bool,
     },
     /// The epochs that cannot be trimmed have used their share of memory.
@@ -147,6 +151,7 @@ impl Admission {
             lines: Lines::new(context),
             tenants: Tenants::default(),
             health: Health::new(topology, tuning.status.report_lifetime),
+            log_bytes: vec![0; topology.lanes.into()],
             waiting_writers: HashMap::default(),
             deferred_work: HashMap::default(),
             unreported_records: UnreportedRecords::default(),
@@ -526,17 +531,18 @@ impl Admission {
         self.health_issue(submission, payer)
     }
 
-    /// What must clear before the request may be proposed.
+    /// What must clear before the request may be proposed to `lane`, which is `None` if no lane has a leader.
     #[inline]
     pub fn lane_issue(
         &mut self,
         submission: &Submission,
+        lane: Option<LaneId>,
         outlook: &Outlook,
         context: &Context,
     ) -> Option<ThrottleReason> {
-        if outlook.log_time.is_none() || !outlook.leaders.iter().any(Option::is_some) {
+        let Some(lane) = lane.filter(|_| outlook.log_time.is_some()) else {
             return Some(ThrottleReason::NoLeader);
-        }
+        };
         if outlook.epoch_bytes > context.settings.memory.epoch_bytes && !submission.is_urgent {
             return Some(ThrottleReason::EpochsFull);
         }
@@ -544,12 +550,17 @@ impl Admission {
         // let go all at once, and would overrun it before the first of them showed in the log.
         let is_large = submission.encoded.len() > MAX_SMALL_BYTES;
         let account = self.tenants.account(submission.caller.tenant);
-        let under_way = if is_large { account.bytes_under_way(outlook.head) } else { 0 };
-        let (used, room) = (outlook.log_bytes + under_way, context.settings.memory.log_bytes);
+        let (log_bytes, under_way) = if lane == context.lane {
+            (outlook.log_bytes, if is_large { account.bytes_under_way(outlook.head) } else { 0 })
+        } else {
+            (self.log_bytes[lane.index()], account.bytes_unreported(outlook.head, context))
+        };
+        let (used, room) = (log_bytes + under_way, context.settings.memory.log_bytes);
         let held = account.logged_bytes.min(used);
         let max_held =
-            quota(room, outlook.log_bytes.saturating_sub(held)) / 8 * if is_large { 7 } else { 8 };
-        (held >= max_held && !submission.is_urgent).then_some(ThrottleReason::LogFull { is_large })
+            quota(room, log_bytes.saturating_sub(held)) / 8 * if is_large { 7 } else { 8 };
+        (held >= max_held && !submission.is_urgent)
+            .then_some(ThrottleReason::LogFull { lane, is_large })
     }
 
     /// What the request's partitions have reported that would hold it up.
@@ -684,8 +695,8 @@ impl ThrottleReason {
                 )
             }
             ThrottleReason::BusyCatalog => "too many deploys are in flight".into(),
-            ThrottleReason::LogFull { .. } => {
-                format!("{caller} has used its quota of the lane's log")
+            ThrottleReason::LogFull { lane, .. } => {
+                format!("{caller} has used its quota of the log of lane {lane}")
             }
             ThrottleReason::EpochsFull => {
                 "the logs have not been trimmed for too many epochs".into()

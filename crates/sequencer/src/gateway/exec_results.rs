@@ -198,8 +198,9 @@ impl Gateway {
                     return self.finish(slot, Answer::Refused(Refusal::Stale), context);
                 }
                 let has_had_query = recon.has_had_query;
-                self.declare_found(slot, context);
-                if has_had_query || !self.start_recon(slot, context) {
+                if self.declare_found(slot, context)
+                    && (has_had_query || !self.start_recon(slot, context))
+                {
                     self.offer(slot, context);
                 }
             }

@@ -20,6 +20,7 @@
 //! - On arrival, if the sequencer is draining (`Draining`), if its tenant has used its quota of
 //!   the memory for pending requests (`Overloaded`), or if the request has used up its timeout, or
 //!   may already have waited for longer than a copy may live (`Late`).
+//! - When the keys that it discovers take it past that quota (`Overloaded`).
 //! - At once, if its flow has no room at one of its gates (`OverShare` or `HotKey`), or its
 //!   tenant has used its quota of records (`RecordQuota`).
 //! - When it is still throttled after 400 ms, or 2 s for want of a leader. From then on, others are
@@ -371,7 +372,9 @@ impl Gateway {
             let Some(request) = self.requests.find(handle) else { continue };
             let (slot, submission) = (handle.slot as usize, &request.submission);
             let charge = request.charge.expect("it is ready");
-            let lane_issue = self.admission.lane_issue(submission, outlook, context);
+            let lane =
+                self.proposals.choose_lane(charge.route.cadence(), &outlook.leaders, context);
+            let lane_issue = self.admission.lane_issue(submission, lane, outlook, context);
             if let Some(reason) =
                 lane_issue.or(self.admission.health_issue(submission, charge.payer()))
             {
@@ -416,7 +419,10 @@ impl Gateway {
         if submission.runs_anywhere {
             submission.move_to(self.admission.any_healthy_partition(context));
         }
-        let lane_issue = self.admission.lane_issue(submission, outlook, context);
+        let is_down = |partition| self.admission.is_down(partition);
+        let route = self.contention.route(&submission.tags, submission.only_partition(), is_down);
+        let lane = self.proposals.choose_lane(route.cadence(), &outlook.leaders, context);
+        let lane_issue = self.admission.lane_issue(submission, lane, outlook, context);
         let reason =
             lane_issue.or(self.admission.throttle_reason(submission, queue.payer, context));
         let tuning = &context.tuning.sequencer.admission;
@@ -672,16 +678,26 @@ impl Gateway {
     }
 
     fn end_recon(&mut self, slot: usize, context: &mut Context) {
-        self.declare_found(slot, context);
-        self.offer(slot, context);
+        if self.declare_found(slot, context) {
+            self.offer(slot, context);
+        }
     }
 
-    fn declare_found(&mut self, slot: usize, context: &mut Context) {
+    /// Returns whether the request goes on. It ends if its tenant has no room for the keys.
+    fn declare_found(&mut self, slot: usize, context: &mut Context) -> bool {
         let request = &mut self.requests[slot];
         let recon = request.recon.as_mut().expect("it was in reconnaissance");
-        let submission = recon.resubmit(&request.submission, context);
+        let (submission, may_run) =
+            (recon.resubmit(&request.submission, context), request.live_copies > 0);
         self.busiest.see(&submission, context.now);
-        self.requests.replace_submission(slot, submission);
+        let has_room = self.requests.grow(slot, submission);
+        if !has_room {
+            context.counters.count(Event::PendingFull);
+            let answer =
+                if may_run { Answer::Unknown } else { Answer::Refused(Refusal::Overloaded) };
+            self.finish(slot, answer, context);
+        }
+        has_room
     }
 
     #[inline]

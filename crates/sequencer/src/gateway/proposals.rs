@@ -132,7 +132,7 @@ impl Builders {
         context: &mut Context,
     ) -> u64 {
         let Request { submission, deadline, live_copies, .. } = request;
-        let cadence = if let Route::Planned { cadence, .. } = route { cadence } else { None };
+        let cadence = route.cadence();
         let place = self.0.iter().position(|builder| builder.cadence == cadence);
         let place = place.unwrap_or_else(|| {
             self.0.push(Builder { cadence, ..Builder::default() });
@@ -236,13 +236,16 @@ impl Proposals {
         self.last_number + 1
     }
 
-    /// The `preferred` lane if all is well with it, or else the next of which that is true.
-    fn choose_lane(
+    /// This sequencer's lane, or that of the cadence, if all is well with it. Or else the next of
+    /// which that is true.
+    #[inline]
+    pub fn choose_lane(
         &self,
-        preferred: LaneId,
+        cadence: Option<Cadence>,
         leaders: &[Option<Leader>],
         context: &Context,
     ) -> Option<LaneId> {
+        let preferred = cadence.map_or(context.lane, |it| context.topology.dispatcher_of(it.0));
         let lanes = (0..context.topology.lanes)
             .map(|step| LaneId((preferred.0 + step) % context.topology.lanes));
         let led = lanes.filter(|lane| leaders[lane.index()].is_some());
@@ -258,9 +261,7 @@ impl Proposals {
     ) {
         for builder in builders.0 {
             let Builder { cadence, retries, .. } = builder;
-            let preferred = cadence.map_or(context.lane, |it| context.topology.dispatcher_of(it.0));
-            let lane =
-                self.choose_lane(preferred, leaders, context).expect("some lane has a leader");
+            let lane = self.choose_lane(cadence, leaders, context).expect("some lane has a leader");
             let leader = leaders[lane.index()].expect("the lane was chosen for having a leader");
             self.last_number += 1;
             let id = BatchId { origin: context.me, boot: context.boot, number: self.last_number };

@@ -175,6 +175,13 @@ impl Recon {
         self.stale_runs > 0
     }
 
+    /// What it keeps from one run to the next, beside the submission.
+    pub fn bytes(&self) -> usize {
+        let traced = self.search.iter().flat_map(Search::accesses);
+        let kept = self.declared.iter().flatten().chain(traced);
+        kept.map(|access| size_of::<Access>() + access.key.len()).sum()
+    }
+
     /// A query would bring back the guesses that the search has dropped.
     pub fn is_searching(&self) -> bool {
         self.search.is_some()

@@ -19,7 +19,8 @@ use lockstep_model::{Allowance, LogTime, Position, Time, message::Payer, quota};
 use slab::Slab;
 
 use super::{
-    Admission, Answer, Charge, Refusal, Submission, SubmissionId, ThrottleReason, recon::Recon,
+    Admission, Answer, Charge, Refusal, Submission, SubmissionId, ThrottleReason,
+    estimates::MAX_LIGHT, recon::Recon,
 };
 
 /// What a request takes beside its encoded transaction, here and in the driver.
@@ -28,7 +29,7 @@ const OVERHEAD_BYTES: usize = 1024;
 /// By slot.
 pub struct Requests {
     slots: Slab<Request>,
-    /// What they take, in all and by the payer that each arrived in.
+    /// What they take, in all and by payer.
     bytes: usize,
     payer_bytes: BTreeMap<Payer, usize>,
     /// How many recalls stand in for requests that were [shed](Refusal::is_shed).
@@ -61,6 +62,8 @@ pub struct Request {
     pub charge: Option<Charge>,
     /// Earlier copies have shown that it needs this much.
     pub min_allowance: Allowance,
+    /// What it takes of its payer's quota.
+    bytes: usize,
     payer: Payer,
     /// Copies sent, and those among them that are not known to have done nothing.
     pub copies: u32,
@@ -116,9 +119,16 @@ impl Requests {
 
     #[inline]
     pub fn has_room_for(&self, submission: &Submission, payer: Payer) -> bool {
-        let held =
-            self.payer_bytes.get(&payer).filter(|_| !submission.is_urgent).map_or(0, |it| *it);
-        held + self.bytes_of(submission) <= quota(self.max_bytes, self.bytes - held)
+        match self.bytes_of(submission) {
+            bytes if submission.is_urgent => bytes <= quota(self.max_bytes, self.bytes),
+            bytes => self.fits(bytes, payer),
+        }
+    }
+
+    #[inline]
+    fn fits(&self, bytes: usize, payer: Payer) -> bool {
+        let held = self.payer_bytes.get(&payer).map_or(0, |it| *it);
+        held + bytes <= quota(self.max_bytes, self.bytes - held)
     }
 
     #[inline]
@@ -127,22 +137,22 @@ impl Requests {
     }
 
     #[inline]
-    fn reserve(&mut self, submission: &Submission, payer: Payer) {
-        let bytes = self.bytes_of(submission);
+    fn reserve(&mut self, slot: usize) {
+        let Request { submission, payer, bytes, .. } = &self.slots[slot];
         self.bytes += bytes;
-        *self.payer_bytes.entry(payer).or_default() += bytes;
+        *self.payer_bytes.entry(*payer).or_default() += bytes;
         if submission.if_not_on_record.is_some_and(Refusal::is_shed) {
-            *self.shed_recalls.entry(payer).or_default() += 1;
+            *self.shed_recalls.entry(*payer).or_default() += 1;
         }
     }
 
     #[inline]
-    fn release(&mut self, submission: &Submission, payer: Payer) {
-        let bytes = self.bytes_of(submission);
+    fn release(&mut self, slot: usize) {
+        let Request { submission, payer, bytes, .. } = &self.slots[slot];
         self.bytes -= bytes;
-        *self.payer_bytes.get_mut(&payer).expect("it was reserved") -= bytes;
+        *self.payer_bytes.get_mut(payer).expect("it was reserved") -= bytes;
         if submission.if_not_on_record.is_some_and(Refusal::is_shed) {
-            *self.shed_recalls.get_mut(&payer).expect("it was counted") -= 1;
+            *self.shed_recalls.get_mut(payer).expect("it was counted") -= 1;
         }
     }
 
@@ -166,8 +176,8 @@ impl Requests {
         now: Time,
     ) -> usize {
         self.last_serial = self.last_serial.wrapping_add(1);
-        self.reserve(&submission, payer);
-        self.slots.insert(Request {
+        let slot = self.slots.insert(Request {
+            bytes: self.bytes_of(&submission),
             serial: self.last_serial,
             submission_id: Some(submission_id),
             arrived: now,
@@ -182,7 +192,9 @@ impl Requests {
             saved: None,
             recon: Recon::of(&submission),
             submission,
-        })
+        });
+        self.reserve(slot);
+        slot
     }
 
     #[inline]
@@ -204,28 +216,39 @@ impl Requests {
         self.slots.get_mut(slot)
     }
 
-    pub fn replace_submission(&mut self, slot: usize, submission: Submission) {
-        let payer = self.slots[slot].payer;
-        self.reserve(&submission, payer);
-        let old = std::mem::replace(&mut self.slots[slot].submission, submission);
-        self.release(&old, payer);
+    /// Gives a call the submission with the keys that it has discovered, and returns whether there
+    /// was room for that. A call that has become heavy moves to that quota.
+    pub fn grow(&mut self, slot: usize, submission: Submission) -> bool {
+        self.release(slot);
+        let Request { recon, payer, bytes: before, .. } = &self.slots[slot];
+        let bytes = self.bytes_of(&submission) + recon.as_ref().map_or(0, |it| it.bytes());
+        let payer = Payer { heavy: payer.heavy || submission.min_allowance > MAX_LIGHT, ..*payer };
+        let has_room = bytes <= *before || self.fits(bytes, payer);
+        if has_room {
+            let request = &mut self.slots[slot];
+            (request.submission, request.bytes, request.payer) = (submission, bytes, payer);
+        }
+        self.reserve(slot);
+        has_room
     }
 
     /// Puts a recall in the place of a request that has no charge. No old handle finds it.
     pub fn start_over(&mut self, slot: usize, recall: Submission) {
         self.last_serial = self.last_serial.wrapping_add(1);
-        let request = &mut self.slots[slot];
+        self.release(slot);
+        let (bytes, request) = (self.bytes_of(&recall), &mut self.slots[slot]);
         assert_eq!(request.live_copies, 0, "a recall replaces a request that may yet run");
         (request.serial, request.stage) = (self.last_serial, Stage::Ready);
         (request.copies, request.recon, request.min_allowance) = (0, None, recall.min_allowance);
-        self.replace_submission(slot, recall);
+        (request.submission, request.bytes) = (recall, bytes);
+        self.reserve(slot);
     }
 
     #[inline]
     pub fn remove(&mut self, slot: usize) -> Request {
+        self.release(slot);
         let request = self.slots.remove(slot);
         assert!(request.charge.is_none(), "a request is forgotten with its charge");
-        self.release(&request.submission, request.payer);
         if self.slots.is_empty() {
             assert_eq!(self.bytes, 0, "the memory for pending requests has leaked");
             // Iterating visits vacant slots too, and a burst leaves many.

@@ -61,6 +61,11 @@ impl Search {
         }
     }
 
+    /// All that it keeps.
+    pub fn accesses(&self) -> impl Iterator<Item = &Access> {
+        self.tracing.declared.iter().chain(&self.trace)
+    }
+
     /// Gives the transaction the accesses for its next run.
     pub fn declare(&self, txn: &mut Txn) {
         txn.read_write_set.accesses = self.tracing.with(&self.trace[..self.length]);

@@ -1,11 +1,12 @@
 //! What a gateway remembers of each *tenant*, the holder of one token: what its requests cost, and
-//! how much of the lane's log it has filled through this sequencer.
+//! how much of the lanes' logs it has filled through this sequencer.
 
 use std::collections::{BTreeMap, VecDeque};
 
 use lockstep_model::{Epoch, Tenant, Time, tuning::AdmissionTuning};
 
 use super::estimates::Estimates;
+use crate::context::Context;
 
 /// A tenant's bytes in the log are counted in steps of this many epochs.
 const LOGGED_STEP_EPOCHS: u64 = 16;
@@ -51,6 +52,14 @@ impl Account {
         let recent =
             self.under_way.iter().filter(|(sent, _)| *sent > head.back(UNDER_WAY_EPOCHS as u64));
         recent.map(|(_, bytes)| bytes).sum()
+    }
+
+    /// The bytes that may not show yet in what another lane has said of its log.
+    pub fn bytes_unreported(&self, head: Epoch, context: &Context) -> usize {
+        let age = context.tuning.sequencer.status.report_lifetime;
+        let epochs = age.div_duration_f32(context.settings.epoch_interval) as u64;
+        let since = head.back(epochs + UNDER_WAY_EPOCHS as u64);
+        self.logged.iter().rev().take_while(|(sent, _)| *sent > since).map(|(_, it)| it).sum()
     }
 
     #[inline]
