@@ -5,7 +5,8 @@
 **Cause.** A token's requests waited for the sequencer's core in a queue that only memory bounded. No gate saw that wait, and a timeout began when its request left the queue.
 
 **Fix.** A timeout counts from when the API reads the request, and the gateway refuses one whose time is up before it is sent to the log. The queue is bounded in time (`frontend/src/queue.rs`).
-Requests that have waited for 100 ms and for sixteen of the core's turns are refused as `overloaded`, but for a few of each kind in each turn. So a procedure that only shares a token with a flood goes on.
+Requests that have waited for 100 ms and for sixteen of the core's turns are refused as `overloaded`, but for a few of each kind, and fewer for each key, in each turn. So requests that only share a token with a flood go on.
+At first only the kind counted, and on a busy machine a flood on one key then got 11% of the other updates refused.
 Counting turns keeps a core that has merely stalled from refusing what gathered meanwhile.
 
 Letting the sequencer's gate see the wait was considered and not tried. The core would still have to refuse each request itself, and one token's flood would slow the gate for all.
@@ -15,5 +16,5 @@ four simulator seeds. A grant that finds its request gone, or whose copy is not 
 
 **Tests.** The three newest of `frontend/src/queue.rs`, and `a_token_does_not_rest_for_calls_that_expired_in_line`.
 
-**Cost.** While a token sends more than the sequencer's thread can take in, its other calls of the flooded procedure are refused with the flood, where they used to wait for seconds.
+**Cost.** While a token sends more than the sequencer's thread can take in, and spreads that over many keys, its other calls of the flooded procedure are refused with the flood, where they used to wait for seconds.
 A timeout shorter than the queue's bound can be answered as late as that bound.

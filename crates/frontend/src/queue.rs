@@ -18,7 +18,8 @@ use std::{
     time::{Duration, Instant},
 };
 
-use lockstep_model::Tenant;
+use lockstep_model::{HashMap, Tenant};
+use lockstep_sequencer::Submission;
 
 use crate::Command;
 use lockstep_platform::reactor::Inbox;
@@ -28,9 +29,11 @@ const WEIGHT_PER_TURN: usize = 1024;
 /// As much as a flow may have waiting at a gate.
 pub(crate) const MAX_WAIT: Duration = Duration::from_millis(100);
 const MAX_TURNS: u64 = 16;
-/// Overdue requests of one kind may have this fraction of their tenant's turn. So those that only
-/// travel with a flood are not refused with it.
+/// Overdue requests of one kind may have this fraction of their tenant's turn, and those for one key
+/// this fraction of that. So the requests that only travel with a flood are not refused with it.
 const OVERDUE_DIVISOR: usize = 4;
+/// A request is judged by this many of the keys that it writes, so that refusing it stays cheap.
+const JUDGED_KEYS: usize = 8;
 
 pub struct Commands {
     /// The tenant that is served first in the next turn is at the front. No queue is empty.
@@ -44,6 +47,13 @@ struct Queue {
     turns: u64,
     /// Each with the value of `turns` when it came.
     commands: VecDeque<(Command, u64)>,
+}
+
+/// The overdue requests that a tenant has had taken in this turn.
+#[derive(Default)]
+struct Spared {
+    by_kind: HashMap<u8, usize>,
+    by_key: HashMap<u64, usize>,
 }
 
 impl Commands {
@@ -105,18 +115,14 @@ impl Queue {
     /// Takes about `part` of weight, and all that is overdue. Returns the weight.
     fn take(&mut self, part: usize, now: Instant, taken: &mut Vec<Command>) -> usize {
         self.turns += 1;
-        let (mut weight, mut kept_by_kind) = (0, [0; 256]);
+        let (mut weight, mut spared) = (0, Spared::default());
         while let Some((command, came)) = self.commands.front_mut() {
             if let Command::Submit(batch) = command
                 && self.tenant.is_some()
                 && self.turns - *came > MAX_TURNS
                 && batch.waited(now) > MAX_WAIT
             {
-                batch.keep_only(|submission| {
-                    let kept = &mut kept_by_kind[usize::from(submission.kind())];
-                    *kept += 1;
-                    weight < part && *kept <= part.div_ceil(OVERDUE_DIVISOR)
-                });
+                batch.keep_only(|submission| weight < part && spared.admit(submission, part));
                 weight += if batch.submissions.is_empty() { 0 } else { command.weight() };
             } else if weight < part {
                 weight += command.weight();
@@ -129,6 +135,21 @@ impl Queue {
     }
 }
 
+impl Spared {
+    fn admit(&mut self, submission: &Submission, part: usize) -> bool {
+        let of_kind = self.by_kind.entry(submission.kind()).or_default();
+        let max_of_kind = part.div_ceil(OVERDUE_DIVISOR);
+        let max_of_key = max_of_kind.div_ceil(OVERDUE_DIVISOR);
+        let keys = || submission.written().iter().take(JUDGED_KEYS);
+        if *of_kind >= max_of_kind || keys().any(|key| self.by_key.get(key) >= Some(&max_of_key)) {
+            return false;
+        }
+        *of_kind += 1;
+        keys().for_each(|&key| *self.by_key.entry(key).or_default() += 1);
+        true
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use lockstep_model::{
@@ -136,7 +157,7 @@ mod tests {
         txn::{Access, Draft, Op},
     };
     use lockstep_platform::reactor::Reactor;
-    use lockstep_sequencer::{Answer, Effects, Refusal, Sequencer, Submission, Wait};
+    use lockstep_sequencer::{Answer, Effects, Refusal, Sequencer, Wait};
 
     use super::*;
     use crate::{
@@ -147,45 +168,42 @@ mod tests {
 
     const TOPOLOGY: Topology = Topology { partitions: 1, lanes: 1 };
 
-    /// A request for each operation. They were read a second ago, and have a timeout of 200 ms.
-    fn old_batch(ops: impl Iterator<Item = Op>) -> Batch {
+    /// A call for each procedure and key. They were read a second ago, and have a timeout of 200 ms.
+    fn old_batch(calls: impl Iterator<Item = (&'static str, String)>) -> Batch {
         let (received, timeout) = (Instant::now() - Duration::from_secs(1), 2 * MAX_WAIT);
-        let submission = |op| {
-            let txn = Draft { id: None, accesses: vec![Access::read("k")], op }.seal(1).unwrap();
-            let ticket = Ticket { sequence: 0, request_bytes: 0, received };
+        let submission = |((procedure, key), sequence): ((&str, String), u64)| {
+            let (module, procedure) = ("shop".into(), procedure.into());
+            let op = Op::Call { module, procedure, args: Vec::new(), discover: false };
+            let txn = Draft { id: None, accesses: vec![Access::write(key)], op }.seal(1).unwrap();
+            let ticket = Ticket { sequence, request_bytes: 0, received };
             (ticket, Submission::new(&txn, TOPOLOGY, Wait::Outcome, timeout, Default::default()))
         };
         let account = Pool::new(usize::MAX).open_account();
         Batch {
             mailbox: Mailbox::new(&account),
-            submissions: ops.map(submission).collect(),
+            submissions: calls.zip(0..).map(submission).collect(),
             overdue: Vec::new(),
             arrived: received,
             reservation: account.charge(0),
         }
     }
 
-    fn call() -> Op {
-        Op::Call { module: "m".into(), procedure: "p".into(), args: Vec::new(), discover: false }
-    }
-
-    /// Posts so many turns' worth of reads, with a call for each 127. Gives the turns that it takes
-    /// to empty the queue, and the reads and calls that are refused.
-    fn drain(turns: usize) -> (u64, [usize; 2]) {
+    /// Posts so many turns' worth of a flood, with a trade on a new key at the head of each batch.
+    /// Gives the turns that it takes to empty the queue, and the refusals of the flood and of trades.
+    fn drain(turns: usize, flood: fn(usize) -> (&'static str, String)) -> (u64, [usize; 2]) {
         let commands = Commands::new(Reactor::new().unwrap().inbox());
-        let batch = || old_batch(std::iter::repeat_n(Op::Read, 127).chain([call()]));
-        let (batches, call_kind) =
-            (turns * WEIGHT_PER_TURN / 128, batch().submissions[127].1.kind());
-        (0..batches).for_each(|_| commands.post(Some(Tenant(2)), Command::Submit(batch())));
-        let (mut turns, mut refused) = (0, [127 * batches, batches]);
+        for first in (0..turns * WEIGHT_PER_TURN).step_by(128) {
+            let trade = [("trade", format!("player{first}"))].into_iter();
+            let batch = old_batch(trade.chain((first..first + 127).map(flood)));
+            commands.post(Some(Tenant(2)), Command::Submit(batch));
+        }
+        let (mut turns, mut refused) = (0, [0; 2]);
         while let turn @ [_, ..] = &commands.take_turn()[..] {
             turns += 1;
             for command in turn {
                 let Command::Submit(batch) = command else { unreachable!() };
                 assert_eq!(batch.submissions.len() + batch.overdue.len(), 128);
-                for (_, submission) in &batch.submissions {
-                    refused[usize::from(submission.kind() == call_kind)] -= 1;
-                }
+                batch.overdue.iter().for_each(|it| refused[usize::from(it.sequence == 0)] += 1);
             }
         }
         (turns, refused)
@@ -193,14 +211,17 @@ mod tests {
 
     #[test]
     fn what_has_gathered_during_a_stall_is_taken_in() {
-        assert_eq!(drain(10), (10, [0, 0]));
+        assert_eq!(drain(10, |_| ("trade", "stock".into())), (10, [0, 0]));
     }
 
     #[test]
-    fn a_flood_that_the_core_cannot_take_in_is_refused_without_the_calls_that_it_travels_with() {
-        let (turns, [reads, calls]) = drain(40);
-        assert_eq!((turns, calls), (MAX_TURNS + 1, 0));
-        assert!(reads > 20 * WEIGHT_PER_TURN);
+    fn a_flood_that_the_core_cannot_take_in_is_refused_without_the_trades_that_it_travels_with() {
+        let of_a_procedure = drain(32, |number| ("view", format!("page{number}")));
+        let on_a_key = drain(32, |_| ("trade", "stock".into()));
+        for (turns, [flood, trades]) in [of_a_procedure, on_a_key] {
+            assert_eq!((turns, trades), (MAX_TURNS + 1, 0));
+            assert!(flood > 15 * WEIGHT_PER_TURN);
+        }
     }
 
     #[test]
@@ -208,7 +229,7 @@ mod tests {
         let (me, now) = (NodeId::Sequencer(LaneId(0), Zone(0)), Time::default());
         let mut core = Sequencer::new(me, TOPOLOGY, Settings::default(), Default::default(), now);
         let mut effects = Effects::default();
-        let batch = old_batch([call()].into_iter());
+        let batch = old_batch([("trade", "ann".into())].into_iter());
         Waiters::default().submit(now, batch, &mut core, &mut effects.answers);
         core.poll(now, &mut effects).unwrap();
         assert!(matches!(effects.answers[..], [(_, Answer::Refused(Refusal::Late))]));

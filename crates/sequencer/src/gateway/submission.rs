@@ -232,6 +232,12 @@ impl Submission {
         self.kind
     }
 
+    /// The fingerprints of the keys that it writes.
+    #[inline]
+    pub fn written(&self) -> &[u64] {
+        &self.written
+    }
+
     /// Makes its timeout count from when it may have reached this machine, and not from when it is
     /// read. This is for what no id protects from running after its caller has given up.
     pub fn timed_from_arrival(self) -> Submission {
