@@ -5,7 +5,7 @@
 **Cause.** A token's requests waited for the sequencer's core in a queue that only memory bounded. No gate saw that wait, and a timeout began when its request left the queue.
 
 **Fix.** A timeout counts from when the API reads the request, and the gateway refuses one whose time is up before it is sent to the log. The queue is bounded in time (`frontend/src/queue.rs`).
-Requests that have waited for 100 ms and for sixteen of the core's turns are refused as `overloaded`, but for a few of each kind, and fewer for each key, in each turn. So requests that only share a token with a flood go on.
+Once sixteen of the core's turns have not emptied it, requests that have waited for 100 ms are refused as `overloaded`, but for a few of each kind, and fewer for each key, in each turn. So requests that only share a token with a flood go on.
 At first only the kind counted, and on a busy machine a flood on one key then got 11% of the other updates refused.
 Counting turns keeps a core that has merely stalled from refusing what gathered meanwhile.
 

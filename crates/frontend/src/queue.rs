@@ -3,10 +3,10 @@
 //! The core takes a bounded amount of work in each turn, and the tenants that have commands waiting
 //! get equal parts of it. So a flood from one token delays another token by one turn at most.
 //!
-//! No gate sees the wait here, so it has a bound of its own. A batch that has waited for
-//! [`MAX_WAIT`], and for [`MAX_TURNS`] of its tenant's turns, is *overdue*: its tenant sends more than
-//! the core can take in. The requests that flood it are refused, which costs the core little. Time
-//! alone would not do, since a core that has merely stalled soon catches up.
+//! No gate sees the wait here, so it has a bound of its own. A queue that [`MAX_TURNS`] turns have not
+//! emptied shows that its tenant sends more than the core can take in. A batch that has waited there
+//! for [`MAX_WAIT`] is then *overdue*. The requests that flood it are refused, which costs the core
+//! little. Time alone would not do, since a core that has merely stalled soon catches up.
 //!
 //! Nothing else is refused here, so an administrator's command cannot find the queue full. Memory is
 //! bounded all the same: every batch holds a reservation of its tenant's, and a tenant has only one
@@ -43,10 +43,9 @@ pub struct Commands {
 
 struct Queue {
     tenant: Option<Tenant>,
-    /// How often it has been served.
+    /// How often it has been served since it was last empty.
     turns: u64,
-    /// Each with the value of `turns` when it came.
-    commands: VecDeque<(Command, u64)>,
+    commands: VecDeque<Command>,
 }
 
 /// The overdue requests that a tenant has had taken in this turn.
@@ -67,13 +66,13 @@ impl Commands {
         let mut queues = self.queues.lock().unwrap();
         let was_idle = queues.is_empty();
         match queues.iter_mut().find(|queue| queue.tenant == tenant) {
-            Some(Queue { commands, turns, .. }) => {
+            Some(Queue { commands, .. }) => {
                 if !matches!(command, Command::Submit(_) | Command::Drain | Command::Stop) {
-                    commands.retain(|(earlier, _)| !earlier.is_abandoned());
+                    commands.retain(|earlier| !earlier.is_abandoned());
                 }
-                commands.push_back((command, *turns));
+                commands.push_back(command);
             }
-            None => queues.push_back(Queue { tenant, turns: 0, commands: [(command, 0)].into() }),
+            None => queues.push_back(Queue { tenant, turns: 0, commands: [command].into() }),
         }
         drop(queues);
         if was_idle {
@@ -107,7 +106,7 @@ impl Commands {
     #[cfg(any(test, fuzzing))]
     pub fn take(&self) -> Vec<Command> {
         let mut queues = self.queues.lock().unwrap();
-        queues.drain(..).flat_map(|queue| queue.commands).map(|(command, _)| command).collect()
+        queues.drain(..).flat_map(|queue| queue.commands).collect()
     }
 }
 
@@ -116,10 +115,10 @@ impl Queue {
     fn take(&mut self, part: usize, now: Instant, taken: &mut Vec<Command>) -> usize {
         self.turns += 1;
         let (mut weight, mut spared) = (0, Spared::default());
-        while let Some((command, came)) = self.commands.front_mut() {
+        while let Some(command) = self.commands.front_mut() {
             if let Command::Submit(batch) = command
                 && self.tenant.is_some()
-                && self.turns - *came > MAX_TURNS
+                && self.turns > MAX_TURNS
                 && batch.waited(now) > MAX_WAIT
             {
                 batch.keep_only(|submission| weight < part && spared.admit(submission, part));
@@ -129,7 +128,7 @@ impl Queue {
             } else {
                 break;
             }
-            taken.extend(self.commands.pop_front().map(|(command, _)| command));
+            taken.extend(self.commands.pop_front());
         }
         weight
     }
