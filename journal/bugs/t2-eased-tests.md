@@ -15,4 +15,6 @@ that the work could get stuck through the real gates, or that those then stayed 
 The longer closing timeout had hidden a bug. With epochs of 1 s, a read that passed its allowance had no time for a second run, and its gateway learnt nothing from the first. So it was refused
 however often it was sent. Such a run now raises the allowance that the next request gets where there is room. `with_the_longest_epochs_every_node_keeps_serving_and_no_request_is_sent_twice` failed on 7 seeds of 12 without that, and on none with it.
 
+`make contention` judges its hardest load again, as `all-and-bots-buy`. That has not been run since: it needs an idle machine, and the easier `all-at-once` [misses its limits](../../docs/performance.md) already.
+
 **Cost.** None was measured.

@@ -54,6 +54,9 @@ LOADS = {
     "three-drops": Load(f"--drops 3 --drop-rate 60000 {BOTS}", "claim"),
     "fee": Load("--fee-rate 60000", "fee fee_read sweep"),
     "all-at-once": Load(f"{DROP} {CROWD} {BUYS}", "claim bot_read crowd buy list"),
+    "all-and-bots-buy": Load(
+        f"{DROP} {CROWD} {BUYS} --drop-bots-buy", "claim bot_read crowd buy list"
+    ),
     "two-crowds": Load(f"{CROWDS} --stray-rate 10", "crowd stray"),
     "replaced-crowd": Load(f"{CROWD} --crowd-replaced-every 10", "crowd new_crowd", min_seconds=30),
     "crowd-reads": Load(
