@@ -18,8 +18,8 @@ A second look found two ways around this, and both are closed:
 
 - With only `data` missing, three replicas kept their charters and replayed a young log, and their real stores were then too far behind. A replica on an empty store now runs
   no core until it hears a sibling's. The test is `a_partition_whose_stores_alone_are_missing_waits_for_them`.
-- A waiting node hears of no revocation, so a revoked root token could make founders of an emptied lane. A node now takes a caller's charter only once it has itself found its
-  group and one other group empty. The test is `empty_nodes_take_no_charter_from_a_caller_while_their_peers_have_a_history`.
+- A waiting node hears of no revocation, so a revoked root token could make founders of an emptied lane. A node now takes a caller's charter only once it has itself found
+  [every other node](l9-narrow-second-histories.md) empty. The test is `empty_nodes_take_no_charter_from_a_caller_while_their_peers_have_a_history`.
 
 A copy of a founder's folder from before `init` is an old disk like any other. Put back on a whole lane, it does what a copy from just after `init` does.
 
@@ -28,5 +28,5 @@ Asking the epoch log or the replicas whether a group is new was rejected. It can
 **Tests.** The model check's `a_group_whose_disks_are_all_empty_does_not_begin_again`, the story `a_lane_on_empty_logs_begins_no_second_history`, and
 `crates/cli/tests/program/founding.rs` on real processes. The scripts are `sequencers_founded_again`, `empty_sequencers` and `lane_founded_again`.
 
-**Cost.** A new cluster needs one more command, and all of its nodes must run and reach their nearest peers for it. An empty node waits while both others of its group are down, where it used to
+**Cost.** A new cluster needs one more command, and all of its nodes must run and reach the first node for it. An empty node waits while both others of its group are down, where it used to
 rejoin the epoch log or replay a young log. A sequencer's disk that is lost before `init` has returned can need `lockstep recover`. Folders have a new file, `founding`.

@@ -14,7 +14,7 @@
 //! 2. `init` asks every node for its [`Standing`], and [`judge`]s the answers. If all folders are
 //!    empty, it writes their tickets into a [`Charter`]. The charter's hash is the [`Founding`] number.
 //! 3. `init` offers the charter to the first node, which takes only one. That settles a race between
-//!    two commands. The others get the winning charter from `init`, or from any peer.
+//!    two commands. The others get the winning charter from that node, or from any peer that has it.
 //! 4. Nodes state their founding number on every connection, and hear only those that share it.
 //!
 //! A folder whose ticket is in the charter is a *founder*. It is older than the founding, so its
@@ -28,8 +28,8 @@
 //! - A group whose folders are all empty stays down, unless they are its founders. Three empty
 //!   replicas could otherwise replay a short log and let it be trimmed, which would leave their real
 //!   disks too far behind to catch up. So a replica also waits for a sibling if only its store is gone.
-//! - A node takes a charter from `init` only once it has seen for itself that its peers are empty.
-//!   It knows of no revoked token, so the caller's word is not enough.
+//! - A node takes a charter from `init` only once it has seen for itself that every other node is
+//!   empty. It knows of no revoked token, so the caller's word is not enough.
 
 use std::{collections::BTreeMap, fmt};
 
@@ -83,8 +83,8 @@ pub enum Standing {
 pub struct Offer {
     pub from: NodeId,
     pub charter: Charter,
-    /// Whether the cluster file leads to this charter: a node at an address that it lists holds it,
-    /// or no such address is left. A process of a former founding can call from anywhere else.
+    /// Whether the cluster file leads to this charter: a node at an address that it lists holds it.
+    /// A process of a former founding can call from anywhere else.
     pub is_located: bool,
 }
 

@@ -149,25 +149,29 @@ fn await_charter(
             NodeId::Sequencer(topology.dispatcher_of(partition), zone)
         }
     };
-    let members = [name, other_group].map(|member| Zone::ALL.map(|zone| member.in_zone(zone)));
-    let peers: Vec<_> = members.into_iter().flatten().filter(|&peer| peer != name).collect();
+    let near =
+        [name, other_group].map(|member| Zone::ALL.map(|zone| member.in_zone(zone))).concat();
     let others: Vec<_> = topology.nodes().filter(|&other| other != name).collect();
-    let (mut others, mut proposed) = (others.into_iter().cycle(), None);
+    let (mut reach, mut proposed) = (0, None);
     wait(node, |transport, turn| {
         proposed = turn.proposed.filter(|it| it.has_founder(ticket)).or(proposed.take());
         let offers = transport.offers();
         if let Some(offer) = offers.iter().find(|it| it.is_taken_by(name, ticket, trust_disk)) {
             return Break(offer.charter.clone());
         }
-        let unseen = peers.iter().find(|&&peer| !transport.finds_empty(peer));
+        let empty = transport.found_empty();
+        let unseen = others.iter().find(|other| !empty.contains(other));
         if let Some(charter) = proposed.take_if(|_| unseen.is_none()) {
             return Break(charter);
         }
         let witness = offers.iter().find(|offer| offer.is_located);
         if turn.is_time_to_call {
-            // If its peers have all moved, some other node must confirm their charter.
-            let further = others.next().filter(|_| witness.is_none() && !offers.is_empty());
-            peers.iter().copied().chain(further).for_each(|peer| transport.call_on(peer));
+            // A charter that is not confirmed yet sends the node further afield. It starts with the
+            // first node, which settles the matter for all the other founders.
+            let is_unconfirmed = witness.is_none() && (proposed.is_some() || !offers.is_empty());
+            reach = if is_unconfirmed { (2 * reach + 1).min(others.len()) } else { 0 };
+            let called = near.iter().filter(|&&peer| peer != name).chain(&others[..reach]);
+            called.for_each(|&peer| transport.call_on(peer));
         }
         Continue(match (witness, unseen.filter(|_| proposed.is_some()), offers.first()) {
             (Some(Offer { from, .. }), ..) => format!(

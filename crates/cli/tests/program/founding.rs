@@ -251,11 +251,21 @@ fn former_replacements_do_not_capture_the_empty_folders_of_a_new_cluster() {
     assert_ne!(cluster.succeeds("get sword").as_deref(), Some("alice"));
 }
 
+/// Nothing tells these callers from a former cluster's strays, until the cluster file lists one.
 #[test]
-fn an_empty_folder_heals_though_every_other_node_has_moved() {
+fn an_empty_folder_does_not_join_nodes_that_have_all_moved_until_its_cluster_file_lists_one() {
     let mut cluster = Cluster::founded();
     let _moved: Vec<_> = (0..).zip(&ALL[1..]).map(|(at, name)| cluster.replace(name, at)).collect();
     cluster.unmount(&ALL[..1]);
+    cluster.start(&ALL[..1]);
+    cluster.await_report(ALL[0], "bring this node's cluster file up to date");
+    let record = fs::read_to_string(cluster.site.path("shop/seq-0-0/founding")).unwrap();
+    assert!(!record.contains("charter"), "the node was captured");
+
+    let moved = cluster.file.nodes.iter_mut().find(|it| it.name.to_string() == ALL[1]).unwrap();
+    [moved.api, moved.peer] = [12, 13].map(|at| format!("127.0.0.1:{}", cluster.site.port + at));
+    cluster.file.save(&cluster.site.path("shop/cluster.toml")).unwrap();
+    cluster.nodes.remove(ALL[0]);
     cluster.start(&ALL[..1]);
     cluster.await_report(ALL[0], "\"serving\":true");
 }
@@ -279,10 +289,9 @@ fn empty_nodes_take_no_charter_from_a_caller_while_their_peers_have_a_history() 
     assert_eq!(cluster.owner(), "alice");
 }
 
-/// The lane finds only empty peers, so it takes the caller's word, as it would a revoked root token's.
+/// Only the second partition shows that the cluster has a history.
 #[test]
-#[should_panic(expected = "the lane was founded again")]
-fn known_issue_l9_a_lane_that_is_emptied_with_its_first_partition_takes_no_charter() {
+fn a_lane_that_is_emptied_with_its_first_partition_takes_no_charter() {
     let mut cluster = Cluster::planned_as(Topology { lanes: 1, partitions: 2 });
     cluster.start(&["rep-1-0", "rep-1-1", "rep-1-2"]);
     cluster.found("alice");

@@ -93,8 +93,6 @@ pub struct Connection {
     pub kinship: Kinship,
     /// The other side's charter, kept while this node has none.
     pub offered: Option<Charter>,
-    /// The other side's latest news, kept while this node has no charter.
-    pub unconfirmed_news: Vec<Replacement>,
     pub dialled: bool,
     pub outbox: Outbox,
     pub delayed: DelayLine,
@@ -137,7 +135,6 @@ impl Connection {
             incarnation: None,
             kinship: Kinship::Unknown,
             offered: None,
-            unconfirmed_news: Vec::new(),
             dialled: false,
             outbox: Outbox::default(),
             delayed: DelayLine::default(),
@@ -296,7 +293,6 @@ impl Connection {
                             membership.fence.learn(heard);
                             is_heard = self.is_heard(membership);
                         }
-                        Kinship::Unknown if !heard.is_empty() => self.unconfirmed_news = heard,
                         Kinship::Unknown | Kinship::BothEmpty | Kinship::OtherFounding(_) => {}
                     },
                     Item::Charter(charter) => self.offered = Some(charter),

@@ -3,12 +3,10 @@
 //! `lockstep_membership::founding` has the rules. A transport begins without a charter, and hears
 //! no message until [`Transport::join`].
 
-use std::io;
+use std::{collections::HashSet, io};
 
 use lockstep_membership::founding::{Charter, Offer};
 use lockstep_model::{NodeId, Time};
-
-use lockstep_platform::{NodeEntry, membership::Replacement};
 
 use super::{
     Item, Transport,
@@ -36,26 +34,17 @@ impl Transport {
     pub fn offers(&self) -> Vec<Offer> {
         let connections = || self.connections.iter().map(|(_, connection)| connection);
         let offer = |connection: &Connection| {
-            let is_located = connections().any(|it| it.dialled && it.offered == connection.offered)
-                || self.have_all_moved(&connection.unconfirmed_news);
+            let is_located = connections().any(|it| it.dialled && it.offered == connection.offered);
             Some(Offer { from: connection.peer?, charter: connection.offered.clone()?, is_located })
         };
         connections().filter(|it| it.offered.is_some()).filter_map(offer).collect()
     }
 
-    /// Whether the news leaves no other node at its address in the cluster file.
-    fn have_all_moved(&self, news: &[Replacement]) -> bool {
-        let has_moved = |listed: &NodeEntry| {
-            news.iter().any(|it| it.node.name == listed.name && it.node.peer != listed.peer)
-        };
-        self.cluster.nodes.iter().filter(|listed| listed.name != self.me).all(has_moved)
-    }
-
-    /// Whether the node at this peer's listed address has said that its folder is empty too.
-    pub fn finds_empty(&self, name: NodeId) -> bool {
-        let mut connections = self.connections.iter().map(|(_, connection)| connection);
-        connections
-            .any(|it| it.dialled && it.peer == Some(name) && it.kinship == Kinship::BothEmpty)
+    /// The nodes that have said, at their listed addresses, that their folders are empty too.
+    pub fn found_empty(&self) -> HashSet<NodeId> {
+        let connections = self.connections.iter().map(|(_, connection)| connection);
+        let empty = connections.filter(|it| it.dialled && it.kinship == Kinship::BothEmpty);
+        empty.filter_map(|it| it.peer).collect()
     }
 
     /// Dials the peer if there is no connection to it, so that the two greet each other.
