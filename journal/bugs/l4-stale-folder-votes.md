@@ -35,7 +35,7 @@ and `trusted_original.py`. The simulator's operator now vouches for the original
 **Cost.** Recovery through the peers takes two more syncs, and one more round trip for an empty disk. A message of consensus is about 10 bytes longer, and an epoch 3 bytes a lane.
 A note no longer lets a copy of the disk vote if the name has enrolled another log since that copy: such a disk needs its peers, or in a lane the epoch log.
 
-**What remains.** A machine that is restored with its memory leaves no trace anywhere, and promise 7 still excludes it. A copy of a folder that an operator vouches for enrols nothing, so its original becomes an old copy that nobody can detect. So does an original that had stored an enrolment which its peers never heard, if an earlier backup then enrols with the same serial: only an operator's word or the setting would let it vote. If a lane's member returns to a stale folder
+**What remains.** A machine that is restored with its memory leaves no trace anywhere, and promise 7 still excludes it. If a lane's member returns to a stale folder
 and note while a second member of that lane has lost its disk and not yet caught up, the two may both be unaware. That is a majority without its disks.
 
-The case of a copy that an operator vouches for is known issue L10, and `trusted_copy.py` shows it. No fix has been tried yet.
+Two more holes were found later, and [their fix](l10-vouched-copy.md) replaced the serial and the log number by one number.

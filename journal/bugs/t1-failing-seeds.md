@@ -6,8 +6,11 @@ About one fresh seed in 3,000 failed on `7b5c920`, none with a wrong answer. The
 slices had been trimmed was sent none, so it never seemed late, and one that could not hear never said that it was stranded. Such a subscriber now counts as not working.
 The test is `siblings_are_asked_for_row_sets_while_the_subscriber_needs_slices_that_are_gone`. It costs nothing.
 
-**Two checks were wrong.**
+**These checks were wrong.**
 
+- "`recover` does not end the wait" (scenario 3333). After `recover`, the simulator counted a member as damaged if its durable log had no mark, a rule from before `init` marked the founders.
+  That hit a log that had just been adopted on a slow disk, whose mark was still being written. The operator later left that sound member out, and had no majority. The rule is gone, so more
+  members count as sound and owe service. The test is `recover_counts_an_adopted_log_whose_mark_is_still_being_written`.
 - "Two different records were released" (seeds 5005186 and 11528). At a crash, the simulator counted as released all that the sequencer had learnt, even in a turn that never ended. Nothing of such a turn
   leaves the process. It now counts what the last finished turn knew, and still checks every message and answer that does leave.
 - The bound on records allowed for eight requests of 12 KB beyond the share, but the workload has values of 40 KB, and a read records its answer. The bound is still eight requests. For records alone, it grows

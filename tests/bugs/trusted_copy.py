@@ -1,4 +1,4 @@
-"""A copy that `--trust-disk` vouches for enrols nothing, so its original is not outdated.
+"""A copy that `--trust-disk` vouches for must enrol, so that its original is outdated.
 
 This is `trusted_original.py` with the flag given to the copy too. The operator then vouches for the
 original as well, which the documents take to be safe, since that folder was never restored.

@@ -31,12 +31,12 @@ pub struct Args {
     /// seq-LANE-ZONE or rep-PARTITION-ZONE
     #[arg(long)]
     name: NodeId,
-    /// Let a sequencer vote without first checking its disk against its peers
+    /// Let a sequencer vote without checking its disk against its peers
     ///
     /// The last resort when a majority has lost its disks. Try `lockstep recover` first. If this disk
     /// is old or empty, acknowledged writes can be lost, so this needs --accept-data-loss. It does
-    /// not apply to a log from before the node was last replaced, or last rejoined through its
-    /// peers: see `lockstep replace --adopt-log`.
+    /// not apply to a log from before the node was last replaced, or last rejoined: see `lockstep
+    /// replace --adopt-log`. Afterwards, never start the node on another of its folders.
     #[arg(long)]
     trust_disk: bool,
     /// Accept that --trust-disk can lose acknowledged writes

@@ -432,7 +432,7 @@ impl Group {
         self.status = self.status.with_synced_log(self.raft.synced_last);
         if self.status == Status::Voter {
             self.proved_old = false;
-            self.raft.mark(self.provenance.caught_up(self.member_index, self.log().vote), env);
+            self.raft.mark(self.provenance.caught_up(self.log().vote), env);
         }
     }
 

@@ -45,8 +45,8 @@
 //! - **An operator,** who knows that a disk was not restored: `lockstep recover`, `--trust-disk`
 //!   or the setting `disks_never_restored`. `trust.rs` has the one rule that all three obey.
 //!
-//! The last two speak only for the machine or the folder at hand. If the name has since rejoined
-//! from another, its peers have stored a later *enrolment* of it, and overrule them (`trust.rs`).
+//! The last two speak only for the machine or the folder at hand. So with any bound but the guard's,
+//! the member first *enrols* with its peers, who then overrule its name's other folders (`trust.rs`).
 //!
 //! Without any of these the member waits. In the story above, A and B wait for C: the group gives
 //! up availability rather than lose the trade.

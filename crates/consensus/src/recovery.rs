@@ -45,10 +45,17 @@
 //! # Either way, the member enrols first
 //!
 //! Once enough peers have responded to give a bound, the member raises its
-//! [enrolment](crate::trust) above any that they know of. The bound then comes from a later round,
-//! whose probe makes each peer store the enrolment before it responds. With every peer responding,
-//! that is the second round. A fence starts only after a quorum has stored it, so every leader of the
-//! new generation has heard of it from one of its voters.
+//! [enrolment](crate::trust), and does so again after the next round. Each probe makes the peer store
+//! the enrolment before it responds, and the bound comes from a round after those two. A fence starts
+//! only after a quorum has stored the enrolment, so every leader of the new generation has heard of
+//! it from one of its voters.
+//!
+//! # On an operator's word
+//!
+//! The word gives the bound, but the member goes through the same rounds to enrol. Each ends once
+//! enough peers have responded to intersect every majority. If too many stay silent until the round
+//! times out, a majority that includes the member is enough. Only intact logs count, or an outdated
+//! folder could raise its number beside an empty one until it passed for the latest.
 //!
 //! # A member that has lost its data counts as a silent one
 //!
@@ -73,6 +80,9 @@ use lockstep_model::{
 pub type Rank = (u64, u64);
 
 pub const EMPTY: Rank = (0, 0);
+
+/// How often a member raises its enrolment before it takes part. [`crate::trust`] says why.
+const RAISES: u8 = 2;
 
 /// A term's generation is its high half. A fence starts a new generation, so it outranks every term
 /// that an unreachable member can have reached by ordinary elections.
@@ -173,8 +183,10 @@ pub struct RecoveryRound {
     responses: Vec<Option<RecoveryResponse>>,
     /// The peers' boot numbers in the last complete round.
     previous_boots: Vec<u64>,
-    /// Whether the probes carry an enrolment that the member has made for this recovery.
-    is_enrolling: bool,
+    /// How often the member has raised its enrolment for this recovery.
+    raises: u8,
+    /// The bound that an operator's word gives.
+    vouched: Option<RecoveryBound>,
 }
 
 impl RecoveryRound {
@@ -186,7 +198,8 @@ impl RecoveryRound {
             fence: None,
             responses,
             previous_boots,
-            is_enrolling: false,
+            raises: 0,
+            vouched: None,
         }
     }
 
@@ -194,7 +207,16 @@ impl RecoveryRound {
     pub fn start_again(&mut self) {
         self.start_round(None);
         self.previous_boots.clear();
-        self.is_enrolling = false;
+        (self.raises, self.vouched) = (0, None);
+    }
+
+    /// Takes an operator's word for the bound, which holds once the member has enrolled.
+    pub fn vouch(&mut self, bound: RecoveryBound) {
+        self.vouched = Some(bound);
+    }
+
+    pub fn is_vouched_for(&self) -> bool {
+        self.vouched.is_some()
     }
 
     /// A peer that has enrolled again since it responded was not the voter that it took itself for.
@@ -217,9 +239,13 @@ impl RecoveryRound {
 
     /// Gives up on this round and starts another. The new round is a fence if that is permitted and
     /// enough voters have responded for a fence to succeed.
-    pub fn time_out(&mut self, may_fence: bool) {
+    pub fn time_out(&mut self, may_fence: bool, status: Status) -> Outcome {
+        if self.is_vouched_for() && self.has_majority() {
+            return self.end_vouched_round(status);
+        }
         let bound = self.voter_quorum().filter(|_| may_fence);
         self.start_round(bound.map(|bound| first_term_of(generation_of(bound.term) + 1)));
+        Outcome::Pending
     }
 
     /// Takes a peer's response. Any outcome but [`Outcome::Pending`] starts a new round.
@@ -241,8 +267,11 @@ impl RecoveryRound {
             self.start_round(None);
             return Outcome::Bounded(bound);
         }
+        if self.is_vouched_for() && self.intact_responses() > self.responses.len() / 2 {
+            return self.end_vouched_round(status);
+        }
 
-        let must_enrol = status == Status::Recovering && !self.is_enrolling;
+        let must_enrol = self.must_enrol(status);
         let Some(all) = self.responses.iter().copied().collect::<Option<Vec<_>>>() else {
             if must_enrol && self.voter_quorum().is_some() {
                 return self.enrol();
@@ -268,8 +297,29 @@ impl RecoveryRound {
         if is_confirmed { Outcome::Bounded(bound_of(&all)) } else { Outcome::Unconfirmed }
     }
 
+    fn intact_responses(&self) -> usize {
+        self.responses.iter().flatten().filter(|response| response.intact).count()
+    }
+
+    /// Whether the member and the intact peers that have responded are a majority.
+    fn has_majority(&self) -> bool {
+        self.intact_responses() >= self.responses.len() / 2
+    }
+
+    fn end_vouched_round(&mut self, status: Status) -> Outcome {
+        if self.must_enrol(status) {
+            return self.enrol();
+        }
+        self.start_round(None);
+        Outcome::Bounded(self.vouched.take().expect("the member is vouched for"))
+    }
+
+    fn must_enrol(&self, status: Status) -> bool {
+        status == Status::Recovering && self.raises < RAISES
+    }
+
     fn enrol(&mut self) -> Outcome {
-        self.is_enrolling = true;
+        self.raises += 1;
         self.start_round(None);
         Outcome::Enrol
     }

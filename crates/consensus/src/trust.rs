@@ -21,23 +21,21 @@
 //! A name can leave a folder and return with no command given, as when a volume fails to mount for
 //! one start. Nothing on the first machine changes meanwhile, so only the peers can remember it.
 //!
-//! A member that gets its bound from its peers therefore first raises its
-//! [`Enrolment`](lockstep_model::store::Enrolment), and enough peers to meet every majority store
-//! that ([`crate::recovery`]). Each log keeps a *roster* of the members' latest enrolments, and every
-//! message carries its sender's roster. A member ignores Raft's messages from an earlier enrolment. A
-//! member that hears of a later enrolment of its own name goes back to recovering.
+//! So **every start that the rollback guard does not prove to go on with the last run must enrol**
+//! before it takes part, whoever vouches for it. The member raises its
+//! [`Enrolment`](lockstep_model::store::Enrolment), and its peers store that ([`crate::recovery`]).
+//! Each log keeps a *roster* of the members' latest enrolments, and every message carries its
+//! sender's roster. A member ignores Raft's messages from an earlier enrolment. A member that hears
+//! of a later enrolment of its own name goes back to recovering, and its log is outdated. That log
+//! may be a backup, but it may also be the original of a copy that has taken part since.
 //!
-//! An enrolment has two numbers, because two things can be left behind:
+//! To enrol, a member raises the number twice, each time after its peers have stored the last value.
+//! It writes each value to its own disk first, so a crash midway does not outdate a good log. A folder
+//! that stopped midway is then at most one ahead of its peers, and the next to enrol ends two ahead
+//! of them. So a folder that takes part outranks every other folder of its name.
 //!
-//! - The *serial* rises each time, and voids every rollback guard that the name has left elsewhere.
-//! - The *log number* rises only if the member's log is not trusted, and makes every other log of
-//!   the name outdated. A reboot thus costs a good log nothing, even if power fails again midway.
-//!
-//! A log that has missed a serial is outdated too. It may be a backup, but it may also be the original
-//! of a copy that has taken part since, which an operator would take for the node's own disk.
-//!
-//! A member enrols only when its peers are able to give it a bound. So a majority that starts on
-//! empty folders outdates nothing, and serves again once the real folders are back.
+//! A member enrols only when it is about to get a bound. So a majority that starts on empty folders
+//! outdates nothing, and serves again once the real folders are back.
 //!
 //! # What an operator's word is worth
 //!
@@ -45,8 +43,11 @@
 //! which the member cannot answer alone. None of them makes a superseded or outdated log trusted,
 //! because the operator who gives that word may not know where the name has been.
 //!
-//! Those two questions have an answer of their own, `replace --adopt-log`: the machines in between never
-//! took part in the group. The log is then as intact as it was before the name left it.
+//! The word lets a member enrol without a peer that stays silent, as long as a majority responds.
+//! That peer cannot know the name's other folders to be outdated, so the operator must discard them.
+//!
+//! A superseded or outdated log has a word of its own, `replace --adopt-log`: the machines in between
+//! never took part in the group. The log is then as intact as it was before the name left it.
 
 use lockstep_model::{
     Incarnation,
@@ -74,24 +75,27 @@ pub struct Verdict {
     pub vote: Vote,
     /// Whether the rollback guard shows the log to be an old copy.
     pub proved_old: bool,
-    /// `None` if only the peers can bound what the member has forgotten.
-    pub bound: Option<RecoveryBound>,
+    /// The rollback guard's bound, if the member goes on with its last run and need not enrol.
+    pub recalled: Option<RecoveryBound>,
+    /// The bound that an operator's word gives, once the member has enrolled.
+    pub vouched: Option<RecoveryBound>,
 }
 
-/// Whether the member with the index `me` has enrolled another log since this one caught up.
-fn is_outdated(me: usize, vote: Vote) -> bool {
-    vote.caught_up_as < vote.roster.0[me].log_number
-}
-
-/// Adds what another node, or the rollback guard, knows of enrolments.
+/// Adds what another node, or the rollback guard, knows of enrolments. `me` is the member's index.
 pub fn hearing(me: usize, vote: Vote, heard: Roster) -> Vote {
-    let is_overtaken = vote.is_overtaken || vote.roster.is_behind(&heard, me);
-    Vote { roster: vote.roster.merged(heard), is_overtaken, ..vote }
+    let is_outdated = vote.is_outdated || vote.roster.is_behind(&heard, me);
+    Vote { roster: vote.roster.merged(heard), is_outdated, ..vote }
+}
+
+/// Raises the member's own enrolment, for its peers to store.
+pub fn enrolling(me: usize, mut vote: Vote) -> Vote {
+    vote.roster.0[me] += 1;
+    vote
 }
 
 /// The marks of a log whose member has a bound, and is about to take part in the group.
 pub fn enrolled(me: usize, vote: Vote) -> Vote {
-    Vote { enrolled_as: vote.roster.0[me].log_number, ..vote }
+    Vote { enrolled_as: vote.roster.0[me], ..vote }
 }
 
 impl Provenance {
@@ -103,24 +107,13 @@ impl Provenance {
         vote.intact_for.is_some() && !self.is_intact(vote)
     }
 
-    pub fn is_trusted(&self, me: usize, vote: Vote) -> bool {
-        self.is_intact(vote) && !is_outdated(me, vote) && !vote.is_overtaken
-    }
-
-    /// Raises the member's own enrolment, for its peers to store.
-    pub fn enrolling(&self, me: usize, mut vote: Vote) -> Vote {
-        let is_another_log = !self.is_trusted(me, vote);
-        let mine = &mut vote.roster.0[me];
-        mine.serial += 1;
-        mine.log_number += u64::from(is_another_log);
-        vote
+    pub fn is_trusted(&self, vote: Vote) -> bool {
+        self.is_intact(vote) && !vote.is_outdated
     }
 
     /// The marks of a log that holds all that its name has acknowledged.
-    pub fn caught_up(&self, me: usize, vote: Vote) -> Vote {
-        let vote = enrolled(me, vote);
-        let (intact_for, caught_up_as) = (Some(self.incarnation), vote.enrolled_as);
-        Vote { intact_for, caught_up_as, is_overtaken: false, ..vote }
+    pub fn caught_up(&self, vote: Vote) -> Vote {
+        Vote { intact_for: Some(self.incarnation), is_outdated: false, ..vote }
     }
 
     /// An order to vote with a lost log holds whatever the name turns out to have done elsewhere.
@@ -134,31 +127,28 @@ impl Provenance {
         // An empty disk is left to the peers.
         let guard = guard.filter(|_| vote.term > 0);
         let term = guard.map_or(vote.term, |guard| guard.bound.term.max(vote.term));
-        if let Some(guard) = guard.filter(|_| !self.trust_disk) {
+        let guard = guard.filter(|_| !self.trust_disk);
+        if let Some(guard) = guard {
             vote = hearing(me, vote, guard.roster);
         }
-        // A guard speaks for one enrolment, and for the log that took part under it.
+        // A guard speaks for one enrolment, and only to a log that took part under it.
         let guard = guard.filter(|guard| {
-            !guard.roster.is_behind(&vote.roster, me)
-                && guard.roster.0[me].log_number == vote.enrolled_as
+            guard.roster.0[me] == vote.enrolled_as && vote.roster.0[me] == vote.enrolled_as
         });
         let is_old_copy = |guard: Promise| guard.durable.is_none_or(|durable| last < durable);
-        let proved_old = self.is_intact(vote) && guard.is_some_and(is_old_copy) && !self.trust_disk;
+        let proved_old = self.is_intact(vote) && guard.is_some_and(is_old_copy);
         if proved_old {
             vote.intact_for = None;
         }
         let is_lost = vote.intact_for.is_none();
         if (!is_lost && self.adopt_log) || (is_lost && self.trust_disk) {
-            vote = self.caught_up(me, vote);
+            vote = self.caught_up(vote);
         }
 
         // With an empty log the group may still be new, and must then wait for all of its members.
         let is_vouched_for = self.trust_disk || (self.disks_never_restored && last > EMPTY);
-        let bound = if self.is_trusted(me, vote) && is_vouched_for {
-            Some(RecoveryBound { term, floor: last })
-        } else {
-            guard.map(|guard| guard.bound)
-        };
-        Verdict { vote, proved_old, bound }
+        let vouched = (self.is_trusted(vote) && is_vouched_for)
+            .then_some(RecoveryBound { term, floor: last });
+        Verdict { vote, proved_old, recalled: guard.map(|guard| guard.bound), vouched }
     }
 }

@@ -20,7 +20,7 @@
 //!
 //! Messages and syncs take no time. The output leaves out heartbeats, and any message that repeats
 //! an earlier one of the same command. An entry is shown as `index@term`, and a term of a later
-//! generation as `generation.count`. A roster has each member's enrolment as `serial/log number`.
+//! generation as `generation.count`. A roster has each member's enrolment.
 //! A command in parentheses prints nothing.
 //!
 //! After a deliberate change, run the tests with `UPDATE_GOLDENFILES=1` and read the difference.
@@ -32,7 +32,7 @@ use lockstep_consensus::{Environment, Group, Provenance, generation_of};
 use lockstep_model::{
     Counters, Incarnation, LaneId, NodeId, Settings, Time, Zone,
     message::{Consensus, RaftKind, RaftMessage},
-    store::{Enrolment, Entry, LogId, LogWrite, Promise, StoredLog},
+    store::{Entry, LogId, LogWrite, Promise, StoredLog},
     tuning::{ConsensusTuning, Tuning},
 };
 
@@ -316,9 +316,8 @@ fn describe_write(write: &LogWrite, mine: Incarnation) -> String {
             Some(number) if number == mine.number => "true".into(),
             Some(number) => format!("for incarnation {number}"),
         };
-        let enrolled = vote.roster.0.iter().filter(|&&it| it != Enrolment::default());
-        let roster: Vec<_> =
-            enrolled.map(|it| format!("{}/{}", it.serial, it.log_number)).collect();
+        let enrolled = vote.roster.0.iter().filter(|&&it| it != 0);
+        let roster: Vec<_> = enrolled.map(u64::to_string).collect();
         let (term, roster) = (term(vote.term), roster.join(" "));
         format!("term={term} vote={choice} intact={intact} roster=[{roster}]")
     });

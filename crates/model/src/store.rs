@@ -81,22 +81,9 @@ pub struct Entry {
     pub data: Bytes,
 }
 
-/// How often a member of a Raft group has rejoined with its peers' help. Neither number ever falls.
-/// `lockstep_consensus` explains them, in `trust.rs`.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Enrolment {
-    /// Rises each time.
-    pub serial: u64,
-    /// Rises each time that the member rejoins with a log that is not trusted.
-    pub log_number: u64,
-}
-
-impl Enrolment {
-    /// Whether `other` shows that the member has enrolled again since this.
-    pub fn is_behind(self, other: Enrolment) -> bool {
-        self.serial < other.serial || self.log_number < other.log_number
-    }
-}
+/// A number that a member of a Raft group raises whenever it rejoins, unless its machine's memory
+/// shows that it only goes on with its last run. `lockstep_consensus` explains it, in `trust.rs`.
+pub type Enrolment = u64;
 
 /// By member index: the latest enrolment that is known of each member of a Raft group.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -107,15 +94,12 @@ impl Roster {
 
     /// All that either roster knows.
     pub fn merged(self, other: Roster) -> Roster {
-        Roster(std::array::from_fn(|member| Enrolment {
-            serial: self.0[member].serial.max(other.0[member].serial),
-            log_number: self.0[member].log_number.max(other.0[member].log_number),
-        }))
+        Roster(std::array::from_fn(|member| self.0[member].max(other.0[member])))
     }
 
     /// Whether `other` knows of a later enrolment of this member.
     pub fn is_behind(&self, other: &Roster, member: usize) -> bool {
-        self.0[member].is_behind(other.0[member])
+        self.0[member] < other.0[member]
     }
 }
 
@@ -129,13 +113,11 @@ pub struct Vote {
     /// that was proved old, until the member has caught up. An old copy keeps its mark.
     pub intact_for: Option<Incarnation>,
     pub roster: Roster,
-    /// The [`Enrolment::log_number`] under which this log last took part in the group.
-    pub enrolled_as: u64,
-    /// The one under which it last caught up. If the roster has a higher one, the log is *outdated*.
-    pub caught_up_as: u64,
+    /// The enrolment under which this log last took part in the group.
+    pub enrolled_as: Enrolment,
     /// Whether others have known of a later enrolment of the member than this log did, since it last
     /// caught up. A member stores its enrolment before its peers do, so the name has run elsewhere.
-    pub is_overtaken: bool,
+    pub is_outdated: bool,
 }
 
 impl Vote {

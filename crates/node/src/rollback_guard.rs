@@ -176,7 +176,7 @@ fn open_private(path: &Path) -> io::Result<File> {
 mod tests {
     use lockstep_model::{
         Topology,
-        store::{Enrolment, Promise, RecoveryBound, Roster},
+        store::{Promise, RecoveryBound, Roster},
     };
 
     use super::*;
@@ -187,7 +187,7 @@ mod tests {
         lane: Some(Promise {
             bound: RecoveryBound { term: 7, floor: (6, 1000) },
             durable: Some((6, 1000)),
-            roster: Roster([Enrolment { serial: 2, log_number: 1 }; Roster::MAX_MEMBERS]),
+            roster: Roster([2; Roster::MAX_MEMBERS]),
         }),
         epochs: None,
     };
@@ -232,7 +232,7 @@ mod tests {
         let replacement = Replacement { incarnation: Default::default(), node: nodes().remove(0) };
         let promises = Promises { epochs: PROMISED.lane, ..PROMISED };
         let note = Note { writer: String::new(), replacements: vec![replacement], promises };
-        lockstep_model::assert_formats!((11, "ae46e838818396c7"), [lockstep_model::NodeId], note);
+        lockstep_model::assert_formats!((11, "ccdd09cabfc93771"), [lockstep_model::NodeId], note);
     }
 
     #[test]

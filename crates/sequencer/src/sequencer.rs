@@ -304,7 +304,7 @@ impl Sequencer {
         if applies {
             tracing::warn!(?bound, "an operator vouches for this disk");
             self.context.counters.count(Event::Recovered);
-            group.accept(bound, &mut self.context);
+            group.vouch(bound);
         }
         applies
     }

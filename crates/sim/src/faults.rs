@@ -132,7 +132,7 @@ impl World {
         info!("gets an older disk, or an empty one");
         self.forget_replacements(node);
         let machine = self.machine_mut(node);
-        (machine.flag, machine.has_returned) = (None, false);
+        (machine.flag, machine.seems_current) = (None, false);
         machine.log_disk.replace(backup.logs);
         machine.state_disk = StateDisk::holding(backup.rows);
         machine.damage = Some(Damage::Open);

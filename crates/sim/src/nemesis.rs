@@ -299,9 +299,11 @@ impl World {
             }
             Incident::ReplaceAndReturn => {
                 if self.dice.percent(50) {
-                    let may_copy = !self.scenario.settings.disks_never_restored;
-                    let copies_folder = may_copy && self.dice.percent(40);
+                    let copies_folder = self.dice.percent(50);
                     self.move_away(node, copies_folder);
+                    if copies_folder && self.dice.percent(50) {
+                        self.meddle(node);
+                    }
                 } else {
                     self.replace_onto_any_folder(node);
                 }
@@ -348,7 +350,7 @@ impl World {
                 ignorant.into_iter().for_each(|other| self.isolate(other, span_us));
                 self.after(span_us, Event::Return { node, knowing: Some(knowing) });
             }
-            Some(knowing) if self.can_damage(node) => {
+            Some(knowing) if self.can_damage(node) && self.can_move_back(node) => {
                 let span_us = self.dice.between(200 * MS, 1500 * MS);
                 knowing.iter().for_each(|&node| self.pause(node, span_us));
                 if self.machine(node).vacated.is_none() {

@@ -13,7 +13,7 @@ use lockstep_sequencer::{
 
 use crate::{
     MS, Micros, SECOND,
-    machine::{Core, Damage, Input},
+    machine::{Core, Input},
     world::World,
 };
 
@@ -39,7 +39,7 @@ impl World {
     /// Uses an override although nothing may be waiting for it, where its assumption is true.
     pub(crate) fn meddle(&mut self, node: NodeId) {
         let is_own_disk = |world: &World, node| {
-            world.is_whole(node) || world.is_superseded(node) || world.machine(node).has_returned
+            world.is_whole(node) || world.is_superseded(node) || world.machine(node).seems_current
         };
         if self.dice.percent(50) {
             let sequencers = self.scenario.topology.sequencers();
@@ -54,6 +54,13 @@ impl World {
     /// Gives `--trust-disk` to the sequencer's next starts.
     pub fn trust_disk(&mut self, node: NodeId) {
         self.machine_mut(node).flag.get_or_insert(Flag::TrustDisk);
+        self.note_word(node);
+    }
+
+    /// A folder that is not whole yet may now rejoin without some of its peers.
+    fn note_word(&mut self, node: NodeId) {
+        let is_whole = self.is_whole(node);
+        self.machine_mut(node).vacated.iter_mut().for_each(|it| it.was_vouched_for |= !is_whole);
     }
 
     /// Whether each of the sequencer's logs was intact for an earlier incarnation.
@@ -85,12 +92,7 @@ impl World {
         if let Judgement::Recoverable(plan) = &judgement {
             for &(node, voucher) in &plan.vouchers {
                 self.give(node, Input::Vouch(voucher));
-            }
-            // A new group may now go on without some founders, whose empty logs are then lost ones.
-            for node in self.epoch_members.clone() {
-                if !self.machine(node).is_intact(LogId::Epochs) {
-                    self.machine_mut(node).damage.get_or_insert(Damage::Open);
-                }
+                self.note_word(node);
             }
         }
         judgement

@@ -24,7 +24,7 @@ use crate::{
     connections::Connections,
     fencing::Holder,
     machine::{Backup, Damage, Machine},
-    world::{Event, Local, World},
+    world::{Event, Local, World, group_of},
 };
 
 /// A machine that has lost its name, and whose process may not know it yet.
@@ -45,6 +45,8 @@ pub struct Vacated {
     replacements: Vec<(NodeId, Incarnation)>,
     /// Whether the folder held all that the name had acknowledged.
     was_whole: bool,
+    /// Whether the name may have rejoined from its next folder on an operator's word.
+    pub(crate) was_vouched_for: bool,
 }
 
 /// What a machine knows of replacements.
@@ -126,16 +128,45 @@ impl World {
     /// machine's folder is empty, or a copy of the first.
     pub fn move_away(&mut self, node: NodeId, copies_folder: bool) {
         self.kill(node, MS);
-        let (machine, folder) = (self.machine(node), self.back_up(node));
+        let is_current = copies_folder && self.is_whole(node);
+        self.move_away_to(node, if copies_folder { self.back_up(node) } else { Backup::default() });
+        self.machine_mut(node).seems_current = is_current;
+    }
+
+    /// As [`World::move_away`], to a machine that has this folder.
+    pub fn move_away_to(&mut self, node: NodeId, folder: Backup) {
+        self.kill(node, MS);
+        let machine = self.machine(node);
         let vacated = Vacated {
-            folder: folder.clone(),
+            folder: self.back_up(node),
             promised: machine.promised,
             replacements: machine.identity.replacements(),
             was_whole: self.is_whole(node),
+            was_vouched_for: self.scenario.settings.disks_never_restored
+                && folder.logs.has_entries(LogId::Lane),
         };
-        self.restore(node, if copies_folder { folder } else { Backup::default() }, MS);
+        self.restore(node, folder, MS);
         self.reboot(node);
         self.machine_mut(node).vacated = Some(vacated);
+    }
+
+    /// Whether [`World::move_back`] is within the promises. A peer that was away while the name
+    /// rejoined on an operator's word must have heard of that first.
+    pub(crate) fn can_move_back(&self, node: NodeId) -> bool {
+        let have_heard = |group: &[NodeId], log| {
+            let Some(member) = group.iter().position(|&it| it == node) else { return true };
+            let roster = |of| self.machine(of).log_disk.durable.log(log).vote.roster;
+            group.iter().all(|&peer| !roster(peer).is_behind(&roster(node), member))
+        };
+        self.machine(node).vacated.as_ref().is_none_or(|it| !it.was_vouched_for)
+            || (have_heard(&group_of(node), LogId::Lane)
+                && have_heard(&self.epoch_members, LogId::Epochs))
+    }
+
+    /// The sequencer's own enrolment in its lane, as its disk has it.
+    pub fn enrolment(&self, node: NodeId) -> u64 {
+        let roster = self.machine(node).log_disk.durable.log(LogId::Lane).vote.roster;
+        roster.0[node.zone().index()]
     }
 
     /// Undoes [`World::move_away`]. The first machine has not rebooted, and still has its note.
@@ -146,7 +177,7 @@ impl World {
         let _tracing = self.tracing_as(node);
         info!("returns to the machine that it left");
         let machine = self.machine_mut(node);
-        machine.has_returned = vacated.was_whole;
+        machine.seems_current = vacated.was_whole;
         if vacated.replacements == machine.identity.replacements() {
             machine.promised = vacated.promised;
         }

@@ -120,9 +120,16 @@ fn a_former_machine_does_not_vote_even_where_disks_are_never_restored() {
 /// the other is cut off. The name then returns to its first machine, and the peer that knows of Bob
 /// is paused for five seconds. Returns the peer that does not know, and the name that moved.
 fn move_and_return(scenario: Scenario, copies_folder: bool) -> (World, [NodeId; 2]) {
+    leave_and_return(scenario, |world, moving| world.move_away(moving, copies_folder))
+}
+
+fn leave_and_return(
+    scenario: Scenario,
+    leave: impl FnOnce(&mut World, NodeId),
+) -> (World, [NodeId; 2]) {
     let (mut world, [knowing, ignorant, moving]) = running_in(scenario);
     give_sword(&mut world, knowing, "alice");
-    world.move_away(moving, copies_folder);
+    leave(&mut world, moving);
     world.demand("the other machine has caught up", |world| world.is_whole(moving));
     world.isolate(ignorant, SECOND);
     give_sword(&mut world, knowing, "bob");
@@ -175,6 +182,68 @@ fn a_folder_whose_copy_has_taken_part_does_not_vote_with_trust_disk() {
     world.kill(moving, MS);
     world.trust_disk(moving);
     demand_bob(world, moving);
+}
+
+#[test]
+fn a_copy_that_runs_with_trust_disk_outdates_its_original() {
+    for trusts_original in [false, true] {
+        let (mut world, [_, moving]) =
+            leave_and_return(Scenario::calm(1, TOPOLOGY), |world, moving| {
+                world.move_away(moving, true);
+                world.trust_disk(moving);
+            });
+        if trusts_original {
+            world.reboot(moving);
+            world.trust_disk(moving);
+        }
+        demand_bob(world, moving);
+    }
+}
+
+#[test]
+fn a_copy_outdates_its_original_even_where_disks_are_never_restored() {
+    let mut scenario = Scenario::calm(1, TOPOLOGY);
+    scenario.settings.disks_never_restored = true;
+    let (world, [_, moving]) = move_and_return(scenario, true);
+    demand_bob(world, moving);
+}
+
+/// The original reboots, and stops again at each step of its rejoining, before it has told anyone.
+#[test]
+fn a_backup_outdates_an_original_that_stopped_while_it_enrolled() {
+    for steps in [1, 2] {
+        let (mut world, [_, moving]) =
+            leave_and_return(Scenario::calm(1, TOPOLOGY), |world, moving| {
+                let (backup, before) = (world.back_up(moving), world.enrolment(moving));
+                world.kill(moving, MS);
+                world.reboot(moving);
+                while world.enrolment(moving) < before + steps {
+                    world.run_for(1);
+                }
+                world.move_away_to(moving, backup);
+            });
+        world.reboot(moving);
+        world.trust_disk(moving);
+        demand_bob(world, moving);
+    }
+}
+
+/// The adopted log is intact as soon as its process has started, though the disk does not say so yet.
+#[test]
+fn recover_counts_an_adopted_log_whose_mark_is_still_being_written() {
+    let (mut world, [sound, adopted, emptied]) = running();
+    give_sword(&mut world, sound, "alice");
+    world.replace(adopted);
+    world.hang_disk(adopted, 2 * SECOND);
+    world.bring_back(adopted);
+    world.restore(emptied, Backup::default(), MS);
+    world.run_for(SECOND);
+    assert!(matches!(world.recover(&[emptied]), Judgement::Recoverable(_)));
+    for node in [sound, adopted] {
+        world.kill(node, MS);
+        world.reboot(node);
+    }
+    world.settle();
 }
 
 #[test]

@@ -250,6 +250,25 @@ fn a_name_that_returns_to_its_first_machine_does_not_vote_with_the_log_that_it_l
     assert_eq!(cluster.owner(), "bob");
 }
 
+/// The runbook's last resort.
+#[test]
+fn a_survivor_and_an_empty_folder_that_are_both_trusted_enrol_with_each_other() {
+    let mut cluster = Cluster::new(ONE_LANE, |_, _| {});
+    // Whatever is acknowledged from now on is on the survivor's disk.
+    cluster.cut_power(C);
+    cluster.put("bob");
+    [A, B].into_iter().for_each(|name| cluster.cut_power(name));
+    fs::remove_dir_all(cluster.site.path("shop").join(B)).unwrap();
+    let trust = |cluster: &mut Cluster, name: &str| {
+        let line = format!("node --dir shop --name {name} --trust-disk --accept-data-loss");
+        cluster.nodes.insert(name.into(), cluster.site.spawn(&line));
+    };
+    trust(&mut cluster, A);
+    cluster.await_report(A, "waits to enrol with a majority");
+    trust(&mut cluster, B);
+    assert_eq!(cluster.owner(), "bob");
+}
+
 #[test]
 fn trusting_a_disk_needs_the_loss_to_be_accepted() {
     Site::new()

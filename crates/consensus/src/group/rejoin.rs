@@ -9,7 +9,7 @@
 use lockstep_model::{
     Event, Time,
     message::{Consensus, RecoveryResponse},
-    store::{Enrolment, LogId, Promise, RecoveryBound, Roster},
+    store::{LogId, Promise, RecoveryBound, Roster},
 };
 use raft::{INVALID_ID, StateRole};
 use serde::{Deserialize, Serialize};
@@ -18,7 +18,7 @@ use super::Group;
 use crate::{
     Environment,
     recovery::{Outcome, OwnLog, Rank, Status, first_term_of, generation_of},
-    trust::{enrolled, hearing},
+    trust::{Verdict, enrolled, enrolling, hearing},
 };
 
 /// One member's copy of one log. Entries are given by term and index.
@@ -55,7 +55,7 @@ impl Group {
 
     /// Whether the log holds all that this member's name has acknowledged, unless it is an old copy.
     pub fn is_trusted(&self) -> bool {
-        self.provenance.is_trusted(self.member_index, self.log().vote)
+        self.provenance.is_trusted(self.log().vote)
     }
 
     /// Whether the log is trusted, or only outdated. To its peers, an outdated log is an old copy.
@@ -80,6 +80,9 @@ impl Group {
             Status::CatchingUp { .. } => {
                 format!("must catch up before it votes, and has no leader to follow ({ADVICE})")
             }
+            Status::Recovering if self.recovery_round.is_vouched_for() => {
+                "an operator vouches for its disk, and it waits to enrol with a majority".into()
+            }
             Status::Recovering if self.provenance.is_superseded(self.log().vote) => {
                 "its log is from before it was replaced, so it waits to catch up from voters \
                  (if this lasts, see docs/replacing.md)"
@@ -87,8 +90,8 @@ impl Group {
             }
             Status::Recovering if self.is_intact() && !self.is_trusted() && !silent.is_empty() => {
                 format!(
-                    "its name has rejoined since this log last caught up, so it waits to hear from \
-                     {} (if this lasts, see \"An outdated folder\" in docs/runbook.md)",
+                    "its log has missed an enrolment of its name, so it waits to hear from {} (if \
+                     this lasts, see \"An outdated folder\" in docs/runbook.md)",
                     silent.join(", ")
                 )
             }
@@ -150,11 +153,18 @@ impl Group {
             tracing::warn!(log = ?self.raft.id, "the log is from before a replacement, and must catch up");
             env.counters().count(Event::FoundSuperseded);
         }
-        if let Some(bound) = verdict.bound {
-            let is_recalled = guard.is_some() && bound.floor <= self.rank();
-            env.counters().add(Event::Recalled, usize::from(is_recalled));
+        if let Some(bound) = verdict.vouched {
+            self.vouch(bound);
+        }
+        if let Some(bound) = verdict.recalled {
+            env.counters().add(Event::Recalled, usize::from(bound.floor <= self.rank()));
             self.accept(bound, env);
         }
+    }
+
+    /// Takes an operator's word for the bound. The member rejoins once it has enrolled.
+    pub fn vouch(&mut self, bound: RecoveryBound) {
+        self.recovery_round.vouch(bound);
     }
 
     /// Takes in what another node knows of enrolments. The write precedes every later promise.
@@ -179,7 +189,16 @@ impl Group {
     /// so its bound says nothing of what the name has promised. It starts again as after a reboot.
     fn withdraw(&mut self, env: &mut impl Environment) {
         if self.status != Status::Recovering {
-            tracing::warn!(log = ?self.raft.id, "its name has rejoined since, so it must recover again");
+            let (log, enrolment) = (self.raft.id, self.log().vote.roster.0[self.member_index]);
+            // A member that was catching up may itself have asked for the fence.
+            if enrolment == first_term_of(generation_of(enrolment)) {
+                tracing::info!(?log, "the epoch log has granted its name a fence");
+            } else {
+                tracing::warn!(
+                    ?log,
+                    "its name has enrolled on another folder, so it recovers again"
+                );
+            }
             env.counters().count(Event::FoundOutdated);
             let term = self.term();
             self.raft.node.raft.become_follower(term, INVALID_ID);
@@ -187,10 +206,11 @@ impl Group {
         }
         self.recovery_round.start_again();
         (self.round_started_at, self.next_probe) = (env.now(), env.now());
-        let verdict = self.provenance.judge(self.member_index, self.log().vote, self.rank(), None);
-        self.raft.mark(verdict.vote, env);
-        if let Some(bound) = verdict.bound {
-            self.accept(bound, env);
+        let Verdict { vote, vouched, .. } =
+            self.provenance.judge(self.member_index, self.log().vote, self.rank(), None);
+        self.raft.mark(vote, env);
+        if let Some(bound) = vouched {
+            self.vouch(bound);
         }
     }
 
@@ -208,7 +228,7 @@ impl Group {
     /// Takes in what an epoch says of this lane: its generation, and the last generation that each
     /// member asked for. `floor` is the lane's cut, if the epoch grants this process a fence.
     ///
-    /// A fence enrols its asker with the first term of the generation as both numbers, which
+    /// A fence enrols its asker with the first term of the generation as its number, which
     /// outranks every enrolment that was made through the peers in an earlier generation.
     pub fn hear_fences(
         &mut self,
@@ -219,8 +239,7 @@ impl Group {
     ) {
         let mut roster = Roster::default();
         for (enrolment, &generation) in roster.0.iter_mut().zip(enrolled_in) {
-            let number = first_term_of(generation);
-            *enrolment = Enrolment { serial: number, log_number: number };
+            *enrolment = first_term_of(generation);
         }
         self.hear_roster(roster, env);
         self.enter_generation(generation, env);
@@ -252,11 +271,7 @@ impl Group {
 
     /// Rejoins the group. The member may have forgotten its votes, so it treats every term up to
     /// the bound's as already voted in.
-    pub fn accept(
-        &mut self,
-        RecoveryBound { term, floor }: RecoveryBound,
-        env: &mut impl Environment,
-    ) {
+    fn accept(&mut self, RecoveryBound { term, floor }: RecoveryBound, env: &mut impl Environment) {
         match self.status {
             Status::Voter => return,
             Status::CatchingUp { .. } => {}
@@ -287,8 +302,9 @@ impl Group {
         if now - self.round_started_at >= self.tuning.fence_after {
             // A lane is fenced by the epoch log, and never fences itself.
             let may_fence = self.raft.id == LogId::Epochs && self.needs_fence(now);
-            self.recovery_round.time_out(may_fence);
+            let outcome = self.recovery_round.time_out(may_fence, self.status);
             self.round_started_at = now;
+            self.act_on(outcome, env);
         }
         self.next_probe = now + env.tuning().probe_interval;
         let probe = self.recovery_round.probe(self.log().vote.roster);
@@ -312,11 +328,15 @@ impl Group {
         if outcome != Outcome::Pending {
             self.round_started_at = env.now();
         }
+        self.act_on(outcome, env);
+    }
+
+    fn act_on(&mut self, outcome: Outcome, env: &mut impl Environment) {
         match outcome {
             Outcome::Pending => {}
             Outcome::Unconfirmed => self.next_probe = env.now(),
             Outcome::Enrol => {
-                self.raft.mark(self.provenance.enrolling(self.member_index, self.log().vote), env);
+                self.raft.mark(enrolling(self.member_index, self.log().vote), env);
                 self.next_probe = env.now();
             }
             Outcome::Bounded(bound) => self.accept(bound, env),

@@ -48,7 +48,7 @@ use std::sync::Arc;
 
 use lockstep_model::{
     Incarnation,
-    store::{Enrolment, Promise, Vote},
+    store::{Promise, Vote},
 };
 use stateright::{Checker, HasDiscoveries, Model, Property};
 
@@ -106,14 +106,14 @@ impl Log {
 }
 
 /// A [`Roster`] with one byte for each number.
-type SmallRoster = [(u8, u8); MAX_MEMBERS];
+type SmallRoster = [u8; MAX_MEMBERS];
 
 fn real_roster(roster: SmallRoster) -> Roster {
-    Roster(roster.map(|(serial, log)| Enrolment { serial: serial.into(), log_number: log.into() }))
+    Roster(roster.map(u64::from))
 }
 
 fn small_roster(roster: Roster) -> SmallRoster {
-    roster.0.map(|it| (it.serial as u8, it.log_number as u8))
+    roster.0.map(|it| it as u8)
 }
 
 fn merged(one: SmallRoster, other: SmallRoster) -> SmallRoster {
@@ -132,14 +132,14 @@ struct Disk {
     intact_for: Option<u8>,
     roster: SmallRoster,
     enrolled_as: u8,
-    caught_up_as: u8,
-    is_overtaken: bool,
+    is_outdated: bool,
     log: Log,
     /// Whether the name has taken part on another disk since this one was intact. Only the operator
     /// knows this.
     is_passed_over: bool,
-    /// Whether the name moved to this disk as a copy. Only the operator knows this too.
-    is_copy: bool,
+    /// Whether the run that last wrote this disk has gone on with another, under its rollback guard.
+    /// This one is then a backup of that one, and the operator does not vouch for it.
+    is_backup: bool,
 }
 
 impl Disk {
@@ -150,15 +150,14 @@ impl Disk {
             intact_for: self.intact_for.map(real_incarnation),
             roster: real_roster(self.roster),
             enrolled_as: self.enrolled_as.into(),
-            caught_up_as: self.caught_up_as.into(),
-            is_overtaken: self.is_overtaken,
+            is_outdated: self.is_outdated,
         }
     }
 
     fn mark(&mut self, vote: Vote) {
         self.intact_for = vote.intact_for.map(|it| it.number as u8);
-        (self.roster, self.is_overtaken) = (small_roster(vote.roster), vote.is_overtaken);
-        (self.enrolled_as, self.caught_up_as) = (vote.enrolled_as as u8, vote.caught_up_as as u8);
+        (self.roster, self.is_outdated) = (small_roster(vote.roster), vote.is_outdated);
+        self.enrolled_as = vote.enrolled_as as u8;
     }
 }
 
@@ -182,6 +181,8 @@ struct Member {
     boot: u8,
     /// The flag that the process was started with, while it may yet have to judge its log again.
     flag: Option<Flag>,
+    /// Whether the name has enrolled without a silent peer, while it had another folder.
+    has_skipped_a_peer: bool,
     role: Role,
     /// The term whose leader has echoed the member's present nonce.
     endorsed_in: Option<Term>,
@@ -192,6 +193,13 @@ struct Member {
 impl Member {
     fn is_intact(&self) -> bool {
         self.disk.intact_for == Some(self.incarnation)
+    }
+
+    /// Mirrors `Group::vouch`.
+    fn vouch(&mut self, bound: RecoveryBound) {
+        if self.status != Status::Voter {
+            Arc::make_mut(self.round.as_mut().expect("the member is recovering")).vouch(bound);
+        }
     }
 }
 
@@ -240,7 +248,7 @@ struct Budget {
     replacements: u8,
     /// Moves of a name without `lockstep replace`.
     moves: u8,
-    /// Whether a name may move to a copy of its folder. That makes the setting untrue.
+    /// Whether a name may move to a copy of its folder.
     moves_to_copies: bool,
     /// Uses of `lockstep recover`, `--trust-disk` and `--adopt-log`. Like the setting, the first two
     /// are safe only in a search without old disks.
@@ -352,6 +360,10 @@ enum Without {
     NewNonce,
     /// A member that recovers keeps the enrolment that it had.
     Enrolment,
+    /// A member raises its enrolment only once.
+    SecondRaise,
+    /// An operator keeps a folder although its name has enrolled elsewhere without a peer.
+    Discarding,
 }
 
 impl Without {
@@ -544,7 +556,7 @@ impl Search {
             ReplacedInPlace => (&mut left.replacements, member.disk),
             ReplacedByFormer(at) => (&mut left.replacements, member.former.remove(at).0),
             MovedToEmpty => (&mut left.moves, Disk::default()),
-            MovedToCopy => (&mut left.moves, Disk { is_copy: true, ..member.disk }),
+            MovedToCopy => (&mut left.moves, member.disk),
             MovedBack(at) => {
                 let disk;
                 (disk, guard) = member.former.remove(at);
@@ -561,7 +573,9 @@ impl Search {
         member.incarnation += u8::from(is_claim && self.without != Some(Without::Incarnations));
         if left.replacements + left.moves == 0 {
             // No name can return to these any more, so they need not tell states apart.
-            state.members.iter_mut().for_each(|member| member.former.clear());
+            for member in &mut state.members {
+                (member.former, member.has_skipped_a_peer) = (Vec::new(), false);
+            }
         }
         guard
     }
@@ -573,6 +587,11 @@ impl Search {
         let member = state.member(id);
         (member.boot, member.flag) = (member.boot + 1, flag);
         self.judge(state, id, guard);
+        let Member { status, disk, former, .. } = state.member(id);
+        if guard.is_some() && *status != Status::Recovering {
+            let twins = former.iter_mut().filter(|(it, _)| it.enrolled_as == disk.enrolled_as);
+            twins.for_each(|(twin, _)| twin.is_backup = twin.intact_for.is_some());
+        }
     }
 
     fn provenance(&self, member: &Member) -> Provenance {
@@ -598,7 +617,10 @@ impl Search {
         let (vote, last) = (member.disk.marks(), member.disk.log.rank());
         let verdict = self.provenance(member).judge(id.into(), vote, last, guard);
         member.disk.mark(verdict.vote);
-        if let Some(bound) = verdict.bound {
+        if let Some(bound) = verdict.vouched {
+            member.vouch(bound);
+        }
+        if let Some(bound) = verdict.recalled {
             self.accept(state, id, bound);
         }
     }
@@ -629,29 +651,50 @@ impl Search {
     fn recover(&self, state: &mut State, absent: u8) -> Option<()> {
         state.left.recovers -= 1;
         let answered = (0..self.members).filter(|&id| id != absent);
-        answered.clone().all(|id| !state.member(id).disk.is_copy).then_some(())?;
+        answered.clone().all(|id| !state.member(id).disk.is_backup).then_some(())?;
         let term = answered.clone().map(|id| real_term(state.member(id).disk.term)).max()?;
         let rosters = answered.clone().map(|id| real_roster(state.member(id).disk.roster));
         let roster = rosters.reduce(Roster::merged)?;
         let is_trusted = |&id: &u8| {
             let member = &state.members[usize::from(id)];
             let vote = member.disk.marks();
-            let intact = self.provenance(member).is_trusted(id.into(), vote);
+            let intact = self.provenance(member).is_trusted(vote);
             let evidence = LogEvidence { intact, roster: vote.roster, ..LogEvidence::default() };
             evidence.beside(&roster, id.into()).intact
         };
         let intact: Vec<u8> = answered.filter(is_trusted).collect();
         let floor = intact.iter().map(|&id| state.member(id).disk.log.rank()).max()?;
         state.is_majority(intact.len()).then(|| {
-            intact.iter().for_each(|&id| self.accept(state, id, RecoveryBound { term, floor }))
+            let bound = RecoveryBound { term, floor };
+            for id in intact {
+                match state.member(id).status {
+                    Status::Recovering => state.member(id).vouch(bound),
+                    // It has enrolled, so the round that it would wait for changes nothing.
+                    _ => self.accept(state, id, bound),
+                }
+            }
         })
     }
 
+    /// Whether the operator has discarded this former folder. That is owed once the name has taken
+    /// part elsewhere on an operator's word, without a peer that still knows nothing of it.
+    fn is_discarded(&self, state: &State, id: u8, folder: Disk) -> bool {
+        let knows_better = |member: &Member| is_behind(folder.roster, member.disk.roster, id);
+        state.members[usize::from(id)].has_skipped_a_peer
+            && folder.is_passed_over
+            && !state.members.iter().all(knows_better)
+            && self.without != Some(Without::Discarding)
+    }
+
     /// Each way in which the member may be started again, with each flag that would be truthful.
-    fn restarts_of(&self, member: &Member, left: Budget, add: &mut impl FnMut(Step)) {
+    fn restarts_of(&self, state: &State, id: u8, add: &mut impl FnMut(Step)) {
+        let (member, left) = (&state.members[usize::from(id)], state.left);
         let mut restart = |found, disk: Disk, guards: &[bool]| {
-            // The operator takes a disk with a mark for the node's own, and not a copy or a blank.
-            let may_trust = left.trusts > 0 && disk.intact_for.is_some() && !disk.is_copy;
+            if disk.is_backup && left.disks_never_restored {
+                return;
+            }
+            // The operator vouches for any disk that has a mark, and is not a backup.
+            let may_trust = left.trusts > 0 && disk.intact_for.is_some() && !disk.is_backup;
             let may_adopt = left.adoptions > 0
                 && (!disk.is_passed_over || self.without == Some(Without::TrueAdoption));
             let flags = [
@@ -686,11 +729,13 @@ impl Search {
             restart(FoundDisk::MovedToEmpty, Disk::default(), &[false]);
         }
         if left.moves > 1 && left.moves_to_copies {
-            restart(FoundDisk::MovedToCopy, Disk { is_copy: true, ..member.disk }, &[false]);
+            restart(FoundDisk::MovedToCopy, member.disk, &[false]);
         }
         for (at, &(folder, _)) in member.former.iter().enumerate().filter(|_| left.moves > 0) {
-            restart(FoundDisk::MovedBack(at), folder, &[false, true]);
-            restart(FoundDisk::RemountedFormer(at), folder, &[true]);
+            if !self.is_discarded(state, id, folder) {
+                restart(FoundDisk::MovedBack(at), folder, &[false, true]);
+                restart(FoundDisk::RemountedFormer(at), folder, &[true]);
+            }
         }
     }
 
@@ -737,22 +782,29 @@ impl Search {
             return;
         }
         let member = state.member(id);
-        let (provenance, status) = (self.provenance(member), member.status);
+        let status = member.status;
         let own_log = OwnLog::of(member.is_intact());
         let round = Arc::make_mut(member.round.as_mut().expect("the member is recovering"));
         let (peer, responses) = (usize::from(peer - u8::from(peer > id)), round.responses.clone());
         let mut outcome = round.receive(peer, (round.boot, round.round), response, own_log, status);
-        let ends_first_round = matches!(outcome, Outcome::Unconfirmed | Outcome::Enrol);
-        if ends_first_round && self.without == Some(Without::SecondRound) {
-            round.responses = responses;
+        while self.without == Some(Without::SecondRound)
+            && matches!(outcome, Outcome::Unconfirmed | Outcome::Enrol)
+        {
+            round.responses = responses.clone();
             outcome = round.receive(peer, (round.boot, round.round), response, own_log, status);
         }
+        self.act_on(state, id, outcome);
+    }
+
+    /// Mirrors `Group::act_on`.
+    fn act_on(&self, state: &mut State, id: u8, outcome: Outcome) {
+        let Member { disk, round, .. } = state.member(id);
+        let is_last_raise = round.as_ref().is_some_and(|round| round.raises == RAISES);
         match outcome {
             Outcome::Pending | Outcome::Unconfirmed => {}
             Outcome::Enrol if self.without.is_some_and(Without::skips_enrolment) => {}
-            Outcome::Enrol => {
-                member.disk.mark(provenance.enrolling(id.into(), member.disk.marks()))
-            }
+            Outcome::Enrol if is_last_raise && self.without == Some(Without::SecondRaise) => {}
+            Outcome::Enrol => disk.mark(trust::enrolling(id.into(), disk.marks())),
             Outcome::Bounded(bound) => self.accept(state, id, bound),
         }
     }
@@ -803,7 +855,7 @@ impl Search {
                     add(Step::Probe { peer: peer + u8::from(peer >= id) });
                 }
             }
-            if round.fence.is_some() {
+            if round.fence.is_some() || (round.is_vouched_for() && round.has_majority()) {
                 add(Step::TimeOutRound { may_fence: false });
             }
             if left.fences > 0 && round.voter_quorum().is_some() {
@@ -811,7 +863,7 @@ impl Search {
             }
         }
 
-        self.restarts_of(&state.members[usize::from(id)], left, &mut add);
+        self.restarts_of(state, id, &mut add);
         if left.recovers > 0 {
             add(Step::RecoverTheOthers);
         }
@@ -851,6 +903,7 @@ impl Model for Search {
                 incarnation: 0,
                 boot: 1,
                 flag: None,
+                has_skipped_a_peer: false,
                 role: if id == 0 { Role::Leader } else { Role::Follower },
                 endorsed_in: (self.budget.has_learner && id != 0).then_some(1),
                 status: Status::Voter,
@@ -927,16 +980,22 @@ impl Model for Search {
             Step::Probe { peer } => self.probe(&mut state, id, peer),
             Step::TimeOutRound { may_fence } => {
                 state.left.fences -= u8::from(may_fence);
-                Arc::make_mut(state.member(id).round.as_mut()?).time_out(may_fence);
+                let member = state.member(id);
+                let outcome =
+                    Arc::make_mut(member.round.as_mut()?).time_out(may_fence, member.status);
+                member.has_skipped_a_peer |=
+                    outcome != Outcome::Pending && !member.former.is_empty();
+                self.act_on(&mut state, id, outcome);
             }
         }
 
-        for (index, member) in state.members.iter_mut().enumerate() {
+        for member in &mut state.members {
             // Mirrors the end of `Group::advance`.
             member.status = member.status.with_synced_log(member.disk.log.rank());
             if member.status == Status::Voter {
-                member.disk.mark(self.provenance(member).caught_up(index, member.disk.marks()));
-                (member.disk.is_passed_over, member.round) = (false, None);
+                member.disk.mark(self.provenance(member).caught_up(member.disk.marks()));
+                (member.disk.is_passed_over, member.disk.is_backup) = (false, false);
+                member.round = None;
             } else if member.status != Status::Recovering && !self.budget.lowers_floors {
                 member.round = None;
             }
@@ -1115,6 +1174,34 @@ fn no_word_of_an_operator_makes_an_outdated_log_trusted() {
         assert_safe(3, budget);
         assert_broken(3, budget, Without::Enrolment, NOTHING_LOST);
     }
+}
+
+#[test]
+fn a_copy_that_runs_on_an_operators_word_outdates_its_original() {
+    let copies = Budget { moves_to_copies: true, ..TWO_MOVES };
+    for budget in [
+        Budget { trusts: 2, ..copies },
+        Budget { recovers: 1, trusts: 1, ..copies },
+        Budget { disks_never_restored: true, ..copies },
+    ] {
+        assert_safe(3, budget);
+        assert_broken(3, budget, Without::Enrolment, NOTHING_LOST);
+    }
+}
+
+/// No protocol can do without this: `journal/bugs/l10-vouched-copy.md` has the argument.
+#[test]
+fn an_original_must_be_discarded_if_its_copy_has_enrolled_without_a_peer() {
+    let budget = Budget { moves_to_copies: true, trusts: 1, ..TWO_MOVES };
+    assert_broken(3, budget, Without::Discarding, NOTHING_LOST);
+}
+
+#[test]
+#[ignore = "searches millions of states"]
+fn a_folder_that_stopped_while_it_enrolled_is_outdated_by_its_twin() {
+    let budget = Budget { moves: 3, moves_to_copies: true, trusts: 1, ..TWO_MOVES };
+    assert_safe(3, budget);
+    assert_broken(3, budget, Without::SecondRaise, NOTHING_LOST);
 }
 
 #[test]
