@@ -12,6 +12,9 @@ or behind, since they would pass their budgets on their return. So siblings tell
 One replica can now shut a quota, so a replica whose disk hangs could keep it shut for ever. A replica that trails a sibling and keeps expired records therefore leaves the report to that sibling.
 It does so only while that sibling is heard from. At first it did so for good, so two replicas that hung behind a dead one had no quota at all.
 
+A replica also looked at its quotas only while it had work, and a dispatcher at its replicas' reports only while it awaited an acknowledgement. A quota that filled just before a quiet moment
+was thus reported up to 100 ms late. Both now look once more, which the story of the smaller siblings needs whatever the phase of its timers.
+
 **Tests.** The stories of `crates/sim/tests/record_quota.rs`. The first four fail with the old rules, and each story of a hanging disk fails without its own rule.
 
 **Cost.** Two small messages a second to each sibling, and a field in the checkpoint. A larger budget gives more room for records only once all three replicas have it.

@@ -712,7 +712,7 @@ impl Sequencer {
         }
         let context = &mut self.context;
         let has_new_role = self.standing.leads != self.lane.group.is_leader();
-        let watching = self.dispatcher.is_busy() || !self.health_issues.is_empty();
+        let watching = self.dispatcher.needs_watching() || !self.health_issues.is_empty();
         if !(regular || has_new_role || (watching && context.is_due(self.next_health_issue_check)))
         {
             return;

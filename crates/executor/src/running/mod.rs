@@ -384,6 +384,9 @@ impl Running {
             let retention = context.tuning.executor.returned_loan_retention;
             self.scheduler.exchange_mut().inbox.renewals.forget_old(now, retention);
             self.donor.forget_abandoned(context);
+        } else {
+            // What this turn has done must be reported even if no message follows.
+            context.wake_by(self.next_watch);
         }
         if self.scheduler.unfinished() > 0 || self.subscription.is_troubled() {
             context.wake_by(self.next_watch);
