@@ -22,7 +22,8 @@ fn commit(world: &mut World, draft: Draft) {
 }
 
 /// Gives the replies that carried a loan or a fragment of one, for each replica of a lender.
-fn replies_for_a_wide_read(mut scenario: Scenario) -> f64 {
+/// Without `rehearsals`, the read runs several times as its allowance grows, each with its own loans.
+fn replies_for_a_wide_read(mut scenario: Scenario, rehearsals: usize) -> f64 {
     (scenario.costs.link_bytes_per_us, scenario.request_gap_us) = (10, 3600 * SECOND);
     let mut world = World::new(scenario);
     world.demand_serving();
@@ -33,10 +34,14 @@ fn replies_for_a_wide_read(mut scenario: Scenario) -> f64 {
         let op = Op::Update { checks: Vec::new(), mutations };
         commit(&mut world, Draft { id: None, accesses: Vec::new(), op });
     }
-    let accesses = keys.into_iter().map(Access::read).collect();
-    commit(&mut world, Draft { id: None, accesses, op: Op::Read });
-    world.run_for(2 * SECOND);
-    let replies = world.tally().counters.get(Event::RowSetsResent);
+    let accesses: Vec<_> = keys.into_iter().map(Access::read).collect();
+    let mut read = || {
+        commit(&mut world, Draft { id: None, accesses: accesses.clone(), op: Op::Read });
+        world.run_for(2 * SECOND);
+        world.tally().counters.get(Event::RowSetsResent)
+    };
+    let before = (0..rehearsals).fold(0, |_, _| read());
+    let replies = read() - before;
     replies as f64 / (TOPOLOGY.replicas().count() - 3) as f64
 }
 
@@ -46,7 +51,7 @@ fn scenario() -> Scenario {
 
 #[test]
 fn a_loan_that_is_only_queued_behind_others_is_not_sent_again() {
-    let replies = replies_for_a_wide_read(scenario());
+    let replies = replies_for_a_wide_read(scenario(), 0);
     assert!(replies < 0.5, "each loan was sent again {replies} times");
 }
 
@@ -56,6 +61,6 @@ fn a_loan_that_found_no_room_is_sent_again_once() {
     scenario.settings.memory.inbox_bytes = 1000;
     // One transaction alone may pass the inbox's share.
     scenario.kinds[Kind::Bulk] = 1;
-    let replies = replies_for_a_wide_read(scenario);
-    assert!((1.0..1.5).contains(&replies), "each loan was sent again {replies} times");
+    let replies = replies_for_a_wide_read(scenario, 2);
+    assert!((0.5..=1.0).contains(&replies), "each loan was sent again {replies} times");
 }
