@@ -29,16 +29,7 @@ A donor may hold 2/64 of its budget in keys. Each further round costs it a check
 
 **Giving way too soon.** With the least budget, two loans of 8 MB are more than a sent log likes to keep. So with no fault, reads sent a sound replica of their host to fetch state, and in the simulator
 a cut of 20 ms was enough. A replica that has kept up so far now has 300 ms after its siblings' checkpoints (`large_loans_do_not_strand_a_replica_that_is_a_moment_behind_its_siblings`).
-Large loans can be throttled for that long when a replica dies. One that trails by more still has to fetch.
+Large loans can be throttled for that long when a replica dies.
 
-**Where the two demands conflict.** If a log fills faster than the shortest round, the replica can catch up only if callers are slowed. At first it never was waited for, and two seeds in 1,500, whose sent logs
-were smaller than one row set, went on fetching for ever. So a replica whose rounds have stopped getting shorter, or that is stranded again at once, asks to be waited for (`repair/patience.rs`).
-Each wait is at most 15 s, and all fall within one minute in ten. At first the wait was renewed by each checkpoint for the whole minute. A replica with a slow disk that served again still got a third of another partition's writes refused
-(`a_replica_that_has_caught_up_is_waited_for_no_longer`). So a replica that serves now ends its wait.
-Callers notice only if they fill a whole quota meanwhile. With the default budgets, one wait takes 40 MB/s of log or 8 MB/s of loans, and a whole spell of slow replay a fifth of that.
-
-**What is left.** Both are among the known issues, and each has a test that is expected to fail.
-
-- While a replica is waited for, a full log refuses writes to any partition. A replica that restarts forgets its last spell, and may ask again.
-- A replica that is too slow for such a wait to help does not catch up while the load lasts. Nobody is refused for that, but the partition has only two replicas.
-  Scenario 613 of the simulator, with a sent log of 4 KB and chunks of 96 bytes, shows it. Of 30 redraws, 1 missed its deadline while a replica that served was still waited for, and 6 do since that ended and the grace was added.
+**What this left.** If a log filled faster than the shortest round, a replica could catch up only if callers were slowed. For a while it could ask to be waited for, which got callers refused
+and did not always help. [Archives](h1-slow-replica.md) have replaced that.

@@ -13,6 +13,7 @@ use lockstep_model::{
 use crate::{
     Effects,
     job::{Job, Work},
+    repair::Siblings,
     state::RecordShares,
 };
 
@@ -23,6 +24,9 @@ pub struct Context {
     pub settings: Settings,
     pub tuning: Tuning,
     pub record_shares: RecordShares,
+    pub sibling_reports: Siblings,
+    /// When to report this replica's progress to its siblings again.
+    pub next_progress: Time,
     pub now: Time,
     pub runtime: Box<dyn Runtime>,
     pub random: fastrand::Rng,

@@ -10,14 +10,14 @@ use std::sync::Arc;
 use bytes::Bytes;
 use lockstep_model::{
     Change, Digest, HashKey, NodeId, Settings, StateHash,
-    message::{Rows, Watermark},
+    message::{Message, Rows, Watermark},
     store::{Fault, StateStore, View, writes_of},
     txn::Op,
 };
 
 use crate::{
     checkpoint::{self, Checkpoint, Summary},
-    repair::{self, DigestScan, Donation, KeyRun},
+    repair::{self, DigestScan, Donation, KeyRun, Retrieval, Shelving},
     schedule::{LoadTicket, StoredArguments, TaskId},
     state::{CheckpointNumber, LoadGroup, Loaded, Records, witness::Witnessed},
 };
@@ -73,6 +73,8 @@ pub(crate) enum Work {
         digest_scan: Option<DigestScan>,
     },
     Donate(Donation),
+    Shelve(Shelving),
+    Retrieve(Box<Retrieval>),
     /// A stored summary, and a snapshot of the store that holds it.
     Scrub(Bytes, Arc<dyn View>),
     /// The same, for an operator.
@@ -98,6 +100,8 @@ pub(crate) enum Product {
         digest_scan: Option<DigestScan>,
     },
     Donated(NodeId, Rows),
+    Shelved,
+    Retrieved(Vec<(NodeId, Message)>),
     Scrubbed,
     Inspected,
     Rechecked,
@@ -154,6 +158,10 @@ impl Job {
                 Product::Patched { stream, replaced, digest_scan }
             }
             Work::Donate(donation) => Product::Donated(donation.to, donation.run()?),
+            Work::Shelve(shelving) => shelving.run(&**store).map(|()| Product::Shelved)?,
+            Work::Retrieve(retrieval) => {
+                Product::Retrieved(retrieval.run(Some(&*store.clone().snapshot()))?)
+            }
             Work::Scrub(summary, view) => {
                 repair::scrub(&summary, &*view, hash_key).map(|()| Product::Scrubbed)?
             }

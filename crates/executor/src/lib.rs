@@ -73,6 +73,8 @@ pub struct Status {
     pub sent_log_bytes: u64,
     /// Loans and returns that have arrived and not been used, or that have room reserved.
     pub inbox_bytes: u64,
+    /// Slices, loans and returns kept for a sibling that is behind, in memory and on disk.
+    pub archive_bytes: u64,
     /// Unfinished tasks.
     pub task_bytes: u64,
     /// For an operator: why the replica is not serving, how far a state transfer has got, and

@@ -27,7 +27,7 @@ use crate::{
     Effects, Status,
     context::Context,
     job::{Done, Product, Work},
-    repair::{DonorSearch, Offer, Patience, StateTransfer},
+    repair::{DonorSearch, Offer, Siblings, StateTransfer},
     running::Running,
     schedule::NoHash,
     state::RecordShares,
@@ -40,7 +40,6 @@ pub struct Replica {
     donor_search: Option<DonorSearch>,
     /// An offer that waits for the running jobs to end.
     offer: Option<Offer>,
-    patience: Patience,
     reported: Option<(Watermark, Time)>,
     /// When to tell the siblings this replica's share for records again.
     next_record_share: Time,
@@ -77,6 +76,8 @@ impl Replica {
         let mut context = Context {
             tuning: Tuning::derive(&settings).expect("the settings have been validated"),
             record_shares: RecordShares::default(),
+            sibling_reports: Siblings::default(),
+            next_progress: now,
             me,
             partition,
             topology,
@@ -96,7 +97,6 @@ impl Replica {
             phase: Phase::Restoring,
             donor_search: None,
             offer: None,
-            patience: Patience::default(),
             reported: None,
             next_record_share: now,
             next_recheck: now,
@@ -115,10 +115,16 @@ impl Replica {
             (_, Message::Sibling(Sibling::RecordShare(bytes))) => {
                 context.record_shares.set(from.zone(), bytes);
             }
+            (phase, Message::Sibling(Sibling::Progress { done, archived_after })) => {
+                context.sibling_reports.hear(from, done, archived_after, now);
+                if let Phase::Running(running) = phase {
+                    running.trim_archive(context);
+                }
+            }
             (Phase::Transferring(transfer), Message::Sibling(message))
                 if from == transfer.donor =>
             {
-                transfer.receive(message, &mut self.patience, context);
+                transfer.receive(message, context);
             }
             (Phase::Running(_), Message::Relay { body, .. }) if *body == Relayed::Suspect => {
                 self.recheck()
@@ -148,7 +154,7 @@ impl Replica {
             }
             (_, Product::Restored(None)) => self.phase = Phase::Stateless,
             (Phase::Transferring(transfer), Product::Patched { stream, replaced, digest_scan }) => {
-                transfer.patched(stream, replaced, digest_scan, &mut self.patience, context);
+                transfer.patched(stream, replaced, digest_scan, context);
             }
             (Phase::Rechecking { since, .. }, Product::Rechecked) => {
                 let tuning = &context.tuning.executor;
@@ -179,13 +185,9 @@ impl Replica {
         match &mut self.phase {
             Phase::Running(running) => {
                 running.poll(self.offer.is_some(), context)?;
-                if self.patience.is_behind() && running.impediment(now).is_none() {
-                    self.patience.caught_up(context);
-                }
             }
             Phase::Transferring(transfer) if transfer.is_finished() => {
                 context.counters.count(Event::TransferFinished);
-                self.patience.transfer_finished(context);
                 context.start(Work::Restore(context.settings.clone()));
                 self.phase = Phase::Restoring;
             }
@@ -202,6 +204,7 @@ impl Replica {
             Phase::Restoring | Phase::Stateless | Phase::Rechecking { .. } => {}
         }
         self.report_checkpoint();
+        self.report_progress();
         self.report_record_share();
         effects.messages.append(&mut self.context.effects.messages);
         effects.jobs.append(&mut self.context.effects.jobs);
@@ -297,6 +300,7 @@ impl Replica {
                 );
                 status.sent_log_bytes = running.scheduler.exchange().sent_log.bytes() as u64;
                 status.inbox_bytes = running.scheduler.exchange().inbox.bytes() as u64;
+                status.archive_bytes = running.archive.bytes() as u64;
                 status.task_bytes = running.scheduler.task_bytes() as u64;
                 status.notes.extend(impediment.into_iter().chain(running.audit.notes()));
             }
@@ -334,7 +338,6 @@ impl Replica {
             && let Some(transfer) = donor_search.accept(offer, context)
         {
             (self.phase, self.donor_search) = (Phase::Transferring(Box::new(transfer)), None);
-            self.patience.transfer_started(context);
         } else {
             donor_search.poll(context);
         }
@@ -348,9 +351,6 @@ impl Replica {
             Phase::Transferring(transfer) => (transfer.watermark(), false),
             Phase::Restoring | Phase::Stateless | Phase::Rechecking { .. } => return,
         };
-        if self.reported.as_ref().is_some_and(|(old, _)| old != watermark) {
-            self.patience.moved_on(context);
-        }
         if self.reported.as_ref().is_none_or(|(old, at)| {
             old != watermark
                 || context.now - *at >= context.tuning.executor.checkpoint_report_interval
@@ -365,6 +365,26 @@ impl Replica {
                 context.send(dispatcher, Up::Checkpoint { watermark, durable, serving });
             }
             self.reported = Some((watermark.clone(), context.now));
+        }
+    }
+
+    /// Tells the siblings which inputs to archive for this replica, and which it has for them.
+    fn report_progress(&mut self) {
+        let context = &mut self.context;
+        if context.now < context.next_progress {
+            return;
+        }
+        context.next_progress = context.now + context.tuning.executor.hash_interval;
+        let (done, archived_after) = match &mut self.phase {
+            Phase::Running(running) => {
+                running.trim_archive(context);
+                (running.progress(), running.archived_after(context))
+            }
+            Phase::Transferring(transfer) => (transfer.watermark().clone(), None),
+            Phase::Restoring | Phase::Stateless | Phase::Rechecking { .. } => Default::default(),
+        };
+        for sibling in context.siblings() {
+            context.send(sibling, Sibling::Progress { done: done.clone(), archived_after });
         }
     }
 

@@ -89,7 +89,7 @@ impl Subscription {
         self.goal.is_some_and(|goal| complete >= goal)
     }
 
-    pub fn receive(&mut self, from: Zone, mut feed: Slices, context: &Context) {
+    pub fn receive(&mut self, from: Zone, feed: Slices, context: &Context) {
         let now = context.now;
         if let Some(head) = feed.head {
             if self.head.is_some_and(|(known, _)| head > known) {
@@ -107,14 +107,21 @@ impl Subscription {
             self.rewind[from.index()] = true;
             self.owes_pull |= now >= self.next_rewind_at;
         } else if feed.through.epoch > self.received.epoch {
+            self.append(feed);
+        } else {
+            self.owes_pull |= !feed.slices.is_empty();
+        }
+    }
+
+    /// Takes what is new in a feed, unless that would leave a gap.
+    pub fn append(&mut self, mut feed: Slices) {
+        if (feed.after..feed.through.epoch).contains(&self.received.epoch) {
             feed.slices.retain(|slice| slice.epoch > self.received.epoch);
             feed.after = std::mem::replace(&mut self.received, feed.through).epoch;
             match self.backlog.back_mut().filter(|_| feed.slices.is_empty()) {
                 Some(last) => (last.through, last.time) = (feed.through, feed.time),
                 None => self.backlog.push_back(feed),
             }
-        } else {
-            self.owes_pull |= !feed.slices.is_empty();
         }
     }
 

@@ -163,10 +163,14 @@ pub enum Event {
     TransferStarted,
     /// A state transfer moved on to a newer checkpoint, and fetches only the rows written since.
     TransferFollowed,
-    /// A replica that could not catch up otherwise asked to be waited for, at the expense of callers.
-    AskedForPatience,
     /// The fetched rows did not add up to the donor's hash. This also counts as `HashesDiffered`.
     TransferDiffered,
+    /// A segment of slices and row sets was moved to disk, for a sibling that is behind.
+    ArchiveStored,
+    /// One was dropped though a sibling may need it, since the disk was too slow or its share full.
+    ArchiveOverflowed,
+    /// Slices or row sets came from a sibling's archive.
+    ArchiveReplayed,
     TransferAbandoned,
     TransferFinished,
     TransferredRows,

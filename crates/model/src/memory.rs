@@ -56,6 +56,11 @@ pub struct Memory {
     /// The keys that a donor has written since the checkpoint that a sibling is fetching. As many
     /// again may be on their way to that sibling.
     pub changed_key_bytes: usize,
+    /// The slices and row sets that a replica keeps for a sibling that is behind, until they move to
+    /// disk. As many again may be on their way there.
+    pub archive_bytes: usize,
+    /// What those may take on the disk.
+    pub archive_disk_bytes: usize,
     /// A replica's compiled modules.
     pub module_bytes: usize,
     /// The blocks, indexes and filters that a replica's store keeps in memory.
@@ -96,6 +101,8 @@ impl Memory {
             inbox_bytes: part,
             load_bytes: part,
             changed_key_bytes: part,
+            archive_bytes: part,
+            archive_disk_bytes: 32 * part,
             module_bytes: 2 * part,
             store_bytes: part / 2,
             replica_api_bytes: 4 * part,

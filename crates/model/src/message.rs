@@ -548,9 +548,6 @@ pub enum Up {
     Pull { received: Stamp, admitted: Epoch, rewind: bool, health_issue: Option<HealthIssue> },
     /// The replica admits no slice because its task queue is full, and is working that off.
     Busy,
-    /// The replica cannot catch up unless, for this long, no reclaim makes it give way. This replaces
-    /// what it has asked for before.
-    WaitFor(Duration),
     /// For the replica's sent log. It is repeated for as long as it is not empty.
     Reclaims(Reclaims),
     /// The replica's checkpoint, or with `durable` unset the one that it is fetching.
@@ -578,7 +575,7 @@ pub enum Relayed {
 }
 
 /// How much a replica wants of the row sets that it names.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Want {
     /// A few small ones, and offers of the others.
     Probe,
@@ -594,8 +591,8 @@ pub struct Resent {
     pub row_sets: Bytes,
     pub offers: Vec<Offered>,
     pub fragment: Option<Fragment>,
-    /// One of those wanted that has been dropped.
-    pub gone: Option<LoanId>,
+    /// One of those wanted that has been dropped, and the watermark that allowed it.
+    pub gone: Option<(LoanId, Watermark)>,
 }
 
 /// A row set that can be asked for.
@@ -697,6 +694,16 @@ pub enum Sibling {
         summary: Bytes,
         knows_changes: bool,
     },
+    /// The sender needs no slices or row sets that `done` covers. It keeps those that it has taken
+    /// in after `archived_after`, and the receiver may ask for them.
+    Progress {
+        done: Watermark,
+        archived_after: Option<Epoch>,
+    },
+    WantSlices {
+        after: Epoch,
+    },
+    Slices(Vec<Slices>),
     /// The sender's share of memory for idempotency records, in bytes.
     RecordShare(usize),
 }
@@ -709,7 +716,8 @@ pub struct Rows {
     pub rows: Vec<Change>,
     /// For each digest in `have`: whether the donor has that row too.
     pub kept: Vec<bool>,
-    /// Whether the partition's watermark has passed the checkpoint, which cannot then be replayed.
+    /// Whether the partition's watermark and the donor's archive have passed the checkpoint, which
+    /// cannot then be replayed.
     pub is_outdated: bool,
     /// Whether the donor will soon be unable to remember all the keys written since the checkpoint.
     pub has_many_changes: bool,

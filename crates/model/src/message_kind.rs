@@ -61,7 +61,7 @@ impl Message {
             | Message::Down(Down::Watermarks(_) | Down::Mirror | Down::RoundTrip(_))
             | Message::Order(Order::Checkpoint { .. })
             | Message::Down(Down::WantCheckpoint(_))
-            | Message::Up(Up::Checkpoint { .. } | Up::Reclaims(_) | Up::WaitFor(_))
+            | Message::Up(Up::Checkpoint { .. } | Up::Reclaims(_))
             | Message::Tokens(_) => Kind::Status,
             Message::Down(Down::Slices(_)) => Kind::Slices,
             Message::Up(Up::Pull { .. } | Up::Busy) => Kind::Pull,

@@ -116,6 +116,7 @@ fn report(status: Status) -> Report {
             ("record_bytes", status.record_bytes),
             ("record_quota_percent", status.record_quota_percent),
             ("sent_log_bytes", status.sent_log_bytes),
+            ("archive_bytes", status.archive_bytes),
             ("restartable", status.restartable.into()),
             ("hash_disputes", status.hash_disputes),
         ],

@@ -233,6 +233,8 @@ fn settings(dice: &mut Dice, bulky: bool) -> Settings {
             checkpoint_bytes,
             sent_log_bytes: 4 * checkpoint_bytes,
             changed_key_bytes: 4 * checkpoint_bytes,
+            archive_bytes: 16 * checkpoint_bytes,
+            archive_disk_bytes: 1024 * checkpoint_bytes,
             log_bytes,
             task_bytes: dice.spread(4 << 10, 16 << 20) as usize,
             inbox_bytes: dice.spread(256, 16 << 20) as usize,

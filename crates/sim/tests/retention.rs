@@ -14,6 +14,8 @@ const SMALL: Topology = Topology { lanes: 1, partitions: 2 };
 const WIDE: Topology = Topology { lanes: 3, partitions: 3 };
 const VIA: NodeId = NodeId::Sequencer(LaneId(0), Zone(0));
 const VICTIM: NodeId = NodeId::Replica(PartitionId(1), Zone(2));
+const SIBLINGS: [NodeId; 2] =
+    [NodeId::Replica(PartitionId(1), Zone(0)), NodeId::Replica(PartitionId(1), Zone(1))];
 
 /// Each story sends a request of about this size at this interval: 400 KB a second.
 const VALUE_BYTES: usize = 4000;
@@ -243,12 +245,14 @@ fn a_partition_that_cannot_checkpoint_is_throttled_before_its_slices_pass_their_
     world.settle();
 }
 
-/// Even a comparison of the two stores takes several times as long as the log lasts.
+/// Even a comparison of the two stores takes several times as long as the log lasts, and
+/// there is no room for archives.
 #[test]
 fn a_replica_whose_fetch_outlasts_the_log_catches_up_under_the_load() {
     for has_old_disk in [false, true] {
         let mut scenario = with_small_logs(SMALL);
-        scenario.settings.fetch_chunk_bytes = 64;
+        (scenario.settings.fetch_chunk_bytes, scenario.settings.memory.archive_disk_bytes) =
+            (64, 0);
         let mut world = running(scenario);
         let tag = key(&world, 1, "cold");
         store(&mut world, (0..3000).map(|row| put(format!("{tag}{row}"), row, 200)), MS);
@@ -434,7 +438,7 @@ fn large_loans_to_many_hosts_stay_within_the_sent_logs_share() {
 
 /// Here the log lasts for less time than a round takes, since the donor cannot remember its keys.
 #[test]
-fn a_replica_that_is_left_behind_in_every_round_is_waited_for_briefly() {
+fn a_replica_that_the_log_outruns_in_every_round_replays_from_its_donor() {
     let mut scenario = with_small_logs(SMALL);
     (scenario.settings.fetch_chunk_bytes, scenario.settings.memory.changed_key_bytes) = (64, 0);
     let mut world = running(scenario);
@@ -451,18 +455,21 @@ fn a_replica_that_is_left_behind_in_every_round_is_waited_for_briefly() {
         submit(world, VIA, load, SECOND);
         is_serving(world, VICTIM)
     });
-    assert!(count(&world, VICTIM, Event::AskedForPatience) > 0, "it caught up unaided");
+    assert!(count(&world, VICTIM, Event::ArchiveReplayed) > 0, "the log did not outrun it");
     world.settle();
 }
 
-/// Writes to partition 0 for a minute, while a replica of partition 1 fetches state to a disk so slow
+/// Writes to partition 0, while a replica of partition 1 fetches state to a disk so slow
 /// that the log outruns each round. Gives the requests from before it served, and from after.
 fn load_beside_a_slow_fetch(disk_us: Micros) -> (World, [Vec<SubmissionId>; 2]) {
     let mut world = running(with_small_logs(SMALL));
     world.restore(VICTIM, Backup::default(), 5 * SECOND);
     world.slow_down(VICTIM, Slowness::Disk(disk_us), FOR_GOOD_US);
     let (mut sent, mut has_served) = (<[Vec<_>; 2]>::default(), false);
-    for number in 0..60 * SECOND / GAP_US {
+    for number in 0..120 * SECOND / GAP_US {
+        if sent[1].len() as u64 * GAP_US > 2 * OUTAGE_US {
+            break;
+        }
         let draft = writes_to(0)(&world, number);
         sent[usize::from(has_served)].push(submit(&mut world, VIA, draft, 2 * SECOND));
         world.run_for(GAP_US);
@@ -474,27 +481,69 @@ fn load_beside_a_slow_fetch(disk_us: Micros) -> (World, [Vec<SubmissionId>; 2]) 
 }
 
 #[test]
-fn a_replica_that_has_caught_up_is_waited_for_no_longer() {
-    let (mut world, [_, after]) = load_beside_a_slow_fetch(500 * MS);
-    assert!(count(&world, VICTIM, Event::AskedForPatience) > 0, "it caught up unaided");
-    // The log may be full at that moment, and takes a round of checkpoints to empty.
-    let after = after.get((SECOND / GAP_US) as usize..).expect("it did not catch up");
-    assert_committed(&world, after);
+fn a_slow_replica_catches_up_under_the_load_and_nobody_is_refused() {
+    for disk_us in [500 * MS, 2 * SECOND] {
+        let (mut world, [before, after]) = load_beside_a_slow_fetch(disk_us);
+        assert!(!after.is_empty(), "it did not catch up");
+        assert_committed(&world, &[before, after].concat());
+        assert!(count(&world, VICTIM, Event::ArchiveReplayed) > 0, "the log did not outrun it");
+        world.settle();
+    }
+}
+
+/// Writes a row of the victim's partition, if a list on the other partition exists.
+fn borrows_and_writes(world: &World, number: u64) -> Draft {
+    let checks = vec![Check { key: key(world, 0, "list").into(), condition: Condition::Exists }];
+    let small = ["a", "b"].map(|name| put(key(world, 1, name), number, 1));
+    let large = put(key(world, 1, number % 7), number, VALUE_BYTES);
+    update(checks, small.into_iter().chain([large]).collect())
+}
+
+/// The log, the sent log and the archives' memory each last for a few seconds at most.
+fn with_a_slow_fetch(archive_disk_bytes: usize) -> World {
+    let mut scenario = with_small_logs(SMALL);
+    let memory = &mut scenario.settings.memory;
+    (memory.archive_bytes, memory.archive_disk_bytes) = (SHARE_BYTES / 8, archive_disk_bytes);
+    let mut world = with_a_list_to_lend(scenario);
+    serve_through_outage(&mut world, &[VIA], borrows_and_writes);
+    world.restore(VICTIM, Backup::default(), 5 * SECOND);
+    world.slow_down(VICTIM, Slowness::Disk(SECOND), FOR_GOOD_US);
+    world
+}
+
+fn archived_bytes(world: &World) -> [u64; 2] {
+    SIBLINGS.map(|node| world.replica_status(node).map_or(0, |status| status.archive_bytes))
+}
+
+#[test]
+fn a_slow_replica_replays_slices_and_loans_from_the_disk_of_either_sibling() {
+    for restarted in [None, Some(0), Some(1)] {
+        let mut world = with_a_slow_fetch(1 << 30);
+        let has = |world: &World, event| {
+            world.replica_status(VICTIM).is_some_and(|status| status.counters.get(event) > 0)
+        };
+        serve_until(&mut world, &[VIA], borrows_and_writes, |it| has(it, Event::TransferFinished));
+        assert!(archived_bytes(&world).iter().all(|&bytes| bytes > SHARE_BYTES as u64));
+        restarted.into_iter().for_each(|at: usize| world.kill(SIBLINGS[at], MS));
+        serve_until(&mut world, &[VIA], borrows_and_writes, |it| is_serving(it, VICTIM));
+        assert_eq!(count(&world, VICTIM, Event::TransferStarted), 1);
+        assert!(has(&world, Event::RowSetsGone) || has(&world, Event::SlicesGone));
+
+        world.settle();
+        assert!(archived_bytes(&world).iter().all(|&bytes| bytes < SHARE_BYTES as u64 / 8));
+    }
+}
+
+#[test]
+fn a_replica_that_outlasts_even_the_archives_costs_callers_nothing() {
+    let mut world = with_a_slow_fetch(SHARE_BYTES / 2);
+    let end = world.now() + 40 * SECOND;
+    serve_until(&mut world, &[VIA], borrows_and_writes, |world| {
+        assert!(archived_bytes(world).iter().all(|&bytes| bytes < SHARE_BYTES as u64 * 5 / 8));
+        world.now() >= end
+    });
+    assert!(count(&world, SIBLINGS[0], Event::ArchiveOverflowed) > 0, "it was not too slow");
     world.settle();
-}
-
-#[test]
-#[should_panic = "Refused"]
-fn known_issue_h1_nobody_is_refused_while_a_slow_replica_catches_up() {
-    let (world, [before, _]) = load_beside_a_slow_fetch(500 * MS);
-    assert_committed(&world, &before);
-}
-
-#[test]
-#[should_panic = "it did not catch up"]
-fn known_issue_h1_a_very_slow_replica_catches_up_under_the_load() {
-    let (_, [_, after]) = load_beside_a_slow_fetch(2 * SECOND);
-    assert!(!after.is_empty(), "it did not catch up");
 }
 
 #[test]
@@ -530,4 +579,29 @@ fn large_loans_do_not_strand_a_replica_that_is_a_moment_behind_its_siblings() {
     assert_committed(&world, &sent);
     assert_eq!(count(&world, VICTIM, Event::TransferStarted), 0);
     world.settle();
+}
+
+/// These loans travel in fragments, and each is needed back at once.
+#[test]
+fn large_loans_do_not_strand_a_replica_that_is_seconds_behind_its_siblings() {
+    let mut scenario = scenario(SMALL);
+    let settings = &mut scenario.settings;
+    (settings.memory.sent_log_bytes, settings.memory.archive_bytes) = (400_000, 400_000);
+    settings.fragment_bytes = 10_000;
+    let mut world = running(scenario);
+    let list = put(key(&world, 0, "list"), 0, 200_000);
+    store(&mut world, [list].into_iter(), MS);
+    let mut sent = Vec::new();
+    for number in 0..30 {
+        if number % 10 == 4 {
+            world.isolate(VICTIM, (1 + number / 10) * 2 * SECOND);
+        }
+        let draft = read_on(&world, 1);
+        sent.push(submit(&mut world, VIA, draft, 2 * SECOND));
+        world.run_for(SECOND);
+    }
+    assert_committed(&world, &sent);
+    world.settle();
+    assert_eq!(count(&world, VICTIM, Event::TransferStarted), 0);
+    assert!(count(&world, VICTIM, Event::ArchiveReplayed) > 0, "the lender kept the loans");
 }

@@ -119,7 +119,7 @@ fn no_node_that_pauses_for_two_seconds_holds_up_the_others() {
 fn a_prompt_restart_replays_and_a_late_one_fetches_state() {
     let mut world = running(SMALL);
     let replica = NodeId::Replica(PartitionId(1), Zone(2));
-    for (down_us, fetches) in [(50 * MS, 0), (10 * SECOND, 1)] {
+    for (down_us, fetches) in [(50 * MS, 0), (20 * SECOND, 1)] {
         world.crash(replica, down_us);
         world.run_for(down_us);
         world.demand_serving();

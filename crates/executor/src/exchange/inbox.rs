@@ -79,6 +79,8 @@ pub struct Inbox {
     last_answer: LastAnswer,
     last_late: Option<LastLate>,
     pub renewals: Renewals,
+    /// A run of the row sets that have come since the [archive](crate::repair::Archive) last took them.
+    pub taken: Vec<u8>,
     /// Tasks whose row set has come.
     pub woken: Vec<TaskId>,
     /// Of the row sets that their senders keep only until this partition's next checkpoint.
@@ -282,6 +284,7 @@ impl Inbox {
                 booked_from = (pool == Pool::Booked).then_some(awaited.from);
             }
             self.woken.extend(awaited.waiters);
+            codec::append(&mut self.taken, &(id, Raw(&codec::encode(&row_set))));
         }
         self.here.entry(id).or_insert_with(|| {
             let mut holding = Holding {

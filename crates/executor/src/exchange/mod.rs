@@ -97,6 +97,7 @@ use lockstep_model::{
     slice::LoanId,
     tuning::{ExecutorTuning, Tuning},
 };
+pub use reply::Reply;
 pub use sent_log::SentLog;
 
 /// One replica's side of all its loans, as a home and as a host.
@@ -124,12 +125,14 @@ impl Exchange {
             inbox: Inbox::restore(holdings, settings.memory.inbox_bytes, tuning.pull.row_sets),
             sent_log,
             sent_log_bytes: settings.memory.sent_log_bytes,
-            max_whole_bytes: tuning
-                .executor
-                .max_whole_row_set_bytes
-                .min(tuning.executor.max_whole_row_set_fragments * settings.fragment_bytes),
+            max_whole_bytes: max_whole_bytes(settings, &tuning.executor),
             tuning: tuning.executor,
             encoded: Vec::new(),
         }
     }
+}
+
+/// The size above which a row set travels in fragments.
+pub fn max_whole_bytes(settings: &Settings, tuning: &ExecutorTuning) -> usize {
+    tuning.max_whole_row_set_bytes.min(tuning.max_whole_row_set_fragments * settings.fragment_bytes)
 }

@@ -213,7 +213,7 @@ impl SentLog {
         // A row set that is missing but not covered has not been produced yet, and is not gone.
         let gone =
             wanted.iter().zip(found).find(|(id, found)| !found && pile.dropped.covers(id.epoch));
-        Resent { gone: gone.map(|(&id, _)| id), ..reply.finish() }
+        Resent { gone: gone.map(|(&id, _)| (id, pile.dropped.clone())), ..reply.finish() }
     }
 
     /// Drops what the receivers' watermarks, by partition, have passed.

@@ -158,12 +158,12 @@ impl Donor {
         }
     }
 
-    /// `released` is the partition's watermark.
+    /// `gone` covers the inputs that neither their senders nor this replica's archive keep.
     pub fn want_rows(
         &mut self,
         (to, ticket, request): (NodeId, u64, u64),
         (range, have): (Range<Blob>, Option<Vec<Digest>>),
-        released: &Watermark,
+        gone: &Watermark,
         context: &mut Context,
     ) {
         let Some(session) = self.sessions.get_mut(&to) else { return };
@@ -182,7 +182,7 @@ impl Donor {
                 until: range.end.clone(),
                 rows: Vec::new(),
                 kept: Vec::new(),
-                is_outdated: !watermark.includes(released),
+                is_outdated: !watermark.includes(gone),
                 has_many_changes: session
                     .written
                     .as_ref()

@@ -8,23 +8,28 @@
 //! - `scrub` lets a replica check its own disk against its hash.
 //! - `state_transfer` is the recipient's side, `donor` is the donor's, and `digest_scan` finds the
 //!   rows that differ. `changed_keys` lets a transfer follow a donor that goes on writing.
-//! - `patience` is for a recipient that cannot catch up even so.
+//! - `archive` keeps the inputs that a recipient must replay afterwards, and often spares it the
+//!   transfer. `retrieval` searches an archive, and `siblings` knows who needs one and who has one.
 //!
 //! A wrong row is a fault of the machine and not a broken invariant. It must end in a repair, and
 //! never in a panic.
 
+mod archive;
 mod audit;
 mod changed_keys;
 mod digest_scan;
 mod donor;
-mod patience;
+mod retrieval;
 mod scrub;
+mod siblings;
 mod state_transfer;
 
+pub use archive::{Archive, Shelving};
 pub use audit::Audit;
 pub use changed_keys::KeyRun;
 pub use digest_scan::{DigestScan, Donation, Selection, weight_replaced};
 pub use donor::Donor;
-pub use patience::Patience;
+pub use retrieval::{Query, Retrieval};
 pub use scrub::{Inspection, Scrub, scrub, scrub_stored};
+pub use siblings::Siblings;
 pub use state_transfer::{DonorSearch, Offer, StateTransfer};

@@ -5,12 +5,13 @@
 //! that differ. So an old disk is cheaper to repair than an empty one, and if the donor dies, a
 //! transfer from the other sibling keeps what has been copied.
 //!
-//! Under load the logs are not kept for as long as a large copy takes, so the checkpoint that was
+//! Under load not even an archive lasts as long as a large copy takes, so the checkpoint that was
 //! offered may be useless by the end. A transfer therefore goes in *rounds*, each to a newer
 //! checkpoint. A round first *refreshes* what has been copied, with just the rows that the donor has
 //! written since the round before, and then copies on. It ends when all is copied, or earlier if the
 //! donor cannot remember many more keys. Rounds get shorter as long as rows arrive faster than they
-//! are written, and the last is one whose checkpoint can still be replayed.
+//! are written, and the last is one whose checkpoint can still be replayed, if need be from the donor's
+//! [archive](super::archive).
 //!
 //! Invariant: a mixture of two states is never executed on. The store is marked unusable before the
 //! first change, and gets the donor's summary only once its rows add up to the donor's state hash.
@@ -23,10 +24,7 @@ use lockstep_model::{
     message::{Rows, Sibling, Watermark, fingerprint},
 };
 
-use super::{
-    Patience,
-    digest_scan::{DigestScan, weight_of},
-};
+use super::digest_scan::{DigestScan, weight_of};
 use crate::{
     checkpoint::{Label, TRANSFER_IN_PROGRESS},
     context::Context,
@@ -227,7 +225,6 @@ impl StateTransfer {
         stream: usize,
         replaced: StateHash,
         digest_scan: Option<DigestScan>,
-        patience: &mut Patience,
         context: &mut Context,
     ) {
         self.hash -= replaced;
@@ -245,7 +242,7 @@ impl StateTransfer {
                 } else {
                     self.streams[stream].step = Step::Done;
                     if self.streams.iter().all(|stream| matches!(stream.step, Step::Done)) {
-                        self.end_round(patience, context);
+                        self.end_round(context);
                     }
                 }
             }
@@ -257,7 +254,7 @@ impl StateTransfer {
     }
 
     /// Takes in a message from the donor.
-    pub fn receive(&mut self, message: Sibling, patience: &mut Patience, context: &mut Context) {
+    pub fn receive(&mut self, message: Sibling, context: &mut Context) {
         let is_awaiting = matches!(self.stage, Stage::AwaitingNewer(..));
         match message {
             Sibling::Rows(rows) => self.receive_rows(rows, context),
@@ -276,9 +273,6 @@ impl StateTransfer {
                 if is_awaiting && (ticket, round) == (self.round.ticket, self.round.number) =>
             {
                 let Ok(label) = Label::decode(&summary) else { return };
-                if !knows_changes && self.round.is_outdated {
-                    patience.set_back(context.now - self.round.began, context);
-                }
                 let round = Round::new(round + 1, summary, label, context.now);
                 self.round = Round { may_end_early: knows_changes, ..round };
                 context.counters.add(Event::TransferFollowed, usize::from(knows_changes));
@@ -382,7 +376,7 @@ impl StateTransfer {
     /// Commits `writes`. If the stream `goes_on` and has nothing left to refresh, also scans its
     /// next range.
     fn patch(
-        &self,
+        &mut self,
         stream: usize,
         writes: Vec<Change>,
         weighs: bool,
@@ -396,22 +390,25 @@ impl StateTransfer {
             chunk_bytes: context.settings.fetch_chunk_bytes,
             rows: Vec::new(),
         });
-        context.start(Work::Patch { stream, writes, weighs, digest_scan });
+        if writes.is_empty() && digest_scan.is_none() {
+            self.patched(stream, StateHash::default(), None, context);
+        } else {
+            context.start(Work::Patch { stream, writes, weighs, digest_scan });
+        }
     }
 
     fn begin_round(&mut self, context: &mut Context) {
         self.stage = Stage::Copying;
-        for index in 0..STREAMS {
-            let stream = &mut self.streams[index];
+        for stream in &mut self.streams {
             (stream.refreshed, stream.step) = (stream.start.clone(), Step::AtDisk);
             stream.refreshed_at = self.round.began;
-            self.patch(index, Vec::new(), false, true, context);
         }
+        (0..STREAMS).for_each(|stream| self.patch(stream, Vec::new(), false, true, context));
     }
 
     /// A long round is followed by another even if its checkpoint can still be replayed, because the
     /// restore takes time too. That stops once rounds no longer get much shorter.
-    fn end_round(&mut self, patience: &mut Patience, context: &mut Context) {
+    fn end_round(&mut self, context: &mut Context) {
         self.stage = Stage::AwaitingNewer(Pull::AT_ONCE, context.now);
         let Round { number, is_outdated, .. } = self.round;
         tracing::info!(number, is_outdated, "a round of the state transfer has ended");
@@ -432,8 +429,6 @@ impl StateTransfer {
         let could_be_shorter = took > context.tuning.pull.short_round && took < before / 2;
         if !self.round.is_outdated && !could_be_shorter {
             self.finish(context);
-        } else if self.round.is_outdated && took > before / 4 * 3 {
-            patience.set_back(took, context);
         }
     }
 

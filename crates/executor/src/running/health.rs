@@ -19,7 +19,7 @@ use super::Running;
 use crate::{context::Context, schedule::NoHash};
 
 impl Running {
-    /// Whether the replica needs a slice or a row set that its sender has dropped. Only then may a
+    /// Whether the replica needs a slice or a row set that nobody has kept for it. Only then may a
     /// state transfer overwrite its checkpoint, which could otherwise be one of the two that the
     /// partition's watermark rests on.
     ///
@@ -27,9 +27,7 @@ impl Running {
     /// nothing, so with a sibling dead the watermark cannot move, and its tasks may wait for a lender
     /// that waits for just that.
     pub fn is_stranded(&self) -> bool {
-        self.subscription.received() < self.gone_through
-            || self.has_stopped_short
-            || self.gone_row_set.is_some_and(|id| self.scheduler.exchange().inbox.awaits(id))
+        self.lacks_inputs || self.has_stopped_short
     }
 
     /// Whether all that came after its stored checkpoint is still kept for it. A replica whose disk
@@ -66,6 +64,9 @@ impl Running {
         match self.subscription.lag(admitted, now) {
             _ if self.audit.is_mute(now) => Some("mute until its hash is confirmed".into()),
             _ if self.is_stranded() => Some("too far behind to replay: looking for a donor".into()),
+            _ if self.received() < self.gone_through => {
+                Some("replaying from a sibling's archive".into())
+            }
             None => Some("no dispatcher is in touch".into()),
             Some(lag) if !self.subscription.is_current(admitted, now) => {
                 Some(format!("replaying: {lag} epochs behind"))
@@ -121,8 +122,15 @@ impl Running {
         if admitted != self.admitted_since.0 {
             self.admitted_since = (admitted, context.now);
         }
+        // A state transfer is no cure for a slow disk.
+        let awaits_disk = !self.scheduler.has_room() || self.scheduler.is_loading();
         self.has_stopped_short = admitted < self.released.through
+            && !awaits_disk
             && context.now - self.admitted_since.1 > context.tuning.executor.max_stop_behind;
+        let slice = Some(self.received().next()).filter(|&next| next <= self.gone_through);
+        let row_set = self.gone_row_set.filter(|&id| self.scheduler.exchange().inbox.awaits(id));
+        let mut gone = slice.into_iter().chain(row_set.map(|id| id.epoch));
+        self.lacks_inputs = gone.any(|epoch| self.archivist(epoch, 0, context).is_none());
     }
 
     /// `None` unless it answers new requests as they come.

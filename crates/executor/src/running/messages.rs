@@ -7,12 +7,15 @@
 
 use lockstep_model::{
     Event, NodeId, Time, Zone,
-    message::{Down, Message, Relayed, Resent, RowSetRun, Sibling},
+    message::{Down, Message, Relayed, Resent, RowSetRun, Sibling, Watermark},
     store::Fault,
 };
 
 use super::Running;
-use crate::{context::Context, repair::Scrub};
+use crate::{
+    context::Context,
+    repair::{Query, Scrub},
+};
 
 impl Running {
     pub fn receive(
@@ -69,6 +72,8 @@ impl Running {
                 }
             }
             Message::Sibling(Sibling::WantState { session }) => {
+                // It may only have missed the word that this replica's archive has what it needs.
+                context.next_progress = now;
                 self.suspect_disk(from, session, now);
                 if self.is_fit_to_donate(now) {
                     self.donor.want_state(from, session, context);
@@ -76,7 +81,15 @@ impl Running {
             }
             Message::Sibling(Sibling::WantRows { ticket, request, from: start, to, have }) => {
                 let asker = (from, ticket, request);
-                self.donor.want_rows(asker, (start..to, have), &self.released, context);
+                let dropped = Watermark { through: self.archive.dropped(), open: Vec::new() };
+                let gone = self.released.intersection(&dropped);
+                self.donor.want_rows(asker, (start..to, have), &gone, context);
+            }
+            Message::Sibling(Sibling::WantSlices { after }) => {
+                self.archive.ask(from, Query::SlicesAfter(after));
+            }
+            Message::Sibling(Sibling::Slices(feeds)) => {
+                self.receive_archived_slices(feeds, context)
             }
             Message::Sibling(Sibling::Remind { ticket, request, attempt }) => {
                 self.donor.remind((from, ticket, request), attempt, context);
@@ -105,17 +118,28 @@ impl Running {
     }
 
     fn receive_relayed(&mut self, from: NodeId, via: Zone, body: Relayed, context: &mut Context) {
+        let is_sibling = context.siblings().contains(&from);
         match (body, from) {
-            (Relayed::RowSets(reply), _) => {
-                let gone = reply.gone;
+            (Relayed::RowSets(mut reply), _) => {
+                let gone = reply.gone.take();
                 context.counters.add(Event::RowSetFragments, usize::from(reply.fragment.is_some()));
+                context.counters.add(Event::ArchiveReplayed, usize::from(is_sibling));
                 self.scheduler.receive_reply(reply, (from, via), context.now);
-                if gone.is_some_and(|id| self.scheduler.exchange().inbox.awaits(id)) {
-                    context.counters.count(Event::RowSetsGone);
-                    self.gone_row_set = gone;
+                let inbox = &self.scheduler.exchange().inbox;
+                match gone.filter(|&(id, _)| inbox.awaits(id)) {
+                    Some((id, _)) if is_sibling => context.sibling_reports.lacks(from, id.epoch),
+                    Some((id, watermark)) => {
+                        context.counters.count(Event::RowSetsGone);
+                        (self.gone_row_set, self.released) =
+                            (Some(id), self.released.union(&watermark));
+                    }
+                    None => {}
                 }
             }
             _ if self.audit.is_mute(context.now) => {}
+            (Relayed::WantRowSets { wanted, want }, _) if is_sibling => {
+                self.archive.ask(from, Query::RowSets(wanted, want));
+            }
             (Relayed::WantRowSets { wanted, want }, NodeId::Replica(partition, _)) => {
                 let sent_log = &self.scheduler.exchange().sent_log;
                 let reply = sent_log.find(partition, (&wanted, want), &context.tuning.executor);

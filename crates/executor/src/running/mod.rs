@@ -6,31 +6,34 @@
 //! idle until a loan from this turn reaches it.
 //!
 //! This file is the turn, and the jobs that the turn starts. `messages` takes in what arrives
-//! between turns, and `health` judges what the replica is fit for.
+//! between turns, `health` judges what the replica is fit for, and `trailing` is for when it or a
+//! sibling is too far behind for the dispatchers and lenders.
 
 mod health;
 mod messages;
 mod pace;
+mod trailing;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 use lockstep_model::{
-    Epoch, Event, NodeId, Pull, Time, Zone,
+    Epoch, Event, NodeId, PartitionId, Pull, Time, Zone,
     message::{Leg, Message, Payer, ReconQuery, Relayed, RowSetRun, RowSets, Up, Watermark},
     slice::LoanId,
     store::Fault,
 };
 
 use pace::PaceMeter;
+use trailing::ArchivedSlices;
 
 use crate::{
     checkpoint::{Checkpoint, Summary},
     context::Context,
-    exchange::Ask,
+    exchange::{Ask, Route},
     job::{Product, Work},
     mirrors::Mirrors,
     recon,
-    repair::{Audit, Donor, Inspection, Scrub},
+    repair::{Archive, Audit, Donor, Inspection, Scrub},
     schedule::{Scheduler, Turn},
     state::Records,
     subscription::Subscription,
@@ -43,6 +46,8 @@ pub struct Running {
     pub pace_meter: PaceMeter,
     pub audit: Audit,
     donor: Donor,
+    pub archive: Archive,
+    archived_slices: ArchivedSlices,
     scrub: Scrub,
     pub inspection: Inspection,
     /// That of the stored checkpoint.
@@ -56,6 +61,8 @@ pub struct Running {
     asked_through: Option<Epoch>,
     /// The last epoch that was admitted, and since when it has been the last.
     admitted_since: (Epoch, Time),
+    /// Whether it needs an input that neither its sender nor a sibling's archive has kept.
+    lacks_inputs: bool,
     /// Whether it has long admitted nothing, though the partition's watermark is further on.
     has_stopped_short: bool,
     next_reclaim: Time,
@@ -80,6 +87,8 @@ impl Running {
         // Replicas checkpoint at different moments, so that one of the three is always undisturbed.
         let first_checkpoint = context.settings.checkpoint_interval.mul_f64(context.random.f64());
         Running {
+            archive: Archive::after(summary.admitted.epoch),
+            archived_slices: ArchivedSlices::NONE_YET,
             subscription: Subscription::new(summary.admitted, context),
             scheduler: Scheduler::restore(
                 summary,
@@ -103,6 +112,7 @@ impl Running {
             checkpoint_wanted: false,
             asked_through: None,
             admitted_since: (Epoch(0), now),
+            lacks_inputs: false,
             has_stopped_short: false,
             next_reclaim: now,
             next_watch: now,
@@ -171,6 +181,8 @@ impl Running {
                 self.inspection.pass(context.now, context.tuning.executor.min_inspection_rest);
             }
             Product::Donated(to, rows) => self.donor.scanned(to, rows, context),
+            Product::Shelved => self.archive.stored(),
+            Product::Retrieved(replies) => self.archive.retrieved(replies, context),
             Product::Restored(_) | Product::Patched { .. } | Product::Rechecked => {
                 unreachable!("not started while running")
             }
@@ -185,6 +197,8 @@ impl Running {
         self.run_recon_queries(context);
         self.send_results(context);
         self.ask_for_row_sets(context);
+        self.ask_for_archived_slices(context);
+        self.keep_archive(context);
         self.watch(context);
         self.reclaim(context);
         self.subscription.poll(self.admitted(), context);
@@ -200,6 +214,7 @@ impl Running {
         if !winding_down {
             self.start_loads(context);
             self.start_checkpoint(context);
+            self.archive.start_jobs(context);
         }
         self.scheduler.evict(&mut context.counters);
         Ok(())
@@ -245,6 +260,7 @@ impl Running {
                         "the slices after epoch {after} go backwards"
                     )));
                 }
+                self.archive.keep_feed(&feed);
                 admitted += self.scheduler.admit(&feed, turn);
             } else {
                 break;
@@ -356,17 +372,35 @@ impl Running {
             return;
         }
         self.oldest_open_when_asked = oldest_open;
+        let mut messages = BTreeMap::<_, Vec<_>>::new();
         for (ask, wanted) in self.scheduler.take_overdue(now) {
-            let home = context.me.zone();
-            let (to, via) = match ask {
-                Ask::Probe(from, attempt) => (
-                    NodeId::Replica(from, home.plus(attempt)),
-                    home.plus(attempt + attempt / Pull::ROUND),
-                ),
-                Ask::Whole(route) | Ask::Fragment(route, ..) => route,
-            };
             context.counters.add(Event::RowSetsWanted, wanted.len());
-            self.relay(to, via, Relayed::WantRowSets { wanted, want: ask.want() }, context);
+            for id in wanted {
+                let (route, alone) = match ask {
+                    Ask::Probe(from, attempt) => {
+                        (self.probe_route(id, from, attempt, context), None)
+                    }
+                    Ask::Whole(route) => (route, None),
+                    Ask::Fragment(route, ..) => (route, Some(id)),
+                };
+                messages.entry((route, ask.want(), alone)).or_default().push(id);
+            }
+        }
+        for (((to, via), want, _), mut wanted) in messages {
+            wanted.sort_unstable();
+            self.relay(to, via, Relayed::WantRowSets { wanted, want }, context);
+        }
+    }
+
+    fn probe_route(&self, id: LoanId, from: PartitionId, attempt: u32, context: &Context) -> Route {
+        let home = context.me.zone();
+        let is_dropped = self.released.covers(id.epoch);
+        match is_dropped.then(|| self.archivist(id.epoch, attempt, context)).flatten() {
+            Some(sibling) => (sibling, sibling.zone()),
+            None => (
+                NodeId::Replica(from, home.plus(attempt)),
+                home.plus(attempt + attempt / Pull::ROUND),
+            ),
         }
     }
 
@@ -484,10 +518,8 @@ impl Running {
     }
 
     fn relay(&self, to: NodeId, via: Zone, body: Relayed, context: &mut Context) {
-        let from = context.me;
-        context.send(
-            self.subscription.dispatcher(),
-            Message::Relay { from, to, via, body: Box::new(body) },
-        );
+        let is_sibling = context.siblings().contains(&to);
+        let hop = if is_sibling { to } else { self.subscription.dispatcher() };
+        context.send(hop, Message::Relay { from: context.me, to, via, body: Box::new(body) });
     }
 }

@@ -130,6 +130,10 @@ impl Scheduler {
         }
     }
 
+    pub fn is_loading(&self) -> bool {
+        !self.loads.queues.is_empty()
+    }
+
     /// The jobs that can start now. The queue that has gone longest without one comes first.
     pub fn take_loads(&mut self, now: Time) -> Vec<(Vec<LoadGroup>, LoadTicket)> {
         let Scheduler { loads, memory, tuning, performer, .. } = self;

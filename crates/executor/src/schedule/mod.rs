@@ -456,6 +456,11 @@ impl Scheduler {
         self.performer.state.records.buckets_of(ids)
     }
 
+    /// The epochs that are still unfinished, `wait` after they were ordered, ascending.
+    pub fn unfinished_for(&self, wait: Duration) -> impl Iterator<Item = (Epoch, LogTime)> {
+        self.hash_history.sums().open().take_while(move |&(_, time)| time + wait <= self.time)
+    }
+
     /// Drops the idempotency records and module code that no task can need any more.
     pub fn expire(&mut self, counters: &mut Counters) {
         let State { records, catalog, .. } = &mut self.performer.state;

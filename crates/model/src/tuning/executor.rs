@@ -101,7 +101,7 @@ pub struct ExecutorTuning {
     pub record_quota_warning_percent: u64,
 
     // Audit and repair.
-    /// How often siblings exchange state hashes.
+    /// How often siblings exchange state hashes, and at least report their progress.
     pub hash_interval: Duration,
     /// How soon after a mismatch the third replica is asked.
     pub dispute_delay: Duration,
@@ -122,12 +122,10 @@ pub struct ExecutorTuning {
     pub max_unmerged_epochs: usize,
     /// A replica that admits nothing for this long, behind its partition's watermark, fetches state.
     pub max_stop_behind: Duration,
-    /// The least and the most that a replica which cannot catch up otherwise asks to be waited for.
-    pub min_patience: Duration,
-    pub max_patience: Duration,
-    /// It asks only for the first `patience_spell` of each `patience_interval`.
-    pub patience_spell: Duration,
-    pub patience_interval: Duration,
+    /// Inputs are archived for a sibling until it has been silent this long.
+    pub archive_lease: Duration,
+    /// A sibling's archive is relied on until that sibling has been silent this long.
+    pub archivist_timeout: Duration,
     /// A snapshot pins disk space, so a donor lets it go once the recipient has been silent this
     /// long.
     pub donor_session_timeout: Duration,
@@ -190,10 +188,8 @@ impl ExecutorTuning {
             hash_history_epochs: base.limit(16_384, 2048),
             max_unmerged_epochs: base.limit(4096, 64),
             max_stop_behind: 30 * report_interval,
-            min_patience: Duration::from_secs(1),
-            max_patience: Duration::from_secs(15),
-            patience_spell: Duration::from_secs(60),
-            patience_interval: Duration::from_secs(600),
+            archive_lease: 150 * report_interval,
+            archivist_timeout: 20 * report_interval,
             donor_session_timeout: 150 * report_interval,
             transfer_bytes_per_second: 64e6,
         }

@@ -21,6 +21,8 @@ pub struct PullTuning {
     pub rewind_interval: Duration,
     /// A replica renews its subscription this often, even when it has nothing to acknowledge.
     pub subscription_keep_alive: Duration,
+    /// A replica's requests for slices from a sibling's archive. A reply is the size of a fragment.
+    pub archived_slices: PullTimers,
     /// The requests of a state transfer. A reply takes a disk scan and can be megabytes long.
     pub state: PullTimers,
     /// A state transfer is abandoned when the donor has sent no reply for this long.
@@ -51,6 +53,11 @@ impl PullTuning {
             dispatcher: PullTimers::every(report_interval * 2 + round_trip * 4),
             rewind_interval: round_trip * 4,
             subscription_keep_alive: report_interval * 3,
+            archived_slices: PullTimers {
+                grace: Duration::ZERO,
+                timeout: round_trip * 40,
+                max_timeout: round_trip * 400,
+            },
             state: PullTimers::every(report_interval * 7),
             donor_timeout: report_interval * 40,
             short_round: report_interval * 10,

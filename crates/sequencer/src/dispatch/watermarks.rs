@@ -5,8 +5,8 @@
 //! also waits for the third replica, which could otherwise not catch up by replay. That wait is
 //! bounded in time, by the replay window, and in bytes: it ends for whatever a retainer
 //! [needs](lockstep_model::Reclaim) to drop. So a dead or slow replica costs callers nothing.
-//! A replica that has kept up so far gets a moment's [grace](Reports::overdue), and one that could
-//! otherwise never catch up gets more: see `executor/src/repair/patience.rs`.
+//! A replica that has kept up so far gets a moment's [grace](Reports::overdue). One that is left
+//! behind replays from its siblings: see `executor/src/repair/archive.rs`.
 //!
 //! That holds only if each watermark is judged against the one before. Sequencers that judged apart
 //! could each rely on a different pair of replicas. So watermarks go through the log, and take
@@ -20,8 +20,6 @@ use crate::context::Context;
 
 pub struct Reports {
     started: Time,
-    /// By zone, as each replica last asked. Until then, no reclaim ends the wait for the third replica.
-    patient_until: [Time; 3],
     /// By zone.
     latest: [Option<Report>; 3],
     /// By zone: when a report last came from the replica itself.
@@ -41,11 +39,7 @@ struct Report {
 impl Reports {
     pub fn new(now: Time) -> Reports {
         let (latest, heard_directly, stored) = Default::default();
-        Reports { started: now, patient_until: [now; 3], latest, heard_directly, stored }
-    }
-
-    pub fn wait_until(&mut self, zone: Zone, time: Time) {
-        self.patient_until[zone.index()] = time;
+        Reports { started: now, latest, heard_directly, stored }
     }
 
     pub fn hear(&mut self, zone: Zone, watermark: Watermark, durable: bool, now: Time) {
@@ -116,7 +110,7 @@ impl Reports {
 
     /// What the third replica has had time to store, if it is alive and has kept up so far. Two large
     /// loans can be more than a sent log likes to keep. Without this grace, a sound replica that took
-    /// a moment longer than its siblings to fetch them would have to fetch a whole state instead.
+    /// a moment longer than its siblings to fetch them could not restart from its own checkpoint.
     pub fn overdue(&mut self, current: &Watermark, context: &Context) -> Option<Watermark> {
         let (now, tuning) = (context.now, &context.tuning.sequencer.dispatch);
         let (majority, third) = self.majority(current)?;
@@ -142,7 +136,6 @@ impl Reports {
     ) -> Option<Watermark> {
         let (now, tuning) = (context.now, &context.tuning.sequencer.dispatch);
         let (majority, third) = self.majority(current)?;
-        let needed = if self.patient_until.iter().any(|&it| now < it) { Epoch(0) } else { needed };
 
         // The third replica is waited for within the replay window. While it fetches state it is
         // waited for beyond that, or it would be stranded again as soon as it had finished.

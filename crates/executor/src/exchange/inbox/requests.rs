@@ -28,7 +28,7 @@ const MAX_WANTED_AT_ONCE: usize = 8192;
 /// A replica, and the zone of the sequencers through which it is reached.
 pub type Route = (NodeId, Zone);
 
-/// The row sets to ask for, ascending, with one message for each key.
+/// The row sets to ask for.
 pub type Wanted = BTreeMap<Ask, Vec<LoanId>>;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -98,7 +98,6 @@ impl Inbox {
         let mut wanted = Wanted::new();
         self.request_offers(&mut wanted, now, tuning);
         self.probe(&mut wanted, oldest_open, now);
-        wanted.values_mut().for_each(|ids| ids.sort_unstable());
         self.may_request = false;
         wanted
     }
