@@ -39,7 +39,10 @@ const SIZES: &[(&str, &str)] = &[
         "record_quota_percent",
         "The most that any token has used of its quota of idempotency records",
     ),
-    ("archive_bytes", "Slices, loans and returns kept for a sibling that is behind, mostly on disk"),
+    (
+        "archive_bytes",
+        "Slices, loans and returns kept for a sibling that is behind, mostly on disk",
+    ),
     ("sent_log_bytes", "Loans and returns kept for other partitions to replay"),
     ("hash_disputes", "Siblings whose state hash differs from this replica's now"),
     ("certificate_expiring", "1 if the node's certificate ends within 60 days, or has ended"),

@@ -414,14 +414,23 @@ fn idle_epochs_that_cannot_be_trimmed_stay_within_their_share() {
     world.settle();
 }
 
-/// The world holds the lender to its share, and to one row set more.
 #[test]
 fn large_loans_to_many_hosts_stay_within_the_sent_logs_share() {
+    lend_to_many_hosts(70_000, 400_000);
+}
+
+#[test]
+fn light_loans_to_many_hosts_stay_within_the_sent_logs_share() {
+    lend_to_many_hosts(40_000, 100_000);
+}
+
+/// The world holds the lender to its share, and to one row set more.
+fn lend_to_many_hosts(loan_bytes: usize, share_bytes: usize) {
     const HOSTS: u16 = 24;
     let mut scenario = scenario(Topology { lanes: 2, partitions: HOSTS + 1 });
-    scenario.settings.memory.sent_log_bytes = 400_000;
+    scenario.settings.memory.sent_log_bytes = share_bytes;
     let mut world = running(scenario);
-    let list = put(key(&world, 0, "list"), 0, 70_000);
+    let list = put(key(&world, 0, "list"), 0, loan_bytes);
     store(&mut world, [list].into_iter(), MS);
     let mut sent = Vec::new();
     for host in 1..=HOSTS {
@@ -604,4 +613,13 @@ fn large_loans_do_not_strand_a_replica_that_is_seconds_behind_its_siblings() {
     world.settle();
     assert_eq!(count(&world, VICTIM, Event::TransferStarted), 0);
     assert!(count(&world, VICTIM, Event::ArchiveReplayed) > 0, "the lender kept the loans");
+}
+
+/// The scenarios of seeds in which a lender passed its share, and of one in which a replica fetched
+/// state for ever. Their shares are smaller than a row.
+#[test]
+fn drawn_scenarios_with_tiny_sent_logs_pass() {
+    for seed in [2994, 7_003_212, 613] {
+        World::play(Scenario::draw(seed));
+    }
 }

@@ -7,12 +7,12 @@
 use lockstep_model::{
     Allowance, Amount, Blob, Change, PartitionId, Size, StateHash, Tenant, Workspace,
     codec::{self, Raw},
-    message::{Leg, Payer},
+    message::Leg,
     slice::{Lend, LoanId, LoanUse, RowSet},
 };
 use smallvec::SmallVec;
 
-use super::{Exchange, sent_log::payer_of};
+use super::{Addition, Exchange};
 use crate::{
     schedule::{Amounts, Need, Outgoing, Sent, Task},
     state::{LoadGroup, State},
@@ -31,8 +31,8 @@ impl Exchange {
         tenant: Tenant,
         bytes: usize,
     ) -> Result<(), Need> {
-        let payer = payer_of(tenant, bytes);
-        if self.has_room(task, to, payer) { Ok(()) } else { Err(Need::SentLogRoom(to, payer)) }
+        let addition = Addition { to, tenant, bytes };
+        if self.has_room(task, addition) { Ok(()) } else { Err(Need::SentLogRoom(addition)) }
     }
 
     /// The same for a return. A pooled collection never waits: its home can free no room until it
@@ -57,8 +57,8 @@ impl Exchange {
     }
 
     #[inline]
-    pub fn has_room(&self, task: &Task, to: PartitionId, payer: Payer) -> bool {
-        self.sent_log.has_room(to, payer, task.epoch, self.sent_log_bytes, &self.tuning)
+    pub fn has_room(&self, task: &Task, addition: Addition) -> bool {
+        self.sent_log.has_room(addition, task.epoch, self.sent_log_bytes, &self.tuning)
     }
 
     /// At the home: reads and encodes the rows of a loan whose locks are held.

@@ -98,7 +98,7 @@ use lockstep_model::{
     tuning::{ExecutorTuning, Tuning},
 };
 pub use reply::Reply;
-pub use sent_log::SentLog;
+pub use sent_log::{Addition, SentLog};
 
 /// One replica's side of all its loans, as a home and as a host.
 pub struct Exchange {

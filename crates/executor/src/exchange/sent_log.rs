@@ -34,8 +34,9 @@
 //! - A row set is dropped only if a watermark covers it, and the watermarks only grow.
 //! - Once nothing is free, an account that has used its part of the reserve adds only row sets of
 //!   the oldest epoch that is kept for its receiver, and [pools](super::pools).
-//! - No heavy row set is added while those of earlier epochs for other receivers fill the room. That
-//!   leaves out receivers that are *stalled*, so that a dead partition does not stop the others' loans.
+//! - While earlier epochs fill the room, a row set is added only if it fits in its account's part of the
+//!   reserve. That leaves out receivers that are *stalled*, so that a dead partition does not stop the
+//!   others' loans.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -59,8 +60,16 @@ const MAX_LIGHT_BYTES: usize = 64 << 10;
 ///
 /// The transaction's allowance would not tell, since a trade on credit has the full one.
 #[inline]
-pub fn payer_of(tenant: Tenant, bytes: usize) -> Payer {
+fn payer_of(tenant: Tenant, bytes: usize) -> Payer {
     Payer { tenant, heavy: bytes > MAX_LIGHT_BYTES }
+}
+
+/// What one transaction of a tenant would put in a row set for a partition.
+#[derive(Clone, Copy)]
+pub struct Addition {
+    pub to: PartitionId,
+    pub tenant: Tenant,
+    pub bytes: usize,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -114,6 +123,13 @@ fn as_bytes<S: Serializer>(run: &impl AsRef<[u8]>, out: S) -> Result<S::Ok, S::E
 
 fn from_bytes<'a, B: From<Bytes>, D: Deserializer<'a>>(input: D) -> Result<B, D::Error> {
     Bytes::deserialize(input).map(B::from)
+}
+
+impl Addition {
+    #[inline]
+    pub fn payer(self) -> Payer {
+        payer_of(self.tenant, self.bytes)
+    }
 }
 
 impl SentLog {
@@ -277,32 +293,37 @@ impl SentLog {
         full
     }
 
-    /// Whether a task of `epoch` may add a row set for a partition on behalf of `payer`.
+    /// Whether a task of `epoch` may make this addition.
     ///
     /// A watermark covers only epochs that its partition has finished, which takes all their row
     /// sets. So a task waits only while an earlier epoch is kept, or it could wait for itself.
     #[inline]
     pub fn has_room(
         &self,
-        to: PartitionId,
-        payer: Payer,
+        Addition { to, tenant, bytes }: Addition,
         epoch: Epoch,
         share: usize,
         tuning: &ExecutorTuning,
     ) -> bool {
+        let payer = payer_of(tenant, bytes);
         let room = self.room_for(payer.heavy, share, tuning);
-        room.taken_bytes < room.bytes
-            || self.piles.get(&to).is_none_or(|pile| {
-                pile.billed(payer) <= self.reserved_bytes(share, tuning)
-                    || !pile.keeps_before(epoch)
-            }) && !(payer.heavy && self.soon_freed_by_others(to, epoch) >= room.bytes)
+        if room.taken_bytes < room.bytes {
+            return true;
+        }
+        let (pile, reserved) = (self.piles.get(&to), self.reserved_bytes(share, tuning));
+        let billed = pile.map_or(0, |pile| pile.billed(payer));
+        let is_spent = billed > reserved && pile.is_some_and(|pile| pile.keeps_before(epoch));
+        billed + bytes <= reserved || (!is_spent && self.soon_freed(to, epoch) < room.bytes)
     }
 
-    /// The heavy bytes for other receivers that can checkpoint, and need nothing of `epoch` to free some.
-    fn soon_freed_by_others(&self, to: PartitionId, epoch: Epoch) -> usize {
-        let others = self.piles.iter().filter(|&(&other, pile)| other != to && !pile.is_stalled);
-        let heavy = others.map(|(_, pile)| (pile, pile.all_billed(true)));
-        heavy.filter(|&(pile, bytes)| bytes > 0 && pile.keeps_before(epoch)).map(|it| it.1).sum()
+    /// The bytes for receivers that can checkpoint, and need nothing of `epoch` to free some. What
+    /// the task's own receiver has left open in a checkpoint may be stuck, and is not waited for.
+    fn soon_freed(&self, to: PartitionId, epoch: Epoch) -> usize {
+        let piles = self.piles.iter().filter(|(_, it)| !it.is_stalled && it.keeps_before(epoch));
+        let pieces = piles.flat_map(|(&receiver, pile)| {
+            pile.pieces().filter(move |&(last, _)| receiver != to || last > pile.dropped.through)
+        });
+        pieces.map(|(_, bytes)| bytes).sum()
     }
 
     #[inline]
@@ -335,18 +356,20 @@ impl SentLog {
 
 impl Pile {
     fn bytes(&self) -> usize {
-        let sealed = self.sealed.iter().map(|chunk| chunk.row_sets.len());
-        let open = self.open.iter().map(|chunk| chunk.row_sets.len());
-        let large = self.large.values().map(|(_, row_set)| row_set.len());
-        sealed.chain(open).chain(large).sum::<usize>() + self.pools.bytes()
+        self.pieces().map(|(_, bytes)| bytes).sum::<usize>() + self.pools.bytes()
+    }
+
+    /// What is dropped as a whole, by its last epoch and its size.
+    fn pieces(&self) -> impl Iterator<Item = (Epoch, usize)> {
+        let sealed = self.sealed.iter().map(|chunk| (chunk.last, chunk.row_sets.len()));
+        let open = self.open.iter().map(|chunk| (chunk.last, chunk.row_sets.len()));
+        let large = self.large.iter().map(|(id, (_, row_set))| (id.epoch, row_set.len()));
+        sealed.chain(open).chain(large)
     }
 
     /// The epoch up to which row sets must go if at most `bytes` are to stay.
     fn horizon(&self, bytes: usize) -> Option<Epoch> {
-        let sealed = self.sealed.iter().map(|chunk| (chunk.last, chunk.row_sets.len()));
-        let open = self.open.iter().map(|chunk| (chunk.last, chunk.row_sets.len()));
-        let large = self.large.iter().map(|(id, (_, row_set))| (id.epoch, row_set.len()));
-        let mut pieces = Vec::from_iter(sealed.chain(open).chain(large));
+        let mut pieces = Vec::from_iter(self.pieces());
         pieces.sort_by_key(|&(epoch, _)| epoch);
         Reclaim::horizon(pieces.into_iter().rev(), bytes)
     }
@@ -472,14 +495,17 @@ mod tests {
         full.into_iter().map(|(to, payer)| (to.0, payer.tenant, payer.heavy)).collect()
     }
 
+    fn has_room_for(bytes: usize, log: &SentLog, to: u16, tenant: Tenant, epoch: u64) -> bool {
+        let addition = Addition { to: PartitionId(to), tenant, bytes };
+        log.has_room(addition, Epoch(epoch), SHARE, &default_tuning())
+    }
+
     fn has_room(sent_log: &SentLog, to: u16, tenant: Tenant, epoch: u64) -> bool {
-        let payer = Payer { tenant, heavy: false };
-        sent_log.has_room(PartitionId(to), payer, Epoch(epoch), SHARE, &default_tuning())
+        has_room_for(100, sent_log, to, tenant, epoch)
     }
 
     fn has_heavy_room(sent_log: &SentLog, to: u16, tenant: Tenant, epoch: u64) -> bool {
-        let payer = Payer { tenant, heavy: true };
-        sent_log.has_room(PartitionId(to), payer, Epoch(epoch), SHARE, &default_tuning())
+        has_room_for(MAX_LIGHT_BYTES + 1, sent_log, to, tenant, epoch)
     }
 
     fn trim(sent_log: &mut SentLog, through: u64, open: &[u64]) {
@@ -514,11 +540,31 @@ mod tests {
 
     #[test]
     fn a_heavy_burst_leaves_another_account_its_reserve_for_heavy_rows_too() {
-        let log = &mut SentLog::default();
+        // Each account's part of this share's reserve holds one of these rows.
+        let (log, share) = (&mut SentLog::default(), 20 * SHARE);
         send(log, 0, GAME, 1, 1000);
-        send(log, 0, DASHBOARD, 2, 3 * SHARE);
-        assert!(!has_heavy_room(log, 0, DASHBOARD, 3));
-        assert!(has_heavy_room(log, 0, GAME, 3) && has_room(log, 0, GAME, 3));
+        send(log, 0, DASHBOARD, 2, 3 * share);
+        let has_room = |tenant, bytes| {
+            let addition = Addition { to: PartitionId(0), tenant, bytes };
+            log.has_room(addition, Epoch(3), share, &default_tuning())
+        };
+        assert!(!has_room(DASHBOARD, SHARE));
+        assert!(has_room(GAME, SHARE) && has_room(GAME, 100));
+    }
+
+    #[test]
+    fn many_accounts_do_not_each_get_one_row_set_beyond_the_share() {
+        for bytes in [SHARE / 2, SHARE] {
+            let log = &mut SentLog::default();
+            for (epoch, (to, tenant)) in
+                (1..).zip((0..4).flat_map(|to| (2..6).map(move |it| (to, Tenant(it)))))
+            {
+                if has_room_for(bytes, log, to, tenant, epoch) {
+                    send(log, to, tenant, epoch, bytes);
+                }
+            }
+            assert!(log.bytes() < SHARE + bytes, "it keeps {} bytes", log.bytes());
+        }
     }
 
     #[test]

@@ -40,11 +40,10 @@ pub use loads::LoadTicket;
 use loads::Loads;
 use locks::{Blocked, Claims, Kind, Locks};
 use lockstep_model::{
-    Counters, Digest, Epoch, Event, LogTime, Memory, PartitionId, Runtime, Settings, StateHash,
-    Time, Topology,
+    Counters, Digest, Epoch, Event, LogTime, Memory, Runtime, Settings, StateHash, Time, Topology,
     ageing::BucketRange,
     log::Stamp,
-    message::{Payer, Resent, Slices, Watermark},
+    message::{Resent, Slices, Watermark},
     slice::{Inherited, LoanId},
     tuning::{ExecutorTuning, Tuning},
 };
@@ -60,7 +59,7 @@ use task::{Duty, Locals};
 
 use crate::{
     checkpoint::Summary,
-    exchange::{Exchange, Route, Wanted},
+    exchange::{Addition, Exchange, Route, Wanted},
     state::{Cache, RecordShares, Records, State},
 };
 
@@ -91,7 +90,7 @@ pub struct Scheduler {
     ready: VecDeque<TaskId>,
     long: long::LongTasks,
     /// Tasks that hold all their locks and wait for room in the sent log.
-    awaiting_room: Vec<(TaskId, PartitionId, Payer)>,
+    awaiting_room: Vec<(TaskId, Addition)>,
     loads: Loads,
     ration: Ration,
     arguments: Arguments,
@@ -387,11 +386,11 @@ impl Scheduler {
                 Err(Need::Load(loads)) => {
                     self.request(loads, self.tasks[id.0].task.payer(), Some(id))
                 }
-                Err(Need::SentLogRoom(to, payer)) => {
+                Err(Need::SentLogRoom(addition)) => {
                     turn.counters.count(Event::AwaitedSentLog);
                     // The room may depend on an older task that needs the booking.
                     self.performer.exchange.inbox.end_booking(id);
-                    self.awaiting_room.push((id, to, payer));
+                    self.awaiting_room.push((id, addition));
                     self.let_arguments_be_stored(id);
                 }
                 Err(Need::Arguments) => self.request_arguments(id),
@@ -426,8 +425,8 @@ impl Scheduler {
         self.performer.exchange.sent_log.trim(watermarks, &self.tuning);
         // The oldest task goes first, since the next watermark depends on it.
         self.awaiting_room.sort_unstable_by_key(|(id, ..)| self.tasks[id.0].order);
-        let has_room = |&mut (id, to, payer): &mut (TaskId, _, _)| {
-            self.performer.exchange.has_room(&self.tasks[id.0].task, to, payer)
+        let has_room = |&mut (id, addition): &mut (TaskId, _)| {
+            self.performer.exchange.has_room(&self.tasks[id.0].task, addition)
         };
         self.ready.extend(self.awaiting_room.extract_if(.., has_room).map(|(id, ..)| id));
     }

@@ -14,7 +14,7 @@ use lockstep_model::{
     StateHash, Topology, Workspace,
     codec::{self, Raw},
     evaluate,
-    message::{Addressed, Payer},
+    message::Addressed,
     slice::{Envelope, LoanId, LoanUse},
     txn::{IdempotencyRecord, Op},
 };
@@ -26,7 +26,7 @@ use super::{
     task::{Duty, Run, Task},
 };
 use crate::{
-    exchange::{Exchange, ROW_SET_OVERHEAD_BYTES},
+    exchange::{Addition, Exchange, ROW_SET_OVERHEAD_BYTES},
     state::{LoadGroup, State},
 };
 
@@ -34,8 +34,7 @@ use crate::{
 pub enum Need {
     Load(LoadGroup),
     RowSet(LoanId),
-    /// For a row set to this partition, which would be billed to this payer.
-    SentLogRoom(PartitionId, Payer),
+    SentLogRoom(Addition),
     /// Its own [`arguments`](super::arguments), which are on disk.
     Arguments,
     /// The code of its module, which a roll-back has restored and which is being loaded.

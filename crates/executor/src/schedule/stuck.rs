@@ -168,7 +168,7 @@ impl Scheduler {
         let is_moving =
             self.stuck.oldest_open.is_some_and(|(_, since)| now - since < max_backlog / 2);
         let lacks_room = self.exchange().inbox.is_full()
-            || self.awaiting_room.iter().any(|(.., payer)| !payer.heavy);
+            || self.awaiting_room.iter().any(|(_, addition)| !addition.payer().heavy);
         self.stuck.is_draining = is_moving
             && match self.stuck.is_draining {
                 true => lags_by(self.tuning.stuck_after),
