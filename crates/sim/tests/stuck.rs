@@ -156,6 +156,7 @@ fn large_reads_that_wait_for_a_dead_partition_hold_up_no_other_loan() {
             txns.iter().map(send).collect::<Vec<_>>()
         };
         rehearse(&mut world, send_all);
+        clear_the_way(&mut world);
         pause(&mut world, 2);
         let stuck = send_all(&mut world);
         world.run_for(3 * SECOND);
