@@ -18,7 +18,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use lockstep_model::{HashMap, Tenant};
+use lockstep_model::{HashMap, Tenant, quota};
 use lockstep_sequencer::Submission;
 
 use crate::Command;
@@ -29,9 +29,9 @@ const WEIGHT_PER_TURN: usize = 1024;
 /// As much as a flow may have waiting at a gate.
 pub(crate) const MAX_WAIT: Duration = Duration::from_millis(100);
 const MAX_TURNS: u64 = 16;
-/// Overdue requests of one kind may have this fraction of their tenant's turn, and those for one key
-/// this fraction of that. So the requests that only travel with a flood are not refused with it.
-const OVERDUE_DIVISOR: usize = 4;
+/// The overdue requests for one key may have this fraction of their tenant's turn, and those of one
+/// kind their [`quota`] of it. So the requests that only travel with a flood are not refused with it.
+const KEY_DIVISOR: usize = 16;
 /// A request is judged by this many of the keys that it writes, so that refusing it stays cheap.
 const JUDGED_KEYS: usize = 8;
 
@@ -51,6 +51,7 @@ struct Queue {
 /// The overdue requests that a tenant has had taken in this turn.
 #[derive(Default)]
 struct Spared {
+    total: usize,
     by_kind: HashMap<u8, usize>,
     by_key: HashMap<u64, usize>,
 }
@@ -137,13 +138,13 @@ impl Queue {
 impl Spared {
     fn admit(&mut self, submission: &Submission, part: usize) -> bool {
         let of_kind = self.by_kind.entry(submission.kind()).or_default();
-        let max_of_kind = part.div_ceil(OVERDUE_DIVISOR);
-        let max_of_key = max_of_kind.div_ceil(OVERDUE_DIVISOR);
+        let max_of_kind = quota(part, self.total - *of_kind);
+        let max_of_key = part.div_ceil(KEY_DIVISOR);
         let keys = || submission.written().iter().take(JUDGED_KEYS);
         if *of_kind >= max_of_kind || keys().any(|key| self.by_key.get(key) >= Some(&max_of_key)) {
             return false;
         }
-        *of_kind += 1;
+        (*of_kind, self.total) = (*of_kind + 1, self.total + 1);
         keys().for_each(|&key| *self.by_key.entry(key).or_default() += 1);
         true
     }
