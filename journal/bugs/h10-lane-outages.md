@@ -1,7 +1,7 @@
 # H10. A lane's outage ended by stopping the other lanes
 
 **How it showed.** No log was trimmed while a lane had one sequencer left (`lone_sequencer.py`), or while a lane and its deputy were both down (`lane_and_deputy.py`), so all requests ended up refused.
-A deputy that restarted during its ward's outage waited for the ward (`deputy_restart.py`).
+A deputy that restarted during its ward's outage waited for the ward (`deputy_restart.py`, `only_deputy_restart.py`).
 
 **Cause.** A deputy stood in only for a silent lane, and could only repeat its watermarks. There was one copy of a lane's log outside the lane, and that was in memory.
 
@@ -14,7 +14,7 @@ A deputy that restarted during its ward's outage waited for the ward (`deputy_re
 - With three lanes or more, a lane has two deputies. Any two lanes may then be down, which is as many as the epoch log is sure to survive.
 - Once a ward has no leader, each member of a deputy writes its copy to a third log on its own disk (`wards_log.rs`), and reads it back when it starts.
 
-**Tests.** The stories of `crates/sim/tests/lanes.rs`, and `of_two_watermarks_that_were_judged_together_no_restart_takes_the_second`. The simulator checks of every watermark that a majority could replay from it.
+**Tests.** The stories of `crates/sim/tests/lanes.rs`, and `of_two_watermarks_that_were_judged_together_no_restart_takes_the_second`. The simulator checks that a majority could replay from all watermarks taken together.
 
 **Cost.** With three lanes or more, each entry is sent whole to one more lane. The second copy comes out of the same memory, so the shares for the log and for slices are 8/11 of what they were.
 While a ward has no leader, its deputies' disks hold its untrimmed log.
