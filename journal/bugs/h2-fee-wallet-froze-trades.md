@@ -37,6 +37,8 @@ is full, deposits for that lane's dead partitions are refused, those into pooled
 **Cost.** One more task for each key that a queued transaction or a collection deposits into, unless it joins another's. The wallet's partition has no hash for most epochs of an outage, so its replicas compare again only after it.
 Epoch records, batches, slices, status broadcasts and checkpoints each have a new field. While a partition is absent, every sequencer reads the keys of each cross-partition transaction once more.
 
+With pools, 8 partitions, 512 MiB and 600 trades a second, the wallet's partition was paused for 600 s. No trade was refused, and the wallet held all 365,374 fees. That was not run with 200 partitions.
+
 **Attacked afterwards.** With 4 partitions and 300 trades a second, the wallet's partition was paused for 600 s, and killed for 400 s. No trade was refused. The wallet could be read 1 s and 6 s after its return, held every fee, and `verify` passed.
 In 3,250 seeds that were mostly deposits and outages, no answer or hash was wrong. In three, a backlog never drained under the steady load, and readers starved. Those pass on `7b5c920`, probably because it throttled deposits.
 Each had an inbox of under 400 bytes or a sent log of 4 KB, far below the least budget. It was not seen on real processes: see [T1](t1-backlog-never-drained.md).

@@ -18,5 +18,16 @@ to them (`StuckLocks::stops`). A request is kept out only if its tag is in one f
 
 **Cost.** Three bytes for each further stuck claim and tag, up to 128 KiB, in every acknowledgement of a replica and every status broadcast of its lane. A gateway decodes the keys of each request that names a stuck tag.
 
-**Still open.** The locks of stuck transactions stay in memory, so very many of them fill the share for tasks. A dead partition with a backlog that cannot be copied forward still fills the logs.
-Neither was attempted. The filters have a greatest size, so they err more beyond 10,000 stuck keys.
+**Very many locks.** The locks of stuck transactions stay in memory. With the least budget, nine transactions on 4,000 keys that were admitted before a death was noticed stopped a healthy partition for the whole outage.
+What can get stuck is now bounded at admission. A transaction across partitions on more than about 20 keys passes a gate for locks at each of its partitions, which lets through an eighth of the share for tasks in the 200 ms
+that a death can go unnoticed. Once stuck locks take a quarter of the share, such transactions are kept out. In the story, 1.9 MB get stuck and not 17. The cost is a limit on those transactions: about a million keys a second
+for each partition that they name, and 60,000 with the least budget.
+
+**A large backlog.** A partition with one replica cannot move its watermark, and its slices could grow to three times what can be copied forward, which then filled the logs. It is now throttled before that.
+
+**Still open.**
+
+- Wide transactions are refused beside very many stuck locks, and the filters, which have a greatest size, err more beyond 10,000 stuck keys. Moving the locks to disk was designed and given up: sums, renewals,
+  the cache and restarts all read the lock table. Narrow and local transactions are not paced by their locks, and a sequencer paces by its own budget, not by the replicas'.
+- A partition or lane that dies in a burst of writes can leave a backlog that cannot be copied forward. Bounding the slices of healthy partitions as tightly would refuse checkout beside a bulk load, which was [H7](h7-bulk-load.md).
+  A copy-forward in pieces would need no spare room, and was not built.

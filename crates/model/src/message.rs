@@ -351,6 +351,8 @@ pub struct RoomForDeposits {
 )]
 pub enum GateId {
     Partition(PartitionId),
+    /// No processor, but the pace at which wide transactions may bring locks to a partition.
+    Locks(PartitionId),
     #[default]
     Sequencer,
 }
@@ -498,6 +500,8 @@ pub struct StuckLocks {
     pub claims: Fingerprints,
     /// The tags that can take no more deposits either.
     pub deposits: Fingerprints,
+    /// Whether they take so much memory that no further wide transaction may risk joining them.
+    pub is_full: bool,
 }
 
 /// What tasks that have waited long do with a key, a tag or an id.
@@ -818,6 +822,7 @@ impl Pace {
     pub fn at_worst(self, gate: GateId) -> Pace {
         match gate {
             GateId::Sequencer => self,
+            GateId::Locks(_) => Pace { unit_ns: 0, ..self },
             GateId::Partition(_) => Pace { unit_ns: self.unit_ns.clamp(8000, 12_000), ..self },
         }
     }
@@ -837,10 +842,19 @@ impl Pace {
     }
 }
 
+impl GateId {
+    pub fn of_partition(partition: PartitionId) -> [GateId; 2] {
+        [GateId::Partition(partition), GateId::Locks(partition)]
+    }
+}
+
 impl std::fmt::Display for GateId {
     fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
         match self {
             GateId::Partition(partition) => write!(formatter, "partition {partition}"),
+            GateId::Locks(partition) => {
+                write!(formatter, "partition {partition}'s memory for locks")
+            }
             GateId::Sequencer => write!(formatter, "this sequencer"),
         }
     }
@@ -855,10 +869,11 @@ impl StuckLocks {
         self.names.add_all(&other.names);
         self.claims.add_all(&other.claims);
         self.deposits.add_all(&other.deposits);
+        self.is_full |= other.is_full;
     }
 
     fn size(&self) -> usize {
-        self.names.size() + self.claims.size() + self.deposits.size()
+        self.names.size() + self.claims.size() + self.deposits.size() + usize::from(self.is_full)
     }
 
     /// Whether a request for the tag or id with this fingerprint is sure to wait.

@@ -182,6 +182,13 @@ pub struct Draft {
 pub struct Invalid(pub String);
 
 impl Access {
+    /// About the memory that it takes in a queued task. A key is also the name of a lock, which has a queue.
+    #[inline]
+    pub fn queued_bytes(&self) -> usize {
+        const LOCK_BYTES: usize = 128;
+        size_of::<Access>() + 2 * self.key.heap_bytes() + LOCK_BYTES
+    }
+
     pub fn read(key: impl Into<Blob>) -> Access {
         Access { key: key.into(), prefix: false, kind: AccessKind::Read }
     }

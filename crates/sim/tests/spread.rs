@@ -2,11 +2,11 @@
 //! queue behind those locks must stay out of the log, or they would stop the healthy partitions too.
 
 use lockstep_model::{
-    Blob, LaneId, NodeId, PartitionId, Topology, Zone,
+    Blob, LaneId, Memory, NodeId, PartitionId, Tenant, Topology, Zone,
     txn::{Access, Check, Condition, Draft, Mutation, Op},
 };
 use lockstep_sequencer::{Answer, Refusal, SubmissionId, Wait};
-use lockstep_sim::{MS, SECOND, Scenario, World};
+use lockstep_sim::{MS, Micros, SECOND, Scenario, World};
 
 const VIA: NodeId = NodeId::Sequencer(LaneId(0), Zone(0));
 const HEALTHY: NodeId = NodeId::Replica(PartitionId(0), Zone(0));
@@ -197,12 +197,101 @@ fn none_of_a_hundred_thousand_other_keys_is_kept_out_by_chance() {
     }
 }
 
-/// The locks of a stuck transaction stay in memory, and here take all the share for tasks.
-#[test]
-#[should_panic(expected = "another trade got")]
-fn known_issue_h3_a_stuck_transaction_with_very_many_keys_holds_up_no_other() {
+/// Partition 2 stops under a flood of transactions on 4,000 keys each, through all sequencers.
+/// Partition 0 has the least memory, which nine of them would fill.
+fn stuck_on_a_flood_of_wide_transactions() -> World {
     let mut scenario = calm();
-    scenario.settings.memory.task_bytes = 256 << 10;
-    let reward = |world: &World| adds(players(world, 2000).chain([key(world, 2, "far")]));
-    other_trades_commit(&mut stuck_on(scenario, reward));
+    scenario.settings.memory.task_bytes = Memory::of(Memory::MIN_BUDGET_BYTES).task_bytes;
+    let mut world = World::new(scenario);
+    world.demand_serving();
+    world.run_for(SECOND);
+    for turn in 0..200u32 {
+        for zone in Zone::ALL.into_iter().filter(|_| turn == 30) {
+            world.pause(NodeId::Replica(PartitionId(2), zone), 3600 * SECOND);
+        }
+        let guild = world.tag_on(PartitionId(0), &format!("guild{turn}"));
+        let keys = (0..4000).map(|at| format!("{guild}{at:0100}").into());
+        let keys = Vec::from_iter(keys.chain([key(&world, 2, &format!("far{turn}"))]));
+        let txn = world.seal(read(keys));
+        let via = NodeId::Sequencer(LaneId(0), Zone(turn as u8 % 3));
+        world.submit_as(Tenant(turn % 5), via, &txn, Wait::Outcome, 2 * SECOND);
+        world.run_for(MS);
+    }
+    world.run_for(3 * SECOND);
+    assert!(task_bytes(&world) > 0, "nothing is stuck");
+    world
+}
+
+#[test]
+fn stuck_transactions_with_very_many_keys_hold_up_no_trade() {
+    let mut world = stuck_on_a_flood_of_wide_transactions();
+    other_trades_commit(&mut world);
+    world.settle();
+}
+
+fn wide_trade(world: &World, name: &str) -> Draft {
+    adds((0..100).map(|at| key(world, at % 2, &format!("{name}{at}"))))
+}
+
+/// The locks of this transaction take a third of the share for tasks.
+fn with_many_stuck_locks() -> World {
+    let mut scenario = calm();
+    scenario.settings.memory.task_bytes = 1 << 20;
+    stuck_on(scenario, |world| adds(players(world, 2000).chain([key(world, 2, "far")])))
+}
+
+/// Each could meet a key that has yet to be reported, and get the next one stuck in turn.
+#[test]
+fn wide_transactions_are_kept_out_while_stuck_locks_take_much_of_the_memory() {
+    let mut world = with_many_stuck_locks();
+    let wide = wide_trade(&world, "other");
+    all_are_kept_out(&mut world, vec![wide]);
+    other_trades_commit(&mut world);
+    world.settle();
+}
+
+#[test]
+#[should_panic(expected = "PartitionUnavailable")]
+fn known_issue_h3_a_wide_transaction_on_other_keys_commits_however_many_locks_are_stuck() {
+    let mut world = with_many_stuck_locks();
+    let wide = wide_trade(&world, "other");
+    commits(&mut world, wide);
+}
+
+/// Partition 2 is left with one replica, is sent more than half a log at this pace, and then dies.
+fn others_go_on_after_a_backlog(gap_us: Micros) {
+    let mut scenario = calm();
+    scenario.settings.memory.log_bytes = 1 << 20;
+    let mut world = World::new(scenario);
+    world.demand_serving();
+    world.run_for(2 * SECOND);
+    let put = |world: &World, on| {
+        let mutations = vec![Mutation::Put(key(world, on, "bulk"), vec![b'x'; 4000].into())];
+        Draft { op: Op::Update { checks: Vec::new(), mutations }, ..adds([]) }
+    };
+    let [last, others @ ..] = Zone::ALL.map(|zone| NodeId::Replica(PartitionId(2), zone));
+    others.into_iter().for_each(|node| world.crash(node, 3600 * SECOND));
+    for _ in 0..140 {
+        let put = put(&world, 2);
+        send(&mut world, put);
+        world.run_for(gap_us);
+    }
+    world.crash(last, 3600 * SECOND);
+    for _ in 0..800 {
+        let put = put(&world, 0);
+        commits(&mut world, put);
+    }
+    world.settle();
+}
+
+#[test]
+fn a_partition_that_cannot_checkpoint_gets_no_more_backlog_than_can_be_copied_forward() {
+    others_go_on_after_a_backlog(200 * MS);
+}
+
+/// The backlog is there before the two replicas' reports have lapsed.
+#[test]
+#[should_panic(expected = "Overloaded")]
+fn known_issue_h3_a_partition_that_dies_in_a_burst_of_writes_fills_no_log() {
+    others_go_on_after_a_backlog(10 * MS);
 }

@@ -21,6 +21,10 @@
 //! hosts run but cannot be heard. So once stuck sums and collections take a quarter of the room for
 //! tasks, deposits are throttled for the tags that have more than an even share of that.
 //!
+//! The locks of stuck tasks stay in memory. Once they take a quarter of the room for tasks, wide
+//! transactions across partitions are kept out, whatever their keys. Gateways pace those, so that few
+//! can get in before that is heard (`sequencer/src/gateway/admission.rs`).
+//!
 //! A task is counted once as it becomes stuck, and once more as it finishes. Looking through all
 //! the tasks instead would take longest just when there is a backlog to work off.
 
@@ -58,6 +62,8 @@ pub struct Stuck {
     claims: Counts<(Claim, u64)>,
     /// The bytes of the stuck sums and collections of each tag.
     sum_bytes: Counts<u64>,
+    /// What the other stuck tasks take, without their arguments.
+    lock_bytes: usize,
     /// The last report, until something changes.
     report: Option<StuckLocks>,
 }
@@ -69,7 +75,7 @@ impl Stuck {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.claims.is_empty() && self.sum_bytes.is_empty()
+        self.claims.is_empty() && self.sum_bytes.is_empty() && self.lock_bytes == 0
     }
 
     /// A task that was stuck has finished, and has yet to release its locks.
@@ -97,6 +103,9 @@ impl Stuck {
         if let Some(deposit) = first.filter(|access| access.is_deposit()) {
             let tag = fingerprint(tag_of(&deposit.key));
             add(&mut self.sum_bytes, tag, sign * task.bytes() as isize);
+        } else {
+            let bytes = (task.bytes() - task.argument_bytes()) as isize;
+            self.lock_bytes = self.lock_bytes.strict_add_signed(sign * bytes);
         }
     }
 
@@ -123,8 +132,8 @@ impl Stuck {
         ranked.into_iter().take(max).map(|(_, name)| (Claim::All, name)).collect()
     }
 
-    /// `sum_room` is the bytes that stuck sums may take.
-    fn make_report(&self, max_listed: usize, sum_room: usize) -> StuckLocks {
+    /// Stuck sums may take `room` bytes, and so may stuck locks.
+    fn make_report(&self, max_listed: usize, room: usize) -> StuckLocks {
         let all =
             if self.has_stopped { self.all_claims() } else { self.longest_queues(max_listed) };
         let names =
@@ -132,12 +141,13 @@ impl Stuck {
         let names = Vec::from_iter(names.map(|&(_, name)| name));
         let claims = Vec::from_iter(all.iter().map(|&(claim, name)| claim.on(name)));
 
-        let is_full = self.sum_bytes.values().sum::<usize>() > sum_room;
-        let is_greedy = |bytes| is_full && bytes > sum_room / self.sum_bytes.len();
+        let is_full = self.sum_bytes.values().sum::<usize>() > room;
+        let is_greedy = |bytes| is_full && bytes > room / self.sum_bytes.len();
         let greedy = self.sum_bytes.iter().filter(|&(_, &bytes)| is_greedy(bytes));
         StuckLocks {
             names: Fingerprints::new(&names, max_listed),
             claims: Fingerprints::new(&claims, max_listed),
+            is_full: self.lock_bytes > room,
             deposits: Fingerprints::new(&Vec::from_iter(greedy.map(|(&tag, _)| tag)), max_listed),
         }
     }

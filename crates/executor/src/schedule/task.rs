@@ -28,8 +28,6 @@ use super::{
 };
 use crate::exchange::Needs;
 
-const LOCK_BYTES: usize = 128;
-
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Task {
     pub epoch: Epoch,
@@ -201,8 +199,7 @@ impl Task {
 
     /// About the memory that it takes while it is queued, with its locks.
     pub fn bytes(&self) -> usize {
-        // A key is also the name of a lock, which has a queue.
-        let key = |access: &Access| size_of::<Access>() + 2 * access.key.heap_bytes() + LOCK_BYTES;
+        let key = Access::queued_bytes;
         let keys: usize = match &self.duty {
             Duty::Lend(lend) => {
                 let portions = lend.portions.iter().flat_map(|portion| &portion.accesses);

@@ -77,6 +77,12 @@ impl Reports {
         self.latest[zone.index()] = Some(Report { watermark, durable, at: now, fetch_began });
     }
 
+    /// Whether enough replicas report their checkpoints for the watermark to move.
+    pub fn has_majority(&self, context: &Context) -> bool {
+        let (now, tuning) = (context.now, &context.tuning.sequencer.dispatch);
+        self.latest.iter().flatten().filter(|it| it.is_recent(now, tuning)).count() >= 2
+    }
+
     /// The replicas whose stored checkpoints do not cover everything up to `epoch`.
     pub fn behind(&self, epoch: Epoch, context: &Context) -> impl Iterator<Item = Zone> {
         Zone::ALL.into_iter().filter(move |zone| {

@@ -5,6 +5,10 @@
 //! time. They cannot help where time is not what is lacking, so a request is also *throttled* while
 //! there is a [`ThrottleReason`] for it.
 //!
+//! A partition's death goes unnoticed for a moment, and what is admitted meanwhile keeps its locks on
+//! the other partitions for the whole outage. So a [wide](Submission::wide_bytes) request also passes
+//! a gate for locks at each partition, which lets through an eighth of the memory for tasks in that time.
+//!
 //! An administrator's requests on the catalog are how an operator ends an overload, so they pass no
 //! gate, and have a window of their own. A change to the catalog goes to every partition, and is
 //! throttled only once too many have piled up for a partition that is down.
@@ -12,8 +16,8 @@
 use std::time::Duration;
 
 use lockstep_model::{
-    Allowance, Event, HashMap, LaneId, NodeId, PartitionId, Tenant, Time, Topology,
-    message::{Class, Flow, GateId, HealthIssue, Hot, Payer, fingerprint},
+    Allowance, Event, HashMap, LaneId, Memory, NodeId, PartitionId, Tenant, Time, Topology,
+    message::{Class, Flow, GateId, HealthIssue, Hot, Pace, Payer, fingerprint},
     quota, tag_of,
 };
 use smallvec::SmallVec;
@@ -61,6 +65,8 @@ pub struct Admission {
     /// those out.
     undelivered_bytes: [usize; 2],
     max_undelivered_bytes: usize,
+    /// What a byte costs at a gate for locks.
+    work_per_lock_byte: f32,
 }
 
 /// What one copy of a request is admitted with.
@@ -72,6 +78,8 @@ pub struct Charge {
     /// The need that it pays for.
     expected: Allowance,
     answer_bytes: u32,
+    /// What a wide copy pays at each gate for locks. Any of its partitions may become its host.
+    lock_work: Option<u32>,
     /// What it holds in [`Admission::unreported_records`].
     record: Option<(PartitionId, u32)>,
     /// While the copy waits at the sequencer's gate: what will join its partitions' lines next, and
@@ -97,6 +105,8 @@ pub enum ThrottleReason {
         tag: u64,
         is_outage: bool,
     },
+    /// The request is wide, and the partition has no room for more locks that wait for an outage.
+    LocksFull(PartitionId),
     /// The first keeps too many of the tenant's rows for the second.
     SentLogFull(PartitionId, PartitionId),
     /// The tenant has used its quota of the idempotency records that the request would add to.
@@ -146,7 +156,11 @@ impl Admission {
     pub fn new(context: &Context) -> Admission {
         let (topology, memory, tuning) =
             (context.topology, &context.settings.memory, &context.tuning.sequencer);
+        let unnoticed_work = Pace::PARTITION.work_in(tuning.status.report_lifetime * 4 / 3);
+        // Only the simulator has smaller shares.
+        let task_bytes = memory.task_bytes.max(Memory::of(Memory::MIN_BUDGET_BYTES).task_bytes);
         Admission {
+            work_per_lock_byte: unnoticed_work as f32 / (task_bytes / 8) as f32,
             topology,
             lines: Lines::new(context),
             tenants: Tenants::default(),
@@ -199,6 +213,9 @@ impl Admission {
             modest: allowance,
             expected,
             answer_bytes,
+            lock_work: submission
+                .wide_bytes()
+                .map(|bytes| (bytes as f32 * self.work_per_lock_byte).ceil() as u32),
             record: None,
             deferred: None,
             skips_gates,
@@ -286,6 +303,9 @@ impl Admission {
         };
         let answer_bytes = need.raised_by(1).bytes().min(charge.answer_bytes as usize);
         let carried = (submission.encoded.len() + answer_bytes.max(lent_bytes)) / BYTES_PER_UNIT;
+        if let Some(work) = charge.lock_work {
+            parts.extend(charge.gated(submission).map(|it| (GateId::Locks(it), work)));
+        }
         parts.extend([(GateId::Partition(host), hosted), (GateId::Sequencer, 1 + carried as u32)]);
         parts
     }
@@ -585,9 +605,11 @@ impl Admission {
                     (stuck, *has_stopped, full, over_quota, over_disk_share)
                 }
             };
+            let is_outage = has_stopped && self.health.has_outage();
             if let Some(tag) = submission.first_stuck(stuck, partition, self.topology) {
-                let is_outage = has_stopped && self.health.has_outage();
                 return Some(ThrottleReason::Stuck { partition, tag, is_outage });
+            } else if is_outage && stuck.is_full && submission.wide_bytes().is_some() {
+                return Some(ThrottleReason::LocksFull(partition));
             }
             let mut others = submission.partitions.iter().filter(|&&to| to != partition);
             if let Some(&to) = others.find(|&&to| full.binary_search(&(to, payer)).is_ok()) {
@@ -630,12 +652,14 @@ impl ThrottleReason {
             ThrottleReason::LogFull { .. } | ThrottleReason::EpochsFull => Event::ThrottledLogFull,
             ThrottleReason::Unavailable(_) => Event::ThrottledUnavailable,
             ThrottleReason::Behind(_) => Event::ThrottledBehind,
-            ThrottleReason::Stuck { .. } => Event::ThrottledStuck,
+            ThrottleReason::Stuck { .. } | ThrottleReason::LocksFull(_) => Event::ThrottledStuck,
             ThrottleReason::SentLogFull(..) => Event::ThrottledSentLogFull,
             ThrottleReason::OverQuota(_) => Event::ThrottledRecordQuota,
             ThrottleReason::DiskShare(_) => Event::ThrottledDiskShare,
             ThrottleReason::BusyCatalog => Event::ThrottledBusyCatalog,
-            ThrottleReason::GateFull(GateId::Partition(_), _) => Event::PartitionGateFull,
+            ThrottleReason::GateFull(GateId::Partition(_) | GateId::Locks(_), _) => {
+                Event::PartitionGateFull
+            }
             ThrottleReason::GateFull(GateId::Sequencer, _) => Event::SequencerGateFull,
         }
     }
@@ -645,6 +669,7 @@ impl ThrottleReason {
         let retry_after_ms = wait.as_millis().clamp(1, u16::MAX.into()) as u16;
         match self {
             ThrottleReason::Unavailable(partition)
+            | ThrottleReason::LocksFull(partition)
             | ThrottleReason::Stuck { partition, is_outage: true, .. } => {
                 Refusal::PartitionUnavailable(partition)
             }
@@ -680,6 +705,9 @@ impl ThrottleReason {
                     Some(key) => format!("`{key}` is {state}"),
                     None => format!("a request's id is {state}"),
                 }
+            }
+            ThrottleReason::LocksFull(partition) => {
+                format!("partition {partition} holds too many stuck locks to take wide requests")
             }
             ThrottleReason::SentLogFull(partition, to) => {
                 format!("partition {partition} keeps too many loans to partition {to} for {caller}")

@@ -109,7 +109,7 @@ struct Keeper {
 impl Lines {
     pub fn new(context: &Context) -> Lines {
         let topology = context.topology;
-        let partitions = topology.all_partitions().map(GateId::Partition);
+        let partitions = topology.all_partitions().flat_map(GateId::of_partition);
         let view = |id| {
             let pace = Pace::assumed(id);
             let overdraft = overdraft(pace, context);
@@ -126,8 +126,9 @@ impl Lines {
     #[inline]
     fn index(&self, gate: GateId) -> usize {
         match gate {
-            GateId::Partition(partition) => partition.index(),
-            GateId::Sequencer => self.topology.partitions.into(),
+            GateId::Partition(partition) => 2 * partition.index(),
+            GateId::Locks(partition) => 2 * partition.index() + 1,
+            GateId::Sequencer => 2 * usize::from(self.topology.partitions),
         }
     }
 
@@ -324,8 +325,10 @@ impl Lines {
             let GateView { pace, measured_at, overdraft, waiters, accounts, .. } =
                 &mut self.gates[index];
             let account = accounts.get_mut(&tenant).expect("an urgent account is kept");
-            for (_, line) in account.lines.iter_mut().filter(|(flow, _)| flow.class == Class::Saved)
-            {
+            // Locks cannot be paid for afterwards.
+            let may_give_up =
+                |flow: &Flow| flow.class == Class::Saved && !matches!(gate, GateId::Locks(_));
+            for (_, line) in account.lines.iter_mut().filter(|(flow, _)| may_give_up(flow)) {
                 if line.waiters.front().is_some_and(|it| now - it.joined > saved_patience) {
                     unsaved.extend(line.waiters.iter().filter_map(|it| it.part.handle()));
                     *waiters -= line.withdraw(|_| true);
@@ -413,7 +416,9 @@ impl Lines {
 #[inline]
 fn keeper_of(gate: GateId, topology: Topology) -> usize {
     match gate {
-        GateId::Partition(partition) => topology.dispatcher_of(partition).index(),
+        GateId::Partition(partition) | GateId::Locks(partition) => {
+            topology.dispatcher_of(partition).index()
+        }
         GateId::Sequencer => topology.lanes.into(),
     }
 }

@@ -180,7 +180,8 @@ impl Gateway {
         } else if self
             .admission
             .down()
-            .any(|it| self.admission.lines.is_busy(GateId::Partition(it)))
+            .flat_map(GateId::of_partition)
+            .any(|it| self.admission.lines.is_busy(it))
         {
             self.next_expiry = context.now;
             context.wake_by(context.now);

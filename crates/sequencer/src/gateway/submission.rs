@@ -16,12 +16,15 @@ use lockstep_model::{
     limits,
     message::{GateId, StuckLocks, fingerprint},
     tag_of,
-    txn::{Op, ReadWriteSet, Txn},
+    txn::{Access, Op, ReadWriteSet, Txn},
 };
 use smallvec::SmallVec;
 
 use super::estimates::MAX_LIGHT;
 use crate::contention::TagUse;
+
+/// About twenty short keys.
+const MAX_NARROW_BYTES: u32 = 4 << 10;
 
 /// The driver's name for a caller who is waiting for an answer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -74,6 +77,8 @@ pub struct Submission {
     /// A hash of its procedure, or else of its kind of operation, by which costs are estimated.
     /// A request that is heavy by its own size counts as another kind for each size.
     pub(super) kind: u8,
+    /// What its keys would take on a replica where it had to wait.
+    lock_bytes: u32,
     /// What its size and its keys suggest that it needs.
     pub(super) min_allowance: Allowance,
     /// Whether it only reads the catalog, so that any partition can answer it.
@@ -191,6 +196,8 @@ impl Submission {
                 Op::Update { .. } => limits::MESSAGE_BYTES as u32,
                 _ => limits::RECORDED_BYTES as u32,
             },
+            lock_bytes: read_write_set.accesses.iter().map(Access::queued_bytes).sum::<usize>()
+                as u32,
             may_lose_id: recorded_on.is_some(),
             may_be_repeat: recorded_on.is_some(),
             likely_host,
@@ -345,6 +352,12 @@ impl Submission {
             let tag = fingerprint(tag_of(&first.key));
             Some(if stuck.stops_all_of(tag) { tag } else { fingerprint(&first.key) })
         })
+    }
+
+    /// The memory for its locks, if it is *wide*: it crosses partitions, with more keys than a trade has.
+    #[inline]
+    pub(super) fn wide_bytes(&self) -> Option<u32> {
+        (self.partitions.len() > 1 && self.lock_bytes > MAX_NARROW_BYTES).then_some(self.lock_bytes)
     }
 
     /// Whether it can run while this partition is down.
