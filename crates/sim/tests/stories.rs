@@ -344,15 +344,16 @@ fn the_logs_stay_bounded_while_a_partition_is_down_for_minutes() {
     let stranded = world.seal(put(&key_on(SMALL, 1), "waited"));
     let saved = world.submit(via, &stranded, Wait::Saved, SECOND);
 
-    let mut max_log_bytes = [0; 2];
-    // The log peaks for a moment after each copy-forward is written, until the one before is trimmed.
-    for step in 0..12_000 {
+    let sample = |_| {
         world.run_for(10 * MS);
-        let max = &mut max_log_bytes[step / 6000];
-        *max = world.sequencer_status(via).unwrap().log_bytes.max(*max);
-    }
-    let [first_minute, second_minute] = max_log_bytes;
-    assert!(second_minute < first_minute * 5 / 4, "{max_log_bytes:?}");
+        world.sequencer_status(via).unwrap().log_bytes
+    };
+    let log_bytes = Vec::from_iter((0..12_000).map(sample));
+    // The log peaks after each copy-forward, until the one before is trimmed, and a peak can be a
+    // third higher by chance. So growth is judged by the average of each minute's second half.
+    let [first, second] = [&log_bytes[..6000], &log_bytes[6000..]]
+        .map(|minute| (minute[3000..].iter().sum::<u64>() / 3000, *minute.iter().max().unwrap()));
+    assert!(second.0 < first.0 * 9 / 8 && second.1 < first.1 * 3 / 2, "{first:?}, then {second:?}");
     assert!(matches!(world.answer(saved), Some(Answer::Saved(_))));
     assert!(committed(&ask(&mut world, via, put(&key_on(SMALL, 0), "unhindered"), 100 * MS)));
 
