@@ -406,11 +406,12 @@ fn a_token_has_no_more_than_its_quota_of_another_lanes_log() {
         TWO.replicas().for_each(|node| world.hang_checkpoints(node, 60 * SECOND));
         [first, second].into_iter().for_each(|node| world.pause(node, 60 * SECOND));
         world.run_for(SECOND);
-        for _ in 0..300 {
+        let write = |_| {
             send(&mut world, HOSTILE, via, put("{bulk}", vec![7; 20_000]), SECOND);
-            world.run_for(5 * MS);
-        }
-        world.sequencer_status(VIA).unwrap().log_bytes
+            world.run_for(MS);
+            world.sequencer_status(VIA).unwrap().log_bytes
+        };
+        (0..100).map(write).max().unwrap()
     };
     let (at_home, from_abroad) = (log_bytes_through(VIA), log_bytes_through(survivor));
     assert!((at_home / 2..at_home * 9 / 8).contains(&from_abroad), "{from_abroad} and {at_home}");
