@@ -10,6 +10,7 @@ that the work could get stuck through the real gates, or that those then stayed 
 - Large requests that are to get stuck are first rehearsed, so that their sequencers know their cost.
 - The story of a task that waits for the sent log has loans and shares of half the size. It still fails if the task keeps its booking.
 - A write is stranded by killing its lane between its saving and its run.
+- The moves that keep a call stale name both partitions, so that one lies between any two attempts. Without the longer links, 7 seeds of 40 had let an attempt slip through. Now none does.
 - Long calls gather behind a slow load. A trade's wait is compared with that of an administrator's listing, which passes no gate.
 
 The longer closing timeout had hidden a bug. With epochs of 1 s, a read that passed its allowance had no time for a second run, and its gateway learnt nothing from the first. So it was refused

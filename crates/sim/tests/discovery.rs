@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use lockstep_model::{
-    AbortCode, Event, LaneId, NodeId, Output, Topology, Zone, limits,
+    AbortCode, Event, LaneId, NodeId, Output, PartitionId, Topology, Zone, limits,
     message::ReconQuery,
     txn::{Access, Draft, Mutation, Op},
 };
@@ -85,9 +85,13 @@ fn stale_runs_that_only_find_further_keys_do_not_get_a_call_refused() {
 #[test]
 fn a_call_whose_keys_keep_changing_is_refused_after_a_bounded_number_of_runs() {
     let mut world = running();
+    // Each move names both partitions, and so is ordered among the call's attempts as it arrives. A
+    // local one would follow its epoch's attempt, and two attempts could then have no move between them.
+    let both = [0, 1].map(|on| (world.tag_on(PartitionId(on), "moves"), String::new()));
     let move_pointer = |world: &mut World, targets: Range<u32>| {
         for target in targets {
-            send(world, put([("{t0}/next".into(), format!("{{t1}}/{target}"))]));
+            let pointer = ("{t0}/next".into(), format!("{{t1}}/{target}"));
+            send(world, put(both.clone().into_iter().chain([pointer])));
             world.run_for(MS);
         }
     };
