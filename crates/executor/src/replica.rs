@@ -18,7 +18,7 @@ use std::time::Duration;
 
 use lockstep_model::{
     Counters, Epoch, Event, NodeId, Runtime, Settings, StateHash, Time, Topology, Zone,
-    message::{Message, Relayed, Sibling, Up, Watermark},
+    message::{Message, RecordRoom, Relayed, Sibling, Up, Watermark},
     store::Fault,
     tuning::Tuning,
 };
@@ -41,6 +41,7 @@ pub struct Replica {
     /// An offer that waits for the running jobs to end.
     offer: Option<Offer>,
     reported: Option<(Watermark, Time)>,
+    reported_room: Option<RecordRoom>,
     /// When to tell the siblings this replica's share for records again.
     next_record_share: Time,
     /// Suspicion is ignored until then, so that a lasting difference cannot keep the partition down.
@@ -98,6 +99,7 @@ impl Replica {
             donor_search: None,
             offer: None,
             reported: None,
+            reported_room: None,
             next_record_share: now,
             next_recheck: now,
             draining: false,
@@ -351,10 +353,17 @@ impl Replica {
             Phase::Transferring(transfer) => (transfer.watermark(), false),
             Phase::Restoring | Phase::Stateless | Phase::Rechecking { .. } => return,
         };
-        if self.reported.as_ref().is_none_or(|(old, at)| {
-            old != watermark
-                || context.now - *at >= context.tuning.executor.checkpoint_report_interval
-        }) {
+        let room = match &self.phase {
+            Phase::Running(running) => running.record_room(context),
+            _ => None,
+        };
+        let is_news = room.is_some_and(|it| it.is_news_since(self.reported_room, context.topology));
+        if is_news
+            || self.reported.as_ref().is_none_or(|(old, at)| {
+                old != watermark
+                    || context.now - *at >= context.tuning.executor.checkpoint_report_interval
+            })
+        {
             let serving = match &self.phase {
                 Phase::Running(running) => running.serving(context),
                 _ => None,
@@ -365,6 +374,7 @@ impl Replica {
                 context.send(dispatcher, Up::Checkpoint { watermark, durable, serving });
             }
             self.reported = Some((watermark.clone(), context.now));
+            self.reported_room = room;
         }
     }
 

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Allowance, Blob, Change, Digest, Epoch, Fingerprints, LaneId, LogTime, NodeId, PartitionId,
-    Reclaim, Row, StateHash, Tenant, Weight, Zone,
+    Reclaim, Row, StateHash, Tenant, Topology, Weight, Zone,
     ageing::BucketRange,
     codec::{self, Raw},
     log::{Batch, BatchId, Cut, EpochRecord, Part, Stamp},
@@ -321,6 +321,8 @@ pub struct StatusBroadcast {
     pub is_shut: bool,
     /// The size of its copy of its lane's log.
     pub log_bytes: u64,
+    /// For the partitions that its lane feeds.
+    pub record_rooms: Vec<(PartitionId, RecordRoom)>,
     /// How many light requests the sender has had since its last broadcast.
     pub light_requests: u32,
     /// The tenants whose long requests it has lately let through its own gate.
@@ -563,6 +565,33 @@ pub enum Up {
 pub struct Serving {
     /// The buckets of the ids that tasks have locked for long.
     pub stuck_buckets: Vec<BucketRange>,
+    /// `None` if it leaves that to a sibling.
+    pub record_room: Option<RecordRoom>,
+}
+
+/// What is left of a partition's share for idempotency records.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RecordRoom {
+    pub bytes: usize,
+    /// The records of later epochs have yet to be taken off.
+    pub as_of: Epoch,
+}
+
+impl RecordRoom {
+    /// Enough for one request with the least allowance, so that small records can fill the share.
+    const MIN_PART_BYTES: usize = 10 << 10;
+
+    /// How much of it each gateway may fill before it hears more.
+    #[inline]
+    pub fn part(self, topology: Topology) -> usize {
+        (self.bytes / (Zone::ALL.len() * usize::from(topology.lanes))).max(Self::MIN_PART_BYTES)
+    }
+
+    /// Whether so much has been filled since `told` that gateways should hear of it at once.
+    #[inline]
+    pub fn is_news_since(self, told: Option<RecordRoom>, topology: Topology) -> bool {
+        told.is_none_or(|told| self.bytes + self.part(topology) / 8 < told.bytes)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

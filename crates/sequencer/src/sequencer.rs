@@ -464,6 +464,7 @@ impl Sequencer {
                 {
                     self.gateway.admission.log_bytes[lane.index()] = broadcast.log_bytes as usize;
                 }
+                self.gateway.admission.record_windows.hear(&broadcast.record_rooms);
                 if broadcast.is_shut {
                     self.dispatcher.service.hear_of_shut_log(context);
                 }
@@ -712,9 +713,9 @@ impl Sequencer {
         }
         let context = &mut self.context;
         let has_new_role = self.standing.leads != self.lane.group.is_leader();
+        let has_news = has_new_role || self.dispatcher.service.has_news_of_room();
         let watching = self.dispatcher.needs_watching() || !self.health_issues.is_empty();
-        if !(regular || has_new_role || (watching && context.is_due(self.next_health_issue_check)))
-        {
+        if !(regular || has_news || (watching && context.is_due(self.next_health_issue_check))) {
             return;
         }
         self.next_health_issue_check =
@@ -730,7 +731,7 @@ impl Sequencer {
         } else {
             self.dispatcher.health_issues(context)
         };
-        if !regular && !has_new_role && health_issues == self.health_issues {
+        if !regular && !has_news && health_issues == self.health_issues {
             return context.wake_by(self.next_health_issue_check);
         }
         self.health_issues = health_issues;
@@ -755,6 +756,7 @@ impl Sequencer {
             room_for_deposits: self.room_for_deposits(),
             is_shut: self.dispatcher.service.is_shut(&self.context),
             log_bytes: self.lane.group.log().bytes() as u64,
+            record_rooms: self.dispatcher.service.tell_record_rooms(&self.context),
             long_senders: self.gates.long_senders(),
             light_requests: std::mem::take(&mut self.gateway.light_requests),
         };

@@ -26,8 +26,6 @@ pub struct Oracle {
     /// By partition.
     ages: Vec<RecordAges>,
     catalog: Catalog,
-    /// By partition: the sizes of the eight largest outcomes that it has recorded, largest first.
-    pub largest_records: Vec<[usize; 8]>,
     current: Vec<StateHash>,
     /// By epoch, then by partition.
     hashes: Vec<Vec<StateHash>>,
@@ -56,7 +54,6 @@ impl Oracle {
             records: HashMap::default(),
             ages: vec![RecordAges::default(); topology.partitions.into()],
             catalog: Catalog::default(),
-            largest_records: vec![[0; 8]; topology.partitions.into()],
             current: empty.clone(),
             hashes: vec![empty],
             exec_results: HashMap::default(),
@@ -152,9 +149,6 @@ impl Oracle {
             record.partners = txn.read_write_set.partners(self.topology);
             took_effect = true;
             let partition = self.topology.partition_of_slot(request.slot);
-            let largest = &mut self.largest_records[partition.index()];
-            largest[7] = largest[7].max(record.outcome.len());
-            largest.sort_unstable_by(|a, b| b.cmp(a));
             self.current[partition.index()] +=
                 self.settings.hash_key.of_record(&codec::encode(&record));
             let expiry = self.settings.record_expiry(time);

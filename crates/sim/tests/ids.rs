@@ -197,7 +197,7 @@ fn a_payment_just_before_another_lanes_log_fills_up_runs_once() {
 
 #[test]
 fn a_repeat_learns_its_outcome_while_its_like_are_shed() {
-    let (mut world, wallets) = running_with(|memory| memory.record_bytes = 256 << 10);
+    let (mut world, wallets) = running_with(|memory| memory.record_bytes = 1 << 20);
     let first = ask(&mut world, payment(&wallets[..1]), Wait::Outcome);
     let flood = (0..1000).map(|_| Draft { id: None, ..payment(&wallets[..1]) });
     let drafts = flood.clone().chain([payment(&wallets[..1])]).chain(flood.take(1));

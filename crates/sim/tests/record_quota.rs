@@ -49,7 +49,6 @@ fn recorded_read(world: &mut World, id: &str) -> Answer {
 fn flood(world: &mut World) -> Option<Answer> {
     let mut answers = (0..50).map(|number| recorded_read(world, &format!("read-{number}")));
     let refusal = answers.find(|answer| !matches!(answer, Answer::Decided(_, Ok(_))));
-    // The simulator's own bound allows for eight such records beyond the share.
     for status in (0..3).filter_map(|zone| world.replica_status(replica(zone))) {
         assert!(status.record_bytes <= (1 << 20) + (96 << 10), "{}", status.record_bytes);
     }
@@ -98,10 +97,10 @@ fn the_quota_leaves_room_for_smaller_siblings_that_are_down_even_after_a_restart
 fn a_replica_that_hangs_at_its_quota_does_not_keep_it_shut() {
     let mut world = running(|_| {});
     let is_committed = |answer| matches!(answer, Answer::Decided(_, Ok(_)));
-    let read_16 = |world: &mut World| {
-        (0..16).all(|number| is_committed(recorded_read(world, &format!("read-{number}"))))
+    let read_13 = |world: &mut World| {
+        (0..13).all(|number| is_committed(recorded_read(world, &format!("read-{number}"))))
     };
-    assert!(read_16(&mut world));
+    assert!(read_13(&mut world));
     world.run_for(SECOND);
     world.crash(replica(2), 10 * MS);
     world.run_for(SECOND);
@@ -111,9 +110,9 @@ fn a_replica_that_hangs_at_its_quota_does_not_keep_it_shut() {
     assert!(is_committed(ask(&mut world, Draft { id: None, accesses: Vec::new(), op })));
     world.run_for(SECOND);
     world.slow_down(replica(2), Slowness::Disk(100 * SECOND), 100 * SECOND);
-    assert!(read_16(&mut world));
+    assert!(read_13(&mut world));
     world.run_for(35 * SECOND);
-    for id in ["one", "two"] {
+    for id in ["one", "two", "three", "four", "five"] {
         let read =
             Draft { id: Some(id.into()), accesses: vec![Access::read("warm")], op: Op::Read };
         assert!(is_committed(ask(&mut world, read)));

@@ -133,16 +133,13 @@ fn a_burst_of_large_records_stops_before_the_replicas_can_report_it() {
     let burst: Vec<_> = burst.collect();
     world.run_for(SECOND);
     assert!(burst.iter().any(|&it| world.answer(it).is_some_and(committed)));
-    // The simulator's own bound allows for eight such records beyond the share.
     let held = world.replica_status(NodeId::Replica(PartitionId(0), Zone(0))).unwrap().record_bytes;
     assert!(held <= (1 << 20) + (96 << 10), "{held}");
     world.settle();
 }
 
-/// Each sequencer bounds the records in flight for each flow apart, and the bounds add up.
 #[test]
-#[should_panic(expected = "bytes of idempotency records")]
-fn known_issue_v7_a_burst_of_large_records_through_every_sequencer_stops_in_time() {
+fn a_burst_of_large_records_through_every_sequencer_stops_in_time() {
     let mut world = running(SMALL, |scenario| scenario.settings.memory.record_bytes = 1 << 20);
     let key = tag_on(SMALL, 0);
     assert!(committed(&ask(&mut world, GAME, put(&key, vec![7; 60_000]))));
@@ -155,6 +152,35 @@ fn known_issue_v7_a_burst_of_large_records_through_every_sequencer_stops_in_time
         world.run_for(10 * MS);
     }
     world.settle();
+}
+
+/// No report of room counts the records that stuck tasks are yet to make.
+#[test]
+#[should_panic(expected = "bytes of idempotency records")]
+fn known_issue_v7_large_reads_that_were_stuck_find_room_for_their_records() {
+    let mut world = running(SMALL, |scenario| scenario.settings.memory.record_bytes = 2 << 20);
+    let ([key, filler], abroad) =
+        (["key", "filler"].map(|name| world.tag_on(PartitionId(0), name)), tag_on(SMALL, 1));
+    assert!(committed(&ask(&mut world, GAME, put(&key, vec![7; 60_000]))));
+    assert!(committed(&ask(&mut world, GAME, put(&filler, vec![7; 7000]))));
+    let large = |id| Draft { id, ..read(vec![Access::read(&*key), Access::read(&*abroad)]) };
+    // Each sequencer must know the cost, or its first run would only ask for a larger allowance.
+    for via in SMALL.sequencers().flat_map(|via| [via; 10]) {
+        send(&mut world, HOSTILE, via, large(None), SECOND);
+        world.run_for(100 * MS);
+    }
+    for zone in Zone::ALL {
+        world.pause(NodeId::Replica(PartitionId(1), zone), 20 * SECOND);
+    }
+    for (number, via) in SMALL.sequencers().flat_map(|via| [via; 3]).enumerate() {
+        send(&mut world, HOSTILE, via, large(Some(format!("{key}{number}").into())), SECOND);
+    }
+    world.run_for(5 * SECOND);
+    for number in 0..400 {
+        let id = Some(format!("{filler}{number}").into());
+        ask(&mut world, Tenant::ANYONE, Draft { id, ..read(vec![Access::read(&*filler)]) });
+    }
+    world.run_for(20 * SECOND);
 }
 
 #[test]

@@ -12,7 +12,7 @@
 
 use lockstep_model::{
     Epoch, StateHash, Time,
-    message::{HealthIssue, Serving},
+    message::{HealthIssue, RecordRoom, Serving},
 };
 
 use super::Running;
@@ -96,10 +96,7 @@ impl Running {
         }
         let (sent_log, memory) = (&self.scheduler.exchange().sent_log, &context.settings.memory);
         let full = sent_log.full(memory.sent_log_bytes, &context.tuning.executor);
-        // One replica's word shuts a quota. A replica whose tasks hang keeps expired records for
-        // them, and would keep it shut for ever. It leaves the word to a sibling that is ahead.
-        let records = &self.scheduler.state().records;
-        let defers = self.audit.trails_a_sibling(context) && self.scheduler.keeps_expired_records();
+        let (records, defers) = (&self.scheduler.state().records, self.defers_on_records(context));
         let records = records.quota_use(&context.record_shares);
         let records = records.filter(|&(_, percent)| percent >= 100 && !defers);
         let over_quota: Vec<_> = records.map(|(tenant, _)| tenant).collect();
@@ -133,12 +130,32 @@ impl Running {
         self.lacks_inputs = gone.any(|epoch| self.archivist(epoch, 0, context).is_none());
     }
 
+    /// One replica's word shuts a quota. A replica whose tasks hang keeps expired records for them,
+    /// and would keep it shut for ever. It leaves the word to a sibling that is ahead.
+    fn defers_on_records(&self, context: &Context) -> bool {
+        self.audit.trails_a_sibling(context) && self.scheduler.keeps_expired_records()
+    }
+
+    /// `None` if it does not serve, or leaves the word to a sibling.
+    pub fn record_room(&self, context: &Context) -> Option<RecordRoom> {
+        let is_under_way = self.scheduler.hash_history.complete() < self.admitted();
+        (self.serves(context.now) && !self.defers_on_records(context)).then(|| RecordRoom {
+            bytes: self.scheduler.state().records.room(&context.record_shares),
+            as_of: self.admitted().back(is_under_way.into()),
+        })
+    }
+
     /// `None` unless it answers new requests as they come.
     pub fn serving(&self, context: &Context) -> Option<Serving> {
-        let now = context.now;
-        let serves = !self.audit.is_mute(now) && self.subscription.is_current(self.admitted(), now);
         let wait = context.tuning.executor.hold_records_after;
-        serves.then(|| Serving { stuck_buckets: self.scheduler.buckets_locked_for(wait) })
+        self.serves(context.now).then(|| Serving {
+            stuck_buckets: self.scheduler.buckets_locked_for(wait),
+            record_room: self.record_room(context),
+        })
+    }
+
+    fn serves(&self, now: Time) -> bool {
+        !self.audit.is_mute(now) && self.subscription.is_current(self.admitted(), now)
     }
 
     pub(super) fn is_fit_to_donate(&self, now: Time) -> bool {

@@ -136,6 +136,11 @@ impl Records {
         self.unstored_bytes
     }
 
+    /// What is left of the smallest share.
+    pub fn room(&self, shares: &RecordShares) -> usize {
+        shares.smallest().saturating_sub(self.bytes)
+    }
+
     /// How much of its quota each tenant has used, in percent, ascending by tenant.
     /// [`Tenant::ANYONE`] stands for all together. They may fill the whole share of memory, since
     /// a cluster without tokens has nobody to leave room for.

@@ -13,17 +13,21 @@ use lockstep_model::{
     Epoch, LogTime, PartitionId, Time, Zone,
     ageing::{Hold, ServiceMark},
     log::LaneEntry,
-    message::Serving,
+    message::{RecordRoom, Serving},
 };
 
 use crate::{context::Context, epochs::Chain, lane::Lane};
 
+type Reports = [Option<(Serving, Time)>; 3];
 type Marks = BTreeMap<PartitionId, ServiceMark>;
 
 #[derive(Default)]
 pub struct Service {
     /// The last word of each replica that is up to date, and when it came.
-    reports: BTreeMap<PartitionId, [Option<(Serving, Time)>; 3]>,
+    reports: BTreeMap<PartitionId, Reports>,
+    /// What [`Service::tell_record_rooms`] last gave.
+    told_rooms: Vec<(PartitionId, RecordRoom)>,
+    has_news_of_room: bool,
     /// When this sequencer last found its own log shut.
     shut_at: Option<Time>,
     /// Until when some sequencer's word counts that its log is. A caller may know only that one.
@@ -37,8 +41,37 @@ pub struct Service {
 }
 
 impl Service {
-    pub fn hear(&mut self, partition: PartitionId, zone: Zone, it: Option<Serving>, now: Time) {
-        self.reports.entry(partition).or_default()[zone.index()] = it.map(|it| (it, now));
+    pub fn hear(
+        &mut self,
+        partition: PartitionId,
+        zone: Zone,
+        it: Option<Serving>,
+        context: &Context,
+    ) {
+        let told = self.told_rooms.iter().find(|(of, _)| *of == partition);
+        if let Some(room) = it.as_ref().and_then(|it| it.record_room) {
+            self.has_news_of_room |= room.is_news_since(told.map(|&(_, it)| it), context.topology);
+        }
+        self.reports.entry(partition).or_default()[zone.index()] = it.map(|it| (it, context.now));
+    }
+
+    /// Whether gateways should not wait for the next regular status broadcast.
+    pub fn has_news_of_room(&self) -> bool {
+        self.has_news_of_room
+    }
+
+    /// For a status broadcast. The quickest replica has the most records, and so the least room.
+    pub fn tell_record_rooms(&mut self, context: &Context) -> Vec<(PartitionId, RecordRoom)> {
+        let rooms = self.reports.iter().filter_map(|(&partition, reports)| {
+            let rooms = recent(reports, context).filter_map(|serving| serving.record_room);
+            let room = rooms.reduce(|a, b| RecordRoom {
+                bytes: a.bytes.min(b.bytes),
+                as_of: a.as_of.max(b.as_of),
+            });
+            Some((partition, room?))
+        });
+        (self.told_rooms, self.has_news_of_room) = (rooms.collect(), false);
+        self.told_rooms.clone()
     }
 
     /// Whether this sequencer's log may refuse even a look-up. It says no once it is out of touch,
@@ -114,11 +147,9 @@ impl Service {
 
     /// The partitions that serve, each with the records that it must hold.
     fn holds(&self, down: &[PartitionId], context: &Context) -> Vec<(PartitionId, Hold)> {
-        let lifetime = context.tuning.sequencer.dispatch.checkpoint_report_lifetime;
         let up = self.reports.iter().filter(|(it, _)| down.binary_search(it).is_err());
         let holds = up.filter_map(|(&partition, reports)| {
-            let recent = reports.iter().flatten().filter(|(_, at)| context.now - *at < lifetime);
-            let stuck = recent.map(|(serving, _)| &serving.stuck_buckets);
+            let stuck = recent(reports, context).map(|serving| &serving.stuck_buckets);
             // The quickest replica gives the answers. But during an outage, gateways refuse what is
             // stuck on any replica.
             let is_free = stuck.clone().map(Vec::is_empty).max()? && down.is_empty();
@@ -129,6 +160,15 @@ impl Service {
         });
         holds.collect()
     }
+}
+
+fn recent<'a>(
+    reports: &'a Reports,
+    context: &Context,
+) -> impl Iterator<Item = &'a Serving> + Clone + use<'a> {
+    let (now, lifetime) =
+        (context.now, context.tuning.sequencer.dispatch.checkpoint_report_lifetime);
+    reports.iter().flatten().filter(move |(_, at)| now - *at < lifetime).map(|(serving, _)| serving)
 }
 
 #[cfg(test)]
@@ -155,7 +195,7 @@ mod tests {
         let (me, topology) =
             (NodeId::Sequencer(LaneId(0), Zone(0)), Topology { partitions: 2, lanes: 1 });
         let context = Context::new(me, topology, Settings::default(), 1, Time::default());
-        service.hear(HEALTHY, Zone(0), Some(Serving::default()), context.now);
+        service.hear(HEALTHY, Zone(0), Some(Serving::default()), &context);
         let marks = seconds.filter_map(|second| {
             let down = Vec::from_iter(is_other_down(second).then_some(OTHER));
             service.look(&down, false, at(second), &context).remove(&HEALTHY)

@@ -27,8 +27,8 @@ use super::{
     estimates::{MAX_LIGHT, MAX_SHORT},
     health::{Health, LaneView},
     lines::{Lines, Part},
+    record_windows::{Claim, RecordWindows},
     tenants::Tenants,
-    unreported::UnreportedRecords,
 };
 use crate::{contention::Route, context::Context};
 
@@ -54,7 +54,7 @@ pub struct Admission {
     waiting_writers: HashMap<u64, u32>,
     /// What each flow has waiting at the sequencer's gate for a partition's. It takes up room there already.
     deferred_work: HashMap<(GateId, Flow), u64>,
-    unreported_records: UnreportedRecords,
+    pub record_windows: RecordWindows,
     /// The fingerprints of tags that have just been copied or collected, and until when that counts.
     shared: Box<[(u64, Time); 256]>,
     /// Of administrators' requests on the catalog that are in flight.
@@ -80,8 +80,7 @@ pub struct Charge {
     answer_bytes: u32,
     /// What a wide copy pays at each gate for locks. Any of its partitions may become its host.
     lock_work: Option<u32>,
-    /// What it holds in [`Admission::unreported_records`].
-    record: Option<(PartitionId, u32)>,
+    record: Option<Claim>,
     /// While the copy waits at the sequencer's gate: what will join its partitions' lines next, and
     /// the need with which it counts in [`Admission::deferred_work`].
     deferred: Option<(Part, Allowance)>,
@@ -145,6 +144,13 @@ impl Charge {
         partitions.filter(move |&it| !(skips_gates && submission.does_without(it)))
     }
 
+    /// The largest record that the copy could leave with this allowance.
+    #[inline]
+    fn claim(&self, submission: &Submission, allowance: Allowance) -> Option<Claim> {
+        let outcome_bytes = submission.max_recorded_bytes.min(allowance.bytes() as u32);
+        Some(Claim { partition: submission.recorded_on?, flow: self.flow, outcome_bytes })
+    }
+
     /// By whom the copy's memory is held.
     #[inline]
     pub fn payer(&self) -> Payer {
@@ -168,7 +174,7 @@ impl Admission {
             log_bytes: vec![0; topology.lanes.into()],
             waiting_writers: HashMap::default(),
             deferred_work: HashMap::default(),
-            unreported_records: UnreportedRecords::default(),
+            record_windows: RecordWindows::new(topology, memory.record_bytes),
             shared: Box::new([Default::default(); 256]),
             catalog_bytes: 0,
             undelivered_bytes: [0; 2],
@@ -262,7 +268,13 @@ impl Admission {
             estimate.generous().min(Allowance::MAX_GENEROUS)
         };
         let heavy = Payer { heavy: true, ..charge.payer() };
-        if wanted <= charge.allowance || self.health_issue(submission, heavy).is_some() {
+        // What is given for nothing must leave room for what others need.
+        let is_cramped =
+            charge.claim(submission, wanted).is_some_and(|it| !self.record_windows.has_room(it, 2));
+        if wanted <= charge.allowance
+            || is_cramped
+            || self.health_issue(submission, heavy).is_some()
+        {
             return;
         }
         let mut gates = charge.gated(submission).map(GateId::Partition);
@@ -336,18 +348,8 @@ impl Admission {
                 return Err((gate, wait));
             }
         }
-        if let Some(partition) = submission.recorded_on {
-            let share = context.settings.memory.record_bytes;
-            if refusable && self.unreported_records.is_full(partition, charge.flow, share) {
-                return Err((
-                    GateId::Partition(partition),
-                    context.tuning.sequencer.admission.room,
-                ));
-            }
-            let bytes = charge.allowance.bytes().min(submission.max_recorded_bytes as usize);
-            self.unreported_records.add(partition, charge.flow, bytes);
-            charge.record = Some((partition, bytes as u32));
-        }
+        charge.record = charge.claim(submission, charge.allowance);
+        charge.record.into_iter().for_each(|claim| self.record_windows.take(claim));
         // The sequencer's gate comes first. Parts that had passed their partitions' gates would gather
         // behind it, and then reach a partition all at once.
         let own = parts.pop().expect("the last part is the sequencer's");
@@ -422,14 +424,11 @@ impl Admission {
     pub fn release(&mut self, submission: &Submission, charge: &Charge) {
         self.end_deferral(submission, charge);
         self.catalog_bytes -= if submission.is_urgent { submission.encoded.len() } else { 0 };
-        if let Some((partition, bytes)) = charge.record {
-            self.unreported_records.remove(partition, charge.flow, bytes as usize);
-        }
+        charge.record.into_iter().for_each(|claim| self.record_windows.give_back(claim));
     }
 
     /// Call it a few times a second.
     pub fn forget_idle(&mut self) {
-        self.unreported_records.forget_idle();
         self.deferred_work.retain(|_, work| *work > 0);
     }
 
@@ -551,6 +550,25 @@ impl Admission {
         self.health_issue(submission, payer)
     }
 
+    /// What keeps the copy from claiming room for its record. A request that has had a run may use
+    /// the room beyond its quota, so that an overload finishes what it starts.
+    #[inline]
+    pub fn record_issue(
+        &self,
+        submission: &Submission,
+        charge: &Charge,
+        has_run: bool,
+    ) -> Option<ThrottleReason> {
+        let (claim, windows) = (charge.claim(submission, charge.allowance)?, &self.record_windows);
+        if windows.has_room(claim, 1) && (has_run || windows.is_fair(claim)) {
+            None
+        } else if windows.is_nearly_full(claim.partition) {
+            Some(ThrottleReason::OverQuota(claim.partition))
+        } else {
+            Some(ThrottleReason::GateFull(GateId::Partition(claim.partition), charge.flow))
+        }
+    }
+
     /// What must clear before the request may be proposed to `lane`, which is `None` if no lane has a leader.
     #[inline]
     pub fn lane_issue(
@@ -631,7 +649,7 @@ impl Admission {
     /// throttled, or called hot, for no reason.
     pub fn assert_drained(&self) {
         assert_eq!(self.catalog_bytes, 0, "the catalog's window has leaked");
-        assert!(self.unreported_records.is_empty(), "the room for records has leaked");
+        assert!(self.record_windows.is_drained(), "the room for records has leaked");
         assert!(self.deferred_work.is_empty(), "the room at a gate has leaked");
         assert!(self.waiting_writers.is_empty(), "a key is awaited by a request that has ended");
     }

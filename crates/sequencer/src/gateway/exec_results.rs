@@ -155,6 +155,11 @@ impl Gateway {
         }
         match exec_result {
             ExecResult::Decided(position, outcome) => {
+                if let Some(partition) = request.submission.recorded_on {
+                    let (windows, tenant) =
+                        (&mut self.admission.record_windows, request.submission.caller.tenant);
+                    windows.note_made(partition, position.epoch, tenant, cost.1);
+                }
                 if let Request { recon: Some(recon), submission, .. } = request {
                     let estimates =
                         &mut self.admission.tenants.account(submission.caller.tenant).estimates;

@@ -54,13 +54,13 @@ mod lines;
 mod proposals;
 mod recall;
 mod recon;
+mod record_windows;
 mod request;
 mod search;
 mod submission;
 mod tenants;
 mod throttle_queue;
 mod timeline;
-mod unreported;
 
 use std::time::Duration;
 
@@ -464,6 +464,12 @@ impl Gateway {
         let Request { submission, copies, live_copies, .. } = &self.requests[slot];
         if let Some(reason) = self.admission.throttle_reason(submission, charge.payer(), context) {
             return self.throttle(slot, reason, charge.payer(), context);
+        }
+        let reason = self.admission.record_issue(submission, &charge, *copies > 0);
+        if let Some(reason) = reason.filter(|_| *live_copies == 0) {
+            self.note(slot, reason, context);
+            let refusal = reason.refusal(context.tuning.sequencer.admission.room);
+            return self.finish(slot, Answer::Refused(refusal), context);
         }
         let plain = charge;
         self.admission.widen(submission, &mut charge, context);

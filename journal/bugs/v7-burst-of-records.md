@@ -1,0 +1,17 @@
+# V7. A burst of large records passed a partition's share
+
+**How it showed.** Two tokens sent reads of 60 KB, with ids, through all six sequencers at once. The replicas then held 2.4 MB of records, with a share of 1 MiB. With real processes the worst was 204 of 160 MiB.
+
+**Cause.** A replica can report a full share only after the requests have run. Each gateway let each flow have a quarter of the share in flight, however little was left, and those bounds added up.
+
+**Fix.** Replicas report the room that is left, every second and as soon as it has shrunk noticeably. Sequencers pass it on in their broadcasts, and each gateway has an equal part of it as its window
+(`gateway/record_windows.rs`). A copy takes the largest record that it could leave. Once it has run, it takes what it did leave, until a report has counted that. Tokens share a window by the usual quota, and so do a token's flows its part.
+
+**Tests.** `a_burst_of_large_records_through_every_sequencer_stops_in_time` in `crates/sim/tests/tenants.rs`. The simulator again lets records pass their share by only 96 KiB, in every story and seed.
+
+**Cost.** A few bytes for each partition in reports and broadcasts, and more of both while a partition fills quickly. A request that may leave 64 KiB is refused as `over_quota` once less than that is left for each
+sequencer, which with 30 of them is the last 2 MB. A window is at least 10 KiB, so that small records can fill the share.
+
+**What is left.** A copy that is stuck, in a lane or behind a dead partition, makes its record late. If other gateways have filled the share meanwhile, it is passed by what was stuck: at most one window
+for each sequencer, which is the room that was left when the outage began. Counting stuck tasks as full records would refuse honest callers during every outage, as in [H16](h16-records-doubled.md).
+That is `known_issue_v7_…` in `tenants.rs`.
