@@ -2,7 +2,7 @@
 
 **How it showed.** In seeds 2994 and 7003212 of `826ebbd`, a replica kept over 100 KB of row sets with a share of under 7 KB. The workload has rows of 40 KB.
 
-**Cause.** The system, and not the check. Each account, which is a receiver and a token, has a part of a reserve. But an account that had not used its part could add a row set of any size. So a full log took one more row set
+**Cause.** Mostly the system. Each account, which is a receiver and a token, has a part of a reserve. But an account that had not used its part could add a row set of any size. So a full log took one more row set
 for each account. [V13](v13-loans-to-every-host.md) had closed that only for row sets above 64 KiB, and only between different receivers.
 
 **Fix.** One rule for all row sets (`SentLog::has_room`): while earlier epochs fill the room, a row set is added only if it fits in its account's part. As before, a receiver that cannot checkpoint does not count, nor do the epochs that the row set's own receiver has left open.
@@ -12,4 +12,5 @@ The check is unchanged.
 
 **Cost.** While another token has filled the log, a row set that is larger than its token's part waits for a round of checkpoints. With the default budget and 200 accounts, a part is 160 KB.
 
-**What is left.** As for V13: the rows of one epoch, and what is sent to a receiver that cannot checkpoint.
+**What is left.** As for V13: the rows of one epoch, and what is sent to a receiver that cannot checkpoint. A task cannot wait for its own epoch. The check allows 96 KB for that, and one epoch
+can lend a row of 40 KB several times. With three tokens, 2 of about 500 redraws of scenario 2994 still fail so, it seems: those two were not traced, but a lesser overshoot was.

@@ -6,8 +6,11 @@
 A read that won the race got all its loans and finished, so nothing was stuck. The other two waited at the gates until they gave up the full allowance, and were lent nothing.
 A read that was sent 100 ms early left under 40 KB with the lender, and one that was sent 10 ms late left 7 MB, on `7b5c920` and on `826ebbd` alike.
 
-**Fix.** The times of such requests count from the moment when the replicas have been paused. The load, the limits and the evidence that is demanded are unchanged.
+**Fix.** A request that is to follow the outage counts its time from the moment when the replicas have been paused. One that is to precede it keeps its timer. The load, the limits and the evidence that is demanded are unchanged.
 
 **Test.** The mix itself.
 
 **Cost.** None.
+
+**What is left.** On a busy machine, `exports-partition-down-delay` still misses its evidence, with either set-up. Only the first of its three reads is *saved*, on `826ebbd` and since, where all three were in a run of `7b5c920`.
+The later two seem to give up the full allowance at a gate. That has not been traced.

@@ -94,7 +94,7 @@ class InFlight:
     make: Callable[[int], Json]
     """The body of the request of this number."""
     after_s: Sequence[float]
-    """For each request, how long after the start of the outage it arrives."""
+    """For each request, how long after the start of the outage it arrives. It may be negative."""
     setup: Sequence[Update] = ()
 
     async def send(self, sequencers: Sequence[str], outage: Future[float]) -> Figures:
@@ -108,7 +108,9 @@ class InFlight:
             try:
                 with closing(HTTPConnection(address, timeout=2 * TIMEOUT_S)) as link:
                     link.request("POST", self.path, body[:-1], {"content-length": str(len(body))})
-                    sleep(max(0, outage.result(TIMEOUT_S) + self.after_s[number] - monotonic()))
+                    if self.after_s[number] >= 0:
+                        due = outage.result(TIMEOUT_S) + self.after_s[number]
+                    sleep(max(0, due - monotonic()))
                     link.send(body[-1:])
                     answer = json.load(link.getresponse())
             except OSError:
