@@ -7,8 +7,9 @@ that may be the note of a run under that user, and would vouch for an old disk i
 
 **Fix.** The process leaves a mark beside the file, under a random name, and runs without a note. A note with a mark beside it does not count (`node/rollback_guard.rs`).
 
-**Test.** The script, which needs two users, and `a_note_that_another_user_could_only_mark_as_void_does_not_count_for_its_owner`.
+A user who fills `/dev/shm` leaves no room for a mark (`note_squatter_fills_shm.py`). The node then starts all the same, and [enrols](l10-vouched-copy.md) with its peers, which voids any note.
+Only an operator's word could let it enrol without some of them, so it takes none from `recover`, and does not start with `--trust-disk`.
 
-**Cost.** A local user can deprive a sequencer of its note, so that a restart needs recovery peers, as it does after a reboot. A user who fills `/dev/shm` with files, so that no
-mark fits, can still block a start (`tests/bugs/note_squatter_fills_shm.py`, expected to fail). Starting without the mark could lose writes,
-since the file cannot be told from the note of a run under that user.
+**Test.** The two scripts, which need two users, and `a_note_that_another_user_could_only_mark_as_void_does_not_count_for_its_owner`.
+
+**Cost.** A local user can deprive a sequencer of its note, so that a restart needs recovery peers, as it does after a reboot. If `/dev/shm` is full too, an operator must remove that user's file before vouching for the node.

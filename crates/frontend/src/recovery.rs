@@ -71,7 +71,8 @@ async fn vouch(frontend: &Frontend, voucher: api::Voucher) -> Result<api::Vouche
     match frontend.query(|reply| Command::Vouch(voucher, reply)).await {
         Some(true) => Ok(api::Vouched {}),
         Some(false) => Err(Status::aborted(
-            "the node has restarted since it gave its evidence, or holds no intact epoch log",
+            "the node has restarted since it gave its evidence, holds no intact epoch log, or \
+             could not void another user's note (its log then says which file to remove)",
         )),
         None => Err(Status::unavailable(CORE_IS_BUSY)),
     }

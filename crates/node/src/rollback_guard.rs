@@ -7,7 +7,8 @@
 //! Losing a note is always safe. One that is out of date would vouch for a copy of the disk from its
 //! time, until the peers said otherwise. A process that can neither keep the note nor remove it must
 //! mark it as void. That happens if the file is another user's, who may be a stranger or may have run
-//! this node before.
+//! this node before. If there is no room for a mark either, the node takes no operator's word, so
+//! that its peers hear of its enrolment.
 
 use std::{
     fs::{self, File},

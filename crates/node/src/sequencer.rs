@@ -24,8 +24,17 @@ pub fn run(node: &mut Node, founding: Founding, provenance: Provenance) -> Resul
     let synced = reactor.inbox();
     let log = LogWriter::start(store, synced.clone());
     let entry = cluster.node(*name).expect("it is running");
-    let mut rollback_guard =
-        RollbackGuard::open(SHARED_MEMORY.as_ref(), (&cluster.id, founding), entry, known.clone())?;
+    let opened =
+        RollbackGuard::open(SHARED_MEMORY.as_ref(), (&cluster.id, founding), entry, known.clone());
+    // An enrolment with all peers voids a note too, but one on an operator's word may miss a peer.
+    let (mut rollback_guard, takes_word) = match opened {
+        Ok(rollback_guard) => (rollback_guard, true),
+        Err(error) if provenance.trust_disk => return Err(error),
+        Err(error) => {
+            tracing::warn!("{error}. Until then `recover` cannot vouch for this node");
+            (None, false)
+        }
+    };
     let promised = rollback_guard.as_ref().map(RollbackGuard::promises).unwrap_or_default();
     let boot = Boot {
         lane_log,
@@ -67,7 +76,9 @@ pub fn run(node: &mut Node, founding: Founding, provenance: Provenance) -> Resul
                 Command::Evidence(reply) => {
                     _ = reply.send(Some(Role::Sequencer(codec::encode(&core.evidence()))));
                 }
-                Command::Vouch(voucher, reply) => _ = reply.send(core.vouch(now, voucher)),
+                Command::Vouch(voucher, reply) => {
+                    _ = reply.send(takes_word && core.vouch(now, voucher))
+                }
                 Command::Found(_) => {}
                 Command::Drain => {
                     core.drain();
