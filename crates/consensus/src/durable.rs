@@ -236,6 +236,7 @@ impl DurableRaft {
         let roster = self.node.store().vote.roster;
         let (member, mut message) = (message.to, wire::outgoing(message, idle, roster));
         let owner = if message.kind.is_response() { self.node.raft.id } else { member };
+        message.trimmed = self.node.store().base().index;
         message.nonce = self.nonces[owner as usize - 1];
         if let RaftKind::Snapshot(_) = message.kind {
             // A snapshot is one small message. If it is lost, the next refusal brings another.

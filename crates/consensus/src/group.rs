@@ -63,6 +63,8 @@ pub struct Group {
     next_heartbeat: Time,
     /// When the group last had work. A group that has had none for a while becomes idle.
     busy_at: Time,
+    /// The furthest that a leader is known to have trimmed its log.
+    trimmed_by_leader: u64,
     /// The term whose leader has echoed this member's present [nonce](crate::learner).
     endorsed_in: Option<u64>,
     /// The last term that ended in a planned handover, and when its successor was due.
@@ -96,6 +98,7 @@ impl Group {
             member_index,
             provenance: env.provenance(),
             status: Status::Recovering,
+            trimmed_by_leader: 0,
             recovery_round: RecoveryRound::new(env.boot(), group_size - 1),
             round_started_at: now,
             next_probe: now,
@@ -230,6 +233,11 @@ impl Group {
     /// Drops entries up to `index`, as far as they are known to be committed.
     pub fn trim(&mut self, index: u64, env: &mut impl Environment) {
         self.raft.trim(index, env);
+    }
+
+    /// Drops what a leader has dropped, so that this log is never longer than the leader's.
+    pub fn trim_as_leader_has(&mut self, env: &mut impl Environment) {
+        self.raft.trim(self.trimmed_by_leader, env);
     }
 
     /// Reports that the oldest outstanding write of this group is durable.
@@ -373,6 +381,7 @@ impl Group {
             }
             RaftKind::Append | RaftKind::Heartbeat | RaftKind::Snapshot(_) if current => {
                 self.timer.heard_from_leader(member_index, message.idle, now);
+                self.trimmed_by_leader = self.trimmed_by_leader.max(message.trimmed);
                 if message.nonce == self.raft.nonces[self.member_index] {
                     self.endorsed_in = Some(message.term);
                 }

@@ -51,6 +51,7 @@ pub fn outgoing(mut message: eraftpb::Message, idle: bool, roster: Roster) -> Ra
         commit: if kind == RaftKind::Append { message.commit } else { 0 },
         reject: message.reject.then_some(message.reject_hint),
         entries: message.take_entries().into_iter().map(our_entry).collect(),
+        trimmed: 0,
         idle,
         nonce: 0,
         roster: Box::new(roster),

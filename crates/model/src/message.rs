@@ -151,6 +151,8 @@ pub struct RaftMessage {
     /// Set in a refusal, to the index at which to try next.
     pub reject: Option<u64>,
     pub entries: Vec<Entry>,
+    /// The sender's log has been trimmed up to this index.
+    pub trimmed: u64,
     /// Whether the leader has no work, and will be heard from less often.
     pub idle: bool,
     /// In a response, the sender's nonce. Otherwise, the last nonce heard from the receiver.

@@ -255,6 +255,8 @@ impl Lane {
         if self.group.log().id_at(trimmable.index) == Some(trimmable) {
             self.group.trim(trimmable.index, context);
         }
+        // A member that is behind on the epochs gets entries all the same.
+        self.group.trim_as_leader_has(context);
         if (!self.was_fenced || self.group.is_recovering())
             && self.group.needs_fence(context.now)
             && let Some(leader) = chain.leader().filter(|_| chain.is_in_touch(context.now))

@@ -90,6 +90,11 @@ impl World {
         link.cut_until = link.cut_until.max(self.now + span_us);
     }
 
+    /// Keeps a sequencer behind on the epochs, while its lane's log goes on.
+    pub fn withhold_epochs(&mut self, node: NodeId, span_us: Micros) {
+        self.network.epochs_withheld = Some((self.index(node), self.now + span_us));
+    }
+
     pub fn isolate(&mut self, node: NodeId, span_us: Micros) {
         let _tracing = self.tracing_as(node);
         info!("is cut off for {} ms", span_us / MS);

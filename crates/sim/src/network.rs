@@ -14,6 +14,8 @@ pub struct Network {
     distance_us: Micros,
     /// A further delay on every link, and its end.
     pub detour: (Micros, Micros),
+    /// A sequencer to which all news of epochs is lost, and until when.
+    pub epochs_withheld: Option<(usize, Micros)>,
 }
 
 #[derive(Default)]
@@ -32,7 +34,15 @@ impl Network {
         let link = |_| Link { delay_us: dice.between(link_us / 8, link_us / 2), ..Link::default() };
         let links = (0..nodes * nodes).map(link).collect();
         let bytes_per_us = costs.link_bytes_per_us;
-        Network { nodes, links, weather, bytes_per_us, distance_us, detour: (0, 0) }
+        Network {
+            nodes,
+            links,
+            weather,
+            bytes_per_us,
+            distance_us,
+            detour: (0, 0),
+            epochs_withheld: None,
+        }
     }
 
     /// What a node has given to its links that they have not yet sent.
@@ -113,7 +123,7 @@ impl Network {
     }
 
     pub fn heal(&mut self) {
-        (self.weather, self.detour) = Default::default();
+        (self.weather, self.detour, self.epochs_withheld) = Default::default();
         for link in &mut self.links {
             (link.cut_until, link.slow_until) = (0, 0);
         }
