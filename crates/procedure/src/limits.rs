@@ -1,5 +1,6 @@
 //! Limits on a module and on one call. Outcomes depend on them, and on the version of `wasmi`, so
 //! changing either means a new [`FORMAT_VERSION`](lockstep_model::codec::FORMAT_VERSION).
+//! `tests/sandbox/format.rs` pins both.
 
 pub use lockstep_model::limits::FUEL as CALL_FUEL;
 /// What a module's start function may spend.

@@ -232,7 +232,26 @@ fn explain(host: &mut Host, error: &Error, fuel_given: u64) -> Box<Stop> {
     }
     match error.as_trap_code() {
         Some(TrapCode::OutOfFuel) => Stop::out_of_fuel(fuel_given),
-        Some(TrapCode::IndirectCallToNull) => Stop::trap("it called a null function"),
-        _ => Stop::trap(error),
+        Some(code) => Stop::trap(describe(code)),
+        // Only an instantiation fails without a trap, and the API refuses to deploy such a module.
+        None => Stop::trap(error),
+    }
+}
+
+/// An abort's message is recorded and hashed, so the words are ours and not the interpreter's.
+fn describe(trap: TrapCode) -> &'static str {
+    match trap {
+        TrapCode::UnreachableCodeReached => "it reached an `unreachable` instruction",
+        TrapCode::MemoryOutOfBounds => "out of bounds memory access",
+        TrapCode::TableOutOfBounds => "out of bounds table access",
+        TrapCode::IndirectCallToNull => "it called a null function",
+        TrapCode::IntegerDivisionByZero => "integer divide by zero",
+        TrapCode::IntegerOverflow => "integer overflow",
+        TrapCode::BadConversionToInteger => "invalid conversion to integer",
+        TrapCode::StackOverflow => "call stack exhausted",
+        TrapCode::BadSignature => "indirect call type mismatch",
+        TrapCode::OutOfFuel | TrapCode::GrowthOperationLimited | TrapCode::OutOfSystemMemory => {
+            "it passed a limit"
+        }
     }
 }

@@ -2,6 +2,7 @@
 
 mod abi;
 mod determinism;
+mod format;
 mod hostile;
 mod marketplace;
 mod world;
