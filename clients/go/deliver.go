@@ -31,7 +31,7 @@ const (
 )
 
 // With these the cluster is protecting itself, and a retry would only add to the load.
-var overloadCodes = map[string]bool{"overloaded": true, "over_quota": true, "hot_key": true, "partition_unavailable": true}
+var overloadCodes = map[string]bool{"overloaded": true, "over_quota": true, "disk_full": true, "hot_key": true, "partition_unavailable": true}
 
 type reply struct {
 	from   *route

@@ -14,7 +14,8 @@ use crate::{Answer, Request, answer::reason};
 
 pub(crate) const MAX_COPIES: usize = 3;
 /// The cluster is protecting itself, and a retry would only add to the load.
-const OVERLOAD_CODES: [&str; 4] = ["overloaded", "over_quota", "hot_key", "partition_unavailable"];
+const OVERLOAD_CODES: [&str; 5] =
+    ["overloaded", "over_quota", "disk_full", "hot_key", "partition_unavailable"];
 
 pub(crate) struct Submission {
     pub request: Request,

@@ -294,6 +294,10 @@ pub mod tests {
             Ok(())
         }
 
+        fn room(&self) -> Result<u64, Fault> {
+            Ok(u64::MAX)
+        }
+
         fn snapshot(self: Arc<Self>) -> Arc<dyn View> {
             self
         }

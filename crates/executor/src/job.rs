@@ -84,7 +84,8 @@ pub(crate) enum Work {
 }
 
 pub(crate) enum Product {
-    Restored(Option<Box<(Summary, Records)>>),
+    /// With the [room](StateStore::room) that is left.
+    Restored(Option<Box<(Summary, Records)>>, u64),
     Loaded(Vec<Loaded>, LoadTicket),
     ArgumentsLoaded(TaskId, Op),
     BuildLoaded(Digest, Bytes),
@@ -93,6 +94,7 @@ pub(crate) enum Product {
         watermark: Watermark,
         offer: Option<(Bytes, Arc<dyn View>)>,
         keys: Option<Arc<KeyRun>>,
+        room: u64,
     },
     Patched {
         stream: usize,
@@ -120,9 +122,10 @@ impl Job {
         let store: &Arc<dyn StateStore> = &(Arc::new(Witnessed(store.clone())) as _);
         let hash_key = &self.1;
         Ok(Done(match self.0 {
-            Work::Restore(settings) => {
-                Product::Restored(checkpoint::restore(&**store, &settings)?.map(Box::new))
-            }
+            Work::Restore(settings) => Product::Restored(
+                checkpoint::restore(&**store, &settings)?.map(Box::new),
+                store.room()?,
+            ),
             Work::Load(groups, ticket) => {
                 let load = |view: &dyn View| -> Result<Vec<Loaded>, Fault> {
                     groups.iter().flat_map(|group| group.clone().run(view)).collect()
@@ -144,7 +147,13 @@ impl Job {
                 let (watermark, summary) = checkpoint.store(&**store, on_key)?;
                 let keys = keys.map(KeyRun::seal);
                 let offer = offer.then(|| (summary, store.clone().snapshot()));
-                Product::Checkpointed { checkpoint_number, watermark, offer, keys }
+                Product::Checkpointed {
+                    checkpoint_number,
+                    watermark,
+                    offer,
+                    keys,
+                    room: store.room()?,
+                }
             }
             Work::Patch { stream, writes, weighs, digest_scan } => {
                 let weighed = if weighs { &writes[..] } else { &[] };

@@ -143,18 +143,19 @@ impl Replica {
         let context = &mut self.context;
         context.now = now;
         context.running_jobs -= 1;
-        if matches!(product, Product::Restored(_)) {
+        if matches!(product, Product::Restored(..)) {
             assert!(matches!(self.phase, Phase::Restoring), "a restore replaces no live state");
             assert_eq!(context.running_jobs, 0, "no job of an earlier phase outlasts a restore");
         }
         match (&mut self.phase, product) {
-            (_, Product::Restored(Some(restored))) => {
+            (_, Product::Restored(Some(restored), room)) => {
                 let (summary, records) = *restored;
                 tracing::info!(epoch = %summary.admitted.epoch, "restored the checkpoint");
                 context.record_shares.recall(summary.record_shares);
-                self.phase = Phase::Running(Box::new(Running::new(summary, records, context)));
+                self.phase =
+                    Phase::Running(Box::new(Running::new(summary, records, room, context)));
             }
-            (_, Product::Restored(None)) => self.phase = Phase::Stateless,
+            (_, Product::Restored(None, _)) => self.phase = Phase::Stateless,
             (Phase::Transferring(transfer), Product::Patched { stream, replaced, digest_scan }) => {
                 transfer.patched(stream, replaced, digest_scan, context);
             }
@@ -291,6 +292,9 @@ impl Replica {
                 let quota_use = state.records.quota_use(&self.context.record_shares);
                 let percent = quota_use.map(|(_, percent)| percent as u64).max().unwrap_or(0);
                 status.record_quota_percent = percent;
+                if running.disk_room_left() == 0 {
+                    status.notes.push("its disk has no room for more rows".into());
+                }
                 status.notes.extend(
                     (percent >= self.context.tuning.executor.record_quota_warning_percent).then(
                         || {

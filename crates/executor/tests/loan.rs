@@ -529,6 +529,10 @@ impl StateStore for Disk {
         Ok(())
     }
 
+    fn room(&self) -> Result<u64, Fault> {
+        Ok(u64::MAX)
+    }
+
     fn snapshot(self: Arc<Self>) -> Arc<dyn View> {
         Arc::new(Disk(Mutex::new(self.0.lock().unwrap().clone())))
     }

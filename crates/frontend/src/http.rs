@@ -93,6 +93,7 @@ impl From<&api::Answer> for Reply {
             (api::Status::Refused, "overloaded" | "hot_key" | "over_quota") => {
                 StatusCode::TOO_MANY_REQUESTS
             }
+            (api::Status::Refused, "disk_full") => StatusCode::INSUFFICIENT_STORAGE,
             (api::Status::Refused, _) => StatusCode::SERVICE_UNAVAILABLE,
         };
         Reply(code, json::answer(answer))

@@ -83,10 +83,11 @@ const REPLICA_COUNTS: [Count; 6] = [
     ("hash_mismatches", "hashes_differed", "Times that a sibling's state hash began to differ"),
 ];
 const STATUSES: [&str; 5] = ["committed", "aborted", "saved", "refused", "unknown"];
-const REFUSALS: [&str; 10] = [
+const REFUSALS: [&str; 11] = [
     "overloaded",
     "hot_key",
     "over_quota",
+    "disk_full",
     "partition_unavailable",
     "no_leader",
     "late",

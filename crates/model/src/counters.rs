@@ -53,6 +53,7 @@ pub enum Event {
     ThrottledSentLogFull,
     ThrottledRecordQuota,
     ThrottledDiskShare,
+    ThrottledDiskFull,
     ThrottledBusyCatalog,
     /// A request was refused because its flow had no room at a gate.
     PartitionGateFull,

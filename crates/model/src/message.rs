@@ -491,6 +491,8 @@ pub enum HealthIssue {
         over_quota: Vec<Tenant>,
         /// The loads of these payers have long been queueing for the disk.
         over_disk_share: Vec<Payer>,
+        /// Its store has no [room](crate::store::StateStore::room) to grow.
+        is_disk_full: bool,
     },
 }
 
@@ -949,11 +951,24 @@ impl HealthIssue {
         !matches!(self, HealthIssue::Partial { .. })
     }
 
+    /// A partial issue that holds up no request yet.
+    pub fn of_nothing() -> HealthIssue {
+        HealthIssue::Partial {
+            stuck: Box::default(),
+            has_stopped: false,
+            full: Vec::new(),
+            over_quota: Vec::new(),
+            over_disk_share: Vec::new(),
+            is_disk_full: false,
+        }
+    }
+
     /// A partition's health, from reports on its replicas, of which `None` is a healthy one.
     ///
     /// One replica can do the partition's work, so the partition is as well as its best replica, and
     /// with no report it is unavailable. But every replica must keep every record, so a quota is used
-    /// up once it is on any replica. The others may only be slower.
+    /// up once it is on any replica. The others may only be slower. One full disk is a fault that the
+    /// partition can bear, as long as two others have room.
     pub fn of_partition<'a>(
         reports: impl Iterator<Item = Option<&'a HealthIssue>> + Clone,
     ) -> Option<HealthIssue> {
@@ -969,22 +984,25 @@ impl HealthIssue {
         };
         let best = reports.clone().min_by_key(severity).unwrap_or(Some(&HealthIssue::Unavailable));
         let mut health_issue = best.cloned();
+        let (mut all_over_quota, mut full_disks, mut other_disks) = (Vec::new(), 0, 0);
         for report in reports {
-            if let Some(HealthIssue::Partial { over_quota: theirs, .. }) = report
-                && !theirs.is_empty()
-                && let HealthIssue::Partial { over_quota, .. } =
-                    health_issue.get_or_insert(HealthIssue::Partial {
-                        stuck: Box::default(),
-                        has_stopped: false,
-                        full: Vec::new(),
-                        over_quota: Vec::new(),
-                        over_disk_share: Vec::new(),
-                    })
-            {
-                over_quota.extend(theirs);
-                over_quota.sort_unstable();
-                over_quota.dedup();
+            match report {
+                Some(HealthIssue::Unavailable) => {}
+                Some(HealthIssue::Partial { is_disk_full: true, .. }) => full_disks += 1,
+                _ => other_disks += 1,
             }
+            if let Some(HealthIssue::Partial { over_quota, .. }) = report {
+                all_over_quota.extend(over_quota);
+            }
+        }
+        all_over_quota.sort_unstable();
+        all_over_quota.dedup();
+        let lacks_disks = full_disks > 0 && other_disks < 2;
+        if lacks_disks || !all_over_quota.is_empty() {
+            health_issue.get_or_insert_with(HealthIssue::of_nothing);
+        }
+        if let Some(HealthIssue::Partial { over_quota, is_disk_full, .. }) = &mut health_issue {
+            (*over_quota, *is_disk_full) = (all_over_quota, lacks_disks);
         }
         health_issue
     }

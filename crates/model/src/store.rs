@@ -48,6 +48,9 @@ pub trait StateStore: View {
     /// The keys are strictly ascending.
     fn commit(&self, writes: &mut dyn Iterator<Item = Write>) -> Result<(), Fault>;
 
+    /// How many more bytes of rows fit on the disk, beside what the store needs to go on working.
+    fn room(&self) -> Result<u64, Fault>;
+
     /// A view that later commits leave unchanged, for long scans.
     fn snapshot(self: Arc<Self>) -> Arc<dyn View>;
 }

@@ -84,6 +84,21 @@ impl World {
         self.machine_mut(node).disk_hung_until = self.now + span_us;
     }
 
+    /// Gives a replica's store room for this many bytes of rows, or for any number.
+    pub fn resize_disk(&mut self, node: NodeId, capacity: Option<u64>) {
+        self.machine(node).state_disk.state().capacity = capacity;
+    }
+
+    /// A partition's disks have no room for a while, until its replicas have had time to notice more.
+    pub(crate) fn run_with_full_disks(&mut self, span_us: Micros) {
+        let replicas = group_of(self.scenario.topology.replicas().next().expect("there is one"));
+        let checkpoint_us = self.scenario.settings.checkpoint_interval.as_micros() as Micros;
+        for (capacity, span_us) in [(Some(0), span_us), (None, checkpoint_us)] {
+            replicas.iter().for_each(|&node| self.resize_disk(node, capacity));
+            self.run_for(span_us);
+        }
+    }
+
     /// Loses what one node sends to another.
     pub fn cut(&mut self, from: NodeId, to: NodeId, span_us: Micros) {
         let link = self.network.link(self.index(from), self.index(to));

@@ -33,6 +33,8 @@ pub struct State {
     pub defect: Option<Defect>,
     /// What some keys held before their latest changes.
     replaced: VecDeque<Change>,
+    /// The bytes of rows that it has room for, if that is limited.
+    pub capacity: Option<u64>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -169,6 +171,12 @@ impl StateStore for StateDisk {
             }
         }
         failure.map_or(Ok(()), |_| Err(Fault::Disk("a simulated failed write".into())))
+    }
+
+    fn room(&self) -> Result<u64, Fault> {
+        let state = self.state();
+        let used = || state.rows.iter().map(|(key, value)| (key.len() + value.len()) as u64).sum();
+        Ok(state.capacity.map_or(u64::MAX, |capacity| capacity.saturating_sub(used())))
     }
 
     fn snapshot(self: Arc<Self>) -> Arc<dyn View> {

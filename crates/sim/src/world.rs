@@ -168,7 +168,10 @@ impl World {
     pub fn play(scenario: Scenario) -> (Tally, u64) {
         tracing::info!("{scenario:#?}");
         let mut world = World::new(scenario);
-        world.run_for(world.scenario.storm_us);
+        match world.scenario.seed % 50 {
+            17 => world.run_with_full_disks(world.scenario.storm_us),
+            _ => world.run_for(world.scenario.storm_us),
+        }
         world.settle();
         if world.scenario.owes_service {
             world.demand_service();

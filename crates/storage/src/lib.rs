@@ -10,6 +10,7 @@ mod kept;
 mod log;
 mod manifest;
 pub mod sealed;
+mod space;
 mod state;
 
 pub use folder::{Folder, FolderError, Identity};

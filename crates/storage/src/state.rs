@@ -33,6 +33,7 @@ use rocksdb::{
 use crate::{
     files::{self, disk_fault},
     manifest,
+    space::Space,
 };
 
 const DEFAULT_CACHE_BYTES: usize = 32 << 20;
@@ -41,6 +42,8 @@ const DEFAULT_CACHE_BYTES: usize = 32 << 20;
 const UNMERGED_FILES: u64 = 32;
 const MAX_COMPACTION_BYTES_PER_S: i64 = 800 << 20;
 const READ_BACK_BYTES: usize = 512 << 10;
+/// What a table takes for a row besides its key and value, at most.
+const ROW_OVERHEAD_BYTES: usize = 48;
 const STAGED: &str = "staged";
 
 pub struct RocksStore {
@@ -81,6 +84,19 @@ impl RocksStore {
         let saved = manifest::save_tail(self.db.path()).map_err(disk_fault(self.db.path()));
         self.db.enable_file_deletions().map_err(fault)?;
         saved
+    }
+
+    /// About what the tables would take with no dead rows.
+    fn row_bytes(&self) -> Result<u64, Fault> {
+        let mut options = ReadOptions::default();
+        options.fill_cache(false);
+        let (mut rows, mut bytes) = (self.db.raw_iterator_opt(options), 0);
+        rows.seek_to_first();
+        while let Some((key, value)) = rows.item() {
+            bytes += (key.len() + value.len() + ROW_OVERHEAD_BYTES) as u64;
+            rows.next();
+        }
+        rows.status().map(|()| bytes).map_err(fault)
     }
 
     fn wait_for_compaction(&self) -> Result<(), Fault> {
@@ -141,6 +157,12 @@ impl StateStore for RocksStore {
         let _alone = self.committing.lock().expect("no thread has panicked");
         self.db.ingest_external_file_opts(&ingestion, vec![path]).map_err(fault)?;
         self.save_tail()
+    }
+
+    fn room(&self) -> Result<u64, Fault> {
+        let tables = self.db.property_int_value(properties::LIVE_SST_FILES_SIZE).map_err(fault)?;
+        let space = Space::of(self.db.path()).map_err(disk_fault(self.db.path()))?;
+        space.room(tables.unwrap_or_default(), || self.row_bytes())
     }
 
     fn snapshot(self: Arc<Self>) -> Arc<dyn View> {

@@ -21,7 +21,7 @@ BACK_OFF_MAX_S = 0.5
 # Sequencers answer at the deadline, and what they say then is better than a guess.
 GRACE_S = 0.1
 # With these the cluster is protecting itself, and a retry would only add to the load.
-OVERLOAD_CODES = {"overloaded", "over_quota", "hot_key", "partition_unavailable"}
+OVERLOAD_CODES = {"overloaded", "over_quota", "disk_full", "hot_key", "partition_unavailable"}
 
 
 async def deliver(routes: Routes, request: pb.Request, timeout_s: float) -> pb.Answer:

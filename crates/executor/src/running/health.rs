@@ -100,18 +100,28 @@ impl Running {
         let records = records.quota_use(&context.record_shares);
         let records = records.filter(|&(_, percent)| percent >= 100 && !defers);
         let over_quota: Vec<_> = records.map(|(tenant, _)| tenant).collect();
+        let is_disk_full = self.disk_room_left() == 0;
         let over_disk_share = self.scheduler.over_disk_share(now);
         let is_troubled = !over_disk_share.is_empty()
             || !stuck.is_empty()
             || !full.is_empty()
-            || !over_quota.is_empty();
+            || !over_quota.is_empty()
+            || is_disk_full;
         is_troubled.then(|| HealthIssue::Partial {
             stuck: stuck.into(),
             has_stopped,
             full,
             over_quota,
             over_disk_share,
+            is_disk_full,
         })
+    }
+
+    /// How many more bytes may be written, once all that has been written is stored.
+    pub fn disk_room_left(&self) -> u64 {
+        let state = self.scheduler.state();
+        let unstored = state.cache.write_buffer_bytes() + state.records.unstored_bytes();
+        self.disk_room.saturating_sub(unstored as u64)
     }
 
     pub(super) fn note_progress(&mut self, context: &Context) {

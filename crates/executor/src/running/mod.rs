@@ -52,6 +52,8 @@ pub struct Running {
     pub inspection: Inspection,
     /// That of the stored checkpoint.
     pub watermark: Watermark,
+    /// What the store could take after that checkpoint, less what is being stored now.
+    disk_room: u64,
     has_starved_ready: bool,
     checkpointing: bool,
     next_checkpoint: Time,
@@ -81,7 +83,12 @@ pub struct Running {
 }
 
 impl Running {
-    pub fn new(summary: Summary, records: Records, context: &mut Context) -> Running {
+    pub fn new(
+        summary: Summary,
+        records: Records,
+        disk_room: u64,
+        context: &mut Context,
+    ) -> Running {
         let (now, watermark) = (context.now, summary.watermark());
         context.counters.add(Event::RestoredMidEpoch, usize::from(!watermark.open.is_empty()));
         // Replicas checkpoint at different moments, so that one of the three is always undisturbed.
@@ -106,6 +113,7 @@ impl Running {
             scrub: Scrub::Unneeded,
             inspection: Inspection::default(),
             watermark,
+            disk_room,
             has_starved_ready: false,
             checkpointing: false,
             next_checkpoint: now + first_checkpoint,
@@ -149,7 +157,7 @@ impl Running {
                 context.counters.count(Event::BuildLoaded);
                 self.scheduler.build_loaded(digest, code);
             }
-            Product::Checkpointed { checkpoint_number, watermark, offer, keys } => {
+            Product::Checkpointed { checkpoint_number, watermark, offer, keys, room } => {
                 assert!(self.checkpointing, "only a checkpoint that was started can finish");
                 // Senders may have dropped whatever the old watermark covers.
                 assert!(watermark.includes(&self.watermark), "a watermark never goes back");
@@ -161,6 +169,7 @@ impl Running {
                 self.scheduler.arguments_stored();
                 self.scheduler.state_mut().catalog.checkpointed();
                 (self.watermark, self.checkpointing) = (watermark, false);
+                self.disk_room = room;
                 self.donor.stored(keys, context);
                 if let Some((summary, view)) = offer {
                     if self.scrub == Scrub::Wanted {
@@ -183,7 +192,7 @@ impl Running {
             Product::Donated(to, rows) => self.donor.scanned(to, rows, context),
             Product::Shelved => self.archive.stored(),
             Product::Retrieved(replies) => self.archive.retrieved(replies, context),
-            Product::Restored(_) | Product::Patched { .. } | Product::Rechecked => {
+            Product::Restored(..) | Product::Patched { .. } | Product::Rechecked => {
                 unreachable!("not started while running")
             }
         }
@@ -489,6 +498,8 @@ impl Running {
         // Siblings write the same, and would otherwise all get there at the same moment.
         let staggered =
             |bytes: usize| bytes / 16 * tuning.checkpoint_sixteenths[context.me.zone().index()];
+        // Only a checkpoint shows how much of what was written is growth.
+        let seems_full = self.disk_room > 0 && self.disk_room_left() == 0;
         let wants_scrub = self.scrub == Scrub::Wanted || self.inspection.is_wanted();
         if std::mem::take(&mut self.checkpoint_wanted)
             || is_asked
@@ -501,9 +512,11 @@ impl Running {
             || self.scheduler.has_spent_ration()
             || self.donor.needs_checkpoint()
             || wants_scrub
+            || seems_full
         {
             self.next_checkpoint = context.now + settings.checkpoint_interval;
             self.checkpointing = true;
+            self.disk_room = self.disk_room_left();
             let checkpoint = Box::new(Checkpoint::take(&mut self.scheduler, context.record_shares));
             context.counters.add(Event::ArgumentsStored, checkpoint.stored_arguments());
             // The room that this has made lets more tasks in.

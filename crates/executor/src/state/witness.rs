@@ -98,6 +98,10 @@ impl StateStore for Witnessed<dyn StateStore> {
         self.0.commit(&mut writes.iter().copied().chain(witnesses))
     }
 
+    fn room(&self) -> Result<u64, Fault> {
+        self.0.room()
+    }
+
     fn snapshot(self: Arc<Self>) -> Arc<dyn View> {
         Arc::new(Witnessed(self.0.clone().snapshot()))
     }

@@ -112,6 +112,8 @@ pub enum ThrottleReason {
     OverQuota(PartitionId),
     /// The tenant has more loads waiting for the partition's disks than they can soon run.
     DiskShare(PartitionId),
+    /// The request could add to what the partition stores, and its disks have no room for that.
+    DiskFull(PartitionId),
     BusyCatalog,
     /// The tenant has used its quota of the log that the request would go to, or the part that large
     /// requests may use.
@@ -619,9 +621,19 @@ impl Admission {
                 HealthIssue::Behind | HealthIssue::Draining => {
                     return Some(ThrottleReason::Behind(partition));
                 }
-                HealthIssue::Partial { stuck, has_stopped, full, over_quota, over_disk_share } => {
-                    (stuck, *has_stopped, full, over_quota, over_disk_share)
+                HealthIssue::Partial { is_disk_full: true, .. }
+                    if submission.may_grow(partition, self.topology) =>
+                {
+                    return Some(ThrottleReason::DiskFull(partition));
                 }
+                HealthIssue::Partial {
+                    stuck,
+                    has_stopped,
+                    full,
+                    over_quota,
+                    over_disk_share,
+                    ..
+                } => (stuck, *has_stopped, full, over_quota, over_disk_share),
             };
             let is_outage = has_stopped && self.health.has_outage();
             if let Some(tag) = submission.first_stuck(stuck, partition, self.topology) {
@@ -674,6 +686,7 @@ impl ThrottleReason {
             ThrottleReason::SentLogFull(..) => Event::ThrottledSentLogFull,
             ThrottleReason::OverQuota(_) => Event::ThrottledRecordQuota,
             ThrottleReason::DiskShare(_) => Event::ThrottledDiskShare,
+            ThrottleReason::DiskFull(_) => Event::ThrottledDiskFull,
             ThrottleReason::BusyCatalog => Event::ThrottledBusyCatalog,
             ThrottleReason::GateFull(GateId::Partition(_) | GateId::Locks(_), _) => {
                 Event::PartitionGateFull
@@ -697,6 +710,7 @@ impl ThrottleReason {
             }
             ThrottleReason::GateFull(gate, _) => Refusal::OverShare { gate, retry_after_ms },
             ThrottleReason::OverQuota(partition) => Refusal::RecordQuota(partition),
+            ThrottleReason::DiskFull(partition) => Refusal::DiskFull(partition),
             ThrottleReason::Behind(_)
             | ThrottleReason::SentLogFull(..)
             | ThrottleReason::DiskShare(_)
@@ -739,6 +753,9 @@ impl ThrottleReason {
                 format!(
                     "{caller} reads more from the disks of partition {partition} than its share"
                 )
+            }
+            ThrottleReason::DiskFull(partition) => {
+                format!("the disks of partition {partition} are full")
             }
             ThrottleReason::BusyCatalog => "too many deploys are in flight".into(),
             ThrottleReason::LogFull { lane, .. } => {

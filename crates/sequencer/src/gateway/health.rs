@@ -158,13 +158,7 @@ impl Health {
         }
         if !all.is_empty()
             && let HealthIssue::Partial { stuck, has_stopped, .. } =
-                self.health_issues[partition.index()].get_or_insert(HealthIssue::Partial {
-                    stuck: Box::default(),
-                    has_stopped: true,
-                    full: Vec::new(),
-                    over_quota: Vec::new(),
-                    over_disk_share: Vec::new(),
-                })
+                self.health_issues[partition.index()].get_or_insert_with(HealthIssue::of_nothing)
         {
             stuck.add_all(&all);
             *has_stopped = true;

@@ -533,8 +533,9 @@ impl Gateway {
         request.stage = Stage::Throttled(reason, since);
         let queue = Queue { throttle_reason: reason, payer, refusable: request.live_copies == 0 };
         let wait = context.tuning.sequencer.admission.max_throttle_wait;
-        // Records expire over minutes, so waiting would only gather a burst that overshoots the quota.
-        let is_over_quota = queue.refusable && matches!(reason, ThrottleReason::OverQuota(_));
+        // Records expire and disks are cleared over minutes, so waiting would only gather a burst that overshoots the quota.
+        let is_over_quota = queue.refusable
+            && matches!(reason, ThrottleReason::OverQuota(_) | ThrottleReason::DiskFull(_));
         if is_over_quota || request.deferred_refusal().is_some() {
             self.finish(slot, Answer::Refused(reason.refusal(wait)), context);
         } else if queue.refusable && self.throttle_queue.turns_away(queue) {

@@ -16,7 +16,7 @@ use lockstep_model::{
     limits,
     message::{GateId, StuckLocks, fingerprint},
     tag_of,
-    txn::{Access, Op, ReadWriteSet, Txn},
+    txn::{Access, Mutation, Op, ReadWriteSet, Txn},
 };
 use smallvec::SmallVec;
 
@@ -94,6 +94,8 @@ pub struct Submission {
     pub(super) if_not_on_record: Option<Refusal>,
     pub(super) discovers: bool,
     has_guesses: bool,
+    /// Whether it is an update that deletes, and changes nothing else.
+    only_deletes: bool,
     pub(super) wait: Wait,
     pub(super) timeout: Duration,
     pub(super) caller: Caller,
@@ -124,6 +126,10 @@ pub enum Refusal {
         "this token has used its quota of idempotency records on partition {0}: wait for some to expire, and give read-only requests no id and their keys"
     )]
     RecordQuota(PartitionId),
+    #[error(
+        "the disks of partition {0} are nearly full: an operator must delete rows or add space"
+    )]
+    DiskFull(PartitionId),
     #[error("one of the keys has more requests than it can take: try again later")]
     HotKey { retry_after_ms: u16 },
     #[error("partition {0} is down or waiting for one that is: try again later")]
@@ -220,6 +226,8 @@ impl Submission {
             sent_after: None,
             if_not_on_record: None,
             discovers: txn.op.discovers(),
+            only_deletes: matches!(&txn.op, Op::Update { mutations, .. }
+                if !mutations.is_empty() && mutations.iter().all(|it| matches!(it, Mutation::Delete(_)))),
             has_guesses: txn.discovery != Discovery::Declared,
             wait,
             timeout,
@@ -360,6 +368,15 @@ impl Submission {
         (self.partitions.len() > 1 && self.lock_bytes > MAX_NARROW_BYTES).then_some(self.lock_bytes)
     }
 
+    /// Whether it could leave the partition with more to store. What a procedure will do with a key
+    /// that it may write is not known yet.
+    pub(super) fn may_grow(&self, partition: PartitionId, topology: Topology) -> bool {
+        let home =
+            |used: &TagUse| topology.partition_of_slot(Slot::of_fingerprint(used.fingerprint));
+        let writes = self.tags.iter().any(|used| used.writes && home(used) == partition);
+        !self.only_deletes && (writes || self.recorded_on == Some(partition))
+    }
+
     /// Whether it can run while this partition is down.
     #[inline]
     pub(super) fn does_without(&self, partition: PartitionId) -> bool {
@@ -428,6 +445,7 @@ impl Refusal {
         match self {
             Refusal::Overloaded | Refusal::OverShare { .. } => "overloaded",
             Refusal::RecordQuota(_) => "over_quota",
+            Refusal::DiskFull(_) => "disk_full",
             Refusal::HotKey { .. } => "hot_key",
             Refusal::PartitionUnavailable(_) => "partition_unavailable",
             Refusal::NoLeader => "no_leader",

@@ -1,0 +1,103 @@
+//! A partition stops growing before its disks are full, and goes on with everything else.
+
+use lockstep_model::{
+    Blob, LaneId, NodeId, PartitionId, Topology, Zone,
+    txn::{Access, Draft, Mutation, Op},
+};
+use lockstep_sequencer::{Answer, Refusal, Wait};
+use lockstep_sim::{MS, SECOND, Scenario, World};
+
+const TWO: Topology = Topology { lanes: 1, partitions: 2 };
+const FULL: Answer = Answer::Refused(Refusal::DiskFull(PartitionId(0)));
+const ROW_BYTES: u64 = 10_000;
+const ROWS: u64 = 20;
+
+/// In these zones, partition 0 has room for about [`ROWS`] rows.
+fn with_small_disks(zones: &[u8]) -> World {
+    let mut world =
+        World::new(Scenario { request_gap_us: 3600 * SECOND, ..Scenario::calm(1, TWO) });
+    world.demand_serving();
+    for &zone in zones {
+        world.resize_disk(replica(zone), Some(ROWS * ROW_BYTES));
+    }
+    world.run_for(11 * SECOND);
+    world
+}
+
+fn replica(zone: u8) -> NodeId {
+    NodeId::Replica(PartitionId(0), Zone(zone))
+}
+
+fn key(partition: u16, number: u64) -> Blob {
+    let mut keys = (0..).map(|tag| Blob::from(format!("{{disk{tag}}}/{number}")));
+    keys.find(|key| TWO.partition_of(key) == PartitionId(partition)).unwrap()
+}
+
+fn ask(world: &mut World, draft: Draft) -> Answer {
+    world.run_for(200 * MS);
+    let (via, txn) = (NodeId::Sequencer(LaneId(0), Zone(0)), world.seal(draft));
+    let submission_id = world.submit(via, &txn, Wait::Outcome, 10 * SECOND);
+    world.demand("it is answered", |world| world.answer(submission_id).is_some());
+    world.answer(submission_id).unwrap().clone()
+}
+
+fn update(id: Option<Blob>, mutations: Vec<Mutation>) -> Draft {
+    Draft { id, accesses: Vec::new(), op: Op::Update { checks: Vec::new(), mutations } }
+}
+
+fn put(partition: u16, number: u64) -> Draft {
+    let key = key(partition, number);
+    update(Some(key.clone()), vec![Mutation::Put(key, vec![7; ROW_BYTES as usize].into())])
+}
+
+fn commits(answer: &Answer) -> bool {
+    matches!(answer, Answer::Decided(_, Ok(_)))
+}
+
+/// Adds twice what a small disk takes, and gives the first answer that is not a commit.
+fn fill(world: &mut World) -> Option<(u64, Answer)> {
+    let mut answers = (0..2 * ROWS).map(|number| (number, ask(world, put(0, number))));
+    answers.find(|(_, answer)| !commits(answer))
+}
+
+#[test]
+fn a_full_partition_refuses_only_growth_and_takes_it_again_after_deletions() {
+    let mut world = with_small_disks(&[0, 1, 2]);
+    let (written, refusal) = fill(&mut world).expect("growth is refused");
+    assert_eq!(refusal, FULL);
+    assert!((ROWS / 2..=ROWS + 1).contains(&written), "{written} rows");
+
+    let deposit = vec![Mutation::Put(key(1, 0), "1".into()), Mutation::Deposit(key(0, 99), 1)];
+    assert_eq!(ask(&mut world, update(Some(key(1, 99)), deposit)), FULL);
+    let read = Draft { id: None, accesses: vec![Access::read(key(0, 0))], op: Op::Read };
+    let repeat = put(0, 0);
+    for draft in [read, repeat, put(1, 0)] {
+        assert!(commits(&ask(&mut world, draft)));
+    }
+
+    let deletions = (0..written).map(|number| Mutation::Delete(key(0, number))).collect();
+    assert!(commits(&ask(&mut world, update(None, deletions))));
+    world.run_for(11 * SECOND);
+    assert!(commits(&ask(&mut world, put(0, written))));
+}
+
+#[test]
+fn replicas_that_restart_know_at_once_that_their_disks_are_full() {
+    let mut world = with_small_disks(&[0, 1, 2]);
+    assert!(fill(&mut world).is_some());
+    (0..3).for_each(|zone| world.resize_disk(replica(zone), Some(0)));
+    (0..3).for_each(|zone| world.crash(replica(zone), MS));
+    world.demand_serving();
+    assert_eq!(ask(&mut world, put(0, 99)), FULL);
+}
+
+#[test]
+fn one_full_disk_refuses_nothing_while_two_others_have_room() {
+    let mut world = with_small_disks(&[1]);
+    assert_eq!(fill(&mut world), None);
+    world.crash(replica(2), 60 * SECOND);
+    world.run_for(2 * SECOND);
+    assert_eq!(ask(&mut world, put(0, 99)), FULL);
+
+    assert!(fill(&mut with_small_disks(&[1, 2])).is_some_and(|(_, answer)| answer == FULL));
+}

@@ -1,0 +1,89 @@
+//! How large a replica's store may grow on its disk.
+//!
+//! A store that has filled its disk cannot even shrink: a deletion is a write, and a compaction writes
+//! its output before it frees its inputs. So growth must end earlier, and leave two things free: room for
+//! compaction, and a margin for the writes that were admitted before the limit was noticed.
+
+use std::{collections::BTreeMap, io, os::unix::fs::MetadataExt, path::Path};
+
+use crate::files;
+
+/// A compaction may rewrite all of a small store. Of a large one it rewrites at most the checkpoints
+/// that wait to be merged, which take this much at the default budget.
+const COMPACTION_BYTES: u64 = 4 << 30;
+/// On a large disk this part is left for compaction instead, since many replicas may share it.
+const COMPACTION_DIVISOR: u64 = 20;
+const MARGIN_DIVISOR: u64 = 64;
+const MIN_MARGIN_BYTES: u64 = 16 << 20;
+const MAX_MARGIN_BYTES: u64 = 512 << 20;
+/// Reading this much takes about a second.
+const MAX_COUNTED_BYTES: u64 = 1 << 30;
+
+pub struct Space {
+    disk_bytes: u64,
+    /// What is free, and what the store's folder holds. A compaction under way does not change this.
+    usable_bytes: u64,
+}
+
+impl Space {
+    pub fn of(dir: &Path) -> io::Result<Space> {
+        let disk = rustix::fs::statvfs(dir)?;
+        // A file may have two names, or be deleted meanwhile.
+        let held = files::list(dir)?.into_iter().filter_map(|file| file.metadata().ok());
+        let held: BTreeMap<_, _> = held.map(|file| (file.ino(), file.len())).collect();
+        // A file system that has no limit may give its size as 0.
+        let free_bytes = if disk.f_blocks == 0 { u64::MAX } else { disk.f_bavail * disk.f_frsize };
+        Ok(Space {
+            disk_bytes: disk.f_blocks * disk.f_frsize,
+            usable_bytes: free_bytes.saturating_add(held.values().sum()),
+        })
+    }
+
+    /// How many more bytes may be stored. `count_rows` gives the size of the rows in the tables that are not
+    /// overwritten or deleted. It reads them all, so it is called only for a small store that is nearly full.
+    pub fn room<E>(
+        &self,
+        table_bytes: u64,
+        count_rows: impl FnOnce() -> Result<u64, E>,
+    ) -> Result<u64, E> {
+        let room = self.room_beside(table_bytes, table_bytes);
+        if room > table_bytes / 4 || table_bytes > MAX_COUNTED_BYTES {
+            return Ok(room);
+        }
+        // A compaction does not see the deletions in the levels above it.
+        let rewritten_bytes = count_rows()?.clamp(table_bytes / 4 * 3, table_bytes);
+        Ok(self.room_beside(table_bytes, rewritten_bytes))
+    }
+
+    fn room_beside(&self, table_bytes: u64, rewritten_bytes: u64) -> u64 {
+        let margin = (self.disk_bytes / MARGIN_DIVISOR).clamp(MIN_MARGIN_BYTES, MAX_MARGIN_BYTES);
+        let spare = self.usable_bytes.saturating_sub(margin + table_bytes);
+        let for_large_store = COMPACTION_BYTES.max(self.disk_bytes / COMPACTION_DIVISOR);
+        // A small store needs each new byte twice.
+        (spare.saturating_sub(rewritten_bytes) / 2).max(spare.saturating_sub(for_large_store))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// All in MiB.
+    fn room(disk: u64, usable: u64, tables: u64, rows: u64) -> u64 {
+        let space = Space { disk_bytes: disk << 20, usable_bytes: usable << 20 };
+        space.room(tables << 20, || Ok::<_, ()>(rows << 20)).unwrap() >> 20
+    }
+
+    #[test]
+    fn a_small_store_leaves_its_own_size_free_and_a_large_one_a_twentieth_of_the_disk() {
+        assert_eq!([room(64, 64, 0, 0), room(64, 64, 24, 24)], [24, 0]);
+        assert_eq!(room(1_000_000, 1_000_000, 900_000, 900_000), 49_488);
+        // Others have taken nearly all of it.
+        assert_eq!([room(1_000_000, 1512, 0, 0), room(1_000_000, 100, 0, 0)], [500, 0]);
+    }
+
+    #[test]
+    fn dead_rows_need_no_room_to_be_rewritten() {
+        assert_eq!([room(250, 250, 120, 120), room(250, 250, 120, 100)], [0, 7]);
+    }
+}

@@ -1,0 +1,19 @@
+# V11. A token that may write stopped a partition by filling its disks
+
+**How it showed.** One token wrote new rows until all three replicas stopped with a full disk, for every token (`tests/bugs/token_fills_disks.py`).
+
+**Cause.** Nothing looked at the disk before a write. And a store that has filled its disk cannot shrink, since deleting and compacting both write.
+
+**Fix.** After each checkpoint, and at its start, a replica asks its store how much room is left (`storage/src/space.rs`). That leaves out a margin, and what a compaction needs:
+the store's own size, up to 4 GiB or a twentieth of the disk. The replica deducts what it has written since, and reports when nothing is left.
+Gateways then refuse, as `disk_full`, whatever may write on that partition or leave a record there. Reads, repeats, updates that only delete, and changes to modules and tokens go on.
+The decision is admission's, so no outcome depends on a disk.
+
+One full disk refuses nothing while two others have room: that replica stops, as it did before, and the partition bears it. Otherwise one zone could stop all writes.
+
+A first version took the tables' whole size for what a compaction writes, and refused H15's trades on the disks that the documents ask for. A small store that is nearly full now counts its live rows.
+
+**Tests.** `sim/tests/full_disks.rs`, and one seed in fifty has full disks throughout its storm. `full_disks_go_on.py` fills real disks with eight callers, restarts the replicas, deletes the rows and writes again.
+
+**Cost.** A store of under 4 GiB can use only half of its disk. Space is not divided among tokens: one can still get every token's writes to a partition refused, until an administrator revokes it
+and deletes its rows. Procedures that would only delete are refused too, since that is not known beforehand. New room is noticed at the next checkpoint. Health reports have one more field.
