@@ -198,7 +198,7 @@ impl Client {
             Some(module) => module.version + 1,
             None => 1,
         };
-        self.execute(Request::deploy(name, code, version)).await.committed()
+        self.execute_urgently(Request::deploy(name, code, version)).await.committed()
     }
 
     /// Makes earlier code the next version of a module: that of version `to`, or by default the code

@@ -1,4 +1,4 @@
-//! Taking bad code out of service while the sequencers have no room for this token's pipelines.
+//! Changing modules while the sequencers have no room for this token's pipelines.
 //!
 //! An administrator has room outside the tokens' pool, but only for single calls that ask for it.
 
@@ -19,7 +19,7 @@ const STATUS_TIMEOUT: Duration = Duration::from_secs(3);
 const TIMEOUT: Duration = Duration::from_secs(10);
 
 impl Client {
-    /// Like [`Client::execute`], for listing modules, a roll-back or a switch of a procedure. If that
+    /// Like [`Client::execute`], for listing modules, a deploy, a roll-back or a switch of a procedure. If that
     /// finds no room, the request is sent once more, to draw on the administrators' own.
     pub async fn execute_urgently(&self, request: Request) -> Answer {
         let answer = self.execute(request.clone()).await;

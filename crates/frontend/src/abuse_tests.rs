@@ -8,9 +8,10 @@ use std::{
 
 use futures::{FutureExt, StreamExt, stream};
 use lockstep_api as api;
-use lockstep_model::Tenant;
+use lockstep_model::{Tenant, limits::MODULE_BYTES};
 use prost::Message;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use socket2::{Domain, Socket, Type};
 
 use crate::{
     budget::{PoolAccount, Purpose},
@@ -323,6 +324,56 @@ fn a_crowd_of_strangers_does_not_push_out_an_administrator_who_has_no_room() {
     let mut crowd: Vec<_> = (0..300).map(|_| node.link(WIDE_OPEN)).collect();
     crowd[0].await_end();
     assert_eq!(admin.burst("/v1/cluster", 1), 1);
+}
+
+#[test]
+fn a_flood_of_connections_from_elsewhere_pushes_out_only_its_own() {
+    let node = Node::open();
+    let mut slow = node.link(WIDE_OPEN);
+    let connect = |_| {
+        let socket = Socket::new(Domain::IPV4, Type::STREAM, None).unwrap();
+        socket.bind(&SocketAddr::from(([127, 0, 0, 2], 0)).into()).unwrap();
+        socket.connect(&node.address.into()).unwrap();
+        socket.set_read_timeout(Some(TIMEOUT)).unwrap();
+        socket
+    };
+    let mut flood: Vec<_> = (0..300).map(connect).collect();
+    assert_eq!(flood[0].read(&mut [0]).unwrap(), 0, "the oldest gives way");
+    assert_eq!(slow.burst("/healthz", 1), 1);
+}
+
+#[test]
+fn the_largest_deploy_is_read_when_the_pool_is_full() {
+    let node = Node::open();
+    let _everything = node.anyone.account.charge(1 << 40);
+    let (mut socket, mut reply) = (TcpStream::connect(node.address).unwrap(), String::new());
+    let headers = format!("Connection: close\r\nContent-Length: {MODULE_BYTES}");
+    write!(socket, "PUT /v1/modules/m HTTP/1.1\r\n{headers}\r\n\r\n").unwrap();
+    socket.write_all(&vec![0; MODULE_BYTES]).unwrap();
+    socket.read_to_string(&mut reply).unwrap();
+    assert!(reply.contains("not WebAssembly"), "{reply}");
+}
+
+#[test]
+fn a_pipeline_that_is_not_read_pays_for_frames_that_come_among_others() {
+    const UNKNOWN: u8 = 0xee;
+    let node = Node::open();
+    let mut link = node.link(0);
+    let stream = link.call(PIPELINE, 0);
+    // The refusals of these fill the stream's buffer, so it stops reading.
+    let requests = api::Requests { requests: vec![api::Request::default(); 30_000] };
+    for piece in framing::frame(&requests).chunks(FRAME_BYTES) {
+        link.frame(DATA, 0, stream, piece);
+    }
+    link.next_of(HEADERS).unwrap();
+    for _ in 0..2000 {
+        link.frame(DATA, 0, stream, &[0; 256]);
+        link.frame(UNKNOWN, 0, 0, &[0; 8000]);
+    }
+    link.frame(PING, 0, 0, &[0; 8]);
+    link.next_of(PING).unwrap();
+    // That is more than the window, so it has been taken out of HTTP/2's buffers.
+    assert!(node.anyone.account.held() > 1 << 20, "{}", node.anyone.account.held());
 }
 
 #[test]

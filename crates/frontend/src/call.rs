@@ -124,6 +124,10 @@ pub fn start(
         }
         Err(denial) => (pay_for_refusal(&connection, &tenancy), Err(denial.reply_to(&head))),
     };
+    let body = match is_stream && verdict.is_ok() {
+        true => connection.inlets.open(body, account.clone()),
+        false => body,
+    };
     let must_move = was_stranger && connection.has_own_worker();
     let call = Arc::new(Call { connection, is_stream, account, _payment, _tenancy: tenancy });
     async move {

@@ -14,7 +14,7 @@
 use std::{
     convert::Infallible,
     future::poll_fn,
-    net,
+    net::{self, IpAddr},
     pin::pin,
     sync::{
         Arc, Mutex, OnceLock,
@@ -51,6 +51,7 @@ use crate::{
     backlog::{Backlog, Watched},
     budget::{Purpose, Reservation},
     call,
+    inlet::Inlets,
     socket::{Flow, Socket},
     tables::Tables,
     tenants::{CONNECTION_BYTES, Tenancy},
@@ -125,6 +126,9 @@ pub struct Connection {
     pub site: Arc<Site>,
     backlog: Arc<Backlog>,
     flow: Arc<Flow>,
+    pub inlets: Inlets,
+    /// Where it comes from. See [`source_of`](crate::serve::source_of).
+    pub source: IpAddr,
     home: OnceLock<Home>,
     crowded: Notify,
     /// Whether it has shown a token that had no room for it.
@@ -154,11 +158,13 @@ struct Home {
 type Serving = BoxFuture<'static, Result<(), BoxError>>;
 
 impl Connection {
-    pub fn new(site: Arc<Site>, backlog: Arc<Backlog>) -> Arc<Connection> {
+    pub fn new(site: Arc<Site>, backlog: Arc<Backlog>, source: IpAddr) -> Arc<Connection> {
         Arc::new(Connection {
             site,
             backlog,
             flow: Arc::default(),
+            inlets: Inlets::default(),
+            source,
             home: OnceLock::new(),
             crowded: Notify::new(),
             was_refused: false.into(),
@@ -302,7 +308,9 @@ impl Connection {
         context: &mut Context,
     ) -> Poll<Result<(), BoxError>> {
         self.flow.read_in_turn_bytes.store(0, Relaxed);
-        match serving.poll_unpin(context) {
+        let turn = serving.poll_unpin(context);
+        self.inlets.note_read(self.flow.read_in_turn_bytes.load(Relaxed));
+        match turn {
             _ if self.is_overdrawn.load(Relaxed) => Poll::Ready(Err("it had no room".into())),
             poll => poll,
         }

@@ -69,7 +69,7 @@ fn need(path: &str) -> Need {
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Errand {
     Ordinary,
-    /// Watching the node, and for an administrator also taking bad code out of service.
+    /// Watching the node, and for an administrator also changing its modules.
     Monitoring,
     Administration,
 }
@@ -78,7 +78,7 @@ pub fn errand(call: &Parts, is_admin: bool) -> Errand {
     let path = call.uri.path();
     // Only the body of `Execute` says what it is for, and that needs room first.
     let steers_modules = path == "/v1/modules"
-        || call.method == Method::POST && path.starts_with("/v1/modules/")
+        || matches!(call.method, Method::POST | Method::PUT) && path.starts_with("/v1/modules/")
         || path.starts_with("/v1/procedures/")
         || path == "/lockstep.v1.Lockstep/Execute" && call.headers.contains_key(api::URGENT_HEADER);
     match path {
@@ -114,18 +114,14 @@ pub fn admit(
         return Err(Denial { grpc: Code::Unauthenticated, ..denial("tls_required", message) });
     }
     // Read first, so that a table which arrives in between cannot make a good token look bad.
-    let knows_all = keyring.is_confirmed()
-        && (doubt_about_tokens(frontend).is_none() || keyring.table().version > 0);
+    let doubt = doubt_about_tokens(frontend);
     let token = bearer(&call.headers).filter(|_| encrypted);
     match (need, token.and_then(|token| keyring.find(token))) {
         (Need::Nothing | Need::Encryption, grant) => Ok(grant),
         (_, None) if token.is_none() => Err(Denial::unauthenticated(
             "this cluster is secure: set LOCKSTEP_TOKEN, or send `authorization: Bearer TOKEN`",
         )),
-        (_, None) if !knows_all => {
-            Err(Denial::waiting(doubt_about_tokens(frontend).unwrap_or(UNCONFIRMED)))
-        }
-        (_, None) => Err(Denial::unauthenticated(BAD_TOKEN)),
+        (_, None) => Err(doubt.map_or_else(|| Denial::unauthenticated(BAD_TOKEN), Denial::waiting)),
         (_, grant) => Ok(grant),
     }
 }

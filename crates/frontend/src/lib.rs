@@ -27,6 +27,7 @@ pub mod fuzz;
 mod grpc;
 mod guard;
 mod http;
+mod inlet;
 #[cfg(test)]
 mod isolation_tests;
 mod json;

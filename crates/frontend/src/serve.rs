@@ -1,8 +1,10 @@
 //! Starting and stopping the API, and accepting its clients.
 
 use std::{
-    collections::VecDeque,
-    io, net,
+    cmp::Reverse,
+    collections::{BTreeMap, VecDeque},
+    io,
+    net::{self, IpAddr, Ipv6Addr},
     sync::{Arc, Weak},
     thread,
     time::{Duration, Instant},
@@ -95,17 +97,33 @@ impl Drop for Server {
 
 /// Forgets the connections that have settled or ended. If too many remain, one gives way: the oldest
 /// that has had a call refused, so that a token without room cannot push out other callers'
-/// handshakes, or else the oldest that is not an administrator's. Those are spared only up to half
+/// handshakes, or else one from the source that has the most, so that a flood cannot either. Of
+/// those it is the oldest that is not an administrator's. Administrators are spared only up to half
 /// of the places, since in an open cluster everybody is one.
 fn make_room(strangers: &mut VecDeque<Weak<Connection>>, max_strangers: usize) {
-    strangers.retain(|it| it.upgrade().is_some_and(|it| it.is_stranger()));
-    if strangers.len() > max_strangers {
-        let was_refused = |it: &Weak<Connection>| it.upgrade().is_some_and(|it| it.was_refused());
-        let is_common =
-            |it: &Weak<Connection>| it.upgrade().is_none_or(|it| !it.has_administrator());
-        let oldest_common = || strangers.iter().take(max_strangers / 2).position(is_common);
-        let at = strangers.iter().position(was_refused).or_else(oldest_common).unwrap_or(0);
-        strangers.remove(at).and_then(|it| it.upgrade()).inspect(|it| it.give_way());
+    let mut waiting = Vec::from_iter(strangers.drain(..).filter_map(|it| it.upgrade()));
+    waiting.retain(|it| it.is_stranger());
+    if waiting.len() > max_strangers {
+        let mut crowds = BTreeMap::<_, Vec<_>>::new();
+        waiting
+            .iter()
+            .enumerate()
+            .for_each(|(at, it)| crowds.entry(it.source).or_default().push(at));
+        let crowd = crowds.into_values().max_by_key(|it| (it.len(), Reverse(it[0])));
+        let crowd = crowd.expect("there are too many");
+        let is_common = |&&at: &&usize| !waiting[at].has_administrator();
+        let oldest_common = crowd.iter().take(max_strangers / 2).find(is_common);
+        let refused = waiting.iter().position(|it| it.was_refused());
+        waiting.remove(refused.or(oldest_common.copied()).unwrap_or(crowd[0])).give_way();
+    }
+    strangers.extend(waiting.iter().map(Arc::downgrade));
+}
+
+/// The client's address, or with IPv6 its network, since one machine may use all the addresses of that.
+pub(crate) fn source_of(stream: &net::TcpStream) -> IpAddr {
+    match stream.peer_addr().map(|address| address.ip().to_canonical()) {
+        Ok(IpAddr::V6(address)) => Ipv6Addr::from_bits(address.to_bits() >> 64 << 64).into(),
+        address => address.unwrap_or(Ipv6Addr::UNSPECIFIED.into()),
     }
 }
 
@@ -119,7 +137,7 @@ async fn accept(mut listener: Watched<TcpListener>, site: Arc<Site>) {
             Ok((stream.into_std()?, backlog, site.workers.lobby.next_worker()?))
         }) {
             Ok((stream, backlog, worker)) => {
-                let connection = Connection::new(site.clone(), backlog);
+                let connection = Connection::new(site.clone(), backlog, source_of(&stream));
                 strangers.push_back(Arc::downgrade(&connection));
                 if strangers.len() > max_strangers {
                     make_room(&mut strangers, max_strangers);

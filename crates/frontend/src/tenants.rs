@@ -76,8 +76,9 @@ impl Tenancies {
         let spare_bytes = strangers_bytes / 2;
         let pools = Pools {
             memory: Pool::new(api_bytes - strangers_bytes),
-            monitoring: Pool::new(spare_bytes / 2),
-            administration: Pool::new(spare_bytes / 4),
+            monitoring: Pool::new(spare_bytes / 8 * 3),
+            // The largest module must fit, even at the smallest budget.
+            administration: Pool::new(spare_bytes / 8 * 3),
             connections: Pool::new(max_connections() - max_strangers),
         };
         let apart = |tenant, bytes| {

@@ -284,6 +284,7 @@ fn sequencers_whose_copies_all_lack_a_revocation_run_nothing_until_they_have_rea
     let stolen = shop.token("stolen", "--role admin");
     let old_copy = fs::read(shop.site.path("shop/seq-0-0/tokens.json")).unwrap();
     shop.site.expect(0, "token revoke stolen");
+    let newest = shop.token("newest", "--role admin");
     assert!(shop.up.stop(Signal::INT));
     for node in &shop.cluster.nodes {
         fs::write(shop.site.path(&format!("shop/{}/tokens.json", node.name)), &old_copy).unwrap();
@@ -292,16 +293,21 @@ fn sequencers_whose_copies_all_lack_a_revocation_run_nothing_until_they_have_rea
     let start = |name| site.spawn(&format!("node --dir shop --name {name}"));
     shop.up = site.spawn("node --dir shop --name seq-0-0");
     let _sequencers = ["seq-0-1", "seq-0-2"].map(start);
-    // An unknown token is called so only once the copies have been compared.
-    eventually(|| shop.https("seq-0-0", "unknown", "GET /v1/status") == 401);
+    // Its own note says when it has compared its copy with the other sequencers'.
+    let status = format!("status --json --endpoint {}", shop.cluster.nodes[0].api);
+    let waits_for_catalog = |status: serde_json::Value| {
+        status["nodes"][0]["name"] == "seq-0-0"
+            && status["nodes"][0].to_string().contains("its tokens with the catalog's")
+    };
+    let output = || site.command(&status).output().unwrap().stdout;
+    eventually(|| serde_json::from_slice(&output()).is_ok_and(waits_for_catalog));
     assert_eq!(shop.https("seq-0-0", &stolen, "PUT /v1/keys/k"), 503);
-    let endpoint = &shop.cluster.nodes[0].api;
-    let status = site.json(0, &format!("status --endpoint {endpoint}")).to_string();
-    assert!(status.contains("its tokens with the catalog's"), "{status}");
+    assert_eq!(shop.https("seq-0-0", &newest, "PUT /v1/keys/k"), 503, "it is not called unknown");
 
     let _replicas = ["rep-0-0", "rep-0-1", "rep-0-2"].map(start);
     eventually(|| shop.https("seq-0-0", &stolen, "PUT /v1/keys/k") == 401);
     eventually(|| shop.https("seq-0-0", &shop.root, "GET /v1/keys/k") == 404);
+    assert_eq!(shop.https("seq-0-0", &newest, "GET /v1/keys/k"), 404);
 }
 
 #[test]
