@@ -80,6 +80,8 @@ struct Queue {
     ends_with_reader: bool,
     /// How many tasks have asked for more than an intention, as one that names a prefix does of a tag.
     whole_requests: u64,
+    /// How many of those have released it.
+    whole_releases: u32,
     /// Where it stands among the claims of the last task to claim it.
     claimed_at: usize,
 }
@@ -194,6 +196,7 @@ impl Locks {
         assert!(queue.held[mode as usize] > 0, "a lock is released in the mode that it is held in");
         queue.held[mode as usize] -= 1;
         queue.holders ^= holder.0;
+        queue.whole_releases = queue.whole_releases.wrapping_add(u32::from(mode >= Mode::Shared));
         queue.last_writer.take_if(|writer| *writer == holder);
         assert!(queue.holders == 0 || queue.held != [0; 4], "only its holder releases a lock");
         while let Some(&(task, mode)) = queue.waiting.front().filter(|next| queue.allows(next.1)) {
@@ -226,7 +229,7 @@ impl Locks {
         match self.queue_of((Kind::Tag, tag)) {
             None => Pin::Nothing,
             Some(queue) if queue.is_open_to(Mode::IntendExclusive) => Pin::SomeKeys,
-            Some(_) => Pin::Everything,
+            Some(queue) => Pin::Prefixes { finished: queue.whole_releases },
         }
     }
 
@@ -261,6 +264,7 @@ impl Locks {
             last_writer: None,
             ends_with_reader: false,
             whole_requests: 0,
+            whole_releases: 0,
             claimed_at: usize::MAX,
         });
         let lock = Lock(u32::try_from(at).expect("admission bounds the tasks"));

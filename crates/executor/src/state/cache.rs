@@ -14,7 +14,7 @@
 
 use std::{collections::BTreeMap, hash::BuildHasher, hint::black_box};
 
-use lockstep_model::{Blob, Counters, Event, HashKey, StateHash, blob, tag_of};
+use lockstep_model::{Blob, Counters, Event, HashKey, StateHash, blob, limits, tag_of};
 use slab::Slab;
 use smallvec::SmallVec;
 
@@ -37,7 +37,10 @@ pub struct CheckpointNumber(pub(super) u32);
 pub enum Pin {
     Nothing,
     SomeKeys,
-    Everything,
+    /// Some name a prefix, and so may need any row. The count changes whenever one of them finishes.
+    Prefixes {
+        finished: u32,
+    },
 }
 
 pub struct Cache {
@@ -68,6 +71,8 @@ struct Group {
     checkpoint_number: CheckpointNumber,
     /// The newest in which a key was deleted without a trace, relying on the tag being whole.
     forgot: CheckpointNumber,
+    /// The count of [`Pin::Prefixes`] when it was last shed in spite of that.
+    shed_after: u32,
     /// Used since eviction last passed.
     recent: bool,
 }
@@ -301,7 +306,7 @@ impl Cache {
                 counters.count(Event::Evicted);
             } else if group.outgrows(shed_above)
                 && group.forgot <= settled
-                && pin != Pin::Everything
+                && group.takes_turn_to_shed(pin, self.limit)
             {
                 // A tag that is always in use must not grow without bound.
                 self.bytes -= group.bytes();
@@ -349,6 +354,7 @@ impl Cache {
             covered: Coverage::default(),
             checkpoint_number: CheckpointNumber(0),
             forgot: CheckpointNumber(0),
+            shed_after: 0,
             recent: true,
         });
         self.index.insert(self.hasher.hash_one(tag), at as u32);
@@ -365,6 +371,14 @@ impl Group {
     #[inline]
     fn contents_bytes(&self) -> usize {
         self.rows.bytes() + self.covered.bytes()
+    }
+
+    /// Tasks with prefixes may follow each other for ever, so their tag must be shed too. That may undo
+    /// their loads. So it waits until the tag holds several tasks' rows, and one more task has finished.
+    fn takes_turn_to_shed(&mut self, pin: Pin, limit: usize) -> bool {
+        let Pin::Prefixes { finished } = pin else { return true };
+        self.outgrows((limit / 2).max(4 * limits::TXN_BYTES))
+            && std::mem::replace(&mut self.shed_after, finished) != finished
     }
 
     /// Whether it is worth emptying while still in use. Reads that find nothing grow it too.
@@ -420,6 +434,25 @@ mod tests {
         let mut cache = with_a_large_tag();
         cache.groups[0].tag.flip_bit(0);
         _ = cache.get(&order(0));
+    }
+
+    #[test]
+    fn a_tag_whose_prefixes_are_always_in_use_is_shed_but_only_once_for_each_task() {
+        let mut cache = Cache::new(LIMIT, 1);
+        finish_load(&mut cache, Load::Tag("shop".into()), Some("{shop}/a".into()));
+        let mut load_beside = |finished, numbers: std::ops::Range<u32>| {
+            for number in numbers {
+                let rows = vec![(order(number), vec![0; limits::VALUE_BYTES].into())];
+                let load = Load::Prefix { prefix: order(number), from: order(number) };
+                let started = cache.start_loads(1);
+                cache.fill(Loaded { load, rows, stopped_at: None }, started);
+                let pin = |_: &Blob| Pin::Prefixes { finished };
+                cache.evict(pin, |_| false, usize::MAX, &mut Counters::default());
+            }
+            cache.bytes() / limits::VALUE_BYTES
+        };
+        assert!((1..20).all(|task| load_beside(task, 30 * task..30 * task + 30) < 160));
+        assert!(load_beside(20, 1000..1400) > 250, "one task can load all that it needs");
     }
 
     /// A cache with room for everything, which has read only the start of the tag `shop`.
