@@ -323,6 +323,8 @@ pub struct StatusBroadcast {
     pub is_shut: bool,
     /// The size of its copy of its lane's log.
     pub log_bytes: u64,
+    /// The share for the log in the sender's own budget.
+    pub log_share_bytes: usize,
     /// For the partitions that its lane feeds.
     pub record_rooms: Vec<(PartitionId, RecordRoom)>,
     /// How many light requests the sender has had since its last broadcast.

@@ -14,7 +14,7 @@
 //!
 //! Invariant: every submission gets exactly one answer, and is pending in the gateway until then.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 use lockstep_model::{
     Epoch, Event, LaneId, LogTime, NodeId, PartitionId, Settings, Time, Topology, Zone,
@@ -69,12 +69,16 @@ pub struct Sequencer {
     has_new_standing: bool,
     /// By lane: the most of the log that its partitions are known to have released.
     releasable: Vec<Epoch>,
+    /// Each sequencer's share for the log, as last heard. All keep to the smallest, since one must hold
+    /// whatever its leader and its wards accept.
+    log_shares: BTreeMap<NodeId, usize>,
     /// When this sequencer had last assembled the newest epoch, or when it started.
     level_at: Time,
 }
 
 impl Sequencer {
     pub fn new(me: NodeId, topology: Topology, settings: Settings, boot: Boot, now: Time) -> Self {
+        let log_shares = BTreeMap::from([(me, settings.memory.log_bytes)]);
         let mut context = Context::new(me, topology, settings, boot.seed, now);
         context.provenance = boot.provenance;
         let mut lane = Lane::new(boot.lane_log, &mut context);
@@ -104,6 +108,7 @@ impl Sequencer {
             standing: Standing::default(),
             has_new_standing: false,
             releasable: vec![Epoch(0); topology.lanes.into()],
+            log_shares,
             level_at: now,
             context,
         }
@@ -468,6 +473,9 @@ impl Sequencer {
                 if broadcast.is_shut {
                     self.dispatcher.service.hear_of_shut_log(context);
                 }
+                self.log_shares.insert(from, broadcast.log_share_bytes);
+                context.settings.memory.log_bytes =
+                    self.log_shares.values().copied().min().expect("its own is known");
                 context.detours.hear(from, broadcast.cut_off, context.now);
                 let StatusBroadcast { health_issues, unheard, room_for_deposits, .. } = broadcast;
                 let view = LaneView { health_issues, unheard, room_for_deposits };
@@ -754,6 +762,7 @@ impl Sequencer {
             health_issues: self.health_issues.clone(),
             unheard: self.dispatcher.unheard().collect(),
             room_for_deposits: self.room_for_deposits(),
+            log_share_bytes: self.log_shares[&self.context.me],
             is_shut: self.dispatcher.service.is_shut(&self.context),
             log_bytes: self.lane.group.log().bytes() as u64,
             record_rooms: self.dispatcher.service.tell_record_rooms(&self.context),

@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use enum_map::EnumMap;
-use lockstep_model::{HashKey, Memory, Settings, Topology, Zone};
+use lockstep_model::{HashKey, LaneId, Memory, Settings, Topology, Zone};
 
 use crate::{Costs, Incident, MS, Micros, SECOND, dice::Dice, service, workload::Kind};
 
@@ -15,6 +15,8 @@ pub struct Scenario {
     pub settings: Settings,
     /// The zone, if any, whose replicas have a hundred times the others' share for records.
     pub roomy_zone: Option<Zone>,
+    /// The lane, if any, whose sequencers have a hundred times the others' share for the log.
+    pub roomy_lane: Option<LaneId>,
 
     pub costs: Costs,
     /// The longest one-way delay of a healthy link.
@@ -115,6 +117,7 @@ impl Scenario {
             topology,
             settings,
             roomy_zone: None,
+            roomy_lane: None,
             stale_loads,
             owes_service,
             costs: Costs::draw(dice),
@@ -173,6 +176,7 @@ impl Scenario {
                 ..Settings::default()
             },
             roomy_zone: None,
+            roomy_lane: None,
             owes_service: false,
             costs: Costs::REALISTIC,
             link_us: MS,

@@ -224,3 +224,14 @@ fn a_lane_that_is_cut_from_both_its_deputies_stops_no_partition() {
     demand_commits(&mut world, &writes, 2 * OUTAGE_US);
     world.settle();
 }
+
+/// The simulator fails a run in which a log, or a copy of one, passes the smaller share.
+#[test]
+fn a_lane_with_a_larger_budget_accepts_no_more_than_its_deputy_can_hold() {
+    let mut scenario = Scenario { roomy_lane: Some(LaneId(0)), ..scenario(2) };
+    scenario.settings.memory.log_bytes = LOG_BYTES;
+    let mut world = start(scenario);
+    kill(&mut world, &[NodeId::Replica(PartitionId(0), Zone(2))], FOR_GOOD_US);
+    demand_commits(&mut world, &[(lane(0)[0], &[0])], 2 * OUTAGE_US);
+    world.settle();
+}
