@@ -218,6 +218,24 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "the forged table is in force")]
+    fn known_issue_v11_a_checked_copy_does_not_take_a_forged_one() {
+        let mut copy = TableCopy::new(Table::default());
+        let claims = copy.take_claims();
+        copy.judge(claims, Table::default());
+        let forged = Table::default().with("forged", "hash", Rights::ADMIN, Weight::default());
+
+        let cluster = ClusterFile::local(Topology { partitions: 1, lanes: 1 }, 7000).unwrap();
+        let [me, peer] = [0, 1].map(|at| cluster.nodes[at].name);
+        let mut gossip = Gossip::new(me, cluster.topology(), cluster.protocol_tuning(me).gossip, 0);
+        gossip.hear(peer, Tokens::Newer(Some(forged.unwrap().encode())), &mut copy).unwrap();
+        assert!(
+            !copy.is_checked() || copy.table().tokens.is_empty(),
+            "the forged table is in force"
+        );
+    }
+
+    #[test]
     fn a_new_weight_reaches_the_grant_that_an_open_call_holds() {
         let [light, heavy] = [2, 200].map(|number: u8| Weight(number.try_into().unwrap()));
         let table = Table::default().with("checkout", "hash", Rights::ADMIN, light).unwrap();

@@ -1,0 +1,30 @@
+# V11. The other items: what did not show, and what is open
+
+## Tried, and did not show
+
+All with the smallest budget, of 512 MiB.
+
+| Item | Trial | Result | What bounds it |
+|---|---|---|---|
+| code that a stuck task holds | deploys of 1 MB beside trades that wait for a dead partition (`code_behind_stuck_task.py`) | 6 committed, and the rest were refused. Peak: 38 MiB | while a partition is down, each sequencer takes deploys of only a 64th of its share for the log |
+| a shared loan's rows, and its writes | 80 calls at once on one key, each of which borrows or writes 7 MB, at the price of a cheap call (`large_shared_loans.py`) | most were refused. Peak: 262 MiB, against 202 before the calls | a call that passes its allowance must pass the gates again at its true price |
+| one transaction's loans | 7 MB from each of seven partitions, in the same script | no higher peak | 8 MiB from each of up to 8 partitions, and 1 MiB from each of 64 or more |
+
+The last was not tried with 200 partitions, where the loans can take 200 MiB. The smallest budget leaves less than that outside its shares, so the README still names it.
+
+## Open: the descriptions of versions
+
+**How it shows.** After 12,323 switches of a procedure, beside 255 disabled ones, a replica took 527 MiB (`many_versions.py`). Only an administrator can do this. An ordinary version takes a few hundred bytes.
+
+**Cause.** A change has no idempotency record. A late copy is answered from the description of the version that it names, so all descriptions are kept, and each lists the disabled procedures.
+
+**Not fixed.** Three ways were weighed, and none was built. Forgetting old versions would answer a late copy of a committed change with a conflict, which is a wrong answer, unless such copies are first made to expire.
+A limit on versions would in the end refuse roll-backs and revocations, since a module cannot be deleted. Storing only what each version changes makes the growth fifty times slower, and does not bound it.
+
+## Open: a forged table of tokens
+
+A table that is written into a stopped node's folder, with a right checksum and a higher version, spreads by gossip until a sequencer next reads the catalog. That is within 2 s while a partition runs.
+`known_issue_v11_a_checked_copy_does_not_take_a_forged_one` shows it.
+
+Gossip could refuse copies that nobody has checked. But a revocation that only a restarted node knows of would then not spread while no partition runs. And whoever can write a replica's folder can as well
+forge the catalog in its checkpoint, or any row. Closing this needs a key that is kept off the disk, and signatures on what is stored.
