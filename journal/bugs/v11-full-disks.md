@@ -7,7 +7,7 @@
 **Fix.** After each checkpoint, and at its start, a replica asks its store how much room is left (`storage/src/space.rs`). That leaves out a margin, and what a compaction needs:
 the store's own size, up to 4 GiB or a twentieth of the disk. The replica deducts what it has written since, and reports when nothing is left.
 Gateways then refuse, as `disk_full`, whatever may write on that partition or leave a record there. Reads, repeats, updates that only delete, and changes to modules and tokens go on.
-The decision is admission's, so no outcome depends on a disk.
+A full replica also stops storing its archive for a sibling. The decision is admission's, so no outcome depends on a disk.
 
 One full disk refuses nothing while two others have room: that replica stops, as it did before, and the partition bears it. Otherwise one zone could stop all writes.
 
@@ -16,4 +16,4 @@ A first version took the tables' whole size for what a compaction writes, and re
 **Tests.** `sim/tests/full_disks.rs`, and one seed in fifty has full disks throughout its storm. `full_disks_go_on.py` fills real disks with eight callers, restarts the replicas, deletes the rows and writes again.
 
 **Cost.** A store of under 4 GiB can use only half of its disk. Space is not divided among tokens: one can still get every token's writes to a partition refused, until an administrator revokes it
-and deletes its rows. Procedures that would only delete are refused too, since that is not known beforehand. New room is noticed at the next checkpoint. Health reports have one more field.
+and deletes its rows. Procedures that would only delete are refused too, since that is not known beforehand. Overwrites count as growth until the next checkpoint, so a small store on a tight disk can be refused for a moment. New room is noticed at the next checkpoint. Health reports have one more field.

@@ -129,11 +129,14 @@ impl Archive {
         is_full
     }
 
-    /// Keeps the archive within its shares of memory and of the disk.
-    pub fn give_way(&mut self, context: &mut Context) {
+    /// Keeps the archive within its shares of memory and of the disk. On a full disk it keeps only what
+    /// need not be stored.
+    pub fn give_way(&mut self, is_disk_full: bool, context: &mut Context) {
         let memory = &context.settings.memory;
+        let max_bytes =
+            if is_disk_full { memory.archive_bytes / 2 } else { memory.archive_disk_bytes };
         while let Some(oldest) = self.sealed.front()
-            && (self.bytes > memory.archive_disk_bytes
+            && (self.bytes > max_bytes
                 || (self.is_storing && self.unstored_bytes > memory.archive_bytes))
         {
             context.counters.count(Event::ArchiveOverflowed);
