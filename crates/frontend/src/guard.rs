@@ -121,7 +121,12 @@ pub fn admit(
         (_, None) if token.is_none() => Err(Denial::unauthenticated(
             "this cluster is secure: set LOCKSTEP_TOKEN, or send `authorization: Bearer TOKEN`",
         )),
-        (_, None) => Err(doubt.map_or_else(|| Denial::unauthenticated(BAD_TOKEN), Denial::waiting)),
+        (_, None) => {
+            match doubt.filter(|_| !token.is_some_and(|it| keyring.has_seen_revoked(it))) {
+                Some(doubt) => Err(Denial::waiting(doubt)),
+                None => Err(Denial::unauthenticated(BAD_TOKEN)),
+            }
+        }
         (_, grant) => Ok(grant),
     }
 }

@@ -45,6 +45,8 @@ struct Held {
     copy: TableCopy<Table>,
     /// By hash. A comparison's timing could only tell of a hash, which opens nothing.
     grants: BTreeMap<String, Arc<Grant>>,
+    /// The hashes that the latest change of the copy has put out of force.
+    just_revoked: Vec<String>,
 }
 
 impl Keyring {
@@ -77,6 +79,12 @@ impl Keyring {
     pub fn find(&self, token: &[u8]) -> Option<Arc<Grant>> {
         let hash = table::hash(token);
         self.held.read().unwrap().grants.get(&hash).cloned()
+    }
+
+    /// Whether the token is known to be older than the copy. Any other that is not found may be newer.
+    pub fn has_seen_revoked(&self, token: &[u8]) -> bool {
+        let hash = table::hash(token);
+        self.held.read().unwrap().just_revoked.contains(&hash)
     }
 
     pub fn root_hash(&self) -> &str {
@@ -159,7 +167,8 @@ impl Keyring {
 
 impl Held {
     fn new(table: Table, root_hash: &str) -> Held {
-        let mut held = Held { copy: TableCopy::new(table), grants: BTreeMap::new() };
+        let mut held =
+            Held { copy: TableCopy::new(table), grants: BTreeMap::new(), just_revoked: Vec::new() };
         held.put_in_force(root_hash);
         held
     }
@@ -174,6 +183,7 @@ impl Held {
             self.grants.insert(hash.into(), grant);
         }
         before.values().for_each(|gone| gone.revoke());
+        self.just_revoked = before.into_keys().collect();
     }
 }
 
