@@ -414,6 +414,14 @@ impl World {
         has_flipped
     }
 
+    /// Changes a stored row along with its checksum and its witness. The story must not read it.
+    pub fn rot_row(&mut self, node: NodeId, key: &[u8]) {
+        assert!(self.can_damage(node), "damaging {node}'s disk is outside the promises");
+        let machine = self.machine_mut(node);
+        assert!(machine.state_disk.rot(key), "{node} has not stored that row");
+        (machine.rot, machine.damage) = (Some(Rot::Planted), Some(Damage::Hidden));
+    }
+
     /// Only a blind key rots along with its checksum, because such a value gives a wrong answer if it
     /// is read, and no promise covers that. One machine at most, so that a majority is right.
     fn rot(&mut self, node: NodeId, span_us: Micros) {

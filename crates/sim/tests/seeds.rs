@@ -7,6 +7,10 @@ use lockstep_sim::sweep;
 /// This may happen only after a rotten row has been lent, which each seed checks for itself. The
 /// seeds need not reach it.
 const ONLY_BY_ROT: &str = "copies_differed";
+/// A donor notices any damage but a row that has rotted along with its witness, and few seeds have
+/// such a row during a transfer. So `a_replica_rejects_the_state_of_a_donor…`, in `stories.rs`,
+/// demands this path, and what must follow from it.
+const BY_A_STORY: &str = "transfer_differed";
 
 #[test]
 fn hundreds_of_seeds_pass_and_reach_every_rare_path() {
@@ -18,7 +22,7 @@ fn hundreds_of_seeds_pass_and_reach_every_rare_path() {
     assert_eq!((sweep.passed, sweep.replayed), (400, 20));
 
     let counts = sweep.tally.sections().into_iter().flat_map(|(_, counts)| counts);
-    let missed: Vec<_> =
-        counts.filter(|&(name, count)| count == 0 && name != ONLY_BY_ROT).collect();
+    let owed = counts.filter(|(name, _)| ![ONLY_BY_ROT, BY_A_STORY].contains(name));
+    let missed: Vec<_> = owed.filter(|&(_, count)| count == 0).collect();
     assert_eq!(missed, [], "\n{}", sweep.tally);
 }

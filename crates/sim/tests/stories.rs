@@ -657,6 +657,33 @@ fn a_replica_fetches_state_from_siblings_that_keep_more_row_sets_than_fit_in_a_f
     world.settle();
 }
 
+/// The donor cannot know, and the world checks the recipient's hashes. The sound sibling is
+/// cut off at first, so that the rotten one's offer is taken.
+#[test]
+fn a_replica_rejects_the_state_of_a_donor_with_a_rotten_row_and_fetches_its_siblings() {
+    let [first, second, replica] = Zone::ALL.map(|zone| NodeId::Replica(PartitionId(0), zone));
+    for (rotten, sound) in [(first, second), (second, first)] {
+        let mut world = World::new(Scenario { request_gap_us: SECOND, ..Scenario::calm(1, SMALL) });
+        world.demand_serving();
+        let (via, key) = (NodeId::Sequencer(LaneId(0), Zone(0)), key_on(SMALL, 0));
+        world.kill(replica, 60 * SECOND);
+        assert!(committed(&ask(&mut world, via, put(&key, "kept"), 2 * SECOND)));
+        world.run_for(59 * SECOND);
+        world.rot_row(rotten, key.as_bytes());
+        world.cut(sound, replica, 3 * SECOND);
+        world.run_for(3 * SECOND);
+        world.demand_serving();
+        assert!(count(&world, replica, Event::TransferDiffered) > 0);
+        assert_eq!(count(&world, replica, Event::TransferFinished), 1);
+        world.demand("the donor has found out", |world| {
+            world.tally().seen[Seen::CorruptionFound] == 1
+        });
+        world.demand_serving();
+        assert_eq!(value_of(&mut world, via, &key), "kept");
+        world.settle();
+    }
+}
+
 #[test]
 fn a_replica_fetches_more_records_of_one_expiry_than_fit_in_a_frame() {
     let mut world = running_with_small_frames();
