@@ -225,7 +225,7 @@ fn a_lane_that_is_cut_from_both_its_deputies_stops_no_partition() {
     world.settle();
 }
 
-/// The simulator fails a run in which a log, or a copy of one, passes the smaller share.
+/// The simulator fails a run in which the deputy's copy passes the deputy's share.
 #[test]
 fn a_lane_with_a_larger_budget_accepts_no_more_than_its_deputy_can_hold() {
     let mut scenario = Scenario { roomy_lane: Some(LaneId(0)), ..scenario(2) };
