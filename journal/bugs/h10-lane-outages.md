@@ -8,11 +8,19 @@ A deputy that restarted during its ward's outage waited for the ward (`deputy_re
 **Fix.**
 
 - A deputy stands in whenever its ward has no leader that is level with the newest epoch. A member that is left passes on the replicas' reports, and the stand-in judges new watermarks from them.
-- So watermarks can have two writers, and each must still rest on the one before. An entry names the epoch in which it was judged, and is void if any other has come since.
+- So watermarks can have two writers, and each must still rest on the one before. An entry names the watermarks that it rests on and the epoch in which it was judged, and of those that rest on the same, only the first counts.
   The log is kept from that epoch on, so a sequencer that restarts reaches the same verdict. The former rule ignored a watermark that took something back. That is not enough for two judges:
   a sequencer that restarted between two rival entries would have taken the loser, and then only one replica might have had all that was dropped.
 - With three lanes or more, a lane has two deputies. Any two lanes may then be down, which is as many as the epoch log is sure to survive.
 - Once a ward has no leader, each member of a deputy writes its copy to a third log on its own disk (`wards_log.rs`), and reads it back when it starts.
+
+**Two holes in the first version.**
+
+- An entry was void if any other had come since it was judged, even a void one. Two writers whose entries took longer than their interval then voided each other for seconds on end, and up to
+  two thirds of all requests were refused (`the_logs_are_trimmed_while_two_distant_deputies_stand_in_at_once`). A loser now voids nothing that rests on the winner.
+  `sequencers_that_start_at_any_truncation_point_agree_on_the_watermarks` checks the rule on random logs.
+- A write to the third log could end between two rival entries for one index, and the next began at the following index. If the one left out was the committed one, a deputy that restarted
+  waited for its ward (`rivals_for_an_index_are_all_stored_however_small_the_writes`).
 
 **Tests.** The stories of `crates/sim/tests/lanes.rs`, and `of_two_watermarks_that_were_judged_together_no_restart_takes_the_second`. The simulator checks that a majority could replay from all watermarks taken together.
 
@@ -30,3 +38,5 @@ every lane kept every other's log, and lanes exist to avoid that. The other way 
 epoch covers it, which doubles or triples every sequencer's writes and puts a second sync in each tick. That was not tried.
 
 Each of the three has a `known_issue_h10` story.
+
+The slices that a stand-in assembles for a ward have no share of memory. The ward's own limits bound them, at one share of slices for each ward. No test has taken a sequencer past its budget with them.

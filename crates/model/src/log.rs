@@ -28,9 +28,11 @@ pub enum LaneEntry {
 /// The watermark of every partition that one lane feeds. The writer is that lane, or its deputy.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Watermarks {
-    /// The last epoch that the writer had assembled. The entry is void if the log has other watermarks
-    /// of these partitions between that epoch and the entry.
+    /// The last epoch that the writer had assembled.
     pub judged_in: Epoch,
+    /// The `judged_in` of the watermarks that were then in force. Of the entries that rest on the same
+    /// ones, only the first counts.
+    pub rests_on: Epoch,
     pub by_partition: Vec<(PartitionId, Watermark)>,
 }
 

@@ -65,7 +65,7 @@ impl WardsLog {
         let unled = deputies
             .iter()
             .filter(|it| context.routes.is_unled(it.ward, context.now, &tuning.status));
-        let mut parts = unled.flat_map(|deputy| {
+        let parts = unled.flat_map(|deputy| {
             let last = assembled[deputy.ward.index()].entry.index;
             deputy
                 .unstored()
@@ -73,9 +73,13 @@ impl WardsLog {
                 .map(|part| (deputy.ward, part))
         });
         let (mut entries, mut bytes) = (Vec::new(), 0);
-        while bytes < tuning.dispatch.copy_forward_entry_bytes
-            && let Some(part) = parts.next()
-        {
+        // The next write begins at the next index, so rivals for one index must go in the same.
+        let mut place = None;
+        for part in parts {
+            let is_rival = place.replace((part.0, part.1.id.index)) == place;
+            if bytes >= tuning.dispatch.copy_forward_entry_bytes && !is_rival {
+                break;
+            }
             let index = self.base + (self.held.len() + entries.len()) as u64 + 1;
             let data = codec::encode(&part);
             bytes += data.len();
@@ -92,5 +96,41 @@ impl WardsLog {
         if let Some(deputy) = deputies.iter_mut().find(|deputy| deputy.ward == ward) {
             deputy.keep_stored(part);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use lockstep_model::{Digest, NodeId, Settings, Time, Topology, Zone};
+
+    use super::*;
+
+    /// A leader that was deposed has passed on entries that were never committed.
+    #[test]
+    fn rivals_for_an_index_are_all_stored_however_small_the_writes() {
+        let (me, topology) =
+            (NodeId::Sequencer(LaneId(1), Zone(0)), Topology { partitions: 2, lanes: 2 });
+        let context = &mut Context::new(me, topology, Settings::default(), 1, Time::default());
+        context.now = context.now + Duration::from_secs(10);
+        context.tuning.sequencer.dispatch.copy_forward_entry_bytes = 1;
+        let ids = [(1, 1), (2, 1), (2, 2), (3, 2)].map(|(index, term)| EntryId {
+            index,
+            term,
+            hash: Digest::of(&[&[index as u8, term as u8]]),
+        });
+        let mut deputies = [Deputy::new(LaneId(0))];
+        deputies[0].keep(&ids.map(|id| Part { id, previous: Digest::default(), content: None }), 0);
+
+        let mut log = WardsLog::new(StoredLog::default(), &mut deputies);
+        for _ in ids {
+            log.poll(&[Cut { entry: ids[3], leader: Zone(0) }], &mut deputies, context);
+            context.unsynced.clear();
+        }
+        let entries = context.effects.writes.drain(..).flat_map(|write| write.entries).collect();
+        let mut restarted = [Deputy::new(LaneId(0))];
+        WardsLog::new(StoredLog { entries, ..StoredLog::default() }, &mut restarted);
+        assert_eq!(restarted[0].entries_from(1).count(), ids.len());
     }
 }

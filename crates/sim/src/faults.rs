@@ -119,6 +119,12 @@ impl World {
         }
     }
 
+    /// Ends one node's outage early.
+    pub fn revive(&mut self, node: NodeId) {
+        self.machine_mut(node).down_until = 0;
+        self.start(node);
+    }
+
     /// Copies a node's disks as they are now.
     pub fn back_up(&self, node: NodeId) -> Backup {
         let machine = self.machine(node);

@@ -110,6 +110,23 @@ fn the_logs_are_trimmed_while_any_two_lanes_are_down() {
     }
 }
 
+/// Neither hears the other, and each one's watermarks are on their way for longer than their interval.
+#[test]
+fn the_logs_are_trimmed_while_two_distant_deputies_stand_in_at_once() {
+    let mut scenario = Scenario { distance_us: 30 * MS, ..scenario(4) };
+    scenario.settings.round_trip = Duration::from_millis(40);
+    scenario.settings.memory.log_bytes = LOG_BYTES / 2;
+    scenario.settings.checkpoint_interval = Duration::from_secs(1);
+    let mut world = start(scenario);
+    world.run_for(3 * SECOND);
+    kill(&mut world, &lane(1)[..2], FOR_GOOD_US);
+    cut(&mut world, &lane(2), &lane(3));
+    let writes = [(lane(0)[0], &[0][..]), (lane(0)[0], &[1])];
+    send(&mut world, &writes, 3 * SECOND);
+    demand_commits(&mut world, &writes, OUTAGE_US);
+    world.settle();
+}
+
 /// Nothing has been trimmed yet, so every sequencer that restarts needs all of the dead lane's entries.
 fn restart_while_lane_0_is_down(lanes: u16, restarted: &[NodeId], after_us: Micros) {
     let mut world = start(scenario(lanes));
@@ -141,6 +158,12 @@ fn the_other_lanes_serve_again_if_they_all_restart_while_one_is_down() {
 #[should_panic = "PartitionUnavailable"]
 fn known_issue_h10_the_other_lanes_serve_again_if_all_stop_at_once_and_one_stays_down() {
     restart_while_lane_0_is_down(3, &[lane(1), lane(2)].concat(), 0);
+}
+
+#[test]
+#[should_panic = "PartitionUnavailable"]
+fn known_issue_h10_the_only_other_lane_serves_again_if_it_restarts_just_after_the_first_stops() {
+    restart_while_lane_0_is_down(2, &lane(1), 100 * MS);
 }
 
 #[test]

@@ -424,6 +424,27 @@ fn light_loans_to_many_hosts_stay_within_the_sent_logs_share() {
     lend_to_many_hosts(40_000, 100_000);
 }
 
+/// Lane 3 alone gets its majority back. It must then stand in for two wards, with no epoch to go by.
+#[test]
+fn service_returns_after_idle_epochs_have_stopped_though_two_lanes_stay_down() {
+    for restarts_replicas in [false, true] {
+        let mut world = with_epochs_that_cannot_be_trimmed();
+        world.run_for(40 * SECOND);
+        let head = world.head();
+        if restarts_replicas {
+            world.kill(VICTIM, FOR_GOOD_US);
+            let others = Zone::ALL.map(|zone| NodeId::Replica(PartitionId(0), zone));
+            others.into_iter().filter(|&it| it != VICTIM).for_each(|it| world.kill(it, SECOND));
+        }
+        world.run_for(5 * SECOND);
+        assert!(world.head().0 < head.0 + 10, "idle epochs have not stopped");
+        [0, 1].into_iter().for_each(|it| world.revive(NodeId::Sequencer(LaneId(3), Zone(it))));
+        world.run_for(5 * SECOND);
+        serve_through_outage(&mut world, &[VIA], writes_to(0));
+        world.settle();
+    }
+}
+
 /// The world holds the lender to its share, and to one row set more.
 fn lend_to_many_hosts(loan_bytes: usize, share_bytes: usize) {
     const HOSTS: u16 = 24;

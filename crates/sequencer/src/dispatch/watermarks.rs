@@ -10,7 +10,7 @@
 //!
 //! That holds only if each watermark is judged against the one before. Sequencers that judged apart
 //! could each rely on a different pair of replicas. So watermarks go through the log, and take
-//! effect with their epoch, unless another has come since they were judged.
+//! effect with their epoch, unless another has done so since they were judged.
 
 use std::collections::VecDeque;
 
