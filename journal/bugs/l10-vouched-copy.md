@@ -23,6 +23,17 @@ The search still demands a loss without enrolment, and another without the secon
 **Cost.** Recovery through the peers takes one more round trip and two more syncs. On an operator's word a sequencer needs a majority with its data to run, and waits 1.5 s for a silent peer, where it voted at once.
 A backup from before its node last enrolled cannot use the note, and needs its peers. Logs, notes and messages of consensus have a new format.
 
+## A copy under the same note
+
+A copy that took over with no reboot did not enrol, because the note proves that it holds all that was promised. Its original could then vote on an operator's word, though both peers had known the copy:
+`trusted_original_same_note.py` found 2 payments of 21.
+
+Enrolling there would make a restarted majority wait for its dead member. To raise the enrolment without the peers would let a folder that nobody hears outrank one that has enrolled. So the roster has a second number for each
+member, which counts its *resumptions* under the note. A folder that is behind in either number is outdated. The note gets the count first, then the disk, then the peers.
+
+The tests are the story `a_copy_that_takes_over_under_the_same_note_outdates_its_original`, and the search `a_copy_that_takes_over_under_the_same_guard_outdates_its_original`, which demands a loss without the count.
+Seeds draw the swap too. It costs five numbers in each message of consensus, and one sync on each member after a restart. A backup from before its node's last restart now needs `--adopt-log` beside `--trust-disk`.
+
 ## What no protocol can fix
 
 Take sequencers A, B and C, and two histories:
@@ -34,7 +45,7 @@ The word exists so that the copy and C can serve without B. The disks and notes 
 their machines have not rebooted, and otherwise on the same word. So they serve in the second, without the trade. A peer that was away must therefore hear of the enrolment, or the operator must discard the original.
 `trusted_copy_unseen.py` is the expected failure, and the search `an_original_must_be_discarded_if_its_copy_has_enrolled_without_a_peer` finds the same loss.
 
-A copy that takes over under the same note does not enrol either, because the note proves that it holds all that was promised. Its original is from then on a backup like any other, and only an
-operator's word lets it vote. Enrolling at every restart would narrow that to snapshots of a running node. It was not tried: it would put the note of a restarted majority at risk for the length of a recovery.
+The same goes for a copy that takes over under the note while B is away. A restarted majority must serve without B, so the disks and notes of A and B are again the same in both histories,
+once A's machine has rebooted.
 
 Replicas need no such rule. They do not vote, and any stored checkpoint is a true state of the one log, from which a replica replays or fetches.

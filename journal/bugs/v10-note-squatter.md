@@ -13,3 +13,4 @@ Only an operator's word could let it enrol without some of them, so it takes non
 **Test.** The two scripts, which need two users, and `a_note_that_another_user_could_only_mark_as_void_does_not_count_for_its_owner`.
 
 **Cost.** A local user can deprive a sequencer of its note, so that a restart needs recovery peers, as it does after a reboot. If `/dev/shm` is full too, an operator must remove that user's file before vouching for the node.
+`disks_never_restored` still applies: it vouches for any disk that a stale note could.

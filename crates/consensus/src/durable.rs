@@ -36,8 +36,9 @@ pub struct DurableRaft {
     pub unsynced_bytes: usize,
     /// The [`Log::rank`] of what is durable.
     pub synced_last: Rank,
-    /// The term that is durable.
+    /// The term that is durable, and the member's count of [resumptions](crate::trust).
     synced_term: u64,
+    synced_resumptions: u32,
     /// The commit index at the end of the last flush.
     committed: u64,
     /// The lowest index that has been written since the owner last asked.
@@ -50,8 +51,9 @@ pub struct DurableRaft {
 struct Unsynced {
     since: Time,
     bytes: usize,
-    /// The term, and the end of the log, that are durable once this write is.
+    /// What is durable once this write is.
     term: u64,
+    resumptions: u32,
     last: Rank,
     /// The last of Raft's batches that is durable once this write is.
     batch: Option<u64>,
@@ -71,6 +73,7 @@ impl DurableRaft {
         let synced_last = node.store().rank();
         DurableRaft {
             synced_term: node.store().vote.term,
+            synced_resumptions: node.store().vote.roster.resumptions[member_index],
             committed: node.raft.raft_log.committed,
             nonces: vec![0; members.len()],
             id,
@@ -170,6 +173,7 @@ impl DurableRaft {
     pub fn synced(&mut self, env: &mut impl Environment) {
         let write = self.unsynced.pop_front().expect("a write was outstanding");
         (self.synced_term, self.synced_last) = (write.term, write.last);
+        self.synced_resumptions = write.resumptions;
         self.unsynced_bytes -= write.bytes;
         if let Some(batch) = write.batch {
             self.node.on_persist_ready(batch);
@@ -243,8 +247,10 @@ impl DurableRaft {
             self.node.report_snapshot(member, SnapshotStatus::Finish);
         }
         let to = self.members[member as usize - 1];
-        // A follower with a slow disk is still alive, and its leader should know.
-        if at_once || message.kind == RaftKind::HeartbeatResponse {
+        // A follower with a slow disk is still alive, and its leader should know. But if the leader
+        // heard of a resumption that the disk then lost, a good log would pass for an outdated one.
+        let has_resumed = self.synced_resumptions == self.resumptions();
+        if at_once || (message.kind == RaftKind::HeartbeatResponse && has_resumed) {
             self.send(to, Consensus::Raft(message), env);
         } else {
             self.send_when_synced(to, Consensus::Raft(message), env);
@@ -261,10 +267,15 @@ impl DurableRaft {
             bytes,
             term,
             last,
+            resumptions: self.resumptions(),
             batch: None,
             held: Vec::new(),
         });
         env.write(write);
+    }
+
+    fn resumptions(&self) -> u32 {
+        self.node.store().vote.roster.resumptions[self.node.raft.id as usize - 1]
     }
 
     fn empty_write(&self) -> LogWrite {

@@ -37,6 +37,11 @@
 //! A member enrols only when it is about to get a bound. So a majority that starts on empty folders
 //! outdates nothing, and serves again once the real folders are back.
 //!
+//! A start that the guard does prove may still be on a copy of the folder, made while the node was
+//! stopped. It cannot wait for its peers, so it only counts a *resumption* in its roster, and the
+//! original is outdated to all who have heard from the copy since. That count is apart from the
+//! enrolment, since a folder that nobody hears must not come to outrank one that has enrolled.
+//!
 //! # What an operator's word is worth
 //!
 //! `disks_never_restored`, `lockstep recover` and `--trust-disk` each answer the last question,
@@ -89,13 +94,13 @@ pub fn hearing(me: usize, vote: Vote, heard: Roster) -> Vote {
 
 /// Raises the member's own enrolment, for its peers to store.
 pub fn enrolling(me: usize, mut vote: Vote) -> Vote {
-    vote.roster.0[me] += 1;
+    vote.roster.enrolments[me] += 1;
     vote
 }
 
 /// The marks of a log whose member has a bound, and is about to take part in the group.
 pub fn enrolled(me: usize, vote: Vote) -> Vote {
-    Vote { enrolled_as: vote.roster.0[me], ..vote }
+    Vote { enrolled_as: vote.roster.enrolments[me], ..vote }
 }
 
 impl Provenance {
@@ -133,8 +138,10 @@ impl Provenance {
         }
         // A guard speaks for one enrolment, and only to a log that took part under it.
         let guard = guard.filter(|guard| {
-            guard.roster.0[me] == vote.enrolled_as && vote.roster.0[me] == vote.enrolled_as
+            guard.roster.enrolments[me] == vote.enrolled_as
+                && vote.roster.enrolments[me] == vote.enrolled_as
         });
+        vote.roster.resumptions[me] += u32::from(guard.is_some());
         let is_old_copy = |guard: Promise| guard.durable.is_none_or(|durable| last < durable);
         let proved_old = self.is_intact(vote) && guard.is_some_and(is_old_copy);
         if proved_old {

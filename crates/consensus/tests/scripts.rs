@@ -20,7 +20,8 @@
 //!
 //! Messages and syncs take no time. The output leaves out heartbeats, and any message that repeats
 //! an earlier one of the same command. An entry is shown as `index@term`, and a term of a later
-//! generation as `generation.count`. A roster has each member's enrolment.
+//! generation as `generation.count`. A roster has each member's enrolment, and their
+//! resumptions are summed.
 //! A command in parentheses prints nothing.
 //!
 //! After a deliberate change, run the tests with `UPDATE_GOLDENFILES=1` and read the difference.
@@ -232,6 +233,7 @@ impl Runner for World {
                 }
             }
             ("release", Some(member)) => {
+                self.machines.iter_mut().for_each(|it| it.is_delayed = false);
                 for (from, to, message) in std::mem::take(&mut self.delayed) {
                     if to == member {
                         self.send(from, to, message);
@@ -316,10 +318,14 @@ fn describe_write(write: &LogWrite, mine: Incarnation) -> String {
             Some(number) if number == mine.number => "true".into(),
             Some(number) => format!("for incarnation {number}"),
         };
-        let enrolled = vote.roster.0.iter().filter(|&&it| it != 0);
+        let enrolled = vote.roster.enrolments.iter().filter(|&&it| it != 0);
         let roster: Vec<_> = enrolled.map(u64::to_string).collect();
         let (term, roster) = (term(vote.term), roster.join(" "));
-        format!("term={term} vote={choice} intact={intact} roster=[{roster}]")
+        let resumptions = match vote.roster.resumptions.iter().sum() {
+            0 => String::new(),
+            sum @ 1u32.. => format!(" resumptions={sum}"),
+        };
+        format!("term={term} vote={choice} intact={intact} roster=[{roster}]{resumptions}")
     });
     let appended = (!write.entries.is_empty()).then(|| entries(&write.entries));
     vote.into_iter().chain(appended).collect::<Vec<_>>().join(" ")
@@ -416,4 +422,9 @@ fn late_append() {
 #[test]
 fn late_append_after_restart() {
     run_script("late_append_after_restart");
+}
+
+#[test]
+fn late_append_after_probe() {
+    run_script("late_append_after_probe");
 }

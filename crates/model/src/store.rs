@@ -88,21 +88,29 @@ pub struct Entry {
 /// shows that it only goes on with its last run. `lockstep_consensus` explains it, in `trust.rs`.
 pub type Enrolment = u64;
 
-/// By member index: the latest enrolment that is known of each member of a Raft group.
+/// By member index: the latest that is known of each member of a Raft group.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Roster(pub [Enrolment; Roster::MAX_MEMBERS]);
+pub struct Roster {
+    pub enrolments: [Enrolment; Roster::MAX_MEMBERS],
+    /// How often the member has gone on with its last run, and so started without enrolling.
+    pub resumptions: [u32; Roster::MAX_MEMBERS],
+}
 
 impl Roster {
     pub const MAX_MEMBERS: usize = 5;
 
     /// All that either roster knows.
     pub fn merged(self, other: Roster) -> Roster {
-        Roster(std::array::from_fn(|member| self.0[member].max(other.0[member])))
+        Roster {
+            enrolments: std::array::from_fn(|it| self.enrolments[it].max(other.enrolments[it])),
+            resumptions: std::array::from_fn(|it| self.resumptions[it].max(other.resumptions[it])),
+        }
     }
 
-    /// Whether `other` knows of a later enrolment of this member.
+    /// Whether `other` knows of a later start of this member.
     pub fn is_behind(&self, other: &Roster, member: usize) -> bool {
-        self.0[member] < other.0[member]
+        self.enrolments[member] < other.enrolments[member]
+            || self.resumptions[member] < other.resumptions[member]
     }
 }
 
@@ -118,8 +126,8 @@ pub struct Vote {
     pub roster: Roster,
     /// The enrolment under which this log last took part in the group.
     pub enrolled_as: Enrolment,
-    /// Whether others have known of a later enrolment of the member than this log did, since it last
-    /// caught up. A member stores its enrolment before its peers do, so the name has run elsewhere.
+    /// Whether others have known of a later start of the member than this log did, since it last
+    /// caught up. A member stores each start before its peers do, so the name has run elsewhere.
     pub is_outdated: bool,
 }
 

@@ -188,7 +188,10 @@ mod tests {
         lane: Some(Promise {
             bound: RecoveryBound { term: 7, floor: (6, 1000) },
             durable: Some((6, 1000)),
-            roster: Roster([2; Roster::MAX_MEMBERS]),
+            roster: Roster {
+                enrolments: [2; Roster::MAX_MEMBERS],
+                resumptions: [3; Roster::MAX_MEMBERS],
+            },
         }),
         epochs: None,
     };
@@ -233,7 +236,7 @@ mod tests {
         let replacement = Replacement { incarnation: Default::default(), node: nodes().remove(0) };
         let promises = Promises { epochs: PROMISED.lane, ..PROMISED };
         let note = Note { writer: String::new(), replacements: vec![replacement], promises };
-        lockstep_model::assert_formats!((11, "ccdd09cabfc93771"), [lockstep_model::NodeId], note);
+        lockstep_model::assert_formats!((11, "2d36113fbbe76a91"), [lockstep_model::NodeId], note);
     }
 
     #[test]

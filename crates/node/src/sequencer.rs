@@ -89,11 +89,12 @@ pub fn run(node: &mut Node, founding: Founding, provenance: Provenance) -> Resul
         }
         deadline = core.poll(now, &mut effects)?;
         written += effects.writes.len() as u64;
-        // The disk is the slowest, so it starts first.
-        log.write(&mut effects.writes);
+        // The note counts a resumption before the disk does, so that no two folders get the same.
         if let Some(rollback_guard) = &mut rollback_guard {
             rollback_guard.keep(core.promised())?;
         }
+        // The disk is slower than the network, so it starts first.
+        log.write(&mut effects.writes);
         for (submission_id, times) in effects.stage_times.drain(..) {
             vitals.sampled(times, waiters.waited(submission_id));
         }

@@ -300,7 +300,11 @@ impl World {
             Incident::ReplaceAndReturn => {
                 if self.dice.percent(50) {
                     let copies_folder = self.dice.percent(50);
-                    self.move_away(node, copies_folder);
+                    if copies_folder && self.dice.percent(30) {
+                        self.swap_for_copy(node);
+                    } else {
+                        self.move_away(node, copies_folder);
+                    }
                     if copies_folder && self.dice.percent(50) {
                         self.meddle(node);
                     }

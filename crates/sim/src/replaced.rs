@@ -45,7 +45,8 @@ pub struct Vacated {
     replacements: Vec<(NodeId, Incarnation)>,
     /// Whether the folder held all that the name had acknowledged.
     was_whole: bool,
-    /// Whether the name may have rejoined from its next folder on an operator's word.
+    /// Whether the name may have rejoined from its next folder without a peer: on an operator's word,
+    /// or on its note's.
     pub(crate) was_vouched_for: bool,
 }
 
@@ -133,6 +134,17 @@ impl World {
         self.machine_mut(node).seems_current = is_current;
     }
 
+    /// Kills a node, and starts it on a copy of its folder, on the same machine and with no reboot.
+    pub fn swap_for_copy(&mut self, node: NodeId) {
+        self.kill(node, MS);
+        let promised = self.machine(node).promised;
+        self.move_away(node, true);
+        let machine = self.machine_mut(node);
+        machine.promised = promised;
+        let vacated = machine.vacated.as_mut().expect("it has just moved");
+        (vacated.promised, vacated.was_vouched_for) = (Promises::default(), true);
+    }
+
     /// As [`World::move_away`], to a machine that has this folder.
     pub fn move_away_to(&mut self, node: NodeId, folder: Backup) {
         self.kill(node, MS);
@@ -166,7 +178,7 @@ impl World {
     /// The sequencer's own enrolment in its lane, as its disk has it.
     pub fn enrolment(&self, node: NodeId) -> u64 {
         let roster = self.machine(node).log_disk.durable.log(LogId::Lane).vote.roster;
-        roster.0[node.zone().index()]
+        roster.enrolments[node.zone().index()]
     }
 
     /// Undoes [`World::move_away`]. The first machine has not rebooted, and still has its note.

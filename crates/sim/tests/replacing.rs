@@ -208,6 +208,17 @@ fn a_copy_outdates_its_original_even_where_disks_are_never_restored() {
     demand_bob(world, moving);
 }
 
+#[test]
+fn a_copy_that_takes_over_under_the_same_note_outdates_its_original() {
+    let (mut world, [_, moving]) =
+        leave_and_return(Scenario::calm(1, TOPOLOGY), |world, moving| {
+            world.swap_for_copy(moving);
+            world.run_for(SECOND);
+        });
+    world.trust_disk(moving);
+    demand_bob(world, moving);
+}
+
 /// The original reboots, and stops again at each step of its rejoining, before it has told anyone.
 #[test]
 fn a_backup_outdates_an_original_that_stopped_while_it_enrolled() {

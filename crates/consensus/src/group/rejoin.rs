@@ -189,15 +189,13 @@ impl Group {
     /// so its bound says nothing of what the name has promised. It starts again as after a reboot.
     fn withdraw(&mut self, env: &mut impl Environment) {
         if self.status != Status::Recovering {
-            let (log, enrolment) = (self.raft.id, self.log().vote.roster.0[self.member_index]);
+            let (log, enrolment) =
+                (self.raft.id, self.log().vote.roster.enrolments[self.member_index]);
             // A member that was catching up may itself have asked for the fence.
             if enrolment == first_term_of(generation_of(enrolment)) {
                 tracing::info!(?log, "the epoch log has granted its name a fence");
             } else {
-                tracing::warn!(
-                    ?log,
-                    "its name has enrolled on another folder, so it recovers again"
-                );
+                tracing::warn!(?log, "its name has run on another folder, so it recovers again");
             }
             env.counters().count(Event::FoundOutdated);
             let term = self.term();
@@ -237,8 +235,8 @@ impl Group {
         floor: Option<Rank>,
         env: &mut impl Environment,
     ) {
-        let mut roster = Roster::default();
-        for (enrolment, &generation) in roster.0.iter_mut().zip(enrolled_in) {
+        let mut roster = Roster { enrolments: Default::default(), ..self.log().vote.roster };
+        for (enrolment, &generation) in roster.enrolments.iter_mut().zip(enrolled_in) {
             *enrolment = first_term_of(generation);
         }
         self.hear_roster(roster, env);

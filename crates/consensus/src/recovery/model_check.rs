@@ -105,15 +105,18 @@ impl Log {
     }
 }
 
-/// A [`Roster`] with one byte for each number.
+/// A [`Roster`] with one byte for each member: three bits of resumptions and five of enrolment.
 type SmallRoster = [u8; MAX_MEMBERS];
 
 fn real_roster(roster: SmallRoster) -> Roster {
-    Roster(roster.map(u64::from))
+    Roster {
+        enrolments: roster.map(|it| u64::from(it & 31)),
+        resumptions: roster.map(|it| u32::from(it >> 5)),
+    }
 }
 
 fn small_roster(roster: Roster) -> SmallRoster {
-    roster.0.map(|it| it as u8)
+    std::array::from_fn(|it| (roster.resumptions[it] as u8) << 5 | roster.enrolments[it] as u8)
 }
 
 fn merged(one: SmallRoster, other: SmallRoster) -> SmallRoster {
@@ -138,7 +141,7 @@ struct Disk {
     /// knows this.
     is_passed_over: bool,
     /// Whether the run that last wrote this disk has gone on with another, under its rollback guard.
-    /// This one is then a backup of that one, and the operator does not vouch for it.
+    /// The operator does not vouch for this one until every peer has heard from that one.
     is_backup: bool,
 }
 
@@ -250,6 +253,8 @@ struct Budget {
     moves: u8,
     /// Whether a name may move to a copy of its folder.
     moves_to_copies: bool,
+    /// Whether a copy may take the folder's place, under the same rollback guard.
+    copies_in_place: bool,
     /// Uses of `lockstep recover`, `--trust-disk` and `--adopt-log`. Like the setting, the first two
     /// are safe only in a search without old disks.
     recovers: u8,
@@ -308,6 +313,10 @@ enum Step {
     },
     /// `lockstep recover`, which cannot reach the member that takes this step.
     RecoverTheOthers,
+    /// Any message, for the sake of its roster.
+    Tell {
+        peer: u8,
+    },
     Probe {
         peer: u8,
     },
@@ -329,6 +338,7 @@ enum FoundDisk {
     MovedToEmpty,
     MovedToCopy,
     MovedBack(usize),
+    CopiedInPlace,
     /// A former folder under the present machine's rollback guard, as when a volume mounts again.
     RemountedFormer(usize),
 }
@@ -362,6 +372,8 @@ enum Without {
     Enrolment,
     /// A member raises its enrolment only once.
     SecondRaise,
+    /// A member that goes on with its last run does not count that.
+    Resumptions,
     /// An operator keeps a folder although its name has enrolled elsewhere without a peer.
     Discarding,
 }
@@ -545,7 +557,7 @@ impl Search {
         use FoundDisk::*;
         let (member, left) = (&mut state.members[usize::from(id)], &mut state.left);
         // A guard stays with its machine, where the next process overwrites it.
-        let leaves_guard = left.moves > 0 && !matches!(found, RemountedFormer(_));
+        let leaves_guard = left.moves > 0 && !matches!(found, RemountedFormer(_) | CopiedInPlace);
         let abandoned = (member.disk, Search::promised(member).filter(|_| leaves_guard));
         let mut guard = Search::promised(member);
         let (count, disk) = match found {
@@ -556,7 +568,7 @@ impl Search {
             ReplacedInPlace => (&mut left.replacements, member.disk),
             ReplacedByFormer(at) => (&mut left.replacements, member.former.remove(at).0),
             MovedToEmpty => (&mut left.moves, Disk::default()),
-            MovedToCopy => (&mut left.moves, member.disk),
+            MovedToCopy | CopiedInPlace => (&mut left.moves, member.disk),
             MovedBack(at) => {
                 let disk;
                 (disk, guard) = member.former.remove(at);
@@ -615,7 +627,10 @@ impl Search {
         }
         member.status = Status::Recovering;
         let (vote, last) = (member.disk.marks(), member.disk.log.rank());
-        let verdict = self.provenance(member).judge(id.into(), vote, last, guard);
+        let mut verdict = self.provenance(member).judge(id.into(), vote, last, guard);
+        if self.without == Some(Without::Resumptions) {
+            verdict.vote.roster.resumptions = vote.roster.resumptions;
+        }
         member.disk.mark(verdict.vote);
         if let Some(bound) = verdict.vouched {
             member.vouch(bound);
@@ -730,6 +745,9 @@ impl Search {
         }
         if left.moves > 1 && left.moves_to_copies {
             restart(FoundDisk::MovedToCopy, member.disk, &[false]);
+        }
+        if left.moves > 1 && left.copies_in_place {
+            restart(FoundDisk::CopiedInPlace, member.disk, &[true]);
         }
         for (at, &(folder, _)) in member.former.iter().enumerate().filter(|_| left.moves > 0) {
             if !self.is_discarded(state, id, folder) {
@@ -863,6 +881,9 @@ impl Search {
             }
         }
 
+        if state.members[usize::from(id)].former.iter().any(|(folder, _)| folder.is_backup) {
+            (0..self.members).filter(|&peer| peer != id).for_each(|peer| add(Step::Tell { peer }));
+        }
         self.restarts_of(state, id, &mut add);
         if left.recovers > 0 {
             add(Step::RecoverTheOthers);
@@ -977,6 +998,7 @@ impl Model for Search {
                 self.start(&mut state, id, guard, flag);
             }
             Step::RecoverTheOthers => self.recover(&mut state, id)?,
+            Step::Tell { peer } => _ = self.hear(&mut state, peer, id, disk.roster),
             Step::Probe { peer } => self.probe(&mut state, id, peer),
             Step::TimeOutRound { may_fence } => {
                 state.left.fences -= u8::from(may_fence);
@@ -1010,6 +1032,11 @@ impl Model for Search {
         for id in 0..self.members {
             if state.member(id).flag.is_some() && !state.can_overtake(id) {
                 state.member(id).flag = None;
+            }
+            let Member { disk, status, .. } = *state.member(id);
+            let has_heard = |peer: &Member| !is_behind(peer.disk.roster, disk.roster, id);
+            if status != Status::Recovering && state.members.iter().all(has_heard) {
+                state.member(id).former.iter_mut().for_each(|(folder, _)| folder.is_backup = false);
             }
         }
         state.leaderships.sort_unstable();
@@ -1057,6 +1084,7 @@ const OLD_DISK: Budget = Budget {
     replacements: 0,
     moves: 0,
     moves_to_copies: false,
+    copies_in_place: false,
     recovers: 0,
     trusts: 0,
     adoptions: 0,
@@ -1186,6 +1214,19 @@ fn a_copy_that_runs_on_an_operators_word_outdates_its_original() {
     ] {
         assert_safe(3, budget);
         assert_broken(3, budget, Without::Enrolment, NOTHING_LOST);
+    }
+}
+
+#[test]
+fn a_copy_that_takes_over_under_the_same_guard_outdates_its_original() {
+    let copies = Budget { copies_in_place: true, ..TWO_MOVES };
+    for budget in [
+        Budget { trusts: 1, ..copies },
+        Budget { recovers: 1, ..copies },
+        Budget { disks_never_restored: true, ..copies },
+    ] {
+        assert_safe(3, budget);
+        assert_broken(3, budget, Without::Resumptions, NOTHING_LOST);
     }
 }
 
