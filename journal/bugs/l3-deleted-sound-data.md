@@ -33,3 +33,6 @@ held both, and a sound store was set aside. Noise after the tail did the same wi
 in `CURRENT`. Each commit gives the tables and the manifest a hard link, `NAME.kept`, so that what RocksDB deletes later can be put back (`storage/src/kept.rs`). That replaces the repair from staged tables.
 The test is `a_power_cut_may_spoil_the_manifest_after_a_compaction_has_deleted_its_inputs`. It costs a fourth sync and two listings of the folder for each commit. A compaction's inputs take space until
 the next commit, and a start repeats the compactions since the last one. A copy of the folder that does not keep hard links is twice as large, until it is started.
+
+Kills and errors at random system calls then showed two ways to lose such a link too soon, after which a sound store was set aside. A commit renewed every link that was not the same file as its table. That took away the link of a table which
+RocksDB was just deleting, before the new tail was saved. And in a copy without hard links, a table was left with none if the renewal failed. A commit now only adds links, and a start mends them before RocksDB runs. The tests are in `kept.rs`.

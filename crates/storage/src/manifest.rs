@@ -53,6 +53,7 @@ fn save_tail_with(dir: &Path, sync: impl FnOnce(&File) -> io::Result<()>) -> io:
 
 /// Takes the store back to where it was when the tail was saved. A start that is cut short can do so again.
 pub fn mend(dir: &Path) -> Result<(), Fault> {
+    kept::restore(dir).map_err(disk_fault(dir))?;
     let (copy, current) = (dir.join(TAIL), dir.join("CURRENT"));
     let Ok(named) = fs::read(&current) else { return Ok(()) };
     let corrupt = |path: &Path, why| Fault::Corrupt(format!("{}: {why}", path.display()));
@@ -62,7 +63,6 @@ pub fn mend(dir: &Path) -> Result<(), Fault> {
     };
     let (offset, line, tail) =
         unseal(&stored).ok_or_else(|| corrupt(&copy, "it fails its checksum"))?;
-    kept::restore_deleted(dir).map_err(disk_fault(dir))?;
 
     let path = dir.join(line.trim_end());
     let manifest = match fs::read(&path) {
