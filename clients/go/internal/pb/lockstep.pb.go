@@ -2542,7 +2542,7 @@ type HashRequest struct {
 	Epoch uint64 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// Unless this is 0, the replica first reads all the rows that it has stored, as of this epoch or
 	// later, and checks them against its hash. It answers ABORTED while that goes on: ask again with the
-	// same value. It answers DATA_LOSS if they are damaged.
+	// same value. It answers DATA_LOSS if they are damaged. Only an admin may set it.
 	ScrubbedSince uint64 `protobuf:"varint,2,opt,name=scrubbed_since,json=scrubbedSince,proto3" json:"scrubbed_since,omitempty"`
 }
 
