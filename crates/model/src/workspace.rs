@@ -50,6 +50,8 @@ pub struct Workspace {
     writable: Prefixes,
     /// Keys that are declared as written, and have no cell.
     writable_keys: BTreeSet<Blob>,
+    /// How many declared keys have no cell.
+    absent_keys: usize,
     allowance: Allowance,
     read: Size,
     written: Size,
@@ -83,6 +85,7 @@ impl Workspace {
         self.readable.0.clear();
         self.writable.0.clear();
         self.writable_keys.clear();
+        self.absent_keys = 0;
         self.allowance = allowance;
         (self.read, self.written, self.returned_bytes, self.fuel, self.overhead_fuel) =
             Default::default();
@@ -194,6 +197,7 @@ impl Workspace {
             Ok(at) => self.cells[at].writable |= access.is_write(),
             // Its cell would go among the prefix's rows, and move all the later ones.
             Err(_) if value.is_none() && self.readable.covers(&access.key) => {
+                self.absent_keys += 1;
                 self.writable_keys.extend(access.is_write().then(|| access.key.clone()));
             }
             Err(at) => {
@@ -354,7 +358,7 @@ impl Workspace {
 
     /// The keys that a scan may have to pass, absent ones included.
     pub fn key_count(&self) -> usize {
-        self.cells.len() + self.created.len()
+        self.cells.len() + self.absent_keys + self.created.len()
     }
 
     /// The writes of a transaction that committed, in key order.
