@@ -19,7 +19,7 @@ Its siblings have a complete set without asking anyone.
 **Tests.** In `crates/sim/tests/retention.rs`: `a_slow_replica_catches_up_under_the_load_and_nobody_is_refused`, which was two expected failures, the three stories after it that are about archives, and
 `large_loans_do_not_strand_a_replica_that_is_seconds_behind_its_siblings`. All 30 redraws of scenario 613 pass.
 
-**Cost.** Every slice and row set is encoded and copied once more. An archive takes up to 2/64 of the memory budget, and half the budget on disk, which the store gives back slowly.
+**Cost.** Every slice and row set is copied once more, which `node/tests/copies.rs` counts. An archive takes up to 2/64 of the memory budget, and half the budget on disk, which the store gives back slowly.
 While a replica is behind, and for 15 s after one dies, its siblings write their inputs to disk as well as their rows. Siblings have three new messages.
 
 **The limit.** A replica catches up if it executes faster than the load, and if one short round of a transfer and the restore after it end before its own partition's inputs fill an archive: 2 GiB by default.

@@ -27,6 +27,7 @@ use lockstep_model::{
     slice::LoanId,
     store::{Fault, StateStore},
 };
+use serde::Serialize;
 
 use super::retrieval::{Input, Place, Query, Retrieval, Span};
 use crate::{
@@ -89,14 +90,15 @@ impl Archive {
     }
 
     pub fn keep_feed(&mut self, feed: &Slices) {
-        self.keep(Input::Feed(feed.through.epoch), &codec::encode(feed));
+        // Its length and then its encoding is how a [`Raw`] is encoded.
+        self.keep(Input::Feed(feed.through.epoch), (codec::encoded_len(feed), feed));
     }
 
     /// Takes a run of ([`LoanId`], raw row set).
     pub fn keep_row_sets(&mut self, run: &[u8]) {
         for (id, row_set) in codec::each::<(LoanId, &[u8])>(run) {
             if id.epoch > self.dropped {
-                self.keep(Input::RowSet(id), row_set);
+                self.keep(Input::RowSet(id), Raw(row_set));
             }
         }
     }
@@ -167,14 +169,16 @@ impl Archive {
         replies.into_iter().for_each(|(to, reply)| context.send(to, reply));
     }
 
-    fn keep(&mut self, input: Input, encoded: &[u8]) {
+    fn keep(&mut self, input: Input, raw: impl Serialize) {
         self.open_span.add(input);
-        codec::append(&mut self.open, &(input, Raw(encoded)));
+        codec::append(&mut self.open, &(input, raw));
     }
 
     fn seal(&mut self) {
         let (span, bytes) = (std::mem::take(&mut self.open_span), self.open.len());
-        let inputs = Some(std::mem::take(&mut self.open).into_boxed_slice().into());
+        // Only the bytes are counted, but a little spare room is not worth a copy.
+        self.open.shrink_to(bytes + bytes / 16);
+        let inputs = Some(std::mem::take(&mut self.open).into());
         self.sealed.push_back(Segment { span, bytes, inputs, slot: None });
         (self.bytes, self.unstored_bytes) = (self.bytes + bytes, self.unstored_bytes + bytes);
     }
