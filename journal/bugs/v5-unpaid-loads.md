@@ -19,3 +19,16 @@ In the workspace, each absent key was inserted before all the rows of the prefix
 where the gate used to slow smoothly. Two tokens that want one cold row at the same moment both load it.
 
 **What a token can still do.** It holds the locks of the keys that it names while its own loads run. And it may put some 200 ms of requests in the log before the gateways hear of its queue.
+
+## The processor time of loads
+
+**How it showed.** With that fix, checkout beside `cold_reads.py` no longer failed, but on four cores its median rose from 8 ms to 39, and to 790 ms when other programs used those cores too.
+
+**Cause.** A load takes about 100 µs of processor time, and the token had 16 threads on each replica, each as entitled to a core as the thread that executes. That thread spent most of its time waiting for one.
+And it attempted a read again after each job of its loads, looking at all 4,096 keys each time.
+
+**Fix.** While a token has more than 64 loads outstanding, they run on threads of low priority (`Urgency::Bulk`). A task is attempted again only once all its loads are in. The median is now 14 ms, and the reads get through no slower.
+
+**Tests.** `a_payers_loads_yield_the_processor_only_while_they_are_many` and `a_read_of_many_cold_keys_is_attempted_again_only_once`.
+
+**Cost.** Up to 32 more threads. On a machine with no processor time to spare, a token with many loads is held back sooner.

@@ -33,6 +33,9 @@ pub struct Done(pub(crate) Product);
 pub enum Urgency {
     /// Short, and a transaction is waiting for it.
     Load,
+    /// The same, but its payer has a great many. Rows that the kernel has cached take only processor
+    /// time, so it should yield the processor to execution and to the loads of others.
+    Bulk,
     /// A transaction is waiting for it, but it may step over any number of deleted rows. It must
     /// not hold up the loads.
     Scan,
@@ -46,7 +49,7 @@ impl Urgency {
     pub const fn max_jobs(self) -> usize {
         match self {
             // A cloud disk takes up to half a millisecond a read, and a tenant gets half of these.
-            Urgency::Load => 32,
+            Urgency::Load | Urgency::Bulk => 32,
             Urgency::Scan => 8,
             Urgency::Background => 4,
         }
@@ -112,7 +115,7 @@ pub(crate) enum Product {
 impl Job {
     pub fn urgency(&self) -> Urgency {
         match &self.0 {
-            Work::Load(_, ticket) => ticket.queue.urgency,
+            Work::Load(_, ticket) => ticket.urgency,
             Work::LoadArguments(..) | Work::LoadBuild(_) | Work::Restore(_) => Urgency::Load,
             _ => Urgency::Background,
         }

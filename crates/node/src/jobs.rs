@@ -25,6 +25,7 @@ pub struct Kind {
 }
 
 pub const LOADS: Kind = Kind { name: "load", max_threads: Urgency::Load.max_jobs(), niceness: 0 };
+pub const BULK: Kind = Kind { name: "bulk", max_threads: Urgency::Bulk.max_jobs(), niceness: 10 };
 pub const SCANS: Kind = Kind { name: "scan", max_threads: Urgency::Scan.max_jobs(), niceness: 10 };
 pub const BACKGROUND: Kind =
     Kind { name: "background", max_threads: Urgency::Background.max_jobs(), niceness: 10 };

@@ -30,6 +30,7 @@ pub fn run(node: &mut Node, inspected: &mut Option<Epoch>) -> Result<(), NodeErr
     let finished = reactor.inbox();
     let run = move |job: Job| job.run(&store);
     let mut loads = Pool::new(jobs::LOADS, run.clone(), finished.clone());
+    let mut bulk = Pool::new(jobs::BULK, run.clone(), finished.clone());
     let mut scans = Pool::new(jobs::SCANS, run.clone(), finished.clone());
     let mut background = Pool::new(jobs::BACKGROUND, run, finished.clone());
 
@@ -89,6 +90,7 @@ pub fn run(node: &mut Node, inspected: &mut Option<Epoch>) -> Result<(), NodeErr
         let mut take =
             |urgency| effects.jobs.extract_if(.., |it| it.urgency() == urgency).collect();
         loads.run(take(Urgency::Load));
+        bulk.run(take(Urgency::Bulk));
         scans.run(take(Urgency::Scan));
         background.run(take(Urgency::Background));
         core.turn_took(reactor.now() - now);

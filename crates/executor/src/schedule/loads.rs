@@ -7,6 +7,7 @@
 //! any number of deleted rows. So each [`Payer`] has its own queues, and a queue may take only as much as is
 //! left free, of the jobs and of the bytes: half if it is alone, and a quarter beside one that has its
 //! half. A payer whose queue stays long is reported to the sequencers, which hold back its requests.
+//! The jobs of a long queue also run as [`Urgency::Bulk`], or its threads would crowd out execution.
 //!
 //! A load cannot know its size beforehand, so it reserves the most that it may read.
 //!
@@ -28,6 +29,8 @@ use crate::{
 pub struct Loads {
     /// Loads that are running or queued, and the tasks that wait for each.
     waiters: HashMap<(Payer, Load), Vec<TaskId>>,
+    /// How many of those each waiting task still lacks.
+    lacking: BTreeMap<TaskId, usize>,
     /// Only those with loads that are running or queued.
     queues: BTreeMap<QueueId, Queue>,
     /// Of all queues together.
@@ -39,8 +42,8 @@ pub struct Loads {
 
 /// A payer's scans queue apart from its other loads, which they must not hold up.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct QueueId {
-    pub urgency: Urgency,
+struct QueueId {
+    urgency: Urgency,
     payer: Payer,
 }
 
@@ -49,6 +52,8 @@ struct Queue {
     groups: VecDeque<LoadGroup>,
     /// Since when some of them have always had to wait.
     waiting_since: Option<Time>,
+    /// Loads that are running or queued.
+    unfinished: usize,
     running_jobs: usize,
     reserved_bytes: usize,
     /// The number of its latest job, among those of all queues.
@@ -58,15 +63,19 @@ struct Queue {
 /// What a job of loads holds until it has finished.
 #[derive(Clone, Copy)]
 pub struct LoadTicket {
-    pub queue: QueueId,
+    pub urgency: Urgency,
+    queue: QueueId,
     reserved_bytes: usize,
     started: CheckpointNumber,
 }
 
 impl Loads {
+    /// Counts the group's loads, and gives the queue to put it in.
     fn queue(&mut self, payer: Payer, group: &LoadGroup) -> &mut VecDeque<LoadGroup> {
         let urgency = if group.has_scan() { Urgency::Scan } else { Urgency::Load };
-        &mut self.queues.entry(QueueId { urgency, payer }).or_default().groups
+        let queue = self.queues.entry(QueueId { urgency, payer }).or_default();
+        queue.unfinished += group.loads.len();
+        &mut queue.groups
     }
 
     /// The queue's next job, with the bytes that it reserves, if the queue has room for one.
@@ -106,14 +115,16 @@ impl Loads {
 const OWN_BYTES_DIVISOR: usize = 64;
 
 impl Scheduler {
-    /// Makes sure that these loads are under way. A `waiter` is woken once the first has finished.
-    pub fn request(&mut self, wanted: LoadGroup, payer: Payer, mut waiter: Option<TaskId>) {
+    /// Makes sure that these loads are under way. A `waiter` is woken once all have finished: each
+    /// attempt looks at all its keys, so one for each load would take quadratic time.
+    pub fn request(&mut self, wanted: LoadGroup, payer: Payer, waiter: Option<TaskId>) {
         let LoadGroup { loads, allowance } = wanted;
+        self.loads.lacking.extend(waiter.map(|task| (task, loads.len())));
         let mut group = LoadGroup { loads: Vec::new(), allowance };
         for load in loads {
             let entry = self.loads.waiters.entry((payer, load.clone()));
             let is_new = matches!(entry, Entry::Vacant(_));
-            entry.or_default().extend(waiter.take());
+            entry.or_default().extend(waiter);
             match load {
                 _ if !is_new => {}
                 // These are small, and can run side by side.
@@ -141,11 +152,14 @@ impl Scheduler {
         ids.sort_by_key(|id| loads.queues[id].latest_job);
         let mut jobs = Vec::new();
         for id in ids {
+            let is_long = loads.queues[&id].unfinished > tuning.max_urgent_loads;
+            let urgency =
+                if id.urgency == Urgency::Load && is_long { Urgency::Bulk } else { id.urgency };
             while let Some((groups, reserved_bytes)) = loads.take_job(id, memory.load_bytes, tuning)
             {
                 let count = groups.iter().map(|group| group.loads.len()).sum();
                 let started = performer.state.cache.start_loads(count);
-                jobs.push((groups, LoadTicket { queue: id, reserved_bytes, started }));
+                jobs.push((groups, LoadTicket { urgency, queue: id, reserved_bytes, started }));
             }
             let queue = loads.queues.get_mut(&id).expect("it was listed");
             queue.waiting_since = queue.groups.front().map(|_| queue.waiting_since.unwrap_or(now));
@@ -156,6 +170,7 @@ impl Scheduler {
     pub fn loaded(&mut self, loaded: Vec<Loaded>, ticket: LoadTicket) {
         let queue = self.loads.queues.get_mut(&ticket.queue).expect("it has a running job");
         queue.running_jobs -= 1;
+        queue.unfinished -= loaded.len();
         queue.reserved_bytes -= ticket.reserved_bytes;
         self.loads.reserved_bytes -= ticket.reserved_bytes;
         if queue.running_jobs == 0 && queue.groups.is_empty() {
@@ -163,7 +178,14 @@ impl Scheduler {
         }
         for loaded in loaded {
             let waiters = self.loads.waiters.remove(&(ticket.queue.payer, loaded.load.clone()));
-            self.ready.extend(waiters.expect("the load was requested"));
+            for task in waiters.expect("the load was requested") {
+                let lacking = self.loads.lacking.get_mut(&task).expect("it is waiting");
+                *lacking -= 1;
+                if *lacking == 0 {
+                    self.loads.lacking.remove(&task);
+                    self.ready.push_back(task);
+                }
+            }
             self.performer.state.cache.fill(loaded, ticket.started);
         }
         if self.loads.waiters.is_empty() {
