@@ -27,7 +27,7 @@ where the gate used to slow smoothly. Two tokens that want one cold row at the s
 **Cause.** A load takes about 100 µs of processor time, and the token had 16 threads on each replica, each as entitled to a core as the thread that executes. That thread spent most of its time waiting for one.
 And it attempted a read again after each job of its loads, looking at all 4,096 keys each time.
 
-**Fix.** While a token has more than 64 loads outstanding, they run on threads of low priority (`Urgency::Bulk`). A task is attempted again only once all its loads are in. The median is now 14 ms, and the reads get through no slower.
+**Fix.** While a token has more than 64 loads outstanding, they run on threads of low priority (`Urgency::Bulk`). A task with that many is attempted again only once they are all in. The median is now 14 ms, and the reads get through no slower.
 
 **Tests.** `a_payers_loads_yield_the_processor_only_while_they_are_many` and `a_read_of_many_cold_keys_is_attempted_again_only_once`.
 

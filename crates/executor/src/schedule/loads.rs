@@ -29,7 +29,7 @@ use crate::{
 pub struct Loads {
     /// Loads that are running or queued, and the tasks that wait for each.
     waiters: HashMap<(Payer, Load), Vec<TaskId>>,
-    /// How many of those each waiting task still lacks.
+    /// How many of those each of the tasks still waits for.
     lacking: BTreeMap<TaskId, usize>,
     /// Only those with loads that are running or queued.
     queues: BTreeMap<QueueId, Queue>,
@@ -115,16 +115,18 @@ impl Loads {
 const OWN_BYTES_DIVISOR: usize = 64;
 
 impl Scheduler {
-    /// Makes sure that these loads are under way. A `waiter` is woken once all have finished: each
-    /// attempt looks at all its keys, so one for each load would take quadratic time.
+    /// Makes sure that these loads are under way. A `waiter` is woken once the first has finished,
+    /// which may show it what to load next. But each attempt looks at all its keys, so it waits for all
+    /// of a great many, or they would take quadratic time.
     pub fn request(&mut self, wanted: LoadGroup, payer: Payer, waiter: Option<TaskId>) {
         let LoadGroup { loads, allowance } = wanted;
-        self.loads.lacking.extend(waiter.map(|task| (task, loads.len())));
+        let awaited = if loads.len() > self.tuning.many_loads { loads.len() } else { 1 };
+        self.loads.lacking.extend(waiter.map(|task| (task, awaited)));
         let mut group = LoadGroup { loads: Vec::new(), allowance };
-        for load in loads {
+        for (index, load) in loads.into_iter().enumerate() {
             let entry = self.loads.waiters.entry((payer, load.clone()));
             let is_new = matches!(entry, Entry::Vacant(_));
-            entry.or_default().extend(waiter);
+            entry.or_default().extend(waiter.filter(|_| index < awaited));
             match load {
                 _ if !is_new => {}
                 // These are small, and can run side by side.
@@ -152,7 +154,7 @@ impl Scheduler {
         ids.sort_by_key(|id| loads.queues[id].latest_job);
         let mut jobs = Vec::new();
         for id in ids {
-            let is_long = loads.queues[&id].unfinished > tuning.max_urgent_loads;
+            let is_long = loads.queues[&id].unfinished > tuning.many_loads;
             let urgency =
                 if id.urgency == Urgency::Load && is_long { Urgency::Bulk } else { id.urgency };
             while let Some((groups, reserved_bytes)) = loads.take_job(id, memory.load_bytes, tuning)

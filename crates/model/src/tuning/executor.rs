@@ -54,8 +54,8 @@ pub struct ExecutorTuning {
     pub max_listed_locks: usize,
     /// Loads that one job runs, one after another.
     pub loads_per_job: usize,
-    /// While a payer has more loads outstanding than this, they yield the processor.
-    pub max_urgent_loads: usize,
+    /// A payer with more loads than this has them yield the processor, and a task waits for them all.
+    pub many_loads: usize,
     /// A payer whose loads have had to queue for so long without a break has its requests held back.
     pub max_load_backlog: Duration,
     /// Tags that the cache considers for eviction in one turn.
@@ -159,7 +159,7 @@ impl ExecutorTuning {
             merge_sums_after_epochs: base.limit(128, 4) as u64,
             max_listed_locks: base.limit(256, 2),
             max_load_backlog: Duration::from_millis(100),
-            max_urgent_loads: 64,
+            many_loads: 64,
             loads_per_job: base.limit(16, 1),
             max_eviction_steps: base.limit(2048, 16),
 
