@@ -38,6 +38,6 @@ is an older version of itself, or has come back after its deletion. One flipped 
 **Tests.** `a_replica_does_not_answer_as_if_a_vanished_row_had_never_been` kills both siblings. Unit tests damage each row and witness of a store under every read, and each byte of a cached tag. The simulator removes any stored key,
 or undoes a recent write, and excuses no answer. The router's handling of a differing loan has a test.
 
-**Cost.** Twice the entries on disk, and twice the reads for a cold row. A witness takes its key and 16 bytes, so a store of tiny rows doubles. A cached row takes 8 bytes more.
+**Cost.** Twice the entries on disk, and twice the reads for a cold row. A witness takes its key and 16 bytes, so a store of tiny rows doubles, and [sizing.md](../../docs/sizing.md#each-node) now says how to count them. A cached row takes 8 bytes more.
 
 **Not covered.** The same damage to a row and to its witness, which takes two faults: `verify` and differing results still catch that. And memory that holds no row, as [guarantees.md](../../docs/guarantees.md#what-is-not-promised) says.

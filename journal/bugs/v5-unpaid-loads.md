@@ -14,6 +14,7 @@ In the workspace, each absent key was inserted before all the rows of the prefix
 - An absent key within a declared prefix takes no place in the workspace.
 
 **Tests.** `checkout_does_not_wait_for_the_loads_of_another_token_which_is_held_back_instead`, the unit tests in `loads.rs`, and `absent_keys_within_a_prefix_take_no_cells_and_keep_their_rights`.
+`tombstone_scans.py` now slows the disk and holds off compaction, or a quick machine hides the bug. It then fails 12% of checkout on `7b5c920`. It was already clear just before this fix.
 
 **Cost.** A token that is alone gets half of the bytes for loads. A replica may start 32 threads for loads and 8 for scans, where it had 8 and 4. A token that outruns the disk is stopped and let go by turns,
 where the gate used to slow smoothly. Two tokens that want one cold row at the same moment both load it.
