@@ -15,7 +15,14 @@ A caller can time further runs, which would tell it the same. So a prefix that e
 **Still open.** The time of a call tells the size of rows whose whole names its caller guesses. Any rule that gathers declared rows has that leak, since gathering must be bounded.
 Ignoring all that such a token declares would close it, but would make every checkout discover its keys, which loses *saved* and gets contended trades refused as `stale`.
 
-**Tests.** `status_names_no_key_to_a_token_that_may_not_read` and `what_a_token_that_may_not_read_declares_is_only_a_guess` in the frontend, the last three tests of `crates/sim/tests/discovery.rs`, and the script.
+The answer tells it too, if the procedure touches more than 4,096 keys under a prefix: once that has been dropped as a guess, they cannot all be declared, and the call is `too_large`.
+Aborting every such call would refuse honest ones, and declaring the prefix again would let its untouched rows decide.
+
+**Attacked afterwards.** Any procedure that builds a key from an argument still gave the secret away. A key of over 1,024 bytes read as absent while its guessed prefix was declared, and aborted the call once that was dropped.
+Such a key now has the same effect in every run (`a_key_that_is_too_long_tells_nothing_…`). So a call that discovers its keys now aborts on one even under a declared prefix.
+A gateway also kept two copies of the guessed keys that no quota counted (`a_request_whose_keys_are_guesses_…`). 300 seeds in which every call's keys were guesses gave no wrong answer.
+
+**Tests.** `status_names_no_key_to_a_token_that_may_not_read` and `what_a_token_that_may_not_read_declares_is_only_a_guess` in the frontend, the last five tests of `crates/sim/tests/discovery.rs`, and the script.
 
 **Cost.** For such a token, whatever a note quotes is left out, the names of commands included. Its calls with prefixes, or with about 32 keys or more, are never *saved*, and carry their keys twice.
 Under a prefix that does not end with `/` or `}`, they take at least two runs.

@@ -182,6 +182,11 @@ impl Trace {
         Trace { accesses: Vec::new(), known: Allowed::by(declared), permitted }
     }
 
+    /// Whether the call is held to what its caller declared.
+    pub(crate) fn is_confined(&self) -> bool {
+        self.permitted.is_some()
+    }
+
     pub(crate) fn forbids(&self, access: &Access) -> bool {
         self.permitted.as_ref().is_some_and(|permitted| !permitted.allows(access))
     }

@@ -244,7 +244,7 @@ impl Workspace {
     pub fn get(&mut self, key: &[u8]) -> Result<Option<&Blob>, Halt> {
         let found = self.find(key);
         let allowed = found.is_some() || self.readable.covers(key);
-        self.touch(allowed, || Access::read(key))?;
+        self.touch(key, allowed, Access::read)?;
         Ok(self.value_at(found, key))
     }
 
@@ -285,11 +285,11 @@ impl Workspace {
     pub fn deposit(&mut self, key: &[u8], amount: i64) -> Result<(), Halt> {
         let Some(at) = self.deposits.iter().position(|(other, _)| blob::equal(other, key)) else {
             let found = self.find(key);
-            self.touch(self.may_write(found, key), || Access::deposit(key))?;
+            self.touch(key, self.may_write(found, key), Access::deposit)?;
             let sum = deposit(self.value_at(found, key).map(|value| &value[..]), amount.into());
             return self.store(found, key, Some(sum));
         };
-        self.touch(true, || Access::deposit(key))?;
+        self.touch(key, true, Access::deposit)?;
         self.count_write(key, &[])?;
         *self.deposits[at].1.get_or_insert(0) += Amount::from(amount);
         Ok(())
@@ -299,7 +299,7 @@ impl Workspace {
     #[inline]
     pub fn set(&mut self, key: &[u8], value: Option<Blob>) -> Result<(), Halt> {
         let found = self.find(key);
-        self.touch(self.may_write(found, key), || Access::write(key))?;
+        self.touch(key, self.may_write(found, key), Access::write)?;
         // A deposit is not held to this limit, since it must not fail.
         if value.as_ref().is_some_and(|value| value.len() > limits::VALUE_BYTES) {
             return Err(self.over_limit(key, value.as_deref().unwrap_or_default()));
@@ -346,7 +346,7 @@ impl Workspace {
 
     /// The rows that start with `prefix`, in key order.
     pub fn scan(&mut self, prefix: &[u8]) -> Result<Vec<Row>, Halt> {
-        self.touch(self.readable.covers(prefix), || Access::read(prefix).as_prefix())?;
+        self.touch(prefix, self.readable.covers(prefix), |key| Access::read(key).as_prefix())?;
         self.has_scanned = true;
         Ok(self.rows_under(prefix))
     }
@@ -443,7 +443,17 @@ impl Workspace {
     }
 
     #[inline]
-    fn touch(&mut self, allowed: bool, access: impl Fn() -> Access) -> Result<(), Halt> {
+    fn touch<'a>(
+        &mut self,
+        key: &'a [u8],
+        mut allowed: bool,
+        access: impl Fn(&'a [u8]) -> Access,
+    ) -> Result<(), Halt> {
+        let access = || access(key);
+        // No run can declare such a key, so it must not matter whether a guessed prefix covers it.
+        if key.len() > limits::KEY_BYTES && self.touched.is_some() {
+            allowed = self.trace.as_ref().is_some_and(|trace| trace.is_confined());
+        }
         if self.trace.as_ref().is_some_and(|trace| trace.forbids(&access())) {
             return Err(Halt::Undeclared(access()));
         }

@@ -277,6 +277,44 @@ fn rows_that_a_call_does_not_touch_decide_nothing_for_a_token_that_may_not_read(
     assert_eq!(total(&ask_blindly(&mut world, call, accesses, false)), None);
 }
 
+/// The call declares a prefix that it does not touch, with and without rows.
+fn outcomes_beside_ballast(
+    call: Op,
+    needed: &[Access],
+    discovers: bool,
+) -> [Result<(), AbortCode>; 2] {
+    let mut world = running();
+    overfill(&mut world, "{t0}/log/");
+    ["{t0}/none/", "{t0}/log/"].map(|ballast| {
+        let accesses = [needed, &[under(ballast)]].concat();
+        match ask_blindly(&mut world, call.clone(), accesses, discovers) {
+            Answer::Decided(_, outcome) => outcome.map(drop).map_err(|abort| abort.code),
+            other => panic!("{other:?}"),
+        }
+    })
+}
+
+/// No run can declare that key, so it is covered only while the guessed prefix is kept.
+#[test]
+fn a_key_that_is_too_long_tells_nothing_to_a_token_that_may_not_read() {
+    let call = total_of("{t1}/a/none", &[format!("{{t1}}/a/{}", "x".repeat(limits::KEY_BYTES))]);
+    let outcomes =
+        |discovers| outcomes_beside_ballast(call.clone(), &[under("{t1}/a/")], discovers);
+    assert_eq!(outcomes(false), [Ok(()); 2]);
+    assert_eq!(outcomes(true), [Err(AbortCode::UndeclaredKey); 2]);
+}
+
+/// Once its prefix has been dropped as a guess, the call has more keys than can be declared.
+#[test]
+#[should_panic(expected = "the answer tells")]
+fn known_issue_v9_a_call_on_thousands_of_keys_tells_nothing_to_a_token_that_may_not_read() {
+    let args = ["{t1}/a/".into(), (limits::KEYS + 1).to_string().into(), "1".into()].into();
+    let call = Op::Call { module: "shop".into(), procedure: "fill".into(), args, discover: false };
+    let needed = [Access::write("{t1}/a/").as_prefix()];
+    let [absent, present] = outcomes_beside_ballast(call, &needed, false);
+    assert_eq!(absent, present, "the answer tells");
+}
+
 /// How many further runs a call takes because it declares this prefix. Its caller can time them.
 fn further_runs_for(prefix: &str) -> u64 {
     let mut world = running();

@@ -176,8 +176,9 @@ impl Requests {
         now: Time,
     ) -> usize {
         self.last_serial = self.last_serial.wrapping_add(1);
+        let recon = Recon::of(&submission);
         let slot = self.slots.insert(Request {
-            bytes: self.bytes_of(&submission),
+            bytes: self.bytes_of(&submission) + recon.as_ref().map_or(0, |it| it.bytes()),
             serial: self.last_serial,
             submission_id: Some(submission_id),
             arrived: now,
@@ -190,7 +191,7 @@ impl Requests {
             copies: 0,
             live_copies: 0,
             saved: None,
-            recon: Recon::of(&submission),
+            recon,
             submission,
         });
         self.reserve(slot);
@@ -305,4 +306,26 @@ impl Request {
             (None, 0, _) => Answer::Refused(Refusal::Late),
         }
     }
+}
+
+#[test]
+fn a_request_whose_keys_are_guesses_holds_room_for_the_copies_that_its_search_keeps() {
+    use lockstep_model::{
+        Topology,
+        txn::{Access, Draft, Op},
+    };
+
+    let accesses = Vec::from_iter((0..1000).map(|key| Access::read(key.to_string())));
+    let (module, procedure, args) = ("shop".into(), "buy".into(), Vec::new());
+    let op = Op::Call { module, procedure, args, discover: false };
+    let mut txn = Draft { id: None, accesses, op }.seal(0).unwrap();
+    let topology = Topology { lanes: 1, partitions: 2 };
+    txn.conceal_untouched_rows(topology);
+    let (timeout, caller) = Default::default();
+    let submission = Submission::new(&txn, topology, super::Wait::Outcome, timeout, caller);
+
+    let payer = Payer { tenant: submission.caller.tenant, heavy: false };
+    let mut requests = Requests::new(1 << 20, 1000);
+    requests.insert(SubmissionId(1), submission, payer, LogTime::default(), Time::default());
+    assert!(requests.bytes > 2 * 1000 * size_of::<Access>(), "{}", requests.bytes);
 }

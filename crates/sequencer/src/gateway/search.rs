@@ -63,7 +63,8 @@ impl Search {
 
     /// All that it keeps.
     pub fn accesses(&self) -> impl Iterator<Item = &Access> {
-        self.tracing.declared.iter().chain(&self.trace)
+        let Tracing { declared, permitted, .. } = &self.tracing;
+        declared.iter().chain(permitted.iter().flatten()).chain(&self.trace)
     }
 
     /// Gives the transaction the accesses for its next run.
