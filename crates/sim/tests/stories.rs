@@ -349,11 +349,11 @@ fn the_logs_stay_bounded_while_a_partition_is_down_for_minutes() {
         world.sequencer_status(via).unwrap().log_bytes
     };
     let log_bytes = Vec::from_iter((0..12_000).map(sample));
-    // The log peaks after each copy-forward, until the one before is trimmed, and a peak can be a
-    // third higher by chance. So growth is judged by the average of each minute's second half.
+    // The log peaks after each copy-forward, until the one before is trimmed. Slower growth than the
+    // peaks would show is judged by the average of each minute's second half.
     let [first, second] = [&log_bytes[..6000], &log_bytes[6000..]]
         .map(|minute| (minute[3000..].iter().sum::<u64>() / 3000, *minute.iter().max().unwrap()));
-    assert!(second.0 < first.0 * 9 / 8 && second.1 < first.1 * 3 / 2, "{first:?}, then {second:?}");
+    assert!(second.0 < first.0 * 9 / 8 && second.1 < first.1 * 5 / 4, "{first:?}, then {second:?}");
     assert!(matches!(world.answer(saved), Some(Answer::Saved(_))));
     assert!(committed(&ask(&mut world, via, put(&key_on(SMALL, 0), "unhindered"), 100 * MS)));
 
