@@ -20,8 +20,11 @@ to them (`StuckLocks::stops`). A request is kept out only if its tag is in one f
 
 **Very many locks.** The locks of stuck transactions stay in memory. With the least budget, nine transactions on 4,000 keys that were admitted before a death was noticed stopped a healthy partition for the whole outage.
 What can get stuck is now bounded at admission. A transaction across partitions on more than about 20 keys passes a gate for locks at each of its partitions, which lets through an eighth of the share for tasks in the 200 ms
-that a death can go unnoticed. Once stuck locks take a quarter of the share, such transactions are kept out. In the story, 1.9 MB get stuck and not 17. The cost is a limit on those transactions: about a million keys a second
+that a death can go unnoticed. Once stuck locks take a quarter of the share, such transactions are kept out. In the story, that alone leaves 1.9 MB stuck and not 17. The cost is a limit on those transactions: about a million keys a second
 for each partition that they name, and 60,000 with the least budget.
+
+That limit refused an honest load on a healthy cluster: with the least budget, 100 requests a second on 1,000 keys each, which is less than the `swaps` mix. A request that has run holds no locks, so the gateways now share
+another eighth as windows for wide requests in flight, and pace only those that do not fit (`wide_transactions_that_are_answered_promptly_…`). A death can thus leave a quarter of the share stuck. Over slow links a window is soon full, and the limit still applies.
 
 **A large backlog.** A partition with one replica cannot move its watermark, and its slices could grow to three times what can be copied forward, which then filled the logs. It is now throttled before that.
 

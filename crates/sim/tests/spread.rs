@@ -197,9 +197,9 @@ fn none_of_a_hundred_thousand_other_keys_is_kept_out_by_chance() {
     }
 }
 
-/// Partition 2 stops under a flood of transactions on 4,000 keys each, through all sequencers.
-/// Partition 0 has the least memory, which nine of them would fill.
-fn stuck_on_a_flood_of_wide_transactions() -> World {
+/// Partition 2 stops under a flood of transactions on so many keys each, through all sequencers.
+/// Partition 0 has the least memory, which nine on 4,000 keys would fill.
+fn stuck_on_a_flood_of_wide_transactions(width: u32) -> World {
     let mut scenario = calm();
     scenario.settings.memory.task_bytes = Memory::of(Memory::MIN_BUDGET_BYTES).task_bytes;
     let mut world = World::new(scenario);
@@ -210,7 +210,7 @@ fn stuck_on_a_flood_of_wide_transactions() -> World {
             world.pause(NodeId::Replica(PartitionId(2), zone), 3600 * SECOND);
         }
         let guild = world.tag_on(PartitionId(0), &format!("guild{turn}"));
-        let keys = (0..4000).map(|at| format!("{guild}{at:0100}").into());
+        let keys = (0..width).map(|at| format!("{guild}{at:0100}").into());
         let keys = Vec::from_iter(keys.chain([key(&world, 2, &format!("far{turn}"))]));
         let txn = world.seal(read(keys));
         let via = NodeId::Sequencer(LaneId(0), Zone(turn as u8 % 3));
@@ -224,8 +224,34 @@ fn stuck_on_a_flood_of_wide_transactions() -> World {
 
 #[test]
 fn stuck_transactions_with_very_many_keys_hold_up_no_trade() {
-    let mut world = stuck_on_a_flood_of_wide_transactions();
-    other_trades_commit(&mut world);
+    // The narrower ones fit in the gateways' windows.
+    for width in [4000, 1500] {
+        let mut world = stuck_on_a_flood_of_wide_transactions(width);
+        other_trades_commit(&mut world);
+        world.settle();
+    }
+}
+
+/// That is over twice what a gate for locks lets through with the least memory.
+#[test]
+fn wide_transactions_that_are_answered_promptly_are_not_paced_by_their_locks() {
+    let mut scenario = calm();
+    scenario.settings.memory.task_bytes = Memory::of(Memory::MIN_BUDGET_BYTES).task_bytes;
+    let mut world = World::new(scenario);
+    world.demand_serving();
+    world.run_for(SECOND);
+    let tags = [0, 1].map(|on| world.tag_on(PartitionId(on), "guild"));
+    let send_one = |turn: u8| {
+        let keys = (0..1000).map(|at| format!("{}{turn}/{at:050}", tags[at % 2]).into());
+        let txn = world.seal(read(keys));
+        world.run_for(10 * MS);
+        world.submit(NodeId::Sequencer(LaneId(0), Zone(turn % 3)), &txn, Wait::Outcome, 2 * SECOND)
+    };
+    let sent = Vec::from_iter((0..200).map(send_one));
+    world.run_for(3 * SECOND);
+    for answer in sent.into_iter().map(|id| world.answer(id)) {
+        assert!(matches!(answer, Some(Answer::Decided(_, Ok(_)))), "{answer:?}");
+    }
     world.settle();
 }
 

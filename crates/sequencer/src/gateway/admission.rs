@@ -8,6 +8,8 @@
 //! A partition's death goes unnoticed for a moment, and what is admitted meanwhile keeps its locks on
 //! the other partitions for the whole outage. So a [wide](Submission::wide_bytes) request also passes
 //! a gate for locks at each partition, which lets through an eighth of the memory for tasks in that time.
+//! That pace assumes that all will get stuck, and is low. So the gateways share another eighth as their
+//! *windows* for wide requests in flight, and pace only those that do not fit. A death fills those once.
 //!
 //! An administrator's requests on the catalog are how an operator ends an overload, so they pass no
 //! gate, and have a window of their own. A change to the catalog goes to every partition, and is
@@ -16,7 +18,7 @@
 use std::time::Duration;
 
 use lockstep_model::{
-    Allowance, Event, HashMap, LaneId, Memory, NodeId, PartitionId, Tenant, Time, Topology,
+    Allowance, Event, HashMap, LaneId, Memory, NodeId, PartitionId, Tenant, Time, Topology, Zone,
     message::{Class, Flow, GateId, HealthIssue, Hot, Pace, Payer, fingerprint},
     quota, tag_of,
 };
@@ -67,6 +69,9 @@ pub struct Admission {
     max_undelivered_bytes: usize,
     /// What a byte costs at a gate for locks.
     work_per_lock_byte: f32,
+    /// The locks of the wide copies in flight that have passed no such gate, and the window for them.
+    unpaced_bytes: usize,
+    max_unpaced_bytes: usize,
 }
 
 /// What one copy of a request is admitted with.
@@ -80,6 +85,8 @@ pub struct Charge {
     answer_bytes: u32,
     /// What a wide copy pays at each gate for locks. Any of its partitions may become its host.
     lock_work: Option<u32>,
+    /// What it holds in [`Admission::unpaced_bytes`] instead.
+    unpaced_bytes: u32,
     record: Option<Claim>,
     /// While the copy waits at the sequencer's gate: what will join its partitions' lines next, and
     /// the need with which it counts in [`Admission::deferred_work`].
@@ -169,6 +176,8 @@ impl Admission {
         let task_bytes = memory.task_bytes.max(Memory::of(Memory::MIN_BUDGET_BYTES).task_bytes);
         Admission {
             work_per_lock_byte: unnoticed_work as f32 / (task_bytes / 8) as f32,
+            unpaced_bytes: 0,
+            max_unpaced_bytes: task_bytes / 8 / (Zone::ALL.len() * usize::from(topology.lanes)),
             topology,
             lines: Lines::new(context),
             tenants: Tenants::default(),
@@ -224,6 +233,7 @@ impl Admission {
             lock_work: submission
                 .wide_bytes()
                 .map(|bytes| (bytes as f32 * self.work_per_lock_byte).ceil() as u32),
+            unpaced_bytes: 0,
             record: None,
             deferred: None,
             skips_gates,
@@ -343,6 +353,9 @@ impl Admission {
             self.catalog_bytes += submission.encoded.len();
             return Ok(0);
         }
+        let fits = |&bytes: &u32| self.unpaced_bytes + bytes as usize <= self.max_unpaced_bytes;
+        let unpaced_bytes = submission.wide_bytes().filter(fits);
+        charge.lock_work.take_if(|_| unpaced_bytes.is_some());
         let mut parts = Admission::parts(submission, charge, charge.expected);
         for &(gate, _) in parts.iter().filter(|_| refusable) {
             let deferred = self.deferred_work.get(&(gate, charge.flow)).copied().unwrap_or(0);
@@ -350,6 +363,8 @@ impl Admission {
                 return Err((gate, wait));
             }
         }
+        charge.unpaced_bytes = unpaced_bytes.unwrap_or(0);
+        self.unpaced_bytes += charge.unpaced_bytes as usize;
         charge.record = charge.claim(submission, charge.allowance);
         charge.record.into_iter().for_each(|claim| self.record_windows.take(claim));
         // The sequencer's gate comes first. Parts that had passed their partitions' gates would gather
@@ -427,6 +442,7 @@ impl Admission {
         self.end_deferral(submission, charge);
         self.catalog_bytes -= if submission.is_urgent { submission.encoded.len() } else { 0 };
         charge.record.into_iter().for_each(|claim| self.record_windows.give_back(claim));
+        self.unpaced_bytes -= charge.unpaced_bytes as usize;
     }
 
     /// Call it a few times a second.
@@ -662,6 +678,7 @@ impl Admission {
     pub fn assert_drained(&self) {
         assert_eq!(self.catalog_bytes, 0, "the catalog's window has leaked");
         assert!(self.record_windows.is_drained(), "the room for records has leaked");
+        assert_eq!(self.unpaced_bytes, 0, "the window for locks has leaked");
         assert!(self.deferred_work.is_empty(), "the room at a gate has leaked");
         assert!(self.waiting_writers.is_empty(), "a key is awaited by a request that has ended");
     }
