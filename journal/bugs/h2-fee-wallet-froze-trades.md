@@ -28,6 +28,11 @@ the partition's replicas may have stopped at three different epochs, and a host 
 
 A reader that is ordered in spite of the outage ends the spell, and so sees exactly the earlier deposits. Calling a running partition absent only delays its sums, and a sixth of the simulator's seeds do that on purpose.
 
+**Pools could deadlock.** The wallet's partition A was down, then also B, which held a pool for it. A came back first, and some readers of the wallet got in, on C. B's queue then filled with collections
+that needed C to reach the end of B's spell, so B never reached the end of A's, and C's queue was full of those readers. All three stopped for good, with every node up. It took full queues, so the story has a small share for tasks.
+All spells now end together, and those that go on begin anew (`two_partitions_whose_outages_overlapped_…`). That costs one more collection for each pool whenever an absent partition returns or gets work.
+So while a busy partition is wrongly called absent, little is pooled for any.
+
 **Still open.** Each further *key* takes memory, in a pool or under a stuck tag, and nothing can merge different keys. Keeping those on disk would need a store that sequencers do not have. When the room
 is full, deposits for that lane's dead partitions are refused, those into pooled keys included. And a partition whose replicas all talk but do no work is not absent, since it could be waiting for its own spell to end.
 
@@ -42,3 +47,6 @@ With pools, 8 partitions, 512 MiB and 600 trades a second, the wallet's partitio
 **Attacked afterwards.** With 4 partitions and 300 trades a second, the wallet's partition was paused for 600 s, and killed for 400 s. No trade was refused. The wallet could be read 1 s and 6 s after its return, held every fee, and `verify` passed.
 In 3,250 seeds that were mostly deposits and outages, no answer or hash was wrong. In three, a backlog never drained under the steady load, and readers starved. Those pass on `7b5c920`, probably because it throttled deposits.
 Each had an inbox of under 400 bytes or a sent log of 4 KB, far below the least budget. It was not seen on real processes: see [T1](t1-backlog-never-drained.md).
+
+Pools were also tried on real processes through 18 outages of the wallet's partition or lane, during which hosts and sequencers were killed, paused or lost their disks. Each fee went into a number, a text and a number
+that wraps. Every read of those with all the payers' wallets added up exactly.

@@ -48,6 +48,10 @@ pub struct Slice {
 /// amount is added. Each host therefore *pools* its collections of one key. The first returns the sum of
 /// them all, once the spell has ended, and the others return nothing.
 ///
+/// When one spell ends, all do, and those of partitions that are still quiet begin anew. Otherwise a
+/// host could need the end of its own, later spell to get as far as the end of its home's, while
+/// readers of that home held up the later one.
+///
 /// Spells follow from the log alone. A dispatcher may leave out any collection that it knows is not the
 /// first of its pool, so dispatchers that started at different times can differ in those.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -359,6 +359,43 @@ fn fees_go_on_however_long_the_lane_of_the_wallets_partition_stays_away() {
     fees_go_on_however_long(lane, |_, _| {});
 }
 
+/// Partition 1 holds a pool for the wallet, and must get past its own sellers' pools to complete it.
+/// Those must therefore not wait for a reader of the wallet.
+#[test]
+fn two_partitions_whose_outages_overlapped_do_not_wait_for_each_others_pools() {
+    let mut scenario = three_lanes();
+    scenario.settings.memory.task_bytes = 256 << 10;
+    let mut world = started(scenario);
+    replicas_of(0).into_iter().for_each(|node| world.crash(node, 8600 * MS));
+    world.run_for(SECOND);
+    let paid = fees_commit(&mut world, &[&[1]], SECOND);
+    replicas_of(1).into_iter().for_each(|node| world.crash(node, 3600 * SECOND));
+    world.run_for(SECOND);
+
+    let [fees, sellers, buyers] = [0, 1, 2]
+        .map(|on| world.tag_on(PartitionId(on), ["fees", "sellers", "buyers"][on as usize]));
+    let sale = |number: usize| {
+        let pay = |at| Mutation::Deposit(format!("{sellers}{number}/{at}").into(), 1);
+        let spend = |at| Mutation::Add(format!("{buyers}{number}/{at}").into(), -4);
+        update((0..2).map(spend).chain((0..limits::DEPOSIT_KEYS).map(pay)))
+    };
+    for number in 0..1000 {
+        send(&mut world, Vec::new(), sale(number));
+        world.run_for(5 * MS);
+    }
+    // The wallet's partition comes back, and some get in before the wallet is reported as stuck.
+    for number in 0..1000 {
+        send(&mut world, vec![Access::read(fees.clone())], sale(number % 60));
+        world.run_for(MS);
+    }
+    world.heal();
+    world.run_for(5 * SECOND);
+    world.demand_serving();
+    let read = read_fees(&mut world);
+    assert_eq!(commits(&mut world, read), paid.to_string());
+    world.settle();
+}
+
 /// The simulator compares what each reader sees with the serial run.
 #[test]
 fn readers_of_a_partition_that_is_wrongly_called_absent_see_exactly_the_earlier_fees() {

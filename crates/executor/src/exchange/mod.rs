@@ -66,7 +66,9 @@
 //!   and returns follow. A collection takes no lock, and no loan or hosted transaction of its round
 //!   waits for its key. A sum waits only for tasks that are ordered before all that wait for it.
 //! - **A pool.** This one does wait for later epochs, up to the end of its home's quiet spell. But no
-//!   task of those epochs needs anything from that home, not even room in the sent log.
+//!   task of those epochs needs anything from that home, not even room in the sent log. All
+//!   spells end together, so a host that needs its own pools to get that far needs none that end later.
+//!   And its spell began after the home's, since it hosts nothing in it.
 //! - **Room in the sent log.** A task waits only while an earlier epoch is kept, for its receiver or others.
 //!   Those epochs are finished, so the receiver's next checkpoints free them. The sent log asks for
 //!   those checkpoints, and that a third replica which is dead or slow is not waited for.

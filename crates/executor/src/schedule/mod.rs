@@ -290,7 +290,7 @@ impl Scheduler {
         self.has_room() && !self.performer.outgoing.is_due()
     }
 
-    /// Whether more tasks may be admitted. Those that are here never wait for later ones.
+    /// Whether more tasks may be admitted. Those that are here never wait for later ones of this partition.
     pub fn can_queue(&self) -> bool {
         self.has_room()
             && self.task_bytes < self.memory.task_bytes

@@ -24,7 +24,7 @@ const MAX_KNOWN_POOLS: usize = 1 << 16;
 pub struct Spells {
     /// The partitions that are in a spell in the epoch that is being assembled.
     quiet: BTreeSet<PartitionId>,
-    /// Those that may have been in one in the epoch before, and are not now.
+    /// Those that may have been in one in the epoch before, if any of those has ended. All end together.
     pub ended: Vec<PartitionId>,
     /// By home: digests of the hosts and keys that have had a collection in the present spell.
     pools: BTreeSet<(PartitionId, Digest)>,
@@ -43,9 +43,10 @@ impl Spells {
         for batch in batches.iter().filter(|_| !record.absent.is_empty()) {
             for_each_with_work(batch, topology, |partition| _ = self.quiet.remove(&partition));
         }
-        self.ended = before.absent.iter().copied().filter(|it| !self.quiet.contains(it)).collect();
-        if !self.ended.is_empty() {
-            self.pools.retain(|(home, _)| self.quiet.contains(home));
+        self.ended.clear();
+        if before.absent.iter().any(|it| !self.quiet.contains(it)) {
+            self.ended.clone_from(&before.absent);
+            self.pools.clear();
         }
     }
 
