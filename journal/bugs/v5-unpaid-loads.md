@@ -16,6 +16,10 @@ In the workspace, each absent key was inserted before all the rows of the prefix
 **Tests.** `checkout_does_not_wait_for_the_loads_of_another_token_which_is_held_back_instead`, the unit tests in `loads.rs`, and `absent_keys_within_a_prefix_take_no_cells_and_keep_their_rights`.
 `tombstone_scans.py` now slows the disk and holds off compaction, or a quick machine hides the bug. It then fails 12% of checkout on `7b5c920`. It was already clear just before this fix.
 
+**What it uncovered.** Beside a drop, three trades in four then waited up to 49 ms, where a story allows 50. The replica's turns followed each other without a gap, but each emptied its queue, so it
+reported no wait and the gate never slowed. The wait for loads had hidden that. A replica now counts as idle only after a gap, and reports the two turns that new work must wait for (`running/pace.rs`,
+and its test `turns_without_a_gap…`). Over 32 seeds of `a_refusal_is_prompt…`, the usual figure fell from 46 ms to 29 and the worst from 50 to 45, and the drop ran as fast.
+
 **Cost.** A token that is alone gets half of the bytes for loads. A replica may start 32 threads for loads and 8 for scans, where it had 8 and 4. A token that outruns the disk is stopped and let go by turns,
 where the gate used to slow smoothly. Two tokens that want one cold row at the same moment both load it.
 

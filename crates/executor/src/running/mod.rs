@@ -339,7 +339,9 @@ impl Running {
         let (now, stopwatch) = (context.now, self.scheduler.stopwatch());
         let age = outgoing.oldest.map(|epoch| stopwatch.age(epoch, now));
         let (age, pressure) = (age.unwrap_or_default(), self.scheduler.pressure());
-        let work_left = (!self.has_unadmitted()).then(|| self.scheduler.task_work());
+        // New work lies unread during this turn, and its result leaves after one that may be as long.
+        let turns_work = 2 * u64::from(outgoing.work);
+        let work_left = (!self.has_unadmitted()).then(|| turns_work + self.scheduler.task_work());
         let pace = self.pace_meter.pace(age, work_left, pressure, now);
         let pace = (context.partition, pace);
         let has_more = self.scheduler.has_ready() || self.has_unadmitted();

@@ -6,8 +6,9 @@
 //!
 //! It also reports how long those results had to wait for the processor. A transaction's age would
 //! include waits for loans and locks, which admitting less would not shorten. But a wait for the
-//! processor cannot have begun before the replica last had nothing to do. Nor can new work have to
-//! wait for more than is left: the last of a backlog has waited longest, just when the gate should open.
+//! processor cannot have begun before the replica last had nothing to do. An empty queue does not show
+//! that, since work that comes during a turn lies unread: only a gap between two turns does. Nor can new work
+//! have to wait for more than is left: the last of a backlog has waited longest, just when the gate should open.
 //! A wait for the disk is left out, since it is one tenant's and this slows them all.
 
 use std::time::Duration;
@@ -18,6 +19,8 @@ use lockstep_model::{Time, message::Pace};
 const MEMORY: Duration = Duration::from_millis(50);
 /// What a turn costs in itself. Otherwise an idle replica, with one trade a turn, would seem slow.
 const TURN_WORK: u32 = 4;
+/// A gap of up to this fraction of the turn before it is only the driver's own time.
+const GAP_DIVISOR: u32 = 8;
 /// A turn that takes longer than this for each unit was mostly a pause of the whole process.
 const MAX_UNIT: Duration = Duration::from_micros(250);
 /// Tasks that queue for each other take no processor time, but may fill their memory. As they do, the
@@ -25,7 +28,10 @@ const MAX_UNIT: Duration = Duration::from_micros(250);
 const WAIT_WHEN_FULL: Duration = Duration::from_millis(200);
 
 pub struct PaceMeter {
-    busy_since: Option<Time>,
+    busy_since: Time,
+    /// A turn that begins before this follows the last without a gap.
+    busy_until: Time,
+    has_more: bool,
     /// Of the turn that the driver has yet to time.
     turn_work: u32,
     /// Fading totals.
@@ -37,25 +43,31 @@ impl PaceMeter {
     pub fn new() -> PaceMeter {
         let busy_ns = MEMORY.as_nanos() as f32 / 10.0;
         let work = busy_ns / Pace::PARTITION.unit_ns as f32;
-        PaceMeter { busy_since: None, turn_work: 0, work, busy_ns }
+        let (busy_since, busy_until) = Default::default();
+        PaceMeter { busy_since, busy_until, has_more: false, turn_work: 0, work, busy_ns }
     }
 
     /// `age` is that of the turn's oldest transaction, and `pressure` is the scheduler's. `work_left`
-    /// is what all unfinished tasks are allowed, if that is known.
+    /// is all that new work could have to wait for, if that is known.
     pub fn pace(&self, age: Duration, work_left: Option<u64>, pressure: f32, now: Time) -> Pace {
         let pace = Pace { wait_us: 0, unit_ns: (self.busy_ns / self.work) as u32 };
-        let wait = age.min(now - self.busy_since.unwrap_or(now));
+        let wait = age.min(now - self.busy_since(now));
         let wait = work_left.map_or(wait, |work| wait.min(pace.time_for(work)));
         let wait = wait.max(WAIT_WHEN_FULL.mul_f32(pressure));
         pace.with_wait(wait)
     }
 
+    fn busy_since(&self, now: Time) -> Time {
+        if self.has_more || now < self.busy_until { self.busy_since } else { now }
+    }
+
     pub fn end_turn(&mut self, work: u32, has_more: bool, now: Time) {
-        self.turn_work = work;
-        self.busy_since = has_more.then(|| self.busy_since.unwrap_or(now));
+        self.busy_since = self.busy_since(now);
+        (self.turn_work, self.has_more, self.busy_until) = (work, has_more, now);
     }
 
     pub fn turn_took(&mut self, took: Duration) {
+        self.busy_until = self.busy_until + took + took / GAP_DIVISOR;
         let work = std::mem::take(&mut self.turn_work) + TURN_WORK;
         if work == TURN_WORK {
             return;
@@ -63,8 +75,8 @@ impl PaceMeter {
         let took = took.min(MAX_UNIT * work);
         // An overload that begins at a wrong estimate must not wait for many turns to correct it. So
         // when a backlog goes at under half the expected pace, the past fades much sooner.
-        let is_surprising = self.busy_since.is_some()
-            && took.as_nanos() as f32 * self.work > 2.0 * work as f32 * self.busy_ns;
+        let is_surprising =
+            self.has_more && took.as_nanos() as f32 * self.work > 2.0 * work as f32 * self.busy_ns;
         let kept = (-took.div_duration_f32(if is_surprising { MEMORY / 10 } else { MEMORY })).exp();
         self.work = self.work * kept + work as f32;
         self.busy_ns = self.busy_ns * kept + took.as_nanos() as f32;
@@ -77,4 +89,13 @@ fn the_end_of_a_backlog_is_reported_as_a_short_wait() {
     meter.end_turn(0, true, Time::default());
     let wait_us = |work_left| meter.pace(age, work_left, 0.0, Time::default() + age).wait_us;
     assert_eq!([None, Some(1_000_000), Some(1000)].map(wait_us), [300_000, 300_000, 5000]);
+}
+
+#[test]
+fn turns_without_a_gap_are_busy_although_each_empties_the_queue() {
+    let (mut meter, turn) = (PaceMeter::new(), Duration::from_millis(10));
+    meter.end_turn(0, false, Time::default());
+    meter.turn_took(turn);
+    let wait_us = |since| meter.pace(turn, None, 0.0, Time::default() + since).wait_us;
+    assert_eq!([turn, 2 * turn].map(wait_us), [10_000, 0]);
 }
